@@ -1,0 +1,7 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+// Each function adds one subcommand. Its callback throws PlanError for exit status 2, JobError for 3, or
+// CLI::RuntimeError for any other status.
+namespace lockstep {}  // namespace lockstep

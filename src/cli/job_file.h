@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/error.h"
+#include "connectors/connector.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+// A job's SQL file, compiled and with validated table options.
+struct JobFile {
+  std::filesystem::path path;
+  std::string sql;
+  LogicalPlan plan;
+  JobConnectors connectors;
+};
+
+// Both throw PlanError whose text names the file, line and column and quotes the line.
+JobFile LoadJobFile(const std::filesystem::path& path);
+PhysicalPlan PlanJobFile(const JobFile& job, const PlannerOptions& options);
+
+}  // namespace lockstep

@@ -1,0 +1,38 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "common/error.h"
+
+namespace {
+
+constexpr int kRefusedStatus = 2;
+constexpr int kFailedStatus = 3;
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_color_mt("lockstep"));
+
+  CLI::App app("Runs Flink SQL window queries with exactly the reference engine's answers.", "lockstep");
+  app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kRefusedStatus;
+  } catch (const lockstep::PlanError& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return kRefusedStatus;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return kFailedStatus;
+  }
+  return 0;
+}

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "connectors/sink.h"
+#include "connectors/source.h"
+#include "plan/logical_plan.h"
+
+namespace lockstep {
+
+// The connectors of the tables that a job's queries read and write, by table index.
+struct JobConnectors {
+  std::map<int, std::shared_ptr<const Source>> sources;
+  std::map<int, std::shared_ptr<const Sink>> sinks;
+};
+
+// Validates every option of those tables, and throws PlanError for an unknown or invalid one. Performs no I/O.
+// Relative paths start at `working_directory`.
+JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory);
+
+}  // namespace lockstep

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "types/batch.h"
+
+namespace lockstep {
+
+// Turns a query's rows into staged bytes. Not thread-safe.
+class SinkEncoder {
+ public:
+  virtual ~SinkEncoder() = default;
+
+  // Appends to `staged_bytes`. The concatenation of several calls' bytes, in any order, is valid too.
+  virtual void Encode(const Batch& rows, std::string& staged_bytes) = 0;
+};
+
+// The output of one shard of a sink at one checkpoint. Its content never changes.
+struct OutputUnit {
+  uint64_t checkpoint_id = 0;
+  // Each returns whole results of SinkEncoder::Encode, a few MiB at most. They block, and may be called again.
+  std::vector<std::function<std::string()>> segment_loaders;
+};
+
+// Makes the output of one shard of a sink visible exactly once. Calls block. Not thread-safe.
+class SinkPublisher {
+ public:
+  virtual ~SinkPublisher() = default;
+
+  // Makes `unit` visible unless some publisher of this job and shard has already done so. A shard's units arrive by
+  // ascending checkpoint id, and after a failure a suffix of them arrives again, possibly while a stale publisher still
+  // runs. Throws TransientError if the call should be repeated.
+  virtual void Publish(const OutputUnit& unit) = 0;
+};
+
+struct PublisherOptions {
+  std::string job_id;  // Unique to the job and its store. It consists of letters, digits and '-'.
+  int shard_index = 0;
+  // Asks the store whether this node's attempt is still current, and throws TransientError if not. Blocks.
+  std::function<void()> confirm_ownership;
+};
+
+// A table to write, with validated options. Thread-safe.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+
+  virtual std::unique_ptr<SinkEncoder> CreateEncoder() const = 0;
+
+  // Records that `job_id` writes here. Blocks. Throws JobError if the destination belongs to another job, or if it has
+  // output of this job from after `checkpoint_id`, which the job would publish again.
+  virtual void Claim(const std::string& job_id, uint64_t checkpoint_id) const = 0;
+
+  // Performs no I/O.
+  virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;
+
+  // Tells consumers that every row due at or before `watermark` is visible, as of `checkpoint_id`. Blocks.
+  virtual void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const = 0;
+
+  // Calls `consume` with the payload of each visible row, as a consumer would read it. Blocks.
+  virtual void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const = 0;
+
+  // Calls `consume` with the payload of each row in `staged_bytes`.
+  virtual void ReadStaged(std::string_view staged_bytes,
+                          const std::function<void(std::string_view payload)>& consume) const = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/environment.h"
+#include "formats/format.h"
+
+namespace lockstep {
+
+// One partition of a table, as fixed when the job first sees it. Checkpoints store it.
+struct PartitionInfo {
+  std::string name;        // For people: a file name or topic-partition.
+  std::string descriptor;  // The connector's own: what identifies the data, and where reading starts and stops.
+  double weight = 1;       // The relative amount of data, if known. It guides the assignment to nodes.
+};
+
+// Where to resume a partition. The default is its start.
+struct ReadPosition {
+  std::string resume_token;  // Of a chunk that began at or before `offset`.
+  int64_t offset = 0;        // Records with a lower offset are skipped.
+};
+
+// Consecutive records of one partition. Connectors derive from it to own the bytes and to carry metadata.
+struct RecordChunk {
+  virtual ~RecordChunk() = default;
+
+  int partition_index = 0;
+  std::vector<Record> records;  // By ascending offset. It can be empty, as after a transaction marker.
+  int64_t next_offset = 0;      // Above every offset in this chunk, and at most the offset of any later record.
+  std::string resume_token;  // Resumes at or before this chunk's first record and validates the partition's identity.
+};
+
+enum class ReadStatus {
+  kData,      // There is a chunk.
+  kPending,   // Records may be unread: a fetch is in flight or has failed.
+  kCaughtUp,  // The broker has confirmed, within about the last second, that nothing is unread.
+  kFinished,  // A bounded partition has no more records.
+};
+
+struct ReadResult {
+  ReadStatus status = ReadStatus::kPending;
+  std::unique_ptr<RecordChunk> chunk;
+  int64_t unread_byte_count = -1;  // Estimates for progress and lag; -1 if unknown.
+  int64_t unread_record_count = -1;
+};
+
+// Reads one partition in order. One thread at a time may use it; readers of different partitions are independent.
+// It prefetches a bounded amount, so a partition that is not read is paused.
+class PartitionReader {
+ public:
+  virtual ~PartitionReader() = default;
+
+  // Returns about `max_bytes` of records, or at least one, without waiting for the network.
+  // Throws JobError if records would be skipped or repeated: an expired offset, a recreated topic, a changed file.
+  virtual ReadResult Read(size_t max_bytes) = 0;
+};
+
+// What the readers of one table on one node share, such as broker connections. Thread-safe. It outlives its readers.
+class SourceSession {
+ public:
+  virtual ~SourceSession() = default;
+
+  // Performs no network I/O. A partition may have several readers at once. After Read has returned kPending or
+  // kCaughtUp, `on_readable` runs, on any thread, when its result may have changed. It never runs inside a call to the
+  // session or a reader, or after the reader's destruction.
+  virtual std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
+                                                         const ReadPosition& position, Task on_readable) = 0;
+};
+
+// Decodes any chunk of one table, with its metadata columns. Not thread-safe.
+class ChunkDecoder {
+ public:
+  virtual ~ChunkDecoder() = default;
+
+  // Unless the format ignores parse errors, a malformed record throws JobError that names the cause, the table, the
+  // partition and the offset.
+  virtual DecodedRows Decode(const RecordChunk& chunk) = 0;
+};
+
+// The table options that affect watermarks (docs/equality.md).
+struct WatermarkOptions {
+  int64_t idle_timeout_ms = 0;          // 0 disables idleness.
+  int64_t outlier_threshold_ms = 5000;  // 0 disables the outlier rule.
+};
+
+// A table to read, with validated options. Thread-safe.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // Whether every partition ends.
+  virtual bool IsBounded() const = 0;
+
+  // Whether the records alone decide which timestamps are outliers, as for files. Otherwise overrides do, as for Kafka.
+  virtual bool HasDeterministicOutliers() const = 0;
+
+  virtual WatermarkOptions GetWatermarkOptions() const = 0;
+
+  // Returns `known` followed by the partitions that have appeared since. Blocks. Throws TransientError if the system is
+  // unreachable, and JobError if a known partition was replaced or has disappeared.
+  virtual std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const = 0;
+
+  // The session prefetches at most about `max_buffered_bytes` for all its readers.
+  virtual std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const = 0;
+
+  // The decoder returns one column for each of `fields` of the table's stored row.
+  virtual std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const = 0;
+};
+
+}  // namespace lockstep

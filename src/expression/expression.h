@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "types/data_type.h"
+#include "types/time_zone.h"
+#include "types/value.h"
+
+namespace lockstep {
+
+struct Expression;
+using ExpressionPtr = std::shared_ptr<const Expression>;
+
+// An immutable, typed scalar expression over the columns of one row.
+struct Expression {
+  enum class Kind { kColumn, kLiteral, kCall };
+
+  Kind kind = Kind::kLiteral;
+  DataType type;
+  int column_index = -1;
+  Value literal;
+  std::string function_name;
+  std::vector<ExpressionPtr> arguments;
+  TimeZone time_zone;  // The job's zone, for calls that depend on it.
+};
+
+ExpressionPtr MakeColumnReference(int column_index, DataType type);
+ExpressionPtr MakeLiteral(Value value, DataType type);
+
+// Resolves a function, inserts implicit casts and infers the result type as Flink does. Throws PlanError, without a
+// location, for an unknown function or unsupported argument types.
+//
+// `function_name` is upper case. Syntax with keywords is a call too, and a keyword argument is a STRING literal:
+//   + - * / %  NEGATE  = <> < <= > >=  AND OR NOT (AND and OR take two or more arguments)  ||
+//   "IS NULL"  "IS NOT NULL"  "IS TRUE"  "IS NOT TRUE"  "IS FALSE"  "IS NOT FALSE"
+//   "IS DISTINCT FROM"  "IS NOT DISTINCT FROM"  IN(value, candidate...)
+//   CASE(condition, result, ..., else_result)  LIKE(text, pattern[, escape])  SIMILAR(text, pattern[, escape])
+//   ITEM(array or map, index or key)  FIELD(row, 'name')  ROW(field...)  ARRAY(element...)  MAP(key, value, ...)
+//   EXTRACT('UNIT', time)  FLOOR(time, 'UNIT')  CEIL(time, 'UNIT')  TIMESTAMPADD('UNIT', count, time)
+//   TIMESTAMPDIFF('UNIT', from, to)  TRIM('BOTH' | 'LEADING' | 'TRAILING', characters, text)
+//   POSITION(part, text)  SUBSTRING(text, from[, length])  OVERLAY(text, part, from[, length])
+//   JSON_VALUE(text, path[, on_empty, default_on_empty, on_error, default_on_error]), where each behavior is 'NULL',
+//     'ERROR' or 'DEFAULT' and both defaults are literals, possibly NULL, of the RETURNING type
+ExpressionPtr MakeCall(const std::string& function_name, std::vector<ExpressionPtr> arguments,
+                       const TimeZone& time_zone = {});
+
+// The call CAST or TRY_CAST. Returns `argument` if it has that type. Throws PlanError if Flink has no such cast.
+ExpressionPtr MakeCast(ExpressionPtr argument, const DataType& type, const TimeZone& time_zone = {},
+                       bool is_try_cast = false);
+
+// The type to which Flink converts the branches of a CASE or a UNION ALL. Throws PlanError if there is none.
+DataType FindCommonType(const DataType& left, const DataType& right);
+
+// Whether Flink converts `source` to `target` in an INSERT without a CAST.
+bool CanCastImplicitly(const DataType& source, const DataType& target);
+
+// Whether evaluation can throw JobError for some row.
+bool CanFail(const Expression& expression);
+
+// Returns text that is equal for two expressions if and only if they are structurally equal. Columns print as $index.
+std::string ToString(const Expression& expression);
+
+// Returns the sorted, distinct indexes of the columns that `expression` reads.
+std::vector<int> CollectColumns(const Expression& expression);
+
+// Returns `expression` with each column reference replaced by an expression of the same type.
+ExpressionPtr ReplaceColumns(const ExpressionPtr& expression,
+                             const std::function<ExpressionPtr(const Expression& column)>& get_replacement);
+
+}  // namespace lockstep

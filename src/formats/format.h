@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plan/option_reader.h"
+#include "types/batch.h"
+
+namespace lockstep {
+
+// One line of a file or one Kafka message.
+struct Record {
+  // At least this many bytes after `payload` can be read, whatever they hold.
+  static constexpr size_t kPadding = 64;
+
+  std::string_view payload;  // Its data pointer is null for a Kafka tombstone.
+  int64_t offset = 0;
+};
+
+struct MalformedRecord {
+  int64_t offset = 0;
+  std::string reason;
+  std::string payload;
+};
+
+struct DecodedRows {
+  // `rows.order.positions` holds each row's position. No column points into a record.
+  Batch rows;
+  // Records that yielded no row because they are malformed. Without ignore-parse-errors decoding stops at the first.
+  std::vector<MalformedRecord> malformed_records;
+};
+
+// Decodes records into columns. It learns from earlier records only for speed. Not thread-safe.
+class Decoder {
+ public:
+  virtual ~Decoder() = default;
+  virtual DecodedRows Decode(std::span<const Record> records) = 0;
+};
+
+enum class DecodeMode {
+  kPlain,  // No fast paths. The reference engine uses it.
+  kFast,   // The same results as kPlain.
+  // The same rows as kPlain for records that kPlain accepts. It need not validate the fields that it does not return.
+  kScan,
+};
+
+// Encodes rows as payloads. Not thread-safe.
+class Encoder {
+ public:
+  virtual ~Encoder() = default;
+
+  // Appends each row's payload and then `terminator` to `output`, and the size of `output` after it to `row_ends`.
+  virtual void Encode(const Batch& rows, std::string_view terminator, std::string& output,
+                      std::vector<size_t>& row_ends) = 0;
+};
+
+// A format with validated options, for one schema. Thread-safe.
+class Format {
+ public:
+  virtual ~Format() = default;
+
+  virtual bool IgnoresParseErrors() const = 0;
+
+  // The decoder returns one column for each of `fields`, whose first indexes refer to the schema.
+  virtual std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const = 0;
+  virtual std::unique_ptr<Encoder> CreateEncoder() const = 0;
+};
+
+// Creates the format `name` from the options that start with `option_prefix`, such as "json." or "value.json.".
+// Throws PlanError. Performs no I/O.
+std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::string& option_prefix,
+                                           const Schema& schema, OptionReader& options);
+
+}  // namespace lockstep

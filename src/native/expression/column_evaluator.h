@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "expression/expression.h"
+#include "native/operator.h"
+
+namespace lockstep {
+
+// Computes an expression for every row of a batch that has rows. Thread-safe. It gives the values of RowEvaluator, and
+// throws JobError if and only if that does for some row. A column reference returns the input's column without a copy.
+using ColumnEvaluator = std::function<ColumnPtr(const Batch& input)>;
+
+ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression);
+
+// Outputs `projections` for the rows whose `filter`, which may be nullptr, is TRUE. Only those rows can fail it.
+std::shared_ptr<const Transform> CreateCalcTransform(const ExpressionPtr& filter,
+                                                     const std::vector<ExpressionPtr>& projections);
+
+}  // namespace lockstep

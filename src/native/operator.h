@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "state/state_block.h"
+#include "types/batch.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+// A function of one batch. It keeps the order of rows and their order columns. Thread-safe.
+class Transform {
+ public:
+  virtual ~Transform() = default;
+  virtual Batch Apply(const Batch& input) const = 0;
+};
+
+class OperatorOutput {
+ public:
+  virtual ~OperatorOutput() = default;
+
+  virtual void Emit(int output_index, Batch rows) = 0;
+
+  // Reports the `rows` of `input` that were dropped as late for the output `output_index`.
+  virtual void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) = 0;
+};
+
+struct OperatorMetrics {
+  uint64_t open_group_count = 0;
+  uint64_t state_bytes = 0;  // Allocated, including unused capacity.
+};
+
+// One shard of a stateful operator, native or reference. One thread at a time uses it.
+//
+// For each epoch the runtime calls Process if there are rows, and then Advance if there were rows or something is due.
+// Every row carries the watermark that applies to it (RowOrder::watermarks), which is never below that of the last
+// Advance. The operator judges the row by that watermark alone: results must not depend on where epochs end, on how far
+// emission lags, or on which watermarks Advance sees.
+class Operator {
+ public:
+  virtual ~Operator() = default;
+
+  // Takes one batch, possibly empty, for each input. It must not keep a reference to their columns or strings.
+  virtual void Process(std::span<const Batch> inputs, OperatorOutput& output) = 0;
+
+  // No later row has a watermark below `watermark`, which never decreases. Emits due results and frees expired state,
+  // and stops after work on about `row_budget` groups or rows. It always makes progress if anything is due.
+  virtual void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) = 0;
+
+  // Whether Advance has work at `watermark`. It may be true early, but is false once Advance has had enough budget.
+  virtual bool HasDueWork(int64_t watermark) const = 0;
+
+  // Returns the watermark of the outputs, given that of the inputs: it stays below the fire time of every result that
+  // has not been emitted. Like HasDueWork it is called for every epoch and must take constant time.
+  virtual int64_t GetOutputWatermark(int64_t watermark) const = 0;
+
+  // An operator that only combines rows ahead of an exchange emits all that it holds, and has no snapshot. The runtime
+  // calls this before each checkpoint and under memory pressure.
+  virtual void Flush(OperatorOutput& /*output*/) {}
+
+  // Writes all state, including results that are due and not emitted. It may be called between any two other calls.
+  virtual void Snapshot(StateWriter& writer) = 0;
+
+  // A new instance receives the blocks of one snapshot in their order, with only the rows of its key groups, before any
+  // other call. It receives several snapshots in sequence only if they hold different keys and their instances had no
+  // due work at one and the same watermark; those instances may have seen their last Advance at different watermarks.
+  virtual void Restore(const StateBlock& block) = 0;
+
+  // Called often; it must be cheap.
+  virtual OperatorMetrics GetMetrics() const = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "types/column.h"
+
+namespace lockstep {
+
+// The fields of Firing (reference/row_operator.h) for each row of a batch.
+struct FiringColumns {
+  std::span<const int64_t> fire_times;
+  std::span<const int64_t> window_ends;
+  std::span<const int64_t> window_starts;
+  std::span<const ColumnPtr> keys;
+  std::span<const int64_t> sequences;  // Empty if all are 0.
+};
+
+// Returns the column RowOrder::sort_keys: memcmp on it gives the order in which the reference emits the rows.
+ColumnPtr EncodeSortKeys(const FiringColumns& firings);
+
+int64_t DecodeFireTime(std::string_view sort_key);
+
+}  // namespace lockstep

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+// A window aggregate whose input is `filter` and then `projections` over a stream that other aggregates may read too.
+struct AggregateRequest {
+  LogicalNodePtr node;                     // A WindowAggregateNode.
+  ExpressionPtr filter;                    // Over the stream's columns, or nullptr. It cannot fail.
+  std::vector<ExpressionPtr> projections;  // The node's input columns over the stream's columns. None can fail.
+  std::string signature;                   // ComputeSignature of the node.
+  std::vector<int> query_indexes;
+  bool needs_sort_keys = false;  // Whether the output must have RowOrder::sort_keys.
+};
+
+struct AggregateInput {
+  // The united streams. If a request is order-sensitive and `has_order_keys` is false, it is the only request, its
+  // projections are the identity, it has no filter, and the streams have sort keys (see CreateReorderingOperator).
+  std::vector<StreamId> streams;
+  bool has_order_keys = true;
+  std::string signature;  // Identifies the streams' rows, whichever of their columns other queries use.
+};
+
+// Returns why the node's result depends on the order of its input rows, or an empty string.
+std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node);
+
+// Appends the native nodes that compute all `requests` with as much shared work as possible. Returns each request's
+// output, which has the node's schema.
+std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
+                                     std::vector<PhysicalNode>& nodes);
+
+}  // namespace lockstep

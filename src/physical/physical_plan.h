@@ -1,0 +1,122 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "connectors/connector.h"
+#include "native/operator.h"
+#include "plan/logical_plan.h"
+
+namespace lockstep {
+
+// One output of a node of the physical plan.
+struct StreamId {
+  int node_index = -1;
+  int output_index = 0;
+
+  auto operator<=>(const StreamId& other) const = default;
+};
+
+// Reads one table for one pipeline.
+struct SourceStep {
+  // The requested fields, with watermarks, partition ids and positions, in canonical order.
+  static constexpr int kRowOutput = 0;
+  // One row for each change of a partition's watermark, with the BIGINT columns (partition id, new watermark) and the
+  // order key of the row or override that caused it. The end of a partition is a second change, to kMaxWatermark, after
+  // that of its last row; for an empty partition it has partition id -1 in its order key. Computed only if consumed.
+  static constexpr int kWatermarkOutput = 1;
+
+  TablePtr table;
+  std::vector<FieldPath> fields;
+  // A timestamp over `fields`. nullptr if the table has none or the pipeline is not ordered.
+  ExpressionPtr watermark;
+  int pipeline_index = 0;
+};
+
+// Runs in the task that produced its input.
+struct TransformStep {
+  StreamId input;
+  std::shared_ptr<const Transform> transform;
+};
+
+enum class Distribution {
+  kHash,    // Each row goes to the owner of its key group.
+  kSingle,  // Every row goes to the operator's only instance in the cluster.
+  kLocal,   // Each batch goes to any instance on the node that produced it. Only for operators without a snapshot.
+};
+
+struct OperatorInput {
+  // Their rows are united. They have equal column types; the input's watermark is the minimum of theirs.
+  std::vector<StreamId> streams;
+  std::vector<int> key_columns;  // For kHash: at least one, with the same types in every input.
+  // Whether Process needs rows by ascending order key, and for equal keys in the order of `streams`. The streams must
+  // then have order keys. Otherwise rows arrive in any order, with whichever order columns they have.
+  bool is_ordered = false;
+};
+
+struct OperatorContext {
+  std::vector<int> partition_counts;  // By table index.
+};
+
+struct OperatorStep {
+  std::vector<OperatorInput> inputs;
+  Distribution distribution = Distribution::kHash;
+  int output_count = 1;
+  // Identifies the state in checkpoints. It is unique in the plan, changes with the meaning or the layout of the state,
+  // and does not depend on other queries. Empty for kLocal.
+  std::string state_id;
+  // Relative CPU time per source row, 1 being a sum by an integer key. It guides the number of shards per node.
+  double cost = 1;
+  // For each output: the indexes of the queries that lose a row that the operator reports as late.
+  std::vector<std::vector<int>> query_indexes;
+  std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;
+};
+
+// Encodes its rows in the task that produced them.
+struct SinkStep {
+  std::vector<StreamId> inputs;
+  int query_index = 0;
+};
+
+struct PhysicalNode {
+  std::string description;
+  std::variant<SourceStep, TransformStep, OperatorStep, SinkStep> step;
+};
+
+// The tables that meet in stateful operators, and so share a cut.
+struct Pipeline {
+  // False for stateless queries over unbounded tables, which wait for no cut and have no watermarks.
+  bool is_ordered = true;
+};
+
+struct QueryReport {
+  bool is_native = true;
+  std::string fallback_reason;
+  std::string order_sensitivity;  // Why the result depends on the canonical order, or empty.
+};
+
+// The same job and options give the same plan on every node.
+struct PhysicalPlan {
+  LogicalPlan logical_plan;
+  JobConnectors connectors;
+  std::vector<PhysicalNode> nodes;  // Producers precede their consumers.
+  std::vector<Pipeline> pipelines;
+  std::vector<QueryReport> query_reports;  // By query index.
+};
+
+struct PlannerOptions {
+  // The share of logical nodes that keep their reference operator, chosen by `seed` and their signature.
+  double reference_fraction = 0;
+  uint64_t seed = 0;
+};
+
+// Replaces logical nodes with native operators and shares work between queries. Throws PlanError.
+PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options);
+
+// The text of `lockstep explain`.
+std::string ExplainPlan(const PhysicalPlan& plan);
+
+}  // namespace lockstep

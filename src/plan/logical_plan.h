@@ -1,0 +1,164 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "plan/table_definition.h"
+#include "plan/window.h"
+
+// The logical plan that both engines execute. Column numbers refer to a node's input. Section numbers refer to
+// docs/flink-semantics.md.
+namespace lockstep {
+
+// Outputs the given fields of a table's stored row. Every declared column is validated all the same.
+struct ScanNode {
+  TablePtr table;
+  std::vector<FieldPath> fields;
+};
+
+// Outputs `projections` for each row whose `filter`, if any, is TRUE.
+struct CalcNode {
+  ExpressionPtr filter;
+  std::vector<ExpressionPtr> projections;
+};
+
+// UNION ALL of inputs with equal column types.
+struct UnionNode {};
+
+// TUMBLE, HOP or CUMULATE as a table function: one copy of the row for each of its windows, by ascending end, with
+// window_start, window_end and window_time appended. Drops rows with a NULL event time, and no late rows.
+struct WindowAssignNode {
+  WindowSpec window;
+  int time_column = -1;
+};
+
+// Section 5. The binder rewrites variance and standard deviation to sums and counts, as Flink does.
+enum class AggregateFunction {
+  kCount,
+  kSum,
+  kSumZero,  // A SUM that starts at 0 instead of NULL.
+  kAvg,
+  kMin,
+  kMax,
+  kFirstValue,
+  kLastValue,
+  kListAgg,
+};
+
+struct AggregateCall {
+  AggregateFunction function = AggregateFunction::kCount;
+  int argument_column = -1;  // -1 for COUNT(*).
+  int filter_column = -1;    // A BOOLEAN column, or -1.
+  bool is_distinct = false;
+  std::string delimiter;  // LISTAGG only.
+  DataType result_type;
+};
+
+// Sections 3 to 5. Outputs the keys, the aggregates, window_start, window_end and window_time.
+struct WindowAggregateNode {
+  // With a `time_column` the node assigns windows itself from `window.spec`. With -1 the rows carry `window`.
+  AttachedWindow window;
+  int time_column = -1;
+  std::vector<int> key_columns;
+  std::vector<AggregateCall> aggregates;
+};
+
+struct SortColumn {
+  int column = -1;
+  bool is_descending = false;
+  bool has_nulls_first = true;
+};
+
+// Section 6. Outputs the input columns and the BIGINT rank. NaN sorts above every other number.
+struct WindowTopNNode {
+  AttachedWindow window;
+  std::vector<int> key_columns;
+  std::vector<SortColumn> sort_columns;
+  int64_t first_rank = 1;
+  int64_t last_rank = 1;
+};
+
+// Section 7, per window. Outputs the input columns.
+struct WindowDeduplicateNode {
+  AttachedWindow window;
+  std::vector<int> key_columns;
+  int time_column = -1;
+  bool keeps_last = false;
+};
+
+// Section 7, unbounded keep-first. Outputs the input columns.
+struct DeduplicateNode {
+  std::vector<int> key_columns;
+  int time_column = -1;
+};
+
+enum class JoinType { kInner, kLeft, kRight, kFull, kSemi, kAnti };
+
+// A pair of columns of one type that must be the same key.
+struct JoinKey {
+  int left_column = -1;
+  int right_column = -1;
+  bool matches_null = false;  // IS NOT DISTINCT FROM.
+};
+
+// Joins output the left columns and then, except for kSemi and kAnti, the right columns.
+struct JoinCondition {
+  JoinType type = JoinType::kInner;
+  std::vector<JoinKey> keys;
+  ExpressionPtr residual;  // Over the left and then the right columns, or nullptr.
+};
+
+// Section 8.
+struct WindowJoinNode {
+  JoinCondition condition;
+  AttachedWindow left_window;
+  AttachedWindow right_window;
+};
+
+// Section 9: lower_bound <= left time - right time <= upper_bound.
+struct IntervalJoinNode {
+  JoinCondition condition;
+  int left_time_column = -1;
+  int right_time_column = -1;
+  int64_t lower_bound = 0;
+  int64_t upper_bound = 0;
+};
+
+struct LogicalNode;
+using LogicalNodePtr = std::shared_ptr<const LogicalNode>;
+
+struct LogicalNode {
+  std::variant<ScanNode, CalcNode, UnionNode, WindowAssignNode, WindowAggregateNode, WindowTopNNode,
+               WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode>
+      operation;
+  std::vector<LogicalNodePtr> inputs;
+  Schema schema;  // Of the output.
+  SqlLocation location;
+};
+
+// One INSERT statement. Its plan is a tree with unused columns pruned: no node is shared, even with itself.
+struct Query {
+  // The root outputs the sink's physical columns and then its non-virtual metadata columns, with their declared types.
+  TablePtr sink;
+  LogicalNodePtr root;
+  SqlLocation location;
+};
+
+struct LogicalPlan {
+  std::vector<TablePtr> tables;  // By table index.
+  std::vector<Query> queries;
+  std::map<std::string, TableOption> settings;  // From SET statements.
+};
+
+// Returns text that is equal for two subtrees if and only if they compute the same rows in the same way. It depends
+// on no column alias, location, table option or other query, and is stable between releases: it identifies state.
+std::string ComputeSignature(const LogicalNode& node);
+
+// Returns one line that describes the node itself, for people.
+std::string DescribeNode(const LogicalNode& node);
+
+}  // namespace lockstep

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "plan/logical_plan.h"
+
+namespace lockstep {
+
+// Why a timer emitted a row. One watermark's rows leave an operator by ascending (fire_time, window_end, window_start,
+// key, sequence), with keys ordered by CompareKeys.
+struct Firing {
+  int64_t fire_time = 0;   // The least watermark that emits the row.
+  int64_t window_end = 0;  // Keep-first deduplication: the row's event time, in both bounds.
+  int64_t window_start = 0;
+  Row key;               // The node's key columns; for a join, the join key.
+  int64_t sequence = 0;  // Counts the rows of one window and key from 0.
+};
+
+class RowCollector {
+ public:
+  virtual ~RowCollector() = default;
+
+  // `firing` is nullptr for stateless operators and the interval join.
+  virtual void Emit(Row row, const Firing* firing) = 0;
+
+  // The row that is being processed was dropped as late.
+  virtual void ReportLateRow() = 0;
+};
+
+// The reference implementation of one logical node. Not thread-safe.
+class RowOperator {
+ public:
+  virtual ~RowOperator() = default;
+
+  virtual void ProcessRow(int input_index, const Row& row, RowCollector& collector) = 0;
+
+  // `watermark` is the minimum over the inputs, and exceeds the previous one. Emits everything that it makes due.
+  virtual void ProcessWatermark(int64_t watermark, RowCollector& collector) = 0;
+
+  // The least watermark at which ProcessWatermark may emit a row or change state; kMaxWatermark also if there is none.
+  virtual int64_t GetNextFireTime() const = 0;
+
+  // The watermark that follows the rows emitted for `watermark`.
+  virtual int64_t GetOutputWatermark(int64_t watermark) const { return watermark; }
+
+  // Exports all state except the watermark as (key, value) entries, `key` being as in Firing. Except for the interval
+  // join, any subset of keys can be imported on its own, after ProcessWatermark with the exporter's watermark.
+  virtual void ExportState(const std::function<void(const Row& key, const Value& value)>& consume) const = 0;
+  virtual void ImportState(const Row& key, const Value& value) = 0;
+};
+
+// Accepts every node except a scan. The operator keeps `node` alive.
+std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node);
+
+}  // namespace lockstep

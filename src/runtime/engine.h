@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <exception>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/environment.h"
+#include "physical/physical_plan.h"
+#include "runtime/engine_metrics.h"
+#include "runtime/snapshot.h"
+
+namespace lockstep {
+
+struct AssignedPartition {
+  PartitionInfo info;
+  int node_index = 0;
+};
+
+// How one attempt of a job is spread over its nodes. It is the same on all of them. Node 0 issues the cuts.
+struct Assignment {
+  std::vector<KeyGroupRange> key_groups;  // By node index. The ranges are consecutive and cover every key group.
+  std::map<int, std::vector<AssignedPartition>> partitions;  // By table index, then by partition index.
+};
+
+struct EngineOptions {
+  int node_index = 0;
+  int parallelism = 1;    // The most compute tasks that run at once.
+  size_t batch_size = 0;  // The most rows of one table that a node adds to an epoch; 0 for the default.
+  size_t memory_limit = size_t{1} << 30;
+  std::filesystem::path spill_directory;
+  uint64_t first_checkpoint_id = 1;  // The following ones count up from it.
+  int grid_min_node_count = 17;      // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
+};
+
+// Output that belongs to a checkpoint. It may be published once that checkpoint is saved.
+struct OutputSegment {
+  // The `query_index` of the audit trail, whose bytes are JSON lines about late, malformed and outlier records.
+  static constexpr int kAuditIndex = -1;
+
+  uint64_t checkpoint_id = 0;
+  int query_index = 0;
+  std::string staged_bytes;
+};
+
+// What an engine needs from its node. The engine calls it from any thread, possibly with a lock held, so no method may
+// block or call the engine before it returns.
+class EngineHost {
+ public:
+  virtual ~EngineHost() = default;
+
+  // Frames to one node must arrive once and in order, or the attempt must fail. Never called for the node itself.
+  // Frames that arrive before the receiver has created its engine must be kept for it.
+  virtual void SendFrame(int node_index, std::string frame) = 0;
+
+  // Every segment of a checkpoint precedes its snapshot. Segments of the next checkpoint may precede it too.
+  virtual void StageOutput(OutputSegment segment) = 0;
+  virtual void SaveSnapshot(NodeSnapshot snapshot) = 0;
+
+  // The engine has stopped. JobError ends the job, and TransientError only the attempt. Called at most once.
+  virtual void ReportFailure(std::exception_ptr error) = 0;
+
+  // On node 0, once: all input has ended and all results are emitted, so the next checkpoint is final.
+  virtual void ReportEndOfInput() = 0;
+};
+
+// Runs one node's share of one attempt of a job. Thread-safe; no method blocks.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  virtual void ReceiveFrame(int node_index, std::string frame) = 0;
+
+  // On node 0: makes the next cut a checkpoint, so that every node calls SaveSnapshot with the next checkpoint id.
+  // Call it only after the previous checkpoint is saved. A checkpoint that cannot be saved must end the attempt.
+  // With `rewrites_all_blocks` no snapshot refers to an earlier block.
+  virtual void RequestCheckpoint(bool rewrites_all_blocks) = 0;
+
+  // While any node's output is blocked, no node consumes input or fires windows. Checkpoints continue.
+  virtual void SetOutputBlocked(bool is_blocked) = 0;
+
+  virtual EngineMetrics GetMetrics() const = 0;
+
+  // Ends the attempt on this node. `on_stopped` runs once the engine has freed its state and will not call the host
+  // again.
+  virtual void Stop(Task on_stopped) = 0;
+};
+
+// Restores `state` and starts to run. `environment` must outlive the engine's tasks, and `host` its stop.
+std::shared_ptr<Engine> StartEngine(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment,
+                                    RestoredState state, EngineOptions options, Environment& environment,
+                                    EngineHost& host);
+
+}  // namespace lockstep

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "connectors/source.h"
+#include "state/key_hash.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+// How far one pipeline has consumed one partition.
+struct PartitionState {
+  int table_index = 0;
+  int partition_index = 0;
+  bool is_ordered = true;  // Pipeline::is_ordered: a table can be read once in each way.
+  std::string resume_token;
+  int64_t position = 0;  // Rows at lower positions have taken effect.
+  int64_t watermark = kMinWatermark;
+  bool is_finished = false;
+  // Totals since the job began.
+  uint64_t row_count = 0;
+  uint64_t malformed_record_count = 0;
+};
+
+struct SnapshotBlock {
+  uint64_t block_id = 0;  // Unique within the node's attempt, and tied to one content.
+  // Returns the block's bytes; call it once, on a blocking thread. It is empty if the previous snapshot had this block.
+  std::function<std::string()> serialize;
+};
+
+// The state of one operator for a range of key groups.
+template <typename Block>
+struct ShardState {
+  std::string state_id;
+  KeyGroupRange key_groups;
+  int64_t watermark = kMinWatermark;
+  bool has_due_work = false;
+  std::vector<Block> blocks;
+};
+
+// One node's part of a checkpoint.
+struct NodeSnapshot {
+  uint64_t checkpoint_id = 0;
+  bool is_final = false;  // All input has ended and all output is staged.
+  std::vector<PartitionState> partitions;
+  std::vector<ShardState<SnapshotBlock>> shards;
+  // The overrides that have taken effect on this node since its previous snapshot.
+  std::vector<WatermarkOverride> overrides;
+  // By query index: this node has staged every row of its own that is due at or before this watermark.
+  std::vector<int64_t> query_watermarks;
+  // By query index, since this node's previous snapshot.
+  std::vector<uint64_t> output_row_counts;
+  std::vector<uint64_t> late_row_counts;
+  Duration barrier_delay{};  // From the arrival of the checkpoint's cut until the last shard's snapshot.
+};
+
+// Returns the bytes that SnapshotBlock::serialize gave. Blocks; throws TransientError or JobError.
+using BlockLoader = std::function<std::string()>;
+
+// What a node needs of a checkpoint. Both lists are empty for a new job.
+struct RestoredState {
+  std::vector<PartitionState> partitions;       // Of every node.
+  std::vector<ShardState<BlockLoader>> shards;  // At least those that overlap the node's key groups.
+};
+
+}  // namespace lockstep

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "types/column.h"
+
+namespace lockstep {
+
+// State is sharded by key group, the top bits of a key's hash. The hash is part of the checkpoint format.
+inline constexpr int kKeyGroupBits = 16;
+inline constexpr uint32_t kKeyGroupCount = uint32_t{1} << kKeyGroupBits;
+
+constexpr uint32_t GetKeyGroup(uint64_t hash) { return static_cast<uint32_t>(hash >> (64 - kKeyGroupBits)); }
+
+struct KeyGroupRange {
+  uint32_t begin = 0;
+  uint32_t end = kKeyGroupCount;
+
+  bool Contains(uint32_t key_group) const { return key_group >= begin && key_group < end; }
+  bool operator==(const KeyGroupRange& other) const = default;
+};
+
+// Sets hashes[row] for every row of one or more key columns. Equal keys (CompareKeys) have equal hashes.
+// The keys of one shard share their top bits, so a hash table must index with the low bits.
+void HashKeys(std::span<const ColumnPtr> key_columns, std::span<uint64_t> hashes);
+
+}  // namespace lockstep

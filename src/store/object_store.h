@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lockstep {
+
+struct ObjectInfo {
+  std::string key;
+  uint64_t size = 0;
+};
+
+// Immutable, durable objects with '/'-separated keys, in a directory or an S3 bucket. Thread-safe. Calls block, are
+// linearizable, and never expose part of an object. They throw TransientError if the outcome is unknown or a retry may
+// succeed, and JobError for a lasting cause such as a full disk or denied access.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Atomically creates the object from the concatenation of `parts` unless `key` exists. Returns true only after it is
+  // durable. After an earlier attempt with an unknown outcome, false may refer to the caller's own object.
+  virtual bool Create(const std::string& key, std::span<const std::string_view> parts) = 0;
+
+  // Both return std::nullopt if the object does not exist. ReadRange throws JobError if it is shorter than the range.
+  virtual std::optional<std::string> Read(const std::string& key) = 0;
+  virtual std::optional<std::string> ReadRange(const std::string& key, uint64_t offset, uint64_t size) = 0;
+
+  // Returns every object whose key starts with `prefix` and is greater than `start_after`, by ascending key.
+  virtual std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after) = 0;
+
+  // Succeeds if the object does not exist.
+  virtual void Delete(const std::string& key) = 0;
+};
+
+// Opens a directory, which is created on first use, or s3://bucket/prefix. Performs no I/O.
+std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location);
+
+// Races creates of one key. Throws JobError unless exactly one wins.
+void VerifyAtomicCreate(ObjectStore& store);
+
+}  // namespace lockstep

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <string>
+
+namespace lockstep {
+
+// A time zone with the conversion rules of java.time. Cheap to copy and thread-safe.
+// Local times are milliseconds since 1970, counted as if in UTC.
+class TimeZone {
+ public:
+  // UTC.
+  TimeZone() = default;
+
+  // Accepts what 'table.local-time-zone' accepts. Throws PlanError otherwise.
+  static TimeZone Load(const std::string& name);
+
+  const std::string& name() const { return name_; }
+  bool IsUtc() const { return zone_ == absl::UTCTimeZone(); }
+
+  int64_t ToLocalTime(int64_t instant) const;
+
+  // A repeated local time gives its first occurrence; a skipped one moves forward by the length of the gap.
+  int64_t ToInstant(int64_t local_time) const;
+
+  // The instant at which Flink fires a window timer for `local_time` (TimeWindowUtil.toEpochMillsForTimer).
+  int64_t ToTimerInstant(int64_t local_time) const;
+
+ private:
+  std::string name_ = "UTC";
+  absl::TimeZone zone_;
+};
+
+}  // namespace lockstep
