@@ -31,9 +31,12 @@ struct UnionNode {};
 
 // TUMBLE, HOP or CUMULATE as a table function: one copy of the row for each of its windows, by ascending end, with
 // window_start, window_end and window_time appended. Drops rows with a NULL event time, and no late rows.
+// SESSION is stateful instead (section 4): it drops late rows too, keeps the others, and emits a session's rows in
+// arrival order when the session fires.
 struct WindowAssignNode {
   WindowSpec window;
   int time_column = -1;
+  std::vector<int> key_columns;  // SESSION only: its PARTITION BY.
 };
 
 // Section 5. The binder rewrites variance and standard deviation to sums and counts, as Flink does.

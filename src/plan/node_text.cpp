@@ -1,0 +1,210 @@
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "plan/logical_plan.h"
+
+// ComputeSignature and DescribeNode share one printer, so that a field cannot be described and yet be missing from the
+// signature. Signatures identify checkpointed state: changing their text invalidates that state.
+namespace lockstep {
+namespace {
+
+// Returns the concatenation of format(element), separated by commas.
+template <typename Range, typename Format>
+std::string FormatList(const Range& elements, const Format& format) {
+  std::string text;
+  for (const auto& element : elements) text += (text.empty() ? "" : ", ") + format(element);
+  return text;
+}
+
+std::string FormatDuration(int64_t millis) {
+  if (millis % kMillisPerSecond != 0) return fmt::format("{} ms", millis);
+  if (millis % kMillisPerMinute != 0) return fmt::format("{} s", millis / kMillisPerSecond);
+  if (millis % kMillisPerHour != 0) return fmt::format("{} min", millis / kMillisPerMinute);
+  return fmt::format("{} h", millis / kMillisPerHour);
+}
+
+std::string FormatWindow(const WindowSpec& window) {
+  static constexpr std::array kNames = {"TUMBLE", "HOP", "CUMULATE", "SESSION"};
+  std::string text =
+      fmt::format("{}{}(", window.is_legacy ? "legacy " : "", kNames.at(static_cast<size_t>(window.kind)));
+  if (window.kind == WindowKind::kHop || window.kind == WindowKind::kCumulate) {
+    text += FormatDuration(window.step) + ", ";
+  }
+  text += FormatDuration(window.size);
+  if (window.offset != 0) text += ", offset " + FormatDuration(window.offset);
+  if (!window.time_zone.IsUtc()) text += ", " + window.time_zone.name();
+  return text + ")";
+}
+
+// Returns the field's qualified name and its type.
+Field ResolveField(const TableDefinition& table, const FieldPath& path) {
+  const size_t index = path.front();
+  Field field;
+  if (index < table.physical_columns.size()) {
+    field = {fmt::format("`{}`", table.physical_columns[index].name), table.physical_columns[index].type};
+  } else {
+    const MetadataColumn& column = table.metadata_columns.at(index - table.physical_columns.size());
+    field = {fmt::format("METADATA `{}`", column.key), column.type};
+  }
+  for (const int child_index : std::span(path).subspan(1)) {
+    const Field child = field.type.fields.at(child_index);
+    field = {fmt::format("{}.`{}`", field.name, child.name), child.type};
+  }
+  return field;
+}
+
+class NodePrinter {
+ public:
+  NodePrinter(const LogicalNode& node, bool is_signature) : node_(node), is_signature_(is_signature) {}
+
+  std::string operator()(const ScanNode& scan) const {
+    const auto format_field = [&](const FieldPath& path) {
+      Field field = ResolveField(*scan.table, path);
+      if (!is_signature_) std::erase(field.name, '`');
+      return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
+    };
+    std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(scan.fields, format_field));
+    if (!is_signature_ || scan.table->watermark == nullptr) return text;
+    std::vector<FieldPath> paths;
+    std::map<int, int> indexes;
+    for (const int column : CollectColumns(*scan.table->watermark)) {
+      indexes[column] = static_cast<int>(paths.size());
+      paths.push_back({column});
+    }
+    const ExpressionPtr watermark = ReplaceColumns(scan.table->watermark, [&](const Expression& column) {
+      return MakeColumnReference(indexes.at(column.column_index), column.type);
+    });
+    return fmt::format("{} watermark {} of [{}]", text, ToString(*watermark), FormatList(paths, format_field));
+  }
+
+  std::string operator()(const CalcNode& calc) const {
+    const auto format = [&](const ExpressionPtr& expression) { return FormatExpression(*expression); };
+    return fmt::format("Calc [{}]{}", FormatList(calc.projections, format),
+                       calc.filter ? " where " + format(calc.filter) : "");
+  }
+
+  std::string operator()(const UnionNode& /*union_node*/) const { return "UnionAll"; }
+
+  std::string operator()(const WindowAssignNode& assign) const {
+    return fmt::format("WindowAssign {} on {}{}", FormatWindow(assign.window), FormatColumn(assign.time_column),
+                       assign.key_columns.empty() ? "" : " by " + FormatColumns(assign.key_columns));
+  }
+
+  std::string operator()(const WindowAggregateNode& aggregate) const {
+    const std::string window = aggregate.time_column < 0 ? FormatAttachedWindow(aggregate.window)
+                                                         : fmt::format("{} on {}", FormatWindow(aggregate.window.spec),
+                                                                       FormatColumn(aggregate.time_column));
+    return fmt::format("WindowAggregate {} by {} [{}]", window, FormatColumns(aggregate.key_columns),
+                       FormatList(aggregate.aggregates, [&](const AggregateCall& call) { return FormatCall(call); }));
+  }
+
+  std::string operator()(const WindowTopNNode& top) const {
+    const auto format = [&](const SortColumn& sort) {
+      return fmt::format("{} {} NULLS {}", FormatColumn(sort.column), sort.is_descending ? "DESC" : "ASC",
+                         sort.has_nulls_first ? "FIRST" : "LAST");
+    };
+    return fmt::format("WindowTopN {} by {} order [{}] ranks {} to {}", FormatAttachedWindow(top.window),
+                       FormatColumns(top.key_columns), FormatList(top.sort_columns, format), top.first_rank,
+                       top.last_rank);
+  }
+
+  std::string operator()(const WindowDeduplicateNode& deduplicate) const {
+    return fmt::format("WindowDeduplicate {} by {} keep {} on {}", FormatAttachedWindow(deduplicate.window),
+                       FormatColumns(deduplicate.key_columns), deduplicate.keeps_last ? "last" : "first",
+                       FormatColumn(deduplicate.time_column));
+  }
+
+  std::string operator()(const DeduplicateNode& deduplicate) const {
+    return fmt::format("Deduplicate by {} keep first on {}", FormatColumns(deduplicate.key_columns),
+                       FormatColumn(deduplicate.time_column));
+  }
+
+  std::string operator()(const WindowJoinNode& join) const {
+    return fmt::format("WindowJoin {} left {} right {}", FormatCondition(join.condition),
+                       FormatAttachedWindow(join.left_window), FormatAttachedWindow(join.right_window, 1));
+  }
+
+  std::string operator()(const IntervalJoinNode& join) const {
+    return fmt::format("IntervalJoin {} left {} - right {} between {} ms and {} ms", FormatCondition(join.condition),
+                       FormatColumn(join.left_time_column), FormatColumn(join.right_time_column, 1), join.lower_bound,
+                       join.upper_bound);
+  }
+
+ private:
+  std::string FormatColumn(size_t column, size_t input_index = 0) const {
+    if (is_signature_) return fmt::format("${}", column);
+    // A join's residual numbers the right columns after the left ones.
+    while (column >= node_.inputs.at(input_index)->schema.size()) column -= node_.inputs[input_index++]->schema.size();
+    return node_.inputs[input_index]->schema[column].name;
+  }
+
+  std::string FormatColumns(const std::vector<int>& columns) const {
+    return "[" + FormatList(columns, [&](int column) { return FormatColumn(column); }) + "]";
+  }
+
+  // Replaces each $index outside string literals.
+  std::string FormatExpression(const Expression& expression) const {
+    std::string text = ToString(expression);
+    if (is_signature_) return text;
+    const std::vector<int> columns = CollectColumns(expression);
+    std::string result;
+    bool is_quoted = false;
+    for (size_t i = 0; i < text.size(); ++i) {
+      is_quoted ^= text[i] == '\'';
+      char* end = &text[i];
+      const int64_t column = text[i] == '$' && !is_quoted ? std::strtoll(&text[i + 1], &end, 10) : -1;
+      if (end > &text[i + 1] && std::ranges::binary_search(columns, column)) {
+        result += FormatColumn(column);
+        i = end - text.data() - 1;
+      } else {
+        result += text[i];
+      }
+    }
+    return result;
+  }
+
+  std::string FormatAttachedWindow(const AttachedWindow& window, size_t input_index = 0) const {
+    return fmt::format("{} in [{}, {}]", FormatWindow(window.spec), FormatColumn(window.start_column, input_index),
+                       FormatColumn(window.end_column, input_index));
+  }
+
+  std::string FormatCall(const AggregateCall& call) const {
+    static constexpr std::array kNames = {"COUNT", "SUM",         "SUM0",       "AVG",    "MIN",
+                                          "MAX",   "FIRST_VALUE", "LAST_VALUE", "LISTAGG"};
+    std::string text =
+        fmt::format("{}({}{}", kNames.at(static_cast<size_t>(call.function)), call.is_distinct ? "DISTINCT " : "",
+                    call.argument_column < 0 ? "*" : FormatColumn(call.argument_column));
+    if (call.function == AggregateFunction::kListAgg) text += fmt::format(", {:?}", call.delimiter);
+    text += ")";
+    if (call.filter_column >= 0) text += " FILTER " + FormatColumn(call.filter_column);
+    return is_signature_ ? text + " " + call.result_type.ToString() : text;
+  }
+
+  std::string FormatCondition(const JoinCondition& condition) const {
+    static constexpr std::array kNames = {"INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"};
+    const auto format = [&](const JoinKey& key) {
+      return fmt::format("{} {} {}", FormatColumn(key.left_column), key.matches_null ? "IS NOT DISTINCT FROM" : "=",
+                         FormatColumn(key.right_column, 1));
+    };
+    return fmt::format("{} on [{}]{}", kNames.at(static_cast<size_t>(condition.type)),
+                       FormatList(condition.keys, format),
+                       condition.residual ? " and " + FormatExpression(*condition.residual) : "");
+  }
+
+  const LogicalNode& node_;
+  bool is_signature_;
+};
+
+}  // namespace
+
+std::string ComputeSignature(const LogicalNode& node) {
+  return fmt::format("{} {{{}}}", std::visit(NodePrinter(node, /*is_signature=*/true), node.operation),
+                     FormatList(node.inputs, [](const LogicalNodePtr& input) { return ComputeSignature(*input); }));
+}
+
+std::string DescribeNode(const LogicalNode& node) {
+  return std::visit(NodePrinter(node, /*is_signature=*/false), node.operation);
+}
+
+}  // namespace lockstep
