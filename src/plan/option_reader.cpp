@@ -34,11 +34,11 @@ constexpr std::array<DurationUnit, 7> kDurationUnits = {{
 }  // namespace
 
 std::optional<int64_t> ParseDurationMs(std::string_view text) {
-  text = absl::StripAsciiWhitespace(text);
-  const size_t digit_count = std::min(text.find_first_not_of("0123456789"), text.size());
+  const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});
+  const size_t digit_count = std::min(trimmed.find_first_not_of("0123456789"), trimmed.size());
   int64_t count = 0;
-  if (!absl::SimpleAtoi(text.substr(0, digit_count), &count)) return std::nullopt;
-  const std::string label = absl::AsciiStrToLower(absl::StripAsciiWhitespace(text.substr(digit_count)));
+  if (!absl::SimpleAtoi(trimmed.substr(0, digit_count), &count)) return std::nullopt;
+  const std::string label = absl::AsciiStrToLower(absl::StripAsciiWhitespace(trimmed.substr(digit_count)));
   if (label.empty()) return count;
   for (const DurationUnit& unit : kDurationUnits) {
     if (std::ranges::find(unit.labels, label) == unit.labels.end()) continue;
