@@ -1,0 +1,80 @@
+#include "connectors/connector.h"
+
+#include <fmt/ranges.h>
+
+#include <string_view>
+#include <vector>
+
+#include "connectors/connector_context.h"
+
+namespace lockstep {
+namespace {
+
+template <typename Connector>
+struct Factory {
+  std::string_view name;  // The value of the option 'connector'.
+  std::shared_ptr<const Connector> (*create)(const ConnectorContext& context);
+};
+
+std::vector<Factory<Source>> ListSourceFactories() {
+  return {
+      // Sources.
+  };
+}
+
+std::vector<Factory<Sink>> ListSinkFactories() {
+  return {
+      // Sinks.
+  };
+}
+
+template <typename Connector>
+std::shared_ptr<const Connector> CreateConnector(const std::vector<Factory<Connector>>& factories,
+                                                 std::string_view role, const ConnectorContext& context) {
+  const std::string name = context.options.GetRequiredString("connector");
+  std::vector<std::string_view> names;
+  for (const Factory<Connector>& factory : factories) {
+    if (factory.name == name) return factory.create(context);
+    names.push_back(factory.name);
+  }
+  context.options.RefuseOption("connector",
+                               fmt::format("the supported {} connectors are '{}'", role, fmt::join(names, "', '")));
+}
+
+void CollectScannedTables(const LogicalNode& node, std::map<int, TablePtr>& tables) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation)) tables[scan->table->table_index] = scan->table;
+  for (const LogicalNodePtr& input : node.inputs) CollectScannedTables(*input, tables);
+}
+
+}  // namespace
+
+JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory) {
+  std::map<int, TablePtr> source_tables;
+  std::map<int, TablePtr> sink_tables;
+  for (const Query& query : plan.queries) {
+    CollectScannedTables(*query.root, source_tables);
+    sink_tables[query.sink->table_index] = query.sink;
+  }
+  std::map<int, TablePtr> used_tables = source_tables;
+  used_tables.insert(sink_tables.begin(), sink_tables.end());
+
+  JobConnectors connectors;
+  for (const auto& [table_index, table] : used_tables) {
+    OptionReader options(*table);
+    const ConnectorContext context{table, options, plan.settings, working_directory};
+    const bool is_source = source_tables.contains(table_index);
+    const bool is_sink = sink_tables.contains(table_index);
+    if (is_source) connectors.sources[table_index] = CreateConnector(ListSourceFactories(), "source", context);
+    if (is_sink) connectors.sinks[table_index] = CreateConnector(ListSinkFactories(), "sink", context);
+    // One CREATE TABLE statement often serves a job that writes the table and another that reads it.
+    if (!is_sink) options.GetPrefixed("sink.");
+    if (!is_source) {
+      options.GetPrefixed("scan.");
+      options.GetPrefixed("source.");
+    }
+    options.RefuseUnknownOptions();
+  }
+  return connectors;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,66 @@
+#include "connectors/format_chunk_decoder.h"
+
+#include <absl/strings/escaping.h>
+
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxQuotedPayloadSize = 200;
+
+bool IsMetadata(const TableDefinition& table, const FieldPath& field) {
+  return static_cast<size_t>(field.front()) >= table.physical_columns.size();
+}
+
+}  // namespace
+
+FormatChunkDecoder::FormatChunkDecoder(TablePtr table, const Format& format, const std::vector<FieldPath>& fields,
+                                       DecodeMode mode)
+    : table_(std::move(table)), fields_(fields), ignores_parse_errors_(format.IgnoresParseErrors()) {
+  std::vector<FieldPath> physical_fields = fields;
+  std::erase_if(physical_fields, [&](const FieldPath& field) { return IsMetadata(*table_, field); });
+  decoder_ = format.CreateDecoder(physical_fields, mode);
+}
+
+DecodedRows FormatChunkDecoder::Decode(const RecordChunk& chunk) {
+  DecodedRows decoded = decoder_->Decode(chunk.records);
+  if (!ignores_parse_errors_ && !decoded.malformed_records.empty()) {
+    const MalformedRecord& record = decoded.malformed_records.front();
+    ThrowMalformedRecord(*table_, chunk.partition_index, DescribeRecord(chunk, record.offset), record);
+  }
+  if (decoded.rows.columns.size() < fields_.size()) InsertMetadataColumns(chunk, decoded.rows);
+  return decoded;
+}
+
+void FormatChunkDecoder::InsertMetadataColumns(const RecordChunk& chunk, Batch& rows) const {
+  const std::vector<uint32_t> record_indexes = FindRecordIndexes(chunk.records, rows);
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    if (!IsMetadata(*table_, fields_[index])) continue;
+    const MetadataColumn& metadata = table_->metadata_columns[fields_[index].front() - table_->physical_columns.size()];
+    auto column = std::make_shared<Column>(metadata.type, rows.row_count);
+    FillMetadata(chunk, metadata, record_indexes, *column);
+    rows.columns.insert(rows.columns.begin() + static_cast<ptrdiff_t>(index), std::move(column));
+  }
+}
+
+std::vector<uint32_t> FindRecordIndexes(std::span<const Record> records, const Batch& rows) {
+  std::vector<uint32_t> record_indexes(rows.row_count);
+  uint32_t record_index = 0;
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    const int64_t offset = GetOffset(rows.order.positions->data<int64_t>()[row]);
+    while (records[record_index].offset < offset) ++record_index;
+    record_indexes[row] = record_index;
+  }
+  return record_indexes;
+}
+
+void ThrowMalformedRecord(const TableDefinition& table, int partition_index, std::string_view location,
+                          const MalformedRecord& record) {
+  throw JobError("malformed record in table '{}', partition {}, offset {} ({}): {}. The record is: {}{}", table.name,
+                 partition_index, record.offset, location, record.reason,
+                 absl::CHexEscape(record.payload.substr(0, kMaxQuotedPayloadSize)),
+                 record.payload.size() > kMaxQuotedPayloadSize ? "..." : "");
+}
+
+}  // namespace lockstep

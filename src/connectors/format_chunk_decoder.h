@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "connectors/source.h"
+
+namespace lockstep {
+
+// Decodes payloads with a Format over the table's physical columns and adds the metadata columns. A connector derives
+// from it to supply what only its chunks know.
+class FormatChunkDecoder : public ChunkDecoder {
+ public:
+  FormatChunkDecoder(TablePtr table, const Format& format, const std::vector<FieldPath>& fields, DecodeMode mode);
+
+  DecodedRows Decode(const RecordChunk& chunk) override;
+
+ protected:
+  // Returns text for the error about the record at `offset`, such as "topic-3" or "file a.json, line 7".
+  virtual std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const = 0;
+
+  // Sets row i of `column`, which has the declared type, from chunk.records[record_indexes[i]].
+  virtual void FillMetadata(const RecordChunk& chunk, const MetadataColumn& metadata,
+                            std::span<const uint32_t> record_indexes, Column& column) const = 0;
+
+ private:
+  void InsertMetadataColumns(const RecordChunk& chunk, Batch& rows) const;
+
+  TablePtr table_;
+  std::vector<FieldPath> fields_;
+  bool ignores_parse_errors_;
+  std::unique_ptr<Decoder> decoder_;
+};
+
+// Returns, for each of `rows`, the index in `records` of the record that it came from.
+std::vector<uint32_t> FindRecordIndexes(std::span<const Record> records, const Batch& rows);
+
+// Throws the JobError for a malformed record. `location` is as in FormatChunkDecoder::DescribeRecord.
+[[noreturn]] void ThrowMalformedRecord(const TableDefinition& table, int partition_index, std::string_view location,
+                                       const MalformedRecord& record);
+
+}  // namespace lockstep

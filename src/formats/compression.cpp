@@ -1,0 +1,172 @@
+#include "formats/compression.h"
+
+#include <isa-l/igzip_lib.h>
+#include <lz4frame.h>
+#include <snappy.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/bytes.h"
+
+namespace lockstep {
+namespace {
+
+class InflateDecompressor final : public StreamDecompressor {
+ public:
+  explicit InflateDecompressor(bool has_gzip_header) : has_gzip_header_(has_gzip_header) { Reset(); }
+
+  size_t Decompress(std::string_view& input, std::span<char> output) override {
+    if (IsAtFrameEnd()) {
+      if (!has_gzip_header_) input = {};  // Some Avro writers leave part of a zlib checksum here.
+      if (input.empty()) return 0;
+      Reset();
+    }
+    constexpr size_t kMaxStepSize = 1 << 30;
+    const auto input_size = static_cast<uint32_t>(std::min(input.size(), kMaxStepSize));
+    const auto output_size = static_cast<uint32_t>(std::min(output.size(), kMaxStepSize));
+    state_.next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(input.data()));
+    state_.avail_in = input_size;
+    state_.next_out = reinterpret_cast<uint8_t*>(output.data());
+    state_.avail_out = output_size;
+    if (const int status = isal_inflate(&state_); status != ISAL_DECOMP_OK) {
+      throw JobError("corrupt {} data: inflate status {}", has_gzip_header_ ? "gzip" : "deflate", status);
+    }
+    input.remove_prefix(input_size - state_.avail_in);
+    return output_size - state_.avail_out;
+  }
+
+  bool IsAtFrameEnd() const override { return state_.block_state == ISAL_BLOCK_FINISH; }
+
+  void Reset() override {
+    isal_inflate_init(&state_);
+    state_.crc_flag = has_gzip_header_ ? ISAL_GZIP : ISAL_DEFLATE;
+  }
+
+ private:
+  bool has_gzip_header_;
+  inflate_state state_;
+};
+
+class ZstdDecompressor final : public StreamDecompressor {
+ public:
+  size_t Decompress(std::string_view& input, std::span<char> output) override {
+    if (is_at_frame_end_ && input.empty()) return 0;
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer target{output.data(), output.size(), 0};
+    const size_t status = ZSTD_decompressStream(context_.get(), &target, &source);
+    if (ZSTD_isError(status) != 0) throw JobError("corrupt zstd data: {}", ZSTD_getErrorName(status));
+    is_at_frame_end_ = status == 0;
+    input.remove_prefix(source.pos);
+    return target.pos;
+  }
+
+  bool IsAtFrameEnd() const override { return is_at_frame_end_; }
+
+  void Reset() override {
+    ZSTD_DCtx_reset(context_.get(), ZSTD_reset_session_only);
+    is_at_frame_end_ = false;
+  }
+
+ private:
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), &ZSTD_freeDCtx};
+  bool is_at_frame_end_ = false;
+};
+
+class Lz4Decompressor final : public StreamDecompressor {
+ public:
+  Lz4Decompressor() { Reset(); }
+
+  size_t Decompress(std::string_view& input, std::span<char> output) override {
+    if (is_at_frame_end_ && input.empty()) return 0;
+    size_t input_size = input.size();
+    size_t output_size = output.size();
+    const size_t status =
+        LZ4F_decompress(context_.get(), output.data(), &output_size, input.data(), &input_size, nullptr);
+    is_at_frame_end_ = status == 0;
+    if (LZ4F_isError(status) != 0) throw JobError("corrupt lz4 data: {}", LZ4F_getErrorName(status));
+    input.remove_prefix(input_size);
+    return output_size;
+  }
+
+  bool IsAtFrameEnd() const override { return is_at_frame_end_; }
+
+  void Reset() override {
+    // After a complete frame the context is ready for the next one. After an incomplete one, lz4 1.9.4's
+    // LZ4F_resetDecompressionContext keeps the remaining content size.
+    if (std::exchange(is_at_frame_end_, false)) return;
+    LZ4F_dctx* context = nullptr;
+    if (LZ4F_isError(LZ4F_createDecompressionContext(&context, LZ4F_VERSION)) != 0) throw std::bad_alloc();
+    context_.reset(context);
+  }
+
+ private:
+  std::unique_ptr<LZ4F_dctx, decltype(&LZ4F_freeDecompressionContext)> context_{nullptr,
+                                                                                &LZ4F_freeDecompressionContext};
+  bool is_at_frame_end_ = false;
+};
+
+[[noreturn]] void ThrowContentTooLarge(size_t max_size) {
+  throw JobError("compressed data expands beyond the limit of {} bytes", max_size);
+}
+
+void AppendSnappy(std::string_view input, size_t max_size, std::string& output) {
+  const size_t start = output.size();
+  const auto append_block = [&](std::string_view block) {
+    size_t size = 0;
+    if (!snappy::GetUncompressedLength(block.data(), block.size(), &size)) throw JobError("corrupt snappy data");
+    if (output.size() - start + size > max_size) ThrowContentTooLarge(max_size);
+    output.resize(output.size() + size);
+    if (!snappy::RawUncompress(block.data(), block.size(), output.data() + output.size() - size)) {
+      throw JobError("corrupt snappy data");
+    }
+  };
+  constexpr std::string_view kStreamMagic{"\x82SNAPPY\0", 8};
+  constexpr size_t kStreamHeaderSize = 16;
+  if (!input.starts_with(kStreamMagic)) return append_block(input);
+  for (ByteReader reader(input); !reader.remaining().empty();) {
+    if (reader.remaining().starts_with(kStreamMagic)) {
+      reader.ReadBytes(kStreamHeaderSize);
+    } else {
+      append_block(reader.ReadBytes(__builtin_bswap32(reader.Read<uint32_t>())));
+    }
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<StreamDecompressor> CreateStreamDecompressor(Codec codec) {
+  LOCKSTEP_CHECK(codec != Codec::kSnappy, "snappy has no stream decompressor");
+  if (codec == Codec::kZstd) return std::make_unique<ZstdDecompressor>();
+  if (codec == Codec::kLz4) return std::make_unique<Lz4Decompressor>();
+  return std::make_unique<InflateDecompressor>(codec == Codec::kGzip);
+}
+
+void AppendDecompressed(Codec codec, std::string_view input, size_t max_size, std::string& output) {
+  if (codec == Codec::kSnappy) return AppendSnappy(input, max_size, output);
+  thread_local std::array<std::unique_ptr<StreamDecompressor>, static_cast<size_t>(Codec::kSnappy)> decompressors;
+  std::unique_ptr<StreamDecompressor>& decompressor = decompressors[static_cast<size_t>(codec)];
+  if (!decompressor) decompressor = CreateStreamDecompressor(codec);
+  decompressor->Reset();
+
+  const size_t start = output.size();
+  size_t size = 0;
+  size_t capacity = 0;
+  while (!input.empty() || !decompressor->IsAtFrameEnd()) {
+    if (size == capacity) {
+      capacity = std::min(std::max(capacity * 2, input.size() * 4 + 1024) - 1, max_size) + 1;
+      output.resize(start + capacity);
+    }
+    const size_t input_size = input.size();
+    const size_t written_size = decompressor->Decompress(input, std::span(output).subspan(start + size));
+    size += written_size;
+    if (size > max_size) ThrowContentTooLarge(max_size);
+    if (written_size == 0 && input.size() == input_size && !decompressor->IsAtFrameEnd()) {
+      throw JobError("compressed data is truncated after {} bytes of content", size);
+    }
+  }
+  output.resize(start + size);
+}
+
+}  // namespace lockstep
