@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <span>
@@ -33,14 +34,20 @@ class ObjectStore {
   // Returns every object whose key starts with `prefix` and is greater than `start_after`, by ascending key.
   virtual std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after) = 0;
 
-  // Succeeds if the object does not exist.
+  // Succeeds if the object does not exist. The object may reappear after a power loss.
   virtual void Delete(const std::string& key) = 0;
 };
 
-// Opens a directory, which is created on first use, or s3://bucket/prefix. Performs no I/O.
-std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location);
+inline bool CreateObject(ObjectStore& store, const std::string& key, std::string_view content) {
+  return store.Create(key, {&content, 1});
+}
 
-// Races creates of one key. Throws JobError unless exactly one wins.
+// Opens a directory, which is created on first use, or s3://bucket/prefix. A relative directory starts at
+// `working_directory`. Throws PlanError for an invalid location. Performs no I/O.
+std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location,
+                                             const std::filesystem::path& working_directory = {});
+
+// Races creates of one key under "probe/" on threads of its own. Throws JobError unless exactly one wins.
 void VerifyAtomicCreate(ObjectStore& store);
 
 }  // namespace lockstep

@@ -1,0 +1,61 @@
+#include "store/object_store.h"
+
+#include <future>
+#include <latch>
+
+#include "common/error.h"
+#include "store/directory_store.h"
+#include "store/unique_name.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kProbeRoundCount = 3;
+constexpr int kProbeWriterCount = 4;
+
+// Returns the content of each writer whose create succeeded.
+std::vector<std::string> RaceCreates(ObjectStore& store, const std::string& key) {
+  std::latch start(kProbeWriterCount);
+  std::vector<std::future<bool>> results;
+  results.reserve(kProbeWriterCount);
+  for (int writer = 0; writer < kProbeWriterCount; ++writer) {
+    results.push_back(std::async(std::launch::async, [&, content = std::to_string(writer)] {
+      start.arrive_and_wait();
+      return CreateObject(store, key, content);
+    }));
+  }
+  std::vector<std::string> winners;
+  for (int writer = 0; writer < kProbeWriterCount; ++writer) {
+    if (results[writer].get()) winners.push_back(std::to_string(writer));
+  }
+  return winners;
+}
+
+}  // namespace
+
+std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location,
+                                             const std::filesystem::path& working_directory) {
+  for (const std::string_view scheme : {"file://", "file:"}) {
+    if (location.starts_with(scheme)) return OpenDirectoryStore(working_directory / location.substr(scheme.size()));
+  }
+  if (location.find("://") != std::string::npos) throw PlanError("the location '{}' has an unknown scheme", location);
+  return OpenDirectoryStore(working_directory / location);
+}
+
+void VerifyAtomicCreate(ObjectStore& store) {
+  for (int round = 0; round < kProbeRoundCount; ++round) {
+    const std::string key = "probe/" + GenerateUniqueName();
+    const std::vector<std::string> winners = RaceCreates(store, key);
+    const std::optional<std::string> content = store.Read(key);
+    store.Delete(key);
+    if (winners.empty() && content) throw TransientError("the outcome of the store's conditional create is unknown");
+    if (winners.size() != 1 || content != winners.front()) {
+      throw JobError(
+          "the store's conditional create is not atomic: {} of {} concurrent creates of one key succeeded, so it "
+          "cannot fence a stale leader",
+          winners.size(), kProbeWriterCount);
+    }
+  }
+}
+
+}  // namespace lockstep
