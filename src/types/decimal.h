@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,9 +12,23 @@ namespace lockstep {
 
 inline constexpr int kMaxDecimalPrecision = 38;
 
-// Requires 0 <= exponent <= 38.
-Int128 GetPowerOfTen(int exponent);
+inline constexpr auto kPowersOfTen = [] {
+  std::array<Int128, kMaxDecimalPrecision + 1> powers{1};
+  for (size_t exponent = 1; exponent < powers.size(); ++exponent) powers[exponent] = powers[exponent - 1] * 10;
+  return powers;
+}();
 
+// Requires 0 <= exponent <= 38.
+constexpr Int128 GetPowerOfTen(int exponent) { return kPowersOfTen[exponent]; }
+
+constexpr bool FitsPrecision(Int128 value, int precision) {
+  return value < GetPowerOfTen(precision) && value > -GetPowerOfTen(precision);
+}
+
+// Returns -1, 0 or 1.
+int CompareDecimals(Int128 left, int left_scale, Int128 right, int right_scale);
+
+// `scale` may be any number, also a negative one.
 std::optional<Int128> RescaleDecimal(Int128 value, int scale, int result_precision, int result_scale);
 
 std::optional<Int128> AddDecimals(Int128 left, int left_scale, Int128 right, int right_scale, int result_precision,
@@ -24,6 +39,10 @@ std::optional<Int128> MultiplyDecimals(Int128 left, int left_scale, Int128 right
 // Rounds to 38 significant digits and then to `result_scale`. Throws JobError if `divisor` is zero.
 std::optional<Int128> DivideDecimals(Int128 dividend, int dividend_scale, Int128 divisor, int divisor_scale,
                                      int result_precision, int result_scale);
+
+// The remainder has the sign of `dividend`. Throws JobError if `divisor` is zero.
+std::optional<Int128> ComputeDecimalRemainder(Int128 dividend, int dividend_scale, Int128 divisor, int divisor_scale,
+                                              int result_precision, int result_scale);
 
 enum class DecimalParseStatus { kOk, kOverflow, kInvalid };
 

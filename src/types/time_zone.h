@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace lockstep {
@@ -17,9 +18,13 @@ class TimeZone {
   // Accepts what 'table.local-time-zone' accepts. Throws PlanError otherwise.
   static TimeZone Load(const std::string& name);
 
-  const std::string& name() const { return name_; }
-  bool IsUtc() const { return zone_ == absl::UTCTimeZone(); }
+  // Accepts the region ids and offsets of java.time.ZoneId.of, or returns std::nullopt.
+  static std::optional<TimeZone> Find(const std::string& name);
 
+  const std::string& name() const { return name_; }
+  bool IsUtc() const { return fixed_offset_millis_ == 0; }
+
+  // The conversions return the least and the greatest int64_t unchanged.
   int64_t ToLocalTime(int64_t instant) const;
 
   // A repeated local time gives its first occurrence; a skipped one moves forward by the length of the gap.
@@ -31,6 +36,8 @@ class TimeZone {
  private:
   std::string name_ = "UTC";
   absl::TimeZone zone_;
+  std::optional<int64_t> fixed_offset_millis_ = 0;
+  bool uses_daylight_time_ = false;
 };
 
 }  // namespace lockstep
