@@ -1,0 +1,110 @@
+#include "reference/operator_tree.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep {
+namespace {
+
+// Receives the output while watermarks are imported, when no operator has state.
+class NoOutputCollector final : public RowCollector {
+ public:
+  void Emit(Row /*row*/, const Firing* /*firing*/) override {
+    throw InternalError("an operator emitted a row while a watermark was imported");
+  }
+  void ReportLateRow() override {}
+};
+
+}  // namespace
+
+// Passes the rows of one node to its parent.
+class OperatorTree::NodeCollector final : public RowCollector {
+ public:
+  NodeCollector(OperatorTree& tree, int node_index, RowCollector& output)
+      : tree_(tree), node_index_(node_index), output_(output) {}
+
+  void Emit(Row row, const Firing* firing) override { tree_.EmitRow(node_index_, std::move(row), firing, output_); }
+  void ReportLateRow() override { output_.ReportLateRow(); }
+
+ private:
+  OperatorTree& tree_;
+  int node_index_;
+  RowCollector& output_;
+};
+
+OperatorTree::OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf) { AddNode(root, -1, 0, is_leaf); }
+
+int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, int input_index,
+                          const LeafPredicate& is_leaf) {
+  const int node_index = static_cast<int>(nodes_.size());
+  nodes_.push_back({.parent_index = parent_index, .input_index = input_index});
+  if (std::holds_alternative<ScanNode>(logical_node->operation) || (is_leaf && is_leaf(*logical_node))) {
+    leaves_.push_back(logical_node);
+    leaf_node_indexes_.push_back(node_index);
+    return node_index;
+  }
+  nodes_[node_index].row_operator = CreateRowOperator(logical_node);
+  for (size_t index = 0; index < logical_node->inputs.size(); ++index) {
+    const int child_index = AddNode(logical_node->inputs[index], node_index, static_cast<int>(index), is_leaf);
+    nodes_[node_index].child_indexes.push_back(child_index);
+  }
+  return node_index;
+}
+
+void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {
+  EmitRow(leaf_node_indexes_[leaf_index], std::move(row), nullptr, output);
+}
+
+void OperatorTree::ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output) {
+  EmitWatermark(leaf_node_indexes_[leaf_index], watermark, output);
+}
+
+void OperatorTree::EmitRow(int node_index, Row row, const Firing* firing, RowCollector& output) {
+  const Node& node = nodes_[node_index];
+  if (node.parent_index < 0) return output.Emit(std::move(row), firing);
+  NodeCollector collector(*this, node.parent_index, output);
+  nodes_[node.parent_index].row_operator->ProcessRow(node.input_index, row, collector);
+}
+
+// Section 1: an operator's watermark is the minimum over its inputs and only grows.
+void OperatorTree::EmitWatermark(int node_index, int64_t watermark, RowCollector& output) {
+  Node& node = nodes_[node_index];
+  if (watermark <= node.output_watermark) return;
+  node.output_watermark = watermark;
+  if (node.parent_index < 0) return;
+
+  Node& parent = nodes_[node.parent_index];
+  int64_t minimum = kMaxWatermark;
+  for (const int child_index : parent.child_indexes) minimum = std::min(minimum, nodes_[child_index].output_watermark);
+  if (minimum <= parent.input_watermark) return;
+  parent.input_watermark = minimum;
+  NodeCollector collector(*this, node.parent_index, output);
+  parent.row_operator->ProcessWatermark(minimum, collector);
+  EmitWatermark(node.parent_index, parent.row_operator->GetOutputWatermark(minimum), output);
+}
+
+// An entry is (node index, watermark) for a leaf and (node index, key, value) for an operator. The leaves come first,
+// and their watermarks determine all others.
+void OperatorTree::ExportState(const std::function<void(const Value& entry)>& consume) const {
+  for (const int node_index : leaf_node_indexes_) {
+    consume({Row{{int64_t{node_index}}, {nodes_[node_index].output_watermark}}});
+  }
+  for (int64_t node_index = 0; node_index < std::ssize(nodes_); ++node_index) {
+    if (!nodes_[node_index].row_operator) continue;
+    nodes_[node_index].row_operator->ExportState(
+        [&](const Row& key, const Value& value) { consume({Row{{node_index}, {key}, value}}); });
+  }
+}
+
+void OperatorTree::ImportState(const Value& entry) {
+  const Row& fields = entry.Get<Row>();
+  const auto node_index = static_cast<int>(fields.at(0).Get<int64_t>());
+  if (const Node& node = nodes_.at(node_index); node.row_operator) {
+    node.row_operator->ImportState(fields.at(1).Get<Row>(), fields.at(2));
+  } else {
+    NoOutputCollector collector;
+    EmitWatermark(node_index, fields.at(1).Get<int64_t>(), collector);
+  }
+}
+
+}  // namespace lockstep

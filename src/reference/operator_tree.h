@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "reference/row_operator.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+// Pushes rows and watermarks through the reference operators of a logical subtree, depth first. Not thread-safe.
+//
+// The caller supplies the output of the leaves. For the canonical order, it passes a record to each of its table's
+// leaves by ascending index, and only then each watermark that the record causes, in the same way.
+class OperatorTree {
+ public:
+  using LeafPredicate = std::function<bool(const LogicalNode& node)>;
+
+  // Scans are leaves, and so is every node for which `is_leaf`, if given, is true.
+  explicit OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf = nullptr);
+
+  // From left to right.
+  const std::vector<LogicalNodePtr>& leaves() const { return leaves_; }
+
+  // `output` receives the root's rows and the late rows of every operator.
+  void ProcessRow(int leaf_index, Row row, RowCollector& output);
+
+  // Does nothing unless `watermark` exceeds the leaf's previous one.
+  void ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output);
+
+  // The watermark that follows the rows that the root has emitted.
+  int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
+
+  // Exports all state, watermarks included. A new tree for the same plan imports every entry, in the same order.
+  void ExportState(const std::function<void(const Value& entry)>& consume) const;
+  void ImportState(const Value& entry);
+
+ private:
+  class NodeCollector;
+
+  struct Node {
+    std::unique_ptr<RowOperator> row_operator;  // nullptr for a leaf.
+    int parent_index = -1;
+    int input_index = 0;  // In the parent.
+    std::vector<int> child_indexes;
+    int64_t input_watermark = kMinWatermark;
+    int64_t output_watermark = kMinWatermark;
+  };
+
+  int AddNode(const LogicalNodePtr& logical_node, int parent_index, int input_index, const LeafPredicate& is_leaf);
+  void EmitRow(int node_index, Row row, const Firing* firing, RowCollector& output);
+  void EmitWatermark(int node_index, int64_t watermark, RowCollector& output);
+
+  std::vector<Node> nodes_;  // In pre-order, so the root is first.
+  std::vector<LogicalNodePtr> leaves_;
+  std::vector<int> leaf_node_indexes_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,36 @@
+#include "reference/row_operator.h"
+
+#include "reference/operator_factories.h"
+
+namespace lockstep {
+namespace {
+
+std::unique_ptr<RowOperator> CreateAggregateRowOperator(const LogicalNodePtr& node) {
+  const auto& aggregate = std::get<WindowAggregateNode>(node->operation);
+  const WindowKind kind = aggregate.window.spec.kind;
+  if (aggregate.time_column < 0 || kind == WindowKind::kTumble) return CreateSingleWindowAggregateRowOperator(node);
+  if (kind == WindowKind::kHop) return CreateHopAggregateRowOperator(node);
+  if (kind == WindowKind::kCumulate) return CreateCumulateAggregateRowOperator(node);
+  return CreateSessionAggregateRowOperator(node);
+}
+
+}  // namespace
+
+std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node) {
+  const auto& operation = node->operation;
+  if (const auto* assign = std::get_if<WindowAssignNode>(&operation)) {
+    return assign->window.kind == WindowKind::kSession ? CreateSessionAssignRowOperator(node)
+                                                       : CreateWindowAssignRowOperator(node);
+  }
+  if (std::holds_alternative<CalcNode>(operation)) return CreateCalcRowOperator(node);
+  if (std::holds_alternative<UnionNode>(operation)) return CreateUnionRowOperator();
+  if (std::holds_alternative<WindowAggregateNode>(operation)) return CreateAggregateRowOperator(node);
+  if (std::holds_alternative<WindowTopNNode>(operation)) return CreateWindowTopNRowOperator(node);
+  if (std::holds_alternative<WindowDeduplicateNode>(operation)) return CreateWindowDeduplicateRowOperator(node);
+  if (std::holds_alternative<DeduplicateNode>(operation)) return CreateDeduplicateRowOperator(node);
+  if (std::holds_alternative<WindowJoinNode>(operation)) return CreateWindowJoinRowOperator(node);
+  if (std::holds_alternative<IntervalJoinNode>(operation)) return CreateIntervalJoinRowOperator(node);
+  throw InternalError("the node '{}' has no row operator", DescribeNode(*node));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,166 @@
+// Section 3: HOP and CUMULATE aggregates, which fold each row into one slice and merge slices when a window fires.
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "reference/aggregator.h"
+#include "reference/operator_factories.h"
+#include "reference/stateful_operator.h"
+
+namespace lockstep {
+namespace {
+
+// The slices of one key, by their start.
+using Slices = std::map<int64_t, Accumulators>;
+
+// Every slice has a timer for the first unfired window that contains it.
+class SlicedAggregate : public StatefulOperator {
+ public:
+  explicit SlicedAggregate(const LogicalNodePtr& node)
+      : StatefulOperator(node), aggregate_(std::get<WindowAggregateNode>(node->operation)), aggregator_(*node) {}
+
+  int64_t GetNextFireTime() const final { return timers_.empty() ? kMaxWatermark : timers_.begin()->first.fire_time; }
+
+  void ExportState(const StateConsumer& consume) const final {
+    for (const auto& [key, slices] : slices_by_key_) {
+      for (const auto& [start, accumulators] : slices) consume(key, {Row{{start}, EncodeAccumulators(accumulators)}});
+    }
+  }
+
+  void ImportState(const Row& key, const Value& value) final {
+    const Row& fields = value.Get<Row>();
+    FindOrCreateSlice(key, fields[0].Get<int64_t>()) = DecodeAccumulators(fields[1]);
+  }
+
+ protected:
+  // Returns the start of the slice into which a row with `local_time` is folded.
+  virtual int64_t GetSliceStart(int64_t local_time) const = 0;
+
+  // Returns the last window that contains `local_time`. It ends at or before that time if there is none.
+  virtual Window GetLastWindow(int64_t local_time) const = 0;
+
+  // Returns the result of `window`, removes the slices that no later window needs, and sets the next window's timer.
+  virtual Row FireWindow(const Window& window, const Row& key, Slices& slices) = 0;
+
+  void SetTimer(const Window& window, const Row& key) { timers_[window].insert(key); }
+  const WindowSpec& spec() const { return aggregate_.window.spec; }
+  const Aggregator& aggregator() const { return aggregator_; }
+
+ private:
+  void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) final {
+    const int64_t local_time = GetLocalTime(spec(), row[aggregate_.time_column]);
+    const Window last_window = GetLastWindow(local_time);
+    if (last_window.end <= local_time) return;  // Between two windows of a HOP whose slide exceeds its size.
+    if (last_window.HasFired(watermark())) return collector.ReportLateRow();
+    aggregator_.Fold(row, FindOrCreateSlice(SelectColumns(row, aggregate_.key_columns), GetSliceStart(local_time)));
+  }
+
+  Accumulators& FindOrCreateSlice(const Row& key, int64_t start) {
+    const auto [slice, is_new] = slices_by_key_[key].try_emplace(start);
+    if (is_new) {
+      const std::vector<Window> windows = AssignWindows(spec(), start);
+      const auto unfired =
+          std::ranges::find_if(windows, [&](const Window& window) { return !window.HasFired(watermark()); });
+      LOCKSTEP_CHECK(unfired != windows.end(), "every window of the slice at {} has fired", start);
+      SetTimer(*unfired, key);
+    }
+    return slice->second;
+  }
+
+  void FireTimers(RowCollector& collector) final {
+    while (!timers_.empty() && timers_.begin()->first.HasFired(watermark())) {
+      const auto timer = timers_.extract(timers_.begin());
+      for (const Row& key : timer.mapped()) {
+        const auto entry = slices_by_key_.find(key);
+        LOCKSTEP_CHECK(entry != slices_by_key_.end(), "the window that ends at {} has no slice", timer.key().end);
+        EmitResults(timer.key(), key, {FireWindow(timer.key(), key, entry->second)}, collector);
+        if (entry->second.empty()) slices_by_key_.erase(entry);
+      }
+    }
+  }
+
+  const WindowAggregateNode& aggregate_;
+  Aggregator aggregator_;
+  std::map<Row, Slices, KeyLess> slices_by_key_;
+  std::map<Window, std::set<Row, KeyLess>> timers_;
+};
+
+class HopAggregate final : public SlicedAggregate {
+ public:
+  using SlicedAggregate::SlicedAggregate;
+
+ private:
+  int64_t GetSliceStart(int64_t local_time) const override {
+    return AlignDown(local_time, std::gcd(spec().size, spec().step), spec().offset);
+  }
+
+  Window GetLastWindow(int64_t local_time) const override {
+    const int64_t start = AlignDown(local_time, spec().step, spec().offset);
+    return MakeWindow(spec(), start, start + spec().size);
+  }
+
+  Row FireWindow(const Window& window, const Row& key, Slices& slices) override {
+    std::vector<const Accumulators*> merge_order;
+    for (auto slice = slices.lower_bound(window.start); slice != slices.end() && slice->first < window.end; ++slice) {
+      merge_order.push_back(&slice->second);
+    }
+    // The table function merges from newest to oldest, and the legacy syntax from oldest to newest.
+    if (!spec().is_legacy) std::ranges::reverse(merge_order);
+    Accumulators merged;
+    for (const Accumulators* slice : merge_order) aggregator().Merge(*slice, merged);
+
+    const Window next_window = MakeWindow(spec(), window.start + spec().step, window.end + spec().step);
+    slices.erase(slices.begin(), slices.lower_bound(next_window.start));
+    if (!slices.empty() && slices.begin()->first < next_window.end) SetTimer(next_window, key);
+    return aggregator().ComputeResult(window, key, merged);
+  }
+};
+
+// The first slice of a period is its running accumulator.
+class CumulateAggregate final : public SlicedAggregate {
+ public:
+  using SlicedAggregate::SlicedAggregate;
+
+ private:
+  int64_t GetSliceStart(int64_t local_time) const override {
+    const int64_t period_start = AlignDown(local_time, spec().size, spec().offset);
+    const int64_t step_start = AlignDown(local_time, spec().step, spec().offset);
+    const bool has_step_fired = MakeWindow(spec(), period_start, step_start + spec().step).HasFired(watermark());
+    return has_step_fired ? period_start : step_start;
+  }
+
+  Window GetLastWindow(int64_t local_time) const override {
+    const int64_t start = AlignDown(local_time, spec().size, spec().offset);
+    return MakeWindow(spec(), start, start + spec().size);
+  }
+
+  Row FireWindow(const Window& window, const Row& key, Slices& slices) override {
+    Accumulators& running = slices[window.start];
+    const auto step = slices.find(window.end - spec().step);
+    if (step != slices.end() && step->first != window.start) {
+      aggregator().Merge(step->second, running);
+      slices.erase(step);
+    }
+    Row result = aggregator().ComputeResult(window, key, running);
+    if (window.end < window.start + spec().size) {
+      SetTimer(MakeWindow(spec(), window.start, window.end + spec().step), key);
+    } else {
+      slices.erase(window.start);
+    }
+    return result;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<RowOperator> CreateHopAggregateRowOperator(const LogicalNodePtr& node) {
+  return std::make_unique<HopAggregate>(node);
+}
+
+std::unique_ptr<RowOperator> CreateCumulateAggregateRowOperator(const LogicalNodePtr& node) {
+  return std::make_unique<CumulateAggregate>(node);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "reference/row_operator.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+// The base of the operators that Flink runs behind a shuffle by key. It keeps the watermark, and applies the one effect
+// that the shuffle has on values: timestamps of precision 3 or less lose their sub-millisecond digits (section 2).
+class StatefulOperator : public RowOperator {
+ public:
+  using StateConsumer = std::function<void(const Row& key, const Value& value)>;
+
+  explicit StatefulOperator(LogicalNodePtr node) : node_(std::move(node)) {}
+
+  void ProcessRow(int input_index, const Row& row, RowCollector& collector) final;
+  void ProcessWatermark(int64_t watermark, RowCollector& collector) final;
+
+ protected:
+  virtual void AddRow(int input_index, const Row& row, RowCollector& collector) = 0;
+
+  // Emits everything that is due at watermark().
+  virtual void FireTimers(RowCollector& collector) = 0;
+
+  const LogicalNode& node() const { return *node_; }
+  int64_t watermark() const { return watermark_; }
+
+ private:
+  LogicalNodePtr node_;
+  int64_t watermark_ = kMinWatermark;
+};
+
+Row SelectColumns(const Row& row, std::span<const int> columns);
+
+// Returns the milliseconds of a timestamp. Flink's operators read a NULL as 0 where they do not check for it.
+int64_t GetMillisOrZero(const Value& timestamp);
+
+}  // namespace lockstep

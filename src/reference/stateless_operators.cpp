@@ -1,0 +1,82 @@
+#include <utility>
+
+#include "expression/row_evaluator.h"
+#include "reference/operator_factories.h"
+#include "reference/window.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+class StatelessOperator : public RowOperator {
+ public:
+  void ProcessWatermark(int64_t /*watermark*/, RowCollector& /*collector*/) final {}
+  int64_t GetNextFireTime() const final { return kMaxWatermark; }
+  void ExportState(const std::function<void(const Row&, const Value&)>& /*consume*/) const final {}
+  void ImportState(const Row& /*key*/, const Value& /*value*/) final {
+    throw InternalError("a stateless operator received state");
+  }
+};
+
+class CalcOperator final : public StatelessOperator {
+ public:
+  explicit CalcOperator(const CalcNode& calc) {
+    if (calc.filter) filter_ = CompileRowEvaluator(calc.filter);
+    for (const ExpressionPtr& projection : calc.projections) projections_.push_back(CompileRowEvaluator(projection));
+  }
+
+  void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
+    if (filter_) {
+      const Value condition = filter_(row);
+      if (condition.IsNull() || !condition.Get<bool>()) return;
+    }
+    Row result;
+    result.reserve(projections_.size());
+    for (const RowEvaluator& projection : projections_) result.push_back(projection(row));
+    collector.Emit(std::move(result), nullptr);
+  }
+
+ private:
+  RowEvaluator filter_;
+  std::vector<RowEvaluator> projections_;
+};
+
+class UnionOperator final : public StatelessOperator {
+ public:
+  void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
+    collector.Emit(row, nullptr);
+  }
+};
+
+// Section 2: TUMBLE, HOP or CUMULATE as a table function.
+class WindowAssignOperator final : public StatelessOperator {
+ public:
+  explicit WindowAssignOperator(WindowAssignNode assign) : assign_(std::move(assign)) {}
+
+  void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
+    const Value& event_time = row[assign_.time_column];
+    if (event_time.IsNull()) return;
+    for (const Window& window : AssignWindows(assign_.window, GetLocalTime(assign_.window, event_time))) {
+      Row result = row;
+      AppendWindowColumns(assign_.window, window, result);
+      collector.Emit(std::move(result), nullptr);
+    }
+  }
+
+ private:
+  WindowAssignNode assign_;
+};
+
+}  // namespace
+
+std::unique_ptr<RowOperator> CreateCalcRowOperator(const LogicalNodePtr& node) {
+  return std::make_unique<CalcOperator>(std::get<CalcNode>(node->operation));
+}
+
+std::unique_ptr<RowOperator> CreateUnionRowOperator() { return std::make_unique<UnionOperator>(); }
+
+std::unique_ptr<RowOperator> CreateWindowAssignRowOperator(const LogicalNodePtr& node) {
+  return std::make_unique<WindowAssignOperator>(std::get<WindowAssignNode>(node->operation));
+}
+
+}  // namespace lockstep
