@@ -20,6 +20,8 @@ struct PartitionState {
   int64_t position = 0;  // Rows at lower positions have taken effect.
   int64_t watermark = kMinWatermark;
   bool is_finished = false;
+  // The row just before `position` raised the watermark, and later rows may still show that it is an outlier.
+  bool is_watermark_provisional = false;
   // Totals since the job began.
   uint64_t row_count = 0;
   uint64_t malformed_record_count = 0;
