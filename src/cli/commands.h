@@ -4,4 +4,9 @@
 
 // Each function adds one subcommand. Its callback throws PlanError for exit status 2, JobError for 3, or
 // CLI::RuntimeError for any other status.
-namespace lockstep {}  // namespace lockstep
+namespace lockstep {
+
+void AddDiffCommand(CLI::App& app);
+void AddReferenceCommand(CLI::App& app);
+
+}  // namespace lockstep

@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   CLI::App app("Runs Flink SQL window queries with exactly the reference engine's answers.", "lockstep");
   app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);
   app.require_subcommand(1);
+  lockstep::AddDiffCommand(app);
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,130 @@
+#include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <memory>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/job_file.h"
+#include "reference/driver/output_writer.h"
+#include "reference/driver/override_text.h"
+#include "reference/driver/reference_engine.h"
+
+namespace lockstep {
+namespace {
+
+// Every thread decodes the whole input, so more threads cost more CPU time.
+constexpr int kMaxDefaultThreadCount = 8;
+
+struct ReferenceArguments {
+  std::filesystem::path job_path;
+  std::filesystem::path report_path;
+  std::filesystem::path override_path;
+  std::filesystem::path output_directory;
+  std::vector<std::string> sink_names;
+  int thread_count = std::clamp<int>(std::thread::hardware_concurrency(), 1, kMaxDefaultThreadCount);
+  bool ends_at_stop = false;
+};
+
+std::vector<int> SelectQueries(const LogicalPlan& plan, const std::vector<std::string>& sink_names) {
+  for (const std::string& name : sink_names) {
+    if (std::ranges::none_of(plan.queries, [&](const Query& query) { return query.sink->name == name; })) {
+      throw PlanError("--sink: no query of the job writes to `{}`", name);
+    }
+  }
+  std::vector<int> query_indexes;
+  for (int index = 0; index < std::ssize(plan.queries); ++index) {
+    if (sink_names.empty() || std::ranges::count(sink_names, plan.queries[index].sink->name) > 0) {
+      query_indexes.push_back(index);
+    }
+  }
+  return query_indexes;
+}
+
+std::unique_ptr<OutputWriter> CreateWriter(const JobFile& job, const TableDefinition& table,
+                                           const std::filesystem::path& output_directory) {
+  const Sink& sink = *job.connectors.sinks.at(table.table_index);
+  if (output_directory.empty()) return CreatePublishingWriter(sink);
+  if (table.name.starts_with('.') || table.name.starts_with('_') || table.name.find('/') != std::string::npos) {
+    throw PlanError("--output-directory: the sink name `{}` cannot name a visible directory", table.name);
+  }
+  return CreateDirectoryWriter(sink, output_directory / table.name);
+}
+
+nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result) {
+  nlohmann::json report = {{"input_events", result.input_row_count},
+                           {"malformed_records", result.malformed_record_count},
+                           {"outliers", nlohmann::json::array()}};
+  for (const WatermarkOverride& outlier : result.outliers) report["outliers"].push_back(EncodeOverride(plan, outlier));
+  int64_t output_row_count = 0;
+  int64_t late_row_count = 0;
+  for (const auto& [query_index, query] : result.queries) {
+    output_row_count += query.output_row_count;
+    late_row_count += query.late_row_count;
+    report["queries"].push_back({{"sink", plan.queries[query_index].sink->name},
+                                 {"mode", "reference"},
+                                 {"output_rows", query.output_row_count},
+                                 {"late_rows", query.late_row_count}});
+  }
+  report["output_rows"] = output_row_count;
+  report["late_rows"] = late_row_count;
+  return report;
+}
+
+void RunReferenceCommand(const ReferenceArguments& arguments) {
+  const JobFile job = LoadJobFile(arguments.job_path);
+  ReferenceOptions options{.query_indexes = SelectQueries(job.plan, arguments.sink_names),
+                           .ends_at_stop = arguments.ends_at_stop,
+                           .thread_count = arguments.thread_count};
+  if (!arguments.override_path.empty()) options.overrides = ReadOverrideFile(job.plan, arguments.override_path);
+
+  const auto get_sink = [&](int query_index) { return job.plan.queries[query_index].sink; };
+  std::map<TablePtr, std::unique_ptr<OutputWriter>> writers;
+  for (const int query_index : options.query_indexes) {
+    std::unique_ptr<OutputWriter>& writer = writers[get_sink(query_index)];
+    if (!writer) writer = CreateWriter(job, *get_sink(query_index), arguments.output_directory);
+  }
+  const ReferenceResult result =
+      RunReference(job.plan, job.connectors, std::move(options), [&](int query_index, std::string staged_bytes) {
+        writers.at(get_sink(query_index))->Write(std::move(staged_bytes));
+      });
+  for (const auto& [sink, writer] : writers) {
+    int64_t watermark = kMaxWatermark;
+    for (const auto& [query_index, query] : result.queries) {
+      if (get_sink(query_index) == sink) watermark = std::min(watermark, query.watermark);
+    }
+    writer->Finish(watermark);
+  }
+
+  const nlohmann::json report = MakeReport(job.plan, result);
+  spdlog::info("finished: {} input events, {} output rows, {} late rows, {} timestamp outliers", result.input_row_count,
+               report["output_rows"].get<int64_t>(), report["late_rows"].get<int64_t>(), result.outliers.size());
+  if (!arguments.report_path.empty() && !(std::ofstream(arguments.report_path) << report.dump(2) << std::endl)) {
+    throw JobError("cannot write the report to '{}'", arguments.report_path.string());
+  }
+}
+
+}  // namespace
+
+void AddReferenceCommand(CLI::App& app) {
+  auto arguments = std::make_shared<ReferenceArguments>();
+  CLI::App* command = app.add_subcommand("reference", "Run a job on the reference engine, without checkpoints");
+  command->add_option("job", arguments->job_path, "The job's SQL file")->required();
+  command->add_option("--sink", arguments->sink_names, "Run only the queries that write to this sink; repeatable")
+      ->allow_extra_args(false);
+  command->add_option("--output-directory", arguments->output_directory,
+                      "Write each sink's rows as lines under DIRECTORY/SINK instead of to the sink");
+  command->add_option("--overrides", arguments->override_path,
+                      "Replay the watermark overrides in this JSON lines file");
+  command->add_flag("--end-input", arguments->ends_at_stop,
+                    "Fire every window once an unbounded table has been read up to its current end");
+  command->add_option("--parallelism", arguments->thread_count, "Threads among which the queries are divided")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command->add_option("--report", arguments->report_path, "Write row counts and timestamp outliers to this JSON file");
+  command->callback([arguments] { RunReferenceCommand(*arguments); });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,129 @@
+#include "reference/driver/partition_cursor.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <utility>
+
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kChunkBytes = size_t{64} << 10;
+constexpr size_t kSessionBufferBytes = size_t{64} << 20;
+
+}  // namespace
+
+// Reads a partition from its start, and waits where PartitionReader reports kPending.
+class BlockingReader {
+ public:
+  BlockingReader(SourceSession& session, int partition_index, const PartitionInfo& partition)
+      : reader_(session.OpenPartition(partition_index, partition, {}, [this] { NotifyReadable(); })) {}
+
+  ReadResult Read() {
+    while (true) {
+      ReadResult result = reader_->Read(kChunkBytes);
+      if (result.status != ReadStatus::kPending) return result;
+      std::unique_lock lock(mutex_);
+      readable_.wait(lock, [&] { return std::exchange(is_readable_, false); });
+    }
+  }
+
+ private:
+  void NotifyReadable() {
+    const std::lock_guard lock(mutex_);
+    is_readable_ = true;
+    readable_.notify_one();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable readable_;
+  bool is_readable_ = false;
+  std::unique_ptr<PartitionReader> reader_;
+};
+
+namespace {
+
+int64_t FindEndOffset(BlockingReader& reader) {
+  for (int64_t next_offset = 0;;) {
+    const ReadResult result = reader.Read();
+    if (result.status != ReadStatus::kData) return next_offset;
+    next_offset = result.chunk->next_offset;
+    if (result.unread_record_count >= 0) return next_offset + result.unread_record_count;
+  }
+}
+
+}  // namespace
+
+TableInput ListTableInput(const Source& source) {
+  TableInput input{.partitions = source.ListPartitions({})};
+  if (source.IsBounded()) return input;
+  const std::unique_ptr<SourceSession> session = source.OpenSession(kSessionBufferBytes);
+  // All readers are open at once, so that their first fetches overlap.
+  std::vector<std::unique_ptr<BlockingReader>> readers;
+  for (const PartitionInfo& partition : input.partitions) {
+    readers.push_back(std::make_unique<BlockingReader>(*session, readers.size(), partition));
+  }
+  for (std::unique_ptr<BlockingReader>& reader : readers) {
+    input.stop_positions.push_back(MakePosition(FindEndOffset(*reader)));
+    reader.reset();
+  }
+  return input;
+}
+
+int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field) {
+  const auto index = static_cast<int>(std::ranges::find(fields, field) - fields.begin());
+  if (index == std::ssize(fields)) fields.push_back(field);
+  return index;
+}
+
+TableReader::TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields)
+    : session_(source.OpenSession(kSessionBufferBytes)) {
+  if (table.watermark) {
+    watermark_ = CompileRowEvaluator(ReplaceColumns(table.watermark, [&](const Expression& column) {
+      return MakeColumnReference(FindOrAppendField(fields, {column.column_index}), column.type);
+    }));
+  }
+  decoder_ = source.CreateDecoder(fields, DecodeMode::kPlain);
+}
+
+std::optional<int64_t> TableReader::ComputeWatermark(const Row& row) const {
+  if (!watermark_) return std::nullopt;
+  const Value value = watermark_(row);
+  return value.IsNull() ? std::nullopt : std::optional(value.Get<Timestamp>().millis);
+}
+
+PartitionCursor::PartitionCursor(TableReader& table, const TableInput& input, int partition_index)
+    : table_(table), stop_position_(input.GetStopPosition(partition_index)) {
+  if (stop_position_ == 0) return;
+  reader_ = std::make_unique<BlockingReader>(table.session(), partition_index, input.partitions[partition_index]);
+}
+
+PartitionCursor::~PartitionCursor() = default;
+
+std::optional<int64_t> PartitionCursor::PeekPosition() {
+  while (next_row_ == rows_.row_count && reader_) ReadChunk();
+  if (next_row_ == rows_.row_count) return std::nullopt;
+  const int64_t position = rows_.order.positions->data<int64_t>()[next_row_];
+  return position < stop_position_ ? std::optional(position) : std::nullopt;
+}
+
+void PartitionCursor::ReadChunk() {
+  const ReadResult result = reader_->Read();
+  if (result.status != ReadStatus::kData) {
+    has_ended_ = result.status == ReadStatus::kFinished;
+    reader_.reset();
+    return;
+  }
+  // A malformed record beyond the stop position must not fail the job, so it is not decoded.
+  std::vector<Record>& records = result.chunk->records;
+  while (!records.empty() && MakePosition(records.back().offset) >= stop_position_) records.pop_back();
+  DecodedRows decoded = table_.decoder().Decode(*result.chunk);
+  rows_ = std::move(decoded.rows);
+  next_row_ = 0;
+  malformed_record_count_ += std::ssize(decoded.malformed_records);
+  if (MakePosition(result.chunk->next_offset) >= stop_position_) reader_.reset();
+}
+
+}  // namespace lockstep

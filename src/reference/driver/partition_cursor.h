@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "connectors/source.h"
+#include "expression/row_evaluator.h"
+
+namespace lockstep {
+
+inline constexpr int64_t kNoStopPosition = std::numeric_limits<int64_t>::max();
+
+// The partitions of a table that the reference reads.
+struct TableInput {
+  std::vector<PartitionInfo> partitions;
+  // By partition index, or empty for none: rows at or after this position are not read.
+  std::vector<int64_t> stop_positions;
+
+  int64_t GetStopPosition(int partition_index) const {
+    return stop_positions.empty() ? kNoStopPosition : stop_positions[partition_index];
+  }
+};
+
+// Lists a table's partitions. Those of an unbounded table stop where they end now. Blocks.
+TableInput ListTableInput(const Source& source);
+
+// Decodes some fields of one table and evaluates its WATERMARK expression. Not thread-safe.
+class TableReader {
+ public:
+  // Rows have `fields`, followed by any other columns that the WATERMARK expression needs.
+  TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields);
+
+  // Returns nothing if the table has no WATERMARK or its expression is NULL.
+  std::optional<int64_t> ComputeWatermark(const Row& row) const;
+
+  SourceSession& session() { return *session_; }
+  ChunkDecoder& decoder() { return *decoder_; }
+
+ private:
+  RowEvaluator watermark_;
+  std::unique_ptr<SourceSession> session_;
+  std::unique_ptr<ChunkDecoder> decoder_;
+};
+
+// Reads the rows of one partition in order, holding one small chunk. Calls block. `table` must outlive it.
+class PartitionCursor {
+ public:
+  PartitionCursor(TableReader& table, const TableInput& input, int partition_index);
+  ~PartitionCursor();
+
+  // Returns the position of the next row, or nothing if the partition has ended or reached its stop position.
+  std::optional<int64_t> PeekPosition();
+
+  // Requires that PeekPosition has returned a position.
+  Row TakeRow() { return rows_.GetRow(next_row_++); }
+
+  // Once PeekPosition has returned nothing: whether the partition has ended, as opposed to stopped.
+  bool HasEnded() const { return has_ended_; }
+
+  int64_t malformed_record_count() const { return malformed_record_count_; }
+
+ private:
+  void ReadChunk();
+
+  TableReader& table_;
+  int64_t stop_position_;
+  std::unique_ptr<class BlockingReader> reader_;  // nullptr once there is nothing more to read.
+  Batch rows_;
+  size_t next_row_ = 0;
+  bool has_ended_ = false;
+  int64_t malformed_record_count_ = 0;
+};
+
+// Returns the index of `field` in `fields`, to which it is appended if absent.
+int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field);
+
+}  // namespace lockstep

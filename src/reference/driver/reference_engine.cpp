@@ -1,0 +1,121 @@
+#include "reference/driver/reference_engine.h"
+
+#include <algorithm>
+#include <future>
+#include <numeric>
+#include <set>
+#include <tuple>
+
+#include "reference/driver/outliers.h"
+#include "reference/driver/query_group.h"
+
+namespace lockstep {
+namespace {
+
+// Returns function(thread index, stop token) for each thread. Thread 0 is the caller. A failure stops the others.
+template <typename Function>
+auto RunOnThreads(int thread_count, const Function& function) {
+  std::stop_source stop_source;
+  const auto run_thread = [&](int thread_index) {
+    try {
+      return function(thread_index, stop_source.get_token());
+    } catch (...) {
+      stop_source.request_stop();
+      throw;
+    }
+  };
+  std::vector<std::future<decltype(run_thread(0))>> futures;
+  for (int index = 0; index < thread_count; ++index) {
+    futures.push_back(std::async(index == 0 ? std::launch::deferred : std::launch::async, run_thread, index));
+  }
+  std::vector<decltype(run_thread(0))> results;
+  results.reserve(futures.size());
+  for (auto& future : futures) results.push_back(future.get());
+  return results;
+}
+
+void CollectTableIndexes(const LogicalNode& node, std::set<int>& table_indexes) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation)) table_indexes.insert(scan->table->table_index);
+  for (const LogicalNodePtr& input : node.inputs) CollectTableIndexes(*input, table_indexes);
+}
+
+OverridesByPartition GroupOverrides(std::vector<WatermarkOverride> overrides) {
+  std::ranges::sort(overrides, {},
+                    [](const WatermarkOverride& entry) { return std::tuple(entry.position, entry.watermark); });
+  OverridesByPartition groups;
+  for (const WatermarkOverride& entry : overrides) groups[entry.partition_id].push_back(entry);
+  return groups;
+}
+
+void AppendTableOutliers(const ReferenceJob& job, int table_index, std::vector<WatermarkOverride>& outliers) {
+  const TableDefinition& table = *job.plan.tables[table_index];
+  const Source& source = *job.connectors.sources.at(table_index);
+  const TableInput& input = job.options.inputs.at(table_index);
+  const int64_t threshold_ms = source.GetWatermarkOptions().outlier_threshold_ms;
+  const auto partition_count = static_cast<int>(input.partitions.size());
+  if (!table.watermark || !source.HasDeterministicOutliers() || threshold_ms == 0 || partition_count < 2) return;
+
+  const int thread_count = std::min(job.options.thread_count, partition_count);
+  const auto find_outliers = [&](int thread_index, const std::stop_token& stop_token) {
+    TableReader reader(table, source, {});
+    std::vector<WatermarkOverride> found;
+    for (int index = thread_index; index < partition_count && !stop_token.stop_requested(); index += thread_count) {
+      const int64_t id = MakePartitionId(table_index, index);
+      PartitionCursor cursor(reader, input, index);
+      const auto given = job.overrides.contains(id) ? job.overrides.at(id) : std::vector<WatermarkOverride>();
+      std::ranges::copy(FindOutliers(reader, cursor, id, threshold_ms, given), std::back_inserter(found));
+    }
+    return found;
+  };
+  for (const auto& found : RunOnThreads(thread_count, find_outliers)) {
+    outliers.insert(outliers.end(), found.begin(), found.end());
+  }
+}
+
+void RunQueries(const ReferenceJob& job, ReferenceResult& result) {
+  const std::vector<int>& query_indexes = job.options.query_indexes;
+  const int thread_count = std::min<int>(job.options.thread_count, std::ssize(query_indexes));
+  const auto run_group = [&](int thread_index, const std::stop_token& stop_token) {
+    std::vector<int> group;
+    for (size_t index = thread_index; index < query_indexes.size(); index += thread_count) {
+      group.push_back(query_indexes[index]);
+    }
+    return RunQueryGroup(job, group, stop_token);
+  };
+  std::map<int, TableCounts> tables;
+  for (QueryGroupResult& group_result : RunOnThreads(thread_count, run_group)) {
+    result.queries.merge(group_result.queries);
+    tables.merge(group_result.tables);
+  }
+  for (const auto& [table_index, counts] : tables) {
+    result.input_row_count += counts.row_count;
+    result.malformed_record_count += counts.malformed_record_count;
+  }
+}
+
+}  // namespace
+
+ReferenceResult RunReference(const LogicalPlan& plan, const JobConnectors& connectors, ReferenceOptions options,
+                             const StagedOutputConsumer& consume) {
+  if (options.query_indexes.empty()) {
+    options.query_indexes.resize(plan.queries.size());
+    std::iota(options.query_indexes.begin(), options.query_indexes.end(), 0);
+  }
+  std::set<int> table_indexes;
+  for (const int query_index : options.query_indexes)
+    CollectTableIndexes(*plan.queries[query_index].root, table_indexes);
+  for (const int index : table_indexes) {
+    if (!options.inputs.contains(index)) options.inputs[index] = ListTableInput(*connectors.sources.at(index));
+  }
+
+  ReferenceJob job{plan, connectors, options, GroupOverrides(options.overrides), consume};
+  ReferenceResult result;
+  for (const int table_index : table_indexes) AppendTableOutliers(job, table_index, result.outliers);
+  std::ranges::sort(result.outliers);
+  options.overrides.insert(options.overrides.end(), result.outliers.begin(), result.outliers.end());
+  job.overrides = GroupOverrides(options.overrides);
+  RunQueries(job, result);
+  return result;
+}
+
+}  // namespace lockstep

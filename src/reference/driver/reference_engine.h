@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "connectors/connector.h"
+#include "reference/driver/partition_cursor.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+struct ReferenceOptions {
+  std::vector<int> query_indexes;  // The queries to run; empty for all.
+  // Replayed in addition to the outlier rule, which applies to sources with deterministic outliers.
+  std::vector<WatermarkOverride> overrides;
+  std::map<int, TableInput> inputs;  // By table index. ListTableInput supplies the missing ones.
+  // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
+  bool ends_at_stop = false;
+  // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
+  int thread_count = 1;
+};
+
+struct ReferenceQueryResult {
+  int64_t output_row_count = 0;
+  int64_t late_row_count = 0;
+  int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
+};
+
+struct ReferenceResult {
+  int64_t input_row_count = 0;
+  int64_t malformed_record_count = 0;
+  std::vector<WatermarkOverride> outliers;      // Those that the rule found.
+  std::map<int, ReferenceQueryResult> queries;  // By query index.
+};
+
+// Receives a query's rows as its sink stages them (Sink::ReadStaged). Calls for different queries may be concurrent.
+using StagedOutputConsumer = std::function<void(int query_index, std::string staged_bytes)>;
+
+// Runs queries on the reference operators, one record at a time in canonical order, until the input ends or stops.
+// It holds one chunk per partition besides the operators' state. Blocks. Throws JobError or TransientError.
+ReferenceResult RunReference(const LogicalPlan& plan, const JobConnectors& connectors, ReferenceOptions options,
+                             const StagedOutputConsumer& consume);
+
+}  // namespace lockstep

@@ -1,0 +1,21 @@
+"""Fixtures shared by the end-to-end tests."""
+
+import os
+import shutil
+
+import pytest
+from lockstep_command import BINARY
+
+
+@pytest.fixture(scope="session", autouse=True)
+def require_binary():
+    if not BINARY.is_file():
+        pytest.exit(f"{BINARY} does not exist: run make, or set LOCKSTEP_BINARY", returncode=1)
+
+
+@pytest.fixture(scope="session")
+def require_micromamba():
+    """Skips a test that needs a server from conda-forge if micromamba is missing, and fails it in CI."""
+    if shutil.which("micromamba") is None:
+        report_problem = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        report_problem("micromamba is not installed")

@@ -1,0 +1,51 @@
+"""Every recorded case gives Flink's output, or its kind of error, on both engines."""
+
+import json
+
+import pytest
+from lockstep_command import REFUSED_STATUS, prepare_job, read_committed_rows, run_lockstep
+from recorded_cases import CASES, get_expected_status, read_expected_rows
+
+RUN_OPTIONS = {
+    "default": ["--parallelism", 1],
+    "threads_3_batch_1": ["--parallelism", 3, "--batch-size", 1],
+    "threads_8_batch_7": ["--parallelism", 8, "--batch-size", 7],
+    "reference_operators": ["--parallelism", 3, "--batch-size", 7, "--operators", "reference"],
+}
+
+# `run` takes its overrides from its own decisions, so it cannot replay those of a case.
+CASES_WITHOUT_OVERRIDES = [case for case in CASES if not (case / "overrides.jsonl").exists()]
+
+
+def check_case(case, directory, *arguments):
+    """Runs the case with a command and its options, and returns the report if the job succeeds."""
+    prepare_job(case, directory)
+    expected_status = get_expected_status(case)
+    result = run_lockstep(directory, *arguments, "job.sql", "--report", "report.json", expected_status=expected_status)
+    if expected_status != 0:
+        assert "internal error" not in result.stderr
+        assert expected_status != REFUSED_STATUS or not (directory / "output").exists()
+        return None
+    expected_rows = read_expected_rows(case)
+    assert read_committed_rows(directory / "output") == expected_rows
+    report = json.loads((directory / "report.json").read_text())
+    assert report["output_rows"] <= sum(map(len, expected_rows.values()))  # A CSV row may span several lines.
+    return report
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
+def test_reference_matches_flink(case, tmp_path):
+    options = [] if case in CASES_WITHOUT_OVERRIDES else ["--overrides", case / "overrides.jsonl"]
+    report = check_case(case, tmp_path, "reference", *options)
+    outlier_file = case / "outliers.jsonl"
+    if report is not None:
+        expected_outliers = outlier_file.read_text().splitlines() if outlier_file.exists() else []
+        assert report["outliers"] == [json.loads(line) for line in expected_outliers]
+
+
+@pytest.mark.parametrize("options", RUN_OPTIONS.values(), ids=RUN_OPTIONS.keys())
+@pytest.mark.parametrize("case", CASES_WITHOUT_OVERRIDES, ids=lambda case: case.name)
+def test_run_matches_flink(case, options, tmp_path):
+    report = check_case(case, tmp_path, "run", *options)
+    if report is not None and "reference" in options:
+        assert {query["mode"] for query in report["queries"]} == {"reference"}
