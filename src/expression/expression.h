@@ -11,6 +11,7 @@
 
 namespace lockstep {
 
+class Kernel;
 struct Expression;
 using ExpressionPtr = std::shared_ptr<const Expression>;
 
@@ -25,9 +26,17 @@ struct Expression {
   std::string function_name;
   std::vector<ExpressionPtr> arguments;
   TimeZone time_zone;  // The job's zone, for calls that depend on it.
+
+  // Computes a call from the values of all its arguments. It is nullptr for AND, OR and CASE, which skip arguments.
+  std::shared_ptr<const Kernel> kernel;
+  // Whether Flink holds a STRING result only as UTF-8 bytes. Two strings that it also holds as Java objects compare in
+  // UTF-16 order, and all others in UTF-8 order.
+  bool is_serialized = false;
+  size_t node_count = 1;
 };
 
-ExpressionPtr MakeColumnReference(int column_index, DataType type);
+// `is_serialized` is true for a column that has passed through an exchange or through state.
+ExpressionPtr MakeColumnReference(int column_index, DataType type, bool is_serialized = false);
 ExpressionPtr MakeLiteral(Value value, DataType type);
 
 // Resolves a function, inserts implicit casts and infers the result type as Flink does. Throws PlanError, without a
@@ -53,6 +62,7 @@ ExpressionPtr MakeCast(ExpressionPtr argument, const DataType& type, const TimeZ
 
 // The type to which Flink converts the branches of a CASE or a UNION ALL. Throws PlanError if there is none.
 DataType FindCommonType(const DataType& left, const DataType& right);
+DataType FindCommonType(const std::vector<ExpressionPtr>& expressions);
 
 // Whether Flink converts `source` to `target` in an INSERT without a CAST.
 bool CanCastImplicitly(const DataType& source, const DataType& target);

@@ -1,0 +1,51 @@
+#include "expression/function_registry.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/nearest_name.h"
+
+namespace lockstep {
+namespace {
+
+constexpr auto kNondeterministicFunctions = std::to_array<std::string_view>(
+    {"CURRENT_DATE", "CURRENT_ROW_TIMESTAMP", "CURRENT_TIME", "CURRENT_TIMESTAMP", "CURRENT_WATERMARK", "LOCALTIME",
+     "LOCALTIMESTAMP", "NOW", "PROCTIME", "RAND", "RAND_INTEGER", "UUID"});
+
+[[noreturn]] void RefuseFunction(const std::string& name) {
+  if (std::ranges::find(kNondeterministicFunctions, name) != kNondeterministicFunctions.end()) {
+    throw PlanError("{} is not supported: its result is not determined by the input, so a replay would differ", name);
+  }
+  std::vector<std::string> names;
+  for (const auto& [known_name, resolver] : GetFunctionRegistry()) names.push_back(known_name);
+  throw PlanError("unknown or unsupported function {}{}", name, SuggestNearestName(name, names));
+}
+
+}  // namespace
+
+const FunctionRegistry& GetFunctionRegistry() {
+  static const FunctionRegistry kRegistry = [] {
+    FunctionRegistry registry;
+    RegisterArithmeticFunctions(registry);
+    RegisterComparisonFunctions(registry);
+    RegisterDateTimeFunctions(registry);
+    RegisterDateTimeTextFunctions(registry);
+    RegisterLogicalFunctions(registry);
+    RegisterMathFunctions(registry);
+    RegisterPatternFunctions(registry);
+    RegisterStringFunctions(registry);
+    RegisterSubstringFunctions(registry);
+    return registry;
+  }();
+  return kRegistry;
+}
+
+ExpressionPtr MakeCall(const std::string& function_name, std::vector<ExpressionPtr> arguments,
+                       const TimeZone& time_zone) {
+  const auto entry = GetFunctionRegistry().find(function_name);
+  if (entry == GetFunctionRegistry().end()) RefuseFunction(function_name);
+  FunctionCall call{function_name, std::move(arguments), time_zone};
+  return entry->second(call);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,265 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "expression/function_registry.h"
+#include "expression/functions/temporal_arithmetic.h"
+#include "expression/numeric_conversion.h"
+#include "expression/utf8.h"
+
+// = <> < <= > >=, IS DISTINCT FROM, IN, GREATEST and LEAST.
+namespace lockstep {
+namespace {
+
+bool IsEquality(const FunctionCall& call) { return call.name == "=" || call.name == "<>"; }
+
+// Binds `create_function(compare)`, where `compare` is the call's operator.
+template <typename CreateFunction>
+ExpressionPtr BindComparison(const FunctionCall& call, CreateFunction create_function) {
+  const auto bind = [&](auto compare) { return call.Bind(TypeKind::kBoolean, create_function(compare)); };
+  if (call.name == "=") return bind(std::equal_to());
+  if (call.name == "<>") return bind(std::not_equal_to());
+  if (call.name == "<") return bind(std::less());
+  if (call.name == "<=") return bind(std::less_equal());
+  return call.name == ">" ? bind(std::greater()) : bind(std::greater_equal());
+}
+
+template <typename T>
+ExpressionPtr BindPlainComparison(const FunctionCall& call) {
+  return BindComparison(call, [](auto compare) { return [compare](T left, T right) { return compare(left, right); }; });
+}
+
+void SwapOperands(FunctionCall& call) {
+  std::swap(call.arguments[0], call.arguments[1]);
+  if (!IsEquality(call)) call.name[0] = call.name[0] == '<' ? '>' : '<';
+}
+
+ExpressionPtr BindExactComparison(const FunctionCall& call) {
+  const DataType left_type = ToDecimalType(call.GetType(0));
+  const DataType right_type = ToDecimalType(call.GetType(1));
+  const int scale = std::max(left_type.scale, right_type.scale);
+  const auto is_narrow = [&](size_t index) { return GetStorage(call.GetType(index)) == Storage::kInt64; };
+  if (!is_narrow(0) || !is_narrow(1)) {
+    return BindComparison(call, [&](auto compare) {
+      return [compare, left_scale = left_type.scale, right_scale = right_type.scale](Int128 left, Int128 right) {
+        return compare(CompareDecimals(left, left_scale, right, right_scale), 0);
+      };
+    });
+  }
+  if (left_type.scale == right_type.scale) return BindPlainComparison<int64_t>(call);
+  const auto left_factor = static_cast<int64_t>(GetPowerOfTen(scale - left_type.scale));
+  const auto right_factor = static_cast<int64_t>(GetPowerOfTen(scale - right_type.scale));
+  return BindComparison(call, [&](auto compare) {
+    return
+        [=](int64_t left, int64_t right) { return compare(Int128{left} * left_factor, Int128{right} * right_factor); };
+  });
+}
+
+// Flink compares a floating-point number and a DECIMAL with Double.compare, not with the IEEE 754 operators.
+ExpressionPtr BindFloatingPointDecimalComparison(const FunctionCall& call) {
+  const auto get_key = [precision = call.GetType(1).precision, scale = call.GetType(1).scale](Int128 value) {
+    return GetTotalOrderKey(ConvertDecimalToDouble(value, precision, scale));
+  };
+  if (const Value* constant = call.FindConstant(1)) {
+    return BindComparison(call, [key = get_key(constant->Get<Int128>())](auto compare) {
+      return [=](double left, int64_t /*constant*/) { return compare(GetTotalOrderKey(left), key); };
+    });
+  }
+  return BindComparison(call, [&](auto compare) {
+    return [=](double left, Int128 right) { return compare(GetTotalOrderKey(left), get_key(right)); };
+  });
+}
+
+ExpressionPtr ResolveNumericComparison(FunctionCall& call) {
+  const auto is_mixed = [&](size_t index) {
+    return call.GetType(index).IsFloatingPoint() && call.GetType(1 - index).kind == TypeKind::kDecimal;
+  };
+  if (!IsEquality(call) && (is_mixed(0) || is_mixed(1))) {
+    if (is_mixed(1)) SwapOperands(call);
+    return BindFloatingPointDecimalComparison(call);
+  }
+  // Only = and <> convert both sides. That changes an exact comparison if the common type loses fraction digits.
+  const DataType common_type = FindCommonType(call.arguments);
+  const bool loses_digits = common_type.scale < std::max(call.GetType(0).scale, call.GetType(1).scale);
+  if (common_type.IsFloatingPoint() || (IsEquality(call) && loses_digits)) call.CastArgumentsToCommonType();
+  return common_type.IsFloatingPoint() ? BindPlainComparison<double>(call) : BindExactComparison(call);
+}
+
+// Whether the order of two strings is the same in UTF-8 and UTF-16 whatever the other one is.
+bool IsOrderUnambiguous(const Expression& text) {
+  return text.kind == Expression::Kind::kLiteral && (text.literal.IsNull() || IsAscii(text.literal.Get<std::string>()));
+}
+
+// Converts STRING arguments that Flink compares in UTF-8 order to BYTES.
+void SelectStringOrder(FunctionCall& call) {
+  const auto is_serialized = [](const ExpressionPtr& argument) { return argument->is_serialized; };
+  if (call.GetType(0).kind != TypeKind::kString || std::ranges::none_of(call.arguments, is_serialized)) return;
+  if (call.size() == 2 && IsOrderUnambiguous(*call.arguments[1])) return;
+  for (size_t index = 0; index < call.size(); ++index) call.CastArgument(index, {TypeKind::kBytes});
+}
+
+ExpressionPtr ResolveStringComparison(FunctionCall& call) {
+  if (IsEquality(call)) {
+    return call.Bind(TypeKind::kBoolean, [is_negated = call.name == "<>"](StringRef left, StringRef right) {
+      return (left == right) != is_negated;
+    });
+  }
+  SelectStringOrder(call);
+  if (call.GetType(0).kind == TypeKind::kBytes) return BindPlainComparison<std::string_view>(call);
+  return BindComparison(call, [](auto compare) {
+    return [compare](std::string_view left, std::string_view right) { return compare(CompareAsUtf16(left, right), 0); };
+  });
+}
+
+// Brings two arguments that are not numbers to one kind.
+void UnifyKinds(FunctionCall& call) {
+  const DataType left = call.GetType(0);
+  const DataType right = call.GetType(1);
+  if (left.kind == right.kind) return;
+  if (left.IsTimestamp() && right.IsTimestamp()) {
+    const size_t index = left.precision > right.precision ? 1 : 0;
+    return call.CastArgument(index, IsEquality(call) ? FindCommonType(left, right) : call.GetType(1 - index));
+  }
+  for (const size_t index : {0, 1}) {
+    const DataType& other = index == 0 ? right : left;
+    const TypeKind kind = call.GetType(index).kind;
+    if ((kind == TypeKind::kString && IsTimePoint(other)) || (kind == TypeKind::kDate && other.IsTimestamp())) {
+      return call.CastArgument(index, other);
+    }
+  }
+  call.RefuseArgumentTypes();
+}
+
+ExpressionPtr ResolveComparison(FunctionCall& call) {
+  call.RequireCount(2, 2);
+  if (call.GetType(0).kind == TypeKind::kNull || call.GetType(1).kind == TypeKind::kNull) {
+    return MakeLiteral({}, {TypeKind::kBoolean});
+  }
+  if (call.IsLiteral(0) && !call.IsLiteral(1)) SwapOperands(call);
+  if (call.GetType(0).IsNumeric() && call.GetType(1).IsNumeric()) return ResolveNumericComparison(call);
+  UnifyKinds(call);
+  if (call.GetType(0).kind != call.GetType(1).kind) call.CastArgumentsToCommonType();
+  const DataType& type = call.GetType(0);
+  if (type.IsNested()) throw PlanError("comparing values of type {} is not supported", type.ToString());
+  if (type.IsTimestamp()) return BindPlainComparison<Timestamp>(call);
+  if (type.kind == TypeKind::kBoolean) return BindPlainComparison<bool>(call);
+  return GetStorage(type) == Storage::kString ? ResolveStringComparison(call) : BindPlainComparison<int64_t>(call);
+}
+
+ExpressionPtr ResolveDistinctness(FunctionCall& call) {
+  call.RequireCount(2, 2);
+  const ExpressionPtr is_equal = call.Resolve("=", call.arguments);
+  if (is_equal->kind == Expression::Kind::kLiteral && !(call.IsLiteral(0) && call.IsLiteral(1))) {
+    return call.Resolve(call.name == "IS DISTINCT FROM" ? "IS NOT NULL" : "IS NULL",
+                        {call.arguments[call.IsLiteral(0)]});
+  }
+  return VisitParameterType(call.CastArgumentsToCommonType(), [&]<typename T>() -> ExpressionPtr {
+    if constexpr (std::is_same_v<T, Row>) {
+      call.RefuseArgumentTypes();
+    } else {
+      return call.Bind(TypeKind::kBoolean,
+                       [is_negated = call.name == "IS DISTINCT FROM"](std::optional<T> left, std::optional<T> right) {
+                         return (left == right) != is_negated;
+                       });
+    }
+  });
+}
+
+// A set of constants, with a scan for a short list and a hash table for a long one.
+template <typename T>
+class ConstantSet {
+ public:
+  explicit ConstantSet(std::vector<ExpressionPtr> literals) : literals_(std::move(literals)) {
+    for (const ExpressionPtr& literal : literals_) list_.push_back(LoadArgument<T>(literal->literal));
+    if (list_.size() <= kMaxScanSize) return;
+    for (const ExpressionPtr& literal : literals_) table_.insert(LoadArgument<Key>(literal->literal));
+  }
+
+  bool Contains(const T& value) const {
+    if (table_.empty()) {
+      bool is_found = false;
+      for (const T& element : list_) is_found |= element == value;
+      return is_found;
+    }
+    if constexpr (std::is_same_v<T, StringRef>) {
+      return table_.contains(value.view());
+    } else {
+      return table_.contains(value);
+    }
+  }
+
+ private:
+  using Key = std::conditional_t<std::is_same_v<T, StringRef>, std::string_view, T>;
+  static constexpr size_t kMaxScanSize = 8;
+
+  std::vector<ExpressionPtr> literals_;  // They own the strings.
+  std::vector<T> list_;
+  absl::flat_hash_set<Key, absl::Hash<Key>, std::equal_to<>> table_;
+};
+
+// The candidates stay in the argument list, so that the text of the expression shows them.
+template <typename T>
+ExpressionPtr BindSetMembership(const FunctionCall& call) {
+  ConstantSet<T> candidates({call.arguments.begin() + 1, call.arguments.end()});
+  return call.BindKernel(CreateTypedKernel({TypeKind::kBoolean}, false, [candidates = std::move(candidates)](T value) {
+    return candidates.Contains(value);
+  }));
+}
+
+ExpressionPtr ResolveIn(FunctionCall& call) {
+  call.RequireVariadic(TypeFamily::kAny, 2);
+  const DataType& type = call.GetType(0);
+  bool is_constant_set = type.IsInteger() || type.kind == TypeKind::kString;
+  for (size_t index = 1; index < call.size(); ++index) {
+    is_constant_set &= call.FindConstant(index) != nullptr &&
+                       (type.IsInteger() ? call.GetType(index).IsInteger() : call.GetType(index) == type);
+  }
+  if (is_constant_set) return type.IsInteger() ? BindSetMembership<int64_t>(call) : BindSetMembership<StringRef>(call);
+  std::vector<ExpressionPtr> comparisons;
+  for (size_t index = 1; index < call.size(); ++index) {
+    comparisons.push_back(call.Resolve("=", {call.arguments[0], call.arguments[index]}));
+  }
+  return comparisons.size() == 1 ? comparisons[0] : call.Resolve("OR", std::move(comparisons));
+}
+
+ExpressionPtr ResolveExtremum(FunctionCall& call) {
+  call.RequireVariadic(TypeFamily::kAny, 1);
+  const DataType type = call.CastArgumentsToCommonType();
+  if (call.size() == 1) return call.arguments[0];
+  if (call.size() > 2) {
+    const ExpressionPtr first = call.Resolve(call.name, {call.arguments.begin(), call.arguments.end() - 1});
+    return call.Resolve(call.name, {first, call.arguments.back()});
+  }
+  SelectStringOrder(call);
+  call.is_serialized = call.GetType(0).kind == TypeKind::kBytes;
+  return VisitParameterType(type, [&]<typename T>() -> ExpressionPtr {
+    if constexpr (std::is_same_v<T, Row>) {
+      call.RefuseArgumentTypes();
+    } else {
+      const auto is_less = [is_utf8 = call.is_serialized](const T& left, const T& right) {
+        static_cast<void>(is_utf8);
+        if constexpr (std::is_same_v<T, StringRef>) {
+          return is_utf8 ? left.view() < right.view() : CompareAsUtf16(left.view(), right.view()) < 0;
+        } else if constexpr (std::is_same_v<T, double>) {
+          return GetTotalOrderKey(left) < GetTotalOrderKey(right);
+        } else {
+          return left < right;
+        }
+      };
+      return call.Bind(type, [is_less, is_greatest = call.name == "GREATEST"](T left, T right) {
+        return is_less(left, right) == is_greatest ? right : left;
+      });
+    }
+  });
+}
+
+}  // namespace
+
+void RegisterComparisonFunctions(FunctionRegistry& registry) {
+  for (const char* name : {"=", "<>", "<", "<=", ">", ">="}) registry[name] = ResolveComparison;
+  registry["IS DISTINCT FROM"] = registry["IS NOT DISTINCT FROM"] = ResolveDistinctness;
+  registry["IN"] = ResolveIn;
+  registry["GREATEST"] = registry["LEAST"] = ResolveExtremum;
+}
+
+}  // namespace lockstep

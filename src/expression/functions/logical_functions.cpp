@@ -1,0 +1,122 @@
+#include <algorithm>
+
+#include "expression/function_registry.h"
+
+// Three-valued logic, tests for NULL, and conditional functions.
+namespace lockstep {
+namespace {
+
+class NullTestKernel final : public Kernel {
+ public:
+  explicit NullTestKernel(bool is_negated) : Kernel({TypeKind::kBoolean}, false), is_negated_(is_negated) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override { return {arguments[0].IsNull() != is_negated_}; }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    auto result = std::make_shared<Column>(result_type(), row_count);
+    const Column& argument = *arguments[0];
+    if (argument.nulls() == nullptr || argument.size() != row_count) {
+      std::fill_n(result->mutable_data<uint8_t>(), row_count, argument.IsNull(0) != is_negated_);
+    } else {
+      std::transform(argument.nulls(), argument.nulls() + row_count, result->mutable_data<uint8_t>(),
+                     [is_negated = is_negated_](uint8_t is_null) { return is_null ^ is_negated; });
+    }
+    return result;
+  }
+
+ private:
+  bool is_negated_;
+};
+
+bool IsNegatedTest(const FunctionCall& call) { return call.name.starts_with("IS NOT "); }
+
+ExpressionPtr ResolveNullTest(FunctionCall& call) {
+  call.RequireCount(1, 1);
+  return call.BindKernel(std::make_shared<NullTestKernel>(IsNegatedTest(call)));
+}
+
+ExpressionPtr ResolveTruthTest(FunctionCall& call) {
+  call.RequireArguments({TypeFamily::kBoolean});
+  return call.Bind(TypeKind::kBoolean, [expected = call.name.ends_with("TRUE"), is_negated = IsNegatedTest(call)](
+                                           std::optional<bool> value) { return (value == expected) != is_negated; });
+}
+
+ExpressionPtr ResolveConnective(FunctionCall& call) {
+  call.RequireVariadic(TypeFamily::kBoolean, 2);
+  return call.BindControlFlow({TypeKind::kBoolean});
+}
+
+// Flink's planner moves NOT into comparisons, which changes the result for NaN.
+ExpressionPtr ResolveNot(FunctionCall& call) {
+  static const std::map<std::string, std::string> kInverseOperators = {{"<", ">="}, {"<=", ">"},   {">", "<="},
+                                                                       {">=", "<"}, {"AND", "OR"}, {"OR", "AND"}};
+  call.RequireArguments({TypeFamily::kBoolean});
+  const Expression& argument = *call.arguments[0];
+  if (argument.function_name == "NOT") return argument.arguments[0];
+  const auto inverse = kInverseOperators.find(argument.function_name);
+  if (inverse == kInverseOperators.end()) return call.Bind(TypeKind::kBoolean, [](bool value) { return !value; });
+  std::vector<ExpressionPtr> operands = argument.arguments;
+  if (!argument.kernel) {
+    for (ExpressionPtr& operand : operands) operand = call.Resolve("NOT", {operand});
+  }
+  return call.Resolve(inverse->second, std::move(operands));
+}
+
+ExpressionPtr ResolveCase(FunctionCall& call) {
+  call.RequireVariadic(TypeFamily::kAny, 2);
+  if (call.size() % 2 == 0) call.arguments.push_back(MakeLiteral({}, {}));
+  const auto is_result = [&](size_t index) { return index % 2 == 1 || index + 1 == call.size(); };
+  DataType type;
+  for (size_t index = 0; index < call.size(); ++index) {
+    if (is_result(index)) type = FindCommonType(type, call.GetType(index));
+  }
+  for (size_t index = 0; index < call.size(); ++index) {
+    is_result(index) ? call.CastArgument(index, type) : call.RequireFamily(index, TypeFamily::kBoolean);
+    call.is_serialized |= call.arguments[index]->is_serialized;
+  }
+  return call.BindControlFlow(type);
+}
+
+ExpressionPtr ResolveIf(FunctionCall& call) {
+  call.RequireArguments({TypeFamily::kBoolean, TypeFamily::kAny, TypeFamily::kAny});
+  // For temporal values Flink takes the type of the first branch instead of the common type.
+  const bool is_temporal = call.GetType(1).IsTimestamp() && call.GetType(2).IsTimestamp();
+  if (is_temporal) call.CastArgument(2, call.GetType(1));
+  return call.Resolve("CASE", call.arguments);
+}
+
+ExpressionPtr ResolveNullIf(FunctionCall& call) {
+  call.RequireCount(2, 2);
+  return call.Resolve("CASE", {call.Resolve("=", call.arguments), MakeLiteral({}, {}), call.arguments[0]});
+}
+
+// Flink evaluates every argument up to the first one that cannot be NULL.
+ExpressionPtr ResolveCoalesce(FunctionCall& call) {
+  call.RequireCount(call.name == "IFNULL" ? 2 : 1, call.name == "IFNULL" ? 2 : call.size());
+  const DataType type = call.CastArgumentsToCommonType();
+  if (call.size() == 1 || call.FindConstant(0) != nullptr) return call.arguments[0];
+  call.arguments = {call.arguments[0], call.Resolve("COALESCE", {call.arguments.begin() + 1, call.arguments.end()})};
+  call.is_serialized = call.arguments[0]->is_serialized || call.arguments[1]->is_serialized;
+  return VisitParameterType(type, [&]<typename T>() {
+    if constexpr (std::is_same_v<T, Row>) {
+      return call.Bind(type, [](const Value& first, const Value& second) { return first.IsNull() ? second : first; });
+    } else {
+      return call.Bind(type, [](std::optional<T> first, std::optional<T> second) { return first ? first : second; });
+    }
+  });
+}
+
+}  // namespace
+
+void RegisterLogicalFunctions(FunctionRegistry& registry) {
+  registry["AND"] = registry["OR"] = ResolveConnective;
+  registry["NOT"] = ResolveNot;
+  registry["IS NULL"] = registry["IS NOT NULL"] = ResolveNullTest;
+  for (const char* name : {"IS TRUE", "IS NOT TRUE", "IS FALSE", "IS NOT FALSE"}) registry[name] = ResolveTruthTest;
+  registry["CASE"] = ResolveCase;
+  registry["IF"] = ResolveIf;
+  registry["NULLIF"] = ResolveNullIf;
+  registry["COALESCE"] = registry["IFNULL"] = ResolveCoalesce;
+}
+
+}  // namespace lockstep

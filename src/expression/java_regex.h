@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+struct pcre2_real_code_8;
+
+namespace lockstep {
+
+// Rewrites a java.util.regex pattern into a PCRE2 pattern with the same matches and groups. Throws PlanError for a
+// construct that has no exact equivalent.
+std::string TranslateJavaRegex(std::string_view pattern);
+
+// A compiled regular expression with Java's syntax and semantics. Immutable, cheap to copy and thread-safe.
+class JavaRegex {
+ public:
+  // Throws PlanError if `pattern` is invalid or not supported.
+  explicit JavaRegex(std::string_view pattern);
+
+  int group_count() const { return group_count_; }
+
+  // Iterates over the matches in one text, like java.util.regex.Matcher. A thread may use one at a time.
+  class Matcher {
+   public:
+    // Both arguments must outlive the matcher.
+    Matcher(const JavaRegex& regex, std::string_view text) : regex_(regex), text_(text) {}
+
+    // Advances to the next match. Throws JobError if the search exceeds the limit on backtracking.
+    bool Find();
+
+    // Returns std::nullopt for a group that took no part in the match. Requires 0 <= index <= group_count().
+    std::optional<std::string_view> GetGroup(int64_t index) const;
+
+   private:
+    const JavaRegex& regex_;
+    std::string_view text_;
+    size_t next_offset_ = 0;
+    const size_t* offsets_ = nullptr;
+  };
+
+ private:
+  std::string pattern_;
+  std::shared_ptr<pcre2_real_code_8> code_;
+  int group_count_ = 0;
+};
+
+}  // namespace lockstep

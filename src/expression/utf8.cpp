@@ -1,0 +1,39 @@
+#include "expression/utf8.h"
+
+#include <unicode/utf8.h>
+
+namespace lockstep {
+
+void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output) {
+  for (int64_t unit = 0; unit < end && !text.empty();) {
+    const std::string_view code_point = ConsumeCodePoint(text);
+    const int64_t next_unit = unit + 1 + IsSupplementaryLeadByte(code_point.front());
+    if (next_unit > begin) output.append(unit >= begin && next_unit <= end ? code_point : "?");
+    unit = next_unit;
+  }
+}
+
+int CompareAsUtf16(std::string_view left, std::string_view right) {
+  const auto [left_byte, right_byte] = std::ranges::mismatch(left, right);
+  if (left_byte == left.end() || right_byte == right.end()) {
+    return (left_byte != left.end()) - (right_byte != right.end());
+  }
+  // The lead bytes of U+E000..U+FFFF move above those of the supplementary characters.
+  const auto get_rank = [](uint8_t byte) { return byte == 0xEE || byte == 0xEF ? byte + 0x10 : byte; };
+  return get_rank(*left_byte) - get_rank(*right_byte);
+}
+
+void AppendValidUtf8(std::string_view bytes, std::string& output) {
+  const auto* data = reinterpret_cast<const uint8_t*>(bytes.data());
+  const auto size = static_cast<int32_t>(bytes.size());
+  for (int32_t end = 0; end < size;) {
+    const int32_t begin = end;
+    UChar32 code_point = 0;
+    U8_NEXT(data, end, size, code_point);  // NOLINT(bugprone-inc-dec-in-conditions)
+    // Java replaces an encoded surrogate as one sequence, where ICU rejects each of its bytes.
+    while (data[begin] == 0xED && end < std::min(begin + 3, size) && IsContinuationByte(bytes[end])) ++end;
+    output.append(code_point < 0 ? "\uFFFD" : bytes.substr(begin, end - begin));
+  }
+}
+
+}  // namespace lockstep

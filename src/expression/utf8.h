@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+// Indexing of UTF-8 text by code points and by Java's UTF-16 code units.
+namespace lockstep {
+
+constexpr bool IsContinuationByte(char byte) { return (static_cast<uint8_t>(byte) & 0xC0) == 0x80; }
+
+// Whether `byte` starts a code point that is a surrogate pair in UTF-16.
+constexpr bool IsSupplementaryLeadByte(char byte) { return static_cast<uint8_t>(byte) >= 0xF0; }
+
+inline bool IsAscii(std::string_view text) {
+  uint8_t bits = 0;
+  for (const char byte : text) bits |= byte;
+  return bits < 0x80;
+}
+
+inline int64_t CountCodePoints(std::string_view text) {
+  return std::ssize(text) - std::ranges::count_if(text, IsContinuationByte);
+}
+
+inline int64_t CountUtf16Units(std::string_view text) {
+  return CountCodePoints(text) + std::ranges::count_if(text, IsSupplementaryLeadByte);
+}
+
+// Returns the first `count` code points, or all of `text` if it has fewer.
+inline std::string_view GetPrefix(std::string_view text, int64_t count) {
+  if (count >= std::ssize(text)) return text;
+  size_t end = 0;
+  for (; count > 0 && end < text.size(); --count) {
+    ++end;
+    while (end < text.size() && IsContinuationByte(text[end])) ++end;
+  }
+  return text.substr(0, end);
+}
+
+// Returns the last `count` code points, or all of `text` if it has fewer.
+inline std::string_view GetSuffix(std::string_view text, int64_t count) {
+  size_t begin = text.size();
+  for (; count > 0 && begin > 0; --count) {
+    --begin;
+    while (begin > 0 && IsContinuationByte(text[begin])) --begin;
+  }
+  return text.substr(begin);
+}
+
+// Removes and returns the first code point.
+inline std::string_view ConsumeCodePoint(std::string_view& text) {
+  const std::string_view code_point = GetPrefix(text, 1);
+  text.remove_prefix(code_point.size());
+  return code_point;
+}
+
+// Appends the UTF-16 code units from `begin` up to `end`. Half of a surrogate pair becomes '?', as in Java's encoder.
+void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output);
+
+// String.compareTo. Returns a negative number, zero or a positive number.
+int CompareAsUtf16(std::string_view left, std::string_view right);
+
+// new String(bytes, UTF_8): each malformed sequence becomes U+FFFD.
+void AppendValidUtf8(std::string_view bytes, std::string& output);
+
+}  // namespace lockstep
