@@ -87,7 +87,11 @@ ExpressionPtr ResolveCaseConversion(FunctionCall& call) {
     icu::StringByteSink<std::string> sink(&output);
     UErrorCode status = U_ZERO_ERROR;
     const icu::StringPiece source(text.data(), static_cast<int32_t>(text.size()));
-    (IsUpper ? icu::CaseMap::utf8ToUpper : icu::CaseMap::utf8ToLower)("", 0, source, sink, nullptr, status);
+    if constexpr (IsUpper) {
+      icu::CaseMap::utf8ToUpper("", 0, source, sink, nullptr, status);
+    } else {
+      icu::CaseMap::utf8ToLower("", 0, source, sink, nullptr, status);
+    }
     LOCKSTEP_CHECK(U_SUCCESS(status), "case mapping failed with {}", u_errorName(status));
   });
 }
