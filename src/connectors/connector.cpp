@@ -6,6 +6,9 @@
 #include <vector>
 
 #include "connectors/connector_context.h"
+#include "connectors/diagnostic_sinks.h"
+#include "connectors/filesystem/file_sink.h"
+#include "connectors/filesystem/file_source.h"
 
 namespace lockstep {
 namespace {
@@ -18,13 +21,18 @@ struct Factory {
 
 std::vector<Factory<Source>> ListSourceFactories() {
   return {
-      // Sources.
+      {"filesystem", &CreateFileSource},
   };
 }
 
 std::vector<Factory<Sink>> ListSinkFactories() {
   return {
-      // Sinks.
+      {"filesystem",
+       [](const ConnectorContext& context) { return CreateFileSink(context.options, context.working_directory); }},
+      {"print",
+       [](const ConnectorContext& context) { return CreatePrintSink(context.options, context.working_directory); }},
+      {"blackhole",
+       [](const ConnectorContext& context) { return CreateBlackholeSink(context.options, context.working_directory); }},
   };
 }
 

@@ -18,6 +18,8 @@ class FormatChunkDecoder : public ChunkDecoder {
   DecodedRows Decode(const RecordChunk& chunk) override;
 
  protected:
+  Decoder& decoder() { return *decoder_; }
+
   // Returns text for the error about the record at `offset`, such as "topic-3" or "file a.json, line 7".
   virtual std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const = 0;
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,6 +22,9 @@ struct Record {
   int64_t offset = 0;
 };
 
+// A larger line, Avro block or CSV record in a file is refused.
+inline constexpr size_t kMaxRecordSize = 64 << 20;
+
 struct MalformedRecord {
   int64_t offset = 0;
   std::string reason;
@@ -39,6 +43,9 @@ class Decoder {
  public:
   virtual ~Decoder() = default;
   virtual DecodedRows Decode(std::span<const Record> records) = 0;
+
+  // Announces the header of the file that the next records come from. Only an Avro container has one.
+  virtual void SetFileHeader(const std::shared_ptr<const std::string>& /*header*/) {}
 };
 
 enum class DecodeMode {
@@ -58,6 +65,26 @@ class Encoder {
                       std::vector<size_t>& row_ends) = 0;
 };
 
+struct SplitResult {
+  size_t byte_count = 0;   // Consumed: up to the end of the last complete record.
+  int64_t line_count = 0;  // Line feeds among those bytes.
+};
+
+// Finds the records of one file. Not thread-safe.
+class RecordSplitter {
+ public:
+  virtual ~RecordSplitter() = default;
+
+  // Returns the size of the header at the start of the file, or std::nullopt if `bytes` end within it. It is called
+  // before Split, also when reading resumes later in the file. Throws JobError if the header is invalid.
+  virtual std::optional<size_t> ReadHeader(std::string_view bytes, bool is_file_end) = 0;
+
+  // Appends the complete records at the start of `bytes`, which have Record::kPadding, without setting their offsets.
+  // Payloads point into `bytes` or `storage`. Throws JobError if the framing is corrupt.
+  virtual SplitResult Split(std::string_view bytes, bool is_file_end, std::vector<Record>& records,
+                            std::string& storage) = 0;
+};
+
 // A format with validated options, for one schema. Thread-safe.
 class Format {
  public:
@@ -68,6 +95,9 @@ class Format {
   // The decoder returns one column for each of `fields`, whose first indexes refer to the schema.
   virtual std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const = 0;
   virtual std::unique_ptr<Encoder> CreateEncoder() const = 0;
+
+  // The default finds the lines that are not empty.
+  virtual std::unique_ptr<RecordSplitter> CreateSplitter() const;
 };
 
 // Creates the format `name` from the options that start with `option_prefix`, such as "json." or "value.json.".

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+
+namespace lockstep {
+
+// The bytes of an input file, decompressed if its extension names a codec. It holds a file descriptor between calls
+// only while the process has enough of them. Not thread-safe.
+class FileContent {
+ public:
+  virtual ~FileContent() = default;
+
+  // Fills `output` from `position`, and returns fewer bytes only at the end of the content. `position` must not be below
+  // that of the previous call. Throws JobError.
+  virtual size_t Read(uint64_t position, std::span<char> output) = 0;
+};
+
+// Performs no I/O. Throws JobError for a codec that is not supported.
+std::unique_ptr<FileContent> OpenFileContent(const std::filesystem::path& path);
+
+}  // namespace lockstep

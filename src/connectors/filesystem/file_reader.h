@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "connectors/chunk_buffer.h"
+#include "connectors/source.h"
+
+namespace lockstep {
+
+// A file as the job first saw it.
+struct InputFile {
+  std::filesystem::path path;
+  int64_t size = 0;
+  int64_t modification_time_ms = 0;
+};
+
+struct FileChunk : RecordChunk {
+  // Returns the line on which the record at `offset` starts, from 1, or 0 if the format has no lines.
+  int64_t FindLine(int64_t offset) const;
+
+  std::shared_ptr<const InputFile> file;
+  std::shared_ptr<const std::string> file_header;
+  ChunkBuffer buffer;
+  std::string_view bytes;  // In `buffer`.
+  int64_t preceding_line_count = 0;
+  std::string storage;  // Of the splitter.
+};
+
+// The reader returns FileChunk. A record's offset is its index in the file.
+//
+// It throws JobError if the file has changed before `position`. A change at or after it is accepted, so that a
+// malformed record can be corrected. Performs no I/O until the first read.
+std::unique_ptr<PartitionReader> CreateFileReader(std::string table_name, int partition_index, InputFile file,
+                                                  std::unique_ptr<RecordSplitter> splitter,
+                                                  const ReadPosition& position);
+
+}  // namespace lockstep

@@ -1,0 +1,204 @@
+#include "connectors/filesystem/file_source.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "connectors/filesystem/file_reader.h"
+#include "connectors/format_chunk_decoder.h"
+#include "formats/text/prefix.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+std::filesystem::path ReadLocalPath(const ConnectorContext& context) {
+  const std::string location = context.options.GetRequiredString("path");
+  std::string_view path = location;
+  if (ConsumePrefix(path, "file:")) ConsumePrefix(path, "//");
+  if (path.empty() || path.find("://") != std::string_view::npos) {
+    context.options.RefuseOption("path", "a filesystem source reads a local file or directory");
+  }
+  return (context.working_directory / path).lexically_normal();
+}
+
+// The table's path is a directory or its only file.
+std::filesystem::path ResolveFileName(const std::filesystem::path& root, const std::string& name) {
+  std::error_code error;
+  return std::filesystem::is_regular_file(root, error) ? root : root / name;
+}
+
+void ValidateMetadata(const TableDefinition& table) {
+  static const std::map<std::string, DataType> kTypes = {{"file.path", {TypeKind::kString}},
+                                                         {"file.name", {TypeKind::kString}},
+                                                         {"file.size", {TypeKind::kBigInt}},
+                                                         {"file.modification-time", {TypeKind::kTimestampLtz, 3}}};
+  for (const MetadataColumn& column : table.metadata_columns) {
+    const auto type = kTypes.find(column.key);
+    if (type == kTypes.end()) {
+      throw PlanError(table.location,
+                      "table '{}' has no metadata '{}'; files have 'file.path', 'file.name', 'file.size' and "
+                      "'file.modification-time'",
+                      table.name, column.key);
+    }
+    if (column.type.kind != type->second.kind || column.type.precision < type->second.precision) {
+      throw PlanError(table.location, "metadata column '{}' of table '{}' must have the type {}, but has {}",
+                      column.name, table.name, type->second.ToString(), column.type.ToString());
+    }
+  }
+}
+
+class FileChunkDecoder final : public FormatChunkDecoder {
+ public:
+  using FormatChunkDecoder::FormatChunkDecoder;
+
+  DecodedRows Decode(const RecordChunk& chunk) override {
+    decoder().SetFileHeader(static_cast<const FileChunk&>(chunk).file_header);
+    return FormatChunkDecoder::Decode(chunk);
+  }
+
+ private:
+  std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const override {
+    const auto& file_chunk = static_cast<const FileChunk&>(chunk);
+    const int64_t line = file_chunk.FindLine(offset);
+    return "file " + file_chunk.file->path.string() + (line == 0 ? "" : fmt::format(", line {}", line));
+  }
+
+  void FillMetadata(const RecordChunk& chunk, const MetadataColumn& metadata,
+                    std::span<const uint32_t> /*record_indexes*/, Column& column) const override {
+    const InputFile& file = *static_cast<const FileChunk&>(chunk).file;
+    Value value{Timestamp{file.modification_time_ms}};
+    if (metadata.key == "file.path") value = {file.path.string()};
+    if (metadata.key == "file.name") value = {file.path.filename().string()};
+    if (metadata.key == "file.size") value = {file.size};
+    for (size_t row = 0; row < column.size(); ++row) column.SetValue(row, value);
+  }
+};
+
+// A partition's name is its path below the table's directory, and its descriptor holds the size and modification time.
+class FileSource final : public Source {
+ public:
+  explicit FileSource(const ConnectorContext& context)
+      : table_(context.table), root_(ReadLocalPath(context)), watermark_options_(ReadWatermarkOptions(context)) {
+    OptionReader& options = context.options;
+    const std::string format_name = options.GetRequiredString("format");
+    format_ = CreateFormat(format_name, format_name + ".", table_->physical_columns, options);
+    if (options.FindString("source.monitor-interval")) {
+      options.RefuseOption("source.monitor-interval", "a filesystem table is bounded; use Kafka for continuous input");
+    }
+    options.GetChoice("source.report-statistics", {"ALL", "NONE"});
+    if (const auto pattern = options.FindString("source.path.regex-pattern")) {
+      try {
+        path_pattern_.emplace(*pattern);
+      } catch (const std::regex_error& error) {
+        options.RefuseOption("source.path.regex-pattern", error.what());
+      }
+    }
+    ValidateMetadata(*table_);
+  }
+
+  bool IsBounded() const override { return true; }
+  bool HasDeterministicOutliers() const override { return true; }
+  WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
+
+  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
+    std::set<std::string> names = ListFileNames();
+    if (known.empty()) {
+      std::vector<PartitionInfo> partitions;
+      for (const std::string& name : names) partitions.push_back(DescribeFile(name));
+      return partitions;
+    }
+    for (const PartitionInfo& partition : known) {
+      if (names.erase(partition.name) == 0) {
+        throw JobError("file {} of table '{}' has disappeared; restore it or start a new job",
+                       GetPath(partition.name).string(), table_->name);
+      }
+    }
+    // A new file would change the indexes of other partitions, and with them the canonical order.
+    if (!names.empty()) {
+      spdlog::warn("table '{}' does not read {} file(s) that appeared after the job started, such as {}", table_->name,
+                   names.size(), *names.begin());
+    }
+    return known;
+  }
+
+  std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
+    return std::make_unique<Session>(*this);
+  }
+
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    return std::make_unique<FileChunkDecoder>(table_, *format_, fields, mode);
+  }
+
+ private:
+  class Session final : public SourceSession {
+   public:
+    explicit Session(const FileSource& source)
+        : table_name_(source.table_->name), root_(source.root_), format_(source.format_) {}
+
+    std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
+                                                   const ReadPosition& position, Task /*on_readable*/) override {
+      InputFile file{.path = ResolveFileName(root_, partition.name)};
+      std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms;
+      return CreateFileReader(table_name_, partition_index, std::move(file), format_->CreateSplitter(), position);
+    }
+
+   private:
+    std::string table_name_;
+    std::filesystem::path root_;
+    std::shared_ptr<const Format> format_;
+  };
+
+  std::filesystem::path GetPath(const std::string& name) const { return ResolveFileName(root_, name); }
+
+  std::set<std::string> ListFileNames() const {
+    std::set<std::string> names;
+    try {
+      if (std::filesystem::is_regular_file(root_)) return {root_.filename()};
+      std::filesystem::recursive_directory_iterator entry(root_,
+                                                          std::filesystem::directory_options::follow_directory_symlink);
+      for (; entry != end(entry); ++entry) {
+        const std::string file_name = entry->path().filename();
+        if (file_name.starts_with('.') || file_name.starts_with('_')) {
+          entry.disable_recursion_pending();
+        } else if (!entry->is_directory() &&
+                   (!path_pattern_ || std::regex_match(entry->path().string(), *path_pattern_))) {
+          names.insert(entry->path().lexically_relative(root_));
+        }
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      throw JobError("cannot list {} for table '{}': {}", root_.string(), table_->name, error.code().message());
+    }
+    if (names.size() > size_t{1} << kPartitionIndexBits) {
+      throw JobError("table '{}' has {} files; the limit is {}", table_->name, names.size(), 1 << kPartitionIndexBits);
+    }
+    return names;
+  }
+
+  PartitionInfo DescribeFile(const std::string& name) const {
+    struct stat status = {};
+    if (stat(GetPath(name).c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+      throw JobError("{} of table '{}' is not a regular file", GetPath(name).string(), table_->name);
+    }
+    const int64_t modification_time_ms = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
+    return {name, fmt::format("{} {}", status.st_size, modification_time_ms), static_cast<double>(status.st_size + 1)};
+  }
+
+  const TablePtr table_;
+  const std::filesystem::path root_;
+  const WatermarkOptions watermark_options_;
+  std::shared_ptr<const Format> format_;
+  std::optional<std::regex> path_pattern_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context) {
+  return std::make_shared<FileSource>(context);
+}
+
+}  // namespace lockstep

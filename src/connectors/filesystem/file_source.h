@@ -1,0 +1,11 @@
+#pragma once
+
+#include "connectors/connector_context.h"
+
+namespace lockstep {
+
+// The source of the 'filesystem' connector (docs/files.md). Each visible file under its path is one bounded partition,
+// indexed in the byte order of relative paths.
+std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context);
+
+}  // namespace lockstep

@@ -1,0 +1,83 @@
+#include "formats/csv/csv_format.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "formats/csv/csv_encoder.h"
+#include "formats/csv/csv_parser.h"
+#include "formats/csv/csv_splitter.h"
+
+namespace lockstep {
+namespace {
+
+class CsvFormat final : public Format {
+ public:
+  CsvFormat(Schema schema, CsvOptions options) : schema_(std::move(schema)), options_(std::move(options)) {}
+
+  bool IgnoresParseErrors() const override { return options_.ignores_parse_errors; }
+
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode /*mode*/) const override {
+    return std::make_unique<RecordDecoder>(schema_, fields, options_.ignores_parse_errors,
+                                           CreateCsvParser(schema_, options_), nullptr);
+  }
+
+  std::unique_ptr<Encoder> CreateEncoder() const override { return CreateCsvEncoder(schema_, options_); }
+
+  std::unique_ptr<RecordSplitter> CreateSplitter() const override { return CreateCsvSplitter(schema_, options_); }
+
+ private:
+  Schema schema_;
+  CsvOptions options_;
+};
+
+std::optional<char> FindCharacter(OptionReader& options, const std::string& key, bool allows_escape = false) {
+  std::optional<std::string> text = options.FindString(key);
+  if (!text) return std::nullopt;
+  if (std::string unescaped; allows_escape && absl::CUnescape(*text, &unescaped)) text = unescaped;
+  if (text->size() != 1 || !absl::ascii_isascii(text->front()) || *text == "\n" || *text == "\r") {
+    options.RefuseOption(key, "it must be one ASCII character other than a line break");
+  }
+  return text->front();
+}
+
+bool IsSimpleType(const DataType& type) {
+  if (type.kind == TypeKind::kTime) return type.precision <= 3;
+  return !type.IsNested() && type.kind != TypeKind::kIntervalMonths && type.kind != TypeKind::kIntervalMillis;
+}
+
+void ValidateColumn(const Field& column, const TableDefinition& table) {
+  const bool is_list = column.type.kind == TypeKind::kRow || column.type.kind == TypeKind::kArray;
+  if (is_list ? std::ranges::all_of(column.type.fields, IsSimpleType, &Field::type) : IsSimpleType(column.type)) return;
+  throw PlanError(table.location, "CSV cannot hold column '{}' of table '{}', whose type is {}", column.name,
+                  table.name, column.type.ToString());
+}
+
+}  // namespace
+
+std::shared_ptr<const Format> CreateCsvFormat(const std::string& option_prefix, const Schema& schema,
+                                              OptionReader& options) {
+  CsvOptions csv;
+  csv.delimiter = FindCharacter(options, option_prefix + "field-delimiter", true).value_or(',');
+  csv.element_delimiter = FindCharacter(options, option_prefix + "array-element-delimiter").value_or(';');
+  csv.escape = FindCharacter(options, option_prefix + "escape-character");
+  csv.quote = FindCharacter(options, option_prefix + "quote-character");
+  if (!options.GetBool(option_prefix + "disable-quote-character", false)) {
+    csv.quote = csv.quote.value_or('"');
+  } else if (csv.quote) {
+    options.RefuseOption(option_prefix + "quote-character", "it cannot be combined with 'disable-quote-character'");
+  }
+  if (csv.quote == csv.delimiter || csv.escape == csv.delimiter) {
+    throw PlanError(options.table().location, "the CSV delimiter of table '{}' is also its quote or escape character",
+                    options.table().name);
+  }
+  csv.null_literal = options.FindString(option_prefix + "null-literal");
+  csv.allows_comments = options.GetBool(option_prefix + "allow-comments", false);
+  csv.ignores_parse_errors = options.GetBool(option_prefix + "ignore-parse-errors", false);
+  csv.encodes_plain_decimals = !options.GetBool(option_prefix + "write-bigdecimal-in-scientific-notation", true);
+  for (const Field& column : schema) ValidateColumn(column, options.table());
+  return std::make_shared<CsvFormat>(schema, std::move(csv));
+}
+
+}  // namespace lockstep

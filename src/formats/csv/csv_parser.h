@@ -1,0 +1,14 @@
+#pragma once
+
+#include "formats/csv/csv_format.h"
+#include "formats/record_decoder.h"
+
+namespace lockstep {
+
+// The definition of CSV decoding. As in Flink, a message yields its first record only.
+std::unique_ptr<RecordParser> CreateCsvParser(const Schema& schema, const CsvOptions& options);
+
+// Converts the content of one field. Throws MalformedError if it is invalid, unless parse errors are ignored.
+Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOptions& options);
+
+}  // namespace lockstep

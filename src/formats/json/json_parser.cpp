@@ -1,0 +1,183 @@
+#include "formats/json/json_parser.h"
+
+#include <algorithm>
+
+#include "formats/json/json_tree_text.h"
+#include "formats/map_order.h"
+#include "formats/text/prefix.h"
+#include "formats/text/scalar_text.h"
+#include "formats/text/time_text.h"
+#include "types/calendar.h"
+#include "types/number_text.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+bool HasDecimal(const DataType& type) {
+  return type.kind == TypeKind::kDecimal ||
+         std::ranges::any_of(type.fields, [](const Field& field) { return HasDecimal(field.type); });
+}
+
+std::optional<Value> TruncateFraction(std::string_view text, int64_t max_value) {
+  const double value = *ParseDouble(text);
+  if (value > static_cast<double>(max_value) || value < static_cast<double>(-max_value - 1)) return std::nullopt;
+  return Value{value >= 0x1p63 ? max_value : static_cast<int64_t>(value)};
+}
+
+template <typename T>
+std::optional<Value> ToValue(const std::optional<T>& content) {
+  return content ? std::optional(Value{*content}) : std::nullopt;
+}
+
+}  // namespace
+
+JsonParser::JsonParser(const Schema& schema, JsonOptions options)
+    : row_type_{.kind = TypeKind::kRow, .fields = schema},
+      options_(std::move(options)),
+      has_decimal_(HasDecimal(row_type_)) {}
+
+void JsonParser::Parse(std::string_view payload, std::vector<Row>& rows) {
+  ConsumePrefix(payload, kByteOrderMark);
+  tokenizer_.Reset(payload);
+  if (tokenizer_.Advance() == JsonToken::kEnd) return;
+  if (tokenizer_.token() != JsonToken::kBeginArray) {
+    rows.push_back(ConvertRow(row_type_));
+    return;
+  }
+  while (tokenizer_.Advance() != JsonToken::kEndArray) {
+    if (std::ssize(rows) == kMaxRowsPerRecord) {
+      rows.clear();
+      throw MalformedError("a top-level JSON array has more than {} elements", kMaxRowsPerRecord);
+    }
+    rows.push_back(ConvertRow(row_type_));
+  }
+}
+
+Value JsonParser::ConvertNullable(const DataType& type) {
+  if (tokenizer_.token() == JsonToken::kNull) return {};
+  try {
+    return Convert(type);
+  } catch (const JsonSyntaxError&) {
+    throw;
+  } catch (const MalformedError&) {
+    if (!options_.ignores_parse_errors) throw;
+    return {};
+  }
+}
+
+Value JsonParser::Convert(const DataType& type) {
+  if (type.kind == TypeKind::kRow) return {ConvertRow(type)};
+  if (type.kind == TypeKind::kArray) return {ConvertArray(type)};
+  if (type.kind == TypeKind::kMap) return {ConvertMap(type)};
+  std::optional<Value> value = ConvertScalar(type);
+  if (!value && !options_.ignores_parse_errors) ThrowInvalidValue(tokenizer_.text(), type);
+  return std::move(value).value_or(Value{});
+}
+
+Row JsonParser::ConvertRow(const DataType& type) {
+  RequireToken(JsonToken::kBeginObject, "an object");
+  Row row(type.fields.size());
+  size_t assigned_count = 0;
+  for (AdvanceWithinRecord(); tokenizer_.token() != JsonToken::kEndObject; AdvanceWithinRecord()) {
+    size_t index = row.size();
+    if (assigned_count < row.size()) {
+      index = FindField(type, tokenizer_.text());
+      AdvanceWithinRecord();
+    }
+    if (index == row.size()) {
+      tokenizer_.SkipChildren();
+      continue;
+    }
+    try {
+      row[index] = ConvertNullable(type.fields[index].type);
+    } catch (const JsonSyntaxError&) {
+      throw;
+    } catch (const MalformedError& error) {
+      throw MalformedError("field '{}': {}", type.fields[index].name, error.what());
+    }
+    ++assigned_count;
+  }
+  if (assigned_count < row.size() && options_.fails_on_missing_field) {
+    const auto first_null = std::ranges::find_if(row, &Value::IsNull);
+    throw MalformedError("an object has {} of its {} declared fields, and no value for '{}'", assigned_count,
+                         row.size(), type.fields[first_null - row.begin()].name);
+  }
+  return row;
+}
+
+Row JsonParser::ConvertArray(const DataType& type) {
+  RequireToken(JsonToken::kBeginArray, "an array");
+  Row elements;
+  for (AdvanceWithinRecord(); tokenizer_.token() != JsonToken::kEndArray; AdvanceWithinRecord()) {
+    elements.push_back(ConvertNullable(type.fields[0].type));
+  }
+  return elements;
+}
+
+Row JsonParser::ConvertMap(const DataType& type) {
+  RequireToken(JsonToken::kBeginObject, "an object");
+  Row entries;
+  for (AdvanceWithinRecord(); tokenizer_.token() != JsonToken::kEndObject; AdvanceWithinRecord()) {
+    entries.push_back(ConvertNullable(type.fields[0].type));
+    AdvanceWithinRecord();
+    entries.push_back(ConvertNullable(type.fields[1].type));
+  }
+  ApplyHashMapOrder(entries);
+  return entries;
+}
+
+std::optional<Value> JsonParser::ConvertScalar(const DataType& type) {
+  const JsonToken token = tokenizer_.token();
+  const std::string_view text = tokenizer_.text();
+  switch (type.kind) {
+    case TypeKind::kString:
+      if (token != JsonToken::kBeginObject && token != JsonToken::kBeginArray) return Value{std::string(text)};
+      return Value{ReadJsonTreeText(tokenizer_, has_decimal_)};
+    case TypeKind::kBytes:
+      return token == JsonToken::kString ? ParseScalarText(text, type) : std::nullopt;
+    case TypeKind::kDecimal:
+      return token == JsonToken::kName ? std::nullopt : ParseScalarText(TrimJavaWhitespace(text), type);
+    case TypeKind::kInt:
+    case TypeKind::kBigInt:
+    case TypeKind::kIntervalMonths:
+    case TypeKind::kIntervalMillis:
+      if (token == JsonToken::kFraction) return TruncateFraction(text, GetMaxInteger(type.kind));
+      return ParseScalarText(text, type);
+    case TypeKind::kDate:
+      return ToValue(ParseIsoDate(text));
+    case TypeKind::kTime:
+      if (const auto millis = ParseTimeOfDay(text, false)) return Value{*millis - *millis % kMillisPerSecond};
+      return std::nullopt;
+    case TypeKind::kTimestamp:
+    case TypeKind::kTimestampLtz:
+      return ToValue(ParseFormattedTimestamp(text, {options_.uses_iso_8601, type.kind == TypeKind::kTimestampLtz}));
+    default:
+      return ParseScalarText(text, type);
+  }
+}
+
+void JsonParser::RequireToken(JsonToken token, std::string_view description) {
+  if (tokenizer_.token() == token) return;
+  throw MalformedError("expected {}, found {}", description,
+                       tokenizer_.token() == JsonToken::kString ? "a string" : tokenizer_.text().substr(0, 64));
+}
+
+// Flink runs past the record's end after it has taken the content of a misplaced array or object for fields.
+void JsonParser::AdvanceWithinRecord() {
+  if (tokenizer_.Advance() == JsonToken::kEnd) {
+    throw JsonSyntaxError("a field holds an array or an object that does not fit its declared type");
+  }
+}
+
+// Returns the field count if there is no such field.
+size_t JsonParser::FindField(const DataType& type, std::string_view name) {
+  auto& indexes = field_indexes_[&type];
+  if (indexes.empty()) {
+    for (size_t index = 0; index < type.fields.size(); ++index) indexes[type.fields[index].name] = index;
+  }
+  const auto entry = indexes.find(name);
+  return entry == indexes.end() ? type.fields.size() : entry->second;
+}
+
+}  // namespace lockstep

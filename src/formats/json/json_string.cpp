@@ -1,0 +1,125 @@
+#include "formats/json/json_string.h"
+
+#include <bit>
+#include <charconv>
+#include <cstdint>
+
+#include "formats/simd.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int32_t kInvalid = -1;
+constexpr int32_t kFirstSupplementary = 0x10000;
+constexpr int32_t kMaxCodePoint = 0x10FFFF;
+constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
+constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
+
+bool IsHighSurrogate(int32_t unit) { return (unit & ~0x3FF) == 0xD800; }
+bool IsLowSurrogate(int32_t unit) { return (unit & ~0x3FF) == 0xDC00; }
+
+// Like Jackson, it accepts overlong forms and surrogates.
+int32_t ConsumeMultibyte(const char*& cursor, const char* end) {
+  const auto lead = static_cast<uint8_t>(*cursor);
+  const int size = std::countl_one(lead);
+  if (size < 2 || size > 4 || end - cursor < size) return kInvalid;
+  int32_t code_point = lead & 0x7F >> size;
+  for (int index = 1; index < size; ++index) {
+    if ((cursor[index] & 0xC0) != 0x80) return kInvalid;
+    code_point = code_point << 6 | (cursor[index] & 0x3F);
+  }
+  if (size == 4 && (code_point < kFirstSupplementary || code_point > kMaxCodePoint)) return kInvalid;
+  cursor += size;
+  return code_point;
+}
+
+// Consumes an escape or a character outside ASCII.
+int32_t ConsumeSpecialCharacter(const char*& cursor, const char* end) {
+  if (cursor == end) return kInvalid;
+  if (*cursor != '\\') return ConsumeMultibyte(cursor, end);
+  if (end - cursor < 2) return kInvalid;
+  if (cursor[1] == 'u') {
+    uint16_t unit = 0;
+    if (end - cursor < 6 || std::from_chars(cursor + 2, cursor + 6, unit, 16).ptr != cursor + 6) return kInvalid;
+    cursor += 6;
+    return unit;
+  }
+  const auto* letter = std::ranges::find(kEscapeLetters, cursor[1]);
+  if (letter == kEscapeLetters.end()) return kInvalid;
+  cursor += 2;
+  return kEscapedCharacters[letter - kEscapeLetters.begin()];
+}
+
+char* WriteCodePoint(int32_t code_point, char* output) {
+  const int size = 1 + (code_point >= 0x80) + (code_point >= 0x800) + (code_point >= kFirstSupplementary);
+  for (int index = size - 1; index > 0; --index, code_point >>= 6) {
+    output[index] = static_cast<char>(0x80 | (code_point & 0x3F));
+  }
+  output[0] = static_cast<char>(size == 1 ? code_point : 0xFF00 >> size | code_point);
+  return output + size;
+}
+
+char* WriteUnicodeEscape(int32_t unit, char* output) {
+  *output++ = '\\';
+  *output++ = 'u';
+  for (int shift = 12; shift >= 0; shift -= 4) *output++ = "0123456789ABCDEF"[unit >> shift & 15];
+  return output;
+}
+
+}  // namespace
+
+const char* DecodeJsonString(const char* cursor, const char* end, OutputBuffer& text) {
+  constexpr int kWidth = 32;
+  text.Clear();
+  while (true) {
+    const ByteBlock<kWidth> block(cursor);
+    const int plain_size = std::countr_zero(static_cast<uint32_t>(block.FindBelowOrAnyOf(0, '"', '\\')));
+    char* output = text.Reserve(kWidth + 4);
+    std::memcpy(output, cursor, kWidth);
+    text.Commit(output += plain_size);
+    cursor += plain_size;
+    if (cursor >= end) return nullptr;
+    if (plain_size == kWidth) continue;
+    if (*cursor == '"') return cursor + 1;
+
+    int32_t code_point = ConsumeSpecialCharacter(cursor, end);
+    if (code_point == kInvalid) return nullptr;
+    if (const char* next = cursor; IsHighSurrogate(code_point)) {
+      if (const int32_t low = ConsumeSpecialCharacter(next, end); IsLowSurrogate(low)) {
+        code_point = kFirstSupplementary + ((code_point & 0x3FF) << 10 | (low & 0x3FF));
+        cursor = next;
+      }
+    }
+    text.Commit(WriteCodePoint(IsHighSurrogate(code_point) || IsLowSurrogate(code_point) ? '?' : code_point, output));
+  }
+}
+
+void AppendJsonString(std::string_view text, bool escapes_supplementary, OutputBuffer& output) {
+  constexpr size_t kMaxExpansion = 6;
+  char* target = output.Reserve(text.size() * kMaxExpansion + 2);
+  *target++ = '"';
+  const char* end = text.data() + text.size();
+  for (const char* cursor = text.data(); cursor != end;) {
+    const auto byte = static_cast<uint8_t>(*cursor);
+    if (byte >= 0xF0 && escapes_supplementary) {
+      if (const int32_t code_point = ConsumeMultibyte(cursor, end); code_point != kInvalid) {
+        target = WriteUnicodeEscape(0xD800 | (code_point - kFirstSupplementary) >> 10, target);
+        target = WriteUnicodeEscape(0xDC00 | (code_point & 0x3FF), target);
+        continue;
+      }
+    }
+    if (byte >= ' ' && byte != '"' && byte != '\\') {
+      *target++ = *cursor;
+    } else if (const size_t index = kEscapedCharacters.find(*cursor); index != std::string_view::npos) {
+      *target++ = '\\';
+      *target++ = kEscapeLetters[index];
+    } else {
+      target = WriteUnicodeEscape(byte, target);
+    }
+    ++cursor;
+  }
+  *target++ = '"';
+  output.Commit(target);
+}
+
+}  // namespace lockstep

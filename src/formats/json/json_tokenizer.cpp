@@ -1,0 +1,125 @@
+#include "formats/json/json_tokenizer.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include "formats/json/json_string.h"
+
+namespace lockstep {
+
+const char* FindJsonNumberEnd(const char* cursor, const char* end) {
+  const auto consume = [&](char first, char second) {
+    const bool is_match = cursor != end && (*cursor == first || *cursor == second);
+    cursor += is_match;
+    return is_match;
+  };
+  size_t digit_count = 0;
+  const auto consume_digits = [&] {
+    const char* start = cursor;
+    while (cursor != end && absl::ascii_isdigit(*cursor)) ++cursor;
+    digit_count += cursor - start;
+    return cursor != start;
+  };
+  consume('-', '-');
+  const char* whole = cursor;
+  if (!consume_digits() || (*whole == '0' && digit_count > 1)) return nullptr;
+  if (consume('.', '.') && !consume_digits()) return nullptr;
+  if (consume('e', 'E')) {
+    consume('+', '-');
+    if (!consume_digits()) return nullptr;
+  }
+  return digit_count <= kMaxJsonNumberSize ? cursor : nullptr;
+}
+
+void JsonTokenizer::Reset(std::string_view input) {
+  begin_ = cursor_ = input.data();
+  end_ = begin_ + input.size();
+  token_ = JsonToken::kEnd;
+  closers_.clear();
+}
+
+JsonToken JsonTokenizer::Advance() { return token_ = ReadToken(); }
+
+void JsonTokenizer::SkipChildren() {
+  if (token_ != JsonToken::kBeginObject && token_ != JsonToken::kBeginArray) return;
+  for (const size_t depth = closers_.size(); closers_.size() >= depth;) Advance();
+}
+
+// Skips whitespace. Returns a zero at the end of the input.
+char JsonTokenizer::PeekCharacter() {
+  while (cursor_ != end_ && IsJsonWhitespace(*cursor_)) ++cursor_;
+  return cursor_ == end_ ? '\0' : *cursor_;
+}
+
+JsonToken JsonTokenizer::ReadToken() {
+  if (closers_.empty()) {
+    const bool is_first_token = cursor_ == begin_;
+    PeekCharacter();
+    return is_first_token && cursor_ != end_ ? ReadValue() : TakeText(JsonToken::kEnd, 0);
+  }
+  if (token_ == JsonToken::kName) {
+    if (PeekCharacter() != ':') ThrowUnexpected("':'");
+    ++cursor_;
+    return ReadValue();
+  }
+  const bool is_in_object = closers_.back() == '}';
+  if (PeekCharacter() == closers_.back()) {
+    closers_.pop_back();
+    return TakeText(is_in_object ? JsonToken::kEndObject : JsonToken::kEndArray, 1);
+  }
+  if (token_ != JsonToken::kBeginObject && token_ != JsonToken::kBeginArray) {
+    if (PeekCharacter() != ',') ThrowUnexpected(is_in_object ? "',' or '}'" : "',' or ']'");
+    ++cursor_;
+  }
+  if (!is_in_object) return ReadValue();
+  if (PeekCharacter() != '"') ThrowUnexpected("a field name in double quotes");
+  ReadString();
+  return JsonToken::kName;
+}
+
+JsonToken JsonTokenizer::ReadValue() {
+  const char first = PeekCharacter();
+  if (first == '"') {
+    ReadString();
+    return JsonToken::kString;
+  }
+  if (first == '{' || first == '[') {
+    if (closers_.size() == kMaxJsonDepth) throw JsonSyntaxError("JSON nests deeper than {} levels", kMaxJsonDepth);
+    closers_.push_back(first == '{' ? '}' : ']');
+    return TakeText(first == '{' ? JsonToken::kBeginObject : JsonToken::kBeginArray, 1);
+  }
+  const std::string_view rest(cursor_, end_);
+  if (rest.starts_with("null")) return TakeText(JsonToken::kNull, 4);
+  if (rest.starts_with("true")) return TakeText(JsonToken::kBoolean, 4);
+  if (rest.starts_with("false")) return TakeText(JsonToken::kBoolean, 5);
+  const char* number_end = FindJsonNumberEnd(cursor_, end_);
+  if (number_end == nullptr) {
+    const bool is_number = first == '-' || absl::ascii_isdigit(first);
+    ThrowUnexpected(is_number ? "a number without leading zeros and of at most 1000 digits" : "a value");
+  }
+  const bool is_integer = std::all_of(cursor_ + 1, number_end, absl::ascii_isdigit);
+  return TakeText(is_integer ? JsonToken::kInteger : JsonToken::kFraction, number_end - cursor_);
+}
+
+JsonToken JsonTokenizer::TakeText(JsonToken token, size_t size) {
+  text_ = {cursor_, size};
+  cursor_ += size;
+  return token;
+}
+
+void JsonTokenizer::ReadString() {
+  const char* string_end = DecodeJsonString(cursor_ + 1, end_, decoded_text_);
+  if (string_end == nullptr) {
+    throw JsonSyntaxError("the JSON string at byte {} is not closed, or has an invalid escape or invalid UTF-8",
+                          cursor_ - begin_);
+  }
+  cursor_ = string_end;
+  text_ = decoded_text_.view();
+}
+
+void JsonTokenizer::ThrowUnexpected(std::string_view expected) const {
+  throw JsonSyntaxError("invalid JSON at byte {}: expected {}, found {}", cursor_ - begin_, expected,
+                        cursor_ == end_ ? "the end of the record" : "'" + absl::CHexEscape({cursor_, 1}) + "'");
+}
+
+}  // namespace lockstep

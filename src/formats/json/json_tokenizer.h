@@ -1,0 +1,66 @@
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "formats/output_buffer.h"
+#include "formats/record_decoder.h"
+
+namespace lockstep {
+
+// Jackson's limits, and so Flink's.
+inline constexpr size_t kMaxJsonDepth = 1000;
+inline constexpr size_t kMaxJsonNumberSize = 1000;
+
+enum class JsonToken { kEnd, kBeginObject, kEndObject, kBeginArray, kEndArray, kName, kString, kInteger, kFraction, kBoolean, kNull };
+
+// The record is not JSON. Unlike an invalid value, 'ignore-parse-errors' does not turn this into NULL.
+class JsonSyntaxError : public MalformedError {
+ public:
+  using MalformedError::MalformedError;
+};
+
+inline bool IsJsonWhitespace(char character) {
+  return character == ' ' || character == '\t' || character == '\n' || character == '\r';
+}
+
+// Returns the end of the JSON number at `cursor`, or nullptr if there is none or it is too long.
+const char* FindJsonNumberEnd(const char* cursor, const char* end);
+
+// Yields the tokens of Jackson's parser, with control characters allowed in strings as in Flink. Not thread-safe.
+class JsonTokenizer {
+ public:
+  // `input` has Record::kPadding and outlives the tokens.
+  void Reset(std::string_view input);
+
+  // Returns kEnd after the first whole value, whatever follows it. Throws JsonSyntaxError.
+  JsonToken Advance();
+
+  // If the token opens an object or an array, advances to the token that closes it.
+  void SkipChildren();
+
+  JsonToken token() const { return token_; }
+  // The decoded name or string, or else the source text. Valid until the next token.
+  std::string_view text() const { return text_; }
+  const char* cursor() const { return cursor_; }
+
+ private:
+  char PeekCharacter();
+  JsonToken ReadToken();
+  JsonToken ReadValue();
+  JsonToken TakeText(JsonToken token, size_t size);
+  void ReadString();
+  [[noreturn]] void ThrowUnexpected(std::string_view expected) const;
+
+  const char* begin_ = nullptr;
+  const char* cursor_ = nullptr;
+  const char* end_ = nullptr;
+  JsonToken token_ = JsonToken::kEnd;
+  std::string_view text_;
+  std::string closers_;  // The bracket that closes each open level.
+  OutputBuffer decoded_text_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <stdexcept>
+#include <vector>
+
+#include "formats/format.h"
+
+namespace lockstep {
+
+// A record violates its format or does not fit the schema.
+class MalformedError : public std::runtime_error {
+ public:
+  template <typename... Args>
+  explicit MalformedError(fmt::format_string<Args...> format, Args&&... args)
+      : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
+};
+
+// Throws MalformedError that quotes the start of `text`.
+[[noreturn]] void ThrowInvalidValue(std::string_view text, const DataType& type);
+
+// The definition of a format: it parses one record into whole rows of the schema. Not thread-safe.
+class RecordParser {
+ public:
+  virtual ~RecordParser() = default;
+
+  // Appends the record's rows. Throws MalformedError, possibly after appending some.
+  virtual void Parse(std::string_view payload, std::vector<Row>& rows) = 0;
+};
+
+// Decodes common records straight into columns, with the results of the format's RecordParser. Not thread-safe.
+class FastPath {
+ public:
+  virtual ~FastPath() = default;
+
+  // Writes the only row of records[i] to row i of `columns`, or else appends i to `declined_indexes`, in ascending
+  // order. The row of a declined record may hold anything. No payload is null.
+  virtual void Decode(std::span<const Record> records, std::span<Column> columns,
+                      std::vector<uint32_t>& declined_indexes) = 0;
+};
+
+// Creates a fast path with one column for each of `fields`, none of which contains another. It may return nullptr.
+using FastPathFactory = std::function<std::unique_ptr<FastPath>(const std::vector<FieldPath>& fields)>;
+
+const DataType& GetFieldType(const Schema& schema, const FieldPath& field);
+
+// Returns the value at `path` below `row`, or NULL if a ROW on the way is NULL.
+const Value& GetFieldValue(const Row& row, std::span<const int> path);
+
+// Tries a fast path, if there is one, and gives the records that it declines to the parser.
+class RecordDecoder : public Decoder {
+ public:
+  RecordDecoder(const Schema& schema, const std::vector<FieldPath>& fields, bool ignores_parse_errors,
+                std::unique_ptr<RecordParser> parser, const FastPathFactory& create_fast_path);
+
+  DecodedRows Decode(std::span<const Record> records) override;
+
+ private:
+  // An output column: a decoded column, or a field below it.
+  struct Output {
+    size_t column_index = 0;
+    FieldPath path;
+    DataType type;
+  };
+
+  void RunFastPath(std::span<const Record> records, std::span<Column> columns);
+  bool ParseRecord(const Record& record, std::vector<MalformedRecord>& malformed_records);
+  std::vector<uint32_t> ParseDeclinedRecords(std::span<const Record> records, std::span<Column> columns,
+                                             Column& positions, std::vector<MalformedRecord>& malformed_records);
+  static ColumnPtr ExtractField(const Column& source, const Output& output);
+
+  std::vector<FieldPath> decoded_fields_;
+  std::vector<DataType> decoded_types_;
+  std::vector<Output> outputs_;
+  bool ignores_parse_errors_;
+  std::unique_ptr<RecordParser> parser_;
+  std::unique_ptr<FastPath> fast_path_;
+  std::vector<uint32_t> declined_indexes_;
+  std::vector<Row> parsed_rows_;
+};
+
+}  // namespace lockstep

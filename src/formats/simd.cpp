@@ -1,0 +1,25 @@
+#include "formats/simd.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+InstructionSet DetectInstructionSet() {
+#if defined(__x86_64__)
+  __builtin_cpu_init();
+  if (__builtin_cpu_supports("x86-64-v4")) return InstructionSet::kAvx512;
+  if (__builtin_cpu_supports("x86-64-v3")) return InstructionSet::kAvx2;
+#endif
+  return InstructionSet::kBaseline;
+}
+
+InstructionSet selected_instruction_set = DetectInstructionSet();
+
+}  // namespace
+
+InstructionSet GetInstructionSet() { return selected_instruction_set; }
+
+void LimitInstructionSet(InstructionSet limit) { selected_instruction_set = std::min(limit, DetectInstructionSet()); }
+
+}  // namespace lockstep

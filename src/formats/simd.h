@@ -1,0 +1,86 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+
+// Byte comparisons in the compiler's portable vector types. RunVectorized compiles the code that uses them once per
+// instruction set.
+namespace lockstep {
+
+#define LOCKSTEP_INLINE __attribute__((always_inline))
+
+// `Width` consecutive bytes, for a `Width` of 16, 32 or 64. In each result, bit i refers to byte i.
+template <int Width>
+class ByteBlock {
+ public:
+  LOCKSTEP_INLINE explicit ByteBlock(const char* address) { std::memcpy(&bytes_, address, Width); }
+
+  LOCKSTEP_INLINE uint64_t FindEqual(char value) const { return ToMask(bytes_ == static_cast<int8_t>(value)); }
+  LOCKSTEP_INLINE uint64_t FindNonAscii() const { return ToMask(bytes_ < 0); }
+  LOCKSTEP_INLINE uint64_t FindDifferences(const ByteBlock& other) const { return ToMask(bytes_ != other.bytes_); }
+  LOCKSTEP_INLINE uint64_t FindDigits() const { return ToMask((bytes_ >= '0') & (bytes_ <= '9')); }
+
+  template <typename... Chars>
+  LOCKSTEP_INLINE uint64_t FindAnyOf(Chars... values) const {
+    return ToMask(((bytes_ == static_cast<int8_t>(values)) | ...));
+  }
+
+  // Also finds the bytes below `limit` and those outside ASCII.
+  template <typename... Chars>
+  LOCKSTEP_INLINE uint64_t FindBelowOrAnyOf(char limit, Chars... values) const {
+    return ToMask(((bytes_ < static_cast<int8_t>(limit)) | ... | (bytes_ == static_cast<int8_t>(values))));
+  }
+
+ private:
+  using Bytes __attribute__((ext_vector_type(Width))) = int8_t;
+  using Flags __attribute__((ext_vector_type(Width))) = bool;
+  using Mask = std::conditional_t<Width == 16, uint16_t, std::conditional_t<Width == 32, uint32_t, uint64_t>>;
+
+  template <typename Comparison>
+  LOCKSTEP_INLINE static uint64_t ToMask(const Comparison& comparison) {
+    return __builtin_bit_cast(Mask, __builtin_convertvector(comparison, Flags));
+  }
+
+  Bytes bytes_;
+};
+
+// Returns a mask of the lowest `count` bits, or of all 64.
+LOCKSTEP_INLINE inline uint64_t MakeLowMask(size_t count) {
+  return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
+}
+
+enum class InstructionSet { kBaseline, kAvx2, kAvx512 };
+
+// The best that this CPU has, unless it was limited.
+InstructionSet GetInstructionSet();
+
+// For tests and benchmarks. Not thread-safe.
+void LimitInstructionSet(InstructionSet limit);
+
+#if defined(__x86_64__)
+template <typename Function>
+__attribute__((target("avx2,bmi,bmi2,lzcnt"))) auto RunWithAvx2(const Function& function) {
+  return function();
+}
+
+template <typename Function>
+__attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,bmi,bmi2,lzcnt"), min_vector_width(512))) auto RunWithAvx512(
+    const Function& function) {
+  return function();
+}
+#endif
+
+// Calls `function`, a LOCKSTEP_INLINE lambda, compiled for GetInstructionSet(). So is all that it inlines.
+template <typename Function>
+auto RunVectorized(const Function& function) {
+#if defined(__x86_64__)
+  const InstructionSet instruction_set = GetInstructionSet();
+  if (instruction_set == InstructionSet::kAvx512) return RunWithAvx512(function);
+  if (instruction_set == InstructionSet::kAvx2) return RunWithAvx2(function);
+#endif
+  return function();
+}
+
+}  // namespace lockstep
