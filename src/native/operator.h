@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <span>
 
 #include "state/state_block.h"
@@ -70,5 +72,8 @@ class Operator {
   // Called often; it must be cheap.
   virtual OperatorMetrics GetMetrics() const = 0;
 };
+
+// Creates instances that share one compiled program. Thread-safe.
+using OperatorFactory = std::function<std::unique_ptr<Operator>()>;
 
 }  // namespace lockstep

@@ -24,6 +24,11 @@ struct AggregateInput {
   std::vector<StreamId> streams;
   bool has_order_keys = true;
   std::string signature;  // Identifies the streams' rows, whichever of their columns other queries use.
+  // Identifies each column of the streams in the same way. If empty, a column's index does.
+  std::vector<std::string> column_signatures;
+  // The rows come from keep-first deduplication and can update a slice that has fired, so the only request must be
+  // planned like an order-sensitive one without order keys.
+  bool needs_reordering = false;
 };
 
 // Returns why the node's result depends on the order of its input rows, or an empty string.

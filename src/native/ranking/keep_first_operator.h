@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "native/operator.h"
+#include "plan/logical_plan.h"
+
+namespace lockstep {
+
+// Computes a DeduplicateNode from ordered input. Each output row has the watermark just below its fire time: the next
+// operator's own may be lower, but no window that contains the row can fire between the two.
+std::unique_ptr<Operator> CreateKeepFirstOperator(const LogicalNode& node, bool emits_sort_keys);
+
+}  // namespace lockstep

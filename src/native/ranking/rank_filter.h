@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "native/operator.h"
+#include "native/ranking/ranking.h"
+
+namespace lockstep {
+
+// Drops rows that `last_rank` other rows of the same batch, window and key outrank, which no Top-N result can contain.
+// It keeps late rows, so that the operator reports them. While batches shrink too little it passes most of them on
+// unexamined, so which rows it drops is unspecified.
+std::shared_ptr<const Transform> CreateRankFilter(const Ranking& ranking);
+
+}  // namespace lockstep

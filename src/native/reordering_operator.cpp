@@ -1,0 +1,227 @@
+#include "native/reordering_operator.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "native/row_store.h"
+#include "native/sort_key.h"
+
+namespace lockstep {
+namespace {
+
+// The last byte of a block's header.
+constexpr char kInnerBlockTag = 'i';
+constexpr char kRunBlockTag = 'r';
+
+constexpr size_t kMaxRunRowCount = 65536;
+
+class InnerStateWriter final : public StateWriter {
+ public:
+  explicit InnerStateWriter(StateWriter& writer) : writer_(writer) {}
+
+  bool Reuse(uint64_t block_id) override { return writer_.Reuse(block_id); }
+
+  void Add(uint64_t block_id, StateBlock block) override {
+    block.header.push_back(kInnerBlockTag);
+    writer_.Add(block_id, std::move(block));
+  }
+
+ private:
+  StateWriter& writer_;
+};
+
+// Rows of one input, sorted when they arrived, so that releasing rows is a merge that can stop at any row.
+struct SortedRun {
+  uint64_t run_id = 0;
+  size_t input_index = 0;
+  Batch rows;
+  size_t byte_size = 0;
+  size_t next_row = 0;
+  bool is_in_snapshot = false;  // Whether the previous snapshot has exactly the rows from `next_row` on.
+
+  std::string_view GetNextSortKey() const { return rows.order.sort_keys->data<StringRef>()[next_row].view(); }
+};
+
+bool IsLaterRun(const SortedRun* left, const SortedRun* right) {
+  const int order = left->GetNextSortKey().compare(right->GetNextSortKey());
+  return order != 0 ? order > 0 : left->run_id > right->run_id;
+}
+
+// Returns the columns, then the watermarks if there are any, then the sort keys.
+std::vector<ColumnPtr> FlattenOrder(const Batch& batch) {
+  std::vector<ColumnPtr> columns = batch.columns;
+  if (batch.order.watermarks) columns.push_back(batch.order.watermarks);
+  columns.push_back(batch.order.sort_keys);
+  return columns;
+}
+
+Batch RestoreOrder(Batch batch, bool has_watermarks) {
+  batch.order.sort_keys = batch.columns.back();
+  batch.columns.pop_back();
+  if (has_watermarks) {
+    batch.order.watermarks = batch.columns.back();
+    batch.columns.pop_back();
+  }
+  return batch;
+}
+
+class ReorderingOperator final : public Operator {
+ public:
+  ReorderingOperator(std::unique_ptr<Operator> inner_operator, std::vector<std::vector<int>> key_columns)
+      : inner_operator_(std::move(inner_operator)), key_columns_(std::move(key_columns)) {}
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    std::vector<Batch> direct_inputs(inputs.size());
+    bool has_direct_rows = false;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if (inputs[index].row_count == 0) continue;
+      if (inputs[index].order.sort_keys) {
+        HoldRows(index, inputs[index]);
+      } else {
+        direct_inputs[index] = inputs[index];
+        has_direct_rows = true;
+      }
+    }
+    if (has_direct_rows) inner_operator_->Process(direct_inputs, output);
+  }
+
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    if (HasDueRow(watermark)) ReleaseRows(watermark, row_budget, output);
+    inner_operator_->Advance(GetInnerWatermark(watermark), row_budget, output);
+  }
+
+  bool HasDueWork(int64_t watermark) const override {
+    return HasDueRow(watermark) || inner_operator_->HasDueWork(watermark);
+  }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    return inner_operator_->GetOutputWatermark(GetInnerWatermark(watermark));
+  }
+
+  void Snapshot(StateWriter& writer) override {
+    InnerStateWriter inner_writer(writer);
+    inner_operator_->Snapshot(inner_writer);
+    for (auto& [run_id, run] : runs_) {
+      // Operators number their own blocks upward from 0.
+      const uint64_t block_id = std::numeric_limits<uint64_t>::max() - run_id;
+      if (!run.is_in_snapshot || !writer.Reuse(block_id)) writer.Add(block_id, CreateRunBlock(run));
+      run.is_in_snapshot = true;
+    }
+  }
+
+  void Restore(const StateBlock& block) override {
+    LOCKSTEP_CHECK(!block.header.empty(), "a block of {} rows has no header", block.rows.row_count);
+    if (block.header.back() == kInnerBlockTag) {
+      inner_operator_->Restore({block.header.substr(0, block.header.size() - 1), block.rows});
+      return;
+    }
+    if (block.rows.row_count == 0) return;
+    ByteReader reader(block.header);
+    const size_t input_index = reader.ReadVarint();
+    Batch rows = RestoreOrder(block.rows, reader.Read<uint8_t>() != 0);
+    rows.columns.erase(rows.columns.begin(), rows.columns.begin() + std::ssize(key_columns_.at(input_index)));
+    HoldRows(input_index, rows);
+  }
+
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics = inner_operator_->GetMetrics();
+    metrics.state_bytes += run_byte_size_;
+    return metrics;
+  }
+
+ private:
+  bool HasDueRow(int64_t watermark) const {
+    return !heap_.empty() && DecodeFireTime(heap_.front()->GetNextSortKey()) <= watermark;
+  }
+
+  int64_t GetInnerWatermark(int64_t watermark) const {
+    return HasDueRow(watermark) ? DecodeFireTime(heap_.front()->GetNextSortKey()) - 1 : watermark;
+  }
+
+  void HoldRows(size_t input_index, const Batch& input) {
+    const auto* sort_keys = input.order.sort_keys->data<StringRef>();
+    std::vector<uint32_t> rows = MakeRowRange(0, input.row_count);
+    std::ranges::sort(rows, {}, [&](uint32_t row) { return std::pair(sort_keys[row].view(), row); });
+    const std::vector<ColumnPtr> columns = FlattenOrder(input);
+    for (size_t begin = 0; begin < rows.size(); begin += kMaxRunRowCount) {
+      const auto run_rows = std::span(rows).subspan(begin, std::min(kMaxRunRowCount, rows.size() - begin));
+      SortedRun& run = runs_[next_run_id_];
+      run = {next_run_id_++, input_index, RestoreOrder(CopyRows(columns, run_rows), input.order.watermarks != nullptr)};
+      run.byte_size = run.rows.ComputeByteSize();
+      run_byte_size_ += run.byte_size;
+      heap_.push_back(&run);
+      std::ranges::push_heap(heap_, IsLaterRun);
+    }
+  }
+
+  void ReleaseRows(int64_t watermark, size_t row_budget, OperatorOutput& output) {
+    // For each run that contributes: the index of each of its rows in its input's batch.
+    std::map<uint64_t, std::vector<uint32_t>> target_rows_by_run;
+    std::vector<uint32_t> row_counts(key_columns_.size());
+    size_t released_count = 0;
+    do {
+      std::ranges::pop_heap(heap_, IsLaterRun);
+      SortedRun& run = *heap_.back();
+      target_rows_by_run[run.run_id].push_back(row_counts[run.input_index]++);
+      if (++run.next_row == run.rows.row_count) {
+        heap_.pop_back();
+      } else {
+        std::ranges::push_heap(heap_, IsLaterRun);
+      }
+    } while (++released_count < row_budget && HasDueRow(watermark));
+
+    std::vector<Batch> inputs;
+    inputs.reserve(key_columns_.size());
+    for (size_t index = 0; index < key_columns_.size(); ++index) inputs.push_back(MergeRuns(index, target_rows_by_run));
+    for (const auto& [run_id, target_rows] : target_rows_by_run) {
+      SortedRun& run = runs_.at(run_id);
+      run.is_in_snapshot = false;
+      if (run.next_row < run.rows.row_count) continue;
+      run_byte_size_ -= run.byte_size;
+      runs_.erase(run_id);
+    }
+    inner_operator_->Process(inputs, output);
+  }
+
+  Batch MergeRuns(size_t input_index, const std::map<uint64_t, std::vector<uint32_t>>& target_rows_by_run) const {
+    std::vector<BatchSlice> slices;
+    std::vector<uint32_t> all_target_rows;
+    for (const auto& [run_id, target_rows] : target_rows_by_run) {
+      const SortedRun& run = runs_.at(run_id);
+      if (run.input_index != input_index) continue;
+      slices.push_back({&run.rows, run.next_row - target_rows.size(), run.next_row});
+      all_target_rows.insert(all_target_rows.end(), target_rows.begin(), target_rows.end());
+    }
+    Batch rows = ConcatenateSlices(slices, all_target_rows);
+    rows.order.sort_keys = nullptr;
+    return rows;
+  }
+
+  StateBlock CreateRunBlock(const SortedRun& run) const {
+    const Batch rows = TakeRows(run.rows, MakeRowRange(run.next_row, run.rows.row_count));
+    StateBlock block{.rows = {rows.row_count, SelectElements(rows.columns, key_columns_[run.input_index])}};
+    std::ranges::copy(FlattenOrder(rows), std::back_inserter(block.rows.columns));
+    ByteWriter writer(block.header);
+    writer.WriteVarint(run.input_index);
+    writer.Write<uint8_t>(rows.order.watermarks != nullptr);
+    writer.Write(kRunBlockTag);
+    return block;
+  }
+
+  std::unique_ptr<Operator> inner_operator_;
+  std::vector<std::vector<int>> key_columns_;
+  std::map<uint64_t, SortedRun> runs_;  // By run id, which is the order of arrival.
+  std::vector<SortedRun*> heap_;
+  uint64_t next_run_id_ = 0;
+  size_t run_byte_size_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inner_operator,
+                                                   std::vector<std::vector<int>> key_columns) {
+  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::move(key_columns));
+}
+
+}  // namespace lockstep

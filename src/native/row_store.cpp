@@ -1,0 +1,130 @@
+#include "native/row_store.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kBlockRowCount = 16384;
+
+std::vector<DataType> GetColumnTypes(std::span<const ColumnPtr> columns) {
+  std::vector<DataType> types;
+  for (const ColumnPtr& column : columns) types.push_back(column->type());
+  return types;
+}
+
+template <typename T>
+void GatherElements(const T* __restrict source, std::span<const uint32_t> rows, T* __restrict target) {
+  for (size_t index = 0; index < rows.size(); ++index) target[index] = source[rows[index]];
+}
+
+}  // namespace
+
+std::vector<uint32_t> MakeRowRange(size_t begin, size_t end) {
+  std::vector<uint32_t> rows(end - begin);
+  std::iota(rows.begin(), rows.end(), static_cast<uint32_t>(begin));
+  return rows;
+}
+
+std::vector<DataType> GetColumnTypes(const Schema& schema) {
+  std::vector<DataType> types;
+  types.reserve(schema.size());
+  for (const Field& field : schema) types.push_back(field.type);
+  return types;
+}
+
+ColumnPtr MakeBigIntColumn(std::span<const int64_t> values) {
+  auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, values.size());
+  std::ranges::copy(values, column->mutable_data<int64_t>());
+  return column;
+}
+
+bool HasMissingRow(std::span<const uint32_t> rows) {
+  uint32_t max_row = 0;  // A maximum vectorizes, unlike a search.
+  for (const uint32_t row : rows) max_row = std::max(max_row, row);
+  return max_row == kNoRow;
+}
+
+ColumnPtr TakeRowsOrNulls(const Column& source, std::span<const uint32_t> rows) {
+  if (!HasMissingRow(rows)) return TakeRows(source, rows);
+  auto target = std::make_shared<Column>(source.type(), rows.size());
+  uint8_t* nulls = target->GetMutableNulls();
+  VisitStorage(source.storage(), [&]<typename T>() {
+    T* elements = target->mutable_data<T>();
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const uint32_t row = rows[index];
+      nulls[index] = row == kNoRow || source.IsNull(row);
+      elements[index] = row == kNoRow ? T{} : source.data<T>()[row];
+    }
+  });
+  target->ShareStrings(source);
+  return target;
+}
+
+RowStore::RowStore(std::span<const DataType> types) {
+  for (const DataType& type : types) {
+    columns_.push_back(std::make_shared<Column>(type));
+    rows_.columns.push_back(columns_.back());
+    row_byte_size_ += VisitStorage(GetStorage(type), []<typename T>() { return sizeof(T); });
+  }
+}
+
+void RowStore::Append(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows) {
+  if (rows.empty()) return;
+  const size_t first_row = size();
+  rows_.row_count += rows.size();
+  if (size() >= kNoRow) throw JobError("one shard of an operator cannot hold {} rows", size());
+  if (size() > capacity_) capacity_ = std::max(size(), capacity_ * 2);
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const Column& source = *columns[index];
+    Column& target = *columns_[index];
+    target.Resize(size());
+    VisitStorage(target.storage(),
+                 [&]<typename T>() { GatherElements(source.data<T>(), rows, target.mutable_data<T>() + first_row); });
+    if (source.nulls() != nullptr) GatherElements(source.nulls(), rows, target.GetMutableNulls() + first_row);
+    if (target.storage() == Storage::kString) CopyStrings(target, first_row);
+  }
+}
+
+void RowStore::CopyStrings(Column& column, size_t first_row) {
+  for (size_t row = first_row; row < size(); ++row) {
+    const StringRef text = column.data<StringRef>()[row];
+    if (text.IsInline()) continue;
+    column.SetString(row, text.view());
+    string_byte_size_ += text.size();
+  }
+}
+
+void RowStore::Compact(std::span<const uint32_t> kept_rows) {
+  RowStore compacted(GetColumnTypes(rows_.columns));
+  compacted.Append(rows_.columns, kept_rows);
+  *this = std::move(compacted);
+}
+
+void RowStore::Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer) {
+  for (size_t begin = 0, index = 0; begin < size(); begin += kBlockRowCount, ++index) {
+    if (index == written_blocks_.size()) written_blocks_.push_back({block_ids.GenerateId()});
+    WrittenBlock& block = written_blocks_[index];
+    const size_t row_count = std::min(kBlockRowCount, size() - begin);
+    if (block.row_count == row_count && writer.Reuse(block.block_id)) continue;
+    block.row_count = row_count;
+    writer.Add(block.block_id, {header, TakeRows(rows_, MakeRowRange(begin, begin + row_count))});
+  }
+}
+
+Batch CopyRows(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows) {
+  RowStore store(GetColumnTypes(columns));
+  store.Append(columns, rows);
+  return store.rows();
+}
+
+void WriteBlocks(const std::string& header, const Batch& source, std::span<const uint32_t> rows,
+                 BlockIdSequence& block_ids, StateWriter& writer) {
+  for (size_t begin = 0; begin < rows.size(); begin += kBlockRowCount) {
+    const size_t row_count = std::min(kBlockRowCount, rows.size() - begin);
+    writer.Add(block_ids.GenerateId(), {header, TakeRows(source, rows.subspan(begin, row_count))});
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "state/state_block.h"
+#include "types/batch.h"
+
+namespace lockstep {
+
+inline constexpr uint32_t kNoRow = std::numeric_limits<uint32_t>::max();
+
+// Returns the row indexes from `begin` up to `end`.
+std::vector<uint32_t> MakeRowRange(size_t begin, size_t end);
+
+std::vector<DataType> GetColumnTypes(const Schema& schema);
+
+template <typename T>
+std::vector<T> SelectElements(const std::vector<T>& elements, std::span<const int> indexes) {
+  std::vector<T> selection;
+  selection.reserve(indexes.size());
+  for (const int index : indexes) selection.push_back(elements[index]);
+  return selection;
+}
+
+ColumnPtr MakeBigIntColumn(std::span<const int64_t> values);
+
+// Whether `rows` contains kNoRow.
+bool HasMissingRow(std::span<const uint32_t> rows);
+
+// Like TakeRows, but kNoRow gives NULL.
+ColumnPtr TakeRowsOrNulls(const Column& source, std::span<const uint32_t> rows);
+
+// Numbers the blocks of one operator instance across its snapshots.
+class BlockIdSequence {
+ public:
+  uint64_t GenerateId() { return next_id_++; }
+
+ private:
+  uint64_t next_id_ = 0;
+};
+
+// Append-only columns that own their string bytes. Not thread-safe.
+class RowStore {
+ public:
+  explicit RowStore(std::span<const DataType> types);
+
+  void Append(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows);
+
+  // Keeps only `kept_rows`, of which kept_rows[i] becomes row i, and frees the memory of the others.
+  void Compact(std::span<const uint32_t> kept_rows);
+
+  // Append changes these columns, so they must not leave the operator. Rows taken from them stay valid and unchanged.
+  const Batch& rows() const { return rows_; }
+  size_t size() const { return rows_.row_count; }
+
+  // The allocated bytes, including unused capacity.
+  size_t GetByteSize() const { return capacity_ * row_byte_size_ + string_byte_size_; }
+
+  // Writes all rows. It copies only the blocks that have changed since the previous call.
+  void Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer);
+
+ private:
+  struct WrittenBlock {
+    uint64_t block_id = 0;
+    size_t row_count = 0;
+  };
+
+  void CopyStrings(Column& column, size_t first_row);
+
+  std::vector<std::shared_ptr<Column>> columns_;
+  Batch rows_;
+  size_t capacity_ = 0;
+  size_t row_byte_size_ = 0;
+  size_t string_byte_size_ = 0;
+  std::vector<WrittenBlock> written_blocks_;
+};
+
+// Returns the given rows of `columns` with their own string bytes.
+Batch CopyRows(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows);
+
+// Writes the given rows of `source` as new blocks.
+void WriteBlocks(const std::string& header, const Batch& source, std::span<const uint32_t> rows,
+                 BlockIdSequence& block_ids, StateWriter& writer);
+
+}  // namespace lockstep

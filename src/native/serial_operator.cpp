@@ -1,0 +1,250 @@
+#include "native/serial_operator.h"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+
+#include "native/table_watermark.h"
+
+namespace lockstep {
+namespace {
+
+// The first byte of a block's header.
+constexpr char kWatermarksTag = 'w';
+constexpr char kPendingRowsTag = 'p';
+constexpr char kComputationTag = 'c';
+
+constexpr size_t kOrderKeyColumnCount = 3;
+
+// Returns the rows with their order key in the last three columns.
+Batch FlattenOrderKeys(const Batch& batch) {
+  LOCKSTEP_CHECK(batch.order.positions, "a batch of {} rows has no order keys", batch.row_count);
+  Batch flattened{batch.row_count, batch.columns};
+  flattened.columns.insert(flattened.columns.end(),
+                           {batch.order.watermarks, batch.order.partition_ids, batch.order.positions});
+  return flattened;
+}
+
+// The rows of one input that have not taken effect. They wait here, instead of their results, because a join's output
+// can be far larger than its input.
+class PendingRows {
+ public:
+  void AddRows(const Batch& flattened_rows) {
+    Batch rows = CopyRows(flattened_rows.columns, MakeRowRange(0, flattened_rows.row_count));
+    const size_t column_count = rows.columns.size() - kOrderKeyColumnCount;
+    rows.order = {rows.columns[column_count], rows.columns[column_count + 1], rows.columns[column_count + 2]};
+    rows.columns.resize(column_count);
+    byte_size_ += rows.ComputeByteSize();
+    batches_.push_back(std::move(rows));
+    LoadOrderKey();
+  }
+
+  void RemoveRow() {
+    if (++row_ == batch().row_count) {
+      byte_size_ -= batch().ComputeByteSize();
+      batches_.pop_front();
+      row_ = 0;
+    }
+    if (!IsEmpty()) LoadOrderKey();
+  }
+
+  void Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer) const {
+    for (const Batch& rows : batches_) {
+      const std::vector<uint32_t> remaining_rows = MakeRowRange(&rows == &batch() ? row_ : 0, rows.row_count);
+      WriteBlocks(header, FlattenOrderKeys(rows), remaining_rows, block_ids, writer);
+    }
+  }
+
+  bool IsEmpty() const { return batches_.empty(); }
+  size_t byte_size() const { return byte_size_; }
+
+  // The next row.
+  const Batch& batch() const { return batches_.front(); }
+  uint32_t row() const { return row_; }
+  const OrderKey& order_key() const { return order_key_; }
+
+ private:
+  void LoadOrderKey() {
+    const RowOrder& order = batch().order;
+    order_key_ = {order.watermarks->data<int64_t>()[row_], order.partition_ids->data<int64_t>()[row_],
+                  order.positions->data<int64_t>()[row_]};
+  }
+
+  std::deque<Batch> batches_;
+  uint32_t row_ = 0;
+  OrderKey order_key_;
+  size_t byte_size_ = 0;
+};
+
+// Completes the order keys of the computation's rows.
+class StampingOutput final : public OperatorOutput {
+ public:
+  StampingOutput(OperatorOutput& output, int64_t& next_position) : output_(output), next_position_(next_position) {}
+
+  void Emit(int output_index, Batch rows) override {
+    std::vector<int64_t> values(rows.row_count, -1);
+    rows.order.partition_ids = MakeBigIntColumn(values);
+    std::iota(values.begin(), values.end(), next_position_);
+    rows.order.positions = MakeBigIntColumn(values);
+    next_position_ += std::ssize(values);
+    output_.Emit(output_index, std::move(rows));
+  }
+
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
+    output_.ReportLateRows(output_index, input, rows);
+  }
+
+ private:
+  OperatorOutput& output_;
+  int64_t& next_position_;
+};
+
+class SerialOperator final : public Operator {
+ public:
+  SerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
+                 const std::map<int, int>& partition_counts)
+      : computation_(std::move(computation)), inputs_(row_input_count + 1) {
+    for (const auto& [table_index, count] : partition_counts) tables_.push_back({table_index, TableWatermark(count)});
+  }
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& /*output*/) override {
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if (inputs[index].row_count > 0) inputs_[index].AddRows(FlattenOrderKeys(inputs[index]));
+    }
+  }
+
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    StampingOutput stamping_output(output, next_position_);
+    size_t work_count = 0;
+    for (Table& table : tables_) work_count += PublishWatermark(table, stamping_output);
+    do {
+      PendingRows* input = FindNextInput();
+      if (input == nullptr || IsAhead(watermark)) break;
+      work_count += 1 + RunStep(*input, stamping_output);
+      input->RemoveRow();
+    } while (work_count < row_budget);
+    computation_->FinishSteps(stamping_output);
+  }
+
+  bool HasDueWork(int64_t watermark) const override {
+    // A table without partitions has ended although no row says so.
+    const auto is_unpublished = [](const Table& table) { return table.partitions.GetMinimum() > table.watermark; };
+    return std::ranges::any_of(tables_, is_unpublished) ||
+           (!IsAhead(watermark) && !std::ranges::all_of(inputs_, &PendingRows::IsEmpty));
+  }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    return std::min(watermark, computation_->GetOutputWatermark());
+  }
+
+  void Snapshot(StateWriter& writer) override {
+    BlockIdSequence block_ids;
+    writer.Add(block_ids.GenerateId(), {EncodeWatermarks()});
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      std::string header(1, kPendingRowsTag);
+      ByteWriter(header).WriteVarint(index);
+      inputs_[index].Snapshot(header, block_ids, writer);
+    }
+    computation_->Snapshot({kComputationTag}, block_ids, writer);
+  }
+
+  void Restore(const StateBlock& block) override {
+    ByteReader header(block.header);
+    const char tag = header.Read<char>();
+    if (tag == kWatermarksTag) {
+      DecodeWatermarks(header);
+    } else if (tag == kPendingRowsTag) {
+      inputs_.at(header.ReadVarint()).AddRows(block.rows);
+    } else {
+      computation_->Restore(header, block.rows);
+    }
+  }
+
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics = computation_->GetMetrics();
+    for (const PendingRows& input : inputs_) metrics.state_bytes += input.byte_size();
+    return metrics;
+  }
+
+ private:
+  struct Table {
+    int table_index = 0;
+    TableWatermark partitions;
+    int64_t watermark = kMinWatermark;  // As the computation knows it.
+  };
+
+  // A table's last row can raise its watermark beyond the cut. The step after it waits, so that no emitted row has a
+  // watermark that its consumer has not been promised.
+  bool IsAhead(int64_t watermark) const { return min_watermark_ > watermark; }
+
+  PendingRows* FindNextInput() {
+    PendingRows* next_input = nullptr;
+    for (PendingRows& input : inputs_) {
+      if (!input.IsEmpty() && (next_input == nullptr || input.order_key() < next_input->order_key())) {
+        next_input = &input;
+      }
+    }
+    return next_input;
+  }
+
+  size_t RunStep(const PendingRows& input, OperatorOutput& output) {
+    if (&input != &inputs_.back()) {
+      return computation_->ProcessRow(&input - inputs_.data(), input.batch(), input.row(), output);
+    }
+    const int64_t partition_id = input.batch().columns[0]->data<int64_t>()[input.row()];
+    const auto table = std::ranges::find(tables_, GetTableIndex(partition_id), &Table::table_index);
+    LOCKSTEP_CHECK(table != tables_.end(), "partition id {} belongs to no input table", partition_id);
+    table->partitions.RaiseWatermark(GetPartitionIndex(partition_id),
+                                     input.batch().columns[1]->data<int64_t>()[input.row()]);
+    return PublishWatermark(*table, output);
+  }
+
+  size_t PublishWatermark(Table& table, OperatorOutput& output) {
+    if (table.partitions.GetMinimum() <= table.watermark) return 0;
+    table.watermark = table.partitions.GetMinimum();
+    UpdateMinWatermark();
+    return computation_->ProcessWatermark(table.table_index, table.watermark, min_watermark_, output);
+  }
+
+  void UpdateMinWatermark() { min_watermark_ = std::ranges::min_element(tables_, {}, &Table::watermark)->watermark; }
+
+  std::string EncodeWatermarks() const {
+    std::string header(1, kWatermarksTag);
+    ByteWriter writer(header);
+    writer.Write(next_position_);
+    for (const Table& table : tables_) {
+      writer.Write(table.watermark);
+      writer.WriteVarint(table.partitions.partition_count());
+      for (size_t index = 0; index < table.partitions.partition_count(); ++index) {
+        writer.Write(table.partitions.GetPartitionWatermark(index));
+      }
+    }
+    return header;
+  }
+
+  void DecodeWatermarks(ByteReader& reader) {
+    next_position_ = reader.Read<int64_t>();
+    for (Table& table : tables_) {
+      table.watermark = reader.Read<int64_t>();
+      for (size_t index = 0, count = reader.ReadVarint(); index < count; ++index) {
+        table.partitions.RaiseWatermark(index, reader.Read<int64_t>());
+      }
+    }
+    UpdateMinWatermark();
+  }
+
+  std::unique_ptr<SerialComputation> computation_;
+  std::vector<PendingRows> inputs_;  // The last one has the changes of watermarks.
+  std::vector<Table> tables_;
+  int64_t min_watermark_ = kMinWatermark;
+  int64_t next_position_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> CreateSerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
+                                               const std::map<int, int>& partition_counts) {
+  return std::make_unique<SerialOperator>(std::move(computation), row_input_count, partition_counts);
+}
+
+}  // namespace lockstep

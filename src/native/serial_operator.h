@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "common/bytes.h"
+#include "native/operator.h"
+#include "native/row_store.h"
+
+namespace lockstep {
+
+// A computation that needs every row and every watermark of its tables, one at a time in canonical order. Each row that
+// it emits has RowOrder::watermarks, which is GetOutputWatermark at the time of its emission.
+class SerialComputation {
+ public:
+  virtual ~SerialComputation() = default;
+
+  // Both return the number of rows that they worked on. They may hold output back until FinishSteps. Between two calls
+  // of FinishSteps, the rows of one input are consecutive, and the next batch begins at row 0.
+  virtual size_t ProcessRow(size_t input_index, const Batch& input, uint32_t row, OperatorOutput& output) = 0;
+  // `min_watermark` is the minimum over all the tables.
+  virtual size_t ProcessWatermark(int table_index, int64_t watermark, int64_t min_watermark,
+                                  OperatorOutput& output) = 0;
+  virtual void FinishSteps(OperatorOutput& output) = 0;
+
+  virtual int64_t GetOutputWatermark() const = 0;
+
+  // Each header starts with `header_prefix`, and Restore receives the rest of it.
+  virtual void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) = 0;
+  virtual void Restore(ByteReader& header, const Batch& rows) = 0;
+
+  virtual OperatorMetrics GetMetrics() const = 0;
+};
+
+// Returns the only instance of an operator that runs `computation`. Its ordered inputs are `row_input_count` inputs of
+// rows, and then the united SourceStep::kWatermarkOutput of the tables in `partition_counts`, which is by table index.
+// Its output has order keys, so that it looks like a source to its consumers.
+std::unique_ptr<Operator> CreateSerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
+                                               const std::map<int, int>& partition_counts);
+
+}  // namespace lockstep

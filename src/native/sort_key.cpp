@@ -1,0 +1,90 @@
+#include "native/sort_key.h"
+
+#include <bit>
+#include <cmath>
+#include <string>
+
+namespace lockstep {
+namespace {
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+
+void AppendUnsigned(uint64_t value, std::string& key) { ByteWriter(key).Write(__builtin_bswap64(value)); }
+
+void AppendElement(int64_t value, std::string& key) { AppendUnsigned(static_cast<uint64_t>(value) ^ kSignBit, key); }
+
+void AppendElement(uint8_t value, std::string& key) { key.push_back(static_cast<char>(value)); }
+
+void AppendElement(bool value, std::string& key) { key.push_back(static_cast<char>(value)); }
+
+void AppendElement(double value, std::string& key) {
+  const uint64_t bits = std::isnan(value) ? ~kSignBit : std::bit_cast<uint64_t>(value);
+  AppendUnsigned((bits & kSignBit) != 0 ? ~bits : bits | kSignBit, key);
+}
+
+void AppendElement(Int128 value, std::string& key) {
+  AppendElement(static_cast<int64_t>(value >> 64), key);
+  AppendUnsigned(static_cast<uint64_t>(value), key);
+}
+
+void AppendElement(const Timestamp& value, std::string& key) {
+  AppendElement(value.millis, key);
+  AppendElement(value.nanos, key);
+}
+
+// A zero byte is escaped as 00 01, so that the terminator 00 00 sorts below every continuation.
+void AppendElement(std::string_view text, std::string& key) {
+  for (size_t zero_index = text.find('\0'); zero_index != std::string_view::npos; zero_index = text.find('\0')) {
+    key.append(text.substr(0, zero_index + 1)).push_back('\1');
+    text.remove_prefix(zero_index + 1);
+  }
+  key.append(text).append(2, '\0');
+}
+
+void AppendElement(const StringRef& text, std::string& key) { AppendElement(text.view(), key); }
+
+void AppendValue(const Value& value, std::string& key) {
+  key.push_back(static_cast<char>(value.data.index() + 1));
+  std::visit(
+      [&]<typename T>(const T& content) {
+        if constexpr (std::is_same_v<T, Row>) {
+          for (const Value& element : content) AppendValue(element, key);
+          key.push_back('\0');
+        } else if constexpr (!std::is_same_v<T, std::monostate>) {
+          AppendElement(content, key);
+        }
+      },
+      value.data);
+}
+
+void AppendKeyColumn(const Column& column, size_t row, std::string& key) {
+  if (column.type().IsNested()) {
+    AppendValue(column.GetValue(row), key);
+    return;
+  }
+  AppendElement(!column.IsNull(row), key);
+  VisitStorage(column.storage(), [&]<typename T>() { AppendElement(column.data<T>()[row], key); });
+}
+
+}  // namespace
+
+ColumnPtr EncodeSortKeys(const FiringColumns& firings) {
+  auto sort_keys = std::make_shared<Column>(DataType{TypeKind::kBytes}, firings.fire_times.size());
+  std::string key;
+  for (size_t row = 0; row < sort_keys->size(); ++row) {
+    key.clear();
+    AppendElement(firings.fire_times[row], key);
+    AppendElement(firings.window_ends[row], key);
+    AppendElement(firings.window_starts[row], key);
+    for (const ColumnPtr& column : firings.keys) AppendKeyColumn(*column, row, key);
+    if (!firings.sequences.empty() && firings.sequences[row] != 0) AppendElement(firings.sequences[row], key);
+    sort_keys->SetString(row, key);
+  }
+  return sort_keys;
+}
+
+int64_t DecodeFireTime(std::string_view sort_key) {
+  return static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(sort_key.data())) ^ kSignBit);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,79 @@
+#include "native/timestamp_truncation.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+constexpr int kMillisPrecision = 3;
+
+bool HasTruncatedTimestamp(const DataType& type) {
+  return (type.IsTimestamp() && type.precision <= kMillisPrecision) ||
+         std::ranges::any_of(type.fields, [](const Field& field) { return HasTruncatedTimestamp(field.type); });
+}
+
+void TruncateValue(const DataType& type, Value& value) {
+  if (auto* timestamp = std::get_if<Timestamp>(&value.data)) {
+    if (type.precision <= kMillisPrecision) timestamp->nanos = 0;
+  } else if (auto* elements = std::get_if<Row>(&value.data)) {
+    for (size_t index = 0; index < elements->size(); ++index) {
+      TruncateValue(type.fields[index % type.fields.size()].type, (*elements)[index]);
+    }
+  }
+}
+
+ColumnPtr TruncateNestedColumn(const Column& source) {
+  auto target = std::make_shared<Column>(source.type(), source.size());
+  for (size_t row = 0; row < source.size(); ++row) {
+    Value value = source.GetValue(row);
+    TruncateValue(source.type(), value);
+    target->SetValue(row, value);
+  }
+  return target;
+}
+
+class TimestampTruncation final : public Transform {
+ public:
+  explicit TimestampTruncation(std::vector<int> columns) : columns_(std::move(columns)) {}
+
+  Batch Apply(const Batch& input) const override {
+    if (input.row_count == 0) return {};
+    Batch output = input;
+    for (const int column : columns_) output.columns[column] = TruncateTimestamps(input.columns[column]);
+    return output;
+  }
+
+ private:
+  std::vector<int> columns_;
+};
+
+}  // namespace
+
+std::vector<int> FindTruncatedColumns(const Schema& schema) {
+  std::vector<int> columns;
+  for (int column = 0; column < std::ssize(schema); ++column) {
+    if (HasTruncatedTimestamp(schema[column].type)) columns.push_back(column);
+  }
+  return columns;
+}
+
+ColumnPtr TruncateTimestamps(const ColumnPtr& column) {
+  if (!HasTruncatedTimestamp(column->type())) return column;
+  if (column->type().IsNested()) return TruncateNestedColumn(*column);
+  const std::span timestamps(column->data<Timestamp>(), column->size());
+  int64_t nanos_bits = 0;
+  for (const Timestamp& timestamp : timestamps) nanos_bits |= timestamp.nanos;
+  if (nanos_bits == 0) return column;
+
+  auto target = std::make_shared<Column>(column->type(), column->size());
+  std::ranges::transform(timestamps, target->mutable_data<Timestamp>(),
+                         [](const Timestamp& timestamp) { return Timestamp{timestamp.millis}; });
+  if (column->nulls() != nullptr) std::copy_n(column->nulls(), column->size(), target->GetMutableNulls());
+  return target;
+}
+
+std::shared_ptr<const Transform> CreateTimestampTruncation(std::vector<int> columns) {
+  return std::make_shared<TimestampTruncation>(std::move(columns));
+}
+
+}  // namespace lockstep

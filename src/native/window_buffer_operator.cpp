@@ -1,0 +1,139 @@
+#include "native/window_buffer_operator.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "native/sort_key.h"
+
+namespace lockstep {
+namespace {
+
+// Keeps the columns of an emitted batch in the CPU cache for its consumer.
+constexpr size_t kMaxEmittedRowCount = 4096;
+
+class WindowBufferOperator final : public Operator {
+ public:
+  WindowBufferOperator(std::span<const WindowedInput> inputs, WindowBufferFactory create_buffer)
+      : inputs_(inputs), create_buffer_(std::move(create_buffer)) {}
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      const Batch& input = inputs[index];
+      if (input.row_count == 0) continue;
+      const RowsByWindow groups = GroupRowsByWindow(input, inputs_[index].window());
+      if (!groups.late_rows.empty()) output.ReportLateRows(0, input, groups.late_rows);
+      const std::vector<ColumnPtr> columns = inputs_[index].GetStoredColumns(input);
+      const HashedKeys keys = HashKeyColumns(columns, input.row_count);
+      for (const WindowRows& group : groups.windows) {
+        UpdateBuffer(group.bounds, [&](WindowBuffer& buffer) { buffer.AddRows(index, columns, keys, group.rows); });
+      }
+    }
+  }
+
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    row_budget = std::max<size_t>(row_budget, 1);
+    for (size_t work_count = 0; work_count < row_budget && HasDueWork(watermark);) {
+      WindowBuffer& buffer = *windows_.begin()->second.buffer;
+      SubtractMetrics(buffer);
+      work_count += buffer.EmitRows(std::min(row_budget - work_count, kMaxEmittedRowCount), output);
+      if (buffer.IsFinished()) {
+        windows_.erase(windows_.begin());
+      } else {
+        AddMetrics(buffer);
+      }
+    }
+  }
+
+  bool HasDueWork(int64_t watermark) const override {
+    return !windows_.empty() && windows_.begin()->second.fire_time <= watermark;
+  }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    return HasDueWork(watermark) ? windows_.begin()->second.fire_time - 1 : watermark;
+  }
+
+  void Snapshot(StateWriter& writer) override {
+    for (auto& [bounds, window] : windows_) {
+      std::string header_prefix;
+      ByteWriter(header_prefix).Write(bounds);
+      window.buffer->Snapshot(header_prefix, block_ids_, writer);
+    }
+  }
+
+  void Restore(const StateBlock& block) override {
+    const Batch& rows = block.rows;
+    if (rows.row_count == 0) return;
+    ByteReader reader(block.header);
+    const auto bounds = reader.Read<WindowBounds>();
+    const size_t input_index = reader.Read<uint8_t>();
+    const HashedKeys keys = HashKeyColumns(rows.columns, rows.row_count);
+    UpdateBuffer(bounds, [&](WindowBuffer& buffer) {
+      if (input_index < inputs_.size()) {
+        buffer.AddRows(input_index, rows.columns, keys, MakeRowRange(0, rows.row_count));
+      } else {
+        buffer.RestoreProgress(rows, keys);
+      }
+    });
+  }
+
+  OperatorMetrics GetMetrics() const override { return metrics_; }
+
+ private:
+  struct OpenWindow {
+    int64_t fire_time = 0;
+    std::unique_ptr<WindowBuffer> buffer;
+  };
+
+  HashedKeys HashKeyColumns(const std::vector<ColumnPtr>& columns, size_t row_count) const {
+    return {{columns.begin(), columns.begin() + static_cast<ptrdiff_t>(inputs_.front().key_column_count())}, row_count};
+  }
+
+  template <typename Update>
+  void UpdateBuffer(WindowBounds bounds, Update update) {
+    OpenWindow& window = windows_[bounds];
+    if (window.buffer) {
+      SubtractMetrics(*window.buffer);
+    } else {
+      window.fire_time = inputs_.front().window().spec.GetFireTime(bounds.end);
+      window.buffer = create_buffer_({bounds, window.fire_time});
+    }
+    update(*window.buffer);
+    AddMetrics(*window.buffer);
+  }
+
+  void AddMetrics(const WindowBuffer& buffer) {
+    const OperatorMetrics metrics = buffer.GetMetrics();
+    metrics_.open_group_count += metrics.open_group_count;
+    metrics_.state_bytes += metrics.state_bytes;
+  }
+
+  void SubtractMetrics(const WindowBuffer& buffer) {
+    const OperatorMetrics metrics = buffer.GetMetrics();
+    metrics_.open_group_count -= metrics.open_group_count;
+    metrics_.state_bytes -= metrics.state_bytes;
+  }
+
+  std::span<const WindowedInput> inputs_;
+  WindowBufferFactory create_buffer_;
+  absl::btree_map<WindowBounds, OpenWindow> windows_;
+  BlockIdSequence block_ids_;
+  OperatorMetrics metrics_;
+};
+
+}  // namespace
+
+ColumnPtr FiringWindow::EncodeSortKeys(std::span<const ColumnPtr> keys, std::span<const int64_t> sequences) const {
+  const size_t row_count = sequences.size();
+  const std::vector<int64_t> fire_times(row_count, fire_time);
+  const std::vector<int64_t> ends(row_count, bounds.end);
+  const std::vector<int64_t> starts(row_count, bounds.start);
+  return lockstep::EncodeSortKeys({fire_times, ends, starts, keys, sequences});
+}
+
+std::unique_ptr<Operator> CreateWindowBufferOperator(std::span<const WindowedInput> inputs,
+                                                     WindowBufferFactory create_buffer) {
+  return std::make_unique<WindowBufferOperator>(inputs, std::move(create_buffer));
+}
+
+}  // namespace lockstep

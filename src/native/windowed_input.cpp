@@ -1,0 +1,96 @@
+#include "native/windowed_input.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "native/row_store.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+ColumnPtr MakeBoundColumn(const DataType& type, int64_t bound, std::span<const uint32_t> rows) {
+  auto column = std::make_shared<Column>(type, rows.size());
+  std::fill_n(column->mutable_data<Timestamp>(), rows.size(), Timestamp{bound});
+  if (!HasMissingRow(rows)) return column;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index] == kNoRow) column->SetNull(index);
+  }
+  return column;
+}
+
+}  // namespace
+
+RowsByWindow GroupRowsByWindow(const Batch& input, const AttachedWindow& window) {
+  const auto* starts = input.columns[window.start_column]->data<Timestamp>();
+  const auto* ends = input.columns[window.end_column]->data<Timestamp>();
+  const int64_t* watermarks = input.order.watermarks ? input.order.watermarks->data<int64_t>() : nullptr;
+
+  RowsByWindow result;
+  std::vector<int64_t> fire_times;
+  absl::flat_hash_map<std::pair<int64_t, int64_t>, size_t> window_indexes;
+  for (uint32_t row = 0; row < input.row_count;) {
+    const WindowBounds bounds{ends[row].millis, starts[row].millis};
+    const auto [entry, is_new] = window_indexes.try_emplace({bounds.end, bounds.start}, result.windows.size());
+    if (is_new) {
+      result.windows.push_back({bounds});
+      fire_times.push_back(window.spec.GetFireTime(bounds.end));
+      if (row == 0) result.windows.back().rows.reserve(input.row_count);
+    }
+    std::vector<uint32_t>& rows = result.windows[entry->second].rows;
+    const int64_t fire_time = fire_times[entry->second];
+    do {
+      (watermarks != nullptr && watermarks[row] >= fire_time ? result.late_rows : rows).push_back(row);
+    } while (++row < input.row_count && ends[row].millis == bounds.end && starts[row].millis == bounds.start);
+  }
+  std::erase_if(result.windows, [](const WindowRows& window_rows) { return window_rows.rows.empty(); });
+  return result;
+}
+
+std::vector<int> GetDistributionKey(const std::vector<int>& key_columns, const AttachedWindow& window) {
+  return key_columns.empty() ? std::vector<int>{window.end_column} : key_columns;
+}
+
+WindowedInput::WindowedInput(const Schema& schema, const std::vector<int>& key_columns, AttachedWindow window,
+                             bool stores_sort_keys)
+    : window_(std::move(window)),
+      bound_type_(schema[window_.end_column].type),
+      stores_sort_keys_(stores_sort_keys),
+      stored_columns_(GetDistributionKey(key_columns, window_)),
+      stored_indexes_(schema.size(), -1) {
+  key_column_count_ = stored_columns_.size();
+  for (int index = 0; index < std::ssize(stored_columns_); ++index) stored_indexes_[stored_columns_[index]] = index;
+  for (int column = 0; column < std::ssize(schema); ++column) {
+    if (stored_indexes_[column] >= 0 || column == window_.start_column || column == window_.end_column) continue;
+    stored_indexes_[column] = static_cast<int>(stored_columns_.size());
+    stored_columns_.push_back(column);
+  }
+  stored_types_ = SelectElements(GetColumnTypes(schema), stored_columns_);
+  if (stores_sort_keys_) stored_types_.push_back({TypeKind::kBytes});
+}
+
+std::vector<ColumnPtr> WindowedInput::GetStoredColumns(const Batch& input) const {
+  std::vector<ColumnPtr> columns = SelectElements(input.columns, stored_columns_);
+  if (stores_sort_keys_) {
+    LOCKSTEP_CHECK(input.order.sort_keys, "a batch of {} rows has no sort keys", input.row_count);
+    columns.push_back(input.order.sort_keys);
+  }
+  return columns;
+}
+
+ColumnPtr WindowedInput::LoadColumn(const Batch& stored_rows, int column, std::span<const uint32_t> rows,
+                                    WindowBounds bounds) const {
+  const int index = stored_indexes_[column];
+  if (index >= 0) return TakeRowsOrNulls(*stored_rows.columns[index], rows);
+  return MakeBoundColumn(bound_type_, column == window_.end_column ? bounds.end : bounds.start, rows);
+}
+
+void WindowedInput::LoadColumns(const Batch& stored_rows, std::span<const uint32_t> rows, WindowBounds bounds,
+                                std::vector<ColumnPtr>& columns) const {
+  for (int column = 0; column < std::ssize(stored_indexes_); ++column) {
+    columns.push_back(LoadColumn(stored_rows, column, rows, bounds));
+  }
+}
+
+}  // namespace lockstep

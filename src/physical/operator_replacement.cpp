@@ -1,0 +1,185 @@
+#include "physical/operator_replacement.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "physical/node_properties.h"
+
+namespace lockstep {
+namespace {
+
+constexpr StreamProperties kSerialOutput = {RowOrigin::kSerial, true, true};
+
+bool IsChosenForReference(const ReplacedNode& node, const PlannerOptions& options) {
+  const uint64_t hash = XXH3_64bits_withSeed(node.signature.data(), node.signature.size(), options.seed);
+  return std::ldexp(static_cast<double>(hash >> 11), -53) < options.reference_fraction;
+}
+
+// Returns why the node has no native operator, or an empty string.
+std::string FindMissingNativeReason(const LogicalNode& node) {
+  if (HasOperation<WindowAssignNode>(node) && IsSessionNode(node)) {
+    return "SESSION has a native operator only together with an aggregate";
+  }
+  const auto* join = std::get_if<WindowJoinNode>(&node.operation);
+  if (join != nullptr && (join->condition.type == JoinType::kSemi || join->condition.type == JoinType::kAnti) &&
+      join->condition.residual && CanFail(*join->condition.residual)) {
+    return "the condition of a semi or anti join can fail, so it must not be evaluated beyond the first match";
+  }
+  return "";
+}
+
+StreamProperties UniteProperties(const std::vector<ReplacedNode>& inputs) {
+  if (inputs.empty()) return {};
+  StreamProperties united = inputs.front().output;
+  for (const ReplacedNode& input : std::span(inputs).subspan(1)) {
+    if (united.origin != RowOrigin::kTables || input.output.origin != RowOrigin::kTables) {
+      united.origin = RowOrigin::kMixed;
+    }
+    united.can_be_late |= input.output.can_be_late;
+    united.has_serial_input |= input.output.has_serial_input;
+  }
+  return united;
+}
+
+// Returns why the rows of one input do not tell a sharded operator all that it needs, or an empty string.
+std::string FindInputSerialReason(const ReplacedNode& node, size_t input_index) {
+  const LogicalNode& logical = *node.logical;
+  const StreamProperties& input = node.inputs[input_index].output;
+  if (input.HasOrderKeys()) return "";
+  if (input.origin == RowOrigin::kMixed && (node.needs_ordered_input || input.can_be_late)) {
+    return "the rows of a UNION ALL with a derived input interleave by the exact sequence of watermarks";
+  }
+  if (IsSessionNode(logical)) return "SESSION over derived rows depends on the exact sequence of watermarks";
+  if (HasOperation<DeduplicateNode>(logical) && HasLocalWindow(logical)) {
+    return "deduplication after a window in a local time zone depends on the exact sequence of watermarks";
+  }
+  if (!ReadsTimerTime(logical, input_index)) {
+    return "a derived time or window that can be NULL or behind the watermark is late by the exact sequence of "
+           "watermarks";
+  }
+  return "";
+}
+
+std::string FindSerialReason(const ReplacedNode& node) {
+  const StreamProperties united = UniteProperties(node.inputs);
+  if (HasOperation<IntervalJoinNode>(*node.logical)) {
+    if (node.mode == ExecutionMode::kReference) return node.fallback_reason;
+    if (united.origin == RowOrigin::kTables) return "";
+    return "an interval join over derived rows depends on the exact sequence of watermarks";
+  }
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    if (std::string reason = FindInputSerialReason(node, index); !reason.empty()) return reason;
+  }
+  if (node.inputs.size() == 1) return "";
+  if (united.can_be_late && united.has_serial_input) {
+    return "the watermark of one input of a join lags, and decides which rows of the other are late";
+  }
+  // A reference operator has one watermark. The rows of tables would raise it ahead of derived rows still to come.
+  const auto reads_tables = [](const ReplacedNode& input) { return input.output.origin == RowOrigin::kTables; };
+  const bool has_mixed_inputs = std::ranges::count_if(node.inputs, reads_tables) == 1;
+  return node.mode == ExecutionMode::kReference && has_mixed_inputs ? node.fallback_reason : "";
+}
+
+// Whether a late row changes state that windows before and after its watermark share.
+bool HasSharedSlices(const LogicalNode& node) {
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  return aggregate != nullptr && aggregate->time_column >= 0 && aggregate->window.spec.kind != WindowKind::kTumble;
+}
+
+// A native Top-N or window deduplication breaks ties by sort key instead of waiting for ordered rows.
+bool ComparesSortKeys(const ReplacedNode& node) {
+  return node.mode == ExecutionMode::kNative &&
+         (HasOperation<WindowTopNNode>(*node.logical) || HasOperation<WindowDeduplicateNode>(*node.logical));
+}
+
+void RequireOrderedOutput(ReplacedNode& node);
+
+void ReplaceStatefulNode(ReplacedNode& node) {
+  if (node.needs_ordered_input) {
+    for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
+  }
+  if (std::string reason = FindSerialReason(node); !reason.empty()) {
+    node.mode = ExecutionMode::kReferenceSubtree;
+    node.fallback_reason = std::move(reason);
+    node.inputs.clear();
+    node.output = kSerialOutput;
+    node.depth = 1;
+    return;
+  }
+  // Shards emit at different paces, so the watermarks of derived rows ascend only after reordering.
+  const bool needs_ordered_watermarks = node.mode == ExecutionMode::kReference || HasSharedSlices(*node.logical);
+  node.needs_reordering = false;
+  node.depth = 0;
+  for (ReplacedNode& input : node.inputs) {
+    node.depth = std::max(node.depth, input.depth + 1);
+    if (input.output.origin != RowOrigin::kTimers) continue;
+    if (node.needs_ordered_input ? !ComparesSortKeys(node) : input.output.can_be_late && needs_ordered_watermarks) {
+      RequireOrderedOutput(input);
+      node.needs_reordering = true;
+    }
+  }
+  node.output = HasOperation<IntervalJoinNode>(*node.logical)
+                    ? kSerialOutput
+                    : StreamProperties{RowOrigin::kTimers, HasOperation<DeduplicateNode>(*node.logical),
+                                       UniteProperties(node.inputs).has_serial_input};
+}
+
+void DeriveStatelessProperties(ReplacedNode& node) {
+  node.output = UniteProperties(node.inputs);
+  node.depth = 0;
+  for (const ReplacedNode& input : node.inputs) node.depth = std::max(node.depth, input.depth);
+}
+
+// A window join emits the rows of a key in their order of arrival, so ordering its output orders its inputs too, and
+// can change how it runs.
+void RequireOrderedOutput(ReplacedNode& node) {
+  if (std::exchange(node.needs_ordered_output, true) || node.mode == ExecutionMode::kReferenceSubtree) return;
+  if (!IsStateful(*node.logical)) {
+    for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
+    DeriveStatelessProperties(node);
+  } else if (HasOperation<WindowJoinNode>(*node.logical)) {
+    node.needs_ordered_input = true;
+    ReplaceStatefulNode(node);
+  }
+}
+
+void AddToReport(const LogicalNode& node, QueryReport& report) {
+  for (const LogicalNodePtr& input : node.inputs) AddToReport(*input, report);
+  if (report.order_sensitivity.empty() && IsStateful(node))
+    report.order_sensitivity = DescribeNodeOrderSensitivity(node);
+}
+
+void AddToReport(const ReplacedNode& node, QueryReport& report) {
+  if (report.is_native && node.mode != ExecutionMode::kNative) report = {false, node.fallback_reason};
+  for (const ReplacedNode& input : node.inputs) AddToReport(input, report);
+}
+
+}  // namespace
+
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options) {
+  ReplacedNode node{.logical = root, .signature = ComputeSignature(*root)};
+  for (const LogicalNodePtr& input : root->inputs) node.inputs.push_back(ReplaceOperators(input, options));
+  node.fallback_reason = FindMissingNativeReason(*root);
+  if (node.fallback_reason.empty() && IsChosenForReference(node, options)) {
+    node.fallback_reason = "reference operators were requested";
+  }
+  if (!node.fallback_reason.empty()) node.mode = ExecutionMode::kReference;
+  if (IsStateful(*root)) {
+    node.needs_ordered_input = !DescribeNodeOrderSensitivity(*root).empty();
+    ReplaceStatefulNode(node);
+  } else {
+    DeriveStatelessProperties(node);
+  }
+  return node;
+}
+
+QueryReport CreateQueryReport(const ReplacedNode& root) {
+  QueryReport report;
+  AddToReport(root, report);
+  AddToReport(*root.logical, report);
+  return report;
+}
+
+}  // namespace lockstep

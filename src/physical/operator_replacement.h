@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+// What places a stream's rows in the canonical order.
+enum class RowOrigin {
+  kTables,  // The order keys of records.
+  kSerial,  // The order keys that one serial operator stamps.
+  kTimers,  // The sort keys of one sharded operator.
+  kMixed,   // Nothing: it unites streams whose rows interleave by the exact sequence of watermarks.
+};
+
+struct StreamProperties {
+  RowOrigin origin = RowOrigin::kTables;
+  bool can_be_late = true;        // Whether rows carry watermarks.
+  bool has_serial_input = false;  // Its watermark comes from a serial operator, so it may lag behind its tables.
+
+  bool HasOrderKeys() const { return origin == RowOrigin::kTables || origin == RowOrigin::kSerial; }
+};
+
+enum class ExecutionMode {
+  kNative,
+  kReference,
+  kReferenceSubtree,  // The node and everything below it run in one instance, from the scans.
+};
+
+// A logical node with the decision of how it runs.
+struct ReplacedNode {
+  LogicalNodePtr logical;
+  std::vector<ReplacedNode> inputs;  // Empty for kReferenceSubtree.
+  ExecutionMode mode = ExecutionMode::kNative;
+  std::string fallback_reason;  // Unless kNative.
+  std::string signature;
+  StreamProperties output;
+
+  // The remaining members are for stateful nodes.
+  bool needs_ordered_input = false;
+  bool needs_ordered_output = false;
+  // The rows of an input come from timers, and must wait in CreateReorderingOperator.
+  bool needs_reordering = false;
+  // The greatest number of operators between the scans and the node's output.
+  int depth = 0;
+};
+
+// Chooses a native operator for each node of one query where an exact one exists (journal/derived-row-order.md).
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options);
+
+QueryReport CreateQueryReport(const ReplacedNode& root);
+
+}  // namespace lockstep

@@ -1,0 +1,141 @@
+#include "physical/operator_steps.h"
+
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include "native/join/interval_join.h"
+#include "native/join/window_join_operator.h"
+#include "native/ranking/keep_first_operator.h"
+#include "native/ranking/rank_filter.h"
+#include "native/ranking/window_rank_operator.h"
+#include "native/reordering_operator.h"
+#include "native/timestamp_truncation.h"
+#include "native/windowed_input.h"
+#include "physical/node_properties.h"
+#include "physical/reference_subtree.h"
+#include "physical/row_operator_adapter.h"
+
+namespace lockstep {
+namespace {
+
+// Values of OperatorStep::cost.
+constexpr double kRankCost = 1;
+constexpr double kJoinCost = 3;
+constexpr double kReferenceCost = 50;
+
+// Precedes the exchange, because it can change keys.
+void TruncateInputTimestamps(const LogicalNode& node, OperatorStep& step, StreamBuilder& builder) {
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    std::vector<int> columns = FindTruncatedColumns(node.inputs[index]->schema);
+    if (const AttachedWindow* window = FindAttachedWindow(node, index)) {
+      std::erase_if(columns,
+                    [&](int column) { return column == window->start_column || column == window->end_column; });
+    }
+    if (columns.empty()) continue;
+    const std::string description = fmt::format("Truncate ${} to milliseconds", fmt::join(columns, ", $"));
+    for (StreamId& stream : step.inputs[index].streams) {
+      stream =
+          builder.AddTransform(stream, description, description, [&] { return CreateTimestampTruncation(columns); });
+    }
+  }
+}
+
+void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>& watermarks_by_table,
+                        OperatorStep& step) {
+  const size_t row_input_count = step.inputs.size();
+  step.inputs.emplace_back();
+  for (const auto& [table_index, stream] : watermarks_by_table) step.inputs.back().streams.push_back(stream);
+  for (OperatorInput& input : step.inputs) input.is_ordered = true;
+  step.distribution = Distribution::kSingle;
+  step.cost = node.mode == ExecutionMode::kNative ? kJoinCost : kReferenceCost;
+  step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
+                          keeps_timer_order = node.needs_ordered_output, row_input_count,
+                          watermarks_by_table](const OperatorContext& context) {
+    std::map<int, int> partition_counts;
+    for (const auto& [table_index, stream] : watermarks_by_table) {
+      partition_counts[table_index] = context.partition_counts.at(table_index);
+    }
+    return CreateSerialOperator(
+        is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateReferenceSubtree(logical), row_input_count,
+        partition_counts);
+  };
+}
+
+OperatorFactory PlanRankOperator(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  const Ranking ranking =
+      CreateRanking(*node.logical, node.needs_ordered_input && !node.inputs.front().output.HasOrderKeys());
+  for (StreamId& stream : step.inputs.front().streams) {
+    stream = builder.AddTransform(stream, "rank " + node.signature,
+                                  fmt::format("Keep the best {} of each key in a batch", ranking.last_rank),
+                                  [&] { return CreateRankFilter(ranking); });
+  }
+  step.cost = kRankCost;
+  return CompileWindowRankOperator(ranking, node.needs_ordered_output);
+}
+
+OperatorFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  const LogicalNodePtr& logical = node.logical;
+  const bool emits_sort_keys = node.needs_ordered_output;
+  if (node.mode == ExecutionMode::kReference) {
+    step.cost = kReferenceCost;
+    return [=] { return CreateReferenceOperator(logical, emits_sort_keys); };
+  }
+  if (HasOperation<DeduplicateNode>(*logical))
+    return [=] { return CreateKeepFirstOperator(*logical, emits_sort_keys); };
+  if (!HasOperation<WindowJoinNode>(*logical)) return PlanRankOperator(node, step, builder);
+  step.cost = kJoinCost;
+  return CompileWindowJoinOperator(*logical, emits_sort_keys);
+}
+
+void PlanShardedOperator(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  const bool is_native = node.mode == ExecutionMode::kNative;
+  std::vector<std::vector<int>> key_columns;
+  for (size_t index = 0; index < step.inputs.size(); ++index) {
+    OperatorInput& input = step.inputs[index];
+    input.key_columns = GetKeyColumns(*node.logical, index);
+    if (const AttachedWindow* window = FindAttachedWindow(*node.logical, index); is_native && window != nullptr) {
+      input.key_columns = GetDistributionKey(input.key_columns, *window);
+    }
+    input.is_ordered = node.inputs[index].output.HasOrderKeys() && (node.needs_ordered_input || !is_native);
+    key_columns.push_back(input.key_columns);
+  }
+  if (key_columns.front().empty()) step.distribution = Distribution::kSingle;
+  step.create_operator = [create_shard = PlanShard(node, step, builder), needs_reordering = node.needs_reordering,
+                          key_columns](const OperatorContext& /*context*/) {
+    return needs_reordering ? CreateReorderingOperator(create_shard(), key_columns) : create_shard();
+  };
+}
+
+std::string_view GetModeName(ExecutionMode mode) {
+  if (mode == ExecutionMode::kNative) return "native";
+  return mode == ExecutionMode::kReference ? "reference" : "reference subtree";
+}
+
+}  // namespace
+
+std::string GetOperatorIdentity(const ReplacedNode& node) {
+  return fmt::format("{}{}{} {}", GetModeName(node.mode), node.needs_ordered_input ? ", ordered" : "",
+                     node.needs_reordering ? ", reordered" : "", node.signature);
+}
+
+bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == RowOrigin::kSerial; }
+
+PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
+                                std::vector<int> query_indexes, StreamBuilder& builder) {
+  const std::string identity = GetOperatorIdentity(node);
+  const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
+  OperatorStep step{.state_id = fmt::format("{:016x}{:016x}", hash.high64, hash.low64),
+                    .query_indexes = {std::move(query_indexes)}};
+  for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
+  if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
+  if (IsSerialOperator(node)) {
+    PlanSerialOperator(node, streams.watermarks_by_table, step);
+  } else {
+    PlanShardedOperator(node, step, builder);
+  }
+  return {fmt::format("{} [{}{}]", DescribeNode(*node.logical), GetModeName(node.mode),
+                      node.needs_reordering ? ", reorders derived rows" : ""),
+          std::move(step)};
+}
+
+}  // namespace lockstep

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "physical/operator_replacement.h"
+#include "physical/stream_builder.h"
+
+namespace lockstep {
+
+// Equal for two stateful nodes if and only if they can be one operator. Its hash is the operator's state id.
+std::string GetOperatorIdentity(const ReplacedNode& node);
+
+// Whether the operator has one instance that reads the watermarks of its tables.
+bool IsSerialOperator(const ReplacedNode& node);
+
+// The streams that a stateful node reads.
+struct OperatorStreams {
+  std::vector<std::vector<StreamId>> inputs;    // For each input, or for each scan of a reference subtree.
+  std::map<int, StreamId> watermarks_by_table;  // For a serial operator.
+};
+
+// Returns the operator of any stateful node except a native aggregate, and adds the transforms that precede its
+// exchange to `builder`.
+PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
+                                std::vector<int> query_indexes, StreamBuilder& builder);
+
+}  // namespace lockstep

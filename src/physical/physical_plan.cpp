@@ -1,0 +1,198 @@
+#include "physical/physical_plan.h"
+
+#include <algorithm>
+#include <set>
+
+#include "native/window_assign_transform.h"
+#include "physical/aggregate_planner.h"
+#include "physical/node_properties.h"
+#include "physical/operator_steps.h"
+#include "physical/pipeline_assignment.h"
+#include "physical/row_operator_adapter.h"
+
+namespace lockstep {
+namespace {
+
+// The stateful nodes of all queries that have one identity.
+struct SharedOperator {
+  ReplacedNode node;
+  std::set<int> query_indexes;
+  StreamId output;
+};
+
+// Aggregates that read the same streams.
+struct AggregateGroup {
+  AggregateInput input;
+  std::vector<AggregateRequest> requests;
+  std::vector<SharedOperator*> operators;
+};
+
+bool ReadsColumn(const CalcNode& calc, int column) {
+  const auto reads_column = [&](const ExpressionPtr& expression) {
+    return expression && std::ranges::binary_search(CollectColumns(*expression), column);
+  };
+  return reads_column(calc.filter) || std::ranges::any_of(calc.projections, reads_column);
+}
+
+// Plans operators by ascending depth, so that all the aggregates over one stream are known together.
+class PhysicalPlanner {
+ public:
+  explicit PhysicalPlanner(PhysicalPlan& plan) : plan_(plan), pipelines_(plan.logical_plan), builder_(plan.nodes) {}
+
+  void PlanQueries(const PlannerOptions& options) {
+    std::vector<ReplacedNode> roots;
+    int max_depth = 0;
+    for (const Query& query : plan_.logical_plan.queries) {
+      const auto query_index = static_cast<int>(roots.size());
+      const ReplacedNode& root = roots.emplace_back(ReplaceOperators(query.root, options));
+      plan_.query_reports.push_back(CreateQueryReport(root));
+      RegisterOperators(root, query_index);
+      max_depth = std::max(max_depth, root.depth);
+    }
+    for (int depth = 1; depth <= max_depth; ++depth) PlanOperators(depth);
+    for (int index = 0; index < std::ssize(roots); ++index) {
+      SinkStep sink{MaterializeViews(PlanViews(roots[index], false)), index};
+      plan_.nodes.push_back({"Write " + plan_.logical_plan.queries[index].sink->name, std::move(sink)});
+    }
+    builder_.Finish();
+    plan_.pipelines = pipelines_.pipelines();
+  }
+
+ private:
+  void RegisterOperators(const ReplacedNode& node, int query_index) {
+    for (const ReplacedNode& input : node.inputs) RegisterOperators(input, query_index);
+    if (!IsStateful(*node.logical)) return;
+    const auto [entry, is_new] = operators_.try_emplace(GetOperatorIdentity(node));
+    SharedOperator& shared = entry->second;
+    if (is_new) {
+      shared.node = node;
+      ordered_operators_.push_back(&shared);
+    }
+    shared.node.needs_ordered_output |= node.needs_ordered_output;
+    shared.query_indexes.insert(query_index);
+  }
+
+  void PlanOperators(int depth) {
+    std::vector<AggregateGroup> groups;
+    for (SharedOperator* shared : ordered_operators_) {
+      const ReplacedNode& node = shared->node;
+      if (node.depth != depth) continue;
+      if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
+        AddAggregateRequest(*shared, groups);
+        continue;
+      }
+      const std::vector query_indexes(shared->query_indexes.begin(), shared->query_indexes.end());
+      plan_.nodes.push_back(CreateOperatorNode(node, PlanOperatorStreams(node), query_indexes, builder_));
+      shared->output = {static_cast<int>(plan_.nodes.size()) - 1};
+    }
+    for (AggregateGroup& group : groups) {
+      group.input.column_signatures = builder_.GetColumnSignatures(group.input.streams.front());
+      const std::vector<StreamId> outputs = PlanAggregates(group.input, group.requests, plan_.nodes);
+      for (size_t index = 0; index < outputs.size(); ++index) group.operators[index]->output = outputs[index];
+    }
+  }
+
+  OperatorStreams PlanOperatorStreams(const ReplacedNode& node) {
+    OperatorStreams streams;
+    for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
+    if (!IsSerialOperator(node)) return streams;
+    for (const LogicalNode* scan : CollectScans(*node.logical)) {
+      const StreamView view = PlanScan(*scan, true);
+      const int table_index = std::get<ScanNode>(scan->operation).table->table_index;
+      streams.watermarks_by_table[table_index] = {view.stream.node_index, SourceStep::kWatermarkOutput};
+      if (node.mode == ExecutionMode::kReferenceSubtree) streams.inputs.push_back({builder_.Materialize(view)});
+    }
+    return streams;
+  }
+
+  void AddAggregateRequest(SharedOperator& shared, std::vector<AggregateGroup>& groups) {
+    const ReplacedNode& node = shared.node;
+    const ReplacedNode& source = node.inputs.front();
+    const std::vector<StreamView> views = PlanViews(source, true);
+    const bool is_hoisted = views.size() == 1 && !node.needs_reordering;
+    const StreamView view = is_hoisted ? views.front() : CreateStreamView({}, source.signature, source.logical->schema);
+    const AggregateInput input{.streams = is_hoisted ? std::vector{view.stream} : MaterializeViews(views),
+                               .has_order_keys = source.output.HasOrderKeys(),
+                               .signature = view.signature,
+                               .needs_reordering = node.needs_reordering};
+
+    auto group = std::ranges::find_if(groups, [&](const AggregateGroup& candidate) {
+      return candidate.input.streams == input.streams && candidate.input.signature == input.signature &&
+             !candidate.input.needs_reordering && !input.needs_reordering;
+    });
+    if (group == groups.end()) group = groups.insert(groups.end(), {input});
+    group->requests.push_back({node.logical,
+                               view.filter,
+                               view.projections,
+                               node.signature,
+                               {shared.query_indexes.begin(), shared.query_indexes.end()},
+                               node.needs_ordered_output});
+    group->operators.push_back(&shared);
+  }
+
+  // Returns the views whose union is the node's output. `feeds_state` says whether a stateful node is above it.
+  std::vector<StreamView> PlanViews(const ReplacedNode& node, bool feeds_state, bool needs_window_time = true) {
+    const LogicalNode& logical = *node.logical;
+    if (IsStateful(logical)) {
+      return {CreateStreamView(operators_.at(GetOperatorIdentity(node)).output, node.signature, logical.schema)};
+    }
+    if (HasOperation<ScanNode>(logical)) return {PlanScan(logical, feeds_state)};
+
+    std::vector<StreamView> views;
+    const auto* calc = node.mode == ExecutionMode::kNative ? std::get_if<CalcNode>(&logical.operation) : nullptr;
+    for (const ReplacedNode& input : node.inputs) {
+      const int last_column = static_cast<int>(input.logical->schema.size()) - 1;
+      for (const StreamView& view : PlanViews(input, feeds_state, calc == nullptr || ReadsColumn(*calc, last_column))) {
+        if (HasOperation<UnionNode>(logical)) {
+          views.push_back(view);
+        } else if (calc != nullptr) {
+          views.push_back(builder_.ApplyCalc(view, *calc, input.signature, node.signature));
+        } else {
+          views.push_back(PlanTransform(node, builder_.Materialize(view), needs_window_time));
+        }
+      }
+    }
+    return views;
+  }
+
+  StreamView PlanTransform(const ReplacedNode& node, StreamId input, bool needs_window_time) {
+    const bool is_native = node.mode == ExecutionMode::kNative;
+    const bool has_all_columns = needs_window_time || !is_native;
+    const std::string signature = (has_all_columns ? "" : "without window_time ") + node.signature;
+    const std::string description = DescribeNode(*node.logical) + (is_native ? "" : " [reference]");
+    const StreamId stream = builder_.AddTransform(input, signature, description, [&] {
+      return is_native ? CreateWindowAssignTransform(*node.logical, needs_window_time)
+                       : CreateReferenceTransform(node.logical);
+    });
+    return CreateStreamView(stream, signature, node.logical->schema);
+  }
+
+  StreamView PlanScan(const LogicalNode& node, bool feeds_state) {
+    const int table_index = std::get<ScanNode>(node.operation).table->table_index;
+    const bool is_ordered = feeds_state || plan_.connectors.sources.at(table_index)->IsBounded();
+    return builder_.AddScan(node, pipelines_.GetPipelineIndex(table_index, is_ordered), is_ordered);
+  }
+
+  std::vector<StreamId> MaterializeViews(const std::vector<StreamView>& views) {
+    std::vector<StreamId> streams;
+    streams.reserve(views.size());
+    for (const StreamView& view : views) streams.push_back(builder_.Materialize(view));
+    return streams;
+  }
+
+  PhysicalPlan& plan_;
+  PipelineAssignment pipelines_;
+  StreamBuilder builder_;
+  std::map<std::string, SharedOperator> operators_;  // By identity.
+  std::vector<SharedOperator*> ordered_operators_;   // By first use.
+};
+
+}  // namespace
+
+PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
+  PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
+  PhysicalPlanner(plan).PlanQueries(options);
+  return plan;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,173 @@
+#include "physical/stream_builder.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "native/expression/column_evaluator.h"
+
+namespace lockstep {
+namespace {
+
+bool IsLeaf(const ExpressionPtr& expression) { return expression->kind != Expression::Kind::kCall; }
+
+std::string JoinExpressions(const std::vector<ExpressionPtr>& expressions) {
+  std::vector<std::string> texts;
+  texts.reserve(expressions.size());
+  for (const ExpressionPtr& expression : expressions) texts.push_back(ToString(*expression));
+  return fmt::format("{}", fmt::join(texts, ", "));
+}
+
+ExpressionPtr AddField(SourceStep& source, const FieldPath& path, const DataType& type) {
+  const auto index = std::ranges::find(source.fields, path) - source.fields.begin();
+  if (index == std::ssize(source.fields)) source.fields.push_back(path);
+  return MakeColumnReference(static_cast<int>(index), type);
+}
+
+// Returns the path that a chain of FIELD calls over a column of the stored row reads, or an empty path.
+FieldPath FindFieldPath(const Expression& expression) {
+  if (expression.kind == Expression::Kind::kColumn) return {expression.column_index};
+  if (expression.function_name != "FIELD") return {};
+  FieldPath path = FindFieldPath(*expression.arguments[0]);
+  const std::vector<Field>& fields = expression.arguments[0]->type.fields;
+  const auto* name = std::get_if<std::string>(&expression.arguments[1]->literal.data);
+  if (path.empty() || name == nullptr) return {};
+  path.push_back(static_cast<int>(std::ranges::find(fields, *name, &Field::name) - fields.begin()));
+  return path;
+}
+
+// Rewrites an expression over the stored row to one over the source's fields.
+ExpressionPtr BindToFields(const ExpressionPtr& expression, SourceStep& source) {
+  if (const FieldPath path = FindFieldPath(*expression); !path.empty()) return AddField(source, path, expression->type);
+  auto bound = std::make_shared<Expression>(*expression);
+  for (ExpressionPtr& argument : bound->arguments) argument = BindToFields(argument, source);
+  return bound;
+}
+
+std::string GetFieldName(const TableDefinition& table, const FieldPath& path) {
+  const auto metadata_index = path.front() - std::ssize(table.physical_columns);
+  Field field = metadata_index < 0
+                    ? table.physical_columns[path.front()]
+                    : Field{table.metadata_columns[metadata_index].name, table.metadata_columns[metadata_index].type};
+  for (const int index : std::span(path).subspan(1)) {
+    field = {field.name + "." + field.type.fields[index].name, DataType(field.type.fields[index].type)};
+  }
+  return field.name;
+}
+
+std::vector<std::string> GetFieldNames(const SourceStep& source) {
+  std::vector<std::string> names;
+  names.reserve(source.fields.size());
+  for (const FieldPath& path : source.fields) names.push_back(GetFieldName(*source.table, path));
+  return names;
+}
+
+StreamView CreateMaterializedView(StreamId stream, std::string signature,
+                                  const std::vector<ExpressionPtr>& projections) {
+  StreamView view{stream, std::move(signature)};
+  for (const ExpressionPtr& projection : projections) {
+    view.projections.push_back(MakeColumnReference(static_cast<int>(view.projections.size()), projection->type));
+  }
+  return view;
+}
+
+}  // namespace
+
+StreamView CreateStreamView(StreamId stream, std::string signature, const Schema& schema) {
+  StreamView view{stream, std::move(signature)};
+  for (const Field& field : schema) {
+    view.projections.push_back(MakeColumnReference(static_cast<int>(view.projections.size()), field.type));
+  }
+  return view;
+}
+
+StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, int pipeline_index, bool is_ordered) {
+  const auto& scan = std::get<ScanNode>(scan_node.operation);
+  const auto [entry, is_new] =
+      source_node_indexes_.try_emplace({pipeline_index, scan.table->table_index}, nodes_.size());
+  if (is_new) nodes_.push_back({.step = SourceStep{.table = scan.table, .pipeline_index = pipeline_index}});
+  auto& source = std::get<SourceStep>(nodes_[entry->second].step);
+  if (is_new && is_ordered && scan.table->watermark) source.watermark = BindToFields(scan.table->watermark, source);
+
+  StreamView view{{entry->second, SourceStep::kRowOutput}, ComputeSignature({.operation = ScanNode{scan.table}})};
+  for (size_t index = 0; index < scan.fields.size(); ++index) {
+    view.projections.push_back(AddField(source, scan.fields[index], scan_node.schema[index].type));
+  }
+  return view;
+}
+
+StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const std::string& input_signature,
+                                    const std::string& signature) {
+  const bool can_filter_fail = calc.filter && CanFail(*calc.filter);
+  // Substituting calls into calls would evaluate them repeatedly, and a chain of views would grow exponentially.
+  const bool has_nested_calls =
+      !std::ranges::all_of(view.projections, IsLeaf) && (calc.filter || !std::ranges::all_of(calc.projections, IsLeaf));
+  if (has_nested_calls || (view.filter && can_filter_fail)) {
+    view = CreateMaterializedView(Materialize(view), input_signature, view.projections);
+  }
+  const auto substitute = [&](const ExpressionPtr& expression) {
+    return ReplaceColumns(expression, [&](const Expression& column) { return view.projections[column.column_index]; });
+  };
+  StreamView result{view.stream, view.signature, view.filter};
+  if (calc.filter) {
+    result.filter = view.filter ? MakeCall("AND", {view.filter, substitute(calc.filter)}) : substitute(calc.filter);
+  }
+  for (const ExpressionPtr& projection : calc.projections) result.projections.push_back(substitute(projection));
+  const auto can_fail = [](const ExpressionPtr& expression) { return CanFail(*expression); };
+  if (!can_filter_fail && std::ranges::none_of(calc.projections, can_fail)) return result;
+  return CreateMaterializedView(Materialize(result), signature, result.projections);
+}
+
+StreamId StreamBuilder::Materialize(const StreamView& view) {
+  if (view.filter) return Materialize(ApplySharedFilter(view));
+  const std::string text = JoinExpressions(view.projections);
+  return AddTransform(view.stream, text, "Project " + text,
+                      [&] { return CreateCalcTransform(nullptr, view.projections); });
+}
+
+StreamView StreamBuilder::ApplySharedFilter(const StreamView& view) {
+  const auto [entry, is_new] = filters_.try_emplace({view.stream, ToString(*view.filter)});
+  SharedFilter& shared = entry->second;
+  if (is_new) {
+    shared = {{static_cast<int>(nodes_.size())}, view.filter};
+    nodes_.push_back({.step = TransformStep{view.stream}});
+  }
+  const auto add_column = [&](const Expression& column) {
+    const auto index =
+        std::ranges::find(shared.columns, column.column_index, &Expression::column_index) - shared.columns.begin();
+    if (index == std::ssize(shared.columns)) shared.columns.push_back(std::make_shared<Expression>(column));
+    return MakeColumnReference(static_cast<int>(index), column.type);
+  };
+  StreamView result{shared.output};
+  for (const ExpressionPtr& projection : view.projections) {
+    result.projections.push_back(ReplaceColumns(projection, add_column));
+  }
+  return result;
+}
+
+StreamId StreamBuilder::AddTransform(StreamId input, const std::string& identity, const std::string& description,
+                                     const std::function<std::shared_ptr<const Transform>()>& create_transform) {
+  const auto [entry, is_new] = transforms_.try_emplace({input, identity}, StreamId{static_cast<int>(nodes_.size())});
+  if (is_new) nodes_.push_back({description, TransformStep{input, create_transform()}});
+  return entry->second;
+}
+
+std::vector<std::string> StreamBuilder::GetColumnSignatures(StreamId stream) const {
+  const auto* source = std::get_if<SourceStep>(&nodes_[stream.node_index].step);
+  return source != nullptr ? GetFieldNames(*source) : std::vector<std::string>{};
+}
+
+void StreamBuilder::Finish() {
+  for (const auto& [key, node_index] : source_node_indexes_) {
+    const auto& source = std::get<SourceStep>(nodes_[node_index].step);
+    nodes_[node_index].description =
+        fmt::format("Read {} ({})", source.table->name, fmt::join(GetFieldNames(source), ", "));
+  }
+  for (const auto& [key, shared] : filters_) {
+    PhysicalNode& node = nodes_[shared.output.node_index];
+    node.description = fmt::format("Filter {}, keep {}", key.second, JoinExpressions(shared.columns));
+    std::get<TransformStep>(node.step).transform = CreateCalcTransform(shared.filter, shared.columns);
+  }
+}
+
+}  // namespace lockstep
