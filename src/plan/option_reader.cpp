@@ -14,7 +14,6 @@
 namespace lockstep {
 namespace {
 
-constexpr int64_t kNanosPerMilli = 1'000'000;
 
 struct DurationUnit {
   int64_t nanos;
