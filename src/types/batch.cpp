@@ -1,15 +1,11 @@
 #include "types/batch.h"
 
 #include <algorithm>
-#include <array>
 
 #include "types/order_key.h"
 
 namespace lockstep {
 namespace {
-
-constexpr std::array kOrderColumns = {&RowOrder::watermarks, &RowOrder::partition_ids, &RowOrder::positions,
-                                      &RowOrder::sort_keys};
 
 // Copies `count` elements to the rows of `target` that start at index `first` of `target_rows`.
 template <typename T>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -19,6 +20,9 @@ struct RowOrder {
   // BYTES: the rank of a row that a timer emitted, as bytes that compare with memcmp (native/sort_key.h).
   ColumnPtr sort_keys;
 };
+
+inline constexpr std::array kOrderColumns = {&RowOrder::watermarks, &RowOrder::partition_ids, &RowOrder::positions,
+                                             &RowOrder::sort_keys};
 
 // Rows in columnar form. Copies share the immutable columns. A batch without rows may also be without columns.
 struct Batch {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <string_view>
@@ -24,6 +27,17 @@ class alignas(8) StringRef {
     } else if (size_ != 0) {
       std::memcpy(bytes_, address, size_);
     }
+  }
+
+  // The same, but faster. The 12 bytes from text.data() must be readable.
+  static StringRef FromPaddedText(std::string_view text) {
+    const size_t size = text.size();
+    const auto get_mask = [](size_t byte_count) { return ((__uint128_t{1} << (8 * byte_count)) - 1); };
+    const uint64_t prefix = LoadUnaligned<uint32_t>(text.data()) & get_mask(std::min(size, kPrefixSize));
+    const uint64_t suffix = LoadUnaligned<uint64_t>(text.data() + kPrefixSize) &
+                            get_mask(std::clamp(size, kPrefixSize, kInlineCapacity) - kPrefixSize);
+    const uint64_t tail = size > kInlineCapacity ? reinterpret_cast<uintptr_t>(text.data()) : suffix;
+    return std::bit_cast<StringRef>(std::array<uint64_t, 2>{prefix << 32 | size, tail});
   }
 
   bool IsInline() const { return size_ <= kInlineCapacity; }

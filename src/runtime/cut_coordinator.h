@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "common/environment.h"
+#include "runtime/epoch_messages.h"
+
+namespace lockstep {
+
+// On node 0: turns the whole cluster's report into the next epoch. It issues epochs as fast as the nodes finish them
+// while there is a backlog, and otherwise at an interval. Not thread-safe.
+class CutCoordinator {
+ public:
+  CutCoordinator(size_t pipeline_count, int node_count);
+
+  // The longest that a live record waits for its epoch while cuts advance.
+  static Duration GetEpochInterval(int node_count);
+
+  void RequestCheckpoint(bool rewrites_all_blocks);
+
+  // Returns the next epoch, or std::nullopt if it is not due before `next_epoch_time`.
+  std::optional<EpochPlan> PlanEpoch(const EpochReport& report, Duration now);
+  Duration next_epoch_time() const { return next_epoch_time_; }
+
+ private:
+  const Duration epoch_interval_;
+  std::vector<PipelinePlan> last_pipelines_;
+  std::optional<bool> checkpoint_request_;  // Holds `rewrites_all_blocks`.
+  Duration next_epoch_time_{};
+  Duration current_interval_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,251 @@
+#include "runtime/engine.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "runtime/cut_coordinator.h"
+#include "runtime/execution/epoch_executor.h"
+#include "runtime/input/pipeline_input.h"
+
+namespace lockstep {
+namespace {
+
+// One node's side of the epoch protocol. For each epoch, reports travel up the tree of nodes and the plan travels down:
+//
+//   report -> cut -> slice the partitions -> stages of operators, with exchanges between them -> staged output
+//
+// A node reports for the next epoch as soon as it has sliced the current one, unless too many are unfinished.
+// Every method requires the scheduler's mutex. Destroy it without the mutex, after the scheduler has stopped.
+class EpochProtocol {
+ public:
+  EpochProtocol(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment, const EngineOptions& options,
+                TaskScheduler& scheduler, Environment& environment, EngineHost& host)
+      : assignment_(std::move(assignment)),
+        options_(options),
+        scheduler_(scheduler),
+        environment_(environment),
+        host_(host),
+        topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
+        graph_(std::move(plan), assignment_.key_groups.at(options.node_index), options.parallelism),
+        // One epoch for each stage to work on, and more for threads that assemble several epochs at once.
+        max_epochs_in_flight_(3 + options.parallelism / 2),
+        executor_(graph_, topology_, MakeOperatorContext(), options, max_epochs_in_flight_, scheduler, host),
+        coordinator_(graph_.plan().pipelines.size(), topology_.node_count) {}
+
+  void Restore(RestoredState restored_state) {
+    const auto state = std::make_shared<const RestoredState>(std::move(restored_state));
+    const int task_count = state->shards.empty() ? 1 : options_.parallelism;
+    restoring_task_count_ = task_count + 1;
+    for (int task_index = 0; task_index < task_count; ++task_index) {
+      scheduler_.ScheduleBlocking([this, state, task_index, task_count]() -> Task {
+        for (int index = task_index; index < graph_.shard_count(); index += task_count)
+          executor_.RestoreShard(index, *state);
+        return [this] { --restoring_task_count_; };
+      });
+    }
+    scheduler_.ScheduleBlocking([this, state]() -> Task {
+      OpenPipelines(state->partitions);
+      return [this] {
+        are_pipelines_open_ = true;
+        --restoring_task_count_;
+      };
+    });
+  }
+
+  void ReceiveFrame(std::string frame) {
+    ByteReader reader(frame);
+    const size_t pipeline_count = graph_.plan().pipelines.size();
+    const auto kind = reader.Read<FrameKind>();
+    if (kind == FrameKind::kData) {
+      executor_.ReceiveFrame(std::move(frame));
+    } else if (kind == FrameKind::kReport) {
+      subtree_report_.Merge(EpochReport::Parse(reader, pipeline_count));
+      ++child_report_count_;
+    } else if (kind == FrameKind::kPlan && has_reported_) {
+      StartEpoch(EpochPlan::Parse(reader, pipeline_count));
+    } else {
+      throw JobError("malformed data: unexpected frame of kind {}", static_cast<int>(kind));
+    }
+  }
+
+  void RequestCheckpoint(bool rewrites_all_blocks) { coordinator_.RequestCheckpoint(rewrites_all_blocks); }
+
+  void SetOutputBlocked(bool is_blocked) {
+    if (block_time_) blocked_time_ += scheduler_.GetTime() - *block_time_;
+    block_time_ = is_blocked ? std::optional(scheduler_.GetTime()) : std::nullopt;
+  }
+
+  void MakeProgress() {
+    if (!are_pipelines_open_) return;
+    uint64_t epoch_count = 0;
+    do {
+      epoch_count = executor_.started_epoch_count();
+      executor_.MakeProgress();
+      for (const auto& pipeline : pipelines_) pipeline->StartReads(EpochExecutor::GetPriority(epoch_count, 0));
+      if (restoring_task_count_ == 0 && !has_reported_) Report();
+    } while (epoch_count != executor_.started_epoch_count());
+  }
+
+  EngineMetrics GetMetrics() const {
+    EngineMetrics metrics = executor_.GetMetrics();
+    metrics.busy_time = scheduler_.busy_time();
+    metrics.blocked_time = blocked_time_ + (block_time_ ? scheduler_.GetTime() - *block_time_ : Duration{});
+    if (!are_pipelines_open_) return metrics;
+    for (const auto& pipeline : pipelines_) pipeline->AddMetrics(metrics);
+    return metrics;
+  }
+
+ private:
+  OperatorContext MakeOperatorContext() const {
+    OperatorContext context{std::vector<int>(graph_.plan().logical_plan.tables.size())};
+    for (const auto& [table_index, partitions] : assignment_.partitions) {
+      context.partition_counts.at(table_index) = static_cast<int>(partitions.size());
+    }
+    return context;
+  }
+
+  void OpenPipelines(const std::vector<PartitionState>& partitions) {
+    const MemoryBudget budget(options_.memory_limit);
+    const size_t pipeline_count = graph_.plan().pipelines.size();
+    for (size_t index = 0; index < pipeline_count; ++index) {
+      const PipelineInput::Limits limits{.batch_size = options_.batch_size,
+                                         .epoch_bytes = budget.epochs / (pipeline_count * max_epochs_in_flight_),
+                                         .read_ahead_bytes = budget.read_ahead / pipeline_count,
+                                         .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
+                                         .parallelism = options_.parallelism};
+      pipelines_.push_back(std::make_unique<PipelineInput>(graph_, static_cast<int>(index), assignment_,
+                                                           options_.node_index, partitions, limits, scheduler_,
+                                                           environment_));
+    }
+  }
+
+  // Waits for reads only if nothing else wants an epoch, and for at most one epoch interval.
+  bool IsReadyToReport() {
+    if (executor_.started_epoch_count() - executor_.finished_epoch_count() >= max_epochs_in_flight_ ||
+        child_report_count_ < topology_.child_nodes.size()) {
+      return false;
+    }
+    const auto is_ready = [](const auto& pipeline) { return pipeline->IsReady(); };
+    const auto has_backlog = [](const auto& pipeline) { return pipeline->HasBacklog(); };
+    if (std::ranges::all_of(pipelines_, is_ready) || std::ranges::any_of(pipelines_, has_backlog) ||
+        (executor_.report_flags() & EpochReport::kHasDueWork) != 0 || scheduler_.GetTime() >= report_deadline_) {
+      return true;
+    }
+    scheduler_.WakeAt(report_deadline_);
+    return false;
+  }
+
+  void Report() {
+    if (!IsReadyToReport()) return;
+    EpochReport report{std::vector<PipelineReport>(pipelines_.size()), executor_.report_flags()};
+    if (block_time_) report.flags |= EpochReport::kIsBlocked;
+    for (const auto& pipeline : pipelines_) pipeline->AddToReport(report);
+    if (child_report_count_ != 0) report.Merge(subtree_report_);
+    if (topology_.parent_node >= 0) {
+      has_reported_ = true;
+      host_.SendFrame(topology_.parent_node, report.Serialize());
+      return;
+    }
+    if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
+    if (const std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
+      StartEpoch(*plan);
+    } else {
+      scheduler_.WakeAt(coordinator_.next_epoch_time());
+    }
+  }
+
+  void StartEpoch(const EpochPlan& plan) {
+    for (const int child_node : topology_.child_nodes) host_.SendFrame(child_node, plan.Serialize());
+    subtree_report_ = {};
+    child_report_count_ = 0;
+    has_reported_ = false;
+    report_deadline_ = scheduler_.GetTime() + CutCoordinator::GetEpochInterval(topology_.node_count);
+    EpochInput input;
+    for (const auto& pipeline : pipelines_) {
+      input.watermarks.push_back(pipeline->ApplyPlan(plan, input.tables));
+      if (plan.is_checkpoint) pipeline->AddPartitionStates(input.partition_states);
+    }
+    executor_.StartEpoch(plan, std::move(input));
+  }
+
+  const Assignment assignment_;
+  const EngineOptions options_;
+  TaskScheduler& scheduler_;
+  Environment& environment_;
+  EngineHost& host_;
+  const Topology topology_;
+  const DataflowGraph graph_;
+  const size_t max_epochs_in_flight_;
+  EpochExecutor executor_;
+  CutCoordinator coordinator_;
+  std::vector<std::unique_ptr<PipelineInput>> pipelines_;
+  bool are_pipelines_open_ = false;
+  int restoring_task_count_ = 0;
+
+  EpochReport subtree_report_;
+  size_t child_report_count_ = 0;
+  bool has_reported_ = false;
+  bool has_ended_ = false;
+  Duration report_deadline_{};
+  std::optional<Duration> block_time_;
+  Duration blocked_time_{};
+};
+
+// Gives the protocol its mutex and its lifetime.
+class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<ThreadSafeEngine> {
+ public:
+  void Start(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment, RestoredState state,
+             const EngineOptions& options, Environment& environment, EngineHost& host) {
+    scheduler_ = std::make_shared<TaskScheduler>(
+        environment, options.parallelism, [this] { protocol_->MakeProgress(); },
+        [&host](std::exception_ptr error) { host.ReportFailure(std::move(error)); });
+    protocol_ = std::make_unique<EpochProtocol>(std::move(plan), std::move(assignment), options, *scheduler_,
+                                                environment, host);
+    scheduler_->HandleEvent([&] { protocol_->Restore(std::move(state)); });
+  }
+
+  void ReceiveFrame(int /*node_index*/, std::string frame) override {
+    scheduler_->HandleEvent([&] { protocol_->ReceiveFrame(std::move(frame)); });
+  }
+
+  void RequestCheckpoint(bool rewrites_all_blocks) override {
+    scheduler_->HandleEvent([&] { protocol_->RequestCheckpoint(rewrites_all_blocks); });
+  }
+
+  void SetOutputBlocked(bool is_blocked) override {
+    scheduler_->HandleEvent([&] { protocol_->SetOutputBlocked(is_blocked); });
+  }
+
+  EngineMetrics GetMetrics() const override {
+    const std::unique_lock lock = scheduler_->Lock();
+    return protocol_ ? protocol_->GetMetrics() : final_metrics_;
+  }
+
+  void Stop(Task on_stopped) override {
+    scheduler_->Stop([self = shared_from_this(), on_stopped = std::move(on_stopped)] {
+      std::unique_lock lock = self->scheduler_->Lock();
+      std::unique_ptr<EpochProtocol> protocol = std::move(self->protocol_);
+      if (protocol) self->final_metrics_ = protocol->GetMetrics();
+      lock.unlock();
+      protocol.reset();
+      on_stopped();
+    });
+  }
+
+ private:
+  std::shared_ptr<TaskScheduler> scheduler_;
+  std::unique_ptr<EpochProtocol> protocol_;
+  EngineMetrics final_metrics_;
+};
+
+}  // namespace
+
+std::shared_ptr<Engine> StartEngine(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment,
+                                    RestoredState state, EngineOptions options, Environment& environment,
+                                    EngineHost& host) {
+  auto engine = std::make_shared<ThreadSafeEngine>();
+  engine->Start(std::move(plan), std::move(assignment), std::move(state), options, environment, host);
+  return engine;
+}
+
+}  // namespace lockstep

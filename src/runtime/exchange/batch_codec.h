@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/bytes.h"
+#include "types/batch.h"
+
+// The binary form of a batch, for frames, spill files and checkpoints. docs/checkpoint-format.md describes it.
+namespace lockstep {
+
+void WriteBatch(const Batch& batch, std::string& output);
+
+// Holds encoded bytes with the padding that the strings of a decoded batch need.
+class EncodedBuffer {
+ public:
+  explicit EncodedBuffer(std::string bytes);
+
+  std::string_view bytes() const { return std::string_view(*padded_bytes_).substr(0, size_); }
+
+  // `reader` must read from bytes(). The batch's strings keep the bytes alive. Throws JobError for malformed bytes.
+  Batch ReadBatch(ByteReader& reader) const;
+
+ private:
+  size_t size_;
+  std::shared_ptr<const std::string> padded_bytes_;
+};
+
+}  // namespace lockstep

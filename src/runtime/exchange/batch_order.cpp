@@ -1,0 +1,134 @@
+#include "runtime/exchange/batch_order.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+std::span<const int64_t> GetWatermarks(const BatchSlice& slice) {
+  return {slice.batch->order.watermarks->data<int64_t>() + slice.begin, slice.end - slice.begin};
+}
+
+// Merges neighbouring sorted runs of `entries` until one remains. `bounds` holds each run's start, and then the end.
+template <typename Entry>
+void MergeRuns(std::vector<Entry>& entries, std::vector<size_t> bounds) {
+  std::vector<Entry> merged(entries.size());
+  while (bounds.size() > 2) {
+    size_t bound_count = 0;
+    for (size_t run = 0; run + 1 < bounds.size(); run += 2) {
+      const Entry* left = entries.data() + bounds[run];
+      const Entry* const left_end = entries.data() + bounds[run + 1];
+      const Entry* right = left_end;
+      const Entry* const right_end = entries.data() + bounds[std::min(run + 2, bounds.size() - 1)];
+      Entry* target = merged.data() + bounds[run];
+      // Unlike std::merge, this loop has no branch on the comparison, which is unpredictable.
+      while (left != left_end && right != right_end) {
+        const bool takes_right = *right < *left;
+        *target++ = takes_right ? *right : *left;
+        right += takes_right;
+        left += !takes_right;
+      }
+      std::copy(right, right_end, std::copy(left, left_end, target));
+      bounds[bound_count++] = bounds[run];
+    }
+    bounds.resize(bound_count);
+    bounds.push_back(entries.size());
+    entries.swap(merged);
+  }
+}
+
+// `make_entry(slice, row, index)` returns a value that sorts like the row and ends in its index in the concatenation.
+template <typename MakeEntry, typename GetIndex>
+std::vector<uint32_t> RankByMerging(std::span<const BatchSlice> slices, size_t row_count, MakeEntry make_entry,
+                                    GetIndex get_index) {
+  std::vector<decltype(make_entry(Batch{}, 0, 0))> entries(row_count);
+  std::vector<size_t> bounds = {0};
+  uint32_t index = 0;
+  for (const BatchSlice& slice : slices) {
+    for (size_t row = slice.begin; row < slice.end; ++row, ++index)
+      entries[index] = make_entry(*slice.batch, row, index);
+    bounds.push_back(index);
+  }
+  MergeRuns(entries, std::move(bounds));
+  std::vector<uint32_t> ranks(row_count);
+  for (uint32_t rank = 0; rank < row_count; ++rank) ranks[get_index(entries[rank])] = rank;
+  return ranks;
+}
+
+constexpr auto kGetSecond = [](const auto& entry) { return entry.second; };
+
+struct WatermarkRange {
+  int64_t min = kMaxWatermark;
+  int64_t max = kMinWatermark;
+  size_t row_count = 0;
+  bool is_sorted = true;
+
+  explicit WatermarkRange(std::span<const BatchSlice> slices) {
+    for (const BatchSlice& slice : slices) {
+      const std::span<const int64_t> watermarks = GetWatermarks(slice);
+      is_sorted &= watermarks.front() >= max;
+      min = std::min(min, watermarks.front());
+      max = std::max(max, watermarks.back());
+      row_count += watermarks.size();
+    }
+  }
+
+  uint64_t GetDistance(int64_t watermark) const {
+    return static_cast<uint64_t>(watermark) - static_cast<uint64_t>(min);
+  }
+};
+
+std::vector<uint32_t> RankByOrderKey(std::span<const BatchSlice> slices, bool may_share_partitions) {
+  const WatermarkRange range(slices);
+  // A partition id needs 31 bits, or 32 with the -1 of a serial operator added, and an index 28 at most.
+  const int index_bits = std::bit_width(range.row_count);
+  if (!may_share_partitions && std::bit_width(range.GetDistance(range.max)) + 32 + index_bits <= 64) {
+    const auto make_entry = [&](const Batch& batch, size_t row, uint32_t index) -> uint64_t {
+      const OrderKey key = GetOrderKey(batch, row);
+      return (range.GetDistance(key.watermark) << 32 | (key.partition_id + 1)) << index_bits | index;
+    };
+    return RankByMerging(slices, range.row_count, make_entry,
+                         [&](uint64_t entry) { return entry & ((uint64_t{1} << index_bits) - 1); });
+  }
+  const auto make_entry = [](const Batch& batch, size_t row, uint32_t index) {
+    return std::pair(GetOrderKey(batch, row), index);
+  };
+  return RankByMerging(slices, range.row_count, make_entry, kGetSecond);
+}
+
+}  // namespace
+
+std::vector<uint32_t> RankByWatermark(std::span<const BatchSlice> slices) {
+  const WatermarkRange range(slices);
+  if (range.is_sorted) return {};
+  if (range.GetDistance(range.max) > 8 * range.row_count) {
+    const auto make_entry = [](const Batch& batch, size_t row, uint32_t index) {
+      return std::pair(batch.order.watermarks->data<int64_t>()[row], index);
+    };
+    return RankByMerging(slices, range.row_count, make_entry, kGetSecond);
+  }
+  std::vector<uint32_t> next_ranks(range.GetDistance(range.max) + 1);
+  for (const BatchSlice& slice : slices) {
+    for (const int64_t watermark : GetWatermarks(slice)) ++next_ranks[range.GetDistance(watermark)];
+  }
+  std::exclusive_scan(next_ranks.begin(), next_ranks.end(), next_ranks.begin(), uint32_t{0});
+  std::vector<uint32_t> ranks(range.row_count);
+  uint32_t* rank = ranks.data();
+  for (const BatchSlice& slice : slices) {
+    for (const int64_t watermark : GetWatermarks(slice)) *rank++ = next_ranks[range.GetDistance(watermark)]++;
+  }
+  return ranks;
+}
+
+Batch MergeByOrderKey(std::span<const Batch> runs, bool may_share_partitions) {
+  std::vector<BatchSlice> slices;
+  for (const Batch& run : runs) {
+    if (run.row_count != 0) slices.push_back({&run, 0, run.row_count});
+  }
+  if (slices.size() <= 1) return ConcatenateSlices(slices);
+  return ConcatenateSlices(slices, RankByOrderKey(slices, may_share_partitions));
+}
+
+}  // namespace lockstep

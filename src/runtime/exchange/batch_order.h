@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "types/batch.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+// `batch` must have order keys.
+inline OrderKey GetOrderKey(const Batch& batch, size_t row) {
+  return {batch.order.watermarks->data<int64_t>()[row], batch.order.partition_ids->data<int64_t>()[row],
+          batch.order.positions->data<int64_t>()[row]};
+}
+
+// Returns each row's rank in a stable sort of the concatenated `slices` by watermark, or nothing if they are sorted.
+// Each slice must be sorted and not empty.
+std::vector<uint32_t> RankByWatermark(std::span<const BatchSlice> slices);
+
+// Merges batches that are each sorted by order key. Equal keys keep the order of `runs`. It is faster if no partition
+// has rows in two runs.
+Batch MergeByOrderKey(std::span<const Batch> runs, bool may_share_partitions);
+
+}  // namespace lockstep

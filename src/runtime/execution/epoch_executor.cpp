@@ -1,0 +1,361 @@
+#include "runtime/execution/epoch_executor.h"
+
+#include <algorithm>
+
+#include "runtime/input/epoch_assembler.h"
+
+namespace lockstep {
+namespace {
+
+// Small enough that a step of firing delays a checkpoint by only a few milliseconds.
+constexpr size_t kMaxRowBudget = 16384;
+constexpr size_t kMinRowBudget = 16;
+constexpr size_t kAssumedResultBytes = 256;
+constexpr size_t kMaxRecentOutlierCount = 16;
+
+// A data frame is the kind, the parcels, one input watermark for each operator of the stage, and this trailer.
+struct FrameTrailer {
+  uint64_t epoch_number;
+  HopId hop;
+};
+
+class RoutingOutput : public OperatorOutput {
+ public:
+  RoutingOutput(Router& router, int operator_index) : router_(router), operator_index_(operator_index) {}
+
+  void Emit(int output_index, Batch rows) override { router_.Route({operator_index_, output_index}, rows); }
+
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
+    router_.ReportLateRows({operator_index_, output_index}, input, rows);
+  }
+
+ private:
+  Router& router_;
+  int operator_index_;
+};
+
+void LowerTo(int64_t& watermark, int64_t bound) { watermark = std::min(watermark, bound); }
+
+}  // namespace
+
+EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topology,
+                             const OperatorContext& operator_context, const EngineOptions& options,
+                             size_t max_epochs_in_flight, TaskScheduler& scheduler, EngineHost& host)
+    : graph_(graph),
+      topology_(topology),
+      scheduler_(scheduler),
+      host_(host),
+      memory_(std::make_shared<StateMemory>(MemoryBudget(options.memory_limit), options.parallelism,
+                                            graph.shard_count(), options.spill_directory)),
+      shards_(graph.shard_count()),
+      encoders_(options.parallelism),
+      next_checkpoint_id_(options.first_checkpoint_id) {
+  const size_t query_count = graph.plan().logical_plan.queries.size();
+  for (auto& encoders : encoders_) encoders.resize(query_count);
+  metrics_.queries.resize(query_count);
+  const size_t step_count = max_epochs_in_flight * std::clamp(graph.shard_count(), 1, 16);
+  row_budget_ = std::clamp(memory_->budget.epochs / (step_count * kAssumedResultBytes), kMinRowBudget, kMaxRowBudget);
+  for (const DataflowGraph::Stage& stage : graph.stages()) {
+    for (const int operator_index : stage.operator_indexes) {
+      const DataflowGraph::OperatorLayout& layout = graph.GetLayout(operator_index);
+      int shard_index = layout.first_shard_index;
+      for (const KeyGroupRange range : layout.shard_ranges) {
+        shards_[shard_index++] = {operator_index, std::make_unique<Shard>(graph.GetStep<OperatorStep>(operator_index),
+                                                                          operator_context, range, memory_)};
+      }
+    }
+  }
+}
+
+void EpochExecutor::RestoreShard(int shard_index, const RestoredState& state) {
+  const ShardSlot& slot = shards_[shard_index];
+  std::vector<const ShardState<BlockLoader>*> stored;
+  for (const ShardState<BlockLoader>& shard : state.shards) {
+    if (shard.state_id == graph_.GetStep<OperatorStep>(slot.operator_index).state_id) stored.push_back(&shard);
+  }
+  slot.shard->Restore(std::move(stored), scheduler_.GetTime());
+}
+
+EpochExecutor::Epoch& EpochExecutor::GetEpoch(uint64_t number) {
+  // An epoch starts only after every node has reported for it, so no peer is more than one ahead of this node.
+  if (number < finished_epoch_count_ || number > started_epoch_count_) {
+    throw JobError("malformed data: a frame is for epoch {}, and this node has started {} and finished {}", number,
+                   started_epoch_count_, finished_epoch_count_);
+  }
+  if (number - finished_epoch_count_ == epochs_.size()) {
+    const std::vector<int64_t> watermarks(graph_.plan().nodes.size(), kMaxWatermark);
+    epochs_.push_back({.number = number, .input_watermarks = watermarks, .output_watermarks = watermarks});
+    epochs_.back().shard_deliveries.resize(shards_.size());
+  }
+  return epochs_[number - finished_epoch_count_];
+}
+
+void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
+  Epoch& epoch = GetEpoch(started_epoch_count_);
+  ++started_epoch_count_;
+  if (!stager_) {
+    stager_ = std::make_shared<OutputStager>(graph_.plan(), next_checkpoint_id_++, memory_->budget.limit / 64, host_);
+  }
+  epoch.plan = plan;
+  epoch.stager = plan.is_checkpoint ? std::move(stager_) : stager_;
+  epoch.start_time = scheduler_.GetTime();
+  epoch.snapshot.partitions = std::move(input.partition_states);
+  for (const int source_index : graph_.source_indexes()) {
+    epoch.output_watermarks[source_index] = input.watermarks[graph_.GetStep<SourceStep>(source_index).pipeline_index];
+  }
+  for (auto& [source_index, table] : input.tables) StartSource(epoch, source_index, std::move(table));
+  has_events_ = true;
+}
+
+void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table) {
+  const StreamId watermark_stream{source_index, SourceStep::kWatermarkOutput};
+  epoch.stager->AddInputEvents(table, graph_.IsConsumed(watermark_stream));
+  metrics_.malformed_record_count += table.malformed_records.size();
+  for (const ChunkSlice& slice : table.slices) metrics_.input_row_count += slice.end - slice.begin;
+  for (const WatermarkOverride& watermark_override : table.overrides) {
+    if (watermark_override.kind != WatermarkOverride::Kind::kOutlier) continue;
+    std::vector<WatermarkOverride>& outliers = metrics_.recent_outliers;
+    if (outliers.size() == kMaxRecentOutlierCount) outliers.erase(outliers.begin());
+    outliers.push_back(watermark_override);
+  }
+  if (table.slices.empty() && table.watermark_changes.empty()) return;
+  ++epoch.unfinished_count;
+  ScheduleRouting(epoch, 0, [&epoch, watermark_stream, table = std::move(table)](Router& router) mutable -> Task {
+    router.Route({watermark_stream.node_index, SourceStep::kRowOutput}, AssembleRows(std::exchange(table.slices, {})));
+    if (!table.watermark_changes.empty()) {
+      router.Route(watermark_stream, AssembleWatermarkChanges(std::move(table.watermark_changes)));
+    }
+    return [&epoch] { --epoch.unfinished_count; };
+  });
+}
+
+void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route) {
+  scheduler_.Schedule(
+      GetPriority(epoch.number, stage), [this, &epoch, route = std::move(route)](int worker_index) -> Task {
+        RoutedOutput output;
+        Router router(graph_, topology_, epoch.number, encoders_[worker_index], output);
+        Task completion = route(router);
+        return [this, &epoch, output = std::move(output), completion = std::move(completion)]() mutable {
+          AddOutput(epoch, output);
+          completion();
+          has_events_ = true;
+        };
+      });
+}
+
+void EpochExecutor::AddOutput(Epoch& epoch, RoutedOutput& output) {
+  for (Delivery& delivery : output.shard_deliveries) {
+    epoch.shard_deliveries[delivery.shard_index].push_back(std::move(delivery));
+  }
+  for (Delivery& delivery : output.relay_deliveries) {
+    epoch.relay_deliveries[graph_.GetLayout(delivery.consumer.node_index).stage].push_back(std::move(delivery));
+  }
+  for (auto& [destination, added] : output.parcels) {
+    // Parcels can be in any order, so the smaller side is the one that is copied.
+    std::string& frame = epoch.hops[destination.first].parcels[destination.second];
+    if (added.size() > frame.size()) frame.swap(added);
+    if (!added.empty()) frame.append(added, sizeof(FrameKind));
+  }
+  for (EncodedRows& rows : output.encoded_rows) {
+    metrics_.queries[rows.query_index].output_row_count += rows.row_count;
+    epoch.stager->AddRows(std::move(rows));
+  }
+  for (const LateRows& rows : output.late_rows) {
+    for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count;
+    epoch.stager->AddLateRows(rows);
+  }
+}
+
+void EpochExecutor::ReceiveFrame(std::string frame) {
+  const auto read_suffix = [&](size_t size) {
+    if (size >= frame.size()) throw JobError("malformed data: a data frame has only {} bytes", frame.size());
+    return ByteReader(std::string_view(frame).substr(frame.size() - size));
+  };
+  const auto [epoch_number, hop] = read_suffix(sizeof(FrameTrailer)).Read<FrameTrailer>();
+  if (static_cast<size_t>(hop.stage) >= graph_.stages().size() ||
+      static_cast<size_t>(hop.hop_index) >= topology_.hops.size()) {
+    throw JobError("malformed data: a frame is for hop {} of stage {}", hop.hop_index, hop.stage);
+  }
+  Epoch& epoch = GetEpoch(epoch_number);
+  const std::vector<int>& operator_indexes = graph_.stages()[hop.stage].operator_indexes;
+  const size_t suffix_size = operator_indexes.size() * sizeof(int64_t) + sizeof(FrameTrailer);
+  ByteReader reader = read_suffix(suffix_size);
+  for (const int operator_index : operator_indexes)
+    LowerTo(epoch.input_watermarks[operator_index], reader.Read<int64_t>());
+  frame.resize(frame.size() - suffix_size);
+
+  Task count_frame = [&epoch, hop = hop] { ++epoch.hops[hop].received_count; };
+  if (frame.size() == sizeof(FrameKind)) {
+    count_frame();
+    has_events_ = true;
+    return;
+  }
+  ScheduleRouting(epoch, hop.stage, [hop = hop, frame = std::move(frame), count_frame](Router& router) mutable {
+    router.ReceiveParcels(hop, std::move(frame));
+    return count_frame;
+  });
+}
+
+void EpochExecutor::MakeProgress() {
+  if (!std::exchange(has_events_, false)) return;
+  for (uint64_t number = finished_epoch_count_; number < started_epoch_count_; ++number) {
+    Epoch& epoch = GetEpoch(number);
+    if (AdvanceEpoch(epoch) && number == finished_epoch_count_) {
+      FinishEpoch(epoch);
+      epochs_.pop_front();
+      ++finished_epoch_count_;
+    }
+  }
+}
+
+// Returns whether the epoch has passed its last stage.
+bool EpochExecutor::AdvanceEpoch(Epoch& epoch) {
+  while (true) {
+    const std::vector<int>& operator_indexes = graph_.stages()[epoch.stage].operator_indexes;
+    if (!epoch.is_stage_open) {
+      if (!AdvanceExchange(epoch)) return false;
+      epoch.is_stage_open = true;
+      for (const int operator_index : operator_indexes) {
+        epoch.unfinished_count += static_cast<int>(graph_.GetLayout(operator_index).shard_ranges.size());
+      }
+    }
+    for (const int operator_index : operator_indexes) {
+      const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(operator_index);
+      for (size_t offset = 0; offset < layout.shard_ranges.size(); ++offset) {
+        const int shard_index = layout.first_shard_index + static_cast<int>(offset);
+        const ShardSlot& slot = shards_[shard_index];
+        if (slot.next_epoch_number == epoch.number && !slot.is_running) StartShard(epoch, shard_index);
+      }
+    }
+    if (epoch.unfinished_count != 0) return false;
+    if (epoch.stage + 1 == static_cast<int>(graph_.stages().size())) return true;
+
+    epoch.is_stage_open = false;
+    for (const int operator_index : graph_.stages()[++epoch.stage].operator_indexes) {
+      for (const int producer_index : graph_.GetLayout(operator_index).producer_indexes) {
+        LowerTo(epoch.input_watermarks[operator_index], epoch.output_watermarks[producer_index]);
+      }
+    }
+  }
+}
+
+// Returns whether all rows for the current stage have reached this node's shards.
+bool EpochExecutor::AdvanceExchange(Epoch& epoch) {
+  if (!graph_.stages()[epoch.stage].has_exchange) return true;
+  for (int hop_index = 0; hop_index < static_cast<int>(topology_.hops.size()); ++hop_index) {
+    const HopId hop{epoch.stage, hop_index};
+    if (hop_index == 1 && !epoch.relay_deliveries[epoch.stage].empty()) {
+      ++epoch.unfinished_count;
+      ScheduleRouting(epoch, epoch.stage,
+                      [&epoch, deliveries = std::exchange(epoch.relay_deliveries[epoch.stage], {})](
+                          Router& router) mutable -> Task {
+                        router.Relay(std::move(deliveries));
+                        return [&epoch] { --epoch.unfinished_count; };
+                      });
+    }
+    if (epoch.unfinished_count != 0) return false;
+    HopState& state = epoch.hops[hop];
+    if (!std::exchange(state.is_sent, true)) SendFrames(epoch, hop);
+    if (state.received_count < topology_.hops[hop_index].sender_count) return false;
+  }
+  return true;
+}
+
+void EpochExecutor::SendFrames(Epoch& epoch, HopId hop) {
+  for (const int target_node : topology_.hops[hop.hop_index].target_nodes) {
+    if (target_node == topology_.node_index) continue;
+    std::string frame = std::move(epoch.hops[hop].parcels[target_node]);
+    ByteWriter writer(frame);
+    if (frame.empty()) writer.Write(FrameKind::kData);
+    for (const int operator_index : graph_.stages()[hop.stage].operator_indexes) {
+      writer.Write(epoch.input_watermarks[operator_index]);
+    }
+    writer.Write(FrameTrailer{epoch.number, hop});
+    ++metrics_.sent_frame_count;
+    metrics_.sent_byte_count += frame.size();
+    host_.SendFrame(target_node, std::move(frame));
+  }
+}
+
+void EpochExecutor::StartShard(Epoch& epoch, int shard_index) {
+  ShardSlot& slot = shards_[shard_index];
+  std::vector<Delivery>& deliveries = epoch.shard_deliveries[shard_index];
+  slot.shard->SetWatermark(epoch.input_watermarks[slot.operator_index]);
+  const bool has_due_work = slot.shard->HasDueWork(epoch.start_time);
+  if (deliveries.empty() && !epoch.plan.is_checkpoint && !(has_due_work && epoch.plan.fires_windows) &&
+      !slot.shard->NeedsMemoryReleased()) {
+    return FinishShard(epoch, slot, has_due_work);
+  }
+  slot.is_running = true;
+  ScheduleRouting(
+      epoch, epoch.stage, [this, &epoch, &slot, deliveries = std::move(deliveries)](Router& router) mutable -> Task {
+        const Duration start_time = scheduler_.GetTime();
+        RoutingOutput output(router, slot.operator_index);
+        slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)),
+                        epoch.plan, row_budget_, epoch.start_time, output);
+        std::vector<ShardState<SnapshotBlock>> states;
+        if (epoch.plan.is_checkpoint) states = slot.shard->Snapshot(epoch.plan.rewrites_all_blocks);
+        return
+            [this, &epoch, &slot, states = std::move(states), busy_time = scheduler_.GetTime() - start_time]() mutable {
+              std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
+              slot.is_running = false;
+              slot.busy_time += busy_time;
+              const OperatorMetrics previous = std::exchange(slot.metrics, slot.shard->metrics());
+              metrics_.open_group_count += slot.metrics.open_group_count - previous.open_group_count;
+              metrics_.state_bytes += slot.metrics.state_bytes - previous.state_bytes;
+              metrics_.peak_open_group_count = std::max(metrics_.peak_open_group_count, metrics_.open_group_count);
+              metrics_.peak_state_bytes = std::max(metrics_.peak_state_bytes, metrics_.state_bytes);
+              FinishShard(epoch, slot, slot.shard->HasDueWork(epoch.start_time));
+            };
+      });
+}
+
+void EpochExecutor::FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work) {
+  LowerTo(epoch.output_watermarks[slot.operator_index], slot.shard->GetOutputWatermark());
+  if (has_due_work) {
+    epoch.report_flags |= EpochReport::kHasDueWork | EpochReport::kIsUnfinished;
+    if (slot.shard->IsOverloaded()) epoch.report_flags |= EpochReport::kIsOverloaded;
+  }
+  ++slot.next_epoch_number;
+  --epoch.unfinished_count;
+}
+
+void EpochExecutor::FinishEpoch(Epoch& epoch) {
+  report_flags_ = epoch.report_flags;
+  for (size_t query_index = 0; query_index < metrics_.queries.size(); ++query_index) {
+    int64_t watermark = kMaxWatermark;
+    for (const int producer_index : graph_.GetQueryProducers(static_cast<int>(query_index))) {
+      LowerTo(watermark, epoch.output_watermarks[producer_index]);
+    }
+    metrics_.queries[query_index].watermark = watermark;
+    if (watermark != kMaxWatermark) report_flags_ |= EpochReport::kIsUnfinished;
+    if (epoch.plan.is_checkpoint) epoch.snapshot.query_watermarks.push_back(watermark);
+  }
+  for (const int source_index : graph_.source_indexes()) {
+    if (epoch.output_watermarks[source_index] != kMaxWatermark) report_flags_ |= EpochReport::kIsUnfinished;
+  }
+  if (!epoch.plan.is_checkpoint) return;
+  epoch.snapshot.is_final = epoch.plan.is_final;
+  epoch.snapshot.barrier_delay = scheduler_.GetTime() - epoch.start_time;
+  epoch.stager->Finish(epoch.snapshot);
+  host_.SaveSnapshot(std::move(epoch.snapshot));
+}
+
+EngineMetrics EpochExecutor::GetMetrics() const {
+  EngineMetrics metrics = metrics_;
+  metrics.epoch_count = finished_epoch_count_;
+  metrics.spilled_bytes = memory_->spill_file->written_byte_count();
+  for (const ShardSlot& slot : shards_) {
+    std::vector<int> query_indexes;
+    for (const std::vector<int>& output : graph_.GetStep<OperatorStep>(slot.operator_index).query_indexes) {
+      query_indexes.insert(query_indexes.end(), output.begin(), output.end());
+    }
+    for (const int query_index : query_indexes) {
+      metrics.queries[query_index].state_bytes += slot.metrics.state_bytes / query_indexes.size();
+      metrics.queries[query_index].busy_time += slot.busy_time / query_indexes.size();
+    }
+  }
+  return metrics;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,129 @@
+#include "runtime/execution/output_stager.h"
+
+#include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+// Larger output goes to the host without a copy.
+constexpr size_t kMinSegmentSize = 128 << 10;
+constexpr size_t kMaxPendingLateRecordCount = 8192;
+constexpr size_t kMaxAuditPayloadSize = 4096;
+
+std::string QuoteJson(std::string_view text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace
+
+OutputStager::OutputStager(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes,
+                           EngineHost& host)
+    : plan_(plan),
+      checkpoint_id_(checkpoint_id),
+      max_buffered_bytes_(max_buffered_bytes),
+      host_(host),
+      output_row_counts_(plan.logical_plan.queries.size()),
+      late_row_counts_(plan.logical_plan.queries.size()) {}
+
+void OutputStager::AddRows(EncodedRows rows) {
+  output_row_counts_[rows.query_index] += rows.row_count;
+  Append(rows.query_index, std::move(rows.staged_bytes));
+}
+
+void OutputStager::Append(int query_index, std::string bytes) {
+  if (bytes.empty()) return;
+  if (bytes.size() < kMinSegmentSize) {
+    std::string& buffer = buffers_[query_index];
+    buffer += bytes;
+    buffered_bytes_ += bytes.size();
+    if (buffer.size() < kMinSegmentSize) {
+      if (buffered_bytes_ > max_buffered_bytes_) FlushBuffers();
+      return;
+    }
+    bytes = std::exchange(buffer, {});
+    buffered_bytes_ -= bytes.size();
+  }
+  host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
+}
+
+void OutputStager::FlushBuffers() {
+  for (auto& [query_index, bytes] : std::exchange(buffers_, {})) {
+    if (!bytes.empty()) host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
+  }
+  buffered_bytes_ = 0;
+}
+
+void OutputStager::AddLateRows(const LateRows& rows) {
+  for (const int query_index : *rows.query_indexes) late_row_counts_[query_index] += rows.row_count;
+  for (const auto& record : rows.records) late_records_.emplace_back(record, rows.query_indexes);
+  if (late_records_.size() >= kMaxPendingLateRecordCount) FlushLateRecords();
+}
+
+// A row that several operators drop gets one line if they report it at about the same time, on one node.
+void OutputStager::FlushLateRecords() {
+  std::vector<std::string> sink_names;
+  for (const Query& query : plan_.logical_plan.queries) sink_names.push_back(QuoteJson(query.sink->name));
+  std::ranges::sort(late_records_, {}, [](const auto& entry) { return entry.first; });
+  std::vector<int> query_indexes;
+  std::string details;
+  for (auto entry = late_records_.begin(); entry != late_records_.end();) {
+    const auto record = entry->first;
+    query_indexes.clear();
+    for (; entry != late_records_.end() && entry->first == record; ++entry) {
+      query_indexes.insert(query_indexes.end(), entry->second->begin(), entry->second->end());
+    }
+    std::ranges::sort(query_indexes);
+    query_indexes.erase(std::ranges::unique(query_indexes).begin(), query_indexes.end());
+    details = R"("sinks":[)";
+    for (const int query_index : query_indexes) (details += sink_names[query_index]) += ',';
+    details.back() = ']';
+    if (!query_indexes.empty()) AppendAuditLine("late", record.first, record.second, details);
+  }
+  late_records_.clear();
+}
+
+void OutputStager::AddInputEvents(const TableEpoch& table, bool keeps_every_override) {
+  for (const auto& [partition_id, record] : table.malformed_records) {
+    AppendAuditLine("malformed", partition_id, MakePosition(record.offset),
+                    fmt::format(R"("reason":{},"payload":{})", QuoteJson(record.reason),
+                                QuoteJson(std::string_view(record.payload).substr(0, kMaxAuditPayloadSize))));
+  }
+  for (const WatermarkOverride& added : table.overrides) {
+    if (added.kind == WatermarkOverride::Kind::kOutlier) {
+      AppendAuditLine("outlier", added.partition_id, added.position, fmt::format(R"("watermark":{})", added.watermark));
+      if (plan_.connectors.sources.at(GetTableIndex(added.partition_id))->HasDeterministicOutliers()) continue;
+    }
+    const auto [last, is_first] = last_override_indexes_.try_emplace(added.partition_id, overrides_.size());
+    if (!is_first && !keeps_every_override && overrides_[last->second].position == added.position &&
+        overrides_[last->second].kind == added.kind) {
+      overrides_[last->second] = added;
+    } else {
+      last->second = overrides_.size();
+      overrides_.push_back(added);
+    }
+  }
+}
+
+void OutputStager::AppendAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
+                                   std::string_view details) {
+  const std::string& table_name = plan_.logical_plan.tables.at(GetTableIndex(partition_id))->name;
+  const int64_t offset = GetOffset(position);
+  Append(OutputSegment::kAuditIndex, fmt::format(R"({{"kind":"{}","table":{},"partition":{},"offset":{},"row":{},{}}})"
+                                                 "\n",
+                                                 kind, QuoteJson(table_name), GetPartitionIndex(partition_id), offset,
+                                                 position - MakePosition(offset), details));
+}
+
+void OutputStager::Finish(NodeSnapshot& snapshot) {
+  FlushLateRecords();
+  FlushBuffers();
+  snapshot.checkpoint_id = checkpoint_id_;
+  snapshot.overrides = std::move(overrides_);
+  snapshot.output_row_counts = std::move(output_row_counts_);
+  snapshot.late_row_counts = std::move(late_row_counts_);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,158 @@
+#include "runtime/execution/router.h"
+
+#include <algorithm>
+
+#include "runtime/epoch_messages.h"
+#include "runtime/exchange/batch_codec.h"
+#include "runtime/exchange/batch_order.h"
+#include "runtime/exchange/key_group_splitter.h"
+
+namespace lockstep {
+namespace {
+
+auto GetSortKey(const Delivery& delivery) {
+  return std::tuple(delivery.consumer.node_index, delivery.consumer.input_index, delivery.consumer.stream_rank);
+}
+
+// `deliveries` are for one input, by stream rank.
+Batch MergeInput(const OperatorInput& input, std::span<Delivery> deliveries) {
+  std::vector<Batch> runs;
+  runs.reserve(deliveries.size());
+  for (Delivery& delivery : deliveries) runs.push_back(std::move(delivery.rows));
+  if (!input.is_ordered) return ConcatenateBatches(runs);
+  // Within one stream, a partition's rows come from one node.
+  return MergeByOrderKey(runs, deliveries.front().consumer.stream_rank != deliveries.back().consumer.stream_rank);
+}
+
+// Calls `consume` for each maximal run of `deliveries` that `is_same_group` puts together.
+template <typename IsSameGroup, typename Consume>
+void ForEachGroup(std::vector<Delivery>& deliveries, IsSameGroup is_same_group, Consume consume) {
+  std::ranges::stable_sort(deliveries, {}, GetSortKey);
+  for (auto begin = deliveries.begin(); begin != deliveries.end();) {
+    const auto end =
+        std::find_if_not(begin, deliveries.end(), [&](auto& other) { return is_same_group(*begin, other); });
+    consume(std::span(begin, end));
+    begin = end;
+  }
+}
+
+}  // namespace
+
+void Router::Route(StreamId stream, const Batch& rows) {
+  if (rows.row_count == 0) return;
+  for (const DataflowGraph::Consumer& consumer : graph_.GetConsumers(stream)) {
+    const auto& step = graph_.plan().nodes[consumer.node_index].step;
+    if (const auto* transform = std::get_if<TransformStep>(&step)) {
+      Route({consumer.node_index}, transform->transform->Apply(rows));
+    } else if (const auto* sink = std::get_if<SinkStep>(&step)) {
+      std::unique_ptr<SinkEncoder>& encoder = encoders_[sink->query_index];
+      if (!encoder) {
+        const int table_index = graph_.plan().logical_plan.queries[sink->query_index].sink->table_index;
+        encoder = graph_.plan().connectors.sinks.at(table_index)->CreateEncoder();
+      }
+      output_.encoded_rows.push_back({sink->query_index, rows.row_count});
+      encoder->Encode(rows, output_.encoded_rows.back().staged_bytes);
+    } else if (std::get<OperatorStep>(step).distribution == Distribution::kLocal) {
+      const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.node_index);
+      const auto shard_offset = static_cast<int>(epoch_number_ % layout.shard_ranges.size());
+      output_.shard_deliveries.push_back({consumer, layout.first_shard_index + shard_offset, rows});
+    } else {
+      Forward(consumer, rows, 0);
+    }
+  }
+}
+
+void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows) {
+  if (rows.empty()) return;
+  LateRows& late = output_.late_rows.emplace_back();
+  late.query_indexes = &graph_.GetStep<OperatorStep>(stream.node_index).query_indexes.at(stream.output_index);
+  late.row_count = rows.size();
+  if (!input.order.partition_ids || !input.order.positions) return;
+  for (const uint32_t row : rows) {
+    const int64_t partition_id = input.order.partition_ids->data<int64_t>()[row];
+    if (partition_id >= 0) late.records.emplace_back(partition_id, input.order.positions->data<int64_t>()[row]);
+  }
+}
+
+std::vector<Batch> Router::Split(const DataflowGraph::Consumer& consumer, const Batch& rows,
+                                 std::span<const KeyGroupRange> ranges) const {
+  const OperatorStep& step = graph_.GetStep<OperatorStep>(consumer.node_index);
+  if (step.distribution == Distribution::kHash) {
+    return SplitByKeyGroup(rows, step.inputs[consumer.input_index].key_columns, ranges);
+  }
+  std::vector<Batch> parts(ranges.size());
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    if (ranges[index].Contains(graph_.GetLayout(consumer.node_index).single_key_group)) parts[index] = rows;
+  }
+  return parts;
+}
+
+// After the last hop, the rows go to this node's shards.
+void Router::Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index) {
+  const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.node_index);
+  const bool is_local = hop_index == topology_.hops.size();
+  std::vector<Batch> parts =
+      Split(consumer, rows, is_local ? layout.shard_ranges : topology_.hops[hop_index].target_ranges);
+  for (int index = 0; index < static_cast<int>(parts.size()); ++index) {
+    if (parts[index].row_count == 0) continue;
+    if (is_local) {
+      output_.shard_deliveries.push_back({consumer, layout.first_shard_index + index, std::move(parts[index])});
+    } else if (const int target = topology_.hops[hop_index].target_nodes[index]; target == topology_.node_index) {
+      Arrive(consumer, std::move(parts[index]), hop_index + 1);
+    } else {
+      std::string& parcel = output_.parcels[{{layout.stage, static_cast<int>(hop_index)}, target}];
+      ByteWriter writer(parcel);
+      if (parcel.empty()) writer.Write(FrameKind::kData);
+      writer.Write(consumer);
+      WriteBatch(parts[index], parcel);
+    }
+  }
+}
+
+void Router::Arrive(const DataflowGraph::Consumer& consumer, Batch rows, size_t next_hop_index) {
+  if (next_hop_index < topology_.hops.size()) {
+    output_.relay_deliveries.push_back({consumer, 0, std::move(rows)});
+  } else {
+    Forward(consumer, rows, next_hop_index);
+  }
+}
+
+void Router::ReceiveParcels(HopId hop, std::string frame) {
+  const EncodedBuffer buffer(std::move(frame));
+  ByteReader reader(buffer.bytes().substr(sizeof(FrameKind)));
+  const std::vector<int>& operator_indexes = graph_.stages()[hop.stage].operator_indexes;
+  while (!reader.remaining().empty()) {
+    const auto consumer = reader.Read<DataflowGraph::Consumer>();
+    if (!std::ranges::binary_search(operator_indexes, consumer.node_index) ||
+        static_cast<size_t>(consumer.input_index) >= graph_.GetStep<OperatorStep>(consumer.node_index).inputs.size()) {
+      throw JobError("malformed data: stage {} has no input {} of operator {}", hop.stage, consumer.input_index,
+                     consumer.node_index);
+    }
+    Arrive(consumer, buffer.ReadBatch(reader), hop.hop_index + 1);
+  }
+}
+
+void Router::Relay(std::vector<Delivery> deliveries) {
+  const auto is_same_stream = [](const Delivery& left, const Delivery& right) {
+    return GetSortKey(left) == GetSortKey(right);
+  };
+  ForEachGroup(deliveries, is_same_stream, [&](std::span<Delivery> group) {
+    const DataflowGraph::Consumer consumer = group.front().consumer;
+    Forward(consumer, MergeInput(graph_.GetStep<OperatorStep>(consumer.node_index).inputs[consumer.input_index], group),
+            1);
+  });
+}
+
+std::vector<Batch> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries) {
+  std::vector<Batch> inputs(step.inputs.size());
+  const auto is_same_input = [](const Delivery& left, const Delivery& right) {
+    return left.consumer.input_index == right.consumer.input_index;
+  };
+  ForEachGroup(deliveries, is_same_input, [&](std::span<Delivery> group) {
+    const int input_index = group.front().consumer.input_index;
+    inputs[input_index] = MergeInput(step.inputs[input_index], group);
+  });
+  return inputs;
+}
+
+}  // namespace lockstep

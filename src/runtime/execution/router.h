@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/execution/dataflow_graph.h"
+
+namespace lockstep {
+
+// Rows for one input of one operator.
+struct Delivery {
+  DataflowGraph::Consumer consumer;
+  int shard_index = 0;  // Among all shards of the node; unused while the rows wait for another hop.
+  Batch rows;
+};
+
+// One step of the exchange in front of one stage.
+struct HopId {
+  int stage = 0;
+  int hop_index = 0;
+
+  auto operator<=>(const HopId& other) const = default;
+};
+
+struct EncodedRows {
+  int query_index = 0;
+  size_t row_count = 0;
+  std::string staged_bytes;
+};
+
+struct LateRows {
+  const std::vector<int>* query_indexes = nullptr;
+  size_t row_count = 0;
+  std::vector<std::pair<int64_t, int64_t>> records;  // The partition id and position of those that are source rows.
+};
+
+// Everything that one task produced, already in the form that its destination needs.
+struct RoutedOutput {
+  std::vector<Delivery> shard_deliveries;
+  std::vector<Delivery> relay_deliveries;
+  // By hop and target node: the start of a data frame, which is its kind and then any number of (consumer, batch).
+  std::map<std::pair<HopId, int>, std::string> parcels;
+  std::vector<EncodedRows> encoded_rows;
+  std::vector<LateRows> late_rows;
+};
+
+// Carries rows from their producer through transforms to sinks, local shards and other nodes, within the producer's
+// task. One task uses it, without the mutex.
+class Router {
+ public:
+  // `encoders` has an element, possibly null, for each query, and belongs to the task's worker.
+  Router(const DataflowGraph& graph, const Topology& topology, uint64_t epoch_number,
+         std::vector<std::unique_ptr<SinkEncoder>>& encoders, RoutedOutput& output)
+      : graph_(graph), topology_(topology), epoch_number_(epoch_number), encoders_(encoders), output_(output) {}
+
+  void Route(StreamId stream, const Batch& rows);
+  void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows);
+
+  // Routes the parcels that another node sent in `hop`. `frame` is a value of RoutedOutput::parcels.
+  void ReceiveParcels(HopId hop, std::string frame);
+
+  // Sends on the rows that reached this node in the first of two hops.
+  void Relay(std::vector<Delivery> deliveries);
+
+ private:
+  void Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index);
+  void Arrive(const DataflowGraph::Consumer& consumer, Batch rows, size_t next_hop_index);
+  std::vector<Batch> Split(const DataflowGraph::Consumer& consumer, const Batch& rows,
+                           std::span<const KeyGroupRange> ranges) const;
+
+  const DataflowGraph& graph_;
+  const Topology& topology_;
+  const uint64_t epoch_number_;
+  std::vector<std::unique_ptr<SinkEncoder>>& encoders_;
+  RoutedOutput& output_;
+};
+
+// Returns one batch for each input of the operator that all `deliveries` are for.
+std::vector<Batch> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries);
+
+}  // namespace lockstep

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "runtime/epoch_messages.h"
+#include "runtime/spill/fragment.h"
+
+namespace lockstep {
+
+// The part of one operator that one task at a time runs. It has one fragment until memory pressure or a restore divides
+// it. Not thread-safe.
+class Shard {
+ public:
+  Shard(const OperatorStep& step, OperatorContext operator_context, KeyGroupRange key_groups,
+        std::shared_ptr<StateMemory> memory);
+  Shard(const Shard&) = delete;
+  Shard& operator=(const Shard&) = delete;
+
+  // Creates the fragments from the `stored` states of this operator. Call it once, first. Blocks.
+  void Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now);
+
+  // Starts an epoch. The following methods refer to it.
+  void SetWatermark(int64_t watermark) { watermark_ = std::max(watermark_, watermark); }
+
+  // Whether Run would do anything without input rows.
+  bool HasDueWork(Duration now) const;
+  bool NeedsMemoryReleased() const;
+
+  // Emits results for at most about `row_budget` groups.
+  void Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row_budget, Duration now,
+           OperatorOutput& output);
+
+  std::vector<ShardState<SnapshotBlock>> Snapshot(bool rewrites_all_blocks);
+
+  int64_t GetOutputWatermark() const;
+  const OperatorMetrics& metrics() const { return metrics_; }
+
+  // Whether so many rows have arrived while results were due that input must wait for emission.
+  bool IsOverloaded() const { return overdue_row_count_ > max_overdue_row_count_; }
+
+ private:
+  void Process(std::span<const Batch> inputs, OperatorOutput& output);
+  void Advance(size_t row_budget, Duration now, OperatorOutput& output);
+  void ReleaseMemory(Duration now, OperatorOutput& output);
+  void SpillFragment(size_t index, Duration now);
+  void UpdateMetrics();
+
+  const FragmentContext context_;
+  const KeyGroupRange key_groups_;
+  std::vector<Fragment> fragments_;  // By key group.
+  int64_t watermark_ = kMinWatermark;
+  std::optional<uint32_t> loaded_key_group_;  // The first of the fragment that was loaded and has due work.
+  size_t next_fragment_index_ = 0;
+  OperatorMetrics metrics_;
+  size_t resident_bytes_ = 0;
+  size_t released_resident_bytes_ = 0;  // What remained after the last release.
+  size_t overdue_row_count_ = 0;
+  size_t max_overdue_row_count_ = 0;
+};
+
+}  // namespace lockstep

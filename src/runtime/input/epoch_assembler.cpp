@@ -1,0 +1,46 @@
+#include "runtime/input/epoch_assembler.h"
+
+#include <algorithm>
+
+#include "runtime/exchange/batch_order.h"
+
+namespace lockstep {
+
+Batch AssembleRows(std::span<const ChunkSlice> slices) {
+  if (slices.empty()) return {};
+  std::vector<BatchSlice> batch_slices;
+  batch_slices.reserve(slices.size());
+  for (const ChunkSlice& slice : slices) batch_slices.push_back({&slice.chunk->rows, slice.begin, slice.end});
+  // The slices are in the order of the rest of the order key, so a stable sort by watermark is enough.
+  const std::vector<uint32_t> ranks = RankByWatermark(batch_slices);
+  Batch rows = ConcatenateSlices(batch_slices, ranks);
+
+  auto partition_ids = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
+  int64_t* values = partition_ids->mutable_data<int64_t>();
+  size_t index = 0;
+  for (const ChunkSlice& slice : slices) {
+    for (const size_t end = index + slice.end - slice.begin; index < end; ++index) {
+      values[ranks.empty() ? index : ranks[index]] = slice.partition_id;
+    }
+  }
+  rows.order.partition_ids = std::move(partition_ids);
+  return rows;
+}
+
+Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes) {
+  std::ranges::stable_sort(changes, {}, &WatermarkChange::cause);
+  const auto make_column = [&](auto get_value) {
+    auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, changes.size());
+    std::ranges::transform(changes, column->mutable_data<int64_t>(), get_value);
+    return column;
+  };
+  const auto make_order_column = [&](int64_t OrderKey::* member) {
+    return make_column([member](const WatermarkChange& change) { return change.cause.*member; });
+  };
+  return {.row_count = changes.size(),
+          .columns = {make_column(&WatermarkChange::partition_id), make_column(&WatermarkChange::watermark)},
+          .order = {make_order_column(&OrderKey::watermark), make_order_column(&OrderKey::partition_id),
+                    make_order_column(&OrderKey::position)}};
+}
+
+}  // namespace lockstep

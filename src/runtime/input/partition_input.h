@@ -1,0 +1,123 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "runtime/engine.h"
+#include "runtime/input/partition_buffer.h"
+#include "runtime/task_scheduler.h"
+
+namespace lockstep {
+
+// What the partitions of one table in one pipeline share.
+struct TableInput {
+  int node_index = 0;  // Of the SourceStep in the physical plan.
+  WatermarkOptions watermark_options;
+  PartitionBuffer::Options buffer_options;
+  bool has_deterministic_outliers = false;
+  std::optional<OrderKey> last_cut;  // Of this attempt.
+  std::unique_ptr<SourceSession> session;
+  std::unique_ptr<TableDecoder> row_decoder;
+  std::unique_ptr<TableDecoder> lookahead_decoder;
+};
+
+// Reads one partition into its buffer, and decides its suspects and its idleness. Every method requires the scheduler's
+// mutex. Destroy it without the mutex, after the scheduler has stopped.
+class PartitionInput {
+ public:
+  // `on_change` runs after a task or the connector has changed what the methods return.
+  PartitionInput(TableInput& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
+                 Environment& environment, Task on_change);
+
+  const TableInput& table() const { return table_; }
+  const PartitionBuffer& buffer() const { return buffer_; }
+  int running_read_count() const { return running_read_count_; }
+  size_t last_chunk_row_count() const { return last_chunk_row_count_; }
+  uint64_t input_byte_count() const { return input_byte_count_; }
+  int64_t unread_byte_count() const { return unread_byte_count_; }
+  int64_t unread_record_count() const { return unread_record_count_; }
+  Duration last_advance_time() const { return last_advance_time_; }
+
+  // The buffer's frontier, or kFirstOrderKey while a provisional watermark is in doubt.
+  OrderKey GetFrontier() const;
+
+  // Whether the frontier can only move through records that do not exist yet, or through another cut.
+  bool IsCaughtUp() const;
+  bool IsIdle() const;
+
+  // Makes the partition read again, so that it stays idle only while the broker keeps confirming that.
+  void RefreshStatus();
+
+  // The watermark that idle partitions may follow.
+  int64_t GetTrustedWatermark() const;
+
+  // Returns the estimated watermark after the running reads, if another read can start.
+  std::optional<int64_t> GetReadPriority() const;
+  void StartRead(size_t max_bytes, uint64_t priority);
+
+  // Makes the decisions that must wait until no cut is outstanding, and then consumes the rows below `cut`.
+  void ApplyCut(const OrderKey& cut, TableEpoch& epoch);
+
+  // Raises the watermark of a partition that is new or idle.
+  void AdvanceWatermark(int64_t watermark);
+
+ private:
+  // A second reader that scans the rows after a suspect without keeping them.
+  struct Lookahead {
+    OutlierEvidence evidence;
+    ReadPosition start;
+    int64_t first_position = 0;
+    std::unique_ptr<PartitionReader> reader;
+    bool is_readable = true;
+    bool is_running = false;
+    bool is_caught_up = false;
+    Duration last_row_time{};
+  };
+
+  void FinishRead(ReadStatus status, int64_t unread_byte_count, int64_t unread_record_count);
+  void AppendChunk(uint64_t sequence, std::shared_ptr<DecodedChunk> chunk);
+  void DecideSuspects();
+  std::optional<Verdict> JudgeSuspect();
+  bool IsAheadOfWallClock(int64_t watermark) const;
+  void StartLookahead();
+  ReadStatus ScanLookahead(Lookahead& lookahead, int64_t row_count, int worker_index, std::vector<int64_t>& proposals);
+  void ReleaseLookahead();
+  void CloseLookaheads();
+  bool HasTimedOut(Duration last_row_time) const;
+  // `on_readable` runs with the mutex.
+  std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
+  void NotifyChange();
+
+  TableInput& table_;
+  const PartitionInfo info_;
+  const ReadPosition start_;
+  TaskScheduler& scheduler_;
+  Environment& environment_;
+  const Task on_change_;
+
+  PartitionBuffer buffer_;
+  bool is_in_doubt_ = false;
+
+  bool is_readable_ = true;
+  bool is_reader_busy_ = false;
+  ReadStatus last_status_ = ReadStatus::kPending;
+  int running_read_count_ = 0;
+  uint64_t next_read_sequence_ = 0;
+  uint64_t next_append_sequence_ = 0;
+  std::map<uint64_t, std::shared_ptr<DecodedChunk>> early_chunks_;  // Decoded before their predecessors.
+  std::optional<int64_t> last_chunk_duration_ms_;
+  size_t last_chunk_row_count_ = 0;
+  uint64_t input_byte_count_ = 0;
+  int64_t unread_byte_count_ = -1;
+  int64_t unread_record_count_ = -1;
+  Duration last_data_time_;
+  Duration last_advance_time_;
+  int64_t last_watermark_ = kMinWatermark;
+
+  std::shared_ptr<Lookahead> lookahead_;
+  std::vector<std::shared_ptr<Lookahead>> released_lookaheads_;  // Their scans are still running.
+  std::unique_ptr<PartitionReader> reader_;
+};
+
+}  // namespace lockstep

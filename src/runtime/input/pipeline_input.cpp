@@ -1,0 +1,258 @@
+#include "runtime/input/pipeline_input.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kDefaultBatchSize = 32768;
+constexpr size_t kMinBatchRowsPerPartition = 64;
+constexpr size_t kMinReadSize = 2 << 10;
+constexpr size_t kMaxReadSize = 128 << 10;
+
+// The least cut that is above every row with this watermark.
+OrderKey MakeCutAfter(int64_t watermark) { return {watermark, kMaxWatermark, 0}; }
+
+}  // namespace
+
+PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, const Assignment& assignment,
+                             int node_index, const std::vector<PartitionState>& restored_partitions, Limits limits,
+                             TaskScheduler& scheduler, Environment& environment)
+    : pipeline_index_(pipeline_index),
+      has_cuts_(graph.HasOperators(pipeline_index)),
+      limits_(limits),
+      scheduler_(scheduler) {
+  std::map<int, int> sources_by_table;
+  for (const int source_index : graph.source_indexes()) {
+    const SourceStep& step = graph.GetStep<SourceStep>(source_index);
+    if (step.pipeline_index == pipeline_index) sources_by_table[step.table->table_index] = source_index;
+  }
+  for (const auto& [table_index, source_index] : sources_by_table) {
+    AddTable(graph, source_index, assignment.partitions.at(table_index), node_index, restored_partitions, environment);
+  }
+  for (size_t index = 0; index < entries_.size(); ++index) UpdateEntry(index);
+  read_size_ = std::clamp(limits.read_ahead_bytes / (entries_.size() + 1), kMinReadSize, kMaxReadSize);
+}
+
+void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
+                             const std::vector<AssignedPartition>& partitions, int node_index,
+                             const std::vector<PartitionState>& restored_partitions, Environment& environment) {
+  SourceStep step = graph.GetStep<SourceStep>(source_index);
+  if (!has_cuts_) step.watermark = nullptr;
+  const int table_index = step.table->table_index;
+  const bool is_ordered = graph.plan().pipelines[pipeline_index_].is_ordered;
+  const std::shared_ptr<const Source>& source = graph.plan().connectors.sources.at(table_index);
+  const WatermarkOptions watermark_options = step.watermark ? source->GetWatermarkOptions() : WatermarkOptions{0, 0};
+  TableInput& table = tables_.emplace_back(TableInput{
+      .node_index = source_index,
+      .watermark_options = watermark_options,
+      .buffer_options = {.outlier_threshold_ms = partitions.size() > 1 ? watermark_options.outlier_threshold_ms : 0,
+                         .reports_watermark_changes = graph.IsConsumed({source_index, SourceStep::kWatermarkOutput}),
+                         .is_bounded = source->IsBounded()},
+      .has_deterministic_outliers = source->HasDeterministicOutliers(),
+      .session = source->OpenSession(limits_.prefetch_bytes),
+      .row_decoder = std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, limits_.parallelism),
+      .lookahead_decoder = std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, limits_.parallelism)});
+
+  std::map<int, const PartitionState*> restored_states;
+  int64_t table_watermark = kMaxWatermark;
+  for (const PartitionState& state : restored_partitions) {
+    if (state.table_index != table_index || state.is_ordered != is_ordered) continue;
+    restored_states[state.partition_index] = &state;
+    if (!state.is_finished) table_watermark = std::min(table_watermark, state.watermark);
+  }
+  for (int partition_index = 0; partition_index < static_cast<int>(partitions.size()); ++partition_index) {
+    if (partitions[partition_index].node_index != node_index) continue;
+    const auto restored = restored_states.find(partition_index);
+    const bool is_restored = restored != restored_states.end();
+    const size_t index = entries_.size();
+    PartitionInput& input =
+        *(entries_.emplace_back().input = std::make_unique<PartitionInput>(
+              table, partitions[partition_index].info,
+              is_restored ? *restored->second : PartitionState{table_index, partition_index, is_ordered}, scheduler_,
+              environment, [this, index] { UpdateEntry(index); }));
+    // A partition that joins a running job must start above every cut so far.
+    if (!is_restored && step.watermark && table_watermark != kMaxWatermark) {
+      input.AdvanceWatermark(GetWatermarkAbove(table_watermark));
+    }
+  }
+}
+
+void PipelineInput::UpdateEntry(size_t index) {
+  Entry& entry = entries_[index];
+  const PartitionInput& input = *entry.input;
+  const PartitionBuffer& buffer = input.buffer();
+  if (const OrderKey frontier = input.GetFrontier(); frontier != entry.frontier) {
+    frontiers_.erase({std::exchange(entry.frontier, frontier), index});
+    frontiers_.insert({frontier, index});
+  }
+  std::optional<int64_t> priority = input.GetReadPriority();
+  // Without cuts, partitions take turns.
+  if (priority && !has_cuts_) priority = entry.read_priority.value_or(read_count_);
+  if (priority != entry.read_priority) {
+    if (entry.read_priority) read_queue_.erase({*entry.read_priority, index});
+    if (priority) read_queue_.insert({*priority, index});
+    entry.read_priority = priority;
+  }
+  entry.head = buffer.GetHead();
+  entry.needs_cut = buffer.NeedsCut();
+  row_count_ += buffer.row_count() - std::exchange(entry.row_count, buffer.row_count());
+  byte_size_ += buffer.byte_size() - std::exchange(entry.byte_size, buffer.byte_size());
+  const size_t last_chunk_row_count = std::min(input.last_chunk_row_count(), buffer.row_count());
+  last_chunks_row_count_ += last_chunk_row_count - std::exchange(entry.last_chunk_row_count, last_chunk_row_count);
+  const size_t running_read_count = input.running_read_count();
+  running_read_count_ += running_read_count - std::exchange(entry.running_read_count, running_read_count);
+}
+
+OrderKey PipelineInput::GetFrontier() const { return frontiers_.empty() ? kLastOrderKey : frontiers_.begin()->first; }
+
+size_t PipelineInput::GetBatchSize() const {
+  if (limits_.batch_size != 0) return limits_.batch_size;
+  return std::clamp<size_t>(limits_.epoch_bytes / row_byte_size_, 1,
+                            std::max(kDefaultBatchSize, kMinBatchRowsPerPartition * entries_.size()));
+}
+
+// Reads go to the least watermark, so only about one chunk of each partition lies above the frontier.
+bool PipelineInput::IsBufferFull() const {
+  return row_count_ >= (has_cuts_ ? last_chunks_row_count_ : 0) + GetBatchSize() * 5 / 4 ||
+         byte_size_ >= limits_.read_ahead_bytes;
+}
+
+void PipelineInput::StartReads(uint64_t priority) {
+  while (!read_queue_.empty() && running_read_count_ < static_cast<size_t>(limits_.parallelism)) {
+    size_t index = read_queue_.begin()->second;
+    // A full buffer must not stop a partition that the next cut waits for, or one that may turn out to be idle.
+    if (IsBufferFull() && (!has_cuts_ || entries_[index].row_count + entries_[index].running_read_count != 0)) {
+      if (!has_cuts_) return;
+      index = frontiers_.begin()->second;
+      const Entry& entry = entries_[index];
+      if (!entry.read_priority || entry.running_read_count != 0 || CountRowsBelow(entry.frontier, 0) != 0) return;
+    }
+    ++read_count_;
+    entries_[index].input->StartRead(read_size_, priority);
+    UpdateEntry(index);
+  }
+}
+
+bool PipelineInput::HasBacklog() const { return IsBufferFull() && (!has_cuts_ || GetFrontier() > last_cut_); }
+
+bool PipelineInput::IsReady() const {
+  const OrderKey frontier = GetFrontier();
+  if (frontier == kLastOrderKey || HasBacklog()) return true;
+  // Other partitions may have more to read, but none of it can pass this one.
+  return entries_[frontiers_.begin()->second].input->IsCaughtUp() && running_read_count_ == 0;
+}
+
+void PipelineInput::AddToReport(EpochReport& report) {
+  PipelineReport& pipeline = report.pipelines[pipeline_index_];
+  const OrderKey frontier = GetFrontier();
+  if (!has_cuts_) {
+    pipeline.max_cut = frontier == kLastOrderKey ? kLastOrderKey : kFirstOrderKey;
+    if (IsBufferFull() || (frontier == kLastOrderKey && row_count_ != 0)) report.flags |= EpochReport::kHasLocalRows;
+    return;
+  }
+  pipeline.max_cut = LimitCut(frontier);
+  if (pipeline.max_cut != frontier || IsBufferFull() ||
+      (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
+    report.flags |= EpochReport::kHasBacklog;
+  }
+  if (std::ranges::none_of(tables_, [](const TableInput& table) { return table.watermark_options.idle_timeout_ms; })) {
+    pipeline.min_active_watermark = frontier.watermark;
+    return;
+  }
+  for (const Entry& entry : entries_) {
+    if (entry.input->IsIdle()) {
+      report.flags |= EpochReport::kHasIdlePartition;
+      pipeline.max_idle_watermark = std::max(pipeline.max_idle_watermark, entry.frontier.watermark);
+    } else {
+      pipeline.min_active_watermark = std::min(pipeline.min_active_watermark, entry.input->GetTrustedWatermark());
+    }
+  }
+}
+
+// Stops counting once the count exceeds `max_count`.
+size_t PipelineInput::CountRowsBelow(const OrderKey& cut, size_t max_count) const {
+  size_t row_count = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.head < cut) row_count += entry.input->buffer().CountRowsBelow(cut);
+    if (row_count > max_count) break;
+  }
+  return row_count;
+}
+
+// Returns a cut at or below `frontier` with at most one batch of rows, and with most of a batch if there are that many.
+OrderKey PipelineInput::LimitCut(const OrderKey& frontier) {
+  const size_t batch_size = GetBatchSize();
+  if (row_count_ <= batch_size || CountRowsBelow(frontier, batch_size) <= batch_size) return frontier;
+  const int64_t first_watermark = std::ranges::min_element(entries_, {}, &Entry::head)->head.watermark;
+  const auto make_cut = [&](uint64_t duration_ms) {
+    return std::min(frontier, MakeCutAfter(static_cast<int64_t>(first_watermark + duration_ms)));
+  };
+  if (first_watermark == kMinWatermark) return LimitCutWithinWatermark(make_cut(0));
+
+  // Searches the span of watermarks, from the previous result, between one that fits and one that does not.
+  uint64_t fitting_ms = 0;
+  uint64_t excessive_ms = static_cast<uint64_t>(frontier.watermark) - first_watermark + 1;
+  uint64_t duration_ms = std::min(epoch_duration_ms_, excessive_ms - 1);
+  while (true) {
+    const size_t row_count = CountRowsBelow(make_cut(duration_ms), batch_size);
+    (row_count > batch_size ? excessive_ms : fitting_ms) = duration_ms;
+    if ((row_count <= batch_size && row_count * 4 >= batch_size * 3) || excessive_ms - fitting_ms <= 1) break;
+    duration_ms = std::min(fitting_ms + (excessive_ms - fitting_ms) / 2, duration_ms * 2 + 1);
+  }
+  epoch_duration_ms_ = fitting_ms;
+  return fitting_ms == 0 ? LimitCutWithinWatermark(make_cut(0)) : make_cut(fitting_ms);
+}
+
+// All rows below `cut` have one watermark, so their order is that of the partitions.
+OrderKey PipelineInput::LimitCutWithinWatermark(const OrderKey& cut) const {
+  size_t free_row_count = GetBatchSize();
+  for (const Entry& entry : entries_) {
+    const size_t row_count = entry.head < cut ? entry.input->buffer().CountRowsBelow(cut) : 0;
+    if (row_count > free_row_count) return entry.input->buffer().GetRowKey(free_row_count);
+    free_row_count -= row_count;
+  }
+  return cut;
+}
+
+int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
+  const auto& [cut, idle_watermark] = plan.pipelines[pipeline_index_];
+  if (!plan.consumes_input) return last_cut_.watermark;
+  last_cut_ = cut;
+  for (TableInput& table : tables_) table.last_cut = cut;
+  const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
+  for (const Entry& entry : entries_) {
+    PartitionInput& input = *entry.input;
+    if (entry.head < local_cut || entry.needs_cut) {
+      TableEpoch& table = tables[input.table().node_index];
+      input.ApplyCut(local_cut, table);
+      if (!table.slices.empty()) {
+        const DecodedChunk& chunk = *table.slices.back().chunk;
+        row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
+      }
+    }
+    if (input.IsIdle()) {
+      input.AdvanceWatermark(idle_watermark);
+      input.RefreshStatus();
+    }
+  }
+  return cut.watermark;
+}
+
+void PipelineInput::AddPartitionStates(std::vector<PartitionState>& states) const {
+  for (const Entry& entry : entries_) states.push_back(entry.input->buffer().GetState());
+}
+
+void PipelineInput::AddMetrics(EngineMetrics& metrics) const {
+  for (const Entry& entry : entries_) {
+    metrics.input_byte_count += entry.input->input_byte_count();
+    metrics.unread_byte_count += std::max<int64_t>(entry.input->unread_byte_count(), 0);
+    metrics.unread_record_count += std::max<int64_t>(entry.input->unread_record_count(), 0);
+  }
+  if (!has_cuts_ || GetFrontier() == kLastOrderKey) return;
+  const PartitionInput& slowest = *entries_[frontiers_.begin()->second].input;
+  metrics.slowest_partitions.push_back({slowest.buffer().partition_id(), slowest.buffer().watermark(),
+                                        scheduler_.GetTime() - slowest.last_advance_time()});
+}
+
+}  // namespace lockstep

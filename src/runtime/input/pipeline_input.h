@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "runtime/epoch_messages.h"
+#include "runtime/execution/dataflow_graph.h"
+#include "runtime/input/partition_input.h"
+
+namespace lockstep {
+
+// One node's partitions of the tables that share a cut. It reads those with the least watermarks, a bounded amount
+// ahead, so memory is independent of backlog and skew. Thread safety is that of PartitionInput.
+class PipelineInput {
+ public:
+  struct Limits {
+    size_t batch_size = 0;  // 0 derives it from `epoch_bytes`.
+    size_t epoch_bytes = 0;
+    size_t read_ahead_bytes = 0;
+    size_t prefetch_bytes = 0;  // For each table.
+    int parallelism = 1;
+  };
+
+  // Opens the connectors' sessions, which may block; it does not need the mutex.
+  PipelineInput(const DataflowGraph& graph, int pipeline_index, const Assignment& assignment, int node_index,
+                const std::vector<PartitionState>& restored_partitions, Limits limits, TaskScheduler& scheduler,
+                Environment& environment);
+
+  void StartReads(uint64_t priority);
+
+  // Whether waiting for reads would not make the next epoch larger.
+  bool IsReady() const;
+
+  // Whether the buffer is full and a cut can take rows from it.
+  bool HasBacklog() const;
+
+  // Adds this pipeline's entry and flags to `report`.
+  void AddToReport(EpochReport& report);
+
+  // Adds the rows of the epoch to `tables`, by the index of their SourceStep. Returns the watermark after them.
+  int64_t ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables);
+
+  void AddPartitionStates(std::vector<PartitionState>& states) const;
+  void AddMetrics(EngineMetrics& metrics) const;
+
+ private:
+  // A partition with what the indexes and totals last recorded of it.
+  struct Entry {
+    std::unique_ptr<PartitionInput> input;
+    OrderKey frontier = kLastOrderKey;
+    OrderKey head = kLastOrderKey;
+    std::optional<int64_t> read_priority;
+    bool needs_cut = true;  // Even if it has no row below the cut.
+    size_t row_count = 0;
+    size_t byte_size = 0;
+    size_t last_chunk_row_count = 0;
+    size_t running_read_count = 0;
+  };
+
+  void AddTable(const DataflowGraph& graph, int source_index, const std::vector<AssignedPartition>& partitions,
+                int node_index, const std::vector<PartitionState>& restored_partitions, Environment& environment);
+  void UpdateEntry(size_t index);
+  OrderKey GetFrontier() const;
+  size_t GetBatchSize() const;
+  bool IsBufferFull() const;
+  size_t CountRowsBelow(const OrderKey& cut, size_t max_count) const;
+  OrderKey LimitCut(const OrderKey& frontier);
+  OrderKey LimitCutWithinWatermark(const OrderKey& cut) const;
+
+  const int pipeline_index_;
+  const bool has_cuts_;  // False if no operator needs order: every epoch then takes all buffered rows.
+  const Limits limits_;
+  TaskScheduler& scheduler_;
+  std::deque<TableInput> tables_;
+  std::vector<Entry> entries_;  // By partition id.
+  size_t read_size_ = 0;
+
+  absl::btree_set<std::pair<OrderKey, size_t>> frontiers_;
+  absl::btree_set<std::pair<int64_t, size_t>> read_queue_;
+  size_t row_count_ = 0;
+  size_t byte_size_ = 0;
+  size_t last_chunks_row_count_ = 0;
+  size_t running_read_count_ = 0;
+  int64_t read_count_ = 0;
+  size_t row_byte_size_ = 256;      // Of recent rows.
+  uint64_t epoch_duration_ms_ = 0;  // The span of watermarks that last filled an epoch.
+  OrderKey last_cut_ = kFirstOrderKey;
+};
+
+}  // namespace lockstep

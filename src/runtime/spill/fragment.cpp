@@ -1,0 +1,213 @@
+#include "runtime/spill/fragment.h"
+
+#include <algorithm>
+
+#include "runtime/exchange/key_group_splitter.h"
+#include "runtime/spill/block_entry.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxSplitCount = 16;
+constexpr size_t kMinGroupsPerFragment = 8;
+constexpr size_t kMaxLogBufferSize = 64 << 10;
+
+// Loading and spilling cost about 2 ns per byte, so polling spilled state for due results takes about a tenth of a
+// core.
+constexpr Duration kLoadIntervalPerByte{20};
+constexpr Duration kMinLoadInterval = std::chrono::milliseconds(500);
+
+class CallbackStateWriter : public StateWriter {
+ public:
+  CallbackStateWriter(std::function<bool(uint64_t)> reuse, std::function<void(uint64_t, StateBlock)> add)
+      : reuse_(std::move(reuse)), add_(std::move(add)) {}
+
+  bool Reuse(uint64_t block_id) override { return reuse_(block_id); }
+  void Add(uint64_t block_id, StateBlock block) override { add_(block_id, std::move(block)); }
+
+ private:
+  std::function<bool(uint64_t)> reuse_;
+  std::function<void(uint64_t, StateBlock)> add_;
+};
+
+std::string SerializeState(const StateBlock& block) {
+  std::string bytes;
+  WriteEntry(kStateEntry, block, bytes);
+  return bytes;
+}
+
+// Encoding is left to the thread that stores the block, unless too many blocks already wait for it.
+std::function<std::string()> DeferSerialization(StateBlock block, const std::shared_ptr<StateMemory>& memory) {
+  const size_t byte_size = block.rows.ComputeByteSize() + block.header.size();
+  if (memory->snapshot_bytes + byte_size > memory->budget.snapshots) {
+    return [extent = memory->spill_file->Write(SerializeState(block))] { return extent->Read(); };
+  }
+  memory->snapshot_bytes += byte_size;
+  std::shared_ptr<StateBlock> pending(new StateBlock(std::move(block)), [memory, byte_size](StateBlock* stored) {
+    memory->snapshot_bytes -= byte_size;
+    delete stored;
+  });
+  return [pending = std::move(pending)]() mutable { return SerializeState(*std::exchange(pending, nullptr)); };
+}
+
+}  // namespace
+
+Fragment::Fragment(const FragmentContext& context, KeyGroupRange key_groups, bool is_resident)
+    : context_(&context),
+      key_groups_(key_groups),
+      operator_(is_resident ? context.step.create_operator(context.operator_context) : nullptr) {}
+
+OperatorMetrics Fragment::GetMetrics() const { return operator_ ? operator_->GetMetrics() : spilled_metrics_; }
+
+void Fragment::RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups) {
+  const bool has_foreign_rows = stored_key_groups.begin < key_groups_.begin || stored_key_groups.end > key_groups_.end;
+  ReadEntries(std::move(bytes), [&](int input_index, StateBlock block) {
+    const bool is_state = input_index == kStateEntry;
+    if (has_foreign_rows) {
+      block.rows = FilterByKeyGroup(
+          block.rows, is_state ? context_->state_key_columns : context_->step.inputs.at(input_index).key_columns,
+          key_groups_);
+    }
+    if (is_state) {
+      operator_->Restore(block);
+    } else {
+      AppendToLog(input_index, std::move(block.rows));
+    }
+  });
+}
+
+void Fragment::Process(std::span<const Batch> inputs, OperatorOutput& output) {
+  if (std::ranges::all_of(inputs, [](const Batch& input) { return input.row_count == 0; })) return;
+  if (operator_) {
+    ReplayLog(output);
+    operator_->Process(inputs, output);
+    return;
+  }
+  for (size_t index = 0; index < inputs.size(); ++index) AppendToLog(static_cast<int>(index), inputs[index]);
+}
+
+void Fragment::AppendToLog(int input_index, Batch rows) {
+  if (rows.row_count == 0) return;
+  const size_t old_size = log_buffer_.size();
+  WriteEntry(input_index, {.rows = std::move(rows)}, log_buffer_);
+  log_size_ += log_buffer_.size() - old_size;
+  if (log_buffer_.size() >= std::min(kMaxLogBufferSize, context_->memory->fragment_bytes / 64)) FlushLog();
+}
+
+void Fragment::FlushLog() {
+  if (!log_buffer_.empty())
+    log_blocks_.push_back({context_->memory->spill_file->Write(std::exchange(log_buffer_, {}))});
+}
+
+// Each input's rows are replayed on their own, which is valid because only kSingle operators, which never spill, depend
+// on the order between inputs.
+void Fragment::ReplayLog(OperatorOutput& output) {
+  if (!HasLog()) return;
+  std::vector<Batch> inputs(context_->step.inputs.size());
+  const auto replay = [&](int input_index, StateBlock block) {
+    inputs[input_index] = std::move(block.rows);
+    operator_->Process(inputs, output);
+    inputs[input_index] = {};
+  };
+  for (const SpilledBlock& block : std::exchange(log_blocks_, {})) ReadEntries(block.extent->Read(), replay);
+  ReadEntries(std::exchange(log_buffer_, {}), replay);
+  log_size_ = 0;
+}
+
+void Fragment::Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) {
+  ReplayLog(output);
+  operator_->Advance(watermark, row_budget, output);
+}
+
+int64_t Fragment::GetOutputWatermark(int64_t watermark) const {
+  return operator_ && !HasLog() ? operator_->GetOutputWatermark(watermark) : held_watermark_;
+}
+
+bool Fragment::NeedsLoad(int64_t watermark, Duration now) const {
+  const StateMemory& memory = *context_->memory;
+  // Replaying no sooner than this bounds the cost of loading by the size of the input.
+  if (log_size_ * 2 >= std::max<size_t>(spilled_metrics_.state_bytes, memory.fragment_bytes)) return true;
+  if (watermark <= spill_watermark_) return false;
+  const Duration interval = std::max<Duration>(kMinLoadInterval, kLoadIntervalPerByte * memory.spilled_bytes.load());
+  return watermark == kMaxWatermark || now - spill_time_ >= interval;
+}
+
+void Fragment::Load() {
+  operator_ = context_->step.create_operator(context_->operator_context);
+  for (const SpilledBlock& block : std::exchange(state_blocks_, {})) RestoreBlock(block.extent->Read(), key_groups_);
+  context_->memory->spilled_bytes -= spilled_metrics_.state_bytes;
+}
+
+std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
+  StateMemory& memory = *context_->memory;
+  const OperatorMetrics metrics = GetMetrics();
+  const size_t max_split_count =
+      std::clamp<size_t>(metrics.open_group_count / kMinGroupsPerFragment, 1, kMaxSplitCount);
+  const size_t split_count = metrics.state_bytes > memory.fragment_bytes && !HasLog()
+                                 ? std::min(2 * metrics.state_bytes / memory.fragment_bytes, max_split_count)
+                                 : 1;
+  const std::vector<KeyGroupRange> ranges = DivideKeyGroups(key_groups_, split_count);
+  std::vector<Fragment> parts;
+  for (const KeyGroupRange range : ranges) {
+    Fragment& part = parts.emplace_back(*context_, range, false);
+    part.spilled_metrics_ = {metrics.open_group_count / ranges.size(), metrics.state_bytes / ranges.size()};
+    part.spill_watermark_ = HasDueWork(watermark) ? kMinWatermark : watermark;
+    part.held_watermark_ = GetOutputWatermark(watermark);
+    part.spill_time_ = now;
+    memory.spilled_bytes += part.spilled_metrics_.state_bytes;
+  }
+  CallbackStateWriter writer([](uint64_t /*block_id*/) { return false; },
+                             [&](uint64_t /*block_id*/, const StateBlock& block) {
+                               std::vector<Batch> rows =
+                                   SplitByKeyGroup(block.rows, context_->state_key_columns, ranges);
+                               for (size_t index = 0; index < parts.size(); ++index) {
+                                 const std::string bytes = SerializeState({block.header, std::move(rows[index])});
+                                 parts[index].state_blocks_.push_back({memory.spill_file->Write(bytes)});
+                               }
+                             });
+  operator_->Snapshot(writer);
+  operator_.reset();
+  FlushLog();
+  parts.front().log_blocks_ = std::move(log_blocks_);
+  parts.front().log_size_ = log_size_;
+  return parts;
+}
+
+ShardState<SnapshotBlock> Fragment::Snapshot(int64_t watermark, bool rewrites_all_blocks) {
+  ShardState<SnapshotBlock> state{.state_id = context_->step.state_id,
+                                  .key_groups = key_groups_,
+                                  .watermark = watermark,
+                                  .has_due_work = !operator_ || HasDueWork(watermark)};
+  if (operator_) {
+    const auto previous_ids = std::exchange(stored_ids_, {});
+    const auto reuse = [&](uint64_t block_id) {
+      const auto previous = previous_ids.find(block_id);
+      if (rewrites_all_blocks || previous == previous_ids.end()) return false;
+      state.blocks.push_back({stored_ids_[block_id] = previous->second});
+      return true;
+    };
+    CallbackStateWriter writer(reuse, [&](uint64_t block_id, StateBlock block) {
+      state.blocks.push_back({stored_ids_[block_id] = context_->memory->next_block_id++,
+                              DeferSerialization(std::move(block), context_->memory)});
+    });
+    operator_->Snapshot(writer);
+  }
+  FlushLog();
+  AddSpilledBlocks(state_blocks_, rewrites_all_blocks, state.blocks);
+  AddSpilledBlocks(log_blocks_, rewrites_all_blocks, state.blocks);
+  return state;
+}
+
+void Fragment::AddSpilledBlocks(std::vector<SpilledBlock>& blocks, bool rewrites_all_blocks,
+                                std::vector<SnapshotBlock>& snapshot) const {
+  for (SpilledBlock& block : blocks) {
+    if (block.stored_id != 0 && !rewrites_all_blocks) {
+      snapshot.push_back({block.stored_id});
+    } else {
+      block.stored_id = context_->memory->next_block_id++;
+      snapshot.push_back({block.stored_id, [extent = block.extent] { return extent->Read(); }});
+    }
+  }
+}
+
+}  // namespace lockstep

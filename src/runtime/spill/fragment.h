@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "physical/physical_plan.h"
+#include "runtime/snapshot.h"
+#include "runtime/spill/state_memory.h"
+
+namespace lockstep {
+
+// What all fragments of one shard share. It outlives them.
+struct FragmentContext {
+  const OperatorStep& step;
+  OperatorContext operator_context;
+  std::vector<int> state_key_columns;  // The leading columns of a state block; empty unless the operator is kHash.
+  std::shared_ptr<StateMemory> memory;
+};
+
+// The state of one operator for a range of key groups: a resident instance, or its snapshot in the spill file.
+//
+// A spilled fragment appends its input to a log and processes it when it is loaded. Every row carries its own
+// watermark, so the delay changes no result, not even a DOUBLE's bits. Not thread-safe.
+class Fragment {
+ public:
+  Fragment(const FragmentContext& context, KeyGroupRange key_groups, bool is_resident);
+
+  KeyGroupRange key_groups() const { return key_groups_; }
+  bool IsResident() const { return operator_ != nullptr; }
+  OperatorMetrics GetMetrics() const;  // While spilled, those at the time of spilling.
+
+  // Restores the entries of a stored block that belong to this fragment, which must be resident.
+  void RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups);
+  void ExtendKeyGroups(uint32_t end) { key_groups_.end = end; }
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output);
+
+  // These require a resident fragment.
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output);
+  void Flush(OperatorOutput& output) { operator_->Flush(output); }
+  bool HasDueWork(int64_t watermark) const { return HasLog() || operator_->HasDueWork(watermark); }
+
+  int64_t GetOutputWatermark(int64_t watermark) const;
+
+  // Whether a spilled fragment should be loaded.
+  bool NeedsLoad(int64_t watermark, Duration now) const;
+  void Load();
+
+  // Returns spilled fragments that replace this resident one.
+  std::vector<Fragment> Spill(int64_t watermark, Duration now) &&;
+
+  ShardState<SnapshotBlock> Snapshot(int64_t watermark, bool rewrites_all_blocks);
+
+ private:
+  struct SpilledBlock {
+    std::shared_ptr<const SpillFile::Extent> extent;
+    uint64_t stored_id = 0;  // In the last snapshot, or 0.
+  };
+
+  bool HasLog() const { return !log_blocks_.empty() || !log_buffer_.empty(); }
+  void AppendToLog(int input_index, Batch rows);
+  void FlushLog();
+  void ReplayLog(OperatorOutput& output);
+  void AddSpilledBlocks(std::vector<SpilledBlock>& blocks, bool rewrites_all_blocks,
+                        std::vector<SnapshotBlock>& snapshot) const;
+
+  const FragmentContext* context_;
+  KeyGroupRange key_groups_;
+  std::unique_ptr<Operator> operator_;
+  absl::flat_hash_map<uint64_t, uint64_t> stored_ids_;  // Of the operator's blocks in the last snapshot.
+
+  std::vector<SpilledBlock> state_blocks_;
+  std::vector<SpilledBlock> log_blocks_;
+  std::string log_buffer_;
+  size_t log_size_ = 0;
+  OperatorMetrics spilled_metrics_;
+  int64_t spill_watermark_ = kMinWatermark;  // Nothing was due at it.
+  int64_t held_watermark_ = kMinWatermark;
+  Duration spill_time_{};
+};
+
+}  // namespace lockstep

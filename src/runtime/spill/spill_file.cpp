@@ -1,0 +1,88 @@
+#include "runtime/spill/spill_file.h"
+
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <bit>
+#include <cstdlib>
+#include <system_error>
+
+#include "common/error.h"
+#include "types/column.h"
+
+namespace lockstep {
+namespace {
+
+// Few distinct capacities make freed space likely to fit. The unused part of an extent is a hole in the file.
+size_t GetCapacity(size_t size) { return std::bit_ceil(std::max<size_t>(size, 4096)); }
+
+}  // namespace
+
+SpillFile::Extent::Extent(std::shared_ptr<SpillFile> file, uint64_t offset, std::string_view bytes)
+    : file_(std::move(file)),
+      offset_(offset),
+      size_(bytes.size()),
+      checksum_(XXH3_64bits(bytes.data(), bytes.size())) {}
+
+SpillFile::Extent::~Extent() {
+  const std::lock_guard lock(file_->mutex_);
+  file_->free_offsets_[GetCapacity(size_)].push_back(offset_);
+}
+
+std::string SpillFile::Extent::Read() const {
+  std::string bytes;
+  bytes.reserve(size_ + Column::kPadding);  // EncodedBuffer appends it.
+  bytes.resize(size_);
+  for (size_t done = 0; done < size_;) {
+    const ssize_t count =
+        pread(file_->descriptor_, bytes.data() + done, size_ - done, static_cast<off_t>(offset_ + done));
+    if (count <= 0) file_->ThrowFileError("read");
+    done += count;
+  }
+  if (XXH3_64bits(bytes.data(), size_) != checksum_) {
+    throw TransientError("the spill file in {} is corrupt at offset {}", file_->directory_.string(), offset_);
+  }
+  return bytes;
+}
+
+SpillFile::~SpillFile() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+std::shared_ptr<const SpillFile::Extent> SpillFile::Write(std::string_view bytes) {
+  const uint64_t offset = Allocate(bytes.size());
+  auto extent = std::make_shared<const Extent>(shared_from_this(), offset, bytes);
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        pwrite(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    if (count <= 0) ThrowFileError("write");
+    done += count;
+  }
+  written_byte_count_ += bytes.size();
+  return extent;
+}
+
+uint64_t SpillFile::Allocate(size_t size) {
+  const std::lock_guard lock(mutex_);
+  if (descriptor_ < 0) {
+    const std::filesystem::path directory = directory_.empty() ? std::filesystem::temp_directory_path() : directory_;
+    std::error_code ignored_error;  // mkstemp reports the cause.
+    std::filesystem::create_directories(directory, ignored_error);
+    std::string path = directory / "lockstep-spill-XXXXXX";
+    descriptor_ = mkstemp(path.data());
+    if (descriptor_ < 0) ThrowFileError("create");
+    unlink(path.c_str());
+  }
+  std::vector<uint64_t>& offsets = free_offsets_[GetCapacity(size)];
+  if (offsets.empty()) return std::exchange(file_size_, file_size_ + GetCapacity(size));
+  const uint64_t offset = offsets.back();
+  offsets.pop_back();
+  return offset;
+}
+
+void SpillFile::ThrowFileError(std::string_view operation) const {
+  throw JobError("cannot {} the spill file in {}: {}", operation, directory_.string(),
+                 std::generic_category().message(errno));
+}
+
+}  // namespace lockstep

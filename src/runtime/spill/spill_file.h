@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace lockstep {
+
+// A node's scratch space: one file without a name, which is created on first use and vanishes with the process.
+// Thread-safe. Failures throw JobError.
+class SpillFile : public std::enable_shared_from_this<SpillFile> {
+ public:
+  // Bytes in the file. Destroying it makes its space reusable.
+  class Extent {
+   public:
+    Extent(std::shared_ptr<SpillFile> file, uint64_t offset, std::string_view bytes);
+    Extent(const Extent&) = delete;
+    Extent& operator=(const Extent&) = delete;
+    ~Extent();
+
+    size_t size() const { return size_; }
+    std::string Read() const;
+
+   private:
+    std::shared_ptr<SpillFile> file_;
+    uint64_t offset_;
+    size_t size_;
+    uint64_t checksum_;
+  };
+
+  explicit SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  SpillFile(const SpillFile&) = delete;
+  SpillFile& operator=(const SpillFile&) = delete;
+  ~SpillFile();
+
+  std::shared_ptr<const Extent> Write(std::string_view bytes);
+
+  uint64_t written_byte_count() const { return written_byte_count_; }
+
+ private:
+  uint64_t Allocate(size_t size);
+  [[noreturn]] void ThrowFileError(std::string_view operation) const;
+
+  const std::filesystem::path directory_;
+  std::atomic<uint64_t> written_byte_count_ = 0;
+  std::mutex mutex_;
+  int descriptor_ = -1;
+  uint64_t file_size_ = 0;
+  std::map<size_t, std::vector<uint64_t>> free_offsets_;  // By capacity.
+};
+
+}  // namespace lockstep

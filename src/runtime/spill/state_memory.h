@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "runtime/memory_budget.h"
+#include "runtime/spill/spill_file.h"
+
+namespace lockstep {
+
+// What the shards of one node share to keep their state within its budget. Thread-safe.
+struct StateMemory {
+  StateMemory(MemoryBudget budget, int parallelism, int shard_count, std::filesystem::path spill_directory)
+      : budget(budget),
+        max_loaded_count(std::max(2, parallelism)),
+        fragment_bytes(budget.state / (4 * max_loaded_count) + 1),
+        shard_count(shard_count),
+        spill_file(std::make_shared<SpillFile>(std::move(spill_directory))) {}
+
+  bool IsOverBudget() const { return resident_bytes > budget.state; }
+
+  const MemoryBudget budget;
+  const int max_loaded_count;
+  const size_t fragment_bytes;  // Spilled state is divided into fragments of about this size.
+  const int shard_count;
+  const std::shared_ptr<SpillFile> spill_file;
+
+  std::atomic<size_t> resident_bytes = 0;
+  std::atomic<size_t> spilled_bytes = 0;  // As it was when resident.
+  std::atomic<int> loaded_count = 0;      // Fragments that were loaded and still have due work.
+  std::atomic<size_t> snapshot_bytes = 0;
+  std::atomic<uint64_t> next_block_id = 1;
+};
+
+}  // namespace lockstep
