@@ -16,6 +16,8 @@ option(LOCKSTEP_BUILD_TESTS "Build the C++ tests" ON)
 
 # A fused multiply-add rounds once where Flink rounds twice, so contraction would change DOUBLE results.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror -ffp-contract=off)
+# Clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.
+add_compile_options(-Wno-deprecated-declarations)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-march=x86-64-v2)
 endif()
