@@ -9,7 +9,6 @@
 namespace lockstep {
 namespace {
 
-constexpr int64_t kNanosPerMilli = 1'000'000;
 constexpr int64_t kNanosPerSecond = 1'000'000'000;
 
 // Consumes as many digits as there are, up to `max_count`. Returns -1 if there are fewer than `min_count`.
