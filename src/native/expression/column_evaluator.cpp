@@ -1,0 +1,59 @@
+#include "native/expression/column_evaluator.h"
+
+#include <optional>
+#include <set>
+
+#include "native/expression/column_program.h"
+
+namespace lockstep {
+namespace {
+
+class CalcTransform final : public Transform {
+ public:
+  CalcTransform(const ExpressionPtr& filter, const std::vector<ExpressionPtr>& projections) {
+    if (filter) filter_.emplace(filter);
+    std::set<int> column_indexes;
+    for (const ExpressionPtr& projection : projections) {
+      projections_.emplace_back(projection);
+      for (const int index : CollectColumns(*projection)) column_indexes.insert(index);
+    }
+    projected_columns_.assign(column_indexes.begin(), column_indexes.end());
+  }
+
+  Batch Apply(const Batch& input) const override {
+    if (input.row_count == 0) return {};
+    if (!filter_) return Project(input);
+    // The element of a NULL row is 0, so the values alone say which rows pass.
+    const std::vector<uint32_t> rows = SelectRows({filter_->Evaluate(input)->data<uint8_t>(), input.row_count});
+    if (rows.empty()) return {};
+    if (rows.size() == input.row_count) return Project(input);
+    Batch selected = TakeRowsOfColumns(input, projected_columns_, rows);
+    selected.order = TakeRows(Batch{.row_count = input.row_count, .order = input.order}, rows).order;
+    return Project(selected);
+  }
+
+ private:
+  Batch Project(const Batch& input) const {
+    Batch output{.row_count = input.row_count, .order = input.order};
+    output.columns.reserve(projections_.size());
+    for (const ColumnProgram& projection : projections_) output.columns.push_back(projection.Evaluate(input));
+    return output;
+  }
+
+  std::optional<ColumnProgram> filter_;
+  std::vector<ColumnProgram> projections_;
+  std::vector<int> projected_columns_;
+};
+
+}  // namespace
+
+ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression) {
+  return [program = ColumnProgram(expression)](const Batch& input) { return program.Evaluate(input); };
+}
+
+std::shared_ptr<const Transform> CreateCalcTransform(const ExpressionPtr& filter,
+                                                     const std::vector<ExpressionPtr>& projections) {
+  return std::make_shared<CalcTransform>(filter, projections);
+}
+
+}  // namespace lockstep
