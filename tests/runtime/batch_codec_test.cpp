@@ -1,0 +1,95 @@
+#include "runtime/exchange/batch_codec.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace lockstep {
+namespace {
+
+const std::vector<DataType> kTypes = {{TypeKind::kBoolean},
+                                      {TypeKind::kBigInt},
+                                      {TypeKind::kDouble},
+                                      {TypeKind::kDecimal, 38, 4},
+                                      {TypeKind::kTimestamp, 9},
+                                      {TypeKind::kString},
+                                      {TypeKind::kArray, 0, 0, {{"element", {TypeKind::kInt}}}}};
+
+Batch MakeRandomBatch(std::mt19937_64& random) {
+  const uint64_t mask = ~uint64_t{0} >> random() % 64;
+  const auto draw_integer = [&] { return static_cast<int64_t>((random() & mask) - mask / 2); };
+  const bool has_nulls = random() % 2 == 0;
+  std::vector<Row> rows(1 + random() % 40);
+  for (Row& row : rows) {
+    row = {{random() % 2 == 0},
+           {draw_integer()},
+           {random() % 8 == 0 ? -0.0 : std::bit_cast<double>(random())},
+           {Int128{draw_integer()} * draw_integer()},
+           {Timestamp{draw_integer(), static_cast<int64_t>(random() % 1000000)}},
+           {std::string(random() % 40, static_cast<char>(random()))},
+           {Row(random() % 3, Value{draw_integer()})}};
+    if (has_nulls) row[random() % row.size()] = {};
+  }
+  Batch batch = MakeBatch(kTypes, rows);
+  if (random() % 2 == 0) batch.order.positions = batch.columns[1];
+  return batch;
+}
+
+Batch DecodeBatch(std::string bytes) {
+  const EncodedBuffer buffer(std::move(bytes));
+  ByteReader reader(buffer.bytes());
+  return buffer.ReadBatch(reader);
+}
+
+TEST(BatchCodecTest, RoundTripsEveryStorageAndWidth) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 500; ++iteration) {
+    const Batch expected = MakeRandomBatch(random);
+    std::string bytes;
+    WriteBatch(expected, bytes);
+    const Batch actual = DecodeBatch(bytes);
+    ASSERT_EQ(actual.row_count, expected.row_count);
+    EXPECT_EQ(actual.order.positions != nullptr, expected.order.positions != nullptr);
+    EXPECT_EQ(actual.columns.back()->type(), kTypes.back());
+    for (size_t row = 0; row < actual.row_count; ++row) {
+      ASSERT_TRUE(CompareKeys(actual.GetRow(row), expected.GetRow(row)) == 0);
+      // Hashing relies on the zero padding of inline strings.
+      ASSERT_EQ(actual.columns[5]->data<StringRef>()[row], expected.columns[5]->data<StringRef>()[row]);
+    }
+  }
+}
+
+TEST(BatchCodecTest, StoresCloseIntegersInOneByteEach) {
+  std::vector<Row> rows(1000);
+  for (size_t row = 0; row < rows.size(); ++row) rows[row] = {{static_cast<int64_t>(1799236800000 + row % 200)}};
+  std::string bytes;
+  WriteBatch(MakeBatch(std::array{DataType{TypeKind::kBigInt}}, rows), bytes);
+  EXPECT_LT(bytes.size(), 1032);
+}
+
+TEST(BatchCodecTest, RejectsEveryTruncation) {
+  std::mt19937_64 random(2);
+  std::string bytes;
+  WriteBatch(MakeRandomBatch(random), bytes);
+  for (size_t size = 0; size < bytes.size(); ++size) EXPECT_THROW(DecodeBatch(bytes.substr(0, size)), JobError) << size;
+}
+
+TEST(BatchCodecTest, StaysInBoundsOnCorruptBytes) {
+  std::mt19937_64 random(3);
+  int rejected_count = 0;
+  for (int iteration = 0; iteration < 3000; ++iteration) {
+    std::string bytes;
+    WriteBatch(MakeRandomBatch(random), bytes);
+    bytes[1 + random() % (bytes.size() - 1)] = static_cast<char>(random());
+    try {
+      std::string encoded_again;
+      WriteBatch(DecodeBatch(bytes), encoded_again);
+    } catch (const JobError&) {
+      ++rejected_count;
+    }
+  }
+  EXPECT_GT(rejected_count, 0);
+}
+
+}  // namespace
+}  // namespace lockstep
