@@ -12,9 +12,17 @@ constexpr auto kNondeterministicFunctions = std::to_array<std::string_view>(
     {"CURRENT_DATE", "CURRENT_ROW_TIMESTAMP", "CURRENT_TIME", "CURRENT_TIMESTAMP", "CURRENT_WATERMARK", "LOCALTIME",
      "LOCALTIMESTAMP", "NOW", "PROCTIME", "RAND", "RAND_INTEGER", "UUID"});
 
+// The JVM computes these with its own approximations, which differ from the C library's in the last bit.
+constexpr auto kTranscendentalFunctions =
+    std::to_array<std::string_view>({"ACOS", "ASIN", "ATAN", "ATAN2", "COS", "COSH", "COT", "EXP", "LN", "LOG", "LOG10",
+                                     "LOG2", "SIN", "SINH", "TAN", "TANH"});
+
 [[noreturn]] void RefuseFunction(const std::string& name) {
   if (std::ranges::find(kNondeterministicFunctions, name) != kNondeterministicFunctions.end()) {
     throw PlanError("{} is not supported: its result is not determined by the input, so a replay would differ", name);
+  }
+  if (std::ranges::find(kTranscendentalFunctions, name) != kTranscendentalFunctions.end()) {
+    throw PlanError("{} is not supported: the last bit of Flink's result depends on the JVM's own approximation", name);
   }
   std::vector<std::string> names;
   for (const auto& [known_name, resolver] : GetFunctionRegistry()) names.push_back(known_name);
@@ -27,9 +35,13 @@ const FunctionRegistry& GetFunctionRegistry() {
   static const FunctionRegistry kRegistry = [] {
     FunctionRegistry registry;
     RegisterArithmeticFunctions(registry);
+    RegisterArrayFunctions(registry);
+    RegisterCollectionFunctions(registry);
     RegisterComparisonFunctions(registry);
     RegisterDateTimeFunctions(registry);
     RegisterDateTimeTextFunctions(registry);
+    RegisterEncodingFunctions(registry);
+    RegisterJsonFunctions(registry);
     RegisterLogicalFunctions(registry);
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);

@@ -49,14 +49,6 @@ class RegexTranslator {
     return text;
   }
 
-  static UChar32 ConsumeCharacter(std::string_view& text) {
-    const std::string_view bytes = ConsumeCodePoint(text);
-    UChar32 code_point = 0;
-    int32_t index = 0;
-    U8_NEXT(bytes.data(), index, std::ssize(bytes), code_point);  // NOLINT(bugprone-inc-dec-in-conditions)
-    return code_point;
-  }
-
   UChar32 ConsumeHexadecimal(size_t digit_count) {
     const std::string_view digits = rest_.substr(0, digit_count);
     UChar32 code_point = 0;
@@ -87,7 +79,7 @@ class RegexTranslator {
   UChar32 ConsumeLiteral() {
     const bool is_escaped = Consume("\\");
     if (rest_.empty()) Refuse("an unexpected end");
-    const UChar32 character = ConsumeCharacter(rest_);
+    const UChar32 character = DecodeCodePoint(ConsumeCodePoint(rest_));
     if (!is_escaped || character >= 0x80 || !absl::ascii_isalnum(character)) return character;
     if (const size_t index = std::string_view("tnrfae").find(static_cast<char>(character));
         index != std::string::npos) {
@@ -220,7 +212,8 @@ class RegexTranslator {
     } else if (std::string_view("|*+?").find(rest_.front()) != std::string_view::npos) {
       output_ += ConsumeCodePoint(rest_);
     } else if (Consume("\\Q")) {
-      for (std::string_view text = ConsumeUntil("\\E"); !text.empty();) AppendCharacter(ConsumeCharacter(text));
+      for (std::string_view text = ConsumeUntil("\\E"); !text.empty();)
+        AppendCharacter(DecodeCodePoint(ConsumeCodePoint(text)));
     } else if (const std::optional<std::string> members = ConsumeClassEscape()) {
       output_ += '[' + *members + ']';
     } else if (rest_.size() > 1 && rest_[0] == '\\' && rest_[1] >= '1' && rest_[1] <= '9') {

@@ -20,12 +20,6 @@ std::string_view TrimCharacters(std::string_view text, std::string_view characte
   return text.substr(0, text.find_last_not_of(characters) + 1);
 }
 
-bool ConsumeCharacter(std::string_view& text, char character) {
-  if (!text.starts_with(character)) return false;
-  text.remove_prefix(1);
-  return true;
-}
-
 // Returns whether the sign is '-'.
 bool ConsumeOptionalSign(std::string_view& text) { return !ConsumeCharacter(text, '+') && ConsumeCharacter(text, '-'); }
 

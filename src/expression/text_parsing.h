@@ -24,6 +24,13 @@ std::optional<int64_t> ParseTimeText(std::string_view text);
 // yyyy-MM-dd[ HH:mm:ss[.fraction]], truncated to `precision` fraction digits.
 std::optional<Timestamp> ParseTimestampText(std::string_view text, int precision);
 
+// Removes `character` if `text` starts with it.
+inline bool ConsumeCharacter(std::string_view& text, char character) {
+  if (!text.starts_with(character)) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
 // Removes and returns up to `max_count` leading ASCII digits.
 std::string_view ConsumeAsciiDigits(std::string_view& text, size_t max_count = std::string_view::npos);
 

@@ -4,6 +4,20 @@
 
 namespace lockstep {
 
+int32_t DecodeCodePoint(std::string_view text) {
+  UChar32 code_point = 0;
+  int32_t index = 0;
+  U8_NEXT_OR_FFFD(text.data(), index, std::ssize(text), code_point);  // NOLINT(bugprone-inc-dec-in-conditions)
+  return code_point;
+}
+
+void AppendCodePoint(int32_t code_point, std::string& output) {
+  char bytes[U8_MAX_LENGTH];
+  size_t size = 0;
+  U8_APPEND_UNSAFE(bytes, size, code_point);
+  output.append(bytes, size);
+}
+
 void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output) {
   for (int64_t unit = 0; unit < end && !text.empty();) {
     const std::string_view code_point = ConsumeCodePoint(text);

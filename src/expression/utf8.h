@@ -55,6 +55,12 @@ inline std::string_view ConsumeCodePoint(std::string_view& text) {
   return code_point;
 }
 
+// Returns the first code point of `text`, which is not empty, or U+FFFD if it is malformed.
+int32_t DecodeCodePoint(std::string_view text);
+
+// Requires a code point that is not a surrogate.
+void AppendCodePoint(int32_t code_point, std::string& output);
+
 // Appends the UTF-16 code units from `begin` up to `end`. Half of a surrogate pair becomes '?', as in Java's encoder.
 void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output);
 

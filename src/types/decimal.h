@@ -52,6 +52,9 @@ DecimalParseStatus ParseDecimal(std::string_view text, int precision, int scale,
 // Appends every digit of the scale and no exponent: 100.00.
 void AppendPlainDecimal(Int128 value, int scale, std::string& output);
 
+// Appends BigDecimal.toString() of a number that is not negative. `digits` has no leading zero, unless it is "0".
+void AppendBigDecimal(std::string_view digits, int64_t scale, std::string& output);
+
 // Appends BigDecimal.stripTrailingZeros().toString(): 1E+2.
 void AppendStrippedDecimal(Int128 value, int scale, std::string& output);
 

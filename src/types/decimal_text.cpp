@@ -101,8 +101,18 @@ void AppendPlainDecimal(Int128 value, int scale, std::string& output) {
   AppendWithPoint(DigitBuffer(value).view(), scale, output);
 }
 
-void AppendStrippedDecimal(Int128 value, int scale, std::string& output) {
+void AppendBigDecimal(std::string_view digits, int64_t scale, std::string& output) {
   constexpr int kMinPlainExponent = -6;
+  const int64_t exponent = std::ssize(digits) - 1 - scale;
+  if (scale >= 0 && exponent >= kMinPlainExponent) {
+    AppendWithPoint(digits, scale, output);
+    return;
+  }
+  AppendWithPoint(digits, digits.size() - 1, output);
+  output.append(exponent > 0 ? "E+" : "E").append(fmt::format_int(exponent).c_str());
+}
+
+void AppendStrippedDecimal(Int128 value, int scale, std::string& output) {
   if (value == 0) {
     output.push_back('0');
     return;
@@ -111,13 +121,7 @@ void AppendStrippedDecimal(Int128 value, int scale, std::string& output) {
   const DigitBuffer buffer(value);
   std::string_view digits = buffer.view();
   for (; digits.back() == '0'; --scale) digits.remove_suffix(1);
-  const int exponent = static_cast<int>(digits.size()) - 1 - scale;
-  if (scale >= 0 && exponent >= kMinPlainExponent) {
-    AppendWithPoint(digits, scale, output);
-    return;
-  }
-  AppendWithPoint(digits, digits.size() - 1, output);
-  output.append(exponent > 0 ? "E+" : "E").append(fmt::format_int(exponent).c_str());
+  AppendBigDecimal(digits, scale, output);
 }
 
 }  // namespace lockstep

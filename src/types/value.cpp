@@ -1,6 +1,7 @@
 #include "types/value.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 
@@ -8,6 +9,8 @@ namespace lockstep {
 namespace {
 
 constexpr int kMaxNestingDepth = 256;
+constexpr uint8_t kStringTag = 6;
+constexpr uint8_t kRowTag = 7;
 
 Value ReadNestedValue(ByteReader& reader, int depth) {
   switch (const auto index = reader.Read<uint8_t>()) {
@@ -23,9 +26,9 @@ Value ReadNestedValue(ByteReader& reader, int depth) {
       return {reader.Read<Int128>()};
     case 5:
       return {reader.Read<Timestamp>()};
-    case 6:
+    case kStringTag:
       return {std::string(reader.ReadString())};
-    case 7: {
+    case kRowTag: {
       if (depth == kMaxNestingDepth) throw JobError("malformed data: a value nests deeper than {}", kMaxNestingDepth);
       Row elements;
       for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
@@ -85,5 +88,32 @@ void WriteValue(const Value& value, ByteWriter& writer) {
 }
 
 Value ReadValue(ByteReader& reader) { return ReadNestedValue(reader, 0); }
+
+std::string_view SkipValue(ByteReader& reader) {
+  static constexpr std::array<size_t, kStringTag> kFixedSizes = {
+      0, 1, sizeof(int64_t), sizeof(double), sizeof(Int128), sizeof(Timestamp)};
+  const std::string_view start = reader.remaining();
+  for (uint64_t pending_count = 1; pending_count > 0; --pending_count) {
+    const auto tag = reader.Read<uint8_t>();
+    if (tag == kRowTag) {
+      pending_count += reader.ReadVarint();
+    } else {
+      reader.ReadBytes(tag == kStringTag ? reader.ReadVarint() : kFixedSizes.at(tag));
+    }
+  }
+  return start.substr(0, start.size() - reader.remaining().size());
+}
+
+uint64_t ReadElementCount(ByteReader& reader) {
+  const auto tag = reader.Read<uint8_t>();
+  LOCKSTEP_CHECK(tag == kRowTag, "the value has the tag {}", tag);
+  return reader.ReadVarint();
+}
+
+std::optional<std::string_view> ViewStringValue(std::string_view bytes) {
+  ByteReader reader(bytes);
+  if (reader.Read<uint8_t>() != kStringTag) return std::nullopt;
+  return reader.ReadString();
+}
 
 }  // namespace lockstep

@@ -165,10 +165,7 @@ ExpressionPtr ResolveOverlay(FunctionCall& call) {
 }
 
 void AppendLatin1Character(int64_t code, std::string& output) {
-  if (code < 0) return;
-  const auto byte = static_cast<uint8_t>(code);
-  if (byte >= 0x80) output += static_cast<char>(0xC0 | byte >> 6);
-  output += static_cast<char>(byte >= 0x80 ? byte & 0xBF : byte);
+  if (code >= 0) AppendCodePoint(static_cast<uint8_t>(code), output);
 }
 
 // A character of `from` without a counterpart in `to` is removed.

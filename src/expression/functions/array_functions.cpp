@@ -1,0 +1,178 @@
+#include <algorithm>
+#include <set>
+
+#include "expression/function_registry.h"
+#include "expression/utf8.h"
+
+// Functions that search or build an ARRAY.
+namespace lockstep {
+namespace {
+
+using enum TypeFamily;
+
+const DataType& GetElementType(const FunctionCall& call) { return call.GetType(0).fields[0].type; }
+
+// For the remaining types, SQL equality and order are those of CompareKeys.
+void RequireComparableElements(const FunctionCall& call) {
+  const DataType& type = GetElementType(call);
+  if (type.IsNested() || type.IsFloatingPoint())
+    throw PlanError("{} does not support elements of type {}", call.name, type.ToString());
+}
+
+void RequireArrayAndElement(FunctionCall& call) {
+  call.RequireArguments({kArray, kAny});
+  if (FindCommonType(GetElementType(call), call.GetType(1)) != GetElementType(call)) call.RefuseArgumentTypes();
+  call.CastArgument(1, GetElementType(call));
+}
+
+// Returns the 1-based position of the first equal element, or 0.
+int64_t FindPosition(const Row& elements, const Value& needle) {
+  const auto match =
+      std::ranges::find_if(elements, [&](const Value& element) { return CompareKeys(element, needle) == 0; });
+  return match == elements.end() ? 0 : match - elements.begin() + 1;
+}
+
+ExpressionPtr ResolveSearch(FunctionCall& call) {
+  RequireArrayAndElement(call);
+  RequireComparableElements(call);
+  if (call.name == "ARRAY_CONTAINS") {
+    return call.Bind(TypeKind::kBoolean,
+                     [](const Row& elements, const Value& needle) { return FindPosition(elements, needle) != 0; });
+  }
+  if (call.name == "ARRAY_POSITION") {
+    return call.Bind(TypeKind::kInt, [](const Row& elements, const Value& needle) {
+      return needle.IsNull() ? Value{} : Value{FindPosition(elements, needle)};
+    });
+  }
+  return call.Bind(call.GetType(0), [](Row elements, const Value& needle) {
+    std::erase_if(elements, [&](const Value& element) { return CompareKeys(element, needle) == 0; });
+    return elements;
+  });
+}
+
+ExpressionPtr ResolveInsertion(FunctionCall& call) {
+  RequireArrayAndElement(call);
+  return call.Bind(call.GetType(0), [is_append = call.name == "ARRAY_APPEND"](Row elements, const Value& element) {
+    elements.insert(is_append ? elements.end() : elements.begin(), element);
+    return elements;
+  });
+}
+
+ExpressionPtr ResolveDistinct(FunctionCall& call) {
+  call.RequireArguments({kArray});
+  RequireComparableElements(call);
+  return call.Bind(call.GetType(0), [](const Row& elements) {
+    std::set<Value, KeyLess> seen;
+    Row distinct;
+    std::ranges::copy_if(elements, std::back_inserter(distinct),
+                         [&](const Value& element) { return seen.insert(element).second; });
+    return distinct;
+  });
+}
+
+ExpressionPtr ResolveReverse(FunctionCall& call) {
+  call.RequireArguments({kArray});
+  return call.Bind(call.GetType(0), [](const Row& elements) { return Row(elements.rbegin(), elements.rend()); });
+}
+
+// The order of STRING elements would depend on how Flink holds the array, so only other types are supported.
+ExpressionPtr ResolveExtremum(FunctionCall& call) {
+  call.RequireArguments({kArray});
+  if (GetStorage(GetElementType(call)) == Storage::kString) call.RefuseArgumentTypes();
+  return call.Bind(GetElementType(call), [is_max = call.name == "ARRAY_MAX"](const Row& elements) {
+    const auto is_less = [](const Value& left, const Value& right) {
+      const auto* number = std::get_if<double>(&left.data);
+      return number != nullptr ? *number < right.Get<double>() : CompareKeys(left, right) < 0;
+    };
+    Value best;
+    for (const Value& element : elements) {
+      if (!element.IsNull() && (best.IsNull() || (is_max ? is_less(best, element) : is_less(element, best))))
+        best = element;
+    }
+    return best;
+  });
+}
+
+ExpressionPtr ResolveSlice(FunctionCall& call) {
+  call.RequireArguments({kArray, kInt, kInt}, 1);
+  call.SetDefault(2, {int64_t{-1}}, TypeKind::kInt);
+  return call.Bind(call.GetType(0), [](const Row& elements, int64_t first, int64_t last) {
+    const int64_t size = std::ssize(elements);
+    first = std::max<int64_t>(first < 0 ? first + size + 1 : first, 1);
+    last = last < 0 ? last + size + 1 : last;
+    last = std::min(last == 0 ? 1 : last, size);
+    return last < first ? Row() : Row(elements.begin() + first - 1, elements.begin() + last);
+  });
+}
+
+ExpressionPtr ResolveConcatenation(FunctionCall& call) {
+  call.RequireVariadic(kArray, 1);
+  DataType type = call.CastArgumentsToCommonType();
+  return call.BindKernel(CreateValueKernel(std::move(type), false, [](std::span<const Value> arrays) {
+    Row elements;
+    for (const Value& array : arrays) {
+      if (array.IsNull()) return Value{};
+      elements.insert(elements.end(), array.Get<Row>().begin(), array.Get<Row>().end());
+    }
+    return Value{std::move(elements)};
+  }));
+}
+
+void JoinElements(const Row& elements, std::string_view separator, std::optional<std::string_view> null_text,
+                  std::string& output) {
+  bool needs_separator = false;
+  for (const Value& element : elements) {
+    if (element.IsNull() && !null_text) continue;
+    if (std::exchange(needs_separator, true)) output += separator;
+    output += element.IsNull() ? *null_text : element.Get<std::string>();
+  }
+}
+
+ExpressionPtr ResolveJoin(FunctionCall& call) {
+  call.RequireArguments({kArray, kString, kString}, 1);
+  if (GetElementType(call).kind != TypeKind::kString) call.RefuseArgumentTypes();
+  call.is_serialized = true;
+  const bool has_null_text = call.size() == 3;
+  call.SetDefault(2, {}, TypeKind::kString);
+  return call.Bind(TypeKind::kString, [has_null_text](const Row& elements, std::string_view separator,
+                                                      std::optional<std::string_view> null_text, std::string& output) {
+    JoinElements(elements, separator, null_text, output);
+    return null_text || !has_null_text;
+  });
+}
+
+// An empty separator splits into UTF-16 units.
+Row Split(std::string_view text, std::string_view separator) {
+  Row fields;
+  while (separator.empty() && !text.empty()) {
+    const std::string_view code_point = ConsumeCodePoint(text);
+    const bool is_pair = IsSupplementaryLeadByte(code_point.front());
+    fields.insert(fields.end(), is_pair ? 2 : 1, Value{std::string(is_pair ? "?" : code_point)});
+  }
+  for (size_t begin = 0, end = 0; !text.empty() && end != std::string_view::npos; begin = end + separator.size()) {
+    end = text.find(separator, begin);
+    fields.push_back({std::string(text.substr(begin, end - begin))});
+  }
+  return fields;
+}
+
+ExpressionPtr ResolveSplit(FunctionCall& call) {
+  call.RequireArguments({kString, kString});
+  return call.Bind(MakeArrayType({TypeKind::kString}), Split);
+}
+
+}  // namespace
+
+void RegisterArrayFunctions(FunctionRegistry& registry) {
+  registry["ARRAY_CONTAINS"] = registry["ARRAY_POSITION"] = registry["ARRAY_REMOVE"] = ResolveSearch;
+  registry["ARRAY_APPEND"] = registry["ARRAY_PREPEND"] = ResolveInsertion;
+  registry["ARRAY_DISTINCT"] = ResolveDistinct;
+  registry["ARRAY_REVERSE"] = ResolveReverse;
+  registry["ARRAY_MAX"] = registry["ARRAY_MIN"] = ResolveExtremum;
+  registry["ARRAY_SLICE"] = ResolveSlice;
+  registry["ARRAY_CONCAT"] = ResolveConcatenation;
+  registry["ARRAY_JOIN"] = ResolveJoin;
+  registry["SPLIT"] = ResolveSplit;
+}
+
+}  // namespace lockstep

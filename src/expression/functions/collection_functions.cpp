@@ -1,0 +1,198 @@
+#include <algorithm>
+#include <set>
+
+#include "expression/function_registry.h"
+
+// Constructors of ROW, ARRAY and MAP values, and access to their parts. The loops over columns read the serialized form
+// in place.
+namespace lockstep {
+namespace {
+
+// Selects an element by its 1-based position, or a MAP value by its key.
+class ElementKernel final : public Kernel {
+ public:
+  // A `field_position` other than 0 replaces the second argument.
+  ElementKernel(DataType type, bool is_map, int64_t field_position = 0)
+      : Kernel(std::move(type), false), is_map_(is_map), field_position_(field_position) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override {
+    if (arguments[0].IsNull() || arguments[1].IsNull()) return {};
+    const Row& elements = arguments[0].Get<Row>();
+    if (!is_map_) {
+      const int64_t position = GetPosition(arguments[1]);
+      return position >= 1 && position <= std::ssize(elements) ? elements[position - 1] : Value{};
+    }
+    for (size_t index = 0; index < elements.size(); index += 2) {
+      if (CompareKeys(elements[index], arguments[1]) == 0) return elements[index + 1];
+    }
+    return {};
+  }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    const Column& containers = *arguments[0];
+    auto result = std::make_shared<Column>(result_type(), row_count);
+    result->ShareStrings(containers);
+    Value selector;
+    std::string key_bytes;
+    for (size_t row = 0; row < row_count; ++row) {
+      if (row < arguments[1]->size()) {
+        selector = arguments[1]->GetValue(row);
+        key_bytes.clear();
+        if (ByteWriter writer(key_bytes); is_map_) WriteValue(selector, writer);
+      }
+      const size_t container_row = row & GetRowMask(containers);
+      std::string_view element;
+      if (!containers.IsNull(container_row) && !selector.IsNull()) {
+        ByteReader reader(containers.data<StringRef>()[container_row].view());
+        element = is_map_ ? FindMapValue(reader, key_bytes) : FindElement(reader, GetPosition(selector));
+      }
+      StoreElement(element, row, *result);
+    }
+    return result;
+  }
+
+ private:
+  int64_t GetPosition(const Value& selector) const {
+    return field_position_ != 0 ? field_position_ : selector.Get<int64_t>();
+  }
+
+  // Both return no bytes if there is no such element.
+  static std::string_view FindElement(ByteReader& reader, int64_t position) {
+    if (position < 1 || static_cast<uint64_t>(position) > ReadElementCount(reader)) return {};
+    for (; position > 1; --position) SkipValue(reader);
+    return SkipValue(reader);
+  }
+
+  static std::string_view FindMapValue(ByteReader& reader, std::string_view key_bytes) {
+    for (uint64_t count = ReadElementCount(reader) / 2; count > 0; --count) {
+      const bool is_match = SkipValue(reader) == key_bytes;
+      const std::string_view value = SkipValue(reader);
+      if (is_match) return value;
+    }
+    return {};
+  }
+
+  // The serialized form of NULL is its tag alone.
+  static void StoreElement(std::string_view element, size_t row, Column& result) {
+    if (element.size() <= 1) return result.SetNull(row);
+    if (result.storage() == Storage::kString) {
+      result.mutable_data<StringRef>()[row] = StringRef(ViewStringValue(element).value_or(element));
+      return;
+    }
+    ByteReader reader(element);
+    result.SetValue(row, ReadValue(reader));
+  }
+
+  bool is_map_;
+  int64_t field_position_;
+};
+
+class CardinalityKernel final : public Kernel {
+ public:
+  explicit CardinalityKernel(const DataType& container_type)
+      : Kernel({TypeKind::kInt}, false),
+        entry_size_(std::ssize(container_type.fields)),
+        serialized_kernel_(CreateTypedKernel(result_type(), false, [entry_size = entry_size_](std::string_view bytes) {
+          ByteReader reader(bytes);
+          return static_cast<int64_t>(ReadElementCount(reader)) / entry_size;
+        })) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override {
+    return arguments[0].IsNull() ? Value{} : Value{std::ssize(arguments[0].Get<Row>()) / entry_size_};
+  }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    return serialized_kernel_->EvaluateColumns(arguments, row_count);
+  }
+
+ private:
+  int64_t entry_size_;
+  KernelPtr serialized_kernel_;
+};
+
+ExpressionPtr ResolveField(FunctionCall& call) {
+  call.RequireCount(2, 2);
+  const DataType& type = call.GetType(0);
+  const std::string& name = call.GetConstantString(1, "field name");
+  const auto field = std::ranges::find(type.fields, name, &Field::name);
+  if (type.kind != TypeKind::kRow || field == type.fields.end())
+    throw PlanError("{} has no field '{}'", type.ToString(), name);
+  return call.BindKernel(std::make_shared<ElementKernel>(field->type, false, field - type.fields.begin() + 1));
+}
+
+ExpressionPtr ResolveItem(FunctionCall& call) {
+  call.RequireCount(2, 2);
+  const DataType& type = call.GetType(0);
+  if (type.kind == TypeKind::kRow) return call.Resolve("FIELD", call.arguments);
+  if (type.kind == TypeKind::kMap) {
+    const DataType& key_type = type.fields[0].type;
+    const bool is_integer_key = key_type.IsInteger() && call.GetType(1).IsInteger();
+    if (!is_integer_key && (key_type != call.GetType(1) || key_type.IsFloatingPoint() || key_type.IsNested())) {
+      call.RefuseArgumentTypes();
+    }
+  } else {
+    call.RequireArguments({TypeFamily::kArray, TypeFamily::kInt});
+    const Value* position = call.FindConstant(1);
+    if (position != nullptr && position->Get<int64_t>() < 1) {
+      throw PlanError("array indexes start at 1, but this one is {}", position->Get<int64_t>());
+    }
+  }
+  return call.BindKernel(std::make_shared<ElementKernel>(type.fields.back().type, type.kind == TypeKind::kMap));
+}
+
+ExpressionPtr ResolveCardinality(FunctionCall& call) {
+  call.RequireCount(1, 1);
+  if (call.GetType(0).kind != TypeKind::kMap) call.RequireFamily(0, TypeFamily::kArray);
+  return call.BindKernel(std::make_shared<CardinalityKernel>(call.GetType(0)));
+}
+
+ExpressionPtr BindConstructor(const FunctionCall& call, DataType type) {
+  return call.BindKernel(CreateValueKernel(std::move(type), false, [](std::span<const Value> arguments) {
+    return Value{Row(arguments.begin(), arguments.end())};
+  }));
+}
+
+ExpressionPtr ResolveRow(FunctionCall& call) {
+  call.RequireVariadic(TypeFamily::kAny, 1);
+  DataType type{TypeKind::kRow};
+  for (size_t index = 0; index < call.size(); ++index)
+    type.fields.push_back({fmt::format("EXPR${}", index), call.GetType(index)});
+  return BindConstructor(call, std::move(type));
+}
+
+ExpressionPtr ResolveArray(FunctionCall& call) {
+  call.RequireVariadic(TypeFamily::kAny, 1);
+  DataType type = MakeArrayType(call.CastArgumentsToCommonType());
+  return BindConstructor(call, std::move(type));
+}
+
+// Flink removes duplicate keys only by comparing their generated code, so keys that could collide are refused.
+ExpressionPtr ResolveMap(FunctionCall& call) {
+  if (call.size() == 0 || call.size() % 2 != 0) throw PlanError("MAP takes pairs of a key and a value");
+  DataType type{.kind = TypeKind::kMap, .fields = {{}, {}}};
+  for (size_t index = 0; index < call.size(); ++index) {
+    type.fields[index % 2].type = FindCommonType(type.fields[index % 2].type, call.GetType(index));
+  }
+  std::set<Value, KeyLess> keys;
+  for (size_t index = 0; index < call.size(); ++index) {
+    call.CastArgument(index, type.fields[index % 2].type);
+    if (index % 2 == 0 && call.size() > 2 &&
+        (!call.IsLiteral(index) || !keys.insert(call.arguments[index]->literal).second)) {
+      throw PlanError("the keys of a MAP with several entries must be distinct constants");
+    }
+  }
+  return BindConstructor(call, std::move(type));
+}
+
+}  // namespace
+
+void RegisterCollectionFunctions(FunctionRegistry& registry) {
+  registry["FIELD"] = ResolveField;
+  registry["ITEM"] = ResolveItem;
+  registry["CARDINALITY"] = ResolveCardinality;
+  registry["ROW"] = ResolveRow;
+  registry["ARRAY"] = ResolveArray;
+  registry["MAP"] = ResolveMap;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace lockstep {
+
+// A path that selects one value of a JSON document: [lax | strict] $ followed by .name, ['name'] or [index] steps.
+// Immutable and thread-safe.
+class JsonPath {
+ public:
+  using Step = std::variant<std::string, int64_t>;
+
+  // Throws PlanError for any other syntax.
+  explicit JsonPath(std::string_view path);
+
+  bool is_lax() const { return is_lax_; }
+
+  // Returns the source text of the selected value, or std::nullopt if there is none or `document` is malformed. Like
+  // Jackson, it ignores text after the first value and takes the last of duplicate keys.
+  std::optional<std::string_view> Find(std::string_view document) const;
+
+ private:
+  bool is_lax_ = false;
+  std::vector<Step> steps_;
+};
+
+// Appends the content of a valid JSON string, given with its quotes. An unpaired surrogate becomes '?'.
+void AppendUnescapedJsonString(std::string_view token, std::string& output);
+
+}  // namespace lockstep
