@@ -1,0 +1,1 @@
+"""Differential fuzzing of Lockstep against Flink and against its own reference engine."""

@@ -1,0 +1,134 @@
+"""Runs seeded random jobs on two engines, and saves each difference as a minimal case. See README.md."""
+
+import argparse
+import multiprocessing
+import os
+import shutil
+import statistics
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cache, partial
+from pathlib import Path
+
+from .engines import PROJECT_ROOT
+from .job import Job
+from .links import CaseResult, FlinkLink, Link, NativeLink
+from .shrink import Shrinker
+
+LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink}
+CASE_ENTRIES = ("job.sql", "input", "expected", "overrides.jsonl", "outliers.jsonl")
+
+
+@dataclass(frozen=True)
+class SeedResult:
+    counts: Counter[str]
+    input_row_count: int | None = None
+    failure: str = ""
+
+
+@cache
+def get_link(name: str) -> Link:
+    """Returns the link of this worker process."""
+    return LINKS[name]()
+
+
+def check_job(arguments: argparse.Namespace, job: Job, failure_directory: Path | None = None) -> CaseResult:
+    """Saves the case in `failure_directory`, if given, when it shows a difference."""
+    with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
+        case = Path(directory) / "case"
+        job.write_case(case)
+        result = get_link(arguments.link).check_case(case, job.seed)
+        if result.difference is not None and failure_directory is not None:
+            shutil.rmtree(failure_directory, ignore_errors=True)
+            failure_directory.mkdir(parents=True)
+            for name in CASE_ENTRIES:
+                if (case / name).exists():
+                    shutil.move(case / name, failure_directory / name)
+            (failure_directory / "difference.txt").write_text(result.difference.description + "\n")
+        return result
+
+
+def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
+    rows = result.reference_outcome.rows
+    counts = result.counts + Counter(["jobs", f"jobs that the reference {result.reference_outcome.status}"])
+    counts["jobs that emit rows"] += any(rows.values())
+    counts["jobs with late rows"] += bool(result.reference_report.get("late_rows"))
+    counts["jobs with outliers"] += bool(result.reference_report.get("outliers"))
+    counts["queries"] += len(job.queries)
+    counts["rows compared"] += sum(sink_rows.total() for sink_rows in rows.values())
+    for query in job.queries:
+        if rows.get(query.sink_name):
+            counts.update(f"queries that emit rows, with {operator}" for operator in query.operators)
+    return counts
+
+
+def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
+    counts: Counter[str] = Counter()
+    job = get_link(arguments.link).generate_job(seed, counts)
+    if not job.queries:
+        return SeedResult(counts)
+    failure_directory = arguments.failure_directory / f"{arguments.link}_{seed}"
+    result = check_job(arguments, job, failure_directory)
+    counts += count_coverage(job, result)
+    if (difference := result.difference) is None:
+        return SeedResult(counts, result.reference_report.get("input_events"))
+
+    def shows_difference(candidate: Job) -> bool:
+        found = check_job(arguments, candidate).difference
+        return found is not None and found.kind == difference.kind
+
+    if arguments.shrink_timeout > 0:
+        check_job(arguments, Shrinker(job, shows_difference, arguments.shrink_timeout).shrink_job(), failure_directory)
+    return SeedResult(counts, failure=f"{failure_directory}: {(failure_directory / 'difference.txt').read_text()}")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.fuzz", description=__doc__)
+    parser.add_argument("link", choices=LINKS, help="the engine to compare with the reference")
+    parser.add_argument("--jobs", type=int, default=100, help="the number of seeds")
+    parser.add_argument("--first-seed", type=int, help="default: derived from the clock")
+    parser.add_argument("--workers", type=int, default=max(1, (os.cpu_count() or 1) // 2))
+    parser.add_argument("--max-differences", type=int, default=10, help="stop after this many")
+    parser.add_argument("--max-seconds", type=float, default=float("inf"), help="stop after this time")
+    parser.add_argument("--shrink-timeout", type=float, default=120, help="seconds per difference; 0 does not shrink")
+    parser.add_argument("--failure-directory", type=Path, default=PROJECT_ROOT / "build" / "fuzz-failures")
+    parser.add_argument("--scratch-directory", type=Path, help="a tmpfs such as /dev/shm avoids waiting for fsync")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    first_seed = int(time.time()) * 1000 if arguments.first_seed is None else arguments.first_seed
+    seeds = range(first_seed, first_seed + arguments.jobs)
+    print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
+    start_time = time.monotonic()
+    counts: Counter[str] = Counter()
+    input_row_counts = []
+    difference_count = 0
+    with tempfile.TemporaryDirectory(prefix="lockstep-fuzz-", dir=arguments.scratch_directory) as scratch_directory:
+        arguments.scratch_directory = scratch_directory
+        with multiprocessing.Pool(arguments.workers) as pool:
+            for result in pool.imap_unordered(partial(check_seed, arguments), seeds):
+                counts += result.counts
+                if result.input_row_count is not None:
+                    input_row_counts.append(result.input_row_count)
+                if result.failure:
+                    difference_count += 1
+                    print(result.failure, flush=True)
+                elapsed_seconds = time.monotonic() - start_time
+                if difference_count >= arguments.max_differences or elapsed_seconds > arguments.max_seconds:
+                    break
+
+    counts["median input rows"] = int(statistics.median(input_row_counts or [0]))
+    for name, count in sorted(counts.items()):
+        print(f"{count:12} {name}")
+    print(f"{difference_count} differences in {counts['jobs']} jobs, {time.monotonic() - start_time:.0f} s")
+    return 1 if difference_count > 0 else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,90 @@
+"""Runs a case directory on Flink or on one of Lockstep's engines."""
+
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from .job import write_json_lines
+from .outcome import CRASHED, FAILED, FINISHED, REFUSED, Outcome, count_lines, read_sink_directories
+
+PROJECT_ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("LOCKSTEP_BINARY", PROJECT_ROOT / "build" / "lockstep")).resolve()
+TIMEOUT_SECONDS = 120
+EXIT_STATUSES = {0: FINISHED, 2: REFUSED, 3: FAILED}
+
+
+def run_process(case: Path, command: Sequence[str | Path], timeout: float) -> tuple[int | None, str]:
+    """Returns the exit status and the last output. The status is None if the process and its children were killed."""
+    with subprocess.Popen(
+        command, cwd=case, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, start_new_session=True
+    ) as process:
+        try:
+            output, _ = process.communicate(timeout=timeout)
+            return process.returncode, output.decode(errors="replace")[-1500:].strip()
+        except subprocess.TimeoutExpired:
+            os.killpg(process.pid, signal.SIGKILL)
+            return None, f"no result after {timeout} s"
+
+
+def run_lockstep(case: Path, arguments: Sequence[str], output_name: str) -> tuple[Outcome, dict[str, Any]]:
+    """Returns the outcome, with the rows under `output_name`, and the report."""
+    exit_status, output = run_process(case, [BINARY, *arguments, "job.sql", "--report=report.json"], TIMEOUT_SECONDS)
+    status = CRASHED if exit_status is None or "internal error" in output else EXIT_STATUSES.get(exit_status, CRASHED)
+    if status != FINISHED:
+        return Outcome(status, f"exit status {exit_status}: {output}"), {}
+    report = json.loads((case / "report.json").read_text())
+    return Outcome(status, rows=read_sink_directories(case / output_name)), report
+
+
+def run_reference(case: Path) -> tuple[Outcome, dict[str, Any]]:
+    """Also writes the case's outliers.jsonl."""
+    arguments = ["reference", "--parallelism=1", "--output-directory=reference-output"]
+    if (case / "overrides.jsonl").exists():
+        arguments.append("--overrides=overrides.jsonl")
+    outcome, report = run_lockstep(case, arguments, "reference-output")
+    write_json_lines(case / "outliers.jsonl", report.get("outliers", []))
+    return outcome, report
+
+
+class FlinkOracle:
+    """One JVM that runs many cases. It ends when this process closes its standard input."""
+
+    # Flink's generated classes accumulate in the JVM.
+    MAX_CASE_COUNT = 500
+
+    def __init__(self) -> None:
+        self.process: subprocess.Popen[str] | None = None
+        self.case_count = 0
+
+    def start_process(self) -> subprocess.Popen[str]:
+        # Most generated code runs too briefly to repay the optimizing compiler.
+        options = f"-Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Doracle.timeoutSeconds={TIMEOUT_SECONDS}"
+        return subprocess.Popen(
+            [PROJECT_ROOT / "tools" / "flink-oracle" / "run", "--stdin", "--repeat", "1"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env={**os.environ, "ORACLE_JAVA_OPTIONS": options},
+            text=True,
+            errors="replace",
+        )
+
+    def run_case(self, case: Path) -> Outcome:
+        """Also writes the case's expected/."""
+        process = self.process = self.process or self.start_process()
+        assert process.stdin is not None and process.stdout is not None
+        print(case, file=process.stdin, flush=True)
+        has_result = any(line.startswith("OK ") for line in process.stdout)
+        self.case_count += 1
+        if not has_result or self.case_count % self.MAX_CASE_COUNT == 0:
+            process.communicate()
+            self.process = None
+        if not has_result:
+            return Outcome(CRASHED, f"the oracle ended with exit status {process.returncode}")
+        if (error_file := case / "expected" / "error.txt").exists():
+            message = error_file.read_text().strip()
+            return Outcome(REFUSED if message.startswith("plan:") else FAILED, message[:600])
+        return Outcome(FINISHED, rows={path.stem: count_lines([path]) for path in (case / "expected").iterdir()})

@@ -1,0 +1,31 @@
+"""Generates a whole job from a seed."""
+
+import itertools
+from random import Random
+
+from .job import Job
+from .queries import QueryGenerator
+from .relations import Relation, generate_window
+from .tables import TableGenerator, generate_timeline
+
+# Of the whole job.
+ROW_COUNTS = (30, 300, 1020, 1020, 1020, 1500, 2500)
+
+
+def generate_job(seed: int, allows_overrides: bool) -> Job:
+    random = Random(seed)
+    timeline = generate_timeline(random)
+    table_generators = [TableGenerator(random, timeline, f"t{index}") for index in range(random.choice((1, 2, 2, 3)))]
+    relations = [Relation(table.name, tuple(table.columns), frozenset({table.name})) for table in table_generators]
+    windows = [generate_window(random, timeline.unit) for _ in range(random.randint(1, 4))]
+    name_numbers = itertools.count(1)
+    queries = tuple(
+        QueryGenerator(random, timeline, relations, windows, name_numbers).generate_query()
+        for _ in range(random.choice((1, 2, 3, 4, 6)))
+    )
+
+    used_names = frozenset().union(*(query.table_names for query in queries))
+    row_count = random.choice(ROW_COUNTS) // len(used_names)
+    has_advances = random.random() < 0.2 and allows_overrides
+    tables = tuple(table.generate_table(row_count, has_advances) for table in table_generators if table.name in used_names)
+    return Job(seed, timeline.time_zone, tables, queries)

@@ -1,0 +1,83 @@
+"""The two comparisons: the reference against Flink, and `run` against the reference."""
+
+from collections import Counter
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from random import Random
+from typing import Any, Protocol
+
+from .engines import BINARY, FlinkOracle, run_lockstep, run_process, run_reference
+from .generator import generate_job
+from .job import Job
+from .outcome import Difference, Outcome, compare_outcomes
+
+
+@dataclass(frozen=True)
+class CaseResult:
+    difference: Difference | None
+    reference_outcome: Outcome
+    reference_report: dict[str, Any]
+    counts: Counter[str] = field(default_factory=Counter)
+
+
+class Link(Protocol):
+    def generate_job(self, seed: int, counts: Counter[str]) -> Job: ...
+
+    def check_case(self, case: Path, seed: int) -> CaseResult: ...
+
+
+class FlinkLink:
+    def __init__(self) -> None:
+        self.oracle = FlinkOracle()
+
+    def generate_job(self, seed: int, counts: Counter[str]) -> Job:
+        """Leaves out the queries whose result Flink does not determine, and counts them."""
+        job = generate_job(seed, allows_overrides=True)
+        for query in job.queries:
+            counts["excluded queries"] += bool(query.open_constructs)
+            counts.update(f"excluded queries: {construct}" for construct in query.open_constructs)
+        return replace(job, queries=tuple(query for query in job.queries if not query.open_constructs))
+
+    def check_case(self, case: Path, seed: int) -> CaseResult:
+        outcome, report = run_reference(case)
+        counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
+        return CaseResult(compare_outcomes(self.oracle.run_case(case), outcome), outcome, report, counts)
+
+
+def generate_run_options(random: Random) -> list[str]:
+    options = [f"--parallelism={random.choice((1, 2, 3, 8))}"]
+    if random.random() < 0.8:
+        options.append(f"--batch-size={random.choice((1, 7, 7, 50, 50, 300))}")
+    if random.random() < 0.05:
+        options.append(f"--nodes={random.randint(2, 3)}")
+    if random.random() < 0.2:
+        options.append(f"--memory-limit={random.choice((128, 256))}MiB")
+    return options
+
+
+class NativeLink:
+    def generate_job(self, seed: int, counts: Counter[str]) -> Job:
+        return generate_job(seed, allows_overrides=False)
+
+    def check_case(self, case: Path, seed: int) -> CaseResult:
+        expected, reference_report = run_reference(case)
+        random = Random(f"run options {seed}")
+        reference_fraction = random.choice((0, 0, 0, 0, 0.2, 0.5))
+        plan_options = [f"--reference-fraction={reference_fraction}", f"--planner-seed={seed}"]
+        counts = Counter({"jobs with a mixed plan": int(reference_fraction > 0)})
+        commands = []
+        for _ in range(random.choice((0, 0, 0, 0, 1, 3))):
+            commands.append(["run", *plan_options, *generate_run_options(random), "--checkpoint-interval=1ms"])
+            exit_status, _ = run_process(case, [BINARY, *commands[-1], "job.sql"], timeout=random.uniform(0.02, 0.12))
+            counts["kills"] += exit_status is None
+        commands.append(["run", *plan_options, *generate_run_options(random)])
+        actual, report = run_lockstep(case, commands[-1], "output")
+
+        difference = compare_outcomes(expected, actual)
+        counts.update(f"{query['mode']} queries" for query in report.get("queries", []))
+        if difference is None and report and reference_fraction == 0 and counts["reference queries"] > 0:
+            counts["jobs that fell back unforced"] += 1
+        if difference is not None:
+            history = "".join(f"\n  lockstep {' '.join(command)} job.sql" for command in commands)
+            difference = replace(difference, description=difference.description + history)
+        return CaseResult(difference, expected, reference_report, counts)

@@ -1,0 +1,362 @@
+"""Generates queries over the whole supported SQL surface, and notes where Flink leaves their result open."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from random import Random
+
+from .aggregates import generate_aggregate
+from .columns import SCALAR_KINDS, Column, Kind
+from .expressions import generate_condition, generate_expression
+from .job import Output, Query
+from .relations import Relation, Window
+from .tables import Timeline, format_interval
+
+TIMER_ORDER = "order of equal timers or of two paths"
+JOIN_TYPES = ("INNER", "INNER", "LEFT", "RIGHT", "FULL")
+
+
+def join_names(columns: Sequence[Column], *more_names: str) -> str:
+    return ", ".join([*(column.name for column in columns), *more_names])
+
+
+class QueryGenerator:
+    """Generates one query. The queries of a job draw on the same `windows`, so that they can share work."""
+
+    def __init__(
+        self,
+        random: Random,
+        timeline: Timeline,
+        tables: Sequence[Relation],
+        windows: Sequence[Window],
+        name_numbers: Iterator[int],
+    ) -> None:
+        self.random = random
+        self.timeline = timeline
+        self.tables = tables
+        self.windows = windows
+        self.name_numbers = name_numbers
+        self.steps: list[tuple[str, str]] = []
+        self.operators: set[str] = set()
+        self.open_constructs: set[str] = set()
+
+    def draw_flag(self, probability: float) -> bool:
+        return self.random.random() < probability
+
+    def create_name(self, prefix: str) -> str:
+        return f"{prefix}{next(self.name_numbers)}"
+
+    def add_step(self, select: str, relation: Relation) -> Relation:
+        name = self.create_name("v")
+        self.steps.append((name, select))
+        return replace(relation, name=name)
+
+    def check_order_use(self, relation: Relation) -> bool:
+        """Decides whether a consumer may depend on the order of `relation`, which is rare where that order is open."""
+        if relation.has_open_order:
+            if self.draw_flag(0.75):
+                return False
+            self.open_constructs.add(TIMER_ORDER)
+        return True
+
+    def choose_keys(self, relation: Relation) -> list[Column]:
+        scalars = [column for column in relation.columns if column.kind in SCALAR_KINDS]
+        keys = [column for column in scalars if column.is_key]
+        candidates = keys if keys and self.draw_flag(0.8) else scalars
+        return self.random.sample(candidates, min(len(candidates), self.random.choice((0, 1, 1, 1, 1, 2))))
+
+    def choose_window(self, allows_session: bool) -> Window:
+        windows = [window for window in self.windows if allows_session or window.kind != "SESSION"]
+        return self.random.choice(windows) if windows else Window("TUMBLE", 3 * self.timeline.unit)
+
+    def generate_projection(self, columns: Sequence[Column]) -> tuple[str, Column]:
+        kind = self.random.choice((*SCALAR_KINDS, *SCALAR_KINDS[:4]))
+        expression = generate_expression(self.random, columns, kind, self.random.choice((1, 2, 3)))
+        return expression or "1", Column(self.create_name("e"), kind if expression else Kind.INTEGER)
+
+    def add_calculation(self, source: Relation) -> Relation:
+        self.operators.add("calculation")
+        projections = [self.generate_projection(source.columns) for _ in range(self.random.randint(0, 3))]
+        expressions = [f"{expression} AS {column.name}" for expression, column in projections]
+        where = f" WHERE {generate_condition(self.random, source.columns)}" if self.draw_flag(0.6) else ""
+        select = f"SELECT {join_names(source.columns, *expressions, source.format_time_columns())} FROM {source.name}"
+        columns = (*source.columns, *(column for _, column in projections))
+        return self.add_step(select + where, replace(source, columns=columns))
+
+    def combine_inputs(self, left: Relation, right: Relation, columns: Sequence[Column]) -> Relation:
+        """Describes the merged rows of two inputs."""
+        shares_table = bool(left.table_names & right.table_names)
+        has_watermark_lag = left.has_watermark_lag or right.has_watermark_lag
+        if shares_table and has_watermark_lag:
+            self.open_constructs.add(TIMER_ORDER)
+        return Relation(
+            name="",
+            columns=tuple(columns),
+            table_names=left.table_names | right.table_names,
+            has_open_order=shares_table or left.has_open_order or right.has_open_order,
+            may_be_late=left.may_be_late or right.may_be_late,
+            has_watermark_lag=has_watermark_lag,
+        )
+
+    def add_union(self, left: Relation, right: Relation) -> Relation:
+        self.operators.add("union")
+        columns, right_names, left_names = [], [], []
+        for column in left.columns:
+            partners = [other for other in right.columns if (other.kind, other.is_key) == (column.kind, column.is_key)]
+            if partners:
+                left_names.append(column.name)
+                right_names.append(self.random.choice(partners).name)
+                columns.append(Column(column.name, column.kind, is_key=column.is_key))
+        selects = [f"SELECT {', '.join([*left_names, 'ts'])} FROM {left.name}"]
+        selects.append(f"SELECT {', '.join([*right_names, 'ts'])} FROM {right.name}")
+        return self.add_step(" UNION ALL ".join(selects), self.combine_inputs(left, right, columns))
+
+    def add_ranking(self, source: Relation, select_list: str, over: str, condition: str, result: Relation) -> Relation:
+        ranked = f"SELECT *, ROW_NUMBER() OVER ({over}) AS row_rank FROM {source.name}"
+        return self.add_step(f"SELECT {select_list} FROM ({ranked}) WHERE {condition}", result)
+
+    def add_deduplication(self, source: Relation) -> Relation:
+        self.operators.add("keep-first deduplication")
+        keys = self.choose_keys(source)
+        keys += [column for column in source.columns if column.kind == Kind.INTEGER and column not in keys][-2:]
+        columns = source.columns if self.check_order_use(source) else tuple(keys)
+        over = (f"PARTITION BY {join_names(keys)} " if keys else "") + "ORDER BY ts ASC"
+        result = replace(source, columns=columns, has_open_order=True)
+        return self.add_ranking(source, join_names(columns, "ts"), over, "row_rank = 1", result)
+
+    def generate_join_parts(self, left: Relation, right: Relation) -> tuple[list[str], list[str], list[Column]]:
+        """Returns the conditions on the aliases l and r, the select list and its columns."""
+        conditions = []
+        pairs = [(a, b) for a in left.columns for b in right.columns if a.kind == b.kind and a.kind in SCALAR_KINDS[:4]]
+        key_pairs = [(a, b) for a, b in pairs if a.is_key and b.is_key]
+        candidates = key_pairs if key_pairs and self.draw_flag(0.9) else pairs
+        for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
+            conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if self.draw_flag(0.15) else '='} r.{b.name}")
+        if pairs and self.draw_flag(0.4):
+            a, b = self.random.choice(pairs)
+            conditions.append(f"l.{a.name} {self.random.choice(('<', '>=', '<>'))} r.{b.name}")
+        select_list, columns = [], []
+        for alias, side in (("l", left), ("r", right)):
+            for column in side.columns:
+                if column.is_key or self.draw_flag(0.5):
+                    columns.append(replace(column, name=self.create_name("j")))
+                    select_list.append(f"{alias}.{column.name} AS {columns[-1].name}")
+        return conditions, select_list, columns
+
+    def add_sample(self, source: Relation) -> Relation:
+        """Keeps a part of a table's rows, because a join's output is quadratic in the rows of a key."""
+        if all(column.name != "id" for column in source.columns):
+            return source
+        return self.add_step(f"SELECT * FROM {source.name} WHERE MOD(id, {self.random.randint(3, 9)}) = 0", source)
+
+    def add_interval_join(self, left: Relation, right: Relation, is_final: bool) -> Relation:
+        left, right = self.add_sample(left), self.add_sample(right)
+        join_type = self.random.choice(JOIN_TYPES if is_final else JOIN_TYPES[:-1])
+        self.operators.add(f"interval join {join_type}")
+        conditions, select_list, columns = self.generate_join_parts(left, right)
+        lower = self.random.randint(-2, 1)
+        for operator, count in ((">", lower), ("<", lower + self.random.randint(0, 2))):
+            bound = f" {'-' if count < 0 else '+'} {format_interval(abs(count) * self.timeline.unit)}" if count else ""
+            conditions.append(f"l.ts {operator}{'=' if self.draw_flag(0.8) else ''} r.ts{bound}")
+        result = self.combine_inputs(left, right, columns)
+        if result.has_open_order and result.may_be_late:
+            self.open_constructs.add(TIMER_ORDER)
+        if self.timeline.start < 20 * self.timeline.unit:
+            self.open_constructs.add("interval join around 1970")
+        select_list.append("r.ts" if join_type == "RIGHT" else "l.ts")
+        sides = f"{left.name} l {join_type} JOIN {right.name} r"
+        select = f"SELECT {', '.join(select_list)} FROM {sides} ON {' AND '.join(conditions)}"
+        return self.add_step(select, replace(result, has_open_order=True, may_be_late=True, has_watermark_lag=True))
+
+    def convert_to_stream(self, source: Relation) -> Relation:
+        """Makes window_time the time attribute, for a second window."""
+        self.operators.add("cascade")
+        start = Column(self.create_name("w"), Kind.TIMESTAMP, "TIMESTAMP(3)")
+        select_list = join_names(source.columns, f"window_start AS {start.name}", "window_time AS ts")
+        result = replace(source, columns=(*source.columns, start), window=None)
+        return self.add_step(f"SELECT {select_list} FROM {source.name}", result)
+
+    def generate_stream(self, depth: int, other: Relation | None = None) -> Relation:
+        """Prefers tables that `other` does not read."""
+        unread_tables = [table for table in self.tables if other is None or table.name not in other.table_names]
+        choice = self.random.random() if depth > 0 else 1
+        if choice < 0.08:
+            left = self.generate_stream(depth - 1, other)
+            stream = self.add_union(left, self.generate_stream(depth - 1, left))
+        elif choice < 0.12:
+            stream = self.add_deduplication(self.generate_stream(depth - 1, other))
+        elif choice < 0.15:
+            left = self.generate_stream(0, other)
+            stream = self.add_interval_join(left, self.generate_stream(0, left), is_final=False)
+        elif choice < 0.27:
+            stream = self.convert_to_stream(self.generate_windowed(depth - 1))
+        else:
+            stream = self.random.choice(unread_tables if unread_tables and self.draw_flag(0.9) else self.tables)
+        return self.add_calculation(stream) if self.draw_flag(0.3) else stream
+
+    def add_window_assignment(self, source: Relation, window: Window, keys: Sequence[Column] = ()) -> Relation:
+        table_function = window.format_table_function(source, join_names(keys))
+        select = f"SELECT {join_names(source.columns, 'window_start, window_end, window_time')} FROM {table_function}"
+        return self.add_step(select, replace(source, window=window))
+
+    def add_aggregate(self, source: Relation, window: Window, is_legacy: bool = False) -> Relation:
+        """Aggregates a stream by `window`, or a windowed relation by the window that its rows carry."""
+        keys = self.choose_keys(source)
+        is_session = window.kind == "SESSION"
+        from_clause, group_list = source.name, "window_start, window_end, window_time"
+        time_columns, merges = group_list, window.kind != "TUMBLE"
+        if source.window is not None:
+            self.operators.add("aggregate of attached windows")
+        elif is_legacy:
+            self.operators.add(f"legacy {window.kind}")
+            arguments = f"(ts, {window.format_intervals()})"
+            group_list = window.kind + arguments
+            suffixes = (("START", "start"), ("END", "end"), ("ROWTIME", "time"))
+            time_columns = ", ".join(f"{window.kind}_{suffix}{arguments} AS window_{name}" for suffix, name in suffixes)
+        else:
+            self.operators.add(f"{window.kind} aggregate")
+            from_clause = window.format_table_function(source, join_names(keys) if is_session else "")
+            if self.draw_flag(0.1):
+                from_clause += f" WHERE {generate_condition(self.random, source.columns)}"
+            elif not is_session and self.draw_flag(0.05):
+                self.operators.add("aggregate of attached windows")
+                from_clause += " WHERE MOD(EXTRACT(SECOND FROM window_end), 5) <> 1"
+        if is_session and source.has_open_order and source.may_be_late:
+            self.open_constructs.add(TIMER_ORDER)
+
+        count = self.random.randint(1, 5)
+        calls = [generate_aggregate(self.random, source.columns, self.create_name("a"), merges) for _ in range(count)]
+        if any(call.is_order_sensitive for call in calls) and not self.check_order_use(source):
+            calls = [call for call in calls if not call.is_order_sensitive]
+        if merges and any(call.is_distinct and call.is_order_sensitive for call in calls):
+            self.open_constructs.add("merge of DISTINCT values")
+        self.operators.update(call.function + (" DISTINCT" if call.is_distinct else "") for call in calls)
+        select_list = join_names(keys, *(f"{call.sql} AS {call.result.name}" for call in calls), time_columns)
+        having = " HAVING COUNT(*) > 1" if self.draw_flag(0.1) else ""
+        select = f"SELECT {select_list} FROM {from_clause} GROUP BY {join_names(keys, group_list)}{having}"
+        columns = (*keys, *(call.result for call in calls))
+        has_open_order = bool(keys) or self.timeline.time_kind == Kind.INSTANT
+        return self.add_step(
+            select, replace(source, columns=columns, window=window, has_open_order=has_open_order, may_be_late=False)
+        )
+
+    def add_top_n(self, source: Relation) -> Relation:
+        keys = self.choose_keys(source)
+        candidates = [column for column in source.columns if column.kind in SCALAR_KINDS and column not in keys]
+        sort_columns = self.random.sample(candidates, min(len(candidates), self.random.randint(1, 3)))
+        columns = source.columns
+        if not self.check_order_use(source):
+            # Rows that tie are then indistinguishable.
+            sort_columns = [column for column in sort_columns if column.kind != Kind.FLOATING]
+            columns = (*keys, *sort_columns)
+        if not sort_columns:
+            return source
+        self.operators.add("window Top-N")
+        if any(column.kind == Kind.FLOATING and column.may_be_nan for column in sort_columns):
+            self.open_constructs.add("Top-N with NaN keys")
+        directions = ("", " ASC", " DESC", " DESC", " ASC NULLS LAST", " DESC NULLS FIRST")
+        order = ", ".join(column.name + self.random.choice(directions) for column in sort_columns)
+        over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY {order}"
+        condition = self.random.choice(("= 1", "<= 1", "<= 3", "< 6", "<= 50", "BETWEEN 2 AND 4"))
+        rank = Column(self.create_name("r"), Kind.INTEGER, "BIGINT")
+        select_list = join_names(columns, f"row_rank AS {rank.name}", source.format_time_columns())
+        result = replace(source, columns=(*columns, rank), has_open_order=True, may_be_late=False)
+        return self.add_ranking(source, select_list, over, f"row_rank {condition}", result)
+
+    def add_window_deduplication(self, stream: Relation, window: Window) -> Relation:
+        self.operators.add("window deduplication")
+        keys = self.choose_keys(stream)
+        columns = stream.columns if self.check_order_use(stream) else tuple(keys)
+        source = replace(stream, name=window.format_table_function(stream), window=window)
+        direction = self.random.choice(("ASC", "DESC"))
+        over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY ts {direction}"
+        result = replace(source, columns=columns, has_open_order=True, may_be_late=False)
+        return self.add_ranking(source, join_names(columns, source.format_time_columns()), over, "row_rank <= 1", result)
+
+    def generate_join_input(self, window: Window, depth: int, other: Relation | None) -> Relation:
+        stream = self.generate_stream(depth, other)
+        if self.draw_flag(0.4):
+            return self.add_aggregate(stream, window)
+        return self.add_window_assignment(self.add_sample(stream), window)
+
+    def add_window_join(self, window: Window, depth: int, is_final: bool) -> Relation:
+        left = self.generate_join_input(window, depth, None)
+        right = self.generate_join_input(window, 0, left)
+        join_type = self.random.choice((*(JOIN_TYPES if is_final else JOIN_TYPES[:-1]), "SEMI", "ANTI"))
+        self.operators.add(f"window join {join_type}")
+        conditions, select_list, columns = self.generate_join_parts(left, right)
+        condition = " AND ".join(["l.window_start = r.window_start AND l.window_end = r.window_end", *conditions])
+        alias = "r" if join_type == "RIGHT" else "l"
+        time_columns = f"{alias}.window_start, {alias}.window_end, {alias}.window_time"
+        if join_type in ("SEMI", "ANTI"):
+            exists = f"{'NOT ' if join_type == 'ANTI' else ''}EXISTS (SELECT * FROM {right.name} r WHERE {condition})"
+            select, columns = f"SELECT * FROM {left.name} l WHERE {exists}", list(left.columns)
+        else:
+            sides = f"{left.name} l {join_type} JOIN {right.name} r"
+            select = f"SELECT {', '.join([*select_list, time_columns])} FROM {sides} ON {condition}"
+        result = self.combine_inputs(left, right, columns)
+        return self.add_step(select, replace(result, window=window, has_open_order=True, may_be_late=False))
+
+    def generate_windowed(self, depth: int, is_final: bool = False) -> Relation:
+        choice = self.random.random()
+        window = self.choose_window(allows_session=choice < 0.6)
+        if choice < 0.1 and window.kind != "CUMULATE":
+            # The legacy syntax has no offset, and its HOP accepts any size.
+            extra_size = self.timeline.unit * self.random.randint(0, 1) if window.kind == "HOP" else 0
+            legacy_window = replace(window, offset=0, size=window.size + extra_size)
+            return self.add_aggregate(self.generate_stream(depth), legacy_window, is_legacy=True)
+        if choice < 0.72:
+            relation = self.add_aggregate(self.generate_stream(depth), window)
+        elif choice < 0.8:
+            relation = self.add_top_n(self.add_window_assignment(self.generate_stream(depth), window))
+        elif choice < 0.87:
+            relation = self.add_window_deduplication(self.generate_stream(depth), window)
+        else:
+            return self.add_window_join(window, depth, is_final)
+        if self.draw_flag(0.1):
+            relation = self.add_calculation(relation)
+        if window.kind != "SESSION" and self.draw_flag(0.25):
+            return self.add_top_n(relation) if self.draw_flag(0.6) else self.add_aggregate(relation, window)
+        return relation
+
+    def generate_root(self) -> Relation:
+        choice = self.random.random()
+        if choice < 0.08:
+            return self.add_calculation(self.generate_stream(1))
+        if choice < 0.12:
+            return self.add_deduplication(self.generate_stream(1))
+        if choice < 0.2:
+            left = self.generate_stream(1)
+            return self.add_interval_join(left, self.generate_stream(0, left), is_final=True)
+        if choice < 0.23:
+            stream, window = self.generate_stream(1), self.choose_window(allows_session=True)
+            self.operators.add(f"{window.kind} table function")
+            if window.kind != "SESSION":
+                return self.add_window_assignment(stream, window)
+            if stream.has_open_order and stream.may_be_late:
+                self.open_constructs.add(TIMER_ORDER)
+            return self.add_window_assignment(stream, window, self.choose_keys(stream))
+        return self.generate_windowed(self.random.choice((1, 1, 2)), is_final=True)
+
+    def describe_output(self, name: str, expression: str, column: Column) -> Output:
+        if column.kind == Kind.DECIMAL and not column.sql_type and self.draw_flag(0.7):
+            # The text shows the scale that was inferred.
+            return Output(name, f"CAST({expression} AS STRING)", "STRING")
+        return Output(name, expression, column.sql_type or column.kind.value)
+
+    def generate_query(self) -> Query:
+        root = self.generate_root()
+        projections = [(column.name, column) for column in root.columns]
+        projections += [self.generate_projection(root.columns) for _ in range(self.random.choice((0, 0, 1)))]
+        outputs = [self.describe_output(column.name, expression, column) for expression, column in projections]
+        for name in root.format_time_columns().split(", "):
+            is_time_attribute = name in ("ts", "window_time")
+            outputs.append(Output(name, name, self.timeline.get_time_type() if is_time_attribute else "TIMESTAMP(3)"))
+        return Query(
+            sink_name=self.create_name("sink"),
+            steps=tuple(self.steps),
+            uses_views=self.draw_flag(0.5),
+            outputs=tuple(outputs),
+            table_names=root.table_names,
+            operators=frozenset(self.operators),
+            open_constructs=frozenset(self.open_constructs),
+        )
