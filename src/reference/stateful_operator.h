@@ -9,8 +9,7 @@
 
 namespace lockstep {
 
-// The base of the operators that Flink runs behind a shuffle by key. It keeps the watermark, and applies the one effect
-// that the shuffle has on values: timestamps of precision 3 or less lose their sub-millisecond digits (section 2).
+// The base of the operators that Flink runs behind a shuffle by key. It applies the shuffle and keeps the watermark.
 class StatefulOperator : public RowOperator {
  public:
   using StateConsumer = std::function<void(const Row& key, const Value& value)>;

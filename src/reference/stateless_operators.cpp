@@ -2,6 +2,7 @@
 
 #include "expression/row_evaluator.h"
 #include "reference/operator_factories.h"
+#include "reference/shuffle.h"
 #include "reference/window.h"
 #include "types/order_key.h"
 
@@ -43,9 +44,14 @@ class CalcOperator final : public StatelessOperator {
 
 class UnionOperator final : public StatelessOperator {
  public:
+  explicit UnionOperator(Schema schema) : schema_(std::move(schema)) {}
+
   void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
-    collector.Emit(row, nullptr);
+    collector.Emit(ApplyShuffle(row, schema_).value_or(row), nullptr);
   }
+
+ private:
+  Schema schema_;
 };
 
 // Section 2: TUMBLE, HOP or CUMULATE as a table function.
@@ -73,7 +79,9 @@ std::unique_ptr<RowOperator> CreateCalcRowOperator(const LogicalNodePtr& node) {
   return std::make_unique<CalcOperator>(std::get<CalcNode>(node->operation));
 }
 
-std::unique_ptr<RowOperator> CreateUnionRowOperator() { return std::make_unique<UnionOperator>(); }
+std::unique_ptr<RowOperator> CreateUnionRowOperator(const LogicalNodePtr& node) {
+  return std::make_unique<UnionOperator>(node->schema);
+}
 
 std::unique_ptr<RowOperator> CreateWindowAssignRowOperator(const LogicalNodePtr& node) {
   return std::make_unique<WindowAssignOperator>(std::get<WindowAssignNode>(node->operation));

@@ -15,8 +15,8 @@ int64_t AlignDown(int64_t time, int64_t length, int64_t offset) {
 }
 
 int64_t GetLocalTime(const WindowSpec& spec, const Value& event_time) {
-  if (event_time.IsNull()) throw JobError("the event time of a row in a window aggregate is NULL");
-  const int64_t millis = event_time.Get<Timestamp>().millis;
+  if (event_time.IsNull() && !spec.is_legacy) throw JobError("the event time of a row in a window aggregate is NULL");
+  const int64_t millis = GetMillisOrZero(event_time);
   return spec.time_zone.IsUtc() ? millis : spec.time_zone.ToLocalTime(millis);
 }
 

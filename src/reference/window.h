@@ -26,7 +26,7 @@ Window MakeWindow(const WindowSpec& spec, int64_t start, int64_t end);
 // Returns the greatest offset + k * length that is at most `time`.
 int64_t AlignDown(int64_t time, int64_t length, int64_t offset);
 
-// Returns the local time of an event time. Throws JobError if it is NULL.
+// Returns the local time of an event time. NULL is 0 in the legacy syntax, and otherwise throws JobError.
 int64_t GetLocalTime(const WindowSpec& spec, const Value& event_time);
 
 // Returns the TUMBLE, HOP or CUMULATE windows that contain `local_time`, by ascending end.

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from lockstep_command import BINARY
+from vireo_workload import generate_vireo_input
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -19,3 +20,11 @@ def require_micromamba():
     if shutil.which("micromamba") is None:
         report_problem = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         report_problem("micromamba is not installed")
+
+
+@pytest.fixture(scope="session")
+def vireo_directory(tmp_path_factory):
+    """A read-only directory for prepare_job, shared by the processes of a parallel test run."""
+    base_directory = tmp_path_factory.getbasetemp()
+    is_worker = "PYTEST_XDIST_WORKER" in os.environ
+    return generate_vireo_input((base_directory.parent if is_worker else base_directory) / "vireo")

@@ -27,5 +27,7 @@ def generate_job(seed: int, allows_overrides: bool) -> Job:
     used_names = frozenset().union(*(query.table_names for query in queries))
     row_count = random.choice(ROW_COUNTS) // len(used_names)
     has_advances = random.random() < 0.2 and allows_overrides
-    tables = tuple(table.generate_table(row_count, has_advances) for table in table_generators if table.name in used_names)
+    tables = tuple(
+        table.generate_table(row_count, has_advances) for table in table_generators if table.name in used_names
+    )
     return Job(seed, timeline.time_zone, tables, queries)

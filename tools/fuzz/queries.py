@@ -154,7 +154,7 @@ class QueryGenerator:
         self.operators.add(f"interval join {join_type}")
         conditions, select_list, columns = self.generate_join_parts(left, right)
         lower = self.random.randint(-2, 1)
-        for operator, count in ((">", lower), ("<", lower + self.random.randint(0, 2))):
+        for operator, count in ((">", lower), ("<", lower + self.random.choice((0, 1, 1, 2)))):
             bound = f" {'-' if count < 0 else '+'} {format_interval(abs(count) * self.timeline.unit)}" if count else ""
             conditions.append(f"l.ts {operator}{'=' if self.draw_flag(0.8) else ''} r.ts{bound}")
         result = self.combine_inputs(left, right, columns)
@@ -270,7 +270,9 @@ class QueryGenerator:
         direction = self.random.choice(("ASC", "DESC"))
         over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY ts {direction}"
         result = replace(source, columns=columns, has_open_order=True, may_be_late=False)
-        return self.add_ranking(source, join_names(columns, source.format_time_columns()), over, "row_rank <= 1", result)
+        return self.add_ranking(
+            source, join_names(columns, source.format_time_columns()), over, "row_rank <= 1", result
+        )
 
     def generate_join_input(self, window: Window, depth: int, other: Relation | None) -> Relation:
         stream = self.generate_stream(depth, other)
@@ -349,12 +351,14 @@ class QueryGenerator:
         projections += [self.generate_projection(root.columns) for _ in range(self.random.choice((0, 0, 1)))]
         outputs = [self.describe_output(column.name, expression, column) for expression, column in projections]
         for name in root.format_time_columns().split(", "):
-            is_time_attribute = name in ("ts", "window_time")
-            outputs.append(Output(name, name, self.timeline.get_time_type() if is_time_attribute else "TIMESTAMP(3)"))
+            sql_type = self.timeline.get_time_type() if name in ("ts", "window_time") else "TIMESTAMP(3)"
+            # Flink fails on a NULL time attribute in a sink, so the cast makes it an ordinary column.
+            outputs.append(Output(name, f"CAST({name} AS {sql_type})", sql_type))
         return Query(
             sink_name=self.create_name("sink"),
             steps=tuple(self.steps),
-            uses_views=self.draw_flag(0.5),
+            # Flink cannot expand a view that has a SESSION with PARTITION BY.
+            uses_views=self.draw_flag(0.5) and not any("PARTITION BY (" in select for _, select in self.steps),
             outputs=tuple(outputs),
             table_names=root.table_names,
             operators=frozenset(self.operators),

@@ -123,6 +123,7 @@ class TableGenerator:
         self.is_csv = random.random() < 0.1
         self.has_computed_time = timeline.time_kind == Kind.INSTANT and random.random() < 0.5
         self.has_sub_millisecond_digits = random.random() < 0.1
+        self.null_time_fraction = 0.02 if random.random() < 0.02 else 0
         self.stored_columns = generate_columns(random, is_flat=self.is_csv)
         self.columns = [Column("id", Kind.INTEGER, "BIGINT"), *self.stored_columns, Column("twice", Kind.INTEGER)]
 
@@ -138,6 +139,8 @@ class TableGenerator:
         return f"CREATE TABLE {self.name} (\n  " + ",\n  ".join(lines) + f"\n) WITH ({options});"
 
     def format_time(self, time: int) -> str:
+        if self.null_time_fraction and self.random.random() < self.null_time_fraction:
+            return "null"
         if self.has_computed_time:
             return str(time)
         digits = str(self.random.randrange(10)) if self.has_sub_millisecond_digits else ""

@@ -1,0 +1,29 @@
+"""Short seeded runs of both differential fuzzers."""
+
+import subprocess
+import sys
+
+import pytest
+from lockstep_command import PROJECT_ROOT
+
+
+def run_fuzzer(link, job_count, worker_count, directory):
+    """Returns the fuzzer's counts by name."""
+    options = [f"--jobs={job_count}", f"--workers={worker_count}", f"--failure-directory={directory}"]
+    command = [sys.executable, "-m", "tools.fuzz", link, "--first-seed=0", "--shrink-timeout=10", *options]
+    result = subprocess.run(command, cwd=PROJECT_ROOT, capture_output=True, text=True, timeout=1200)
+    assert result.returncode == 0, result.stdout + result.stderr
+    rows = [line.split(maxsplit=1) for line in result.stdout.splitlines() if line.startswith(" ")]
+    return {name: int(count) for count, name in rows}
+
+
+def test_native_operators_match_the_reference(tmp_path):
+    counts = run_fuzzer("native", 200, 2, tmp_path)
+    assert counts["jobs that emit rows"] >= 0.9 * counts["jobs"]
+    assert counts["native queries"] > counts["reference queries"] > 0
+
+
+@pytest.mark.usefixtures("require_micromamba")
+def test_reference_matches_flink(tmp_path):
+    counts = run_fuzzer("flink", 12, 1, tmp_path)
+    assert counts["jobs that emit rows"] >= 9
