@@ -99,18 +99,22 @@ void Fragment::FlushLog() {
     log_blocks_.push_back({context_->memory->spill_file->Write(std::exchange(log_buffer_, {}))});
 }
 
-// Each input's rows are replayed on their own, which is valid because only kSingle operators, which never spill, depend
-// on the order between inputs.
+// The inputs of one epoch are replayed together, because a reference operator merges them by watermark. They were
+// logged by ascending index, so an index that does not ascend begins a later epoch.
 void Fragment::ReplayLog(OperatorOutput& output) {
   if (!HasLog()) return;
   std::vector<Batch> inputs(context_->step.inputs.size());
+  int last_input_index = -1;
+  const auto process_inputs = [&] {
+    operator_->Process(std::exchange(inputs, std::vector<Batch>(inputs.size())), output);
+  };
   const auto replay = [&](int input_index, StateBlock block) {
+    if (input_index <= std::exchange(last_input_index, input_index)) process_inputs();
     inputs[input_index] = std::move(block.rows);
-    operator_->Process(inputs, output);
-    inputs[input_index] = {};
   };
   for (const SpilledBlock& block : std::exchange(log_blocks_, {})) ReadEntries(block.extent->Read(), replay);
   ReadEntries(std::exchange(log_buffer_, {}), replay);
+  process_inputs();
   log_size_ = 0;
 }
 
