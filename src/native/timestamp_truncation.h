@@ -5,8 +5,8 @@
 
 #include "native/operator.h"
 
-// Flink's shuffle stores a timestamp of precision 3 or less as milliseconds, so a stateful operator never sees the
-// finer digits that a format has kept.
+// Flink's shuffle stores a timestamp of precision 3 or less as milliseconds, so a stateful operator or a union never
+// sees the finer digits that a format has kept.
 namespace lockstep {
 
 // The columns that are or contain such timestamps.

@@ -1,6 +1,5 @@
 #include "physical/operator_steps.h"
 
-#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include "native/join/interval_join.h"
@@ -31,12 +30,7 @@ void TruncateInputTimestamps(const LogicalNode& node, OperatorStep& step, Stream
       std::erase_if(columns,
                     [&](int column) { return column == window->start_column || column == window->end_column; });
     }
-    if (columns.empty()) continue;
-    const std::string description = fmt::format("Truncate ${} to milliseconds", fmt::join(columns, ", $"));
-    for (StreamId& stream : step.inputs[index].streams) {
-      stream =
-          builder.AddTransform(stream, description, description, [&] { return CreateTimestampTruncation(columns); });
-    }
+    for (StreamId& stream : step.inputs[index].streams) stream = builder.AddTruncation(stream, columns);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "native/timestamp_truncation.h"
 #include "native/window_assign_transform.h"
 #include "physical/aggregate_planner.h"
 #include "physical/node_properties.h"
@@ -144,7 +145,9 @@ class PhysicalPlanner {
       const int last_column = static_cast<int>(input.logical->schema.size()) - 1;
       for (const StreamView& view : PlanViews(input, feeds_state, calc == nullptr || ReadsColumn(*calc, last_column))) {
         if (HasOperation<UnionNode>(logical)) {
-          views.push_back(view);
+          const StreamId stream =
+              builder_.AddTruncation(builder_.Materialize(view), FindTruncatedColumns(logical.schema));
+          views.push_back(CreateStreamView(stream, node.signature, logical.schema));
         } else if (calc != nullptr) {
           views.push_back(builder_.ApplyCalc(view, *calc, input.signature, node.signature));
         } else {

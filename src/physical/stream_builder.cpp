@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "native/expression/column_evaluator.h"
+#include "native/timestamp_truncation.h"
 
 namespace lockstep {
 namespace {
@@ -150,6 +151,12 @@ StreamId StreamBuilder::AddTransform(StreamId input, const std::string& identity
   const auto [entry, is_new] = transforms_.try_emplace({input, identity}, StreamId{static_cast<int>(nodes_.size())});
   if (is_new) nodes_.push_back({description, TransformStep{input, create_transform()}});
   return entry->second;
+}
+
+StreamId StreamBuilder::AddTruncation(StreamId input, const std::vector<int>& columns) {
+  if (columns.empty()) return input;
+  const std::string description = fmt::format("Truncate ${} to milliseconds", fmt::join(columns, ", $"));
+  return AddTransform(input, description, description, [&] { return CreateTimestampTruncation(columns); });
 }
 
 std::vector<std::string> StreamBuilder::GetColumnSignatures(StreamId stream) const {

@@ -42,6 +42,9 @@ class StreamBuilder {
   StreamId AddTransform(StreamId input, const std::string& identity, const std::string& description,
                         const std::function<std::shared_ptr<const Transform>()>& create_transform);
 
+  // Drops the sub-millisecond digits of `columns` (native/timestamp_truncation.h).
+  StreamId AddTruncation(StreamId input, const std::vector<int>& columns);
+
   // See AggregateInput::column_signatures.
   std::vector<std::string> GetColumnSignatures(StreamId stream) const;
 
