@@ -17,6 +17,9 @@ struct JobFile {
   JobConnectors connectors;
 };
 
+// Returns `error` with the file, the line and the column in its text, and the line quoted.
+PlanError QuoteJobFile(const JobFile& job, const PlanError& error);
+
 // Both throw PlanError whose text names the file, line and column and quotes the line.
 JobFile LoadJobFile(const std::filesystem::path& path);
 PhysicalPlan PlanJobFile(const JobFile& job, const PlannerOptions& options);

@@ -14,7 +14,6 @@
 namespace lockstep {
 namespace {
 
-
 struct DurationUnit {
   int64_t nanos;
   std::array<std::string_view, 5> labels;

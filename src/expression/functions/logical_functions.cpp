@@ -106,6 +106,38 @@ ExpressionPtr ResolveCoalesce(FunctionCall& call) {
   });
 }
 
+// The constraint of a sink's NOT NULL column, as a call with the value and the column's name.
+class NotNullConstraintKernel final : public Kernel {
+ public:
+  NotNullConstraintKernel(DataType type, std::string column_name)
+      : Kernel(std::move(type), true), column_name_(std::move(column_name)) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override {
+    if (arguments[0].IsNull()) {
+      throw JobError(
+          "the column {} is NOT NULL, but a result has NULL there; to drop such rows, set "
+          "'table.exec.sink.not-null-enforcer' to 'DROP'",
+          column_name_);
+    }
+    return arguments[0];
+  }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    const uint8_t* nulls = arguments[0]->nulls();
+    const bool is_valid = arguments[0]->size() == row_count &&
+                          (nulls == nullptr || std::find(nulls, nulls + row_count, 1) == nulls + row_count);
+    return is_valid ? arguments[0] : Kernel::EvaluateColumns(arguments, row_count);
+  }
+
+ private:
+  std::string column_name_;
+};
+
+ExpressionPtr ResolveNotNullConstraint(FunctionCall& call) {
+  call.RequireCount(2, 2);
+  return call.BindKernel(std::make_shared<NotNullConstraintKernel>(call.GetType(0), call.GetConstantString(1, "name")));
+}
+
 }  // namespace
 
 void RegisterLogicalFunctions(FunctionRegistry& registry) {
@@ -113,6 +145,7 @@ void RegisterLogicalFunctions(FunctionRegistry& registry) {
   registry["NOT"] = ResolveNot;
   registry["IS NULL"] = registry["IS NOT NULL"] = ResolveNullTest;
   for (const char* name : {"IS TRUE", "IS NOT TRUE", "IS FALSE", "IS NOT FALSE"}) registry[name] = ResolveTruthTest;
+  registry["$ENFORCE_NOT_NULL"] = ResolveNotNullConstraint;
   registry["CASE"] = ResolveCase;
   registry["IF"] = ResolveIf;
   registry["NULLIF"] = ResolveNullIf;

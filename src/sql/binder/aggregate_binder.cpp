@@ -1,0 +1,93 @@
+#include "sql/binder/aggregate_binder.h"
+
+#include <set>
+
+namespace lockstep {
+namespace {
+
+const std::map<std::string_view, AggregateTerm>& GetAggregatePrototypes() {
+  using enum AggregateFunction;
+  static const std::map<std::string_view, AggregateTerm> kPrototypes = {
+      {"COUNT", {kCount}},
+      {"SUM", {kSum}},
+      {"$SUM0", {kSumZero}},
+      {"AVG", {kAvg}},
+      {"MIN", {kMin}},
+      {"MAX", {kMax}},
+      {"FIRST_VALUE", {kFirstValue}},
+      {"LAST_VALUE", {kLastValue}},
+      {"LISTAGG", {kListAgg}},
+      {"VAR_POP", {kAvg, VarianceForm{}}},
+      {"VAR_SAMP", {kAvg, VarianceForm{.is_sample = true}}},
+      {"VARIANCE", {kAvg, VarianceForm{.is_sample = true}}},
+      {"STDDEV_POP", {kAvg, VarianceForm{.is_standard_deviation = true}}},
+      {"STDDEV_SAMP", {kAvg, VarianceForm{.is_sample = true, .is_standard_deviation = true}}},
+      {"STDDEV", {kAvg, VarianceForm{.is_sample = true, .is_standard_deviation = true}}}};
+  return kPrototypes;
+}
+
+bool AcceptsArgumentType(AggregateFunction function, const DataType& type) {
+  switch (function) {
+    case AggregateFunction::kCount:
+      return true;
+    case AggregateFunction::kSum:
+    case AggregateFunction::kSumZero:
+    case AggregateFunction::kAvg:
+      return type.IsNumeric();
+    case AggregateFunction::kMin:
+    case AggregateFunction::kMax:
+      return type.kind >= TypeKind::kBoolean && type.kind <= TypeKind::kTimestampLtz && type.kind != TypeKind::kBytes;
+    case AggregateFunction::kFirstValue:
+    case AggregateFunction::kLastValue:
+      return type.kind != TypeKind::kNull;
+    case AggregateFunction::kListAgg:
+      break;
+  }
+  return type.kind == TypeKind::kString;
+}
+
+std::string BindDelimiter(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
+  const Value value = EvaluateConstant(binder.Bind(syntax), syntax.location);
+  const auto* text = std::get_if<std::string>(&value.data);
+  if (text == nullptr) throw PlanError(syntax.location, "the delimiter of LISTAGG must be a string literal");
+  return *text;
+}
+
+}  // namespace
+
+bool IsAggregateCall(const SyntaxExpression& syntax) {
+  static const std::set<std::string_view> kUnsupportedNames = {
+      "ANY_VALUE",  "APPROX_COUNT_DISTINCT", "ARRAY_AGG", "COLLECT", "JSON_ARRAYAGG", "JSON_OBJECTAGG", "LAG", "LEAD",
+      "PERCENTILE", "SINGLE_VALUE"};
+  return GetAggregatePrototypes().contains(syntax.function_name) || kUnsupportedNames.contains(syntax.function_name);
+}
+
+AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBinder& binder) {
+  const std::string& name = call.function_name;
+  const auto prototype = GetAggregatePrototypes().find(name);
+  if (prototype == GetAggregatePrototypes().end()) {
+    throw PlanError(call.location, "the aggregate function {} is not supported", name);
+  }
+  AggregateTerm term = prototype->second;
+  term.location = call.location;
+  term.is_distinct =
+      call.is_distinct && term.function != AggregateFunction::kMin && term.function != AggregateFunction::kMax;
+  if (call.filter) term.filter = binder.BindCondition(*call.filter);
+
+  const SyntaxExpressions& arguments = call.arguments;
+  if (term.function == AggregateFunction::kListAgg) {
+    term.delimiter = arguments.size() == 2 ? BindDelimiter(*arguments[1], binder) : ",";
+  }
+  if (arguments.size() != 1 && !(term.function == AggregateFunction::kListAgg && arguments.size() == 2)) {
+    throw PlanError(call.location, "{} takes one argument, but has {}", name, arguments.size());
+  }
+  const bool is_star = arguments[0]->kind == SyntaxExpression::Kind::kStar && arguments[0]->names.empty();
+  if (is_star && term.function == AggregateFunction::kCount && !term.is_distinct) return term;
+  term.argument = binder.Bind(*arguments[0]);
+  if (!AcceptsArgumentType(term.function, term.argument->type)) {
+    throw PlanError(call.location, "{} does not accept {}", name, term.argument->type.ToString());
+  }
+  return term;
+}
+
+}  // namespace lockstep

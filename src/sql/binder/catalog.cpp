@@ -1,0 +1,100 @@
+#include "sql/binder/catalog.h"
+
+#include <xxhash.h>
+
+#include "common/nearest_name.h"
+#include "sql/plan_limits.h"
+
+namespace lockstep {
+
+bool Catalog::CreateTable(CreateTableStatement statement) {
+  const SyntaxName name = statement.name;
+  const CreateMode mode = statement.mode;
+  if (!IsNameFree(name, mode)) return false;
+  if (statement.like) {
+    const BoundTable& base = GetTable({statement.like->table});
+    statement = ApplyLikeClause(std::move(statement), base.statement);
+  }
+  const BoundTable& table = AddTable(std::move(statement));
+  (mode.is_temporary ? temporary_entries_ : permanent_entries_)[name.text] = {table.relation, &table};
+  return true;
+}
+
+bool Catalog::CreateView(const SyntaxName& name, CreateMode mode, RelationPtr relation) {
+  if (!IsNameFree(name, mode)) return false;
+  (mode.is_temporary ? temporary_entries_ : permanent_entries_)[name.text] = {std::move(relation)};
+  return true;
+}
+
+void Catalog::Drop(const DropStatement& statement) {
+  const size_t count = (statement.is_temporary ? temporary_entries_ : permanent_entries_).erase(statement.name.text);
+  if (count == 0 && !statement.ignores_missing) {
+    throw PlanError(statement.name.location, "there is no {} table or view '{}'",
+                    statement.is_temporary ? "temporary" : "permanent", statement.name.text);
+  }
+}
+
+const BoundTable& Catalog::GetTable(const NamedTable& table) {
+  const BoundTable* base = ResolveEntry(table.name).table;
+  if (base == nullptr) throw PlanError(table.name.location, "expected a table, but '{}' is a view", table.name.text);
+  if (table.hinted_options.empty()) return *base;
+
+  CreateTableStatement statement = base->statement;
+  std::string hint;
+  for (const auto& [key, option] : table.hinted_options) {
+    statement.options[key] = option;
+    hint += fmt::format("{:?}={:?},", key, option.value);
+  }
+  statement.name.text += fmt::format("_{:016x}", XXH3_64bits(hint.data(), hint.size()));
+  const auto existing = tables_by_unique_name_.find(statement.name.text);
+  return existing != tables_by_unique_name_.end() ? *existing->second : AddTable(std::move(statement));
+}
+
+RelationPtr Catalog::GetRelation(const NamedTable& table) {
+  return table.hinted_options.empty() ? ResolveEntry(table.name).relation : GetTable(table).relation;
+}
+
+void Catalog::ChargeSize(int64_t size, SqlLocation location) {
+  job_size_ += size;
+  if (job_size_ > kMaxJobSize) {
+    throw PlanError(location, "with its views expanded, the job exceeds the limit of {} operators, columns and terms",
+                    kMaxJobSize);
+  }
+}
+
+std::vector<TablePtr> Catalog::CollectDefinitions() const {
+  std::vector<TablePtr> definitions;
+  definitions.reserve(tables_.size());
+  for (const auto& table : tables_) definitions.push_back(table->definition);
+  return definitions;
+}
+
+const Catalog::Entry& Catalog::ResolveEntry(const SyntaxName& name) const {
+  for (const auto* entries : {&temporary_entries_, &permanent_entries_}) {
+    if (const auto entry = entries->find(name.text); entry != entries->end()) return entry->second;
+  }
+  std::vector<std::string> names;
+  for (const auto* entries : {&temporary_entries_, &permanent_entries_}) {
+    for (const auto& entry : *entries) names.push_back(entry.first);
+  }
+  throw PlanError(name.location, "there is no table or view '{}'{}", name.text, SuggestNearestName(name.text, names));
+}
+
+bool Catalog::IsNameFree(const SyntaxName& name, CreateMode mode) const {
+  if (!(mode.is_temporary ? temporary_entries_ : permanent_entries_).contains(name.text)) return true;
+  if (mode.ignores_existing) return false;
+  throw PlanError(name.location, "a table or view named '{}' already exists", name.text);
+}
+
+// Signatures identify a table by its name, so a table that reuses a dropped or hidden one's name gets a suffix.
+const BoundTable& Catalog::AddTable(CreateTableStatement statement) {
+  const int table_index = static_cast<int>(tables_.size());
+  while (tables_by_unique_name_.contains(statement.name.text)) statement.name.text += fmt::format("_{}", table_index);
+  const BoundTable& table =
+      *tables_.emplace_back(std::make_unique<BoundTable>(BindTable(std::move(statement), table_index, time_zone_)));
+  tables_by_unique_name_[table.definition->name] = &table;
+  ChargeSize(table.relation->size + std::ssize(table.statement.options), table.definition->location);
+  return table;
+}
+
+}  // namespace lockstep

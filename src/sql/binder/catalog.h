@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/binder/table_binder.h"
+
+namespace lockstep {
+
+// The tables and views that a job has declared so far. Methods throw PlanError.
+class Catalog {
+ public:
+  explicit Catalog(TimeZone time_zone) : time_zone_(std::move(time_zone)) {}
+
+  // Both return false if IF NOT EXISTS has kept an earlier declaration.
+  bool CreateTable(CreateTableStatement statement);
+  bool CreateView(const SyntaxName& name, CreateMode mode, RelationPtr relation);
+  void Drop(const DropStatement& statement);
+
+  // An OPTIONS hint declares a further table, whose name is the table's name and a digest of the hint.
+  // The result lives as long as the catalog.
+  const BoundTable& GetTable(const NamedTable& table);
+  RelationPtr GetRelation(const NamedTable& table);
+
+  // Adds to the size of the job, in the unit of kMaxJobSize.
+  void ChargeSize(int64_t size, SqlLocation location);
+
+  std::vector<TablePtr> CollectDefinitions() const;
+  const TimeZone& time_zone() const { return time_zone_; }
+
+ private:
+  struct Entry {
+    RelationPtr relation;
+    const BoundTable* table = nullptr;  // nullptr for a view.
+  };
+
+  const Entry& ResolveEntry(const SyntaxName& name) const;
+  bool IsNameFree(const SyntaxName& name, CreateMode mode) const;
+  const BoundTable& AddTable(CreateTableStatement statement);
+
+  TimeZone time_zone_;
+  std::map<std::string, Entry> permanent_entries_;
+  std::map<std::string, Entry> temporary_entries_;  // They hide permanent entries.
+  std::vector<std::unique_ptr<BoundTable>> tables_;
+  std::map<std::string, const BoundTable*> tables_by_unique_name_;
+  int64_t job_size_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,143 @@
+#include "sql/binder/grouping_binder.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/binder/aggregate_binder.h"
+
+namespace lockstep {
+
+GroupingBinder::GroupingBinder(const SelectClause& select, RelationPtr input, const Scope& scope,
+                               const TimeZone& time_zone)
+    : input_(std::move(input)), binder_(scope, time_zone), location_(select.grouping_location) {
+  size_t legacy_window_count = 0;
+  std::map<const SyntaxExpression*, int> bound_keys;  // The sets of a CUBE share their keys.
+  for (const SyntaxExpressions& set : select.grouping_sets) {
+    std::set<int> key_indexes;
+    for (const SyntaxExpressionPtr& key : set) {
+      const std::optional<LegacyWindowName> window_name = ParseLegacyWindowName(key->function_name);
+      if (window_name && window_name->window_column < 0) {
+        const LegacyWindow window = BindLegacyWindow(*key, binder_);
+        if (legacy_window_count++ != key_sets_.size() || (legacy_window_ && !MatchesLegacyWindow(window))) {
+          throw PlanError(key->location, "GROUP BY can have only one window, which must be in every grouping set");
+        }
+        legacy_window_ = window;
+        continue;
+      }
+      if (!bound_keys.contains(key.get())) bound_keys[key.get()] = keys_.FindOrAdd(binder_.Bind(*key));
+      key_indexes.insert(bound_keys[key.get()]);
+    }
+    key_sets_.emplace_back(key_indexes.begin(), key_indexes.end());
+  }
+  if (legacy_window_ && legacy_window_count != key_sets_.size()) {
+    throw PlanError(location_, "the window must be in every grouping set");
+  }
+  if (key_sets_.empty() && select.having) key_sets_.emplace_back();
+}
+
+ExpressionPtr GroupingBinder::BindTerm(const SyntaxExpression& syntax) {
+  if (IsAggregateCall(syntax)) {
+    if (key_sets_.empty()) location_ = syntax.location;
+    AggregateTerm term = BindAggregateCall(syntax, binder_);
+    const bool counts_every_row = term.function == AggregateFunction::kCount && term.argument && !term.is_distinct &&
+                                  IsNotNull(*term.argument, input_->columns);
+    if (counts_every_row) term.argument = nullptr;
+    return AddTerm(term, term.ComputeIdentity(), term.InferType());
+  }
+  if (syntax.function_name == "GROUPING" || syntax.function_name == "GROUPING_ID") return BindGroupingCall(syntax);
+  const std::optional<LegacyWindowName> name = ParseLegacyWindowName(syntax.function_name);
+  if (!name || name->window_column < 0) return nullptr;
+  if (!legacy_window_ || !MatchesLegacyWindow(BindLegacyWindow(syntax, binder_))) {
+    throw PlanError(syntax.location, "{} needs a window with the same arguments in GROUP BY", syntax.function_name);
+  }
+  const Field field = MakeWindowColumns(legacy_window_->time->type.kind)[name->window_column];
+  return AddTerm(WindowColumn{name->window_column}, field.name, field.type);
+}
+
+bool GroupingBinder::MatchesLegacyWindow(const LegacyWindow& other) const {
+  return IsSameWindow(legacy_window_->window, other.window) && ToString(*legacy_window_->time) == ToString(*other.time);
+}
+
+ExpressionPtr GroupingBinder::AddTerm(Term term, const std::string& identity, DataType type) {
+  const auto [entry, is_new] = term_indexes_.emplace(identity, terms_.size());
+  if (is_new) terms_.push_back(std::move(term));
+  return MakeColumnReference(input_->column_count() + entry->second, std::move(type));
+}
+
+ExpressionPtr GroupingBinder::BindGroupingCall(const SyntaxExpression& call) {
+  if (call.arguments.empty() || call.arguments.size() > 63) {
+    throw PlanError(call.location, "{} takes from 1 to 63 arguments", call.function_name);
+  }
+  GroupingMask mask;
+  for (const SyntaxExpressionPtr& argument : call.arguments) {
+    mask.key_indexes.push_back(keys_.Find(*binder_.Bind(*argument)));
+    if (mask.key_indexes.back() < 0) {
+      throw PlanError(argument->location, "the argument of {} must be a key in GROUP BY", call.function_name);
+    }
+  }
+  return AddTerm(mask, fmt::format("GROUPING {}", fmt::join(mask.key_indexes, ",")), {TypeKind::kBigInt});
+}
+
+// Each grouping set is an aggregate of its own. Every group receives the same rows in the same order as in Flink, which
+// copies each row once per set into one aggregate.
+RelationPtr GroupingBinder::CreateRelation() const {
+  if (key_sets_.size() <= 1) return CreateAggregate(key_sets_.empty() ? std::vector<int>{} : key_sets_[0]);
+  std::vector<RelationPtr> aggregates;
+  aggregates.reserve(key_sets_.size());
+  for (const std::vector<int>& key_indexes : key_sets_) aggregates.push_back(CreateAggregate(key_indexes));
+  return MakeRelation(UnionRelation{}, std::move(aggregates), location_);
+}
+
+RelationPtr GroupingBinder::CreateAggregate(const std::vector<int>& key_indexes) const {
+  AggregateRelation operation;
+  for (const int index : key_indexes) operation.keys.push_back(keys_.expressions()[index]);
+  for (const Term& term : terms_) {
+    if (const auto* aggregate = std::get_if<AggregateTerm>(&term)) operation.terms.push_back(*aggregate);
+  }
+  if (legacy_window_) {
+    operation.legacy_window = legacy_window_->window;
+    operation.legacy_time = legacy_window_->time;
+  }
+  const RelationPtr aggregate = MakeRelation(std::move(operation), {input_}, location_);
+
+  const auto has_key = [&](int index) { return std::ranges::binary_search(key_indexes, index); };
+  ProjectRelation project;
+  int next_column = 0;
+  for (int i = 0; i < keys_.size(); ++i) {
+    project.expressions.push_back(has_key(i) ? aggregate->MakeReference(next_column++)
+                                             : MakeLiteral({}, keys_.expressions()[i]->type));
+  }
+  for (const Term& term : terms_) {
+    if (const auto* window_column = std::get_if<WindowColumn>(&term)) {
+      project.expressions.push_back(aggregate->MakeReference(aggregate->column_count() - 3 + window_column->index));
+    } else if (const auto* mask = std::get_if<GroupingMask>(&term)) {
+      int64_t bits = 0;
+      for (const int index : mask->key_indexes) bits = bits * 2 + (has_key(index) ? 0 : 1);
+      project.expressions.push_back(MakeLiteral({bits}, {TypeKind::kBigInt}));
+    } else {
+      project.expressions.push_back(aggregate->MakeReference(next_column++));
+    }
+  }
+  for (const ExpressionPtr& output : project.expressions) {
+    project.names.push_back(IsColumn(*output) ? aggregate->columns[output->column_index].name : "$constant");
+  }
+  return MakeRelation(std::move(project), {aggregate}, location_);
+}
+
+ExpressionPtr GroupingBinder::RewriteExpression(const ExpressionPtr& expression, int first_foreign_column,
+                                                SqlLocation location) const {
+  if (IsLiteral(*expression)) return expression;
+  if (const int index = keys_.Find(*expression); index >= 0) return MakeColumnReference(index, expression->type);
+  if (IsColumn(*expression)) {
+    const int column = expression->column_index;
+    if (column >= first_foreign_column) return expression;
+    if (column >= input_->column_count()) return ShiftColumns(expression, keys_.size() - input_->column_count());
+    throw PlanError(location, "the column '{}' must be in GROUP BY or inside an aggregate",
+                    input_->columns[column].name);
+  }
+  Expression call = *expression;
+  for (ExpressionPtr& argument : call.arguments) argument = RewriteExpression(argument, first_foreign_column, location);
+  return std::make_shared<Expression>(std::move(call));
+}
+
+}  // namespace lockstep

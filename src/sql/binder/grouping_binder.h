@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sql/binder/window_binder.h"
+
+namespace lockstep {
+
+// Binds the GROUP BY clause and the aggregates of one SELECT. Methods throw PlanError.
+//
+// The clauses above the aggregate are first bound over the input row, where BindTerm gives each aggregate an additional
+// column. RewriteExpression then maps them to the output of CreateRelation: the keys, followed by those columns.
+class GroupingBinder {
+ public:
+  // `scope` names the columns of `input`, and must outlive the binder.
+  GroupingBinder(const SelectClause& select, RelationPtr input, const Scope& scope, const TimeZone& time_zone);
+
+  // Binds an aggregate, GROUPING or an auxiliary function such as TUMBLE_END. Returns nullptr for anything else.
+  ExpressionPtr BindTerm(const SyntaxExpression& syntax);
+
+  // Whether the SELECT aggregates. Known once all its clauses are bound.
+  bool IsAggregating() const { return !key_sets_.empty() || !terms_.empty(); }
+
+  RelationPtr CreateRelation() const;
+
+  // Keeps the columns from `first_foreign_column` on, which belong to the caller.
+  ExpressionPtr RewriteExpression(const ExpressionPtr& expression, int first_foreign_column,
+                                  SqlLocation location) const;
+
+ private:
+  struct WindowColumn {
+    int index = 0;
+  };
+  struct GroupingMask {
+    std::vector<int> key_indexes;
+  };
+  using Term = std::variant<AggregateTerm, WindowColumn, GroupingMask>;
+
+  bool MatchesLegacyWindow(const LegacyWindow& other) const;
+  ExpressionPtr AddTerm(Term term, const std::string& identity, DataType type);
+  ExpressionPtr BindGroupingCall(const SyntaxExpression& call);
+  RelationPtr CreateAggregate(const std::vector<int>& key_indexes) const;
+
+  RelationPtr input_;
+  ExpressionBinder binder_;
+  SqlLocation location_;
+  ExpressionSet keys_;
+  std::vector<std::vector<int>> key_sets_;  // Sorted indexes into keys_.
+  std::optional<LegacyWindow> legacy_window_;
+  std::vector<Term> terms_;
+  std::map<std::string, int> term_indexes_;
+};
+
+}  // namespace lockstep

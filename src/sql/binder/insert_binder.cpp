@@ -1,0 +1,78 @@
+#include "sql/binder/insert_binder.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/nearest_name.h"
+#include "sql/binder/expression_binder.h"
+
+namespace lockstep {
+namespace {
+
+// Returns the query column that fills each of `targets`, or -1.
+std::vector<int> MatchColumnList(const std::vector<const ColumnSyntax*>& targets,
+                                 const std::vector<SyntaxName>& column_names) {
+  std::vector<int> sources(targets.size(), -1);
+  if (column_names.empty()) std::iota(sources.begin(), sources.end(), 0);
+  std::vector<std::string> target_names;
+  target_names.reserve(targets.size());
+  for (const ColumnSyntax* target : targets) target_names.push_back(target->name.text);
+  for (size_t i = 0; i < column_names.size(); ++i) {
+    const SyntaxName& name = column_names[i];
+    const size_t index = std::ranges::find(target_names, name.text) - target_names.begin();
+    if (index == targets.size()) {
+      throw PlanError(name.location, "the sink has no writable column '{}'{}", name.text,
+                      SuggestNearestName(name.text, target_names));
+    }
+    if (sources[index] >= 0) throw PlanError(name.location, "the list names the column '{}' twice", name.text);
+    sources[index] = static_cast<int>(i);
+  }
+  return sources;
+}
+
+ExpressionPtr ConvertColumn(const Relation& query, int column, const ColumnSyntax& target, const TimeZone& time_zone) {
+  const DataType& type = target.type.type;
+  if (column < 0) {
+    if (target.type.is_not_null) throw PlanError("the column list omits '{}', which is NOT NULL", target.name.text);
+    return MakeLiteral({}, type);
+  }
+  const RelationColumn& source = query.columns[column];
+  if (source.type != type && !CanCastImplicitly(source.type, type)) {
+    throw PlanError("column {} of the query, '{}', is {}, but the sink's column '{}' is {}; add a CAST", column + 1,
+                    source.name, source.type.ToString(), target.name.text, type.ToString());
+  }
+  return FitDeclaredLength(MakeCast(query.MakeReference(column), type, time_zone), target.type, source.max_length);
+}
+
+}  // namespace
+
+std::vector<const ColumnSyntax*> CollectWritableColumns(const BoundTable& sink) {
+  std::vector<const ColumnSyntax*> columns;
+  for (const ColumnSyntax& column : sink.statement.columns) {
+    if (column.kind != ColumnSyntax::Kind::kComputed && !column.is_virtual) columns.push_back(&column);
+  }
+  return columns;
+}
+
+RelationPtr BindSinkColumns(RelationPtr query, const BoundTable& sink, const std::vector<SyntaxName>& column_names,
+                            SqlLocation location) {
+  const std::vector<const ColumnSyntax*> targets = CollectWritableColumns(sink);
+  const size_t expected_count = column_names.empty() ? targets.size() : column_names.size();
+  if (query->columns.size() != expected_count) {
+    throw PlanError(location, "the query has {} columns, but the INSERT into '{}' needs {}", query->columns.size(),
+                    sink.definition->name, expected_count);
+  }
+  const std::vector<int> sources = MatchColumnList(targets, column_names);
+  ProjectRelation project;
+  for (const ColumnSyntax::Kind kind : {ColumnSyntax::Kind::kPhysical, ColumnSyntax::Kind::kMetadata}) {
+    for (size_t i = 0; i < targets.size(); ++i) {
+      if (targets[i]->kind != kind) continue;
+      project.expressions.push_back(AttachLocation(
+          location, [&] { return ConvertColumn(*query, sources[i], *targets[i], sink.definition->time_zone); }));
+      project.names.push_back(targets[i]->name.text);
+    }
+  }
+  return MakeRelation(std::move(project), {std::move(query)}, location);
+}
+
+}  // namespace lockstep

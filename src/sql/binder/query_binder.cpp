@@ -1,0 +1,220 @@
+#include "sql/binder/query_binder.h"
+
+#include <algorithm>
+
+#include "sql/binder/select_binder.h"
+#include "sql/binder/window_binder.h"
+
+namespace lockstep {
+namespace {
+
+RelationPtr RenameColumns(RelationPtr input, const std::vector<SyntaxName>& names) {
+  if (names.empty()) return input;
+  if (names.size() != input->columns.size()) {
+    throw PlanError(names[0].location, "the list has {} column names, but the query has {} columns", names.size(),
+                    input->columns.size());
+  }
+  ProjectRelation project = MakeIdentityProjection(*input);
+  std::ranges::transform(names, project.names.begin(), &SyntaxName::text);
+  return MakeRelation(std::move(project), {std::move(input)}, names[0].location);
+}
+
+void CollectConjuncts(const SyntaxExpressionPtr& condition, SyntaxExpressions& conjuncts) {
+  if (condition->function_name != "AND") return conjuncts.push_back(condition);
+  for (const SyntaxExpressionPtr& argument : condition->arguments) CollectConjuncts(argument, conjuncts);
+}
+
+std::vector<SyntaxName> FindCommonColumns(const Scope& left, const Scope& right, SqlLocation location) {
+  std::vector<SyntaxName> names;
+  for (const ScopeColumn& column : left.columns) {
+    const SyntaxName name{column.name, location};
+    if (!column.needs_table_name && right.Find({&name, 1}).column != nullptr) names.push_back(name);
+  }
+  return names;
+}
+
+// Adds the equality for one column of USING to `join`, hides both columns, and returns the column that replaces them.
+ScopeColumn MergeUsingColumn(const SyntaxName& name, Scope& left, Scope& right, JoinRelation& join,
+                             const TimeZone& time_zone) {
+  Expressions sides;
+  for (Scope* scope : {&left, &right}) {
+    ScopeColumn& column = scope->columns[scope->Resolve({&name, 1}).column - scope->columns.data()];
+    column.needs_table_name = true;
+    sides.push_back(column.expression);
+  }
+  return AttachLocation(name.location, [&] {
+    join.conjuncts.push_back(MakeCall("=", sides, time_zone));
+    const DataType type = FindCommonType(sides[0]->type, sides[1]->type);
+    const ExpressionPtr value = join.type == JoinType::kFull ? MakeCall("COALESCE", sides, time_zone)
+                                                             : sides[join.type == JoinType::kRight ? 1 : 0];
+    return ScopeColumn{"", name.text, MakeCast(value, type, time_zone)};
+  });
+}
+
+}  // namespace
+
+RelationPtr QueryBinder::BindQuery(const SyntaxQuery& query) {
+  const size_t outer_with_count = with_relations_.size();
+  for (const NamedQuery& element : query.with_queries) {
+    RelationPtr relation = BindNamedQuery(element);
+    with_relations_.emplace_back(element.name.text, std::move(relation));
+  }
+  RelationPtr result;
+  if (const auto* select = std::get_if<SelectClause>(&query.body)) {
+    const BoundFrom from = BindFrom(*select->from);
+    result =
+        BindSelectOutput(*select, BindWhere(select->where, from), from.scope, catalog_.time_zone(), query.location);
+    catalog_.ChargeSize(result->size - from.relation->size, query.location);
+  } else {
+    result = BindUnion(std::get<std::vector<SyntaxQueryPtr>>(query.body), query.location);
+  }
+  with_relations_.resize(outer_with_count);
+  return result;
+}
+
+RelationPtr QueryBinder::BindNamedQuery(const NamedQuery& query) {
+  return RenameColumns(BindQuery(*query.query), query.column_names);
+}
+
+RelationPtr QueryBinder::BindUnion(const std::vector<SyntaxQueryPtr>& inputs, SqlLocation location) {
+  std::vector<RelationPtr> relations;
+  std::vector<DataType> types;
+  for (const SyntaxQueryPtr& input : inputs) {
+    const RelationColumns& columns = relations.emplace_back(BindQuery(*input))->columns;
+    if (relations.size() == 1) std::ranges::transform(columns, std::back_inserter(types), &RelationColumn::type);
+    if (columns.size() != types.size()) {
+      throw PlanError(input->location, "this input of UNION ALL has {} columns, but the first has {}", columns.size(),
+                      types.size());
+    }
+    for (size_t i = 0; i < types.size(); ++i) {
+      if (types[i] == columns[i].type) continue;
+      types[i] = AttachLocation(input->location, [&] { return FindCommonType(types[i], columns[i].type); });
+    }
+  }
+  if (relations.size() == 1) return relations[0];
+  for (RelationPtr& relation : relations) {
+    ProjectRelation project = MakeIdentityProjection(*relation);
+    for (size_t i = 0; i < types.size(); ++i) {
+      project.expressions[i] = MakeCast(project.expressions[i], types[i], catalog_.time_zone());
+    }
+    relation = MakeRelation(std::move(project), {relation}, relation->location);
+  }
+  return MakeRelation(UnionRelation{}, std::move(relations), location);
+}
+
+QueryBinder::BoundFrom QueryBinder::BindFrom(const SyntaxTable& table) {
+  RelationPtr relation;
+  std::string name = table.alias;
+  if (const auto* named = std::get_if<NamedTable>(&table.source)) {
+    relation = BindNamedTable(*named);
+    if (name.empty()) name = named->name.text;
+  } else if (const auto* query = std::get_if<SyntaxQueryPtr>(&table.source)) {
+    relation = BindQuery(**query);
+  } else if (const auto* function = std::get_if<WindowTableFunction>(&table.source)) {
+    relation = BindWindowFunction(*function, BindFrom(*function->input).relation, catalog_.time_zone(), table.location);
+  } else {
+    if (!name.empty()) throw PlanError(table.location, "a join cannot have an alias; put it in a subquery");
+    return BindJoin(std::get<JoinedTable>(table.source), table.location);
+  }
+  relation = RenameColumns(std::move(relation), table.column_aliases);
+  catalog_.ChargeSize(relation->column_count(), table.location);
+  return {relation, MakeScope(*relation, name)};
+}
+
+RelationPtr QueryBinder::BindNamedTable(const NamedTable& table) {
+  for (auto entry = with_relations_.rbegin(); entry != with_relations_.rend(); ++entry) {
+    if (entry->first != table.name.text) continue;
+    if (!table.hinted_options.empty()) throw PlanError(table.name.location, "only a table can have an OPTIONS hint");
+    return entry->second;
+  }
+  return catalog_.GetRelation(table);
+}
+
+QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocation location) {
+  BoundFrom left = BindFrom(*join.left);
+  BoundFrom right = BindFrom(*join.right);
+  right.scope = ShiftScope(std::move(right.scope), left.relation->column_count());
+  const std::string& right_name = right.scope.columns.back().table_name;
+  if (!right_name.empty() && left.scope.HasTable(right_name)) {
+    throw PlanError(join.right->location, "two tables are named '{}'; give one an alias", right_name);
+  }
+
+  JoinRelation operation{.type = join.type};
+  Scope scope;
+  for (const SyntaxName& name :
+       join.is_natural ? FindCommonColumns(left.scope, right.scope, location) : join.using_columns) {
+    scope.columns.push_back(MergeUsingColumn(name, left.scope, right.scope, operation, catalog_.time_zone()));
+  }
+  std::ranges::move(left.scope.columns, std::back_inserter(scope.columns));
+  std::ranges::move(right.scope.columns, std::back_inserter(scope.columns));
+  if (join.condition) {
+    operation.conjuncts =
+        SplitOperands(ExpressionBinder(scope, catalog_.time_zone()).BindCondition(*join.condition), "AND");
+  }
+  return {MakeRelation(std::move(operation), {left.relation, right.relation}, location), std::move(scope)};
+}
+
+RelationPtr QueryBinder::BindWhere(const SyntaxExpressionPtr& where, const BoundFrom& from) {
+  if (!where) return from.relation;
+  SyntaxExpressions conjuncts;
+  CollectConjuncts(where, conjuncts);
+  const ExpressionBinder binder(from.scope, catalog_.time_zone());
+  Expressions conditions;
+  std::vector<std::pair<const SyntaxExpression*, bool>> subquery_tests;
+  for (const SyntaxExpressionPtr& conjunct : conjuncts) {
+    const SyntaxExpression* test = conjunct.get();
+    bool is_negated = false;
+    for (; test->function_name == "NOT" && test->arguments.size() == 1; is_negated = !is_negated)
+      test = test->arguments[0].get();
+    if (test->kind == SyntaxExpression::Kind::kSubquery) {
+      subquery_tests.emplace_back(test, is_negated);
+    } else {
+      conditions.push_back(binder.BindCondition(*conjunct));
+    }
+  }
+  RelationPtr relation = MakeFilter(from.relation, std::move(conditions), where->location);
+  for (const auto& [test, is_negated] : subquery_tests)
+    relation = BindSemiJoin(*test, is_negated, relation, from.scope);
+  return relation;
+}
+
+// Only the WHERE clause and the select list of a plain SELECT can refer to the outer query: they become the condition.
+RelationPtr QueryBinder::BindSemiJoin(const SyntaxExpression& test, bool is_negated, const RelationPtr& left,
+                                      const Scope& scope) {
+  const TimeZone& time_zone = catalog_.time_zone();
+  JoinRelation join{.type = is_negated ? JoinType::kAnti : JoinType::kSemi};
+  RelationPtr right;
+  Expressions right_values;
+  const auto* select = std::get_if<SelectClause>(&test.subquery->body);
+  if (select != nullptr && !CombinesRows(*select)) {
+    BoundFrom from = BindFrom(*select->from);
+    right = from.relation;
+    Scope inner = ShiftScope(std::move(from.scope), left->column_count());
+    inner.outer = &scope;
+    if (select->where)
+      join.conjuncts = SplitOperands(ExpressionBinder(inner, time_zone).BindCondition(*select->where), "AND");
+    right_values = BindPlainSelectList(*select, inner, time_zone);
+  } else {
+    right = BindQuery(*test.subquery);
+    for (int i = 0; i < right->column_count(); ++i) {
+      right_values.push_back(ShiftColumns(right->MakeReference(i), left->column_count()));
+    }
+  }
+
+  const Expressions left_values = ExpressionBinder(scope, time_zone).BindAll(test.arguments);
+  if (!left_values.empty() && left_values.size() != right_values.size()) {
+    throw PlanError(test.location, "IN compares {} values with a subquery of {} columns", left_values.size(),
+                    right_values.size());
+  }
+  const RelationColumns columns = MakeRelation(JoinRelation{}, {left, right}, test.location)->columns;
+  for (size_t i = 0; i < left_values.size(); ++i) {
+    const ExpressionPtr equality =
+        AttachLocation(test.location, [&] { return MakeCall("=", {left_values[i], right_values[i]}, time_zone); });
+    // NOT IN also rejects a row whose comparison is NULL.
+    join.conjuncts.push_back(is_negated && !IsNotNull(*equality, columns) ? MakeCall("IS NOT FALSE", {equality})
+                                                                          : equality);
+  }
+  return MakeRelation(std::move(join), {left, right}, test.location);
+}
+
+}  // namespace lockstep

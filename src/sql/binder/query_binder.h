@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sql/binder/catalog.h"
+#include "sql/binder/scope.h"
+
+namespace lockstep {
+
+// Converts the queries of one statement to relations. `catalog` must outlive it. Methods throw PlanError.
+class QueryBinder {
+ public:
+  explicit QueryBinder(Catalog& catalog) : catalog_(catalog) {}
+
+  RelationPtr BindQuery(const SyntaxQuery& query);
+  RelationPtr BindNamedQuery(const NamedQuery& query);
+
+ private:
+  struct BoundFrom {
+    RelationPtr relation;
+    Scope scope;
+  };
+
+  RelationPtr BindUnion(const std::vector<SyntaxQueryPtr>& inputs, SqlLocation location);
+  BoundFrom BindFrom(const SyntaxTable& table);
+  RelationPtr BindNamedTable(const NamedTable& table);
+  BoundFrom BindJoin(const JoinedTable& join, SqlLocation location);
+  RelationPtr BindWhere(const SyntaxExpressionPtr& where, const BoundFrom& from);
+  RelationPtr BindSemiJoin(const SyntaxExpression& test, bool is_negated, const RelationPtr& left, const Scope& scope);
+
+  Catalog& catalog_;
+  std::vector<std::pair<std::string, RelationPtr>> with_relations_;  // Innermost last.
+};
+
+}  // namespace lockstep

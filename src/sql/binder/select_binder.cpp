@@ -1,0 +1,183 @@
+#include "sql/binder/select_binder.h"
+
+#include <algorithm>
+
+#include "sql/binder/aggregate_binder.h"
+#include "sql/binder/grouping_binder.h"
+#include "sql/plan_limits.h"
+
+namespace lockstep {
+namespace {
+
+// Stands for ROW_NUMBER until the width of its input is known.
+constexpr int kRankColumn = 1 << 30;
+
+struct OutputColumn {
+  ExpressionPtr expression;
+  std::string name;
+  SqlLocation location;
+};
+
+void ExpandStar(const SyntaxExpression& star, const Scope& scope, const ExpressionBinder& binder,
+                std::vector<OutputColumn>& outputs) {
+  if (star.names.empty() || (star.names.size() == 1 && scope.HasTable(star.names[0].text))) {
+    for (const ScopeColumn& column : scope.columns) {
+      if (star.names.empty() ? !column.needs_table_name : column.table_name == star.names[0].text) {
+        outputs.push_back({column.expression, column.name, star.location});
+      }
+    }
+    return;
+  }
+  const ExpressionPtr row =
+      binder.Bind({.kind = SyntaxExpression::Kind::kName, .location = star.location, .names = star.names});
+  if (row->type.kind != TypeKind::kRow)
+    throw PlanError(star.location, ".* needs a table or a ROW, not {}", row->type.ToString());
+  for (const Field& field : row->type.fields) {
+    outputs.push_back(
+        {MakeCall("FIELD", {row, MakeLiteral({field.name}, {TypeKind::kString})}), field.name, star.location});
+  }
+}
+
+std::vector<OutputColumn> BindSelectList(const SelectClause& select, const Scope& scope,
+                                         const ExpressionBinder& binder) {
+  std::vector<OutputColumn> outputs;
+  for (const auto& [syntax, alias] : select.items) {
+    if (syntax->kind == SyntaxExpression::Kind::kStar && alias.empty()) {
+      ExpandStar(*syntax, scope, binder, outputs);
+    } else {
+      const std::string default_name =
+          syntax->names.empty() ? fmt::format("EXPR${}", outputs.size()) : syntax->names.back().text;
+      outputs.push_back({binder.Bind(*syntax), alias.empty() ? default_name : alias, syntax->location});
+    }
+    if (outputs.size() > kMaxColumnCount) {
+      throw PlanError(syntax->location, "the select list exceeds the limit of {} columns", kMaxColumnCount);
+    }
+  }
+  return outputs;
+}
+
+bool HasAggregateOrRank(const SyntaxExpressionPtr& syntax) {
+  return IsAggregateCall(*syntax) || syntax->over || std::ranges::any_of(syntax->arguments, HasAggregateOrRank);
+}
+
+class SelectBinder {
+ public:
+  SelectBinder(const SelectClause& select, RelationPtr input, const Scope& scope, const TimeZone& time_zone)
+      : select_(select),
+        scope_(scope),
+        relation_(std::move(input)),
+        grouping_(select, relation_, scope, time_zone),
+        group_binder_(scope, time_zone, [this](const SyntaxExpression& syntax) { return grouping_.BindTerm(syntax); }),
+        output_binder_(scope, time_zone, [this](const SyntaxExpression& syntax) { return BindOutputTerm(syntax); }) {}
+
+  RelationPtr Bind(SqlLocation location) {
+    outputs_ = BindSelectList(select_, scope_, output_binder_);
+    const ExpressionPtr having = select_.having ? group_binder_.BindCondition(*select_.having) : nullptr;
+    const ExpressionPtr qualify = select_.qualify ? output_binder_.BindCondition(*select_.qualify) : nullptr;
+
+    if (grouping_.IsAggregating()) relation_ = grouping_.CreateRelation();
+    if (having) ApplyFilter(having, select_.having->location);
+    if (rank_) ApplyRank();
+    if (qualify) ApplyFilter(qualify, select_.qualify->location);
+
+    ProjectRelation project;
+    for (const OutputColumn& output : outputs_) {
+      project.expressions.push_back(Rewrite(output.expression, output.location));
+      project.names.push_back(output.name);
+    }
+    return select_.is_distinct ? ApplyDistinct(std::move(project), location)
+                               : MakeRelation(std::move(project), {relation_}, location);
+  }
+
+ private:
+  ExpressionPtr BindOutputTerm(const SyntaxExpression& syntax) {
+    if (syntax.over) return BindRank(syntax);
+    // Only QUALIFY, which is bound after the select list, can use its aliases.
+    if (syntax.kind == SyntaxExpression::Kind::kName && syntax.names.size() == 1 && !outputs_.empty() &&
+        scope_.Find(syntax.names).column == nullptr) {
+      const auto output = std::ranges::find(outputs_, syntax.names[0].text, &OutputColumn::name);
+      if (output != outputs_.end()) return output->expression;
+    }
+    return grouping_.BindTerm(syntax);
+  }
+
+  ExpressionPtr BindRank(const SyntaxExpression& call) {
+    if (!call.arguments.empty() || call.filter)
+      throw PlanError(call.location, "ROW_NUMBER takes no argument and no FILTER");
+    if (call.over->sort_keys.empty()) throw PlanError(call.location, "ROW_NUMBER needs ORDER BY");
+    RankRelation rank{.keys = group_binder_.BindAll(call.over->partition_keys)};
+    std::string identity;
+    for (const ExpressionPtr& key : rank.keys) identity += ToString(*key) + ",";
+    for (const SyntaxSortKey& key : call.over->sort_keys) {
+      rank.order.push_back({group_binder_.Bind(*key.expression), key.is_descending, key.has_nulls_first});
+      identity +=
+          fmt::format("{} {} {},", ToString(*rank.order.back().expression), key.is_descending, key.has_nulls_first);
+    }
+    if (rank_ && identity != rank_identity_) {
+      throw PlanError(call.location, "a SELECT can have only one ROW_NUMBER; move the other into a subquery");
+    }
+    rank_ = std::move(rank);
+    rank_identity_ = std::move(identity);
+    rank_location_ = call.location;
+    return MakeColumnReference(kRankColumn, {TypeKind::kBigInt});
+  }
+
+  // Maps a bound expression to the columns of relation_, whose last column is the rank once there is one.
+  ExpressionPtr Rewrite(ExpressionPtr expression, SqlLocation location) const {
+    if (grouping_.IsAggregating()) expression = grouping_.RewriteExpression(expression, kRankColumn, location);
+    if (!rank_) return expression;
+    return RenumberColumns(expression,
+                           [&](int column) { return column == kRankColumn ? relation_->column_count() - 1 : column; });
+  }
+
+  void ApplyFilter(const ExpressionPtr& condition, SqlLocation location) {
+    relation_ = MakeFilter(relation_, SplitOperands(Rewrite(condition, location), "AND"), location);
+  }
+
+  void ApplyRank() {
+    RelationOperation operation = *rank_;
+    for (ExpressionPtr* expression : CollectExpressions(operation)) *expression = Rewrite(*expression, rank_location_);
+    relation_ = MakeRelation(std::move(operation), {relation_}, rank_location_);
+  }
+
+  RelationPtr ApplyDistinct(ProjectRelation project, SqlLocation location) const {
+    ExpressionSet keys;
+    for (ExpressionPtr& output : project.expressions)
+      output = MakeColumnReference(keys.FindOrAdd(output), output->type);
+    const RelationPtr aggregate = MakeRelation(AggregateRelation{.keys = keys.expressions()}, {relation_}, location);
+    return MakeRelation(std::move(project), {aggregate}, location);
+  }
+
+  const SelectClause& select_;
+  const Scope& scope_;
+  RelationPtr relation_;
+  GroupingBinder grouping_;
+  ExpressionBinder group_binder_;   // Allows aggregates.
+  ExpressionBinder output_binder_;  // Also allows ROW_NUMBER.
+  std::vector<OutputColumn> outputs_;
+  std::optional<RankRelation> rank_;
+  std::string rank_identity_;
+  SqlLocation rank_location_;
+};
+
+}  // namespace
+
+Expressions BindPlainSelectList(const SelectClause& select, const Scope& scope, const TimeZone& time_zone) {
+  Expressions expressions;
+  for (const OutputColumn& output : BindSelectList(select, scope, ExpressionBinder(scope, time_zone))) {
+    expressions.push_back(output.expression);
+  }
+  return expressions;
+}
+
+bool CombinesRows(const SelectClause& select) {
+  return !select.grouping_sets.empty() || select.having || select.qualify ||
+         std::ranges::any_of(select.items, HasAggregateOrRank, &SelectItem::expression);
+}
+
+RelationPtr BindSelectOutput(const SelectClause& select, RelationPtr input, const Scope& scope,
+                             const TimeZone& time_zone, SqlLocation location) {
+  return SelectBinder(select, std::move(input), scope, time_zone).Bind(location);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,97 @@
+#include "sql/compile_job.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "sql/binder/insert_binder.h"
+#include "sql/binder/query_binder.h"
+#include "sql/parser/parser.h"
+#include "sql/planner/calc.h"
+#include "sql/planner/rewrites.h"
+#include "sql/settings.h"
+
+namespace lockstep {
+namespace {
+
+// Makes the query drop a row that has NULL in a NOT NULL column of `sink`, or fail on it.
+LogicalNodePtr EnforceNotNull(const LogicalNodePtr& root, const BoundTable& sink, bool drops_rows) {
+  Expressions outputs = MakeReferences(*root);
+  Expressions conditions;
+  std::vector<std::string> names;
+  for (const Field& field : root->schema) names.push_back(field.name);
+  for (const ColumnSyntax* column : CollectWritableColumns(sink)) {
+    if (!column->type.is_not_null) continue;
+    ExpressionPtr& output = outputs.at(std::ranges::find(names, column->name.text) - names.begin());
+    if (drops_rows) {
+      conditions.push_back(MakeCall("IS NOT NULL", {output}));
+    } else {
+      const std::string name = fmt::format("{}.{}", sink.definition->name, column->name.text);
+      output = MakeCall("$ENFORCE_NOT_NULL", {output, MakeLiteral({name}, {TypeKind::kString})});
+    }
+  }
+  return MakeCalc(root, CombineOperands(conditions, "AND"), outputs, names, root->location);
+}
+
+class JobCompiler {
+ public:
+  explicit JobCompiler(OptionMap settings) : settings_(std::move(settings)), catalog_(LoadJobTimeZone(settings_)) {}
+
+  void operator()(CreateTableStatement statement) {
+    const RelationPtr query = statement.query ? QueryBinder(catalog_).BindQuery(*statement.query) : nullptr;
+    for (const RelationColumn& column : query ? query->columns : RelationColumns{}) {
+      statement.columns.push_back({.name = {column.name, statement.name.location}, .type = {column.type}});
+    }
+    const SyntaxName name = statement.name;
+    if (catalog_.CreateTable(std::move(statement)) && query)
+      AddQuery(query, {.location = name.location, .sink = {name}});
+  }
+
+  void operator()(const CreateViewStatement& statement) {
+    catalog_.CreateView(statement.view.name, statement.mode, QueryBinder(catalog_).BindNamedQuery(statement.view));
+  }
+
+  void operator()(const DropStatement& statement) { catalog_.Drop(statement); }
+
+  void operator()(const InsertStatement& statement) {
+    AddQuery(QueryBinder(catalog_).BindQuery(*statement.query), statement);
+  }
+
+  void operator()(const SetStatement& /*statement*/) {}
+
+  LogicalPlan FinishPlan() {
+    if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement");
+    return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_)};
+  }
+
+ private:
+  void AddQuery(const RelationPtr& query, const InsertStatement& insert) {
+    const BoundTable& sink = catalog_.GetTable(insert.sink);
+    RelationPtr relation = PushFilters(BindSinkColumns(query, sink, insert.column_names, insert.location));
+    catalog_.ChargeSize(relation->size, insert.location);
+    std::vector<int> columns(relation->columns.size());
+    std::iota(columns.begin(), columns.end(), 0);
+    relation = ReduceAggregates(PruneColumns(relation, columns));
+
+    const LogicalNodePtr root = AttachLocation(insert.location, [&] {
+      return PushFieldAccess(
+          SelectStringOrder(EnforceNotNull(CreateOperators(*relation), sink, DropsNullViolations(settings_))));
+    });
+    ValidateStateRetention(settings_, *root);
+    queries_.push_back({sink.definition, root, insert.location});
+  }
+
+  OptionMap settings_;
+  Catalog catalog_;
+  std::vector<Query> queries_;
+};
+
+}  // namespace
+
+LogicalPlan CompileJob(std::string_view sql) {
+  const std::vector<Statement> statements = ParseJob(sql);
+  JobCompiler compiler(CollectSettings(statements));
+  for (const Statement& statement : statements) std::visit(compiler, statement);
+  return compiler.FinishPlan();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,246 @@
+#include <algorithm>
+
+#include "sql/parser/parser.h"
+#include "sql/plan_limits.h"
+
+namespace lockstep {
+namespace {
+
+using Kind = SyntaxExpression::Kind;
+
+// Returns the first of `patterns` that is next, after consuming it, or "".
+std::string AcceptAny(TokenCursor& cursor, std::initializer_list<std::string_view> patterns) {
+  for (const std::string_view pattern : patterns) {
+    if (cursor.Accept(pattern)) return std::string(pattern);
+  }
+  return "";
+}
+
+SyntaxExpressionPtr ParseCase(TokenCursor& cursor, SqlLocation location) {
+  const SyntaxExpressionPtr operand = cursor.IsAt("WHEN") ? nullptr : ParseExpression(cursor);
+  SyntaxExpressions arguments;
+  do {
+    cursor.Expect("WHEN");
+    SyntaxExpressions conditions =
+        operand ? cursor.ParseList(ParseExpression) : SyntaxExpressions{ParseExpression(cursor)};
+    for (SyntaxExpressionPtr& condition : conditions) {
+      if (operand) condition = MakeSyntaxCall(condition->location, "=", {operand, condition});
+    }
+    arguments.push_back(conditions.size() == 1 ? conditions[0] : MakeSyntaxCall(location, "OR", conditions));
+    cursor.Expect("THEN");
+    arguments.push_back(ParseExpression(cursor));
+  } while (cursor.IsAt("WHEN"));
+  arguments.push_back(cursor.Accept("ELSE") ? ParseExpression(cursor) : MakeSyntaxLiteral(location, {}, {}));
+  cursor.Expect("END");
+  return MakeSyntaxCall(location, "CASE", std::move(arguments));
+}
+
+SyntaxExpressionPtr ParseNameOrStar(TokenCursor& cursor) {
+  SyntaxExpression name{.kind = Kind::kName, .location = cursor.location()};
+  do {
+    if (cursor.Accept("*")) {
+      name.kind = Kind::kStar;
+      break;
+    }
+    name.names.push_back(cursor.ExpectName("an expression"));
+  } while (cursor.Accept("."));
+  return MakeSyntaxExpression(std::move(name));
+}
+
+SyntaxExpressionPtr ParsePrimary(TokenCursor& cursor) {
+  const SqlLocation location = cursor.location();
+  if (cursor.Accept("CASE")) return ParseCase(cursor, location);
+  if (cursor.Accept("EXISTS")) {
+    return MakeSyntaxExpression(
+        {.kind = Kind::kSubquery, .location = location, .subquery = ParseParenthesizedQuery(cursor)});
+  }
+  if (cursor.IsAt("(")) {
+    if (IsAtQuery(cursor, 1)) {
+      throw PlanError(location, "a scalar subquery is not supported, because its result updates; use a window join");
+    }
+    SyntaxExpressions elements = cursor.ParseParenthesizedList(ParseExpression);
+    return elements.size() == 1 ? elements[0] : MakeSyntaxCall(location, "ROW", std::move(elements));
+  }
+  if (cursor.IsAt("ARRAY [") || cursor.IsAt("MAP [")) {
+    const std::string& function_name = cursor.TakeToken().text;
+    cursor.TakeToken();
+    SyntaxExpressions elements = cursor.ParseList(ParseExpression);
+    cursor.Expect("]");
+    return MakeSyntaxCall(location, function_name, std::move(elements));
+  }
+  if (cursor.IsAt("(", 1) && (cursor.IsAtName() || cursor.IsAt("LEFT") || cursor.IsAt("RIGHT"))) {
+    return ParseFunctionCall(cursor);
+  }
+  const std::string clock =
+      AcceptAny(cursor, {"CURRENT_TIMESTAMP", "CURRENT_DATE", "CURRENT_TIME", "LOCALTIMESTAMP", "LOCALTIME"});
+  return clock.empty() ? ParseNameOrStar(cursor) : MakeSyntaxCall(location, clock, {});
+}
+
+SyntaxExpressionPtr ParseUnary(TokenCursor& cursor) {
+  const SqlLocation location = cursor.location();
+  if (SyntaxExpressionPtr literal = AcceptLiteral(cursor)) return literal;
+  if (const std::string sign = AcceptAny(cursor, {"+", "-"}); !sign.empty()) {
+    const TokenCursor::NestingGuard guard(cursor);
+    return sign == "+" ? ParseUnary(cursor) : MakeSyntaxCall(location, "NEGATE", {ParseUnary(cursor)});
+  }
+  SyntaxExpressionPtr result = ParsePrimary(cursor);
+  while (result->kind != Kind::kStar) {
+    const SqlLocation suffix_location = cursor.location();
+    if (cursor.Accept("[")) {
+      result = MakeSyntaxCall(suffix_location, "ITEM", {result, ParseExpression(cursor)});
+      cursor.Expect("]");
+    } else if (cursor.Accept(".")) {
+      const SyntaxName field = cursor.ExpectName("a field name");
+      result = MakeSyntaxCall(field.location, "FIELD",
+                              {result, MakeSyntaxLiteral(field.location, {field.text}, {TypeKind::kString})});
+    } else {
+      break;
+    }
+  }
+  return result;
+}
+
+template <typename Parse>
+SyntaxExpressionPtr ParseBinary(TokenCursor& cursor, std::initializer_list<std::string_view> operators,
+                                const Parse& parse_operand) {
+  SyntaxExpressionPtr result = parse_operand(cursor);
+  while (true) {
+    const SqlLocation location = cursor.location();
+    std::string name = AcceptAny(cursor, operators);
+    if (name.empty()) return result;
+    result = MakeSyntaxCall(location, std::move(name), {result, parse_operand(cursor)});
+  }
+}
+
+SyntaxExpressionPtr ParseProduct(TokenCursor& cursor) { return ParseBinary(cursor, {"*", "/", "%", "||"}, ParseUnary); }
+
+SyntaxExpressionPtr ParseBetween(TokenCursor& cursor, SqlLocation location, const SyntaxExpressionPtr& operand) {
+  const bool is_symmetric = AcceptAny(cursor, {"SYMMETRIC", "ASYMMETRIC"}) == "SYMMETRIC";
+  const SyntaxExpressionPtr first = ParseArithmetic(cursor);
+  cursor.Expect("AND");
+  const SyntaxExpressionPtr second = ParseArithmetic(cursor);
+  const auto make_range = [&](const SyntaxExpressionPtr& lower, const SyntaxExpressionPtr& upper) {
+    return MakeSyntaxCall(
+        location, "AND",
+        {MakeSyntaxCall(location, ">=", {operand, lower}), MakeSyntaxCall(location, "<=", {operand, upper})});
+  };
+  if (!is_symmetric) return make_range(first, second);
+  return MakeSyntaxCall(location, "OR", {make_range(first, second), make_range(second, first)});
+}
+
+SyntaxExpressionPtr ParseIn(TokenCursor& cursor, SqlLocation location, const SyntaxExpressionPtr& operand) {
+  if (IsAtQuery(cursor, 1)) {
+    return MakeSyntaxExpression(
+        {.kind = Kind::kSubquery,
+         .location = location,
+         .arguments = operand->function_name == "ROW" ? operand->arguments : SyntaxExpressions{operand},
+         .subquery = ParseParenthesizedQuery(cursor)});
+  }
+  SyntaxExpressions arguments = cursor.ParseParenthesizedList(ParseExpression);
+  arguments.insert(arguments.begin(), operand);
+  return MakeSyntaxCall(location, "IN", std::move(arguments));
+}
+
+// Parses [NOT] BETWEEN, IN, LIKE or SIMILAR TO. Returns nullptr if none is next.
+SyntaxExpressionPtr AcceptMembershipTest(TokenCursor& cursor, const SyntaxExpressionPtr& operand) {
+  const SqlLocation location = cursor.location();
+  const bool is_negated = cursor.Accept("NOT");
+  const std::string name = AcceptAny(cursor, {"BETWEEN", "IN", "LIKE", "SIMILAR TO"});
+  if (name.empty() && is_negated) cursor.ThrowExpected("BETWEEN, IN, LIKE or SIMILAR TO");
+  if (name.empty()) return nullptr;
+  SyntaxExpressionPtr test;
+  if (name == "BETWEEN") {
+    test = ParseBetween(cursor, location, operand);
+  } else if (name == "IN") {
+    test = ParseIn(cursor, location, operand);
+  } else {
+    SyntaxExpressions arguments = {operand, ParseArithmetic(cursor)};
+    if (cursor.Accept("ESCAPE")) arguments.push_back(ParseArithmetic(cursor));
+    test = MakeSyntaxCall(location, name == "LIKE" ? "LIKE" : "SIMILAR", std::move(arguments));
+  }
+  return is_negated ? MakeSyntaxCall(location, "NOT", {test}) : test;
+}
+
+SyntaxExpressionPtr ParseMembershipTest(TokenCursor& cursor) {
+  SyntaxExpressionPtr result = ParseArithmetic(cursor);
+  while (SyntaxExpressionPtr test = AcceptMembershipTest(cursor, result)) result = std::move(test);
+  return result;
+}
+
+// Parses the test after IS.
+SyntaxExpressionPtr ParseIsTest(TokenCursor& cursor, SqlLocation location, const SyntaxExpressionPtr& operand) {
+  const std::string prefix = cursor.Accept("NOT") ? "IS NOT " : "IS ";
+  std::string test = AcceptAny(cursor, {"NULL", "UNKNOWN", "TRUE", "FALSE", "DISTINCT FROM", "JSON"});
+  if (test.empty()) cursor.ThrowExpected("NULL, TRUE, FALSE, UNKNOWN or DISTINCT FROM");
+  if (test == "DISTINCT FROM") return MakeSyntaxCall(location, prefix + test, {operand, ParseMembershipTest(cursor)});
+  return MakeSyntaxCall(location, prefix + (test == "UNKNOWN" ? "NULL" : test), {operand});
+}
+
+SyntaxExpressionPtr ParseComparison(TokenCursor& cursor) {
+  SyntaxExpressionPtr result = ParseMembershipTest(cursor);
+  while (true) {
+    const SqlLocation location = cursor.location();
+    const std::string name = AcceptAny(cursor, {"=", "<>", "!=", "<", "<=", ">", ">=", "IS"});
+    if (name.empty()) return result;
+    result = name == "IS" ? ParseIsTest(cursor, location, result)
+                          : MakeSyntaxCall(location, name == "!=" ? "<>" : name, {result, ParseMembershipTest(cursor)});
+  }
+}
+
+SyntaxExpressionPtr ParseNegation(TokenCursor& cursor) {
+  const SqlLocation location = cursor.location();
+  if (!cursor.Accept("NOT")) return ParseComparison(cursor);
+  const TokenCursor::NestingGuard guard(cursor);
+  return MakeSyntaxCall(location, "NOT", {ParseNegation(cursor)});
+}
+
+// A chain becomes one call, so that its length does not count as depth.
+template <typename Parse>
+SyntaxExpressionPtr ParseChain(TokenCursor& cursor, const std::string& name, const Parse& parse_operand) {
+  SyntaxExpressions operands = {parse_operand(cursor)};
+  const SqlLocation location = cursor.location();
+  while (cursor.Accept(name)) operands.push_back(parse_operand(cursor));
+  return operands.size() == 1 ? operands[0] : MakeSyntaxCall(location, name, std::move(operands));
+}
+
+SyntaxExpressionPtr ParseConjunction(TokenCursor& cursor) { return ParseChain(cursor, "AND", ParseNegation); }
+
+}  // namespace
+
+SyntaxExpressionPtr ParseArithmetic(TokenCursor& cursor) {
+  const TokenCursor::NestingGuard guard(cursor);
+  return ParseBinary(cursor, {"+", "-"}, ParseProduct);
+}
+
+SyntaxExpressionPtr ParseExpression(TokenCursor& cursor) {
+  const TokenCursor::NestingGuard guard(cursor);
+  return ParseChain(cursor, "OR", ParseConjunction);
+}
+
+SyntaxExpressionPtr MakeSyntaxExpression(SyntaxExpression expression) {
+  const auto add_child = [&](const SyntaxExpressionPtr& child) {
+    expression.depth = std::max(expression.depth, child->depth + 1);
+    expression.size += child->size;
+  };
+  std::ranges::for_each(expression.arguments, add_child);
+  if (expression.filter) add_child(expression.filter);
+  if (expression.over) {
+    std::ranges::for_each(expression.over->partition_keys, add_child);
+    std::ranges::for_each(expression.over->sort_keys, add_child, &SyntaxSortKey::expression);
+  }
+  CheckExpressionLimits(expression.size, expression.depth, expression.location);
+  return std::make_shared<SyntaxExpression>(std::move(expression));
+}
+
+SyntaxExpressionPtr MakeSyntaxCall(SqlLocation location, std::string function_name, SyntaxExpressions arguments) {
+  return MakeSyntaxExpression({.kind = Kind::kCall,
+                               .location = location,
+                               .function_name = std::move(function_name),
+                               .arguments = std::move(arguments)});
+}
+
+SyntaxExpressionPtr MakeSyntaxLiteral(SqlLocation location, Value value, DataType type) {
+  return MakeSyntaxExpression({.location = location, .literal = MakeLiteral(std::move(value), std::move(type))});
+}
+
+}  // namespace lockstep

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "sql/parser/syntax.h"
+#include "sql/parser/token_cursor.h"
+
+// A recursive-descent parser. Every function throws PlanError with the location of the offending token.
+namespace lockstep {
+
+// Returns the job's statements. The INSERT statements of a statement set appear individually.
+std::vector<Statement> ParseJob(std::string_view sql);
+
+// The productions that the parser's files share.
+
+CreateTableStatement ParseCreateTable(TokenCursor& cursor, SyntaxName name, CreateMode mode);
+OptionMap ParseOptions(TokenCursor& cursor);
+// Skips every hint but OPTIONS, whose options it returns.
+OptionMap ParseHints(TokenCursor& cursor);
+SyntaxName ParseTableName(TokenCursor& cursor);
+SyntaxName ParseColumnName(TokenCursor& cursor);
+
+// Whether a query starts at `offset`.
+bool IsAtQuery(const TokenCursor& cursor, size_t offset = 0);
+SyntaxQueryPtr ParseQuery(TokenCursor& cursor);
+SyntaxQueryPtr ParseParenthesizedQuery(TokenCursor& cursor);
+SyntaxTablePtr ParseFromClause(TokenCursor& cursor);
+
+SyntaxExpressionPtr ParseExpression(TokenCursor& cursor);
+// An expression without comparisons and logical operators.
+SyntaxExpressionPtr ParseArithmetic(TokenCursor& cursor);
+SyntaxExpressionPtr ParseFunctionCall(TokenCursor& cursor);
+SyntaxExpressionPtr MakeSyntaxExpression(SyntaxExpression expression);
+SyntaxExpressionPtr MakeSyntaxCall(SqlLocation location, std::string function_name, SyntaxExpressions arguments);
+SyntaxExpressionPtr MakeSyntaxLiteral(SqlLocation location, Value value, DataType type);
+
+// Returns nullptr, and consumes nothing, unless a literal is next.
+SyntaxExpressionPtr AcceptLiteral(TokenCursor& cursor);
+SyntaxExpressionPtr ParseInterval(TokenCursor& cursor);
+DeclaredType ParseType(TokenCursor& cursor);
+
+}  // namespace lockstep

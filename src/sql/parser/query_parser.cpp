@@ -1,0 +1,146 @@
+#include "sql/parser/parser.h"
+#include "sql/plan_limits.h"
+
+namespace lockstep {
+namespace {
+
+using GroupingSets = std::vector<SyntaxExpressions>;
+
+void CheckGroupingSetCount(size_t count, SqlLocation location) {
+  if (count > kMaxGroupingSetCount) {
+    throw PlanError(location, "GROUP BY exceeds the limit of {} grouping sets", kMaxGroupingSetCount);
+  }
+}
+
+// Returns every concatenation of one set from `left` and one from `right`.
+GroupingSets MultiplyGroupingSets(GroupingSets left, const GroupingSets& right, SqlLocation location) {
+  CheckGroupingSetCount(left.size() * right.size(), location);
+  GroupingSets product;
+  for (SyntaxExpressions& left_set : left) {
+    for (const SyntaxExpressions& right_set : right) {
+      SyntaxExpressions& set = product.emplace_back(&right_set == &right.back() ? std::move(left_set) : left_set);
+      set.insert(set.end(), right_set.begin(), right_set.end());
+      if (set.size() > kMaxColumnCount) {
+        throw PlanError(location, "GROUP BY exceeds the limit of {} keys", kMaxColumnCount);
+      }
+    }
+  }
+  return product;
+}
+
+// Parses one key, or a possibly empty list of keys in parentheses.
+SyntaxExpressions ParseGroupingKeys(TokenCursor& cursor) {
+  if (cursor.Accept("( )")) return {};
+  const bool has_parenthesis = cursor.IsAt("(");
+  const SyntaxExpressionPtr key = ParseExpression(cursor);
+  return has_parenthesis && key->function_name == "ROW" ? key->arguments : SyntaxExpressions{key};
+}
+
+GroupingSets ParseGroupingElement(TokenCursor& cursor) {
+  const TokenCursor::NestingGuard guard(cursor);
+  const SqlLocation location = cursor.location();
+  if (cursor.Accept("GROUPING SETS")) {
+    GroupingSets sets;
+    for (const GroupingSets& element : cursor.ParseParenthesizedList(ParseGroupingElement)) {
+      sets.insert(sets.end(), element.begin(), element.end());
+      CheckGroupingSetCount(sets.size(), location);
+    }
+    return sets;
+  }
+  if (!cursor.IsAt("ROLLUP (") && !cursor.IsAt("CUBE (")) return {ParseGroupingKeys(cursor)};
+  const bool is_cube = cursor.TakeToken().text == "CUBE";
+  GroupingSets sets = {{}};
+  for (const SyntaxExpressions& keys : cursor.ParseParenthesizedList(ParseGroupingKeys)) {
+    if (is_cube) {
+      sets = MultiplyGroupingSets(std::move(sets), {keys, {}}, location);
+    } else {
+      sets.insert(sets.begin(), MultiplyGroupingSets({sets.front()}, {keys}, location).front());
+      CheckGroupingSetCount(sets.size(), location);
+    }
+  }
+  return sets;
+}
+
+SelectItem ParseSelectItem(TokenCursor& cursor) {
+  SelectItem item{.expression = ParseExpression(cursor)};
+  if (cursor.Accept("AS") || cursor.IsAtName()) item.alias = cursor.ExpectName("a column alias").text;
+  return item;
+}
+
+SelectClause ParseSelect(TokenCursor& cursor) {
+  SelectClause select;
+  cursor.Expect("SELECT");
+  const SqlLocation hint_location = cursor.location();
+  if (!ParseHints(cursor).empty()) throw PlanError(hint_location, "an OPTIONS hint must follow the name of its table");
+  select.is_distinct = !cursor.Accept("ALL") && cursor.Accept("DISTINCT");
+  select.items = cursor.ParseList(ParseSelectItem);
+  if (!cursor.Accept("FROM")) cursor.ThrowExpected("',' or FROM");
+  select.from = ParseFromClause(cursor);
+  if (cursor.Accept("WHERE")) select.where = ParseExpression(cursor);
+  select.grouping_location = cursor.location();
+  if (cursor.Accept("GROUP BY")) {
+    select.grouping_sets = {{}};
+    do {
+      select.grouping_sets =
+          MultiplyGroupingSets(std::move(select.grouping_sets), ParseGroupingElement(cursor), select.grouping_location);
+    } while (cursor.Accept(","));
+  }
+  if (cursor.Accept("HAVING")) select.having = ParseExpression(cursor);
+  cursor.RefuseAt("WINDOW", "write the window after OVER");
+  if (cursor.Accept("QUALIFY")) select.qualify = ParseExpression(cursor);
+  return select;
+}
+
+SyntaxQueryPtr ParseUnionInput(TokenCursor& cursor) {
+  if (cursor.IsAt("(")) return ParseParenthesizedQuery(cursor);
+  cursor.RefuseAt("VALUES", "a query must read a table");
+  const SqlLocation location = cursor.location();
+  if (!cursor.Accept("TABLE")) return std::make_shared<SyntaxQuery>(SyntaxQuery{location, {}, ParseSelect(cursor)});
+  const SelectClause select = {
+      .items = {{MakeSyntaxExpression({.kind = SyntaxExpression::Kind::kStar, .location = location})}},
+      .from = std::make_shared<SyntaxTable>(SyntaxTable{NamedTable{ParseTableName(cursor)}, location})};
+  return std::make_shared<SyntaxQuery>(SyntaxQuery{location, {}, select});
+}
+
+NamedQuery ParseWithElement(TokenCursor& cursor) {
+  NamedQuery element{.name = cursor.ExpectName("a query name")};
+  if (cursor.IsAt("(")) element.column_names = cursor.ParseParenthesizedList(ParseColumnName);
+  cursor.Expect("AS");
+  element.query = ParseParenthesizedQuery(cursor);
+  return element;
+}
+
+}  // namespace
+
+bool IsAtQuery(const TokenCursor& cursor, size_t offset) {
+  return cursor.IsAt("SELECT", offset) || cursor.IsAt("WITH", offset) || cursor.IsAt("VALUES", offset);
+}
+
+SyntaxQueryPtr ParseQuery(TokenCursor& cursor) {
+  const TokenCursor::NestingGuard guard(cursor);
+  SyntaxQuery query{.location = cursor.location()};
+  cursor.RefuseAt("WITH RECURSIVE", "a stream query cannot read its own result");
+  if (cursor.Accept("WITH")) query.with_queries = cursor.ParseList(ParseWithElement);
+  std::vector<SyntaxQueryPtr> inputs;
+  do {
+    inputs.push_back(ParseUnionInput(cursor));
+  } while (cursor.Accept("UNION ALL"));
+  cursor.RefuseAt("UNION", "without ALL it keeps every row forever; write UNION ALL");
+  cursor.RefuseAt("INTERSECT", "it keeps every row forever; use a window join with EXISTS");
+  cursor.RefuseAt("EXCEPT", "its result updates; use a window join with NOT EXISTS");
+  for (const std::string_view pattern : {"ORDER BY", "LIMIT", "FETCH"}) {
+    cursor.RefuseAt(pattern, "the output of a stream has no order; use ROW_NUMBER for the top rows of each window");
+  }
+  if (inputs.size() == 1 && query.with_queries.empty()) return inputs[0];
+  query.body = std::move(inputs);
+  return std::make_shared<SyntaxQuery>(std::move(query));
+}
+
+SyntaxQueryPtr ParseParenthesizedQuery(TokenCursor& cursor) {
+  cursor.Expect("(");
+  SyntaxQueryPtr query = ParseQuery(cursor);
+  cursor.Expect(")");
+  return query;
+}
+
+}  // namespace lockstep

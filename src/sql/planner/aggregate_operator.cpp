@@ -1,0 +1,148 @@
+#include <algorithm>
+#include <set>
+
+#include "sql/planner/stream.h"
+
+namespace lockstep {
+namespace {
+
+// Whether the operator combines the accumulators of slices or sessions.
+bool MergesAccumulators(const WindowAggregateNode& node) {
+  return node.time_column >= 0 && node.window.spec.kind != WindowKind::kTumble;
+}
+
+void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
+  using enum AggregateFunction;
+  if (!MergesAccumulators(node)) return;
+  if (term.function == kFirstValue || term.function == kLastValue) {
+    throw PlanError(term.location,
+                    "FIRST_VALUE and LAST_VALUE cannot merge partial results, so they need a TUMBLE window");
+  }
+  if (!term.is_distinct || term.function == kCount) return;
+  if (term.function == kSum && node.window.spec.kind == WindowKind::kHop && !node.window.spec.is_legacy) {
+    throw PlanError(term.location, "Flink does not support SUM(DISTINCT ...) in a HOP window");
+  }
+  if (term.function == kListAgg || term.argument->type.IsFloatingPoint()) {
+    throw PlanError(
+        term.location,
+        "DISTINCT in LISTAGG or in a floating-point sum needs a TUMBLE window: in other windows Flink's result "
+        "depends on the iteration order of a hash table");
+  }
+}
+
+void ValidateWindowKeys(const AggregateRelation& aggregate, const Stream& input, SqlLocation location) {
+  if (!input.FindRole(aggregate.keys, WindowRole::kStart) || !input.FindRole(aggregate.keys, WindowRole::kEnd)) {
+    throw PlanError(location,
+                    "this aggregation would update its results; group by both window_start and window_end of a window "
+                    "table function");
+  }
+  const WindowSpec& window = input.window->spec;
+  if (window.kind == WindowKind::kHop && window.size % window.step != 0) {
+    throw PlanError(location,
+                    "to aggregate, the size of HOP must be a multiple of its slide, but they are {} ms and {} ms",
+                    window.size, window.step);
+  }
+  if (window.kind != WindowKind::kSession) return;
+  std::set<int> session_keys;
+  for (const ExpressionPtr& key : aggregate.keys) {
+    const ColumnTraits traits = input.GetTraits(*key);
+    if (traits.window_role == WindowRole::kNone) session_keys.insert(traits.session_key_index);
+  }
+  if (session_keys.contains(-1) || std::ssize(session_keys) != input.window->session_key_count) {
+    throw PlanError(location,
+                    "this aggregation would update its results; beside the window, group by exactly the PARTITION BY "
+                    "columns of SESSION");
+  }
+}
+
+// Flink lets the aggregate assign the windows if only a Calc that reads no window column lies between the two. Returns
+// the input of such an aggregate, with `columns` and then the event time, or nullptr.
+LogicalNodePtr AbsorbWindowAssignment(const Stream& input, Expressions columns, SqlLocation location) {
+  const CalcView calc = ViewAsCalc(input.node);
+  const auto* assign = std::get_if<WindowAssignNode>(&calc.input->operation);
+  if (assign == nullptr) return nullptr;
+  const LogicalNodePtr& source = calc.input->inputs[0];
+  const auto reads_no_window_column = [&](const ExpressionPtr& expression) {
+    return !expression || ReadsOnlyColumns(*expression, 0, static_cast<int>(source->schema.size()));
+  };
+  for (ExpressionPtr& column : columns) column = SubstituteColumns(column, calc.projections, location);
+  if (!reads_no_window_column(calc.filter) || !std::ranges::all_of(columns, reads_no_window_column)) return nullptr;
+  columns.push_back(MakeColumnReference(assign->time_column, source->schema[assign->time_column].type));
+  return MakeCalc(source, calc.filter, columns, {}, location);
+}
+
+// Returns the operator's input, which starts with `columns`, and completes the window of `node`.
+LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const Stream& input, ExpressionSet columns,
+                             WindowAggregateNode& node, SqlLocation location) {
+  if (aggregate.legacy_time) {
+    input.RequireEventTime(*aggregate.legacy_time, "a window", location);
+    node.window.spec = aggregate.legacy_window;
+    node.time_column = columns.FindOrAdd(aggregate.legacy_time);
+  } else {
+    ValidateWindowKeys(aggregate, input, location);
+    node.window.spec = input.window->spec;
+    if (LogicalNodePtr source = AbsorbWindowAssignment(input, columns.expressions(), location)) {
+      node.time_column = columns.size();
+      return source;
+    }
+    node.window.start_column = columns.FindOrAdd(input.FindRole(aggregate.keys, WindowRole::kStart));
+    node.window.end_column = columns.FindOrAdd(input.FindRole(aggregate.keys, WindowRole::kEnd));
+  }
+  return MakeCalc(input.node, nullptr, columns.expressions(), {}, location);
+}
+
+// Returns the output of the operator: the keys, the aggregates and the window columns.
+Stream CreateAggregateOperator(const AggregateRelation& aggregate, const Expressions& keys, const Stream& input,
+                               SqlLocation location) {
+  WindowAggregateNode node;
+  ExpressionSet columns;
+  for (const ExpressionPtr& key : keys) node.key_columns.push_back(columns.FindOrAdd(key));
+  for (const AggregateTerm& term : aggregate.terms) {
+    node.aggregates.push_back({term.function, term.argument ? columns.FindOrAdd(term.argument) : -1,
+                               term.filter ? columns.FindOrAdd(term.filter) : -1, term.is_distinct, term.delimiter,
+                               term.InferType()});
+  }
+  const LogicalNodePtr source = ConnectWindow(aggregate, input, std::move(columns), node, location);
+  for (const AggregateTerm& term : aggregate.terms) ValidateTerm(term, node);
+
+  Schema schema;
+  std::vector<ColumnTraits> traits;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    schema.push_back(source->schema[node.key_columns[i]]);
+    traits.push_back({.session_key_index = input.GetTraits(*keys[i]).session_key_index});
+  }
+  for (const AggregateCall& call : node.aggregates)
+    schema.push_back({fmt::format("$f{}", schema.size()), call.result_type});
+  traits.resize(schema.size());
+  const TypeKind time_kind = aggregate.legacy_time ? aggregate.legacy_time->type.kind : input.window->time_kind;
+  std::ranges::copy(MakeWindowColumns(time_kind), std::back_inserter(schema));
+  // The bounds of a legacy window are plain timestamps to the operators above it.
+  for (const ColumnTraits& window_traits : MakeWindowTraits()) {
+    traits.push_back(aggregate.legacy_time ? ColumnTraits{window_traits.is_event_time} : window_traits);
+  }
+  return {std::make_shared<LogicalNode>(LogicalNode{std::move(node), {source}, std::move(schema), location}),
+          std::move(traits), aggregate.legacy_time ? std::nullopt : input.window};
+}
+
+}  // namespace
+
+Stream CreateAggregate(const AggregateRelation& aggregate, const Stream& input, SqlLocation location) {
+  const auto get_role = [&](const ExpressionPtr& key) {
+    return aggregate.legacy_time ? WindowRole::kNone : input.GetTraits(*key).window_role;
+  };
+  Expressions plain_keys = aggregate.keys;
+  std::erase_if(plain_keys, [&](const ExpressionPtr& key) { return get_role(key) != WindowRole::kNone; });
+  Stream stream = CreateAggregateOperator(aggregate, plain_keys, input, location);
+  if (aggregate.legacy_time) return stream;
+
+  const Expressions columns = MakeReferences(*stream.node);
+  Expressions outputs;
+  auto next = columns.begin();
+  for (const ExpressionPtr& key : aggregate.keys) {
+    outputs.push_back(get_role(key) == WindowRole::kNone ? *next++ : stream.FindRole(columns, get_role(key)));
+  }
+  outputs.insert(outputs.end(), next, next + std::ssize(aggregate.terms));
+  return ApplyCalc(stream, nullptr, std::move(outputs), {}, location);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,111 @@
+#include <algorithm>
+#include <set>
+
+#include "sql/planner/rewrites.h"
+
+namespace lockstep {
+namespace {
+
+int FindIndex(const std::vector<int>& sorted_columns, int column) {
+  return static_cast<int>(std::ranges::lower_bound(sorted_columns, column) - sorted_columns.begin());
+}
+
+template <typename T>
+std::vector<T> TakeElements(const std::vector<T>& elements, const std::vector<int>& indexes) {
+  std::vector<T> result;
+  result.reserve(indexes.size());
+  for (const int index : indexes) result.push_back(elements.at(index));
+  return result;
+}
+
+// The number of leading output columns that repeat the input columns.
+int CountForwardedColumns(const Relation& relation) {
+  const RelationOperation& operation = relation.operation;
+  if (std::holds_alternative<JoinRelation>(operation)) return relation.column_count();
+  const bool forwards_input = std::holds_alternative<FilterRelation>(operation) ||
+                              std::holds_alternative<WindowRelation>(operation) ||
+                              std::holds_alternative<RankRelation>(operation);
+  return forwards_input ? relation.inputs[0]->column_count() : 0;
+}
+
+// Removes from `operation` the outputs that it computes and nothing uses. Returns the computed outputs that remain.
+std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector<int>& used,
+                                     RelationOperation& operation) {
+  if (auto* scan = std::get_if<ScanRelation>(&operation)) {
+    scan->stored_indexes = TakeElements(scan->stored_indexes, used);
+    scan->columns = TakeElements(scan->columns, used);
+    return used;
+  }
+  if (auto* project = std::get_if<ProjectRelation>(&operation)) {
+    const int time = project->event_time_column;
+    *project = {TakeElements(project->expressions, used), TakeElements(project->names, used),
+                std::ranges::binary_search(used, time) ? FindIndex(used, time) : -1};
+    return used;
+  }
+  auto* aggregate = std::get_if<AggregateRelation>(&operation);
+  const int first_term = aggregate != nullptr ? static_cast<int>(aggregate->keys.size()) : 0;
+  const int term_count = aggregate != nullptr ? static_cast<int>(aggregate->terms.size()) : 0;
+  std::vector<int> outputs;
+  std::vector<int> used_terms;
+  for (int column = CountForwardedColumns(relation); column < relation.column_count(); ++column) {
+    const bool is_term = column >= first_term && column < first_term + term_count;
+    if (is_term && !std::ranges::binary_search(used, column)) continue;
+    if (is_term) used_terms.push_back(column - first_term);
+    outputs.push_back(column);
+  }
+  if (aggregate != nullptr) aggregate->terms = TakeElements(aggregate->terms, used_terms);
+  return outputs;
+}
+
+// `columns` numbers the concatenated columns of the inputs.
+std::vector<RelationPtr> PruneInputs(const Relation& relation, const std::vector<int>& columns) {
+  std::vector<RelationPtr> inputs;
+  int offset = 0;
+  for (const RelationPtr& input : relation.inputs) {
+    std::vector<int> input_columns;
+    for (const int column : columns) {
+      if (column >= offset && column < offset + input->column_count()) input_columns.push_back(column - offset);
+    }
+    inputs.push_back(PruneColumns(input, input_columns));
+    offset += input->column_count();
+  }
+  return inputs;
+}
+
+bool IsUnusedRank(const Relation& relation, const std::vector<int>& used) {
+  const auto* rank = std::get_if<RankRelation>(&relation.operation);
+  return rank != nullptr && rank->first_rank == 1 && rank->last_rank == RankRelation::kUnbounded &&
+         !std::ranges::binary_search(used, relation.column_count() - 1);
+}
+
+}  // namespace
+
+RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns) {
+  if (IsUnusedRank(*relation, columns)) return PruneColumns(relation->inputs[0], columns);
+  RelationOperation operation = relation->operation;
+  if (std::holds_alternative<UnionRelation>(operation)) {
+    std::vector<RelationPtr> inputs = relation->inputs;
+    for (RelationPtr& input : inputs) input = PruneColumns(input, columns);
+    return MakeRelation(std::move(operation), std::move(inputs), relation->location);
+  }
+
+  const std::vector<int> computed_outputs = RemoveUnusedOutputs(*relation, columns, operation);
+  const int forwarded_count = CountForwardedColumns(*relation);
+  std::set<int> read_columns(columns.begin(), std::ranges::lower_bound(columns, forwarded_count));
+  for (const ExpressionPtr* expression : CollectExpressions(operation)) {
+    std::ranges::copy(CollectColumns(**expression), std::inserter(read_columns, read_columns.end()));
+  }
+  const std::vector<int> input_columns(read_columns.begin(), read_columns.end());
+  for (ExpressionPtr* expression : CollectExpressions(operation)) {
+    *expression = RenumberColumns(*expression, [&](int column) { return FindIndex(input_columns, column); });
+  }
+
+  std::vector<int> outputs(input_columns.begin(), std::ranges::lower_bound(input_columns, forwarded_count));
+  outputs.insert(outputs.end(), computed_outputs.begin(), computed_outputs.end());
+  std::vector<int> selection = columns;
+  for (int& column : selection) column = FindIndex(outputs, column);
+  return SelectColumns(MakeRelation(std::move(operation), PruneInputs(*relation, input_columns), relation->location),
+                       selection);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,209 @@
+#include <algorithm>
+
+#include "sql/planner/stream.h"
+
+namespace lockstep {
+namespace {
+
+// A comparison of an expression over the left input with one over the right input, each in its input's numbering.
+struct CrossComparison {
+  std::string name;
+  ExpressionPtr left;
+  ExpressionPtr right;
+};
+
+std::optional<CrossComparison> MatchCrossComparison(const Expression& conjunct, int left_column_count) {
+  std::string name = conjunct.function_name;
+  const bool is_ordering = name == "<" || name == "<=" || name == ">" || name == ">=";
+  if (!is_ordering && name != "=" && name != "IS NOT DISTINCT FROM") return std::nullopt;
+  const auto reads_left = [&](const ExpressionPtr& side) { return ReadsOnlyColumns(*side, 0, left_column_count); };
+  const auto reads_right = [&](const ExpressionPtr& side) {
+    return ReadsOnlyColumns(*side, left_column_count, std::numeric_limits<int>::max());
+  };
+  ExpressionPtr left = conjunct.arguments[0];
+  ExpressionPtr right = conjunct.arguments[1];
+  if (!reads_left(left)) {
+    std::swap(left, right);
+    if (is_ordering) name[0] = name[0] == '<' ? '>' : '<';
+  }
+  // A constant reads both sides, in this sense.
+  if (!reads_left(left) || reads_right(left) || !reads_right(right) || reads_left(right)) return std::nullopt;
+  return CrossComparison{name, left, ShiftColumns(right, -left_column_count)};
+}
+
+// An event time plus a constant.
+struct ShiftedTime {
+  int column = -1;
+  int64_t offset = 0;
+};
+
+// Like Flink, evaluates the expression at time 0.
+std::optional<ShiftedTime> MatchShiftedTime(const ExpressionPtr& expression, const Stream& input,
+                                            SqlLocation location) {
+  const std::vector<int> columns = CollectColumns(*expression);
+  if (columns.size() != 1 || !input.traits[columns[0]].is_event_time || !expression->type.IsTimestamp())
+    return std::nullopt;
+  const ExpressionPtr at_zero =
+      ReplaceColumns(expression, [](const Expression& column) { return MakeLiteral({Timestamp{}}, column.type); });
+  const Value value = EvaluateConstant(at_zero, location);
+  constexpr int64_t kMaxOffset = int64_t{1} << 55;
+  if (value.IsNull() || value.Get<Timestamp>().millis < -kMaxOffset || value.Get<Timestamp>().millis > kMaxOffset)
+    return std::nullopt;
+  return ShiftedTime{columns[0], value.Get<Timestamp>().millis};
+}
+
+class JoinBuilder {
+ public:
+  JoinBuilder(const JoinRelation& join, const Stream& left, const Stream& right, SqlLocation location)
+      : type_(join.type), left_(left), right_(right), location_(location), conjuncts_(join.conjuncts) {}
+
+  Stream Build() {
+    if (std::optional<WindowJoinNode> node = MatchWindowJoin()) return CreateOperator(std::move(*node), left_.window);
+    if (std::optional<IntervalJoinNode> node = MatchIntervalJoin())
+      return CreateOperator(std::move(*node), std::nullopt);
+    throw PlanError(
+        location_, "this join would keep every row forever; equate window_start and window_end of both sides{}",
+        OutputsRightSide(type_) ? ", or give the difference of their event times one lower and one upper bound" : "");
+  }
+
+ private:
+  // Both Match methods remove the conjuncts that the operator itself implements, if they match.
+  std::optional<WindowJoinNode> MatchWindowJoin() {
+    if (!left_.window || !right_.window) return std::nullopt;
+    WindowJoinNode node{.left_window = {left_.window->spec}, .right_window = {right_.window->spec}};
+    Expressions others;
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<CrossComparison> comparison = MatchCrossComparison(*conjunct, left_.column_count());
+      const bool is_equality = comparison && (comparison->name == "=" || comparison->name.starts_with("IS"));
+      const WindowRole role = is_equality ? left_.GetTraits(*comparison->left).window_role : WindowRole::kNone;
+      if ((role != WindowRole::kStart && role != WindowRole::kEnd) ||
+          right_.GetTraits(*comparison->right).window_role != role) {
+        others.push_back(conjunct);
+        continue;
+      }
+      const auto member = role == WindowRole::kStart ? &AttachedWindow::start_column : &AttachedWindow::end_column;
+      node.left_window.*member = comparison->left->column_index;
+      node.right_window.*member = comparison->right->column_index;
+    }
+    if (node.left_window.start_column < 0 || node.left_window.end_column < 0) return std::nullopt;
+    if (left_.window != right_.window) {
+      throw PlanError(location_,
+                      "both sides of a window join need the same window function, intervals and type of event time");
+    }
+    conjuncts_ = std::move(others);
+    return node;
+  }
+
+  std::optional<IntervalJoinNode> MatchIntervalJoin() {
+    if (!OutputsRightSide(type_)) return std::nullopt;
+    IntervalJoinNode node;
+    int lower_bound_count = 0;
+    int upper_bound_count = 0;
+    Expressions others;
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<CrossComparison> comparison = MatchCrossComparison(*conjunct, left_.column_count());
+      const bool is_candidate = comparison && !comparison->name.starts_with("IS");
+      const auto left_time = is_candidate ? MatchShiftedTime(comparison->left, left_, location_) : std::nullopt;
+      const auto right_time = left_time ? MatchShiftedTime(comparison->right, right_, location_) : std::nullopt;
+      if (!right_time) {
+        others.push_back(conjunct);
+        continue;
+      }
+      if (node.left_time_column >= 0 &&
+          (node.left_time_column != left_time->column || node.right_time_column != right_time->column)) {
+        throw PlanError(location_, "both bounds of an interval join must compare the same two event times");
+      }
+      node.left_time_column = left_time->column;
+      node.right_time_column = right_time->column;
+      const std::string& name = comparison->name;
+      const int64_t bound = right_time->offset - left_time->offset;
+      if (name[0] != '<' && ++lower_bound_count == 1) node.lower_bound = bound + (name == ">" ? 1 : 0);
+      if (name[0] != '>' && ++upper_bound_count == 1) node.upper_bound = bound - (name == "<" ? 1 : 0);
+    }
+    if (lower_bound_count != 1 || upper_bound_count != 1) return std::nullopt;
+    ValidateIntervalJoin(node);
+    conjuncts_ = std::move(others);
+    return node;
+  }
+
+  void ValidateIntervalJoin(const IntervalJoinNode& node) const {
+    const DataType& left_type = left_.node->schema[node.left_time_column].type;
+    const DataType& right_type = right_.node->schema[node.right_time_column].type;
+    if (left_type.kind != right_type.kind) {
+      throw PlanError(location_, "an interval join needs event times of one type, but they are {} and {}",
+                      left_type.ToString(), right_type.ToString());
+    }
+    if (node.lower_bound > node.upper_bound) {
+      throw PlanError(location_,
+                      "the interval join can match no rows: its lower bound is {} ms and its upper bound {} ms",
+                      node.lower_bound, node.upper_bound);
+    }
+  }
+
+  // Splits the remaining conjuncts into keys, whose expressions it adds to the column sets, and the residual.
+  JoinCondition CreateCondition(ExpressionSet& left_columns, ExpressionSet& right_columns) const {
+    JoinCondition condition{.type = type_};
+    Expressions residual;
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<CrossComparison> comparison = MatchCrossComparison(*conjunct, left_.column_count());
+      if (!comparison || (comparison->name != "=" && !comparison->name.starts_with("IS"))) {
+        residual.push_back(conjunct);
+        continue;
+      }
+      const DataType& left_type = comparison->left->type;
+      const DataType& right_type = comparison->right->type;
+      const DataType type = left_type == right_type
+                                ? left_type
+                                : AttachLocation(location_, [&] { return FindCommonType(left_type, right_type); });
+      condition.keys.push_back({left_columns.FindOrAdd(MakeCast(comparison->left, type, conjunct->time_zone)),
+                                right_columns.FindOrAdd(MakeCast(comparison->right, type, conjunct->time_zone)),
+                                comparison->name != "="});
+    }
+    if (residual.empty()) return condition;
+    const int added_count = left_columns.size() - left_.column_count();
+    condition.residual = RenumberColumns(CombineOperands(residual, "AND"), [&](int column) {
+      return column < left_.column_count() ? column : column + added_count;
+    });
+    return condition;
+  }
+
+  template <typename Operation>
+  Stream CreateOperator(Operation operation, const std::optional<StreamWindow>& window) const {
+    ExpressionSet left_columns = MakeColumnSet(left_);
+    ExpressionSet right_columns = MakeColumnSet(right_);
+    operation.condition = CreateCondition(left_columns, right_columns);
+    LogicalNode node{.operation = std::move(operation), .location = location_};
+    std::vector<ColumnTraits> traits;
+    Expressions outputs;
+    const auto add_input = [&](const Stream& input, const ExpressionSet& columns, bool is_output, bool is_padded) {
+      node.inputs.push_back(MakeCalc(input.node, nullptr, columns.expressions(), {}, location_));
+      for (int i = 0; is_output && i < columns.size(); ++i) {
+        const Field& field = node.inputs.back()->schema[i];
+        if (i < input.column_count())
+          outputs.push_back(MakeColumnReference(static_cast<int>(traits.size()), field.type));
+        traits.push_back(input.GetTraits(*columns.expressions()[i]));
+        // A padded row has no window on that side.
+        if (!window || is_padded) traits.back() = {traits.back().is_event_time};
+        node.schema.push_back(field);
+      }
+    };
+    add_input(left_, left_columns, /*is_output=*/true, PadsLeftSide(type_));
+    add_input(right_, right_columns, OutputsRightSide(type_), PadsRightSide(type_));
+    return ApplyCalc({std::make_shared<LogicalNode>(std::move(node)), std::move(traits), window}, nullptr,
+                     std::move(outputs), {}, location_);
+  }
+
+  JoinType type_;
+  const Stream& left_;
+  const Stream& right_;
+  SqlLocation location_;
+  Expressions conjuncts_;
+};
+
+}  // namespace
+
+Stream CreateJoin(const JoinRelation& join, const Stream& left, const Stream& right, SqlLocation location) {
+  return JoinBuilder(join, left, right, location).Build();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,77 @@
+#include "sql/planner/stream.h"
+
+namespace lockstep {
+namespace {
+
+void ValidateRange(const RankRelation& rank, SqlLocation location) {
+  if (rank.last_rank == RankRelation::kUnbounded) {
+    throw PlanError(location,
+                    "ROW_NUMBER needs a constant upper bound; filter it in an outer query, as in WHERE row_num <= 10");
+  }
+  if (rank.last_rank < rank.first_rank) throw PlanError(location, "no ROW_NUMBER satisfies the filter on it");
+}
+
+WindowTopNNode MakeTopN(const RankRelation& rank, ExpressionSet& columns, SqlLocation location) {
+  WindowTopNNode node{.first_rank = rank.first_rank, .last_rank = rank.last_rank};
+  for (const RankKey& key : rank.order) {
+    const DataType& type = key.expression->type;
+    if (type.IsNested()) throw PlanError(location, "ROW_NUMBER cannot sort by {}", type.ToString());
+    node.sort_columns.push_back({columns.FindOrAdd(key.expression), key.is_descending, key.has_nulls_first});
+  }
+  return node;
+}
+
+}  // namespace
+
+Stream CreateRank(const RankRelation& rank, const Stream& input, SqlLocation location) {
+  ValidateRange(rank, location);
+  const ExpressionPtr start = input.FindRole(rank.keys, WindowRole::kStart);
+  const ExpressionPtr end = input.FindRole(rank.keys, WindowRole::kEnd);
+  const bool has_window = start && end;
+  const RankKey& first_key = rank.order[0];
+  const bool deduplicates =
+      rank.last_rank == 1 && rank.order.size() == 1 && input.GetTraits(*first_key.expression).is_event_time;
+  if (!has_window && (!deduplicates || first_key.is_descending)) {
+    throw PlanError(
+        location,
+        "this ROW_NUMBER would update its results; partition it by window_start and window_end, or keep only "
+        "the first row by ascending event time");
+  }
+
+  ExpressionSet columns = MakeColumnSet(input);
+  std::vector<int> key_columns;
+  for (const ExpressionPtr& key : rank.keys) {
+    if (!has_window || input.GetTraits(*key).window_role == WindowRole::kNone)
+      key_columns.push_back(columns.FindOrAdd(key));
+  }
+  LogicalNode node{.location = location};
+  const int time_column = first_key.expression->column_index;
+  if (!has_window) {
+    node.operation = DeduplicateNode{std::move(key_columns), time_column};
+  } else if (const AttachedWindow window{input.window->spec, start->column_index, end->column_index}; deduplicates) {
+    node.operation = WindowDeduplicateNode{window, std::move(key_columns), time_column, first_key.is_descending};
+  } else {
+    WindowTopNNode top = MakeTopN(rank, columns, location);
+    top.window = window;
+    top.key_columns = std::move(key_columns);
+    node.operation = std::move(top);
+  }
+
+  Stream stream = ApplyCalc(input, nullptr, columns.expressions(), {}, location);
+  node.inputs = {stream.node};
+  node.schema = stream.node->schema;
+  const DataType rank_type{TypeKind::kBigInt};
+  if (!deduplicates) node.schema.push_back({"row_number", rank_type});
+  stream.traits.resize(node.schema.size());
+  stream.node = std::make_shared<LogicalNode>(std::move(node));
+  if (!has_window) {
+    for (ColumnTraits& traits : stream.traits) traits = {traits.is_event_time};
+    stream.window.reset();
+  }
+  Expressions outputs = MakeReferences(*input.node);
+  outputs.push_back(deduplicates ? MakeLiteral({int64_t{1}}, rank_type)
+                                 : MakeColumnReference(columns.size(), rank_type));
+  return ApplyCalc(stream, nullptr, std::move(outputs), {}, location);
+}
+
+}  // namespace lockstep

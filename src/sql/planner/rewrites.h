@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/relation/relation.h"
+
+// The rewrites of a query, in the order in which they run. They follow Flink's planner wherever it changes results.
+// Each throws PlanError if its result exceeds a limit.
+namespace lockstep {
+
+// Moves each conjunct as far down as Flink does, and turns bounds on a ROW_NUMBER into its range. Where a filter ends
+// up decides the kind of a join, whether an aggregate is sliced, and which rows an interval join caches.
+RelationPtr PushFilters(const RelationPtr& relation);
+
+// Returns a relation that outputs exactly `columns`, which ascend, and computes nothing else.
+RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns);
+
+// Expresses variances in sums and counts, and also averages and sums where Flink's cost model prefers that.
+RelationPtr ReduceAggregates(const RelationPtr& relation);
+
+// Chooses the stream operator for each relation. Throws PlanError where there is none that only appends rows.
+LogicalNodePtr CreateOperators(const Relation& relation);
+
+// Makes the string comparisons above an exchange or state use UTF-8 order, as they do in Flink.
+LogicalNodePtr SelectStringOrder(const LogicalNodePtr& node);
+
+// Makes each scan output the ROW fields that are used instead of whole ROW columns.
+LogicalNodePtr PushFieldAccess(const LogicalNodePtr& node);
+
+}  // namespace lockstep

@@ -1,0 +1,139 @@
+#include "sql/planner/stream.h"
+
+#include <algorithm>
+
+#include "sql/planner/rewrites.h"
+
+namespace lockstep {
+namespace {
+
+Schema MakeSchema(const Relation& relation) {
+  Schema schema;
+  for (const RelationColumn& column : relation.columns) schema.push_back({column.name, column.type});
+  return schema;
+}
+
+Stream CreateStream(const Relation& relation);
+
+class StreamBuilder {
+ public:
+  explicit StreamBuilder(const Relation& relation) : relation_(relation) {
+    for (const RelationPtr& input : relation.inputs) inputs_.push_back(CreateStream(*input));
+  }
+
+  Stream operator()(const ScanRelation& scan) const {
+    ScanNode node{.table = scan.table};
+    for (const int index : scan.stored_indexes) {
+      if (index == ScanRelation::kProcessingTime) {
+        throw PlanError("the query uses a PROCTIME() column of table '{}', so a replay would differ; use an event time",
+                        scan.table->name);
+      }
+      node.fields.push_back({index});
+    }
+    return {MakeNode(std::move(node)), std::vector<ColumnTraits>(relation_.columns.size())};
+  }
+
+  Stream operator()(const ProjectRelation& project) const {
+    Stream stream = ApplyCalc(inputs_[0], nullptr, project.expressions, project.names, relation_.location);
+    if (project.event_time_column >= 0) stream.traits[project.event_time_column].is_event_time = true;
+    return stream;
+  }
+
+  Stream operator()(const FilterRelation& filter) const {
+    return ApplyCalc(inputs_[0], CombineOperands(filter.conjuncts, "AND"), MakeReferences(*inputs_[0].node), {},
+                     relation_.location);
+  }
+
+  Stream operator()(const UnionRelation& /*union_relation*/) const {
+    Stream stream{MakeNode(UnionNode{}), inputs_[0].traits, inputs_[0].window};
+    for (const Stream& input : inputs_) {
+      if (input.window != stream.window) stream.window.reset();
+      for (size_t i = 0; i < stream.traits.size(); ++i) {
+        ColumnTraits& traits = stream.traits[i];
+        traits.is_event_time &= input.traits[i].is_event_time;
+        if (!stream.window || traits.window_role != input.traits[i].window_role) traits.window_role = WindowRole::kNone;
+        if (traits.session_key_index != input.traits[i].session_key_index) traits.session_key_index = -1;
+      }
+    }
+    return stream;
+  }
+
+  Stream operator()(const WindowRelation& window) const {
+    inputs_[0].RequireEventTime(*window.time, "a window", relation_.location);
+    WindowAssignNode node{.window = window.window, .time_column = window.time->column_index};
+    std::vector<ColumnTraits> traits;
+    for (const ColumnTraits& input_traits : inputs_[0].traits) traits.push_back({input_traits.is_event_time});
+    for (const ExpressionPtr& key : window.keys) {
+      traits[key->column_index].session_key_index = static_cast<int>(node.key_columns.size());
+      node.key_columns.push_back(key->column_index);
+    }
+    std::ranges::copy(MakeWindowTraits(), std::back_inserter(traits));
+    return {MakeNode(std::move(node)), std::move(traits),
+            StreamWindow{window.window, window.time->type.kind, static_cast<int>(window.keys.size())}};
+  }
+
+  Stream operator()(const AggregateRelation& aggregate) const {
+    return CreateAggregate(aggregate, inputs_[0], relation_.location);
+  }
+
+  Stream operator()(const RankRelation& rank) const { return CreateRank(rank, inputs_[0], relation_.location); }
+
+  Stream operator()(const JoinRelation& join) const {
+    return CreateJoin(join, inputs_[0], inputs_[1], relation_.location);
+  }
+
+ private:
+  LogicalNodePtr MakeNode(decltype(LogicalNode::operation) operation) const {
+    LogicalNode node{
+        .operation = std::move(operation), .schema = MakeSchema(relation_), .location = relation_.location};
+    for (const Stream& input : inputs_) node.inputs.push_back(input.node);
+    return std::make_shared<LogicalNode>(std::move(node));
+  }
+
+  const Relation& relation_;
+  std::vector<Stream> inputs_;
+};
+
+Stream CreateStream(const Relation& relation) { return std::visit(StreamBuilder(relation), relation.operation); }
+
+}  // namespace
+
+ExpressionPtr Stream::FindRole(const Expressions& expressions, WindowRole role) const {
+  const auto found = std::ranges::find(
+      expressions, role, [&](const ExpressionPtr& expression) { return GetTraits(*expression).window_role; });
+  return found == expressions.end() ? nullptr : *found;
+}
+
+void Stream::RequireEventTime(const Expression& expression, std::string_view user, SqlLocation location) const {
+  if (GetTraits(expression).is_event_time) return;
+  throw PlanError(
+      location,
+      "{} needs an event time, and {} is none; use the column of a WATERMARK clause or window_time, unchanged", user,
+      IsColumn(expression) ? fmt::format("'{}'", node->schema[expression.column_index].name) : "an expression");
+}
+
+std::vector<ColumnTraits> MakeWindowTraits() {
+  return {{false, WindowRole::kStart}, {false, WindowRole::kEnd}, {true, WindowRole::kTime}};
+}
+
+Stream ApplyCalc(const Stream& input, const ExpressionPtr& filter, Expressions projections,
+                 const std::vector<std::string>& names, SqlLocation location) {
+  std::vector<ColumnTraits> traits;
+  for (ExpressionPtr& projection : projections) {
+    const ExpressionPtr materialized = FindMaterializedColumn(*projection);
+    if (materialized) projection = materialized;
+    traits.push_back(input.GetTraits(*projection));
+    if (materialized && traits.back().is_event_time) traits.back() = {};
+  }
+  return {MakeCalc(input.node, filter, projections, names, location), std::move(traits), input.window};
+}
+
+ExpressionSet MakeColumnSet(const Stream& stream) {
+  ExpressionSet columns;
+  for (const ExpressionPtr& reference : MakeReferences(*stream.node)) columns.FindOrAdd(reference);
+  return columns;
+}
+
+LogicalNodePtr CreateOperators(const Relation& relation) { return CreateStream(relation).node; }
+
+}  // namespace lockstep

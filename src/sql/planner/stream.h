@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "sql/planner/calc.h"
+
+// What CreateOperators knows about the rows of an operator, and the choice of the stateful operators.
+// Every function throws PlanError if no operator computes its relation by only appending rows.
+namespace lockstep {
+
+enum class WindowRole { kNone, kStart, kEnd, kTime };
+
+// A column keeps its traits only while it is forwarded unchanged.
+struct ColumnTraits {
+  bool is_event_time = false;
+  WindowRole window_role = WindowRole::kNone;
+  int session_key_index = -1;  // The column's rank in the PARTITION BY of a SESSION.
+};
+
+struct StreamWindow {
+  WindowSpec spec;
+  TypeKind time_kind = TypeKind::kTimestamp;
+  int session_key_count = 0;
+
+  bool operator==(const StreamWindow& other) const {
+    return IsSameWindow(spec, other.spec) && time_kind == other.time_kind &&
+           session_key_count == other.session_key_count;
+  }
+};
+
+struct Stream {
+  LogicalNodePtr node;
+  std::vector<ColumnTraits> traits;
+  std::optional<StreamWindow> window;  // Present if any column has a window role.
+
+  int column_count() const { return static_cast<int>(traits.size()); }
+  ColumnTraits GetTraits(const Expression& expression) const {
+    return IsColumn(expression) ? traits.at(expression.column_index) : ColumnTraits{};
+  }
+  // Returns the first of `expressions` that has `role`, or nullptr.
+  ExpressionPtr FindRole(const Expressions& expressions, WindowRole role) const;
+  void RequireEventTime(const Expression& expression, std::string_view user, SqlLocation location) const;
+};
+
+// The traits of window_start, window_end and window_time.
+std::vector<ColumnTraits> MakeWindowTraits();
+
+// MakeCalc with traits.
+Stream ApplyCalc(const Stream& input, const ExpressionPtr& filter, Expressions projections,
+                 const std::vector<std::string>& names, SqlLocation location);
+
+// Returns a set that starts with the columns of `stream`, for an operator that needs further, computed columns.
+ExpressionSet MakeColumnSet(const Stream& stream);
+
+Stream CreateAggregate(const AggregateRelation& aggregate, const Stream& input, SqlLocation location);
+Stream CreateRank(const RankRelation& rank, const Stream& input, SqlLocation location);
+Stream CreateJoin(const JoinRelation& join, const Stream& left, const Stream& right, SqlLocation location);
+
+}  // namespace lockstep

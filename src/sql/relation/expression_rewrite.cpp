@@ -1,0 +1,91 @@
+#include "sql/relation/expression_rewrite.h"
+
+#include <algorithm>
+
+#include "expression/row_evaluator.h"
+#include "sql/plan_limits.h"
+
+namespace lockstep {
+namespace {
+
+void CountNodes(const Expression& expression, int depth, SqlLocation location, int64_t& count) {
+  CheckExpressionLimits(++count, depth, location);
+  for (const ExpressionPtr& argument : expression.arguments) CountNodes(*argument, depth + 1, location, count);
+}
+
+}  // namespace
+
+bool ReadsOnlyColumns(const Expression& expression, int begin, int end) {
+  if (IsColumn(expression)) return expression.column_index >= begin && expression.column_index < end;
+  return std::ranges::all_of(expression.arguments,
+                             [&](const ExpressionPtr& argument) { return ReadsOnlyColumns(*argument, begin, end); });
+}
+
+int64_t MeasureExpression(const Expression& expression, SqlLocation location) {
+  int64_t count = 0;
+  CountNodes(expression, 1, location, count);
+  return count;
+}
+
+ExpressionPtr SubstituteColumns(const ExpressionPtr& expression, const Expressions& replacements,
+                                SqlLocation location) {
+  ExpressionPtr result =
+      ReplaceColumns(expression, [&](const Expression& column) { return replacements.at(column.column_index); });
+  MeasureExpression(*result, location);
+  return result;
+}
+
+ExpressionPtr RenumberColumns(const ExpressionPtr& expression, const std::function<int(int)>& get_new_index) {
+  return ReplaceColumns(expression, [&](const Expression& column) {
+    return MakeColumnReference(get_new_index(column.column_index), column.type);
+  });
+}
+
+ExpressionPtr ShiftColumns(const ExpressionPtr& expression, int distance) {
+  return RenumberColumns(expression, [distance](int index) { return index + distance; });
+}
+
+Expressions SplitOperands(const ExpressionPtr& expression, const std::string& function_name) {
+  if (expression->function_name != function_name) return {expression};
+  Expressions operands;
+  for (const ExpressionPtr& argument : expression->arguments) {
+    std::ranges::move(SplitOperands(argument, function_name), std::back_inserter(operands));
+  }
+  return operands;
+}
+
+ExpressionPtr CombineOperands(const Expressions& operands, const std::string& function_name) {
+  if (operands.empty()) return nullptr;
+  return operands.size() == 1 ? operands[0] : MakeCall(function_name, operands);
+}
+
+Value EvaluateConstant(const ExpressionPtr& expression, SqlLocation location) {
+  if (!ReadsOnlyColumns(*expression, 0, 0)) throw PlanError(location, "expected a constant");
+  try {
+    return CompileRowEvaluator(expression)({});
+  } catch (const JobError& error) {
+    throw PlanError(location, "{}", error.what());
+  }
+}
+
+ExpressionPtr MaterializeEventTime(const ExpressionPtr& column) { return MakeCall("COALESCE", {column, column}); }
+
+ExpressionPtr FindMaterializedColumn(const Expression& expression) {
+  const Expressions& arguments = expression.arguments;
+  const bool is_identity = expression.function_name == "COALESCE" && arguments.size() == 2 && IsColumn(*arguments[0]) &&
+                           arguments[0]->column_index == arguments[1]->column_index;
+  return is_identity ? arguments[0] : nullptr;
+}
+
+int ExpressionSet::FindOrAdd(const ExpressionPtr& expression) {
+  const auto [entry, is_new] = indexes_.emplace(ToString(*expression), size());
+  if (is_new) expressions_.push_back(expression);
+  return entry->second;
+}
+
+int ExpressionSet::Find(const Expression& expression) const {
+  const auto entry = indexes_.find(ToString(expression));
+  return entry == indexes_.end() ? -1 : entry->second;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,188 @@
+#include "sql/relation/relation.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/plan_limits.h"
+
+namespace lockstep {
+namespace {
+
+class ColumnDeriver {
+ public:
+  explicit ColumnDeriver(const std::vector<RelationPtr>& inputs) : inputs_(inputs) {}
+
+  RelationColumns operator()(const ScanRelation& scan) const { return scan.columns; }
+
+  RelationColumns operator()(const ProjectRelation& project) const {
+    RelationColumns columns;
+    for (size_t i = 0; i < project.expressions.size(); ++i) {
+      columns.push_back(DeriveColumn(*project.expressions[i]));
+      columns.back().name = project.names.at(i);
+    }
+    return columns;
+  }
+
+  RelationColumns operator()(const FilterRelation& /*filter*/) const { return inputs_[0]->columns; }
+
+  RelationColumns operator()(const UnionRelation& /*union_relation*/) const {
+    RelationColumns columns = inputs_[0]->columns;
+    for (const RelationPtr& input : inputs_) {
+      for (size_t i = 0; i < columns.size(); ++i) {
+        columns[i].is_not_null &= input->columns[i].is_not_null;
+        if (columns[i].max_length != input->columns[i].max_length) columns[i].max_length = 0;
+      }
+    }
+    return columns;
+  }
+
+  RelationColumns operator()(const WindowRelation& window) const {
+    return AppendWindowColumns(inputs_[0]->columns, *window.time);
+  }
+
+  RelationColumns operator()(const AggregateRelation& aggregate) const {
+    RelationColumns columns;
+    for (const ExpressionPtr& key : aggregate.keys) columns.push_back(DeriveColumn(*key));
+    for (const AggregateTerm& term : aggregate.terms) {
+      const bool is_not_null = term.function == AggregateFunction::kCount ||
+                               (!term.filter && !term.variance && IsNotNull(*term.argument, inputs_[0]->columns));
+      columns.push_back({fmt::format("$f{}", columns.size()), term.InferType(), is_not_null});
+    }
+    return aggregate.legacy_time ? AppendWindowColumns(std::move(columns), *aggregate.legacy_time) : columns;
+  }
+
+  RelationColumns operator()(const RankRelation& /*rank*/) const {
+    RelationColumns columns = inputs_[0]->columns;
+    columns.push_back({"row_number", {TypeKind::kBigInt}, true});
+    return columns;
+  }
+
+  RelationColumns operator()(const JoinRelation& join) const {
+    RelationColumns columns;
+    const auto append_side = [&](const Relation& input, bool is_padded) {
+      for (const RelationColumn& column : input.columns) columns.emplace_back(column).is_not_null &= !is_padded;
+    };
+    append_side(*inputs_[0], PadsLeftSide(join.type));
+    if (OutputsRightSide(join.type)) append_side(*inputs_[1], PadsRightSide(join.type));
+    return columns;
+  }
+
+ private:
+  RelationColumn DeriveColumn(const Expression& expression) const {
+    if (IsColumn(expression)) return inputs_[0]->columns.at(expression.column_index);
+    return {"$key", expression.type, IsNotNull(expression, inputs_[0]->columns)};
+  }
+
+  static RelationColumns AppendWindowColumns(RelationColumns columns, const Expression& time) {
+    for (const Field& field : MakeWindowColumns(time.type.kind)) columns.push_back({field.name, field.type, true});
+    return columns;
+  }
+
+  const std::vector<RelationPtr>& inputs_;
+};
+
+}  // namespace
+
+RelationPtr MakeRelation(RelationOperation operation, std::vector<RelationPtr> inputs, SqlLocation location) {
+  Relation relation{.operation = std::move(operation), .inputs = std::move(inputs), .location = location};
+  const auto add_size = [&](int64_t size) {
+    relation.size += size;
+    if (relation.size > kMaxQuerySize) {
+      throw PlanError(location,
+                      "with its views expanded, the query exceeds the limit of {} operators, columns and terms",
+                      kMaxQuerySize);
+    }
+  };
+  for (const RelationPtr& input : relation.inputs) {
+    relation.depth = std::max(relation.depth, input->depth + 1);
+    add_size(input->size);
+  }
+  if (relation.depth > kMaxPlanDepth) {
+    throw PlanError(location, "with its views expanded, the query exceeds the limit of {} nested operators",
+                    kMaxPlanDepth);
+  }
+  for (const ExpressionPtr* expression : CollectExpressions(relation.operation)) {
+    add_size(MeasureExpression(**expression, location));
+  }
+  relation.columns = std::visit(ColumnDeriver(relation.inputs), relation.operation);
+  add_size(1 + relation.column_count());
+  return std::make_shared<Relation>(std::move(relation));
+}
+
+RelationPtr MakeFilter(RelationPtr input, Expressions conjuncts, SqlLocation location) {
+  if (conjuncts.empty()) return input;
+  return MakeRelation(FilterRelation{std::move(conjuncts)}, {std::move(input)}, location);
+}
+
+RelationPtr SelectColumns(RelationPtr input, const std::vector<int>& columns) {
+  ProjectRelation project;
+  bool is_identity = columns.size() == input->columns.size();
+  for (const int column : columns) {
+    is_identity &= column == std::ssize(project.expressions);
+    project.expressions.push_back(input->MakeReference(column));
+    project.names.push_back(input->columns[column].name);
+  }
+  return is_identity ? input : MakeRelation(std::move(project), {input}, input->location);
+}
+
+ProjectRelation MakeIdentityProjection(const Relation& input) {
+  ProjectRelation project;
+  for (int i = 0; i < input.column_count(); ++i) {
+    project.expressions.push_back(input.MakeReference(i));
+    project.names.push_back(input.columns[i].name);
+  }
+  return project;
+}
+
+std::vector<ExpressionPtr*> CollectExpressions(RelationOperation& operation) {
+  std::vector<ExpressionPtr*> expressions;
+  const auto add = [&](ExpressionPtr& expression) {
+    if (expression) expressions.push_back(&expression);
+  };
+  if (auto* project = std::get_if<ProjectRelation>(&operation)) {
+    std::ranges::for_each(project->expressions, add);
+  } else if (auto* filter = std::get_if<FilterRelation>(&operation)) {
+    std::ranges::for_each(filter->conjuncts, add);
+  } else if (auto* window = std::get_if<WindowRelation>(&operation)) {
+    add(window->time);
+    std::ranges::for_each(window->keys, add);
+  } else if (auto* aggregate = std::get_if<AggregateRelation>(&operation)) {
+    add(aggregate->legacy_time);
+    std::ranges::for_each(aggregate->keys, add);
+    std::ranges::for_each(aggregate->terms, add, &AggregateTerm::argument);
+    std::ranges::for_each(aggregate->terms, add, &AggregateTerm::filter);
+  } else if (auto* rank = std::get_if<RankRelation>(&operation)) {
+    std::ranges::for_each(rank->keys, add);
+    std::ranges::for_each(rank->order, add, &RankKey::expression);
+  } else if (auto* join = std::get_if<JoinRelation>(&operation)) {
+    std::ranges::for_each(join->conjuncts, add);
+  }
+  return expressions;
+}
+
+bool IsNotNull(const Expression& expression, const RelationColumns& columns) {
+  static const std::set<std::string_view> kNullOnlyForNullArguments = {
+      "+", "-", "*",  "/",  "%",   "MOD", "NEGATE", "ABS",  "ROUND", "FLOOR", "CEIL", "CAST",     "=",    "<>",
+      "<", ">", "<=", ">=", "AND", "OR",  "NOT",    "LIKE", "IN",    "||",    "SIGN", "GREATEST", "LEAST"};
+  if (IsColumn(expression)) return columns.at(expression.column_index).is_not_null;
+  if (IsLiteral(expression)) return !expression.literal.IsNull();
+  const std::string& name = expression.function_name;
+  const Expressions& arguments = expression.arguments;
+  const auto is_not_null = [&](const ExpressionPtr& argument) { return IsNotNull(*argument, columns); };
+  if (name.starts_with("IS ")) return true;
+  if (name == "COALESCE" || name == "IFNULL") return std::ranges::any_of(arguments, is_not_null);
+  if (name == "CASE" || name == "IF") {
+    for (size_t i = 1; i + 1 < arguments.size(); i += 2) {
+      if (!is_not_null(arguments[i])) return false;
+    }
+    return is_not_null(arguments.back());
+  }
+  return kNullOnlyForNullArguments.contains(name) && std::ranges::all_of(arguments, is_not_null);
+}
+
+Schema MakeWindowColumns(TypeKind time_kind) {
+  const DataType bound_type{TypeKind::kTimestamp, 3};
+  return {{"window_start", bound_type}, {"window_end", bound_type}, {"window_time", {time_kind, 3}}};
+}
+
+}  // namespace lockstep

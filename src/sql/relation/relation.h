@@ -1,0 +1,131 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "plan/logical_plan.h"
+#include "sql/relation/aggregate_term.h"
+#include "sql/relation/expression_rewrite.h"
+
+// Relational algebra: what the binder produces and the planner rewrites. Unlike a LogicalNode, a relation does not yet
+// say which stream operator computes it, because Flink decides that only after it has moved filters. Expressions refer
+// to the concatenated columns of a relation's inputs.
+namespace lockstep {
+
+struct RelationColumn {
+  std::string name;
+  DataType type;
+  bool is_not_null = false;
+  int max_length = 0;  // The declared length of a CHAR or VARCHAR column, or 0.
+};
+
+using RelationColumns = std::vector<RelationColumn>;
+
+struct ScanRelation {
+  // A column that PROCTIME() reads. A table may declare it, but no query may use it.
+  static constexpr int kProcessingTime = -1;
+
+  TablePtr table;
+  std::vector<int> stored_indexes;
+  RelationColumns columns;
+};
+
+struct ProjectRelation {
+  Expressions expressions;
+  std::vector<std::string> names;
+  int event_time_column = -1;  // The output column that a WATERMARK clause names, or -1.
+};
+
+struct FilterRelation {
+  Expressions conjuncts;
+};
+
+struct UnionRelation {};
+
+// A window table function. Appends window_start, window_end and window_time.
+struct WindowRelation {
+  WindowSpec window;
+  ExpressionPtr time;  // A column.
+  Expressions keys;    // Columns.
+};
+
+// Outputs the keys, the terms and, for a legacy group window, its start, end and time.
+struct AggregateRelation {
+  Expressions keys;
+  std::vector<AggregateTerm> terms;
+  WindowSpec legacy_window;
+  ExpressionPtr legacy_time;  // nullptr without a legacy group window.
+};
+
+struct RankKey {
+  ExpressionPtr expression;
+  bool is_descending = false;
+  bool has_nulls_first = true;
+};
+
+// Appends ROW_NUMBER, and keeps the rows whose number is in the range.
+struct RankRelation {
+  static constexpr int64_t kUnbounded = std::numeric_limits<int64_t>::max();
+
+  Expressions keys;
+  std::vector<RankKey> order;
+  int64_t first_rank = 1;
+  int64_t last_rank = kUnbounded;
+};
+
+struct JoinRelation {
+  JoinType type = JoinType::kInner;
+  Expressions conjuncts;
+};
+
+using RelationOperation = std::variant<ScanRelation, ProjectRelation, FilterRelation, UnionRelation, WindowRelation,
+                                       AggregateRelation, RankRelation, JoinRelation>;
+
+struct Relation;
+using RelationPtr = std::shared_ptr<const Relation>;
+
+// Immutable. The uses of a view share one relation.
+struct Relation {
+  RelationOperation operation;
+  std::vector<RelationPtr> inputs;
+  SqlLocation location;
+  RelationColumns columns;
+  int depth = 1;
+  int64_t size = 0;  // In the unit of kMaxQuerySize. A shared input counts once for each use.
+
+  int column_count() const { return static_cast<int>(columns.size()); }
+  ExpressionPtr MakeReference(int column) const { return MakeColumnReference(column, columns.at(column).type); }
+};
+
+// Derives the output columns. Throws PlanError if the relation exceeds a limit.
+RelationPtr MakeRelation(RelationOperation operation, std::vector<RelationPtr> inputs, SqlLocation location);
+
+// Both return `input` itself if they would change nothing.
+RelationPtr MakeFilter(RelationPtr input, Expressions conjuncts, SqlLocation location);
+RelationPtr SelectColumns(RelationPtr input, const std::vector<int>& columns);
+
+// Returns the projection that outputs every column of `input` unchanged.
+ProjectRelation MakeIdentityProjection(const Relation& input);
+
+// Returns a pointer to each expression of `operation`.
+std::vector<ExpressionPtr*> CollectExpressions(RelationOperation& operation);
+
+// Whether Flink's planner gives `expression` a NOT NULL type.
+bool IsNotNull(const Expression& expression, const RelationColumns& columns);
+
+inline bool PadsLeftSide(JoinType type) { return type == JoinType::kRight || type == JoinType::kFull; }
+inline bool PadsRightSide(JoinType type) { return type == JoinType::kLeft || type == JoinType::kFull; }
+inline bool OutputsRightSide(JoinType type) { return type != JoinType::kSemi && type != JoinType::kAnti; }
+
+inline bool IsSameWindow(const WindowSpec& left, const WindowSpec& right) {
+  return left.kind == right.kind && left.size == right.size && left.step == right.step && left.offset == right.offset;
+}
+
+// window_start, window_end and window_time for an event time of kind `time_kind`.
+Schema MakeWindowColumns(TypeKind time_kind);
+
+}  // namespace lockstep

@@ -1,0 +1,142 @@
+#include "sql/settings.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/nearest_name.h"
+#include "plan/option_reader.h"
+#include "sql/relation/expression_rewrite.h"
+
+namespace lockstep {
+namespace {
+
+constexpr const char* kTimeZoneKey = "table.local-time-zone";
+constexpr const char* kNotNullKey = "table.exec.sink.not-null-enforcer";
+constexpr const char* kStateRetentionKey = "table.exec.state.ttl";
+constexpr const char* kIdleTimeoutKey = "table.exec.source.idle-timeout";
+
+// Settings that choose among Flink's legal schedules, or configure its deployment.
+constexpr std::array<std::string_view, 32> kHarmlessPrefixes = {"classloader.",
+                                                                "cluster.",
+                                                                "env.",
+                                                                "execution.",
+                                                                "fs.",
+                                                                "heartbeat.",
+                                                                "high-availability",
+                                                                "jobmanager.",
+                                                                "kubernetes.",
+                                                                "metrics.",
+                                                                "parallelism.",
+                                                                "pipeline.",
+                                                                "rest.",
+                                                                "restart-strategy",
+                                                                "s3.",
+                                                                "security.",
+                                                                "sql-client.",
+                                                                "state.",
+                                                                "table.display.",
+                                                                "table.dml-sync",
+                                                                "table.dynamic-table-options.",
+                                                                "table.exec.async-",
+                                                                "table.exec.local-hash-agg.",
+                                                                "table.exec.mini-batch.",
+                                                                "table.exec.rank.",
+                                                                "table.exec.resource.",
+                                                                "table.exec.sink.keyed-shuffle",
+                                                                "table.exec.uid.",
+                                                                "table.generated-code.",
+                                                                "table.optimizer.",
+                                                                "taskmanager.",
+                                                                "yarn."};
+
+// Settings that change results, with the values that Lockstep implements.
+const std::map<std::string, std::vector<std::string>>& GetRestrictedSettings() {
+  static const std::map<std::string, std::vector<std::string>> kSettings = {
+      {"execution.runtime-mode", {"streaming"}},
+      {"table.exec.emit.early-fire.enabled", {"false"}},
+      {"table.exec.emit.late-fire.enabled", {"false"}},
+      {"table.exec.legacy-cast-behaviour", {"disabled"}},
+      {kNotNullKey, {"error", "drop"}},
+      {"table.exec.sink.type-length-enforcer", {"ignore"}},
+      {"table.exec.sink.upsert-materialize", {"auto", "none"}},
+      {"table.optimizer.distinct-agg.split.enabled", {"false"}},
+      {"table.sql-dialect", {"default"}}};
+  return kSettings;
+}
+
+void ValidateSetting(const SyntaxName& key, const std::string& value) {
+  if (const auto restricted = GetRestrictedSettings().find(key.text); restricted != GetRestrictedSettings().end()) {
+    const std::vector<std::string>& choices = restricted->second;
+    if (std::ranges::any_of(choices, [&](const std::string& choice) { return absl::EqualsIgnoreCase(choice, value); }))
+      return;
+    throw PlanError(key.location, "the setting '{}' changes results, and is supported only as '{}'", key.text,
+                    fmt::join(choices, "' or '"));
+  }
+  if (key.text == kStateRetentionKey || key.text == kIdleTimeoutKey) {
+    if (!ParseDurationMs(value))
+      throw PlanError(key.location, "the setting '{}' needs a duration such as '5 s'", key.text);
+    return;
+  }
+  const auto is_prefix = [&](std::string_view prefix) { return key.text.starts_with(prefix); };
+  if (key.text == kTimeZoneKey || std::ranges::any_of(kHarmlessPrefixes, is_prefix)) return;
+  std::vector<std::string> names = {kTimeZoneKey, kStateRetentionKey, kIdleTimeoutKey, "parallelism.default"};
+  for (const auto& entry : GetRestrictedSettings()) names.push_back(entry.first);
+  throw PlanError(key.location, "the setting '{}' is not supported{}", key.text, SuggestNearestName(key.text, names));
+}
+
+std::string GetSetting(const OptionMap& settings, const std::string& key) {
+  const auto setting = settings.find(key);
+  return setting == settings.end() ? "" : setting->second.value;
+}
+
+}  // namespace
+
+OptionMap CollectSettings(const std::vector<Statement>& statements) {
+  OptionMap settings;
+  bool has_query = false;
+  for (const Statement& statement : statements) {
+    const auto* table = std::get_if<CreateTableStatement>(&statement);
+    has_query |= std::holds_alternative<InsertStatement>(statement) || (table != nullptr && table->query);
+    const auto* set = std::get_if<SetStatement>(&statement);
+    if (set == nullptr) continue;
+    const std::string& key = set->key.text;
+    const bool affects_results =
+        key == kTimeZoneKey || key == kNotNullKey || key == kStateRetentionKey || key == kIdleTimeoutKey;
+    if (has_query && affects_results && set->value.value_or("") != GetSetting(settings, key)) {
+      throw PlanError(set->key.location, "'{}' applies to the whole job, so it must be set before the first INSERT",
+                      key);
+    }
+    if (set->value) {
+      ValidateSetting(set->key, *set->value);
+      settings[key] = {*set->value, set->key.location};
+    } else {
+      settings.erase(key);
+    }
+  }
+  return settings;
+}
+
+TimeZone LoadJobTimeZone(const OptionMap& settings) {
+  const auto setting = settings.find(kTimeZoneKey);
+  if (setting == settings.end() || setting->second.value == "default") return {};
+  return AttachLocation(setting->second.location, [&] { return TimeZone::Load(setting->second.value); });
+}
+
+bool DropsNullViolations(const OptionMap& settings) {
+  return absl::EqualsIgnoreCase(GetSetting(settings, kNotNullKey), "drop");
+}
+
+void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root) {
+  if (ParseDurationMs(GetSetting(settings, kStateRetentionKey)).value_or(0) == 0) return;
+  if (std::holds_alternative<DeduplicateNode>(root.operation)) {
+    throw PlanError(root.location,
+                    "with '{}' this deduplication would forget keys by processing time; remove the setting or "
+                    "deduplicate per window",
+                    kStateRetentionKey);
+  }
+  for (const LogicalNodePtr& input : root.inputs) ValidateStateRetention(settings, *input);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/parser/syntax.h"
+
+// The SET statements of a job, which apply to all its queries. Every function throws PlanError.
+namespace lockstep {
+
+// Refuses unknown settings, and values with which Flink would compute other results than Lockstep does.
+OptionMap CollectSettings(const std::vector<Statement>& statements);
+
+TimeZone LoadJobTimeZone(const OptionMap& settings);
+
+// Whether a row with NULL in a NOT NULL column of its sink is dropped instead of failing the job.
+bool DropsNullViolations(const OptionMap& settings);
+
+// Refuses a state retention time for an operator whose results it would change.
+void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root);
+
+}  // namespace lockstep
