@@ -9,6 +9,7 @@
 #include "connectors/diagnostic_sinks.h"
 #include "connectors/filesystem/file_sink.h"
 #include "connectors/filesystem/file_source.h"
+#include "connectors/kafka/kafka_connector.h"
 
 namespace lockstep {
 namespace {
@@ -22,17 +23,16 @@ struct Factory {
 std::vector<Factory<Source>> ListSourceFactories() {
   return {
       {"filesystem", &CreateFileSource},
+      {"kafka", &CreateKafkaSource},
   };
 }
 
 std::vector<Factory<Sink>> ListSinkFactories() {
   return {
-      {"filesystem",
-       [](const ConnectorContext& context) { return CreateFileSink(context.options, context.working_directory); }},
-      {"print",
-       [](const ConnectorContext& context) { return CreatePrintSink(context.options, context.working_directory); }},
-      {"blackhole",
-       [](const ConnectorContext& context) { return CreateBlackholeSink(context.options, context.working_directory); }},
+      {"filesystem", &CreateFileSink},
+      {"kafka", &CreateKafkaSink},
+      {"print", &CreatePrintSink},
+      {"blackhole", &CreateBlackholeSink},
   };
 }
 

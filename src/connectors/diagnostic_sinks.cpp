@@ -69,7 +69,8 @@ class DiagnosticSink final : public Sink {
 
 }  // namespace
 
-std::shared_ptr<const Sink> CreatePrintSink(OptionReader& options, const std::filesystem::path& /*working_directory*/) {
+std::shared_ptr<const Sink> CreatePrintSink(const ConnectorContext& context) {
+  OptionReader& options = context.options;
   const std::optional<std::string> identifier = options.FindString("print-identifier");
   std::FILE* stream = options.GetBool("standard-error", false) ? stderr : stdout;
   options.GetInteger("sink.parallelism", 1);
@@ -78,8 +79,8 @@ std::shared_ptr<const Sink> CreatePrintSink(OptionReader& options, const std::fi
                                           PrintPublisher(stream, identifier ? *identifier + "> " : ""));
 }
 
-std::shared_ptr<const Sink> CreateBlackholeSink(OptionReader& options,
-                                                const std::filesystem::path& /*working_directory*/) {
+std::shared_ptr<const Sink> CreateBlackholeSink(const ConnectorContext& context) {
+  OptionReader& options = context.options;
   return std::make_shared<DiagnosticSink>(options.table().name, nullptr, PrintPublisher(stdout, ""));
 }
 

@@ -131,12 +131,13 @@ class FileSink final : public Sink {
 
 }  // namespace
 
-std::shared_ptr<const Sink> CreateFileSink(OptionReader& options, const std::filesystem::path& working_directory) {
+std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
+  OptionReader& options = context.options;
   const std::string path = options.GetRequiredString("path");
   if (path.empty()) options.RefuseOption("path", "it is empty");
   std::shared_ptr<ObjectStore> store;
   try {
-    store = OpenObjectStore(path, working_directory);
+    store = OpenObjectStore(path, context.working_directory);
   } catch (const PlanError& error) {
     options.RefuseOption("path", error.what());
   }

@@ -1,0 +1,114 @@
+#include "connectors/kafka/client/broker_connection.h"
+
+#include "connectors/kafka/client/sasl.h"
+#include "connectors/kafka/client/tls_context.h"
+#include "store/unique_name.h"
+
+namespace lockstep {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// For requests that any broker can answer at once, so that one that hangs is soon replaced by another.
+constexpr std::chrono::milliseconds kShortTimeout{5000};
+constexpr uint32_t kMaxResponseSize = 256 << 20;
+constexpr size_t kMaxCopiedRequestSize = 64 << 10;
+
+}  // namespace
+
+SSL_CTX& ConnectionContext::GetTlsContext() {
+  const std::scoped_lock lock(mutex_);
+  if (!tls_context_) tls_context_ = CreateTlsContext(options_.tls);
+  return *tls_context_;
+}
+
+void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {
+  if (!socket_ || Clock::now() >= session_expiry_ || socket_->IsClosedByPeer()) Connect();
+  const auto [min_version, max_version] = version_ranges_[api.key];
+  if (api.version < min_version || api.version > max_version) {
+    throw JobError("Kafka broker {} does not support version {} of the {} request; Lockstep needs Kafka 3.1 or later",
+                   address_.ToString(), api.version, api.name);
+  }
+  const bool is_short = api.key == kMetadataApi.key || api.key == kFindCoordinatorApi.key;
+  const auto timeout = context_.options().request_timeout;
+  socket_->set_timeout(is_short ? std::min(timeout, kShortTimeout) : timeout);
+  Exchange(api, request, parse_response);
+}
+
+void BrokerConnection::Connect() {
+  const KafkaClientOptions& options = context_.options();
+  session_expiry_ = Clock::time_point::max();
+  try {
+    socket_.emplace(address_, std::min(options.request_timeout, kShortTimeout), cancellation_descriptor_);
+    if (options.uses_tls) socket_->StartTls(context_.GetTlsContext(), options.tls.verifies_host_name);
+    ReadApiVersions();
+    if (!options.sasl.mechanism.empty()) Authenticate();
+  } catch (...) {
+    socket_.reset();
+    throw;
+  }
+}
+
+void BrokerConnection::ReadApiVersions() {
+  Exchange(kApiVersionsApi, {}, [&](WireReader& response) {
+    CheckKafkaError(KafkaError{response.ReadInt16()}, "listing the broker's request versions");
+    version_ranges_.clear();
+    for (int32_t count = response.ReadInt32(); count > 0; --count) {
+      auto& [min_version, max_version] = version_ranges_[response.ReadInt16()];
+      min_version = response.ReadInt16();
+      max_version = response.ReadInt16();
+    }
+  });
+}
+
+void BrokerConnection::Authenticate() {
+  const SaslOptions& sasl = context_.options().sasl;
+  const std::string operation =
+      fmt::format("{} authentication to Kafka broker {}", sasl.mechanism, address_.ToString());
+  Exchange(kSaslHandshakeApi, WireWriter().WriteLegacyString(sasl.mechanism),
+           [&](WireReader& response) { CheckKafkaError(KafkaError{response.ReadInt16()}, operation); });
+  AuthenticateWithSasl(sasl, GenerateUniqueName(), [&](std::string_view message) {
+    std::string reply;
+    Exchange(kSaslAuthenticateApi, WireWriter().WriteString(message).EndStruct(), [&](WireReader& response) {
+      const KafkaError error{response.ReadInt16()};
+      CheckKafkaError(error, operation, response.ReadString());
+      reply = response.ReadString();
+      // The broker closes a connection that is used after its session's lifetime.
+      const int64_t lifetime_ms = std::min<int64_t>(response.ReadInt64(), INT32_MAX);
+      if (lifetime_ms > 0) session_expiry_ = Clock::now() + std::chrono::milliseconds(lifetime_ms * 3 / 4);
+    });
+    return reply;
+  });
+}
+
+void BrokerConnection::Exchange(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {
+  const auto correlation_id = static_cast<int32_t>(++correlation_id_);
+  WireWriter header;
+  header.WriteInt16(api.key).WriteInt16(api.version).WriteInt32(correlation_id);
+  header.WriteLegacyString(context_.options().client_id);
+  if (api.is_flexible) header.EndStruct();
+  WireWriter frame;
+  frame.WriteInt32(static_cast<int32_t>(header.bytes().size() + request.bytes().size())).WriteRaw(header.bytes());
+  const bool is_small = request.bytes().size() <= kMaxCopiedRequestSize;
+  if (is_small) frame.WriteRaw(request.bytes());
+
+  std::optional<WireReader> response;
+  try {
+    socket_->Write(frame.bytes());
+    if (!is_small) socket_->Write(request.bytes());
+    const auto size = static_cast<uint32_t>(WireReader(*socket_, sizeof(int32_t)).ReadInt32());
+    if (size > kMaxResponseSize || response.emplace(*socket_, size).ReadInt32() != correlation_id) {
+      throw JobError("{} did not answer like a Kafka broker; check its port and 'properties.security.protocol'",
+                     address_.ToString());
+    }
+    if (api.is_flexible) response->SkipTaggedFields();
+    parse_response(*response);
+    response->SkipBytes(response->GetRemainingSize());
+  } catch (...) {
+    // An error code in a response that has arrived in full leaves the connection usable.
+    if (!response || !response->IsFullyReceived()) socket_.reset();
+    throw;
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "connectors/kafka/client/broker_socket.h"
+#include "connectors/kafka/client/client_options.h"
+#include "connectors/kafka/protocol/api.h"
+
+namespace lockstep {
+
+// What a group of connections shares. Thread-safe.
+class ConnectionContext {
+ public:
+  explicit ConnectionContext(KafkaClientOptions options) : options_(std::move(options)) {}
+
+  const KafkaClientOptions& options() const { return options_; }
+
+  // Loads the certificates on first use.
+  SSL_CTX& GetTlsContext();
+
+ private:
+  const KafkaClientOptions options_;
+  std::mutex mutex_;
+  std::shared_ptr<SSL_CTX> tls_context_;
+};
+
+using ResponseParser = std::function<void(WireReader& response)>;
+
+// Sends one request at a time to one broker. It connects and authenticates on demand, and again after a failure.
+// Not thread-safe.
+class BrokerConnection {
+ public:
+  // `context` must outlive the connection. Calls fail once `cancellation_descriptor`, if not -1, is readable.
+  BrokerConnection(ConnectionContext& context, BrokerAddress address, int cancellation_descriptor)
+      : context_(context), address_(std::move(address)), cancellation_descriptor_(cancellation_descriptor) {}
+
+  // Blocks until `parse_response` has run; it need not read the whole response. Throws what it throws, TransientError
+  // if the request may or may not have taken effect, and JobError for rejected credentials or too old a broker.
+  void Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);
+
+ private:
+  void Connect();
+  void ReadApiVersions();
+  void Authenticate();
+  void Exchange(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);
+
+  ConnectionContext& context_;
+  const BrokerAddress address_;
+  const int cancellation_descriptor_;
+  std::optional<BrokerSocket> socket_;
+  std::map<int16_t, std::pair<int16_t, int16_t>> version_ranges_;  // By API key.
+  std::chrono::steady_clock::time_point session_expiry_;
+  uint32_t correlation_id_ = 0;
+};
+
+}  // namespace lockstep

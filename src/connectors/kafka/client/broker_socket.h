@@ -1,0 +1,45 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/file_descriptor.h"
+#include "connectors/kafka/protocol/metadata.h"
+#include "connectors/kafka/protocol/wire.h"
+
+namespace lockstep {
+
+// A TCP connection, optionally with TLS. Calls block. They throw TransientError if the connection fails, makes no
+// progress within the timeout, or is cancelled, and JobError for a rejected certificate. Not thread-safe.
+class BrokerSocket final : public ByteStream {
+ public:
+  // Connects. Every wait ends once `cancellation_descriptor` is readable.
+  BrokerSocket(const BrokerAddress& address, std::chrono::milliseconds timeout, int cancellation_descriptor);
+
+  void StartTls(SSL_CTX& context, bool verifies_host_name);
+  void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
+
+  size_t ReadSome(char* destination, size_t capacity) override;
+  void Write(std::string_view bytes);
+
+  // Whether the peer has closed the connection. Does not block.
+  bool IsClosedByPeer() const;
+
+ private:
+  void WaitUntilReady(int16_t events) const;
+  // Waits if the TLS call that returned `result` should be repeated, and throws otherwise.
+  void HandleTlsResult(int result) const;
+  [[noreturn]] void ThrowFailure(std::string_view cause) const;
+
+  BrokerAddress address_;
+  std::chrono::milliseconds timeout_;
+  int cancellation_descriptor_;
+  FileDescriptor socket_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+};
+
+}  // namespace lockstep

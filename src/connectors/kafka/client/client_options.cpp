@@ -1,0 +1,108 @@
+#include "connectors/kafka/client/client_options.h"
+
+#include <absl/strings/str_split.h>
+#include <re2/re2.h>
+
+namespace lockstep {
+namespace {
+
+// They tune the Java client's buffers, timers and groups, or belong to the other role of a table that one job writes
+// and another reads. None can change a result.
+constexpr std::string_view kAcceptedProperties =
+    "acks allow.auto.create.topics auto.commit.interval.ms auto.offset.reset batch.size buffer.memory check.crcs "
+    "client.dns.lookup client.id.prefix client.rack commit.offsets.on.checkpoint compression.type "
+    "connections.max.idle.ms default.api.timeout.ms delivery.timeout.ms enable.auto.commit enable.idempotence "
+    "fetch.max.bytes fetch.max.wait.ms fetch.min.bytes group.id heartbeat.interval.ms isolation.level linger.ms "
+    "max.block.ms max.in.flight.requests.per.connection max.partition.fetch.bytes max.poll.interval.ms "
+    "max.poll.records max.request.size metadata.max.age.ms partition.discovery.interval.ms receive.buffer.bytes "
+    "reconnect.backoff.max.ms reconnect.backoff.ms register.consumer.metrics register.producer.metrics retries "
+    "retry.backoff.ms send.buffer.bytes session.timeout.ms transaction.timeout.ms";
+
+std::vector<BrokerAddress> ReadBootstrapServers(OptionReader& options) {
+  const std::string key = "properties.bootstrap.servers";
+  const RE2 pattern(R"(\s*(?:\w+://)?\[?([\w.:%-]+?)\]?:(\d{1,5})\s*)");
+  std::vector<BrokerAddress> servers;
+  for (const absl::string_view server : absl::StrSplit(options.GetRequiredString(key), ',', absl::SkipWhitespace())) {
+    BrokerAddress& address = servers.emplace_back();
+    if (!RE2::FullMatch(std::string(server), pattern, &address.host, &address.port) || address.port > 65535) {
+      options.RefuseOption(key, "each server must have the form host:port");
+    }
+  }
+  if (servers.empty()) options.RefuseOption(key, "it names no server");
+  return servers;
+}
+
+// A JAAS value is a word or a quoted string with backslash escapes.
+std::string UnquoteJaasValue(std::string value) {
+  if (value.front() != '"' && value.front() != '\'') return value;
+  value = value.substr(1, value.size() - 2);
+  RE2::GlobalReplace(&value, R"(\\(.))", R"(\1)");
+  return value;
+}
+
+SaslOptions ReadSaslOptions(OptionReader& options) {
+  SaslOptions sasl;
+  options.GetRequiredString("properties.sasl.mechanism");  // The Java client's default is GSSAPI.
+  sasl.mechanism = options.GetChoice("properties.sasl.mechanism", {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"});
+  const std::string key = "properties.sasl.jaas.config";
+  const std::string config = options.GetRequiredString(key);
+  const RE2 pattern(R"(([\w.]+)\s*=\s*("(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|[^\s;"']+))");
+  re2::StringPiece remaining(config);
+  for (std::string name, value; RE2::FindAndConsume(&remaining, pattern, &name, &value);) {
+    if (name == "username") sasl.username = UnquoteJaasValue(value);
+    if (name == "password") sasl.password = UnquoteJaasValue(value);
+  }
+  if (sasl.username.empty() || sasl.password.empty()) options.RefuseOption(key, "it needs a username and a password");
+  return sasl;
+}
+
+KeyStoreOptions ReadKeyStoreOptions(OptionReader& options, const std::string& prefix,
+                                    const std::filesystem::path& working_directory) {
+  KeyStoreOptions store;
+  if (const auto location = options.FindString(prefix + "location")) store.location = working_directory / *location;
+  // Java opens PKCS #12 files under its default type, JKS, and keytool has written no others since Java 9.
+  store.is_pem = options.GetChoice(prefix + "type", {"JKS", "PKCS12", "PEM"}) == "PEM";
+  store.password = options.FindString(prefix + "password").value_or("");
+  return store;
+}
+
+TlsOptions ReadTlsOptions(OptionReader& options, const std::filesystem::path& working_directory) {
+  const auto get_text = [&](const std::string& name) {
+    return options.FindString("properties.ssl." + name).value_or("");
+  };
+  TlsOptions tls;
+  tls.trust_store = ReadKeyStoreOptions(options, "properties.ssl.truststore.", working_directory);
+  tls.trust_store.pem_text = get_text("truststore.certificates");
+  tls.key_store = ReadKeyStoreOptions(options, "properties.ssl.keystore.", working_directory);
+  if (const std::string key = get_text("keystore.key"); !key.empty()) {
+    tls.key_store.pem_text = key + '\n' + get_text("keystore.certificate.chain");
+  }
+  const std::string key_password = get_text("key.password");
+  if (tls.key_store.is_pem) tls.key_store.password = key_password;
+  tls.verifies_host_name = options.FindString("properties.ssl.endpoint.identification.algorithm") != "";
+  return tls;
+}
+
+}  // namespace
+
+KafkaClientOptions ReadKafkaClientOptions(OptionReader& options, const std::filesystem::path& working_directory) {
+  KafkaClientOptions client;
+  client.bootstrap_servers = ReadBootstrapServers(options);
+  client.client_id = options.FindString("properties.client.id").value_or(client.client_id);
+  const int64_t timeout_ms = options.GetInteger("properties.request.timeout.ms", client.request_timeout.count());
+  if (timeout_ms <= 0 || timeout_ms > INT32_MAX) {
+    options.RefuseOption("properties.request.timeout.ms", "it must be a positive 32-bit integer");
+  }
+  client.request_timeout = std::chrono::milliseconds(timeout_ms);
+  const std::string protocol =
+      options.GetChoice("properties.security.protocol", {"PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL"});
+  client.uses_tls = protocol.ends_with("SSL");
+  if (client.uses_tls) client.tls = ReadTlsOptions(options, working_directory);
+  if (protocol.starts_with("SASL")) client.sasl = ReadSaslOptions(options);
+  for (const absl::string_view name : absl::StrSplit(std::string(kAcceptedProperties), ' ')) {
+    options.FindString("properties." + std::string(name));
+  }
+  return client;
+}
+
+}  // namespace lockstep

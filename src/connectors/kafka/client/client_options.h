@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/protocol/metadata.h"
+#include "plan/option_reader.h"
+
+namespace lockstep {
+
+// Certificates and a key, in a file or inline.
+struct KeyStoreOptions {
+  std::string location;
+  bool is_pem = false;  // Otherwise PKCS #12.
+  std::string password;
+  std::string pem_text;
+};
+
+struct TlsOptions {
+  KeyStoreOptions trust_store;  // If it is empty, the system's certificates are trusted.
+  KeyStoreOptions key_store;    // For client authentication.
+  bool verifies_host_name = true;
+};
+
+struct SaslOptions {
+  std::string mechanism;  // PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512; empty without SASL.
+  std::string username;
+  std::string password;
+};
+
+// How to reach a Kafka cluster. It holds secrets: no part but the addresses may appear in a message.
+struct KafkaClientOptions {
+  std::vector<BrokerAddress> bootstrap_servers;
+  std::string client_id = "lockstep";
+  std::chrono::milliseconds request_timeout{30'000};
+  bool uses_tls = false;
+  TlsOptions tls;
+  SaslOptions sasl;
+};
+
+// Reads the 'properties.' options that sources and sinks share, by the Java client's names, and accepts those that
+// only tune that client. Throws PlanError, which quotes no value.
+KafkaClientOptions ReadKafkaClientOptions(OptionReader& options, const std::filesystem::path& working_directory);
+
+}  // namespace lockstep

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/client/broker_connection.h"
+#include "connectors/kafka/protocol/metadata.h"
+
+namespace lockstep {
+
+enum class CoordinatorKind : int8_t { kGroup = 0, kTransaction = 1 };
+
+// Blocking access to one Kafka cluster, with one connection for each broker in use. Methods throw TransientError and
+// JobError, and do not retry unless they say so. Not thread-safe.
+class KafkaClient {
+ public:
+  explicit KafkaClient(std::shared_ptr<ConnectionContext> context, int cancellation_descriptor = -1);
+
+  const KafkaClientOptions& options() const { return context_->options(); }
+
+  BrokerConnection& GetConnection(const BrokerAddress& address);
+
+  // Tries each known broker in turn, starting with the last that answered.
+  void CallAnyBroker(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);
+
+  // Returns every topic if `topics` is empty.
+  ClusterMetadata FetchMetadata(const std::vector<std::string>& topics, bool allows_topic_creation = false);
+
+  // Returns std::nullopt if the topic does not exist. A new topic takes a moment to reach every broker, so this asks
+  // again for two seconds before it says so.
+  std::optional<TopicMetadata> FindTopic(const std::string& topic, bool allows_topic_creation = false);
+
+  BrokerAddress FindCoordinator(CoordinatorKind kind, const std::string& key);
+
+ private:
+  std::shared_ptr<ConnectionContext> context_;
+  int cancellation_descriptor_;
+  std::vector<BrokerAddress> brokers_;
+  std::map<BrokerAddress, BrokerConnection> connections_;
+};
+
+// Calls `operation` with exponential backoff until it does not throw TransientError, and rethrows that after ten
+// seconds, which outlasts a change of leader. `is_retry` tells it to look up leaders and coordinators again.
+void RetryKafkaOperation(const std::function<void(bool is_retry)>& operation);
+
+}  // namespace lockstep

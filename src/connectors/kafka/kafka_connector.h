@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+
+#include "connectors/connector_context.h"
+#include "connectors/sink.h"
+#include "connectors/source.h"
+
+// 'connector' = 'kafka' (docs/kafka.md).
+namespace lockstep {
+
+std::shared_ptr<const Source> CreateKafkaSource(const ConnectorContext& context);
+std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context);
+
+}  // namespace lockstep

@@ -1,0 +1,84 @@
+#include "connectors/kafka/message_layout.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+std::vector<std::string> ReadList(OptionReader& options, const std::string& key) {
+  std::vector<std::string> items = absl::StrSplit(options.FindString(key).value_or(""), ';', absl::SkipWhitespace());
+  for (std::string& item : items) absl::StripAsciiWhitespace(&item);
+  for (const std::string& item : items) {
+    if (std::ranges::count(items, item) > 1) options.RefuseOption(key, fmt::format("it lists '{}' twice", item));
+  }
+  return items;
+}
+
+MessagePart ReadKeyPart(OptionReader& options) {
+  const std::optional<std::string> format_name = options.FindString("key.format");
+  const std::vector<std::string> field_names = ReadList(options, "key.fields");
+  const std::string prefix = options.FindString("key.fields-prefix").value_or("");
+  if (format_name.has_value() == field_names.empty()) {
+    options.RefuseOption("key.fields", "'key.format' and 'key.fields' must be given together");
+  }
+  MessagePart key;
+  if (!format_name) return key;
+  const Schema& columns = options.table().physical_columns;
+  Schema schema;
+  for (const std::string& name : field_names) {
+    const auto column = std::ranges::find(columns, name, &Field::name);
+    if (column == columns.end()) options.RefuseOption("key.fields", fmt::format("`{}` is not a physical column", name));
+    if (!name.starts_with(prefix)) {
+      options.RefuseOption("key.fields", fmt::format("`{}` does not start with the prefix '{}'", name, prefix));
+    }
+    key.column_indexes.push_back(static_cast<int>(column - columns.begin()));
+    schema.push_back({name.substr(prefix.size()), column->type});
+  }
+  key.format = CreateFormat(*format_name, fmt::format("key.{}.", *format_name), schema, options);
+  return key;
+}
+
+MessagePart ReadValuePart(OptionReader& options, const MessagePart& key) {
+  const bool includes_key = options.GetChoice("value.fields-include", {"ALL", "EXCEPT_KEY"}) == "ALL";
+  if (includes_key && !options.FindString("key.fields-prefix").value_or("").empty()) {
+    options.RefuseOption("key.fields-prefix", "it requires 'value.fields-include' = 'EXCEPT_KEY'");
+  }
+  MessagePart value;
+  const Schema& columns = options.table().physical_columns;
+  Schema schema;
+  for (int index = 0; index < std::ssize(columns); ++index) {
+    if (!includes_key && std::ranges::count(key.column_indexes, index) != 0) continue;
+    value.column_indexes.push_back(index);
+    schema.push_back(columns[index]);
+  }
+  const std::optional<std::string> value_format = options.FindString("value.format");
+  if (value_format && options.FindString("format")) options.RefuseOption("format", "'value.format' is given too");
+  const std::string name = value_format ? *value_format : options.GetRequiredString("format");
+  value.format = CreateFormat(name, fmt::format("{}{}.", value_format ? "value." : "", name), schema, options);
+  return value;
+}
+
+}  // namespace
+
+MessageLayout ReadMessageLayout(OptionReader& options) {
+  const MessagePart key = ReadKeyPart(options);
+  return {key, ReadValuePart(options, key)};
+}
+
+std::vector<std::string> ReadTopicNames(OptionReader& options) {
+  std::vector<std::string> names = ReadList(options, "topic");
+  for (const std::string& name : names) {
+    if (!IsValidTopicName(name)) options.RefuseOption("topic", fmt::format("'{}' is not a valid topic name", name));
+  }
+  return names;
+}
+
+bool IsValidTopicName(const std::string& name) {
+  return RE2::FullMatch(name, "[A-Za-z0-9._-]{1,249}") && name != "." && name != "..";
+}
+
+}  // namespace lockstep

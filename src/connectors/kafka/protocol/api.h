@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace lockstep {
+
+// A request type and the one version of it that Lockstep sends. Kafka 3.1 to 4.x accept them all.
+struct KafkaApi {
+  std::string_view name;
+  int16_t key = 0;
+  int16_t version = 0;
+  bool is_flexible = true;
+};
+
+inline constexpr KafkaApi kProduceApi{"Produce", 0, 9};
+inline constexpr KafkaApi kFetchApi{"Fetch", 1, 13};
+inline constexpr KafkaApi kListOffsetsApi{"ListOffsets", 2, 6};
+inline constexpr KafkaApi kMetadataApi{"Metadata", 3, 12};
+inline constexpr KafkaApi kOffsetFetchApi{"OffsetFetch", 9, 7};
+inline constexpr KafkaApi kFindCoordinatorApi{"FindCoordinator", 10, 3};
+inline constexpr KafkaApi kSaslHandshakeApi{"SaslHandshake", 17, 1, false};
+inline constexpr KafkaApi kApiVersionsApi{"ApiVersions", 18, 0, false};
+inline constexpr KafkaApi kCreateTopicsApi{"CreateTopics", 19, 5};
+inline constexpr KafkaApi kInitProducerIdApi{"InitProducerId", 22, 4};
+inline constexpr KafkaApi kAddPartitionsToTxnApi{"AddPartitionsToTxn", 24, 3};
+inline constexpr KafkaApi kEndTxnApi{"EndTxn", 26, 3};
+inline constexpr KafkaApi kDescribeConfigsApi{"DescribeConfigs", 32, 4};
+inline constexpr KafkaApi kSaslAuthenticateApi{"SaslAuthenticate", 36, 2};
+
+// The error codes that callers treat specially. Any other int16 is a valid value too.
+enum class KafkaError : int16_t {
+  kNone = 0,
+  kOffsetOutOfRange = 1,
+  kUnknownTopicOrPartition = 3,
+  kTopicAlreadyExists = 36,
+  kOutOfOrderSequenceNumber = 45,
+  kInvalidProducerEpoch = 47,
+  kInvalidTransactionState = 48,
+  kInvalidProducerIdMapping = 49,
+  kConcurrentTransactions = 51,
+  kOperationNotAttempted = 55,
+  kUnknownProducerId = 59,
+  kProducerFenced = 90,
+};
+
+// Whether a request of a transactional producer will fail again until the producer is initialized anew.
+constexpr bool EndsProducerEpoch(KafkaError error) {
+  using enum KafkaError;
+  return error == kOutOfOrderSequenceNumber || error == kInvalidProducerEpoch || error == kInvalidTransactionState ||
+         error == kInvalidProducerIdMapping || error == kUnknownProducerId || error == kProducerFenced;
+}
+
+// Throws JobError if `error` lasts until somebody changes the cluster or the job, and otherwise TransientError. The
+// message starts with `operation`.
+[[noreturn]] void ThrowKafkaError(KafkaError error, std::string_view operation, std::string_view broker_message = {});
+
+inline void CheckKafkaError(KafkaError error, std::string_view operation, std::string_view broker_message = {}) {
+  if (error != KafkaError::kNone) ThrowKafkaError(error, operation, broker_message);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,79 @@
+#include "connectors/kafka/protocol/fetch.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int32_t kMaxResponseBytes = 16 << 20;
+constexpr uint32_t kDivergingEpochTag = 0;
+
+FetchedPartition ReadFetchedPartition(const TopicId& topic_id, WireReader& reader, BufferPool& pool) {
+  FetchedPartition fetched{.topic_id = topic_id,
+                           .partition = reader.ReadInt32(),
+                           .error = KafkaError{reader.ReadInt16()},
+                           .high_watermark = reader.ReadInt64(),
+                           .last_stable_offset = reader.ReadInt64()};
+  reader.ReadInt64();  // Log start offset.
+  reader.ReadStructs([&] { fetched.aborted_transactions.push_back({reader.ReadInt64(), reader.ReadInt64()}); });
+  reader.ReadInt32();  // Preferred read replica.
+  if (const size_t size = reader.ReadLength(); size > 0) {
+    fetched.buffer = pool.Allocate(size);
+    reader.ReadBytes(fetched.buffer.data.get(), size);
+    fetched.batches = {fetched.buffer.data.get(), size};
+  }
+  for (uint32_t count = reader.ReadVarint(); count > 0; --count) {
+    const uint32_t tag = reader.ReadVarint();
+    size_t size = reader.ReadVarint();
+    if (tag == kDivergingEpochTag) {
+      reader.ReadInt32();
+      fetched.diverging_offset = reader.ReadInt64();
+      size -= sizeof(int32_t) + sizeof(int64_t);
+    }
+    reader.SkipBytes(size);
+  }
+  return fetched;
+}
+
+}  // namespace
+
+WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed) {
+  // The order matters to the broker, so only neighbours share a topic entry.
+  std::vector<std::span<const PartitionFetch>> topics;
+  for (const PartitionFetch& partition : partitions) {
+    if (topics.empty() || topics.back().front().topic_id != partition.topic_id) {
+      topics.emplace_back(&partition, 1);
+    } else {
+      topics.back() = {topics.back().data(), topics.back().size() + 1};
+    }
+  }
+  WireWriter request;
+  request.WriteInt32(/*replica id*/ -1).WriteInt32(/*max wait ms*/ 0).WriteInt32(/*min bytes*/ 0);
+  request.WriteInt32(kMaxResponseBytes).WriteInt8(reads_committed ? 1 : 0);
+  request.WriteInt32(/*session id*/ 0).WriteInt32(/*session epoch: no session*/ -1).WriteLength(topics.size());
+  for (const std::span<const PartitionFetch> topic : topics) {
+    request.WriteTopicId(topic.front().topic_id).WriteLength(topic.size());
+    for (const PartitionFetch& partition : topic) {
+      request.WriteInt32(partition.partition).WriteInt32(partition.leader_epoch).WriteInt64(partition.offset);
+      request.WriteInt32(partition.last_fetched_epoch).WriteInt64(/*log start offset*/ -1);
+      request.WriteInt32(partition.max_bytes).EndStruct();
+    }
+    request.EndStruct();
+  }
+  request.WriteLength(/*forgotten topics*/ 0).WriteString(/*rack*/ "").EndStruct();
+  return request;
+}
+
+std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool) {
+  reader.ReadInt32();  // Throttle time. The broker enforces it by not reading the next request.
+  CheckKafkaError(KafkaError{reader.ReadInt16()}, "a fetch");
+  reader.ReadInt32();  // Session id.
+  std::vector<FetchedPartition> partitions;
+  reader.ReadStructs([&] {
+    const TopicId topic_id = reader.ReadTopicId();
+    for (size_t count = reader.ReadLength(); count > 0; --count) {
+      partitions.push_back(ReadFetchedPartition(topic_id, reader, pool));
+    }
+  });
+  return partitions;
+}
+
+}  // namespace lockstep

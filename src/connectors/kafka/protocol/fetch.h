@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "connectors/kafka/protocol/api.h"
+#include "connectors/kafka/protocol/buffer_pool.h"
+#include "connectors/kafka/protocol/wire.h"
+
+namespace lockstep {
+
+struct PartitionFetch {
+  TopicId topic_id{};
+  int32_t partition = 0;
+  int32_t leader_epoch = -1;  // From metadata. A broker with another epoch refuses the fetch.
+  int64_t offset = 0;
+  int32_t last_fetched_epoch = -1;  // Of the record before `offset`. The broker reports if its log differs.
+  int32_t max_bytes = 0;
+};
+
+struct AbortedTransaction {
+  int64_t producer_id = 0;
+  int64_t first_offset = 0;
+};
+
+// One partition of a Fetch response.
+struct FetchedPartition {
+  TopicId topic_id{};
+  int32_t partition = 0;
+  KafkaError error = KafkaError::kNone;
+  int64_t high_watermark = -1;
+  int64_t last_stable_offset = -1;
+  int64_t diverging_offset = -1;  // If not -1, the log has been truncated to this offset.
+  std::vector<AbortedTransaction> aborted_transactions;
+  PooledBuffer buffer;       // Each partition has its own, so that a paused one retains no other's bytes.
+  std::string_view batches;  // In `buffer`. The last may be incomplete.
+};
+
+// Returns a request that the broker answers at once. Each partition may appear once. The first one that has data gets
+// at least one batch, whatever its size.
+WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed);
+
+std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool);
+
+}  // namespace lockstep

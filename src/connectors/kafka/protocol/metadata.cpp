@@ -1,0 +1,75 @@
+#include "connectors/kafka/protocol/metadata.h"
+
+#include <absl/strings/escaping.h>
+
+namespace lockstep {
+namespace {
+
+TopicMetadata ReadTopic(WireReader& reader, const std::map<int32_t, BrokerAddress>& brokers) {
+  TopicMetadata topic;
+  topic.error = KafkaError{reader.ReadInt16()};
+  topic.name = reader.ReadString();
+  topic.id = reader.ReadTopicId();
+  topic.is_internal = reader.ReadInt8() != 0;
+  std::map<int32_t, PartitionLeader> leaders;
+  reader.ReadStructs([&] {
+    reader.ReadInt16();  // An error here only says that the partition has no leader.
+    PartitionLeader& leader = leaders[reader.ReadInt32()];
+    if (const auto broker = brokers.find(reader.ReadInt32()); broker != brokers.end()) leader.address = broker->second;
+    leader.epoch = reader.ReadInt32();
+    // All, in-sync and offline replicas.
+    for (int list = 0; list < 3; ++list) reader.SkipBytes(reader.ReadLength() * sizeof(int32_t));
+  });
+  reader.ReadInt32();  // Authorized operations.
+  for (auto& [partition, leader] : leaders) {
+    if (partition != std::ssize(topic.leaders)) {
+      throw TransientError("the metadata of topic '{}' lacks partition {}", topic.name, topic.leaders.size());
+    }
+    topic.leaders.push_back(std::move(leader));
+  }
+  return topic;
+}
+
+}  // namespace
+
+const PartitionLeader& TopicMetadata::GetLeader(int32_t partition) const {
+  if (partition >= std::ssize(leaders) || leaders[partition].address.host.empty()) {
+    throw TransientError("partition {}-{} has no leader", name, partition);
+  }
+  return leaders[partition];
+}
+
+WireWriter WriteMetadataRequest(const std::vector<std::string>& topics, bool allows_topic_creation) {
+  WireWriter request;
+  if (topics.empty()) {
+    request.WriteNull();
+  } else {
+    request.WriteLength(topics.size());
+  }
+  for (const std::string& topic : topics) request.WriteTopicId({}).WriteString(topic).EndStruct();
+  request.WriteInt8(allows_topic_creation ? 1 : 0).WriteInt8(/*include authorized operations*/ 0).EndStruct();
+  return request;
+}
+
+ClusterMetadata ReadMetadataResponse(WireReader& reader) {
+  ClusterMetadata metadata;
+  std::map<int32_t, BrokerAddress> brokers;
+  reader.ReadInt32();  // Throttle time.
+  reader.ReadStructs([&] {
+    BrokerAddress& broker = brokers[reader.ReadInt32()];
+    broker = {reader.ReadString(), reader.ReadInt32()};
+    reader.ReadString();  // Rack.
+    metadata.brokers.push_back(broker);
+  });
+  reader.ReadString();  // Cluster id.
+  reader.ReadInt32();   // Controller id.
+  reader.ReadStructs([&] {
+    const TopicMetadata topic = ReadTopic(reader, brokers);
+    metadata.topics[topic.name] = topic;
+  });
+  return metadata;
+}
+
+std::string FormatTopicId(const TopicId& id) { return absl::WebSafeBase64Escape({id.data(), id.size()}); }
+
+}  // namespace lockstep

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/protocol/api.h"
+#include "connectors/kafka/protocol/wire.h"
+
+namespace lockstep {
+
+struct BrokerAddress {
+  std::string host;
+  int port = 0;
+
+  std::string ToString() const { return fmt::format("{}:{}", host, port); }
+  auto operator<=>(const BrokerAddress& other) const = default;
+};
+
+struct PartitionLeader {
+  BrokerAddress address;  // Its host is empty while the partition has no leader.
+  int32_t epoch = -1;
+};
+
+struct TopicMetadata {
+  std::string name;
+  KafkaError error = KafkaError::kNone;
+  TopicId id{};
+  bool is_internal = false;
+  std::vector<PartitionLeader> leaders;  // By partition.
+
+  // Throws TransientError if the partition has no leader.
+  const PartitionLeader& GetLeader(int32_t partition) const;
+};
+
+struct ClusterMetadata {
+  std::vector<BrokerAddress> brokers;
+  std::map<std::string, TopicMetadata> topics;
+};
+
+// Asks for every topic if `topics` is empty.
+WireWriter WriteMetadataRequest(const std::vector<std::string>& topics, bool allows_topic_creation);
+ClusterMetadata ReadMetadataResponse(WireReader& reader);
+
+// Returns the id as Kafka's tools print it.
+std::string FormatTopicId(const TopicId& id);
+
+}  // namespace lockstep

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "connectors/kafka/protocol/compression.h"
+#include "connectors/kafka/protocol/wire.h"
+
+// Kafka's record batch, format version 2. A byte string whose data pointer is null stands for Kafka's null.
+namespace lockstep {
+
+// A view of one whole batch.
+class RecordBatch {
+ public:
+  static constexpr size_t kHeaderSize = 61;
+
+  // Returns the size of the batch that starts `bytes`, or 0 if too little of it is there to tell.
+  static size_t ReadSize(std::string_view bytes);
+
+  // Returns the batch that starts `bytes`, or std::nullopt if it is incomplete, as a fetch's last batch may be.
+  // Throws JobError for another format version or an impossible header.
+  static std::optional<RecordBatch> Parse(std::string_view bytes);
+
+  // Throws JobError unless the CRC-32C matches.
+  void VerifyChecksum() const;
+
+  size_t size() const { return bytes_.size(); }
+  int64_t base_offset() const { return Load<int64_t>(0); }
+  int64_t next_offset() const { return base_offset() + Load<int32_t>(23) + 1; }
+  int32_t leader_epoch() const { return Load<int32_t>(12); }
+  KafkaCodec codec() const { return static_cast<KafkaCodec>(Load<int16_t>(21) & 7); }
+  bool has_log_append_time() const { return (Load<int16_t>(21) & 8) != 0; }
+  bool is_transactional() const { return (Load<int16_t>(21) & 16) != 0; }
+  bool is_control() const { return (Load<int16_t>(21) & 32) != 0; }
+  int64_t base_timestamp() const { return Load<int64_t>(27); }
+  int64_t max_timestamp() const { return Load<int64_t>(35); }
+  int64_t producer_id() const { return Load<int64_t>(43); }
+  int32_t record_count() const { return Load<int32_t>(57); }
+  std::string_view records() const { return bytes_.substr(kHeaderSize); }  // Compressed with codec().
+
+  // For a control batch: whether it commits its producer's transaction, or std::nullopt if it does not end one.
+  std::optional<bool> ReadCommitDecision() const;
+
+ private:
+  explicit RecordBatch(std::string_view bytes) : bytes_(bytes) {}
+
+  template <typename T>
+  T Load(size_t position) const {
+    return LoadBigEndian<T>(bytes_.data() + position);
+  }
+
+  std::string_view bytes_;
+};
+
+struct BatchRecord {
+  int64_t offset_delta = 0;
+  int64_t timestamp_delta = 0;
+  std::string_view key;
+  std::string_view value;
+  std::string_view headers;  // A count and then each key and value, for another RecordParser.
+};
+
+// Reads uncompressed records from bytes that outlive it. Throws JobError instead of reading past their end.
+class RecordParser {
+ public:
+  explicit RecordParser(std::string_view bytes) : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+
+  bool IsAtEnd() const { return position_ == end_; }
+
+  [[gnu::always_inline]] BatchRecord ReadRecord() {
+    RecordParser fields(ReadBytes(ReadVarint()));
+    BatchRecord record;
+    fields.ReadBytes(1);  // Attributes, which are unused.
+    record.timestamp_delta = fields.ReadVarint();
+    record.offset_delta = fields.ReadVarint();
+    record.key = fields.ReadNullableBytes();
+    record.value = fields.ReadNullableBytes();
+    record.headers = {fields.position_, fields.end_};
+    return record;
+  }
+
+  [[gnu::always_inline]] int64_t ReadVarint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64 && position_ != end_; shift += 7) {
+      const auto byte = static_cast<uint8_t>(*position_++);
+      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return DecodeZigzag(value);
+    }
+    ThrowMalformedRecord();
+  }
+
+  [[gnu::always_inline]] std::string_view ReadNullableBytes() {
+    const int64_t size = ReadVarint();
+    return size == -1 ? std::string_view() : ReadBytes(size);
+  }
+
+ private:
+  [[noreturn]] static void ThrowMalformedRecord();
+
+  [[gnu::always_inline]] std::string_view ReadBytes(int64_t size) {
+    if (static_cast<uint64_t>(size) > static_cast<uint64_t>(end_ - position_)) ThrowMalformedRecord();
+    position_ += size;
+    return {position_ - size, position_};
+  }
+
+  const char* position_;
+  const char* end_;
+};
+
+// Appends a key, a value or a part of a header in the form that RecordParser::ReadNullableBytes reads.
+void AppendNullableBytes(std::string_view bytes, std::string& output);
+
+struct ProducerIdentity {
+  int64_t id = -1;  // -1 outside a transaction.
+  int16_t epoch = -1;
+};
+
+// Builds one batch at a time. Not thread-safe.
+class RecordBatchBuilder {
+ public:
+  // `body` is the record's key, value and headers in their wire form.
+  void AddRecord(int64_t timestamp, std::string_view body);
+
+  int32_t record_count() const { return record_count_; }
+  size_t size() const { return bytes_.size(); }  // Before compression.
+
+  // Returns the batch, which has at least one record, and starts the next.
+  std::string Finish(KafkaCodec codec, ProducerIdentity producer, int32_t base_sequence);
+
+ private:
+  std::string bytes_;
+  int32_t record_count_ = 0;
+  int64_t base_timestamp_ = 0;
+  int64_t max_timestamp_ = 0;
+};
+
+}  // namespace lockstep

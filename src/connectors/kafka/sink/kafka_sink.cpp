@@ -1,0 +1,129 @@
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/kafka_connector.h"
+#include "connectors/kafka/sink/kafka_publisher.h"
+#include "connectors/kafka/sink/staged_messages.h"
+#include "connectors/kafka/source/fetch_session.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Compression can enlarge a batch slightly, and a broker's default limit is a little over 1 MiB.
+constexpr int64_t kMaxBatchSize = 900'000;
+constexpr size_t kReadBufferSize = 16 << 20;
+
+int64_t GetPositiveInteger(OptionReader& options, const std::string& key, int64_t default_value) {
+  const int64_t value = options.GetInteger(key, default_value);
+  if (value <= 0 || value > INT32_MAX) options.RefuseOption(key, "it must be a positive 32-bit integer");
+  return value;
+}
+
+KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
+  OptionReader& options = context.options;
+  const std::vector<std::string> topics = ReadTopicNames(options);
+  if (topics.size() != 1) options.RefuseOption("topic", "a sink requires exactly one topic");
+  KafkaSinkOptions sink{.table_name = context.table->name, .topic = topics.front()};
+  sink.marker_topic = options.FindString("sink.marker-topic").value_or("_lockstep." + sink.topic);
+  if (!IsValidTopicName(sink.marker_topic) || sink.marker_topic == sink.topic) {
+    options.RefuseOption("sink.marker-topic", fmt::format("'{}' cannot be the marker topic", sink.marker_topic));
+  }
+  sink.transactional_id_prefix = options.FindString("sink.transactional-id-prefix").value_or("lockstep");
+  sink.transaction_timeout = GetPositiveInteger(options, "properties.transaction.timeout.ms", 60'000) * 1ms;
+  if (options.GetChoice("sink.partitioner", {"default", "round-robin", "fixed"}) == "fixed") {
+    sink.partitioner = KafkaPartitioner::kFixed;
+  }
+  const std::vector<std::string> codecs = {"none", "gzip", "snappy", "lz4", "zstd"};
+  const std::string codec = options.GetChoice("properties.compression.type", codecs);
+  sink.codec = static_cast<KafkaCodec>(std::ranges::find(codecs, codec) - codecs.begin());
+  sink.max_batch_size =
+      std::min(GetPositiveInteger(options, "properties.max.request.size", kMaxBatchSize), kMaxBatchSize);
+  sink.connection_context =
+      std::make_shared<ConnectionContext>(ReadKafkaClientOptions(options, context.working_directory));
+  // Exactly-once delivery satisfies the weaker guarantees too.
+  options.GetChoice("sink.delivery-guarantee", {"exactly-once", "at-least-once", "none"});
+  options.GetChoice("sink.transaction-naming-strategy", {"INCREMENTING", "POOLING"});
+  options.GetInteger("sink.parallelism", 1);
+  return sink;
+}
+
+// Reads up to the stop offset. It waits for transactions that are open below it.
+void ConsumePartition(SourceSession& session, const KafkaPartition& partition, std::chrono::milliseconds timeout,
+                      const std::function<void(std::string_view payload)>& consume) {
+  const std::unique_ptr<PartitionReader> reader = session.OpenPartition(0, partition.ToInfo(), {}, [] {});
+  for (std::chrono::milliseconds waited{}; waited < timeout;) {
+    const ReadResult result = reader->Read(kReadBufferSize);
+    if (result.status == ReadStatus::kFinished) return;
+    if (result.chunk) {
+      for (const Record& record : result.chunk->records) consume(record.payload);
+      waited = {};
+    } else {
+      std::this_thread::sleep_for(1ms);
+      waited += 1ms;
+    }
+  }
+  throw TransientError("reading {} made no progress for {} ms", partition.GetName(), timeout.count());
+}
+
+class KafkaSink final : public Sink {
+ public:
+  explicit KafkaSink(const ConnectorContext& context)
+      : table_(context.table),
+        options_(std::make_shared<KafkaSinkOptions>(ReadSinkOptions(context))),
+        layout_(ReadMessageLayout(context.options)) {
+    CheckWritableMetadata(*table_);
+  }
+
+  std::unique_ptr<SinkEncoder> CreateEncoder() const override { return CreateMessageEncoder(table_, layout_); }
+
+  void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
+    SinkLedger(options_, job_id).Claim(checkpoint_id);
+  }
+
+  std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
+    return CreateKafkaPublisher(options_, std::move(options));
+  }
+
+  void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {
+    const std::scoped_lock lock(mutex_);
+    if (!ledger_ || ledger_->job_id() != job_id) ledger_.emplace(options_, job_id);
+    ledger_->WriteCompleteness(checkpoint_id, watermark);
+  }
+
+  void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
+    KafkaClient client(options_->connection_context);
+    const std::optional<TopicMetadata> topic = client.FindTopic(options_->topic);
+    if (!topic) throw JobError("topic '{}' of sink `{}` does not exist", options_->topic, table_->name);
+    const std::vector<int64_t> start_offsets = ListOffsets(client, *topic, kEarliestTimestamp);
+    const std::vector<int64_t> stop_offsets = ListOffsets(client, *topic, kLatestTimestamp);
+    const std::unique_ptr<SourceSession> session = OpenFetchSession(options_->connection_context, {}, kReadBufferSize);
+    for (int32_t index = 0; index < std::ssize(start_offsets); ++index) {
+      ConsumePartition(*session, {topic->name, topic->id, index, start_offsets[index], stop_offsets[index]},
+                       options_->transaction_timeout + client.options().request_timeout, consume);
+    }
+  }
+
+  void ReadStaged(std::string_view staged_bytes,
+                  const std::function<void(std::string_view payload)>& consume) const override {
+    for (ByteReader reader(staged_bytes); !reader.remaining().empty();) consume(ReadStagedMessage(reader).GetValue());
+  }
+
+ private:
+  TablePtr table_;
+  std::shared_ptr<const KafkaSinkOptions> options_;
+  MessageLayout layout_;
+  mutable std::mutex mutex_;
+  mutable std::optional<SinkLedger> ledger_;  // For completeness markers.
+};
+
+}  // namespace
+
+std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context) {
+  return std::make_shared<KafkaSink>(context);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,108 @@
+#include "connectors/kafka/sink/produce.h"
+
+#include <algorithm>
+#include <set>
+
+namespace lockstep {
+namespace {
+
+using BatchesByTopic = std::map<std::string, std::map<int32_t, OutgoingBatch*>>;
+
+WireWriter WriteProduceRequest(const std::string& transactional_id, std::chrono::milliseconds timeout,
+                               const BatchesByTopic& topics) {
+  WireWriter request;
+  if (transactional_id.empty()) {
+    request.WriteNull();
+  } else {
+    request.WriteString(transactional_id);
+  }
+  request.WriteInt16(/*acks: all*/ -1).WriteInt32(static_cast<int32_t>(timeout.count())).WriteLength(topics.size());
+  for (const auto& [name, batches] : topics) {
+    request.WriteString(name).WriteLength(batches.size());
+    for (const auto& [partition, batch] : batches) request.WriteInt32(partition).WriteString(batch->bytes).EndStruct();
+    request.EndStruct();
+  }
+  request.EndStruct();
+  return request;
+}
+
+struct ProduceFailure {
+  KafkaError error = KafkaError::kNone;
+  std::string operation;
+  std::string broker_message;
+};
+
+void ReadProduceResponse(WireReader& response, BatchesByTopic& topics, ProduceFailure& failure) {
+  response.ReadStructs([&] {
+    const std::string name = response.ReadString();
+    response.ReadStructs([&] {
+      const int32_t partition = response.ReadInt32();
+      const KafkaError error{response.ReadInt16()};
+      const int64_t base_offset = response.ReadInt64();
+      response.SkipBytes(2 * sizeof(int64_t));  // Log append time and log start offset.
+      response.ReadStructs([&] {                // Errors of single records.
+        response.ReadInt32();
+        response.ReadString();
+      });
+      const std::string message = response.ReadString();
+      OutgoingBatch* batch = topics[name][partition];
+      if (batch == nullptr) throw TransientError("malformed Kafka response: it names partition {}-{}", name, partition);
+      if (error == KafkaError::kNone) {
+        batch->base_offset = base_offset;
+      } else {
+        failure = {error, fmt::format("writing {} bytes to {}-{}", batch->bytes.size(), name, partition), message};
+      }
+    });
+  });
+}
+
+// Sends the batches that are not acknowledged yet.
+ProduceFailure SendBatches(KafkaClient& client, const std::string& transactional_id,
+                           std::vector<OutgoingBatch>& batches) {
+  std::map<BrokerAddress, BatchesByTopic> requests;
+  for (OutgoingBatch& batch : batches) {
+    if (batch.base_offset >= 0) continue;
+    requests[batch.topic->GetLeader(batch.partition).address][batch.topic->name][batch.partition] = &batch;
+  }
+  ProduceFailure failure;
+  for (auto& [leader, topics] : requests) {
+    client.GetConnection(leader).Call(kProduceApi,
+                                      WriteProduceRequest(transactional_id, client.options().request_timeout, topics),
+                                      [&](WireReader& response) { ReadProduceResponse(response, topics, failure); });
+  }
+  return failure;
+}
+
+}  // namespace
+
+void RefreshTopic(KafkaClient& client, TopicMetadata& topic) {
+  std::optional<TopicMetadata> current = client.FindTopic(topic.name);
+  if (!current || current->id != topic.id) {
+    throw JobError("topic '{}' was deleted{} while the job wrote to it", topic.name, current ? " and recreated" : "");
+  }
+  topic = *std::move(current);
+}
+
+void ProduceBatches(KafkaClient& client, const std::string& transactional_id, std::vector<OutgoingBatch>& batches) {
+  ProduceFailure failure;
+  RetryKafkaOperation([&](bool is_retry) {
+    std::set<TopicMetadata*> refreshed_topics;
+    for (const OutgoingBatch& batch : batches) {
+      if (is_retry && refreshed_topics.insert(batch.topic).second) RefreshTopic(client, *batch.topic);
+    }
+    failure = SendBatches(client, transactional_id, batches);
+    if (EndsProducerEpoch(failure.error)) return;
+    CheckKafkaError(failure.error, failure.operation, failure.broker_message);
+    if (std::ranges::any_of(batches, [](const OutgoingBatch& batch) { return batch.base_offset < 0; })) {
+      throw TransientError("malformed Kafka response: it does not acknowledge every batch");
+    }
+  });
+  CheckKafkaError(failure.error, failure.operation, failure.broker_message);
+}
+
+int64_t GetKafkaTimestampNow() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::milliseconds>(now).count();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/client/kafka_client.h"
+
+namespace lockstep {
+
+struct OutgoingBatch {
+  TopicMetadata* topic = nullptr;  // Its leaders are refreshed after a failure.
+  int32_t partition = 0;
+  std::string bytes;
+  int64_t base_offset = -1;  // Set once every in-sync replica has the batch.
+};
+
+// Fetches the leaders of `topic` again. Throws JobError if it was deleted or recreated.
+void RefreshTopic(KafkaClient& client, TopicMetadata& topic);
+
+// Writes at most one batch to each partition, with one request for each leader, and retries for a while. A broker
+// discards the repetition of a transactional batch, but not of a plain one, for which `transactional_id` is empty.
+void ProduceBatches(KafkaClient& client, const std::string& transactional_id, std::vector<OutgoingBatch>& batches);
+
+int64_t GetKafkaTimestampNow();
+
+}  // namespace lockstep

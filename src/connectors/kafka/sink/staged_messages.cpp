@@ -1,0 +1,119 @@
+#include "connectors/kafka/sink/staged_messages.h"
+
+#include "connectors/kafka/metadata_columns.h"
+#include "connectors/kafka/protocol/record_batch.h"
+
+namespace lockstep {
+namespace {
+
+// Encodes the keys or the values of a batch.
+class PartEncoder {
+ public:
+  explicit PartEncoder(const MessagePart& part)
+      : encoder_(part.format ? part.format->CreateEncoder() : nullptr), column_indexes_(part.column_indexes) {}
+
+  void Encode(const Batch& rows) {
+    if (!encoder_) return;
+    Batch projection{.row_count = rows.row_count};
+    for (const int index : column_indexes_) projection.columns.push_back(rows.columns[index]);
+    payloads_.clear();
+    row_ends_.clear();
+    encoder_->Encode(projection, "", payloads_, row_ends_);
+  }
+
+  // Null without a format.
+  std::string_view GetPayload(size_t row) const {
+    if (!encoder_) return {};
+    const size_t start = row == 0 ? 0 : row_ends_[row - 1];
+    return {payloads_.data() + start, row_ends_[row] - start};
+  }
+
+ private:
+  std::unique_ptr<Encoder> encoder_;
+  std::vector<int> column_indexes_;
+  std::string payloads_;
+  std::vector<size_t> row_ends_;
+};
+
+void AppendHeaders(const Value& headers, std::string& body) {
+  if (headers.IsNull()) return body.push_back(0);
+  const Row& entries = headers.Get<Row>();
+  ByteWriter(body).WriteVarint(EncodeZigzag(std::ssize(entries) / 2));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index % 2 == 0 && entries[index].IsNull()) throw JobError("the name of a Kafka header cannot be NULL");
+    AppendNullableBytes(entries[index].IsNull() ? std::string_view() : entries[index].Get<std::string>(), body);
+  }
+}
+
+class MessageEncoder final : public SinkEncoder {
+ public:
+  MessageEncoder(TablePtr table, const MessageLayout& layout)
+      : table_(std::move(table)), key_(layout.key), value_(layout.value) {
+    size_t index = table_->physical_columns.size();
+    for (const MetadataColumn& column : table_->metadata_columns) {
+      if (column.is_virtual) continue;
+      const bool is_timestamp = ResolveMetadataKey(*table_, column) == KafkaMetadataKey::kTimestamp;
+      (is_timestamp ? timestamp_index_ : headers_index_) = index++;
+    }
+  }
+
+  void Encode(const Batch& rows, std::string& staged_bytes) override {
+    if (rows.row_count == 0) return;
+    key_.Encode(rows);
+    value_.Encode(rows);
+    ByteWriter writer(staged_bytes);
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      body_.clear();
+      AppendNullableBytes(key_.GetPayload(row), body_);
+      AppendNullableBytes(value_.GetPayload(row), body_);
+      if (headers_index_) {
+        AppendHeaders(rows.columns[*headers_index_]->GetValue(row), body_);
+      } else {
+        body_.push_back(0);
+      }
+      writer.WriteVarint(timestamp_index_ ? GetTimestamp(*rows.columns[*timestamp_index_], row) + 1 : 0);
+      writer.WriteString(body_);
+    }
+  }
+
+ private:
+  int64_t GetTimestamp(const Column& column, size_t row) const {
+    if (column.IsNull(row)) return -1;
+    int64_t millis = column.data<Timestamp>()[row].millis;
+    if (column.type().kind == TypeKind::kTimestamp) millis = table_->time_zone.ToInstant(millis);
+    if (millis < 0) throw JobError("sink `{}` cannot write the negative Kafka timestamp {}", table_->name, millis);
+    return millis;
+  }
+
+  TablePtr table_;
+  PartEncoder key_;
+  PartEncoder value_;
+  std::optional<size_t> timestamp_index_;
+  std::optional<size_t> headers_index_;
+  std::string body_;
+};
+
+}  // namespace
+
+std::string_view StagedMessage::GetKey() const { return RecordParser(body).ReadNullableBytes(); }
+
+std::string_view StagedMessage::GetValue() const {
+  RecordParser parser(body);
+  parser.ReadNullableBytes();
+  return parser.ReadNullableBytes();
+}
+
+void CheckWritableMetadata(const TableDefinition& table) {
+  for (const MetadataColumn& column : table.metadata_columns) {
+    const KafkaMetadataKey key = ResolveMetadataKey(table, column);
+    if (column.is_virtual || key == KafkaMetadataKey::kTimestamp || key == KafkaMetadataKey::kHeaders) continue;
+    throw PlanError(table.location, "metadata column `{}` of table '{}' cannot be written; declare it VIRTUAL",
+                    column.name, table.name);
+  }
+}
+
+std::unique_ptr<SinkEncoder> CreateMessageEncoder(TablePtr table, const MessageLayout& layout) {
+  return std::make_unique<MessageEncoder>(std::move(table), layout);
+}
+
+}  // namespace lockstep

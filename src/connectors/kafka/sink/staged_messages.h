@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "connectors/kafka/message_layout.h"
+#include "connectors/sink.h"
+
+// A Kafka sink stages each row as a timestamp and a record's body in wire form, so that publishing only copies it.
+namespace lockstep {
+
+struct StagedMessage {
+  int64_t timestamp = -1;  // -1 for the time of publishing.
+  std::string_view body;   // As for RecordBatchBuilder::AddRecord.
+
+  std::string_view GetKey() const;
+  std::string_view GetValue() const;
+};
+
+inline StagedMessage ReadStagedMessage(ByteReader& reader) {
+  return {static_cast<int64_t>(reader.ReadVarint()) - 1, reader.ReadString()};
+}
+
+// Throws PlanError if `table` has a metadata column that is not VIRTUAL and cannot be written.
+void CheckWritableMetadata(const TableDefinition& table);
+
+// The encoder takes the physical columns followed by the metadata columns that are not VIRTUAL.
+std::unique_ptr<SinkEncoder> CreateMessageEncoder(TablePtr table, const MessageLayout& layout);
+
+}  // namespace lockstep

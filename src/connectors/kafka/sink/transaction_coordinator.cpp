@@ -1,0 +1,67 @@
+#include "connectors/kafka/sink/transaction_coordinator.h"
+
+#include <utility>
+
+namespace lockstep {
+
+ProducerIdentity TransactionCoordinator::InitializeProducer(ProducerIdentity current) {
+  WireWriter request;
+  request.WriteString(transactional_id_).WriteInt32(static_cast<int32_t>(timeout_.count()));
+  request.WriteInt64(current.id).WriteInt16(current.epoch).EndStruct();
+  ProducerIdentity producer;
+  Call(kInitProducerIdApi, request, [&](WireReader& response) {
+    const KafkaError error{response.ReadInt16()};
+    producer = {response.ReadInt64(), response.ReadInt16()};
+    return error;
+  });
+  return producer;
+}
+
+void TransactionCoordinator::AddPartitions(ProducerIdentity producer, const std::vector<TopicPartitions>& topics) {
+  WireWriter request;
+  request.WriteString(transactional_id_).WriteInt64(producer.id).WriteInt16(producer.epoch).WriteLength(topics.size());
+  for (const auto& [topic, partitions] : topics) {
+    request.WriteString(topic).WriteLength(partitions.size());
+    for (const int32_t partition : partitions) request.WriteInt32(partition);
+    request.EndStruct();
+  }
+  Call(kAddPartitionsToTxnApi, request.EndStruct(), [&](WireReader& response) {
+    KafkaError cause = KafkaError::kNone;
+    response.ReadStructs([&] {
+      response.ReadString();
+      response.ReadStructs([&] {
+        response.ReadInt32();
+        const KafkaError error{response.ReadInt16()};
+        const bool has_cause = cause != KafkaError::kNone && cause != KafkaError::kOperationNotAttempted;
+        if (error != KafkaError::kNone && !has_cause) cause = error;
+      });
+    });
+    return cause;
+  });
+}
+
+void TransactionCoordinator::Commit(ProducerIdentity producer) {
+  WireWriter request;
+  request.WriteString(transactional_id_).WriteInt64(producer.id).WriteInt16(producer.epoch);
+  Call(kEndTxnApi, request.WriteInt8(/*commit*/ 1).EndStruct(),
+       [](WireReader& response) { return KafkaError{response.ReadInt16()}; });
+}
+
+void TransactionCoordinator::Call(const KafkaApi& api, const WireWriter& request,
+                                  const std::function<KafkaError(WireReader&)>& read_error) {
+  const std::string operation = fmt::format("{} for transactional id '{}'", api.name, transactional_id_);
+  KafkaError error = KafkaError::kNone;
+  RetryKafkaOperation([&](bool /*is_retry*/) {
+    const BrokerAddress address = address_ ? *std::exchange(address_, std::nullopt)
+                                           : client_.FindCoordinator(CoordinatorKind::kTransaction, transactional_id_);
+    client_.GetConnection(address).Call(api, request, [&](WireReader& response) {
+      response.ReadInt32();  // Throttle time.
+      error = read_error(response);
+    });
+    if (error == KafkaError::kNone || error == KafkaError::kConcurrentTransactions) address_ = address;
+    if (!EndsProducerEpoch(error)) CheckKafkaError(error, operation);
+  });
+  CheckKafkaError(error, operation);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/protocol/record_batch.h"
+
+namespace lockstep {
+
+struct TopicPartitions {
+  std::string topic;
+  std::vector<int32_t> partitions;
+};
+
+// The requests of one transactional id to its coordinator. Each blocks and retries for a while, except once the
+// producer is fenced or its transaction has timed out; then it throws TransientError at once. Not thread-safe.
+class TransactionCoordinator {
+ public:
+  // `client` must outlive this object.
+  TransactionCoordinator(KafkaClient& client, std::string transactional_id, std::chrono::milliseconds timeout)
+      : client_(client), transactional_id_(std::move(transactional_id)), timeout_(timeout) {}
+
+  const std::string& transactional_id() const { return transactional_id_; }
+
+  // Returns a new epoch, after every partition has the outcome of the previous transaction. Without `current` it
+  // fences any other producer and aborts its open transaction. With it, it fails if another producer has done so.
+  ProducerIdentity InitializeProducer(ProducerIdentity current = {});
+
+  void AddPartitions(ProducerIdentity producer, const std::vector<TopicPartitions>& topics);
+  void Commit(ProducerIdentity producer);
+
+ private:
+  // `read_error` parses the response after its throttle time.
+  void Call(const KafkaApi& api, const WireWriter& request, const std::function<KafkaError(WireReader&)>& read_error);
+
+  KafkaClient& client_;
+  std::string transactional_id_;
+  std::chrono::milliseconds timeout_;
+  std::optional<BrokerAddress> address_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,89 @@
+#include "connectors/kafka/sink/transaction_writer.h"
+
+#include "connectors/kafka/sink/staged_messages.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxPendingSize = 4 << 20;
+constexpr size_t kMaxRecordOverhead = 21;  // Length, attributes, timestamp delta and offset delta.
+
+// MurmurHash2 with the seed of Kafka's Java client.
+uint32_t HashKey(std::string_view key) {
+  constexpr uint32_t kMultiplier = 0x5bd1e995;
+  uint32_t hash = 0x9747b28c ^ static_cast<uint32_t>(key.size());
+  for (; key.size() >= sizeof(uint32_t); key.remove_prefix(sizeof(uint32_t))) {
+    const uint32_t word = LoadUnaligned<uint32_t>(key.data()) * kMultiplier;
+    hash = hash * kMultiplier ^ (word ^ word >> 24) * kMultiplier;
+  }
+  if (!key.empty()) {
+    uint32_t word = 0;
+    std::memcpy(&word, key.data(), key.size());
+    hash = (hash ^ word) * kMultiplier;
+  }
+  hash = (hash ^ hash >> 13) * kMultiplier;
+  return hash ^ hash >> 15;
+}
+
+}  // namespace
+
+int32_t ChoosePartitionForKey(std::string_view key, size_t partition_count) {
+  return static_cast<int32_t>((HashKey(key) & 0x7fffffff) % partition_count);
+}
+
+TransactionWriter::TransactionWriter(const KafkaSinkOptions& options, int shard_index, SinkLedger& ledger,
+                                     TransactionCoordinator& coordinator, ProducerIdentity producer)
+    : options_(options),
+      shard_index_(shard_index),
+      ledger_(ledger),
+      coordinator_(coordinator),
+      producer_(producer),
+      partitions_(ledger.output_topic().leaders.size()),
+      sticky_partition_(static_cast<int32_t>((shard_index + producer.epoch) % partitions_.size())) {}
+
+void TransactionWriter::AppendStaged(std::string_view staged_bytes) {
+  const int64_t now = GetKafkaTimestampNow();
+  const auto partition_count = static_cast<int32_t>(partitions_.size());
+  const auto choose_partition = [&](std::string_view key) {
+    if (options_.partitioner == KafkaPartitioner::kFixed) return shard_index_ % partition_count;
+    return key.data() == nullptr ? sticky_partition_ : ChoosePartitionForKey(key, partition_count);
+  };
+  for (ByteReader reader(staged_bytes); !reader.remaining().empty();) {
+    const StagedMessage message = ReadStagedMessage(reader);
+    const size_t size = message.body.size() + kMaxRecordOverhead;
+    RecordBatchBuilder* builder = &partitions_[choose_partition(message.GetKey())].builder;
+    if ((builder->record_count() > 0 && builder->size() + size > options_.max_batch_size) ||
+        pending_size_ >= kMaxPendingSize) {
+      Flush({});
+      sticky_partition_ = (sticky_partition_ + 1) % partition_count;
+      builder = &partitions_[choose_partition(message.GetKey())].builder;
+    }
+    builder->AddRecord(message.timestamp < 0 ? now : message.timestamp, message.body);
+    pending_size_ += size;
+  }
+}
+
+void TransactionWriter::Commit(PublishProgress progress) {
+  Flush({ledger_.MakeProgressBatch(shard_index_, progress, producer_)});
+  coordinator_.Commit(producer_);
+}
+
+void TransactionWriter::Flush(std::vector<OutgoingBatch> batches) {
+  std::vector<TopicPartitions> new_partitions;
+  new_partitions.reserve(batches.size() + 1);
+  for (const OutgoingBatch& batch : batches) new_partitions.push_back({batch.topic->name, {batch.partition}});
+  TopicPartitions new_output_partitions{options_.topic};
+  for (int32_t index = 0; index < std::ssize(partitions_); ++index) {
+    auto& [builder, next_sequence] = partitions_[index];
+    if (builder.record_count() == 0) continue;
+    if (next_sequence == 0) new_output_partitions.partitions.push_back(index);
+    const int32_t base_sequence = std::exchange(next_sequence, next_sequence + builder.record_count());
+    batches.push_back({&ledger_.output_topic(), index, builder.Finish(options_.codec, producer_, base_sequence)});
+  }
+  if (!new_output_partitions.partitions.empty()) new_partitions.push_back(std::move(new_output_partitions));
+  if (!new_partitions.empty()) coordinator_.AddPartitions(producer_, new_partitions);
+  ProduceBatches(ledger_.client(), coordinator_.transactional_id(), batches);
+  pending_size_ = 0;
+}
+
+}  // namespace lockstep

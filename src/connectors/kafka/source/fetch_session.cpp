@@ -1,0 +1,384 @@
+#include "connectors/kafka/source/fetch_session.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <list>
+#include <set>
+#include <thread>
+
+#include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/source/prefetch_state.h"
+#include "connectors/kafka/source/readiness_signal.h"
+#include "connectors/kafka/source/record_cursor.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kMinPartitionBudget = 64 << 10;
+constexpr size_t kMaxPartitionBudget = 4 << 20;
+constexpr auto kMaxIdleFetchInterval = 250ms;  // Well below the lifetime of a confirmation.
+constexpr auto kSlowFetchDuration = 1s;        // After it, the leader may have changed without a word from the old one.
+constexpr auto kWarningInterval = 10s;
+
+struct Subscription;
+using SubscriptionPtr = std::shared_ptr<Subscription>;
+
+struct Broker {
+  std::condition_variable wakeup;
+  std::optional<Clock::time_point> fetch_start_time;  // While one is in flight.
+  std::list<SubscriptionPtr> subscriptions;           // The least recently served is the first.
+  std::jthread thread;
+};
+
+// One reader's share of the session. The session's mutex guards everything but the signal.
+struct Subscription {
+  Subscription(PrefetchState initial_state, Task on_readable)
+      : state(std::move(initial_state)), signal(std::move(on_readable)) {}
+
+  PrefetchState state;
+  ReadinessSignal signal;
+  Broker* broker = nullptr;  // nullptr while the leader is unknown.
+  std::list<SubscriptionPtr>::iterator broker_entry;
+  int32_t leader_epoch = -1;
+  uint64_t assignment_count = 0;               // A response to an earlier assignment is discarded.
+  ReadStatus last_status = ReadStatus::kData;  // With any other, the reader awaits a signal.
+};
+
+struct InFlightFetch {
+  SubscriptionPtr subscription;
+  uint64_t assignment_count = 0;
+};
+using InFlightFetches = std::map<std::pair<TopicId, int32_t>, InFlightFetch>;
+
+class FetchSession final : public SourceSession {
+ public:
+  FetchSession(std::shared_ptr<ConnectionContext> context, ConsumeOptions options, size_t max_buffered_bytes)
+      : context_(std::move(context)),
+        options_(options),
+        max_buffered_bytes_(max_buffered_bytes),
+        pool_(std::make_shared<BufferPool>(max_buffered_bytes / 2)),
+        cancellation_(::eventfd(0, EFD_CLOEXEC)) {
+    if (!cancellation_.is_open()) throw TransientError("cannot create an event descriptor: errno {}", errno);
+    metadata_thread_ = std::jthread([this] { RunMetadataLoop(); });
+  }
+
+  ~FetchSession() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_stopped_ = true;
+    }
+    ::eventfd_write(cancellation_.get(), 1);
+    metadata_wakeup_.notify_one();
+    metadata_thread_.join();
+    for (auto& [address, broker] : brokers_) broker.wakeup.notify_one();
+    for (auto& [address, broker] : brokers_) broker.thread.join();
+  }
+
+  std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& info,
+                                                 const ReadPosition& read_position, Task on_readable) override {
+    const auto partition = std::make_shared<const KafkaPartition>(KafkaPartition::FromInfo(info));
+    const LogPosition position = ResolveReadPosition(*partition, read_position);
+    const auto subscription = std::make_shared<Subscription>(
+        PrefetchState(partition, position, options_.reads_committed), std::move(on_readable));
+    const std::scoped_lock lock(mutex_);
+    subscriptions_.insert(subscription);
+    // With cached metadata, a second reader of a partition need not wait for a lookup.
+    const auto topic = topics_.find(partition->topic);
+    if (topic != topics_.end() && topic->second.id == partition->topic_id) AssignLeader(subscription, topic->second);
+    if (subscription->broker == nullptr) metadata_wakeup_.notify_one();
+    return std::make_unique<Reader>(*this, partition_index, subscription,
+                                    RecordCursor(partition, position, options_, pool_));
+  }
+
+ private:
+  class Reader final : public PartitionReader {
+   public:
+    Reader(FetchSession& session, int partition_index, SubscriptionPtr subscription, RecordCursor cursor)
+        : session_(session),
+          partition_index_(partition_index),
+          subscription_(std::move(subscription)),
+          cursor_(std::move(cursor)) {}
+
+    ~Reader() override {
+      subscription_->signal.Disable();
+      const std::scoped_lock lock(session_.mutex_);
+      session_.MoveSubscription(subscription_, nullptr);
+      session_.subscriptions_.erase(subscription_);
+    }
+
+    ReadResult Read(size_t max_bytes) override {
+      if (cursor_.IsFinished()) return {.status = ReadStatus::kFinished, .unread_record_count = 0};
+      try {
+        ReadResult result = TakeFetches();
+        if (result.status == ReadStatus::kData) ReadChunk(max_bytes, result);
+        return result;
+      } catch (const JobError& error) {
+        throw JobError("Kafka partition {}: {}", subscription_->state.partition().GetName(), error.what());
+      }
+    }
+
+   private:
+    ReadResult TakeFetches() {
+      const std::scoped_lock lock(session_.mutex_);
+      PrefetchState& state = subscription_->state;
+      for (FetchedPartition& fetched : state.TakeFetches()) cursor_.Append(std::move(fetched));
+      subscription_->last_status =
+          cursor_.buffered_byte_count() > 0 ? ReadStatus::kData : state.GetStatus(Clock::now());
+      return {.status = subscription_->last_status, .unread_record_count = state.CountUnreadRecords(cursor_.offset())};
+    }
+
+    void ReadChunk(size_t max_bytes, ReadResult& result) {
+      const size_t byte_count = cursor_.buffered_byte_count();
+      result.chunk = cursor_.ReadChunk(max_bytes);
+      result.chunk->partition_index = partition_index_;
+      const std::scoped_lock lock(session_.mutex_);
+      const bool was_urgent = session_.IsUrgent(subscription_);
+      subscription_->state.Release(byte_count - cursor_.buffered_byte_count());
+      result.unread_record_count = subscription_->state.CountUnreadRecords(cursor_.offset());
+      Broker* broker = subscription_->broker;
+      if (broker != nullptr && !was_urgent && session_.IsUrgent(subscription_)) broker->wakeup.notify_one();
+    }
+
+    FetchSession& session_;
+    const int partition_index_;
+    const SubscriptionPtr subscription_;
+    RecordCursor cursor_;
+  };
+
+  // The methods below require the mutex, except the two loops, which take it.
+
+  size_t GetPartitionBudget() const {
+    return std::clamp(max_buffered_bytes_ / std::max<size_t>(subscriptions_.size(), 1), kMinPartitionBudget,
+                      kMaxPartitionBudget);
+  }
+
+  bool IsUrgent(const SubscriptionPtr& subscription) const {
+    return subscription->state.HasBacklog() && subscription->state.CanFetch(GetPartitionBudget());
+  }
+
+  void MoveSubscription(const SubscriptionPtr& subscription, Broker* broker) {
+    if (subscription->broker != nullptr) subscription->broker->subscriptions.erase(subscription->broker_entry);
+    subscription->broker = broker;
+    subscription->state.ForgetConfirmation();
+    ++subscription->assignment_count;
+    if (broker == nullptr) return;
+    subscription->broker_entry = broker->subscriptions.insert(broker->subscriptions.begin(), subscription);
+    broker->wakeup.notify_one();
+  }
+
+  void AssignLeader(const SubscriptionPtr& subscription, const TopicMetadata& topic) {
+    const int32_t partition = subscription->state.partition().partition;
+    if (partition >= std::ssize(topic.leaders)) return;
+    const PartitionLeader& leader = topic.leaders[partition];
+    if (leader.address.host.empty() || leader.epoch < subscription->leader_epoch) return;
+    subscription->leader_epoch = leader.epoch;
+    Broker& broker = brokers_[leader.address];
+    if (!broker.thread.joinable()) {
+      broker.thread = std::jthread([this, &broker, address = leader.address] { RunFetchLoop(broker, address); });
+    }
+    if (subscription->broker != &broker) MoveSubscription(subscription, &broker);
+  }
+
+  // Runs `operation`. After a transient error the leader is looked up again, and any other goes to the reader.
+  template <typename Function>
+  void UpdateSubscription(const SubscriptionPtr& subscription, Function operation) {
+    try {
+      operation();
+    } catch (const TransientError& error) {
+      WarnOccasionally(error);
+      MoveSubscription(subscription, nullptr);
+      metadata_wakeup_.notify_one();
+    } catch (...) {
+      subscription->state.Fail(std::current_exception());
+    }
+  }
+
+  void WarnOccasionally(const TransientError& error) {
+    if (is_stopped_ || Clock::now() < next_warning_time_) return;
+    next_warning_time_ = Clock::now() + kWarningInterval;
+    spdlog::warn("retrying to read from Kafka: {}", error.what());
+  }
+
+  // Signals the waiting readers whose result has changed. It releases the mutex meanwhile.
+  template <typename Range>
+  void SignalReaders(const Range& subscriptions, std::unique_lock<std::mutex>& lock) {
+    std::vector<SubscriptionPtr> changed;
+    const Clock::time_point now = Clock::now();
+    for (const SubscriptionPtr& subscription : subscriptions) {
+      ReadStatus& last_status = subscription->last_status;
+      if (last_status == ReadStatus::kData || last_status == subscription->state.GetStatus(now)) continue;
+      last_status = ReadStatus::kData;
+      changed.push_back(subscription);
+    }
+    lock.unlock();
+    for (const SubscriptionPtr& subscription : changed) subscription->signal.Notify();
+    lock.lock();
+  }
+
+  void RunFetchLoop(Broker& broker, const BrokerAddress& address) {
+    BrokerConnection connection(*context_, address, cancellation_.get());
+    std::chrono::milliseconds interval = options_.fetch_interval;
+    std::unique_lock lock(mutex_);
+    while (!is_stopped_) {
+      const Clock::time_point start_time = Clock::now();
+      const bool has_progress = Fetch(broker, connection, lock);
+      interval = has_progress ? options_.fetch_interval
+                              : std::max(options_.fetch_interval, std::min(2 * interval + 1ms, kMaxIdleFetchInterval));
+      // A broker that enforces a quota answers at once with nothing.
+      if (!has_progress) broker.wakeup.wait_until(lock, start_time + 1ms, [&] { return is_stopped_; });
+      broker.wakeup.wait_until(lock, start_time + interval, [&] {
+        return is_stopped_ || std::ranges::any_of(broker.subscriptions, [&](auto& entry) { return IsUrgent(entry); });
+      });
+    }
+  }
+
+  // Returns whether any partition received batches.
+  bool Fetch(Broker& broker, BrokerConnection& connection, std::unique_lock<std::mutex>& lock) {
+    InFlightFetches fetches;
+    const std::vector<PartitionFetch> request = SelectPartitions(broker, fetches);
+    if (request.empty()) return false;
+    const Clock::time_point start_time = broker.fetch_start_time.emplace(Clock::now());
+    lock.unlock();
+    std::vector<FetchedPartition> response;
+    std::exception_ptr error;
+    try {
+      connection.Call(kFetchApi, WriteFetchRequest(request, options_.reads_committed),
+                      [&](WireReader& reader) { response = ReadFetchResponse(reader, *pool_); });
+    } catch (...) {
+      error = std::current_exception();
+    }
+    lock.lock();
+    broker.fetch_start_time.reset();
+    std::erase_if(fetches, [](const auto& entry) {
+      return entry.second.assignment_count != entry.second.subscription->assignment_count;
+    });
+    const bool has_progress = DistributeResponse(broker, fetches, std::move(response), start_time);
+    std::vector<SubscriptionPtr> subscriptions;
+    for (const auto& [key, fetch] : fetches) {
+      if (error) UpdateSubscription(fetch.subscription, [&] { std::rethrow_exception(error); });
+      subscriptions.push_back(fetch.subscription);
+    }
+    SignalReaders(subscriptions, lock);
+    return has_progress;
+  }
+
+  std::vector<PartitionFetch> SelectPartitions(Broker& broker, InFlightFetches& fetches) {
+    const size_t budget = GetPartitionBudget();
+    std::vector<PartitionFetch> request;
+    std::vector<SubscriptionPtr> postponed;
+    for (const SubscriptionPtr& subscription : broker.subscriptions) {
+      if (!subscription->state.CanFetch(budget)) continue;
+      const PartitionFetch fetch = subscription->state.MakeFetch(subscription->leader_epoch, budget);
+      const InFlightFetch in_flight{subscription, subscription->assignment_count};
+      if (fetches.try_emplace({fetch.topic_id, fetch.partition}, in_flight).second) {
+        request.push_back(fetch);
+      } else {
+        postponed.push_back(subscription);
+      }
+    }
+    // The readers of one partition take turns.
+    for (auto entry = postponed.rbegin(); entry != postponed.rend(); ++entry) {
+      broker.subscriptions.splice(broker.subscriptions.begin(), broker.subscriptions, (*entry)->broker_entry);
+    }
+    return request;
+  }
+
+  bool DistributeResponse(Broker& broker, const InFlightFetches& fetches, std::vector<FetchedPartition> response,
+                          Clock::time_point start_time) {
+    bool has_progress = false;
+    for (FetchedPartition& fetched : response) {
+      const auto fetch = fetches.find({fetched.topic_id, fetched.partition});
+      if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
+      const SubscriptionPtr& subscription = fetch->second.subscription;
+      UpdateSubscription(subscription, [&] {
+        if (!subscription->state.AcceptResponse(std::move(fetched), start_time)) return;
+        // A partition that got nothing, as when its next batch exceeds its limit, thus comes to be the first.
+        broker.subscriptions.splice(broker.subscriptions.end(), broker.subscriptions, subscription->broker_entry);
+        has_progress = true;
+      });
+    }
+    return has_progress;
+  }
+
+  bool NeedsMetadata() const {
+    const Clock::time_point slow_start_time = Clock::now() - kSlowFetchDuration;
+    return std::ranges::any_of(subscriptions_, [&](const SubscriptionPtr& subscription) {
+      const Broker* broker = subscription->broker;
+      if (broker == nullptr) return subscription->state.CanFetch(GetPartitionBudget());
+      return broker->fetch_start_time && *broker->fetch_start_time < slow_start_time;
+    });
+  }
+
+  void RunMetadataLoop() {
+    KafkaClient client(context_, cancellation_.get());
+    std::chrono::milliseconds backoff = 0ms;
+    std::unique_lock lock(mutex_);
+    while (!is_stopped_) {
+      if (!NeedsMetadata()) {
+        if (metadata_wakeup_.wait_for(lock, kSlowFetchDuration) == std::cv_status::timeout) backoff = 0ms;
+        continue;
+      }
+      RefreshMetadata(client, lock);
+      SignalReaders(subscriptions_, lock);
+      backoff = std::clamp(2 * backoff, 10ms, 500ms);
+      metadata_wakeup_.wait_for(lock, backoff, [&] { return is_stopped_; });
+    }
+  }
+
+  void RefreshMetadata(KafkaClient& client, std::unique_lock<std::mutex>& lock) {
+    std::set<std::string> names;
+    for (const SubscriptionPtr& subscription : subscriptions_) names.insert(subscription->state.partition().topic);
+    for (const std::string& name : names) {
+      lock.unlock();
+      std::optional<TopicMetadata> topic;
+      std::exception_ptr error;
+      try {
+        topic = client.FindTopic(name);
+      } catch (...) {
+        error = std::current_exception();
+      }
+      lock.lock();
+      if (topic) topics_[name] = *topic;
+      for (const SubscriptionPtr& subscription : subscriptions_) {
+        const KafkaPartition& partition = subscription->state.partition();
+        if (partition.topic != name || (error && subscription->broker != nullptr)) continue;
+        UpdateSubscription(subscription, [&] {
+          if (error) std::rethrow_exception(error);
+          if (!topic) partition.ThrowTopicDeleted();
+          partition.CheckTopicId(topic->id);
+          AssignLeader(subscription, *topic);
+        });
+      }
+    }
+  }
+
+  const std::shared_ptr<ConnectionContext> context_;
+  const ConsumeOptions options_;
+  const size_t max_buffered_bytes_;
+  const std::shared_ptr<BufferPool> pool_;
+  const FileDescriptor cancellation_;
+
+  std::mutex mutex_;
+  bool is_stopped_ = false;
+  std::set<SubscriptionPtr> subscriptions_;
+  std::map<BrokerAddress, Broker> brokers_;
+  std::map<std::string, TopicMetadata> topics_;
+  Clock::time_point next_warning_time_;
+  std::condition_variable metadata_wakeup_;
+  std::jthread metadata_thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<SourceSession> OpenFetchSession(std::shared_ptr<ConnectionContext> context, ConsumeOptions options,
+                                                size_t max_buffered_bytes) {
+  return std::make_unique<FetchSession>(std::move(context), options, max_buffered_bytes);
+}
+
+}  // namespace lockstep

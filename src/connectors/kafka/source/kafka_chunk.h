@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/source.h"
+
+namespace lockstep {
+
+// The rest of a message. Like a payload, the key is followed by Record::kPadding readable bytes.
+struct MessageDetails {
+  std::string_view key;
+  std::string_view headers;  // As in BatchRecord.
+  int64_t timestamp = -1;
+  int32_t leader_epoch = -1;
+  bool has_log_append_time = false;
+};
+
+struct KafkaChunk : RecordChunk {
+  std::shared_ptr<const KafkaPartition> partition;
+  std::vector<MessageDetails> details;  // One for each record, if ConsumeOptions::keeps_details.
+  std::vector<std::shared_ptr<char[]>> buffers;
+};
+
+struct ConsumeOptions {
+  bool reads_committed = true;
+  bool keeps_details = false;
+  // The least time between two fetches from a broker that has no backlog. It turns a trickle into batches.
+  std::chrono::milliseconds fetch_interval{50};
+};
+
+}  // namespace lockstep

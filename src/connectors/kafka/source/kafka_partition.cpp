@@ -1,0 +1,61 @@
+#include "connectors/kafka/source/kafka_partition.h"
+
+#include "connectors/kafka/protocol/metadata.h"
+
+namespace lockstep {
+namespace {
+
+constexpr uint8_t kDescriptorVersion = 'K';
+
+}  // namespace
+
+KafkaPartition KafkaPartition::FromInfo(const PartitionInfo& info) {
+  ByteReader reader(info.descriptor);
+  if (reader.Read<uint8_t>() != kDescriptorVersion) {
+    throw JobError("the checkpoint's partition '{}' was not read from Kafka", info.name);
+  }
+  return {std::string(reader.ReadString()), reader.Read<TopicId>(), reader.Read<int32_t>(), reader.Read<int64_t>(),
+          reader.Read<int64_t>()};
+}
+
+PartitionInfo KafkaPartition::ToInfo() const {
+  PartitionInfo info{.name = GetName()};
+  ByteWriter writer(info.descriptor);
+  writer.Write(kDescriptorVersion);
+  writer.WriteString(topic);
+  writer.Write(topic_id);
+  writer.Write(partition);
+  writer.Write(start_offset);
+  writer.Write(stop_offset);
+  return info;
+}
+
+void KafkaPartition::CheckTopicId(const TopicId& current_id) const {
+  if (current_id == topic_id) return;
+  throw JobError("topic '{}' was deleted and recreated: its id was {} and is now {}, so the job's offsets do not apply",
+                 topic, FormatTopicId(topic_id), FormatTopicId(current_id));
+}
+
+void KafkaPartition::ThrowTopicDeleted() const { throw JobError("topic '{}' was deleted", topic); }
+
+std::string MakeResumeToken(LogPosition begin, LogPosition end) {
+  std::string token;
+  ByteWriter writer(token);
+  for (const LogPosition position : {begin, end}) {
+    writer.WriteVarint(position.offset);
+    writer.WriteVarint(EncodeZigzag(position.previous_epoch));
+  }
+  return token;
+}
+
+LogPosition ResolveReadPosition(const KafkaPartition& partition, const ReadPosition& position) {
+  const int64_t offset = std::max(partition.start_offset, position.offset);
+  for (ByteReader reader(position.resume_token); !reader.remaining().empty();) {
+    const auto bound = static_cast<int64_t>(reader.ReadVarint());
+    const auto epoch = static_cast<int32_t>(DecodeZigzag(reader.ReadVarint()));
+    if (offset <= bound) return {offset, epoch};
+  }
+  return {offset};
+}
+
+}  // namespace lockstep

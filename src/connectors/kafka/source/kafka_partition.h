@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include "connectors/kafka/protocol/wire.h"
+#include "connectors/source.h"
+
+namespace lockstep {
+
+// The content of PartitionInfo::descriptor. Checkpoints store it.
+struct KafkaPartition {
+  static constexpr int64_t kNoStopOffset = std::numeric_limits<int64_t>::max();
+
+  std::string topic;
+  TopicId topic_id{};
+  int32_t partition = 0;
+  int64_t start_offset = 0;
+  int64_t stop_offset = kNoStopOffset;  // Exclusive.
+
+  static KafkaPartition FromInfo(const PartitionInfo& info);
+  PartitionInfo ToInfo() const;
+  std::string GetName() const { return fmt::format("{}-{}", topic, partition); }
+
+  // Throws JobError unless `current_id`, which the topic's name has now, is the id that the job started with.
+  void CheckTopicId(const TopicId& current_id) const;
+  [[noreturn]] void ThrowTopicDeleted() const;
+};
+
+// A point between two records. With the epoch, a broker can tell whether its log up to there is still the one read.
+struct LogPosition {
+  int64_t offset = 0;
+  int32_t previous_epoch = -1;  // The leader epoch of the batch before `offset`, or -1 if it is unknown.
+};
+
+// Returns the resume token of a chunk from `begin` to `end` whose batches all have the epoch `end.previous_epoch`.
+std::string MakeResumeToken(LogPosition begin, LogPosition end);
+
+LogPosition ResolveReadPosition(const KafkaPartition& partition, const ReadPosition& position);
+
+}  // namespace lockstep

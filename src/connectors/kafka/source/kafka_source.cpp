@@ -1,0 +1,73 @@
+#include "connectors/kafka/kafka_connector.h"
+#include "connectors/kafka/metadata_columns.h"
+#include "connectors/kafka/source/fetch_session.h"
+#include "connectors/kafka/source/message_decoder.h"
+#include "connectors/kafka/source/partition_listing.h"
+
+namespace lockstep {
+namespace {
+
+ConsumeOptions ReadConsumeOptions(OptionReader& options, const MessageLayout& layout) {
+  ConsumeOptions result;
+  result.reads_committed =
+      options.GetChoice("properties.isolation.level", {"read_committed", "read_uncommitted"}) == "read_committed";
+  result.keeps_details = layout.key.format || !options.table().metadata_columns.empty();
+  const int64_t interval_ms = options.GetDurationMs("scan.fetch-interval", result.fetch_interval.count());
+  if (interval_ms < 1 || interval_ms > 500) options.RefuseOption("scan.fetch-interval", "it must be 1 to 500 ms");
+  result.fetch_interval = std::chrono::milliseconds(interval_ms);
+  return result;
+}
+
+class KafkaSource final : public Source {
+ public:
+  explicit KafkaSource(const ConnectorContext& context)
+      : table_(context.table),
+        connection_context_(
+            std::make_shared<ConnectionContext>(ReadKafkaClientOptions(context.options, context.working_directory))),
+        lister_(context.options),
+        layout_(ReadMessageLayout(context.options)),
+        consume_options_(ReadConsumeOptions(context.options, layout_)),
+        watermark_options_(ReadWatermarkOptions(context)) {
+    for (const MetadataColumn& column : table_->metadata_columns) ResolveMetadataKey(*table_, column);
+    context.options.GetInteger("scan.parallelism", 1);
+  }
+
+  bool IsBounded() const override { return lister_.IsBounded(); }
+  bool HasDeterministicOutliers() const override { return false; }
+  WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
+
+  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
+    KafkaClient client(connection_context_);
+    std::vector<PartitionInfo> partitions;
+    try {
+      RetryKafkaOperation([&](bool /*is_retry*/) { partitions = lister_.ListPartitions(client, known); });
+    } catch (const JobError& error) {
+      throw JobError("table '{}': {}", table_->name, error.what());
+    }
+    return partitions;
+  }
+
+  std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const override {
+    return OpenFetchSession(connection_context_, consume_options_, max_buffered_bytes);
+  }
+
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    return CreateMessageDecoder(table_, layout_, fields, mode);
+  }
+
+ private:
+  TablePtr table_;
+  std::shared_ptr<ConnectionContext> connection_context_;
+  PartitionLister lister_;
+  MessageLayout layout_;
+  ConsumeOptions consume_options_;
+  WatermarkOptions watermark_options_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Source> CreateKafkaSource(const ConnectorContext& context) {
+  return std::make_shared<KafkaSource>(context);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,152 @@
+#include "connectors/kafka/source/message_decoder.h"
+
+#include <algorithm>
+
+#include "connectors/format_chunk_decoder.h"
+#include "connectors/kafka/metadata_columns.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+// Decodes the requested fields that lie in the key or in the value.
+struct PartDecoder {
+  std::vector<FieldPath> fields;       // In the format's schema.
+  std::vector<size_t> output_indexes;  // For each of `fields`.
+  std::unique_ptr<Decoder> decoder;
+  bool ignores_parse_errors = false;
+
+  // Returns false if `field` is not in `part`.
+  bool AddField(const MessagePart& part, FieldPath field, size_t output_index) {
+    const auto column = std::ranges::find(part.column_indexes, field.front());
+    if (column == part.column_indexes.end()) return false;
+    field.front() = static_cast<int>(column - part.column_indexes.begin());
+    fields.push_back(std::move(field));
+    output_indexes.push_back(output_index);
+    return true;
+  }
+
+  void CreateDecoder(const MessagePart& part, DecodeMode mode) {
+    if (!part.format) return;
+    decoder = part.format->CreateDecoder(fields, mode);
+    ignores_parse_errors = part.format->IgnoresParseErrors();
+  }
+
+  void MoveColumns(Batch& rows, std::vector<ColumnPtr>& output) const {
+    for (size_t index = 0; index < rows.columns.size(); ++index) {
+      output[output_indexes[index]] = std::move(rows.columns[index]);
+    }
+  }
+};
+
+// Replaces both batches by the pairs of their rows that come from one record, in the order of the value's rows.
+void PairRows(std::span<const Record> records, Batch& keys, Batch& values) {
+  const std::vector<uint32_t> key_records = FindRecordIndexes(records, keys);
+  const std::vector<uint32_t> value_records = FindRecordIndexes(records, values);
+  if (key_records == value_records && std::ranges::adjacent_find(key_records) == key_records.end()) return;
+  std::vector<uint32_t> key_rows;
+  std::vector<uint32_t> value_rows;
+  std::vector<int64_t> positions;
+  for (uint32_t value_row = 0; value_row < values.row_count; ++value_row) {
+    const int64_t offset = records[value_records[value_row]].offset;
+    const auto [first, last] = std::equal_range(key_records.begin(), key_records.end(), value_records[value_row]);
+    for (auto key = first; key != last; ++key) {
+      key_rows.push_back(key - key_records.begin());
+      value_rows.push_back(value_row);
+      const bool is_first = positions.empty() || GetOffset(positions.back()) != offset;
+      positions.push_back(is_first ? MakePosition(offset) : positions.back() + 1);
+      if (GetOffset(positions.back()) != offset) {
+        throw JobError("the message at offset {} holds more than {} rows", offset, kMaxRowsPerRecord);
+      }
+    }
+  }
+  keys = TakeRows(keys, key_rows);
+  values = TakeRows(values, value_rows);
+  auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, positions.size());
+  std::ranges::copy(positions, column->mutable_data<int64_t>());
+  values.order.positions = std::move(column);
+}
+
+class MessageDecoder final : public ChunkDecoder {
+ public:
+  MessageDecoder(TablePtr table, const MessageLayout& layout, const std::vector<FieldPath>& fields, DecodeMode mode)
+      : table_(std::move(table)), column_count_(fields.size()) {
+    for (size_t index = 0; index < fields.size(); ++index) {
+      if (value_.AddField(layout.value, fields[index], index) || key_.AddField(layout.key, fields[index], index)) {
+        continue;
+      }
+      const MetadataColumn& column = table_->metadata_columns[fields[index].front() - table_->physical_columns.size()];
+      metadata_fields_.push_back({&column, ResolveMetadataKey(*table_, column), index});
+    }
+    key_.CreateDecoder(layout.key, mode);
+    value_.CreateDecoder(layout.value, mode);
+  }
+
+  DecodedRows Decode(const RecordChunk& base_chunk) override {
+    const auto& chunk = static_cast<const KafkaChunk&>(base_chunk);
+    DecodedRows result = DecodePart(value_, chunk.records, chunk, "");
+    std::vector<ColumnPtr> columns(column_count_);
+    if (key_.decoder) DecodeKeys(chunk, result, columns);
+    value_.MoveColumns(result.rows, columns);
+    if (!metadata_fields_.empty()) FillMetadata(chunk, result.rows, columns);
+    if (std::ranges::count(columns, nullptr) > 0) columns.clear();  // Only a batch without rows lacks any.
+    result.rows.columns = std::move(columns);
+    return result;
+  }
+
+ private:
+  struct MetadataField {
+    const MetadataColumn* column;
+    KafkaMetadataKey key;
+    size_t output_index;
+  };
+
+  DecodedRows DecodePart(PartDecoder& part, std::span<const Record> records, const KafkaChunk& chunk,
+                         std::string_view location_prefix) const {
+    DecodedRows decoded = part.decoder->Decode(records);
+    if (!part.ignores_parse_errors && !decoded.malformed_records.empty()) {
+      ThrowMalformedRecord(*table_, chunk.partition_index, std::string(location_prefix) + chunk.partition->GetName(),
+                           decoded.malformed_records.front());
+    }
+    return decoded;
+  }
+
+  void DecodeKeys(const KafkaChunk& chunk, DecodedRows& result, std::vector<ColumnPtr>& columns) {
+    std::vector<Record> records = chunk.records;
+    for (size_t index = 0; index < records.size(); ++index) records[index].payload = chunk.details[index].key;
+    DecodedRows keys = DecodePart(key_, records, chunk, "in the key, ");
+    PairRows(records, keys.rows, result.rows);
+    key_.MoveColumns(keys.rows, columns);
+    std::vector<MalformedRecord> malformed_records;
+    std::ranges::set_union(result.malformed_records, keys.malformed_records, std::back_inserter(malformed_records), {},
+                           &MalformedRecord::offset, &MalformedRecord::offset);
+    result.malformed_records = std::move(malformed_records);
+  }
+
+  void FillMetadata(const KafkaChunk& chunk, const Batch& rows, std::vector<ColumnPtr>& columns) const {
+    const std::vector<uint32_t> record_indexes = FindRecordIndexes(chunk.records, rows);
+    for (const MetadataField& field : metadata_fields_) {
+      auto column = std::make_shared<Column>(field.column->type, rows.row_count);
+      for (size_t row = 0; row < rows.row_count; ++row) {
+        column->SetValue(row,
+                         ReadMetadataValue(field.key, *field.column, table_->time_zone, chunk, record_indexes[row]));
+      }
+      columns[field.output_index] = std::move(column);
+    }
+  }
+
+  TablePtr table_;
+  size_t column_count_;
+  PartDecoder key_;
+  PartDecoder value_;
+  std::vector<MetadataField> metadata_fields_;
+};
+
+}  // namespace
+
+std::unique_ptr<ChunkDecoder> CreateMessageDecoder(TablePtr table, const MessageLayout& layout,
+                                                   const std::vector<FieldPath>& fields, DecodeMode mode) {
+  return std::make_unique<MessageDecoder>(std::move(table), layout, fields, mode);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "connectors/kafka/message_layout.h"
+#include "connectors/source.h"
+
+namespace lockstep {
+
+// Returns a decoder of KafkaChunks. As in Flink, a message yields one row for each pair of a row of its value and a
+// row of its key, so a tombstone yields none. A column that is in both comes from the value.
+std::unique_ptr<ChunkDecoder> CreateMessageDecoder(TablePtr table, const MessageLayout& layout,
+                                                   const std::vector<FieldPath>& fields, DecodeMode mode);
+
+}  // namespace lockstep

@@ -1,0 +1,170 @@
+#include "connectors/kafka/source/partition_listing.h"
+
+#include <absl/strings/str_split.h>
+#include <re2/re2.h>
+
+#include <set>
+
+#include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/message_layout.h"
+#include "connectors/kafka/source/kafka_partition.h"
+
+namespace lockstep {
+namespace {
+
+using Mode = OffsetSelection::Mode;
+
+std::map<int32_t, int64_t> ReadSpecificOffsets(OptionReader& options, const std::string& key) {
+  const RE2 pattern(R"(\s*partition:(\d+)\s*,\s*offset:(\d+)\s*)");
+  std::map<int32_t, int64_t> offsets;
+  for (const absl::string_view entry : absl::StrSplit(options.GetRequiredString(key), ';', absl::SkipWhitespace())) {
+    int32_t partition = 0;
+    int64_t offset = 0;
+    if (!RE2::FullMatch(std::string(entry), pattern, &partition, &offset)) {
+      options.RefuseOption(key, "it must have the form 'partition:0,offset:42;partition:1,offset:300'");
+    }
+    offsets[partition] = offset;
+  }
+  return offsets;
+}
+
+// `prefix` is "scan.startup." or "scan.bounded.".
+OffsetSelection ReadOffsetSelection(OptionReader& options, const std::string& prefix, const std::string& mode) {
+  if (mode == "earliest-offset") return {Mode::kTimestamp, kEarliestTimestamp};
+  if (mode == "latest-offset") return {Mode::kTimestamp, kLatestTimestamp};
+  if (mode == "timestamp") {
+    const int64_t timestamp = options.GetInteger(prefix + "timestamp-millis", -1);
+    if (timestamp < 0) options.RefuseOption(prefix + "timestamp-millis", "it is required and must not be negative");
+    return {Mode::kTimestamp, timestamp};
+  }
+  if (mode == "specific-offsets") {
+    if (ReadTopicNames(options).size() != 1) options.RefuseOption(prefix + "mode", "it requires a single 'topic'");
+    return {.mode = Mode::kSpecific, .specific_offsets = ReadSpecificOffsets(options, prefix + "specific-offsets")};
+  }
+  if (!options.FindString("properties.group.id")) {
+    options.RefuseOption(prefix + "mode",
+                         "'group-offsets', the default startup mode, requires 'properties.group.id'; set that or "
+                         "another mode, such as 'earliest-offset'");
+  }
+  return {};
+}
+
+// Returns the names of the known partitions, after checking that their topics are still the same.
+std::set<std::string> CheckKnownPartitions(const std::vector<TopicMetadata>& topics, KafkaClient& client,
+                                           const std::vector<PartitionInfo>& known) {
+  std::map<std::string, TopicId> topic_ids;
+  for (const TopicMetadata& topic : topics) topic_ids[topic.name] = topic.id;
+  std::set<std::string> names;
+  for (const PartitionInfo& info : known) {
+    const KafkaPartition partition = KafkaPartition::FromInfo(info);
+    if (!topic_ids.contains(partition.topic)) {
+      const std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
+      if (!topic) partition.ThrowTopicDeleted();
+      topic_ids[partition.topic] = topic->id;
+    }
+    partition.CheckTopicId(topic_ids[partition.topic]);
+    names.insert(info.name);
+  }
+  return names;
+}
+
+}  // namespace
+
+PartitionLister::PartitionLister(OptionReader& options)
+    : topics_(ReadTopicNames(options)),
+      topic_pattern_(options.FindString("topic-pattern")),
+      group_id_(options.FindString("properties.group.id").value_or("")) {
+  if (topics_.empty() != topic_pattern_.has_value()) {
+    options.RefuseOption("topic", "exactly one of 'topic' and 'topic-pattern' is required");
+  }
+  if (const RE2 pattern(topic_pattern_.value_or(""), RE2::Quiet); !pattern.ok()) {
+    options.RefuseOption("topic-pattern", pattern.error());
+  }
+  start_ = ReadOffsetSelection(
+      options, "scan.startup.",
+      options.GetChoice("scan.startup.mode",
+                        {"group-offsets", "earliest-offset", "latest-offset", "timestamp", "specific-offsets"}));
+  const std::string reset = options.GetChoice("properties.auto.offset.reset", {"none", "earliest", "latest"});
+  if (reset == "latest") start_.fallback_timestamp = kLatestTimestamp;
+  if (reset == "earliest" || start_.mode == Mode::kSpecific) start_.fallback_timestamp = kEarliestTimestamp;
+  const std::string bounded_mode = options.GetChoice(
+      "scan.bounded.mode", {"unbounded", "group-offsets", "latest-offset", "timestamp", "specific-offsets"});
+  if (bounded_mode != "unbounded") stop_ = ReadOffsetSelection(options, "scan.bounded.", bounded_mode);
+  discovers_partitions_ = options.GetDurationMs("scan.topic-partition-discovery.interval", 1) > 0 && !stop_;
+}
+
+std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client,
+                                                           const std::vector<PartitionInfo>& known) const {
+  const std::vector<TopicMetadata> topics = FindTopics(client);
+  const std::set<std::string> known_names = CheckKnownPartitions(topics, client, known);
+  std::vector<PartitionInfo> partitions = known;
+  if (!known.empty() && !discovers_partitions_) return partitions;
+  for (const TopicMetadata& topic : topics) {
+    std::vector<int64_t> start_offsets;
+    std::vector<int64_t> stop_offsets;
+    for (int32_t index = 0; index < std::ssize(topic.leaders); ++index) {
+      KafkaPartition partition{topic.name, topic.id, index};
+      if (known_names.contains(partition.GetName())) continue;
+      if (start_offsets.empty()) {
+        // As in Flink, a partition that appears later is read from its start.
+        start_offsets =
+            known.empty() ? ResolveOffsets(client, topic, start_) : ListOffsets(client, topic, kEarliestTimestamp);
+        if (stop_) stop_offsets = ResolveOffsets(client, topic, *stop_);
+      }
+      partition.start_offset = start_offsets[index];
+      if (stop_) partition.stop_offset = stop_offsets[index];
+      partitions.push_back(partition.ToInfo());
+    }
+  }
+  return partitions;
+}
+
+std::vector<TopicMetadata> PartitionLister::FindTopics(KafkaClient& client) const {
+  std::vector<TopicMetadata> topics;
+  for (const std::string& name : topics_) {
+    std::optional<TopicMetadata> topic = client.FindTopic(name);
+    if (!topic) throw JobError("topic '{}' does not exist", name);
+    topics.push_back(*std::move(topic));
+  }
+  if (!topic_pattern_) return topics;
+  const RE2 pattern(*topic_pattern_);
+  for (auto& [name, topic] : client.FetchMetadata({}).topics) {
+    if (topic.is_internal || !RE2::FullMatch(name, pattern)) continue;
+    CheckKafkaError(topic.error, fmt::format("describing topic '{}'", name));
+    topics.push_back(std::move(topic));
+  }
+  if (topics.empty()) throw JobError("no topic matches the pattern '{}'", *topic_pattern_);
+  return topics;
+}
+
+std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const TopicMetadata& topic,
+                                                     const OffsetSelection& selection) const {
+  std::vector<int64_t> offsets(topic.leaders.size(), -1);
+  std::vector<int64_t> fallback_offsets;
+  if (selection.mode == Mode::kTimestamp) {
+    // The end comes first, so that a record that arrives between the two requests is not skipped.
+    fallback_offsets = ListOffsets(client, topic, kLatestTimestamp);
+    offsets = ListOffsets(client, topic, selection.timestamp);
+  } else if (selection.fallback_timestamp) {
+    fallback_offsets = ListOffsets(client, topic, *selection.fallback_timestamp);
+  }
+  if (selection.mode == Mode::kGroup) offsets = FetchGroupOffsets(client, topic, group_id_);
+  for (const auto& [partition, offset] : selection.specific_offsets) {
+    if (partition >= std::ssize(offsets)) throw JobError("topic '{}' has no partition {}", topic.name, partition);
+    offsets[partition] = offset;
+  }
+  for (size_t partition = 0; partition < offsets.size(); ++partition) {
+    if (offsets[partition] >= 0) continue;
+    if (fallback_offsets.empty()) {
+      throw JobError(
+          "partition {}-{} has no {}", topic.name, partition,
+          selection.mode == Mode::kSpecific
+              ? "offset in 'scan.bounded.specific-offsets'"
+              : fmt::format("committed offset in group '{}'; see 'properties.auto.offset.reset'", group_id_));
+    }
+    offsets[partition] = fallback_offsets[partition];
+  }
+  return offsets;
+}
+
+}  // namespace lockstep

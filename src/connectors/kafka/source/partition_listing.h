@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/client/kafka_client.h"
+#include "connectors/source.h"
+
+namespace lockstep {
+
+// Where reading starts or stops: the options 'scan.startup.*' or 'scan.bounded.*'.
+struct OffsetSelection {
+  enum class Mode { kGroup, kTimestamp, kSpecific };
+
+  Mode mode = Mode::kGroup;
+  int64_t timestamp = 0;  // Or kEarliestTimestamp or kLatestTimestamp.
+  std::map<int32_t, int64_t> specific_offsets;
+  std::optional<int64_t> fallback_timestamp;  // For a partition that has no committed or specific offset.
+};
+
+// Decides which partitions a table has, and their first and last offsets. Thread-safe.
+class PartitionLister {
+ public:
+  // Throws PlanError.
+  explicit PartitionLister(OptionReader& options);
+
+  bool IsBounded() const { return stop_.has_value(); }
+
+  // As Source::ListPartitions. Partitions are ordered by topic, as listed or else by name, and then by number.
+  std::vector<PartitionInfo> ListPartitions(KafkaClient& client, const std::vector<PartitionInfo>& known) const;
+
+ private:
+  std::vector<TopicMetadata> FindTopics(KafkaClient& client) const;
+  std::vector<int64_t> ResolveOffsets(KafkaClient& client, const TopicMetadata& topic,
+                                      const OffsetSelection& selection) const;
+
+  std::vector<std::string> topics_;
+  std::optional<std::string> topic_pattern_;
+  std::string group_id_;
+  OffsetSelection start_;
+  std::optional<OffsetSelection> stop_;
+  bool discovers_partitions_ = true;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,88 @@
+#include "connectors/kafka/source/prefetch_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "connectors/kafka/protocol/record_batch.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::chrono::seconds kConfirmationLifetime{1};
+
+}  // namespace
+
+bool PrefetchState::CanFetch(size_t budget) const {
+  return !error_ && position_.offset < partition_->stop_offset && buffered_byte_count_ <= budget / 2;
+}
+
+PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget) const {
+  // The broker cuts the last batch off at the limit, and sends it again next time. A multiple of the usual batch size
+  // keeps that waste small.
+  const size_t max_bytes = std::max<size_t>(budget / 2 / batch_size_, 1) * batch_size_;
+  return {.topic_id = partition_->topic_id,
+          .partition = partition_->partition,
+          .leader_epoch = leader_epoch,
+          .offset = position_.offset,
+          .last_fetched_epoch = position_.previous_epoch,
+          .max_bytes = static_cast<int32_t>(std::min(max_bytes, kMaxBatchContentSize))};
+}
+
+bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time) {
+  ForgetConfirmation();
+  if (fetched.error == KafkaError::kOffsetOutOfRange) {
+    throw JobError(
+        "offset {} is out of range: retention or an administrator deleted records that the job has not read, or the "
+        "log was truncated",
+        position_.offset);
+  }
+  CheckKafkaError(fetched.error, "a fetch");
+  if (fetched.diverging_offset >= 0) {
+    throw JobError("the log was truncated to offset {} after the job had read up to offset {} in leader epoch {}",
+                   fetched.diverging_offset, position_.offset, position_.previous_epoch);
+  }
+  high_watermark_ = fetched.high_watermark;
+  readable_end_offset_ = reads_committed_ ? fetched.last_stable_offset : fetched.high_watermark;
+  fetched.batches = fetched.batches.substr(0, ScanBatches(fetched.batches));
+  // An open transaction counts as unread. A new leader's high watermark can lag, and then proves nothing.
+  if (position_.offset == high_watermark_) confirmation_time_ = send_time;
+  if (fetched.batches.empty()) return false;
+  buffered_byte_count_ += fetched.batches.size();
+  fetches_.push_back(std::move(fetched));
+  return true;
+}
+
+size_t PrefetchState::ScanBatches(std::string_view batches) {
+  size_t size = 0;
+  size_t max_batch_size = 0;
+  while (const std::optional<RecordBatch> batch = RecordBatch::Parse(batches.substr(size))) {
+    if (batch->next_offset() <= position_.offset || (size > 0 && batch->base_offset() < position_.offset)) {
+      throw JobError("corrupt record batch: it starts at offset {} where offset {} is due", batch->base_offset(),
+                     position_.offset);
+    }
+    position_ = {batch->next_offset(), batch->leader_epoch()};
+    size += batch->size();
+    max_batch_size = std::max(max_batch_size, batch->size());
+  }
+  max_batch_size = std::max(max_batch_size, RecordBatch::ReadSize(batches.substr(size)));
+  if (max_batch_size > 0) batch_size_ = max_batch_size;
+  return size;
+}
+
+std::vector<FetchedPartition> PrefetchState::TakeFetches() {
+  if (error_) std::rethrow_exception(error_);
+  return std::exchange(fetches_, {});
+}
+
+ReadStatus PrefetchState::GetStatus(TimePoint now) const {
+  if (error_ || !fetches_.empty()) return ReadStatus::kData;
+  const bool is_confirmed = confirmation_time_ && now - *confirmation_time_ < kConfirmationLifetime;
+  return is_confirmed ? ReadStatus::kCaughtUp : ReadStatus::kPending;
+}
+
+int64_t PrefetchState::CountUnreadRecords(int64_t offset) const {
+  if (high_watermark_ < 0) return -1;
+  return std::max<int64_t>(std::min(high_watermark_, partition_->stop_offset) - offset, 0);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <chrono>
+#include <exception>
+#include <memory>
+#include <vector>
+
+#include "connectors/kafka/protocol/fetch.h"
+#include "connectors/kafka/source/kafka_partition.h"
+
+namespace lockstep {
+
+// What has been fetched for one reader of one partition, and what to fetch next. It does no I/O. Not thread-safe.
+class PrefetchState {
+ public:
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  PrefetchState(std::shared_ptr<const KafkaPartition> partition, LogPosition position, bool reads_committed)
+      : partition_(std::move(partition)), position_(position), reads_committed_(reads_committed) {}
+
+  const KafkaPartition& partition() const { return *partition_; }
+
+  // Whether another fetch fits into `budget` bytes beside what the reader has not consumed.
+  bool CanFetch(size_t budget) const;
+  // Whether a fetch would return records at once, as far as the last response tells.
+  bool HasBacklog() const { return position_.offset < readable_end_offset_; }
+  PartitionFetch MakeFetch(int32_t leader_epoch, size_t budget) const;
+
+  // Takes the response to MakeFetch, which was sent at `send_time`. Returns whether it had new batches. Throws
+  // TransientError if the leader must be looked up again, and JobError if records would be skipped or repeated.
+  bool AcceptResponse(FetchedPartition fetched, TimePoint send_time);
+
+  // The broker's last answer no longer proves that nothing is unread.
+  void ForgetConfirmation() { confirmation_time_.reset(); }
+  void Fail(std::exception_ptr error) { error_ = error_ ? error_ : std::move(error); }
+
+  // Returns the batches fetched since the last call. Rethrows the error of Fail.
+  std::vector<FetchedPartition> TakeFetches();
+  void Release(size_t consumed_byte_count) { buffered_byte_count_ -= consumed_byte_count; }
+
+  // The status of a reader that has consumed everything that it took.
+  ReadStatus GetStatus(TimePoint now) const;
+  // The records from `offset` to the end of the partition, or -1 if that is unknown.
+  int64_t CountUnreadRecords(int64_t offset) const;
+
+ private:
+  // Advances past the whole batches and returns their size.
+  size_t ScanBatches(std::string_view batches);
+
+  std::shared_ptr<const KafkaPartition> partition_;
+  LogPosition position_;  // Of the next fetch.
+  bool reads_committed_;
+  std::vector<FetchedPartition> fetches_;
+  size_t buffered_byte_count_ = 0;
+  size_t batch_size_ = 1;  // The largest in the last response.
+  int64_t high_watermark_ = -1;
+  int64_t readable_end_offset_ = KafkaPartition::kNoStopOffset;
+  std::optional<TimePoint> confirmation_time_;
+  std::exception_ptr error_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+#include <utility>
+
+#include "common/environment.h"
+
+namespace lockstep {
+
+// A reader's `on_readable` callback, which other threads may call until the reader disables it. Thread-safe.
+class ReadinessSignal {
+ public:
+  explicit ReadinessSignal(Task on_readable) : on_readable_(std::move(on_readable)) {}
+
+  void Notify() {
+    const std::scoped_lock lock(mutex_);
+    if (on_readable_) on_readable_();
+  }
+
+  // Waits for a running call.
+  void Disable() {
+    const std::scoped_lock lock(mutex_);
+    on_readable_ = nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  Task on_readable_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,131 @@
+#include "connectors/kafka/source/record_cursor.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+// LZ4 decompresses in place only if the output has room for a whole block, and otherwise through a copy.
+constexpr size_t kLz4BlockSize = 64 << 10;
+
+}  // namespace
+
+RecordCursor::RecordCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position,
+                           ConsumeOptions options, std::shared_ptr<BufferPool> pool)
+    : partition_(std::move(partition)), position_(position), options_(options), pool_(std::move(pool)) {}
+
+void RecordCursor::Append(FetchedPartition fetched) {
+  if (fetched.batches.empty()) return;
+  std::ranges::sort(fetched.aborted_transactions, std::greater(), &AbortedTransaction::first_offset);
+  buffered_byte_count_ += fetched.batches.size();
+  fetches_.push_back(std::move(fetched));
+}
+
+std::unique_ptr<KafkaChunk> RecordCursor::ReadChunk(size_t max_bytes) {
+  auto chunk = std::make_unique<KafkaChunk>();
+  chunk->partition = partition_;
+  chunk->records.reserve(last_record_count_ + last_record_count_ / 4);
+  decompression_space_ = {};
+  const LogPosition begin = position_;
+  size_t chunk_size = 0;
+  do {
+    FetchedPartition& fetched = fetches_.front();
+    const RecordBatch batch = RecordBatch::Parse(fetched.batches).value();
+    // The resume token has room for one epoch.
+    if (chunk_size > 0 && batch.leader_epoch() != position_.previous_epoch) break;
+    try {
+      chunk_size += RecordBatch::kHeaderSize + ReadBatch(batch, max_bytes - chunk_size, *chunk);
+    } catch (const JobError& error) {
+      throw JobError("cannot read the batch at offset {}: {}", batch.base_offset(), error.what());
+    }
+    position_ = {std::max(position_.offset, std::min(batch.next_offset(), partition_->stop_offset)),
+                 batch.leader_epoch()};
+    buffered_byte_count_ -= batch.size();
+    fetched.batches.remove_prefix(batch.size());
+    if (fetched.batches.empty()) {
+      fetches_.pop_front();
+      aborting_producer_ids_.clear();
+    }
+  } while (!fetches_.empty() && chunk_size < max_bytes && !IsFinished());
+  last_record_count_ = chunk->records.size();
+  chunk->next_offset = position_.offset;
+  chunk->resume_token = MakeResumeToken(begin, position_);
+  return chunk;
+}
+
+size_t RecordCursor::ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
+  batch.VerifyChecksum();
+  if (IsAborted(batch) || batch.is_control() || batch.record_count() == 0) return batch.records().size();
+  std::string_view records = batch.records();
+  if (batch.codec() != KafkaCodec::kNone) {
+    records = Decompress(batch, max_bytes, chunk);
+  } else if (chunk.buffers.empty() || chunk.buffers.back() != fetches_.front().buffer.data) {
+    chunk.buffers.push_back(fetches_.front().buffer.data);
+  }
+  AppendRecords(batch, records, chunk);
+  return records.size();
+}
+
+// A fetch lists where each aborted transaction in its range begins. The producer's next abort marker ends it.
+bool RecordCursor::IsAborted(const RecordBatch& batch) {
+  if (!options_.reads_committed || !batch.is_transactional()) return false;
+  std::vector<AbortedTransaction>& transactions = fetches_.front().aborted_transactions;
+  for (; !transactions.empty() && transactions.back().first_offset < batch.next_offset(); transactions.pop_back()) {
+    aborting_producer_ids_.insert(transactions.back().producer_id);
+  }
+  if (batch.is_control() && batch.ReadCommitDecision() == false) aborting_producer_ids_.erase(batch.producer_id());
+  return aborting_producer_ids_.contains(batch.producer_id());
+}
+
+std::string_view RecordCursor::Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
+  const auto estimate_size = [&](size_t size) { return static_cast<size_t>(expansion_ratio_ * 1.125 * size); };
+  size_t required_size = std::min(estimate_size(batch.size()) + kLz4BlockSize, kMaxBatchContentSize);
+  while (true) {
+    if (decompression_space_.size() < required_size) {
+      const size_t expected_size = std::min(max_bytes, estimate_size(buffered_byte_count_ - batch.size()));
+      PooledBuffer buffer = pool_->Allocate(std::min(required_size + expected_size, kMaxBatchContentSize));
+      decompression_space_ = {buffer.data.get(), buffer.capacity};
+      chunk.buffers.push_back(std::move(buffer.data));
+    }
+    if (const std::optional<size_t> size = DecompressRecords(batch.codec(), batch.records(), decompression_space_)) {
+      const std::string_view records(decompression_space_.data(), *size);
+      decompression_space_ = decompression_space_.subspan(*size);
+      expansion_ratio_ = std::min(static_cast<double>(*size) / static_cast<double>(batch.size()), 32.0);
+      return records;
+    }
+    if (decompression_space_.size() >= kMaxBatchContentSize) {
+      throw JobError("its records expand beyond the limit of {} bytes", kMaxBatchContentSize);
+    }
+    required_size = std::min(decompression_space_.size() * 4, kMaxBatchContentSize);
+  }
+}
+
+void RecordCursor::AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const {
+  const int64_t base_offset = batch.base_offset();
+  const int64_t end_delta = batch.next_offset() - base_offset;
+  const int64_t first_offset = position_.offset;
+  const int64_t stop_offset = partition_->stop_offset;
+  RecordParser parser(records);
+  int64_t previous_delta = -1;
+  for (int32_t count = batch.record_count(); count > 0; --count) {
+    const BatchRecord record = parser.ReadRecord();
+    if (record.offset_delta <= previous_delta || record.offset_delta >= end_delta) [[unlikely]] {
+      throw JobError("corrupt record batch: offset delta {} follows {}", record.offset_delta, previous_delta);
+    }
+    previous_delta = record.offset_delta;
+    const int64_t offset = base_offset + record.offset_delta;
+    if (offset < first_offset || offset >= stop_offset) continue;
+    chunk.records.push_back({record.value, offset});
+    if (!options_.keeps_details) continue;
+    const auto create_time =
+        static_cast<int64_t>(batch.base_timestamp() + static_cast<uint64_t>(record.timestamp_delta));
+    chunk.details.push_back({.key = record.key,
+                             .headers = record.headers,
+                             .timestamp = batch.has_log_append_time() ? batch.max_timestamp() : create_time,
+                             .leader_epoch = batch.leader_epoch(),
+                             .has_log_append_time = batch.has_log_append_time()});
+  }
+  if (!parser.IsAtEnd()) throw JobError("corrupt record batch: bytes follow its {} records", batch.record_count());
+}
+
+}  // namespace lockstep

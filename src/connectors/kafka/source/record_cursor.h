@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <memory>
+
+#include "connectors/kafka/protocol/fetch.h"
+#include "connectors/kafka/protocol/record_batch.h"
+#include "connectors/kafka/source/kafka_chunk.h"
+
+namespace lockstep {
+
+// Turns the consecutive fetches of one partition into chunks, whose records point into the fetched or decompressed
+// bytes. It verifies checksums and drops control batches and aborted transactions. Not thread-safe.
+class RecordCursor {
+ public:
+  RecordCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
+               std::shared_ptr<BufferPool> pool);
+
+  // `fetched.batches` must consist of whole batches.
+  void Append(FetchedPartition fetched);
+
+  // Returns at least one batch, and more up to about `max_bytes` of uncompressed records. Requires buffered bytes.
+  // Throws JobError for a corrupt batch.
+  std::unique_ptr<KafkaChunk> ReadChunk(size_t max_bytes);
+
+  size_t buffered_byte_count() const { return buffered_byte_count_; }
+  int64_t offset() const { return position_.offset; }
+  bool IsFinished() const { return position_.offset >= partition_->stop_offset; }
+
+ private:
+  // Returns the size of the batch's uncompressed records.
+  size_t ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
+  bool IsAborted(const RecordBatch& batch);
+  std::string_view Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
+  void AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const;
+
+  std::shared_ptr<const KafkaPartition> partition_;
+  LogPosition position_;
+  ConsumeOptions options_;
+  std::shared_ptr<BufferPool> pool_;
+  // Each one's aborted transactions are sorted by descending offset, and removed when the cursor reaches them.
+  std::deque<FetchedPartition> fetches_;
+  size_t buffered_byte_count_ = 0;
+  absl::flat_hash_set<int64_t> aborting_producer_ids_;  // Within the first fetch.
+  std::span<char> decompression_space_;                 // The unused end of a buffer of the current chunk.
+  double expansion_ratio_ = 4;                          // Of the last compressed batch.
+  size_t last_record_count_ = 0;
+};
+
+}  // namespace lockstep

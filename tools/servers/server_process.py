@@ -1,0 +1,91 @@
+"""Starts and stops the servers that tests, benchmarks and examples use. All of them listen on loopback only."""
+
+import functools
+import random
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent
+LOOPBACK_HOST = "127.0.0.1"
+_assigned_ports: set[int] = set()
+
+
+@functools.cache
+def run_installer(script_name: str) -> Path:
+    """Runs a script of tools/ and returns the path that it prints."""
+    return Path(subprocess.check_output([TOOLS_DIRECTORY / script_name], text=True).strip())
+
+
+def find_free_port() -> int:
+    """Returns a port below the ephemeral range, so that no client socket takes it while its server restarts."""
+    while True:
+        port = random.SystemRandom().randrange(12000, 32000)
+        with socket.socket() as probe:
+            try:
+                probe.bind((LOOPBACK_HOST, port))
+            except OSError:
+                continue
+        if port not in _assigned_ports:
+            _assigned_ports.add(port)
+            return port
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_seconds} s for {description}")
+        time.sleep(0.05)
+
+
+def wait_for_interrupt() -> None:
+    signals = {signal.SIGINT, signal.SIGTERM}
+    signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+    signal.sigwait(signals)
+
+
+class ServerProcess:
+    """A restartable child process that is ready once it has logged `ready_text`."""
+
+    def __init__(
+        self,
+        command: Sequence[str | Path],
+        log_path: Path,
+        ready_text: str,
+        environment: Mapping[str, str] | None = None,
+    ) -> None:
+        self._command = command
+        self._log_path = log_path
+        self._ready_text = ready_text
+        self._environment = environment
+        self._process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def pid(self) -> int:
+        assert self._process is not None, "the server is not running"
+        return self._process.pid
+
+    def start(self) -> None:
+        """Has no effect if the server is running."""
+        if self._process is None:
+            with self._log_path.open("wb") as log:
+                self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=self._environment)
+
+    def wait_until_ready(self) -> None:
+        wait_until(self._is_ready, f"'{self._ready_text}' in {self._log_path}")
+
+    def stop(self, stop_signal: signal.Signals = signal.SIGKILL) -> None:
+        if self._process is not None:
+            self._process.send_signal(stop_signal)
+            self._process.wait()
+            self._process = None
+
+    def _is_ready(self) -> bool:
+        log = self._log_path.read_text(errors="replace")
+        if self._process is None or self._process.poll() is not None:
+            raise RuntimeError(f"the server has exited; {self._log_path} ends with:\n{log[-3000:]}")
+        return self._ready_text in log
