@@ -31,6 +31,12 @@ class OperatorOutput {
 struct OperatorMetrics {
   uint64_t open_group_count = 0;
   uint64_t state_bytes = 0;  // Allocated, including unused capacity.
+
+  OperatorMetrics& operator+=(const OperatorMetrics& other) {
+    open_group_count += other.open_group_count;
+    state_bytes += other.state_bytes;
+    return *this;
+  }
 };
 
 // One shard of a stateful operator, native or reference. One thread at a time uses it.

@@ -1,7 +1,5 @@
 #include "physical/operator_steps.h"
 
-#include <xxhash.h>
-
 #include "native/join/interval_join.h"
 #include "native/join/window_join_operator.h"
 #include "native/ranking/keep_first_operator.h"
@@ -13,6 +11,7 @@
 #include "physical/node_properties.h"
 #include "physical/reference_subtree.h"
 #include "physical/row_operator_adapter.h"
+#include "physical/state_id.h"
 
 namespace lockstep {
 namespace {
@@ -117,9 +116,7 @@ bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == R
 PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
                                 std::vector<int> query_indexes, StreamBuilder& builder) {
   const std::string identity = GetOperatorIdentity(node);
-  const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
-  OperatorStep step{.state_id = fmt::format("{:016x}{:016x}", hash.high64, hash.low64),
-                    .query_indexes = {std::move(query_indexes)}};
+  OperatorStep step{.state_id = ComputeStateId(identity), .query_indexes = {std::move(query_indexes)}};
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
   if (IsSerialOperator(node)) {

@@ -1,0 +1,194 @@
+#include "native/aggregate/aggregate_call.h"
+
+#include "native/aggregate/record_layout.h"
+#include "state/slot_array.h"
+#include "state/value_set.h"
+#include "types/decimal.h"
+
+namespace lockstep {
+namespace {
+
+bool CanOverflow(const DataType& type) {
+  return type.kind == TypeKind::kDecimal && type.precision > kMaxExactSumPrecision;
+}
+
+bool NeedsDistinctValues(const AggregateCall& call) {
+  return call.is_distinct && call.function != AggregateFunction::kMin && call.function != AggregateFunction::kMax;
+}
+
+int64_t NarrowInteger(int64_t value, TypeKind kind) {
+  switch (kind) {
+    case TypeKind::kTinyInt:
+      return static_cast<int8_t>(value);
+    case TypeKind::kSmallInt:
+      return static_cast<int16_t>(value);
+    case TypeKind::kInt:
+      return static_cast<int32_t>(value);
+    default:
+      return value;
+  }
+}
+
+// Returns the column of `compute(row)`, which returns an optional element.
+template <typename Compute>
+ColumnPtr ComputeColumn(const DataType& type, size_t row_count, Compute compute) {
+  using Element = typename std::invoke_result_t<Compute, size_t>::value_type;
+  auto column = std::make_shared<Column>(type, row_count);
+  LOCKSTEP_CHECK(VisitStorage(column->storage(), []<typename T>() { return std::is_same_v<T, Element>; }),
+                 "unexpected aggregate result type {}", type.ToString());
+  auto* elements = column->mutable_data<Element>();
+  for (size_t row = 0; row < row_count; ++row) {
+    if (const std::optional<Element> element = compute(row)) {
+      elements[row] = *element;
+    } else {
+      column->SetNull(row);
+    }
+  }
+  return column;
+}
+
+// The element of a NULL sum is 0, which is the result of kSumZero.
+ColumnPtr ComputeSums(const AggregateCall& call, const ColumnPtr& sums) {
+  const DataType& type = call.result_type;
+  if (call.function == AggregateFunction::kSum && sums->type() == type) return sums;
+  if (sums->storage() == Storage::kDouble) {
+    // A sum that starts at +0.0 differs from one that starts at -0.0 only when the latter is -0.0.
+    return ComputeColumn(type, sums->size(),
+                         [&](size_t row) { return std::optional(sums->data<double>()[row] + 0.0); });
+  }
+  if (sums->storage() == Storage::kInt128) {
+    return ComputeColumn(type, sums->size(), [&](size_t row) {
+      const Int128 sum = sums->data<Int128>()[row];
+      return sum == kDecimalOverflow ? std::nullopt : std::optional(sum);
+    });
+  }
+  return ComputeColumn(type, sums->size(), [&](size_t row) {
+    const bool is_null = call.function == AggregateFunction::kSum && sums->IsNull(row);
+    return is_null ? std::nullopt : std::optional(NarrowInteger(sums->data<int64_t>()[row], type.kind));
+  });
+}
+
+ColumnPtr ComputeAverages(const DataType& type, const Column& sums, const int64_t* counts) {
+  if (sums.storage() == Storage::kDouble) {
+    return ComputeColumn(type, sums.size(), [&](size_t row) -> std::optional<double> {
+      if (counts[row] == 0) return std::nullopt;
+      const double average = (sums.data<double>()[row] + 0.0) / static_cast<double>(counts[row]);
+      return type.kind == TypeKind::kFloat ? static_cast<float>(average) : average;
+    });
+  }
+  if (sums.storage() == Storage::kInt128) {
+    return ComputeColumn(type, sums.size(), [&](size_t row) -> std::optional<Int128> {
+      const Int128 sum = sums.data<Int128>()[row];
+      if (counts[row] == 0 || sum == kDecimalOverflow) return std::nullopt;
+      return DivideDecimals(sum, sums.type().scale, counts[row], 0, type.precision, type.scale);
+    });
+  }
+  return ComputeColumn(type, sums.size(), [&](size_t row) -> std::optional<int64_t> {
+    if (counts[row] == 0) return std::nullopt;
+    return NarrowInteger(sums.data<int64_t>()[row] / counts[row], type.kind);
+  });
+}
+
+// Folds each group's distinct values in order of first occurrence, which equals folding them as they arrived.
+ColumnPtr ComputeDistinctResults(const AggregateCall& call, const DataType& argument_type, const Column& sets) {
+  const auto* serialized_sets = sets.data<StringRef>();
+  if (call.function == AggregateFunction::kCount) {
+    return ComputeColumn(call.result_type, sets.size(), [&](size_t row) {
+      int64_t count = 0;
+      ForEachValue(serialized_sets[row].view(), [&](std::string_view) { ++count; });
+      return std::optional(count);
+    });
+  }
+  const AggregateCall plain_call{call.function, 0, -1, false, call.delimiter, call.result_type};
+  const RecordLayout layout(ListAccumulators(plain_call, argument_type));
+  SlotArray groups(layout.initial_record());
+  groups.Grow(sets.size());
+  std::vector<char*> group_records;
+  std::vector<char*> value_records;
+  uint64_t heap_bytes = 0;
+  for (size_t row = 0; row < sets.size(); ++row) {
+    group_records.push_back(groups.GetRecord(row));
+    const ColumnPtr values = DecodeDistinctValues(serialized_sets[row].view(), argument_type);
+    for (size_t begin = 0; begin < values->size(); begin += kChunkRowCount) {
+      value_records.assign(std::min(kChunkRowCount, values->size() - begin), group_records.back());
+      layout.Update({&values, 1}, begin, value_records, heap_bytes);
+    }
+  }
+  std::vector<ColumnPtr> partials;
+  layout.Export(group_records, partials);
+  for (char* record : group_records) layout.Reset(record, heap_bytes);
+  return ComputeCallResults(plain_call, argument_type, partials);
+}
+
+}  // namespace
+
+std::vector<AccumulatorSpec> ListAccumulators(const AggregateCall& call, const DataType& argument_type) {
+  const auto make_spec = [&](AccumulatorKind kind, const DataType& type) {
+    return AccumulatorSpec{kind, type, call.argument_column, call.filter_column,
+                           kind == AccumulatorKind::kListAgg ? call.delimiter : ""};
+  };
+  if (NeedsDistinctValues(call)) return {make_spec(AccumulatorKind::kDistinctValues, argument_type)};
+  const AccumulatorKind zero_based_sum =
+      CanOverflow(argument_type) ? AccumulatorKind::kDecimalSum : AccumulatorKind::kSum;
+  switch (call.function) {
+    case AggregateFunction::kCount:
+      return {make_spec(AccumulatorKind::kCount, {})};
+    case AggregateFunction::kSum:
+      return {make_spec(AccumulatorKind::kSum, argument_type)};
+    case AggregateFunction::kSumZero:
+      return {make_spec(zero_based_sum, argument_type)};
+    case AggregateFunction::kAvg:
+      return {make_spec(zero_based_sum, argument_type.IsFloatingPoint() ? DataType{TypeKind::kDouble} : argument_type),
+              make_spec(AccumulatorKind::kCount, {})};
+    case AggregateFunction::kMin:
+      return {make_spec(AccumulatorKind::kMin, argument_type)};
+    case AggregateFunction::kMax:
+      return {make_spec(AccumulatorKind::kMax, argument_type)};
+    case AggregateFunction::kFirstValue:
+      return {make_spec(AccumulatorKind::kFirstValue, argument_type)};
+    case AggregateFunction::kLastValue:
+      return {make_spec(AccumulatorKind::kLastValue, argument_type)};
+    case AggregateFunction::kListAgg:
+      break;
+  }
+  return {make_spec(AccumulatorKind::kListAgg, argument_type)};
+}
+
+ColumnPtr ComputeCallResults(const AggregateCall& call, const DataType& argument_type,
+                             std::span<const ColumnPtr> partials) {
+  if (NeedsDistinctValues(call)) return ComputeDistinctResults(call, argument_type, *partials[0]);
+  switch (call.function) {
+    case AggregateFunction::kSum:
+    case AggregateFunction::kSumZero:
+      return ComputeSums(call, partials[0]);
+    case AggregateFunction::kAvg:
+      return ComputeAverages(call.result_type, *partials[0], partials[1]->data<int64_t>());
+    default:
+      return partials[0];
+  }
+}
+
+std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataType& argument_type) {
+  switch (call.function) {
+    case AggregateFunction::kCount:
+      return "";
+    case AggregateFunction::kSum:
+    case AggregateFunction::kSumZero:
+    case AggregateFunction::kAvg:
+      if (argument_type.IsFloatingPoint())
+        return fmt::format("a sum of {} rounds in row order", argument_type.ToString());
+      return CanOverflow(argument_type) ? fmt::format("a sum of {} can overflow", argument_type.ToString()) : "";
+    case AggregateFunction::kMin:
+    case AggregateFunction::kMax:
+      if (!argument_type.IsFloatingPoint()) return "";
+      return fmt::format("MIN and MAX of {} keep the first signed zero and a leading NaN", argument_type.ToString());
+    case AggregateFunction::kFirstValue:
+    case AggregateFunction::kLastValue:
+      return "FIRST_VALUE and LAST_VALUE select by row order";
+    case AggregateFunction::kListAgg:
+      break;
+  }
+  return "LISTAGG concatenates in row order";
+}
+
+}  // namespace lockstep

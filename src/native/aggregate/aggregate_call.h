@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "native/aggregate/accumulator.h"
+#include "plan/logical_plan.h"
+
+// How an aggregate function is computed from accumulators.
+namespace lockstep {
+
+// Returns the accumulators that `call` needs. `argument_type` is ignored for COUNT(*).
+std::vector<AccumulatorSpec> ListAccumulators(const AggregateCall& call, const DataType& argument_type);
+
+// Returns the call's results from the partials of the accumulators that ListAccumulators returned.
+ColumnPtr ComputeCallResults(const AggregateCall& call, const DataType& argument_type,
+                             std::span<const ColumnPtr> partials);
+
+// Returns why the call's result depends on the order of its rows, or an empty string.
+std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataType& argument_type);
+
+}  // namespace lockstep

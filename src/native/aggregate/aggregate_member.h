@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "native/aggregate/aggregate_definition.h"
+#include "native/aggregate/record_layout.h"
+
+namespace lockstep {
+
+// One aggregate, bound to the columns of an operator's input, which other aggregates may share. Immutable.
+struct AggregateMember {
+  AggregateDefinition definition;
+  RecordLayout layout;     // The definition's accumulators over the input's columns.
+  int filter_column = -1;  // A BOOLEAN column that selects the aggregate's rows, or -1.
+  uint64_t member_id = 0;  // Names the aggregate's state in snapshots, whichever other members there are.
+};
+
+using AggregateMemberPtr = std::shared_ptr<const AggregateMember>;
+
+}  // namespace lockstep

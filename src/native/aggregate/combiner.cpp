@@ -1,0 +1,271 @@
+#include "native/aggregate/combiner.h"
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+#include "native/aggregate/slice_tables.h"
+#include "native/row_store.h"
+
+namespace lockstep {
+namespace {
+
+// A level judges its reduction each time that it has created this many groups.
+constexpr size_t kSampleGroupCount = 128 << 10;
+// The rows that bypass a level before it tries again.
+constexpr size_t kBypassRowCount = 32 * kSampleGroupCount;
+// The cost of folding a row into a level, relative to sending it to one consumer and merging it there.
+constexpr double kRelativeFoldCost = 0.4;
+// These bound a level's memory, which exists once for each thread.
+constexpr size_t kMaxGroupCount = 1 << 20;
+constexpr size_t kMaxHeldRowCount = 16 << 10;
+
+// Returns the keys, the given accumulators and the time of `partials`.
+Batch SelectAccumulators(const Batch& partials, size_t key_count, std::span<const int> accumulators) {
+  Batch selection{partials.row_count, {partials.columns.begin(), partials.columns.begin() + key_count}, partials.order};
+  for (const int accumulator : accumulators) selection.columns.push_back(partials.columns[key_count + accumulator]);
+  selection.columns.push_back(partials.columns.back());
+  return selection;
+}
+
+std::vector<uint32_t> ListPositiveRows(const Column& counts) {
+  std::vector<uint32_t> rows(counts.size());
+  size_t row_count = 0;
+  for (uint32_t row = 0; row < counts.size(); ++row) {
+    rows[row_count] = row;
+    row_count += counts.data<int64_t>()[row] > 0;
+  }
+  rows.resize(row_count);
+  return rows;
+}
+
+// Reports and removes the `rows` that no window counts. The final operator could not name their partition and offset,
+// because it receives them together with partials that have none.
+void RemoveLateRows(const CombinerOutput& target, const Batch& partials, std::vector<uint32_t>& rows,
+                    OperatorOutput& output) {
+  const auto* times = partials.columns.back()->data<int64_t>();
+  const auto* watermarks = partials.order.watermarks->data<int64_t>();
+  std::vector<uint32_t> dropped_rows;
+  std::erase_if(rows, [&](uint32_t row) {
+    const LateRowVerdict verdict = JudgeLateRow(target.windows, times[row], watermarks[row]);
+    if (verdict.is_dropped) dropped_rows.push_back(row);
+    return !verdict.first_window_end;
+  });
+  if (!dropped_rows.empty()) output.ReportLateRows(target.output_index, partials, dropped_rows);
+}
+
+void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t key_count, OperatorOutput& output) {
+  Batch selection = SelectAccumulators(partials, key_count, target.accumulators);
+  selection.order = {.watermarks = partials.order.watermarks};
+  if (target.presence_accumulator >= 0 || partials.order.watermarks) {
+    std::vector<uint32_t> rows = target.presence_accumulator >= 0
+                                     ? ListPositiveRows(*partials.columns[key_count + target.presence_accumulator])
+                                     : MakeRowRange(0, partials.row_count);
+    if (partials.order.watermarks) RemoveLateRows(target, partials, rows, output);
+    if (rows.empty()) return;
+    if (rows.size() < partials.row_count) selection = TakeRows(selection, rows);
+  }
+  output.Emit(target.output_index, std::move(selection));
+}
+
+class Level {
+ public:
+  Level(const CombinerLevel& plan, size_t key_count)
+      : plan_(plan),
+        form_(plan.parent_level < 0 ? InputForm::kRows : InputForm::kPartials),
+        context_{*plan.layout, key_count, metrics_},
+        slices_(plan.slices, context_) {}
+
+  void AddChild(Level& child) { children_.push_back(&child); }
+
+  void Accept(const Batch& input, OperatorOutput& output) {
+    const std::vector<uint32_t> rows_behind = bypass_row_count_ > 0 ? Bypass(input, output) : Fold(input);
+    if (!rows_behind.empty()) HoldRows(input, rows_behind);
+    if (held_row_count_ > kMaxHeldRowCount) ForwardHeldRows(output);
+    if (created_group_count_ >= kSampleGroupCount) JudgeReduction(output);
+    if (metrics_.open_group_count > kMaxGroupCount) Flush(output);
+    UpdateDeadline();
+  }
+
+  // Forwards what is due at `watermark`.
+  void Advance(int64_t watermark, size_t& row_budget, OperatorOutput& output) {
+    if (held_deadline_ && *held_deadline_ <= watermark) ForwardHeldRows(output);
+    for (UpdateDeadline(); row_budget > 0 && deadline_ && *deadline_ <= watermark; UpdateDeadline()) {
+      if (!closing_table_) {
+        auto slice = slices_.tables().extract(slices_.tables().begin());
+        closing_end_ = slice.key();
+        closing_table_ = std::move(slice.mapped());
+        next_slot_ = 0;
+      }
+      Batch partials = closing_table_->ExportNext(next_slot_, closing_table_->size(), row_budget);
+      if (next_slot_ == closing_table_->size()) closing_table_.reset();
+      partials.columns.push_back(MakeBigIntColumn(std::vector<int64_t>(partials.row_count, closing_end_ - 1)));
+      Forward(partials, output);
+    }
+  }
+
+  void Flush(OperatorOutput& output) {
+    size_t row_budget = std::numeric_limits<size_t>::max();
+    Advance(kMaxWatermark, row_budget, output);
+  }
+
+  // The least watermark at which a window may need something that this level holds.
+  const std::optional<int64_t>& deadline() const { return deadline_; }
+  uint64_t GetByteSize() const { return metrics_.state_bytes + held_byte_size_; }
+
+ private:
+  std::vector<uint32_t> Fold(const Batch& input) {
+    const uint64_t group_count = metrics_.open_group_count;
+    std::vector<uint32_t> rows_behind = slices_.Fold(input, form_);
+    created_group_count_ += metrics_.open_group_count - group_count;
+    folded_row_count_ += input.row_count - rows_behind.size();
+    return rows_behind;
+  }
+
+  std::vector<uint32_t> Bypass(const Batch& input, OperatorOutput& output) {
+    bypass_row_count_ -= std::min(bypass_row_count_, input.row_count);
+    std::vector<uint32_t> rows_behind = FindRowsBehind(input, plan_.slices);
+    Batch on_time{input.row_count, input.columns};
+    if (!rows_behind.empty()) {
+      std::vector<uint32_t> rows;
+      rows.reserve(input.row_count);
+      std::ranges::set_difference(MakeRowRange(0, input.row_count), rows_behind, std::back_inserter(rows));
+      on_time = TakeRows(on_time, rows);
+    }
+    if (on_time.row_count > 0) Forward(ConvertToPartials(on_time, form_, context_), output);
+    return rows_behind;
+  }
+
+  void JudgeReduction(OperatorOutput& output) {
+    const auto saved_row_count = static_cast<double>(folded_row_count_ - created_group_count_);
+    const auto consumer_count = static_cast<double>(children_.size() + plan_.outputs.size());
+    if (saved_row_count * consumer_count < kRelativeFoldCost * static_cast<double>(folded_row_count_)) {
+      Flush(output);
+      bypass_row_count_ = kBypassRowCount;
+    }
+    created_group_count_ = folded_row_count_ = 0;
+  }
+
+  // Rows that are behind wait for the next slice boundary, before which no window fires. Forwarding them at once would
+  // wake every final operator in every epoch.
+  void HoldRows(const Batch& input, std::span<const uint32_t> rows) {
+    Batch copy = CopyRows(input.columns, rows);
+    copy.order = TakeRows(Batch{.row_count = input.row_count, .order = input.order}, rows).order;
+    copy.order.sort_keys = nullptr;
+    const int64_t watermark = std::ranges::min(std::span(copy.order.watermarks->data<int64_t>(), rows.size()));
+    const int64_t boundary = plan_.slices.GetFirstUnfiredEnd(watermark);
+    const int64_t deadline =
+        boundary == WindowAssigner::kAfterAllWindows ? kMaxWatermark : plan_.slices.spec().GetFireTime(boundary);
+    held_deadline_ = std::min(held_deadline_.value_or(deadline), deadline);
+    held_row_count_ += rows.size();
+    held_byte_size_ += copy.ComputeByteSize();
+    held_rows_.push_back(std::move(copy));
+  }
+
+  void ForwardHeldRows(OperatorOutput& output) {
+    // Concatenation keeps the partitions and positions only if all batches have them.
+    const auto without_positions =
+        std::ranges::stable_partition(held_rows_, [](const Batch& batch) { return batch.order.positions != nullptr; });
+    for (const auto batches :
+         {std::span(held_rows_.begin(), without_positions.begin()), std::span(without_positions)}) {
+      if (!batches.empty()) Forward(ConvertToPartials(ConcatenateBatches(batches), form_, context_), output);
+    }
+    held_rows_.clear();
+    held_deadline_.reset();
+    held_row_count_ = held_byte_size_ = 0;
+  }
+
+  void Forward(const Batch& partials, OperatorOutput& output) {
+    for (Level* child : children_) {
+      child->Accept(SelectAccumulators(partials, context_.key_count, child->plan_.parent_accumulators), output);
+    }
+    for (const CombinerOutput& target : plan_.outputs) EmitPartials(target, partials, context_.key_count, output);
+  }
+
+  void UpdateDeadline() {
+    deadline_ = held_deadline_;
+    const auto consider = [&](int64_t slice_end) {
+      deadline_ = std::min(deadline_.value_or(kMaxWatermark), plan_.slices.spec().GetFireTime(slice_end));
+    };
+    if (closing_table_) consider(closing_end_);
+    if (!slices_.tables().empty()) consider(slices_.tables().begin()->first);
+  }
+
+  const CombinerLevel& plan_;
+  InputForm form_;
+  OperatorMetrics metrics_;
+  GroupContext context_;
+  SliceTables slices_;
+  std::vector<Level*> children_;
+  std::optional<int64_t> deadline_;
+
+  std::shared_ptr<GroupTable> closing_table_;  // Its groups before `next_slot_` have been forwarded.
+  int64_t closing_end_ = 0;
+  size_t next_slot_ = 0;
+
+  std::vector<Batch> held_rows_;
+  std::optional<int64_t> held_deadline_;
+  size_t held_row_count_ = 0;
+  size_t held_byte_size_ = 0;
+
+  size_t folded_row_count_ = 0;
+  size_t created_group_count_ = 0;
+  size_t bypass_row_count_ = 0;
+};
+
+class Combiner final : public Operator {
+ public:
+  explicit Combiner(std::shared_ptr<const CombinerPlan> plan) : plan_(std::move(plan)) {
+    for (const CombinerLevel& level : plan_->levels) {
+      levels_.push_back(std::make_unique<Level>(level, plan_->key_count));
+      if (level.parent_level >= 0) levels_[level.parent_level]->AddChild(*levels_.back());
+    }
+  }
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    if (inputs[0].row_count > 0) levels_[0]->Accept(inputs[0], output);
+  }
+
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    row_budget = std::max<size_t>(row_budget, 1);
+    for (const auto& level : levels_) level->Advance(watermark, row_budget, output);
+  }
+
+  bool HasDueWork(int64_t watermark) const override { return GetOutputWatermark(watermark) < watermark; }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    for (const auto& level : levels_) {
+      if (level->deadline()) watermark = std::min(watermark, *level->deadline() - 1);
+    }
+    return watermark;
+  }
+
+  void Flush(OperatorOutput& output) override {
+    for (const auto& level : levels_) level->Flush(output);
+  }
+
+  void Snapshot(StateWriter& /*writer*/) override {}
+
+  void Restore(const StateBlock& block) override {
+    throw InternalError("a combiner received a state block of {} rows", block.rows.row_count);
+  }
+
+  // Its groups are counted by the final operators.
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics;
+    for (const auto& level : levels_) metrics.state_bytes += level->GetByteSize();
+    return metrics;
+  }
+
+ private:
+  std::shared_ptr<const CombinerPlan> plan_;
+  std::vector<std::unique_ptr<Level>> levels_;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> CreateCombiner(std::shared_ptr<const CombinerPlan> plan) {
+  return std::make_unique<Combiner>(std::move(plan));
+}
+
+}  // namespace lockstep

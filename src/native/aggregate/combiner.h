@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "native/aggregate/record_layout.h"
+#include "native/operator.h"
+#include "native/window_assigner.h"
+
+namespace lockstep {
+
+// The partials of one aggregate. Accumulator numbers refer to the layout of the level that feeds it.
+struct CombinerOutput {
+  int output_index = 0;
+  WindowAssigner windows;
+  std::vector<int> accumulators;
+  int presence_accumulator = -1;  // Counts the rows that pass the aggregate's filter; -1 if all rows do.
+};
+
+// Groups by one slice length, which divides the slice lengths of its outputs and of its children.
+struct CombinerLevel {
+  WindowAssigner slices;
+  std::shared_ptr<const RecordLayout> layout;
+  int parent_level = -1;                 // -1 for the first level, which folds the input rows.
+  std::vector<int> parent_accumulators;  // For each accumulator, its number in the parent.
+  std::vector<CombinerOutput> outputs;
+};
+
+struct CombinerPlan {
+  size_t key_count = 0;
+  std::vector<CombinerLevel> levels;  // Parents precede their children.
+};
+
+// Pre-aggregates, ahead of the exchange, for order-insensitive aggregates with one key. The input has InputForm::kRows
+// and each output InputForm::kPartials. A row costs one lookup, however many aggregates there are; a closed slice rolls
+// up into coarser levels. A row that is behind its slice stays a partial of its own with its watermark, and is reported
+// if it is late for an output. A level that does not reduce its input is bypassed. It has no snapshot (see Flush).
+std::unique_ptr<Operator> CreateCombiner(std::shared_ptr<const CombinerPlan> plan);
+
+}  // namespace lockstep

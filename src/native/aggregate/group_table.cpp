@@ -1,0 +1,97 @@
+#include "native/aggregate/group_table.h"
+
+#include <array>
+#include <numeric>
+
+#include "native/row_store.h"
+
+namespace lockstep {
+
+GroupTable::~GroupTable() {
+  for (size_t slot = 0; context_.layout.owns_heap_memory() && slot < records_.size(); ++slot) {
+    context_.layout.Reset(records_.GetRecord(slot), context_.metrics.state_bytes);
+  }
+  context_.metrics.open_group_count -= reported_metrics_.open_group_count;
+  context_.metrics.state_bytes -= reported_metrics_.state_bytes;
+}
+
+void GroupTable::FindOrCreateRecords(const HashedKeys& keys, std::span<const uint32_t> rows, size_t first_row,
+                                     char** records) {
+  std::array<uint32_t, kChunkRowCount> slots;
+  keys_.FindOrInsert(keys, rows, slots.data());
+  if (keys_.size() != records_.size()) {
+    records_.Grow(keys_.size());
+    UpdateMetrics();
+  }
+  change_log_.MarkChanged({slots.data(), rows.size()});
+  records_.VisitRecords({slots.data(), rows.size()},
+                        [=](size_t index, char* record) { records[rows[index] - first_row] = record; });
+}
+
+HashedKeys GroupTable::HashGroupKeys(const Batch& groups) const {
+  return {{groups.columns.begin(), groups.columns.begin() + context_.key_count}, groups.row_count};
+}
+
+void GroupTable::Load(const Batch& groups, bool should_replace) {
+  if (groups.row_count == 0) return;
+  const HashedKeys keys = HashGroupKeys(groups);
+  std::array<uint32_t, kChunkRowCount> rows;
+  std::array<char*, kChunkRowCount> all_records;
+  for (size_t begin = 0; begin < groups.row_count; begin += kChunkRowCount) {
+    const std::span records(all_records.data(), std::min(kChunkRowCount, groups.row_count - begin));
+    std::iota(rows.begin(), rows.begin() + records.size(), begin);
+    FindOrCreateRecords(keys, {rows.data(), records.size()}, begin, records.data());
+    if (should_replace) {
+      for (char* record : records) context_.layout.Reset(record, context_.metrics.state_bytes);
+    }
+    context_.layout.Merge(std::span(groups.columns).subspan(context_.key_count), begin, records,
+                          context_.metrics.state_bytes);
+  }
+}
+
+Batch GroupTable::Export(std::span<const uint32_t> slots) const {
+  Batch groups{.row_count = slots.size(), .columns = keys_.ExportKeys(slots)};
+  const auto records = std::make_unique_for_overwrite<char*[]>(slots.size());
+  for (size_t index = 0; index < slots.size(); ++index) records[index] = records_.GetRecord(slots[index]);
+  context_.layout.Export({records.get(), slots.size()}, groups.columns);
+  return groups;
+}
+
+Batch GroupTable::ExportNext(size_t& next_slot, size_t end_slot, size_t& row_budget) const {
+  constexpr size_t kMaxRowCount = 8192;  // The exported columns stay in the L2 cache.
+  const size_t row_count = std::min(end_slot - next_slot, std::clamp<size_t>(row_budget, 1, kMaxRowCount));
+  row_budget -= std::min(row_budget, row_count);
+  next_slot += row_count;
+  return Export(MakeRowRange(next_slot - row_count, next_slot));
+}
+
+Batch GroupTable::ExportMatches(const Batch& groups) const {
+  std::vector<uint32_t> slots(groups.row_count);
+  keys_.Find(HashGroupKeys(groups), slots.data());
+  std::erase(slots, KeyTable::kNoSlot);
+  return Export(slots);
+}
+
+void GroupTable::Snapshot(const std::string& header, uint64_t& next_block_id, StateWriter& writer) {
+  if (header != snapshot_header_) change_log_.Clear();
+  snapshot_header_ = header;
+  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(slots)}; };
+  change_log_.Write(size(), create_block, next_block_id, writer);
+  UpdateMetrics();
+}
+
+void GroupTable::SnapshotSuffix(size_t begin_slot, const std::string& header, uint64_t& next_block_id,
+                                StateWriter& writer) const {
+  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(slots)}; };
+  WriteSlotRange(begin_slot, size(), create_block, next_block_id, writer);
+}
+
+void GroupTable::UpdateMetrics() {
+  const OperatorMetrics metrics{
+      size(), sizeof(*this) + keys_.GetByteSize() + records_.GetByteSize() + change_log_.GetByteSize()};
+  context_.metrics.open_group_count += metrics.open_group_count - reported_metrics_.open_group_count;
+  context_.metrics.state_bytes += metrics.state_bytes - reported_metrics_.state_bytes;
+  reported_metrics_ = metrics;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "native/aggregate/record_layout.h"
+#include "native/operator.h"
+#include "state/change_log.h"
+#include "state/key_table.h"
+#include "state/slot_array.h"
+
+namespace lockstep {
+
+// What all tables of one operator, or of one level of a combiner, have in common. It outlives them.
+struct GroupContext {
+  const RecordLayout& layout;
+  size_t key_count = 0;
+  OperatorMetrics& metrics;  // The tables add their groups and bytes to it while they exist.
+};
+
+// One record of accumulators for each key. Batches of groups have the keys, then the partials, then any other
+// columns. Not thread-safe.
+class GroupTable {
+ public:
+  explicit GroupTable(const GroupContext& context) : context_(context), records_(context.layout.initial_record()) {}
+  GroupTable(const GroupTable&) = delete;
+  GroupTable& operator=(const GroupTable&) = delete;
+  ~GroupTable();
+
+  size_t size() const { return keys_.size(); }
+
+  // For up to kChunkRowCount `rows`, sets records[row - first_row] to the record of the row's key, for the caller to
+  // change. The addresses are valid until the next call that adds groups.
+  void FindOrCreateRecords(const HashedKeys& keys, std::span<const uint32_t> rows, size_t first_row, char** records);
+
+  void Merge(const Batch& groups) { Load(groups, false); }
+
+  // Like Merge, but each group's previous state is discarded. The keys of `groups` must be distinct.
+  void Replace(const Batch& groups) { Load(groups, true); }
+
+  Batch Export(std::span<const uint32_t> slots) const;
+
+  // Returns the groups from `next_slot` on that are below `end_slot`: at least one, and at most `row_budget`. Advances
+  // `next_slot` and reduces `row_budget` by their number.
+  Batch ExportNext(size_t& next_slot, size_t end_slot, size_t& row_budget) const;
+
+  // Returns the current state of those keys of `groups` that the table has.
+  Batch ExportMatches(const Batch& groups) const;
+
+  // Writes all groups, incrementally if the previous snapshot had the same `header`. Restore blocks with Replace.
+  void Snapshot(const std::string& header, uint64_t& next_block_id, StateWriter& writer);
+
+  // Writes the groups from `begin_slot` on as new blocks.
+  void SnapshotSuffix(size_t begin_slot, const std::string& header, uint64_t& next_block_id, StateWriter& writer) const;
+
+ private:
+  void Load(const Batch& groups, bool should_replace);
+  HashedKeys HashGroupKeys(const Batch& groups) const;
+  void UpdateMetrics();
+
+  GroupContext context_;
+  KeyTable keys_;
+  SlotArray records_;
+  ChangeLog change_log_;
+  std::string snapshot_header_;
+  OperatorMetrics reported_metrics_;
+};
+
+}  // namespace lockstep

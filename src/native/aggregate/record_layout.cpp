@@ -1,0 +1,128 @@
+#include "native/aggregate/record_layout.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kRecordAlignment = 4;
+
+const uint8_t* AdvanceFlags(const uint8_t* flags, size_t first_row) {
+  return flags == nullptr ? nullptr : flags + first_row;
+}
+
+}  // namespace
+
+RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
+    : specs_(std::move(specs)), update_order_(specs_.size()) {
+  for (const AccumulatorSpec& spec : specs_) {
+    fields_.push_back({CreateAccumulator(spec)});
+    owns_heap_memory_ |= fields_.back().accumulator->OwnsHeapMemory();
+  }
+  // States of whole words come first, so that they stay aligned.
+  for (const bool is_whole_words : {true, false}) {
+    for (Field& field : fields_) {
+      const std::string state = field.accumulator->GetInitialState();
+      if ((state.size() % sizeof(uint64_t) == 0) != is_whole_words) continue;
+      field.offset = initial_record_.size();
+      initial_record_ += state;
+    }
+  }
+  initial_record_.resize((initial_record_.size() + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment);
+  std::iota(update_order_.begin(), update_order_.end(), 0);
+  std::ranges::stable_sort(update_order_, {}, [&](size_t index) { return specs_[index].filter_column; });
+}
+
+void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, std::span<char* const> records,
+                          uint64_t& heap_bytes) const {
+  ChunkSelection selection;
+  std::pair<const uint8_t*, const uint8_t*> selected_flags;
+  for (const size_t index : update_order_) {
+    const AccumulatorSpec& spec = specs_[index];
+    AccumulatorInput input{.first_row = first_row, .records = records, .offset = fields_[index].offset};
+    if (spec.argument_column >= 0) input.column = columns[spec.argument_column].get();
+    const uint8_t* filter = spec.filter_column >= 0 ? columns[spec.filter_column]->data<uint8_t>() : nullptr;
+    const uint8_t* nulls = input.column != nullptr ? input.column->nulls() : nullptr;
+    if (filter != nullptr || nulls != nullptr) {
+      if (selected_flags != std::pair(filter, nulls)) {
+        selection.Select(AdvanceFlags(filter, first_row), AdvanceFlags(nulls, first_row), records.size());
+        selected_flags = {filter, nulls};
+      }
+      input.selection = &selection;
+    }
+    fields_[index].accumulator->Update(input, heap_bytes);
+  }
+}
+
+void RecordLayout::Merge(std::span<const ColumnPtr> partials, size_t first_row, std::span<char* const> records,
+                         uint64_t& heap_bytes) const {
+  ChunkSelection selection;
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    AccumulatorInput input{partials[index].get(), first_row, records, nullptr, fields_[index].offset};
+    if (input.column->nulls() != nullptr) {
+      selection.Select(nullptr, input.column->nulls() + first_row, records.size());
+      input.selection = &selection;
+    }
+    fields_[index].accumulator->Merge(input, heap_bytes);
+  }
+}
+
+void RecordLayout::MergeRecord(const char* source, char* target, uint64_t& heap_bytes) const {
+  for (const Field& field : fields_) {
+    field.accumulator->MergeState(source + field.offset, target + field.offset, heap_bytes);
+  }
+}
+
+std::vector<std::shared_ptr<Column>> RecordLayout::CreatePartialColumns(size_t row_count) const {
+  std::vector<std::shared_ptr<Column>> partials;
+  partials.reserve(fields_.size());
+  for (const Field& field : fields_) {
+    partials.push_back(std::make_shared<Column>(field.accumulator->GetPartialType(), row_count));
+  }
+  return partials;
+}
+
+void RecordLayout::ExportChunk(std::span<char* const> records, std::span<const std::shared_ptr<Column>> partials,
+                               size_t first_row) const {
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    fields_[index].accumulator->Export(records, fields_[index].offset, *partials[index], first_row);
+  }
+}
+
+void RecordLayout::Export(std::span<char* const> records, std::vector<ColumnPtr>& columns) const {
+  const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(records.size());
+  for (size_t begin = 0; begin < records.size(); begin += kChunkRowCount) {
+    ExportChunk(records.subspan(begin, std::min(kChunkRowCount, records.size() - begin)), partials, begin);
+  }
+  columns.insert(columns.end(), partials.begin(), partials.end());
+}
+
+void RecordLayout::Reset(char* record, uint64_t& heap_bytes) const {
+  if (owns_heap_memory_) {
+    for (const Field& field : fields_) field.accumulator->Destroy(record + field.offset, heap_bytes);
+  }
+  std::ranges::copy(initial_record_, record);
+}
+
+void RecordLayout::ConvertToPartials(const Batch& input, std::vector<ColumnPtr>& columns) const {
+  const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(input.row_count);
+  std::vector<char*> all_records(std::min(kChunkRowCount, input.row_count));
+  std::string initial_records;
+  for (size_t index = 0; index < all_records.size(); ++index) initial_records += initial_record_;
+  std::string storage = initial_records;
+  for (size_t index = 0; index < all_records.size(); ++index) {
+    all_records[index] = storage.data() + index * initial_record_.size();
+  }
+  uint64_t heap_bytes = 0;
+  for (size_t begin = 0; begin < input.row_count; begin += kChunkRowCount) {
+    const auto records = std::span(all_records).first(std::min(kChunkRowCount, input.row_count - begin));
+    Update(input.columns, begin, records, heap_bytes);
+    ExportChunk(records, partials, begin);
+    for (size_t index = 0; owns_heap_memory_ && index < records.size(); ++index) Reset(records[index], heap_bytes);
+    std::ranges::copy(initial_records, storage.begin());
+  }
+  columns.insert(columns.end(), partials.begin(), partials.end());
+}
+
+}  // namespace lockstep

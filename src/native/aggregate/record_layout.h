@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "native/aggregate/accumulator.h"
+#include "types/batch.h"
+
+namespace lockstep {
+
+// The accumulators of one group, packed into one record so that a row costs one cache miss and not one for each
+// accumulator. Functions that take `records` pair records[i] with row `first_row` + i, skip rows whose record is
+// nullptr, and accept at most kChunkRowCount rows unless they say otherwise. Immutable.
+class RecordLayout {
+ public:
+  explicit RecordLayout(std::vector<AccumulatorSpec> specs);
+
+  const std::vector<AccumulatorSpec>& specs() const { return specs_; }
+  const std::string& initial_record() const { return initial_record_; }
+  bool owns_heap_memory() const { return owns_heap_memory_; }
+
+  // Folds rows of `columns`, which the specs' column numbers refer to.
+  void Update(std::span<const ColumnPtr> columns, size_t first_row, std::span<char* const> records,
+              uint64_t& heap_bytes) const;
+
+  // Merges rows of `partials`, whose leading columns correspond to the specs.
+  void Merge(std::span<const ColumnPtr> partials, size_t first_row, std::span<char* const> records,
+             uint64_t& heap_bytes) const;
+
+  void MergeRecord(const char* source, char* target, uint64_t& heap_bytes) const;
+
+  // Appends one column of partials for each spec. It takes any number of records, none of which is nullptr.
+  void Export(std::span<char* const> records, std::vector<ColumnPtr>& columns) const;
+
+  // Frees what the record owns and makes it initial.
+  void Reset(char* record, uint64_t& heap_bytes) const;
+
+  // Appends the partials that each row of `input` has on its own.
+  void ConvertToPartials(const Batch& input, std::vector<ColumnPtr>& columns) const;
+
+ private:
+  struct Field {
+    std::unique_ptr<Accumulator> accumulator;
+    size_t offset = 0;
+  };
+
+  std::vector<std::shared_ptr<Column>> CreatePartialColumns(size_t row_count) const;
+  void ExportChunk(std::span<char* const> records, std::span<const std::shared_ptr<Column>> partials,
+                   size_t first_row) const;
+
+  std::vector<AccumulatorSpec> specs_;
+  std::vector<Field> fields_;
+  std::vector<size_t> update_order_;  // Indexes of `fields_`, with equal filters adjacent.
+  std::string initial_record_;
+  bool owns_heap_memory_ = false;
+};
+
+}  // namespace lockstep

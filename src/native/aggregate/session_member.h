@@ -1,0 +1,133 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "native/aggregate/aggregate_member.h"
+#include "native/operator.h"
+#include "state/change_log.h"
+#include "state/key_table.h"
+#include "state/slot_array.h"
+#include "state/timer_queue.h"
+
+namespace lockstep {
+
+// The keys that all members of a session operator share. A key's record starts with a uint32_t, the number of members
+// that have a session for it, and continues with each member's newest session.
+struct SessionKeys {
+  explicit SessionKeys(std::string_view initial_record) : records(initial_record) {}
+
+  KeyTable table;
+  SlotArray records;
+  ChangeLog change_log;
+  size_t live_key_count = 0;  // The keys that have a session.
+};
+
+// Consecutive input rows with their keys looked up. The arrays start at `first_row`.
+struct SessionChunk {
+  const Batch& input;
+  size_t first_row = 0;
+  size_t row_count = 0;
+  const int64_t* times = nullptr;
+  const int64_t* min_open_ends = nullptr;  // The least end of a session that has not fired at the row's watermark.
+  const uint32_t* slots = nullptr;
+  char* const* key_records = nullptr;
+};
+
+// The sessions of one aggregate (docs/flink-semantics.md, section 4). A key's newest session is in the key's record,
+// and the rare older ones are in a tree. A session that has fired at a row's watermark is ignored by that row, whether
+// or not it has been emitted. Batches of sessions have the columns start and end, then the partials. Not thread-safe.
+class SessionMember {
+ public:
+  // Returns the bytes that the member adds to an initial key record.
+  static std::string GetInitialSession(const AggregateMember& member);
+
+  // The newest session is at `offset` in each record of `keys`, which must outlive this object.
+  SessionMember(AggregateMemberPtr member, SessionKeys& keys, size_t offset);
+  SessionMember(const SessionMember&) = delete;
+  SessionMember& operator=(const SessionMember&) = delete;
+  ~SessionMember();
+
+  const AggregateMember& member() const { return *member_; }
+
+  // Folds the chunk's rows in order, and appends those that are dropped to `late_rows`.
+  void Fold(const SessionChunk& chunk, std::vector<uint32_t>& late_rows);
+
+  // No session ends earlier.
+  std::optional<int64_t> GetNextEnd() const;
+
+  // Checks up to `row_budget` timers, and removes and returns the results of sessions that end before `min_open_end`.
+  Batch Fire(int64_t min_open_end, size_t row_budget);
+
+  // Appends the newest session of each slot, or one with the end kNoSession.
+  void ExportNewest(std::span<const uint32_t> slots, std::vector<ColumnPtr>& columns) const;
+  void RestoreNewest(std::span<const uint32_t> slots, std::span<const ColumnPtr> sessions);
+
+  // Writes the older sessions as new blocks, after their keys. Restore them after the newest sessions.
+  void SnapshotOlder(const std::string& header, uint64_t& next_block_id, StateWriter& writer) const;
+  void RestoreOlder(std::span<const uint32_t> slots, std::span<const ColumnPtr> sessions);
+
+  // Follows a compaction of the keys. Removed keys have the new slot KeyTable::kNoSlot.
+  void RenumberSlots(std::span<const uint32_t> new_slots);
+
+  OperatorMetrics GetMetrics() const;
+
+ private:
+  static constexpr int64_t kNoSession = std::numeric_limits<int64_t>::min();
+
+  // Followed by a record of accumulators.
+  struct [[gnu::packed]] Session {
+    int64_t start;
+    int64_t end;
+
+    char* GetAccumulators() { return reinterpret_cast<char*>(this + 1); }
+  };
+
+  // By slot and end. The ends of one key are distinct, because a new session ends after every session that has fired.
+  using OlderSessions = absl::btree_map<std::pair<uint32_t, int64_t>, std::unique_ptr<char[]>>;
+
+  // The rows of a chunk that have been assigned to sessions and whose accumulators have not been updated yet.
+  struct PendingUpdates {
+    const SessionChunk& chunk;
+    char** accumulators;
+    size_t first_index = 0;
+  };
+
+  static Session& AsSession(char* address) { return *reinterpret_cast<Session*>(address); }
+  Session& GetNewest(uint32_t slot) const { return AsSession(keys_.records.GetRecord(slot) + offset_); }
+
+  // Returns the session of the chunk's row `index`, or nullptr if it is late.
+  Session* AssignSession(size_t index, PendingUpdates& pending);
+  Session* CreateSession(size_t index, PendingUpdates& pending);
+  void BridgeSessions(Session& earlier, Session& later);
+  void ApplyUpdates(PendingUpdates& pending, size_t end_index);
+
+  void OpenNewest(uint32_t slot, int64_t start, int64_t end);
+  void CloseNewest(uint32_t slot);
+  Session& AddOlder(uint32_t slot, std::unique_ptr<char[]> storage);
+  std::unique_ptr<char[]> CopySession(const void* session) const;
+
+  void ExportSessions(std::span<Session* const> sessions, std::vector<ColumnPtr>& columns) const;
+  void MergePartials(std::span<const ColumnPtr> sessions, std::span<char* const> accumulators);
+
+  AggregateMemberPtr member_;
+  const RecordLayout& layout_;
+  SessionKeys& keys_;
+  size_t offset_;
+  int64_t gap_;
+  std::string initial_session_;
+  OlderSessions older_sessions_;
+  TimerQueue newest_timers_;  // One for each newest session, at or before its end.
+  TimerQueue older_timers_;   // One at the end of each older session, and stale ones.
+  size_t newest_count_ = 0;
+  uint64_t heap_bytes_ = 0;
+};
+
+}  // namespace lockstep

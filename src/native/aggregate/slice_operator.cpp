@@ -1,0 +1,259 @@
+#include "native/aggregate/slice_operator.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "native/aggregate/hop_merger.h"
+#include "native/row_store.h"
+
+namespace lockstep {
+namespace {
+
+// With fewer slices in a window, merging all of them costs less than the two stacks do.
+constexpr int64_t kMinTwoStackSliceCount = 8;
+
+// A block's header is its kind and a time.
+enum class BlockKind : uint8_t {
+  kProgress,  // The end of the last window that has been computed. No rows.
+  kSlice,     // The slice's end.
+  kLateRows,  // The end of the first window that counts them.
+  kRunning,   // No time.
+  kResult,    // The window's end.
+};
+
+std::string MakeHeader(BlockKind kind, int64_t time) {
+  std::string header;
+  ByteWriter writer(header);
+  writer.Write(kind);
+  writer.Write(time);
+  return header;
+}
+
+// Windows are computed one at a time, by ascending end. A row that is behind its slice changes no table until every
+// window that had fired at its watermark has been emitted, so results do not depend on how far emission lags.
+class SliceOperator final : public Operator {
+ public:
+  SliceOperator(AggregateMemberPtr member, InputForm form)
+      : member_(std::move(member)),
+        form_(form),
+        assigner_(member_->definition.window()),
+        context_{member_->layout, member_->definition.key_count(), metrics_},
+        slices_(assigner_, context_) {}
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    const std::vector<uint32_t> rows_behind = slices_.Fold(inputs[0], form_, member_->filter_column);
+    if (!rows_behind.empty()) HoldLateRows(inputs[0], rows_behind, output);
+    UpdateNextWindow();
+  }
+
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    for (row_budget = std::max<size_t>(row_budget, 1); row_budget > 0 && HasDueWork(watermark); UpdateNextWindow()) {
+      if (result_.table) {
+        EmitResult(row_budget, output);
+      } else {
+        ComputeResult(*next_window_end_, row_budget);
+      }
+    }
+    if (!late_rows_.empty() && !HasDueWork(watermark) && !result_.table) {
+      FoldLateRows(assigner_.GetFirstUnfiredEnd(watermark));
+      UpdateNextWindow();
+    }
+  }
+
+  bool HasDueWork(int64_t watermark) const override { return next_window_end_ && next_fire_time_ <= watermark; }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    return HasDueWork(watermark) ? next_fire_time_ - 1 : watermark;
+  }
+
+  void Snapshot(StateWriter& writer) override {
+    if (kind() != WindowKind::kTumble) writer.Add(next_block_id_++, {MakeHeader(BlockKind::kProgress, computed_end_)});
+    for (const auto& [slice_end, table] : slices_.tables()) {
+      const std::string header = MakeHeader(BlockKind::kSlice, slice_end);
+      if (merged_slot_count_ > 0 && slice_end == slices_.tables().begin()->first) {
+        table->SnapshotSuffix(merged_slot_count_, header, next_block_id_, writer);
+      } else {
+        table->Snapshot(header, next_block_id_, writer);
+      }
+    }
+    for (const auto& [window_end, batches] : late_rows_) {
+      writer.Add(next_block_id_++, {MakeHeader(BlockKind::kLateRows, window_end), ConcatenateBatches(batches)});
+    }
+    if (running_) running_->Snapshot(MakeHeader(BlockKind::kRunning, 0), next_block_id_, writer);
+    if (result_.table) {
+      result_.table->SnapshotSuffix(result_.next_slot, MakeHeader(BlockKind::kResult, result_.window_end),
+                                    next_block_id_, writer);
+    }
+  }
+
+  void Restore(const StateBlock& block) override {
+    ByteReader reader(block.header);
+    const auto block_kind = reader.Read<BlockKind>();
+    const auto time = reader.Read<int64_t>();
+    if (block_kind == BlockKind::kProgress) computed_end_ = std::max(computed_end_, time);
+    if (block.rows.row_count > 0) RestoreRows(block_kind, time, block.rows);
+    UpdateNextWindow();
+  }
+
+  OperatorMetrics GetMetrics() const override { return metrics_; }
+
+ private:
+  // The groups of a window that are being emitted.
+  struct Result {
+    std::shared_ptr<const GroupTable> table;
+    int64_t window_end = 0;
+    size_t next_slot = 0;
+  };
+
+  WindowKind kind() const { return assigner_.spec().kind; }
+
+  void HoldLateRows(const Batch& input, std::span<const uint32_t> rows, OperatorOutput& output) {
+    const auto* times = input.columns.back()->data<int64_t>();
+    const auto* watermarks = input.order.watermarks->data<int64_t>();
+    std::vector<uint32_t> dropped_rows;
+    std::map<int64_t, std::vector<uint32_t>> rows_by_window_end;
+    for (const uint32_t row : rows) {
+      const LateRowVerdict verdict = JudgeLateRow(assigner_, times[row], watermarks[row]);
+      if (verdict.is_dropped) dropped_rows.push_back(row);
+      if (verdict.first_window_end) rows_by_window_end[*verdict.first_window_end].push_back(row);
+    }
+    if (!dropped_rows.empty()) output.ReportLateRows(0, input, dropped_rows);
+    for (const auto& [window_end, window_rows] : rows_by_window_end) {
+      AddLateRows(window_end, ConvertToPartials(CopyRows(input.columns, window_rows), form_, context_));
+    }
+  }
+
+  void AddLateRows(int64_t window_end, Batch partials) {
+    metrics_.state_bytes += partials.ComputeByteSize();
+    late_rows_[window_end].push_back(std::move(partials));
+  }
+
+  // Folds the late rows that count from `window_end` on. All earlier windows have been emitted.
+  void FoldLateRows(int64_t window_end) {
+    for (; !late_rows_.empty() && late_rows_.begin()->first <= window_end; late_rows_.erase(late_rows_.begin())) {
+      computed_end_ = std::max(computed_end_, late_rows_.begin()->first - assigner_.step());
+      for (const Batch& partials : late_rows_.begin()->second) {
+        metrics_.state_bytes -= partials.ComputeByteSize();
+        if (kind() == WindowKind::kCumulate) {
+          GetRunningTable().Merge(partials);
+          continue;
+        }
+        slices_.Fold(partials, InputForm::kPartials);
+        if (hop_merger_) hop_merger_->NoteLateRows(partials);
+      }
+    }
+  }
+
+  GroupTable& GetRunningTable() {
+    if (!running_) running_ = std::make_shared<GroupTable>(context_);
+    return *running_;
+  }
+
+  void UpdateNextWindow() {
+    std::optional<int64_t> window_end;
+    const auto consider = [&](int64_t end) { window_end = std::min(window_end.value_or(end), end); };
+    if (result_.table) consider(result_.window_end);
+    if (running_) consider(computed_end_ + assigner_.step());
+    if (!late_rows_.empty()) consider(late_rows_.begin()->first);
+    if (!slices_.tables().empty()) {
+      const int64_t first_end = assigner_.GetFirstWindowEnd(slices_.tables().begin()->first);
+      consider(kind() == WindowKind::kHop ? std::max(first_end, computed_end_ + assigner_.step()) : first_end);
+    }
+    if (window_end && window_end != next_window_end_) next_fire_time_ = assigner_.spec().GetFireTime(*window_end);
+    next_window_end_ = window_end;
+  }
+
+  // Sets `result_`, unless the budget ends first.
+  void ComputeResult(int64_t window_end, size_t& row_budget) {
+    FoldLateRows(window_end);
+    std::shared_ptr<const GroupTable> table;
+    if (kind() == WindowKind::kHop) {
+      table = MergeHopWindow(window_end, row_budget);
+    } else if (kind() == WindowKind::kCumulate) {
+      table = MergeCumulateWindow(window_end, row_budget);
+    } else {
+      table = TakeFirstSlice();
+    }
+    if (!table) return;
+    result_ = {std::move(table), window_end};
+    computed_end_ = window_end;
+  }
+
+  std::shared_ptr<GroupTable> TakeFirstSlice() {
+    return std::move(slices_.tables().extract(slices_.tables().begin()).mapped());
+  }
+
+  std::shared_ptr<const GroupTable> MergeHopWindow(int64_t window_end, size_t& row_budget) {
+    if (!hop_merger_) {
+      const bool uses_two_stacks = form_ == InputForm::kPartials && !context_.layout.owns_heap_memory() &&
+                                   assigner_.spec().size / assigner_.step() >= kMinTwoStackSliceCount;
+      hop_merger_ = (uses_two_stacks ? CreateTwoStackHopMerger : CreateDirectHopMerger)(slices_, assigner_, context_);
+    }
+    std::shared_ptr<const GroupTable> table = hop_merger_->MergeWindow(window_end, row_budget);
+    if (!table) return nullptr;
+    slices_.EraseUntil(assigner_.GetWindowStart(window_end + assigner_.step()));
+    if (slices_.tables().empty()) hop_merger_.reset();
+    return table;
+  }
+
+  std::shared_ptr<const GroupTable> MergeCumulateWindow(int64_t window_end, size_t& row_budget) {
+    if (!slices_.tables().empty() && slices_.tables().begin()->first == window_end) {
+      if (running_) {
+        const GroupTable& slice = *slices_.tables().begin()->second;
+        running_->Merge(slice.ExportNext(merged_slot_count_, slice.size(), row_budget));
+        if (merged_slot_count_ < slice.size()) return nullptr;
+        merged_slot_count_ = 0;
+        TakeFirstSlice();
+      } else {
+        running_ = TakeFirstSlice();
+      }
+    }
+    return window_end == assigner_.GetLastWindowEnd(window_end) ? std::move(running_) : running_;
+  }
+
+  void EmitResult(size_t& row_budget, OperatorOutput& output) {
+    const Batch groups = result_.table->ExportNext(result_.next_slot, result_.table->size(), row_budget);
+    const int64_t window_start = assigner_.GetWindowStart(result_.window_end);
+    output.Emit(0, member_->definition.ComputeResults(groups, {{&window_start, 1}, {&result_.window_end, 1}}));
+    if (result_.next_slot == result_.table->size()) result_ = {};
+  }
+
+  void RestoreRows(BlockKind block_kind, int64_t time, const Batch& rows) {
+    if (block_kind == BlockKind::kSlice) return slices_.FindOrCreateTable(time).Replace(rows);
+    if (block_kind == BlockKind::kRunning) return GetRunningTable().Replace(rows);
+    if (block_kind == BlockKind::kLateRows) {
+      return AddLateRows(time, CopyRows(rows.columns, MakeRowRange(0, rows.row_count)));
+    }
+    if (block_kind != BlockKind::kResult || (result_.table && result_.window_end != time)) {
+      throw JobError("unexpected block of kind {} and time {} in an aggregate's state", static_cast<int>(block_kind),
+                     time);
+    }
+    if (!result_.table) result_ = {std::make_shared<GroupTable>(context_), time};
+    std::const_pointer_cast<GroupTable>(result_.table)->Replace(rows);
+  }
+
+  AggregateMemberPtr member_;
+  InputForm form_;
+  WindowAssigner assigner_;
+  OperatorMetrics metrics_;
+  GroupContext context_;
+  SliceTables slices_;
+  std::map<int64_t, std::vector<Batch>> late_rows_;  // Partials in arrival order, by their first window's end.
+  std::unique_ptr<HopMerger> hop_merger_;
+  std::shared_ptr<GroupTable> running_;  // CUMULATE: the slices and late rows of the current period so far.
+  size_t merged_slot_count_ = 0;         // CUMULATE: the groups of the first slice that `running_` already has.
+  Result result_;
+  int64_t computed_end_ = WindowAssigner::kBeforeAllWindows;  // No window up to this end is left to compute.
+  std::optional<int64_t> next_window_end_;
+  int64_t next_fire_time_ = kMaxWatermark;
+  uint64_t next_block_id_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> CreateSliceOperator(AggregateMemberPtr member, InputForm form) {
+  return std::make_unique<SliceOperator>(std::move(member), form);
+}
+
+}  // namespace lockstep

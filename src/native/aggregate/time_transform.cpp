@@ -1,0 +1,53 @@
+#include "native/aggregate/time_transform.h"
+
+#include <algorithm>
+
+#include "native/expression/column_evaluator.h"
+#include "native/window_assigner.h"
+
+namespace lockstep {
+namespace {
+
+ColumnPtr ConvertTimestamps(const Column& timestamps, const TimeColumn& conversion) {
+  auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, timestamps.size());
+  const std::span times(column->mutable_data<int64_t>(), timestamps.size());
+  ComputeLocalTimes(timestamps, conversion.time_zone, times);
+  if (conversion.kind == TimeColumn::Kind::kWindowEnd) {
+    for (int64_t& time : times) --time;
+  } else if (conversion.kind == TimeColumn::Kind::kEventTime && timestamps.nulls() != nullptr) {
+    for (size_t row = 0; row < times.size(); ++row) {
+      if (timestamps.IsNull(row)) column->SetNull(row);
+    }
+  }
+  return column;
+}
+
+class TimeTransform final : public Transform {
+ public:
+  explicit TimeTransform(std::vector<TimeColumn> time_columns) : time_columns_(std::move(time_columns)) {
+    for (const TimeColumn& column : time_columns_) evaluators_.push_back(CompileColumnEvaluator(column.timestamp));
+  }
+
+  Batch Apply(const Batch& input) const override {
+    if (input.row_count == 0) return {};
+    Batch output{.row_count = input.row_count, .order = input.order};
+    output.columns.reserve(time_columns_.size() + input.columns.size());
+    for (size_t index = 0; index < time_columns_.size(); ++index) {
+      output.columns.push_back(ConvertTimestamps(*evaluators_[index](input), time_columns_[index]));
+    }
+    output.columns.insert(output.columns.end(), input.columns.begin(), input.columns.end());
+    return output;
+  }
+
+ private:
+  std::vector<TimeColumn> time_columns_;
+  std::vector<ColumnEvaluator> evaluators_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns) {
+  return std::make_shared<TimeTransform>(std::move(time_columns));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "expression/expression.h"
+#include "native/operator.h"
+
+namespace lockstep {
+
+// A timestamp as the BIGINT milliseconds that aggregate operators read.
+struct TimeColumn {
+  enum class Kind {
+    kEventTime,    // The local time in `time_zone`. NULL stays NULL.
+    kWindowStart,  // NULL is 0, as in Flink.
+    kWindowEnd,    // The window's last millisecond. A NULL end is 0.
+  };
+
+  Kind kind = Kind::kEventTime;
+  ExpressionPtr timestamp;
+  TimeZone time_zone;
+};
+
+// Outputs `time_columns`, then the input's columns.
+std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns);
+
+}  // namespace lockstep

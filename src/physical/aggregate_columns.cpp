@@ -1,0 +1,152 @@
+#include "physical/aggregate_columns.h"
+
+#include <fmt/ranges.h>
+
+#include "native/aggregate/time_transform.h"
+#include "native/expression/column_evaluator.h"
+#include "native/row_store.h"
+#include "native/timestamp_truncation.h"
+
+namespace lockstep {
+namespace {
+
+// Returns text that identifies `expression` by the signatures of its columns instead of their indexes.
+std::string ComputeExpressionSignature(const ExpressionPtr& expression, const AggregateInput& input) {
+  if (input.column_signatures.empty()) return ToString(*expression);
+  return ToString(*ReplaceColumns(expression, [&](const Expression& column) {
+    return std::make_shared<Expression>(
+        Expression{.kind = Expression::Kind::kCall,
+                   .type = column.type,
+                   .function_name = "$" + input.column_signatures[column.column_index]});
+  }));
+}
+
+// Returns the start of an attached window, if there is one, and then the time that selects the slice.
+std::vector<TimeColumn> ListTimeColumns(const AggregateRequest& request) {
+  const auto& aggregate = std::get<WindowAggregateNode>(request.node->operation);
+  const AttachedWindow& window = aggregate.window;
+  if (aggregate.time_column >= 0) {
+    return {{TimeColumn::Kind::kEventTime, request.projections[aggregate.time_column], window.spec.time_zone}};
+  }
+  return {{TimeColumn::Kind::kWindowStart, request.projections[window.start_column]},
+          {TimeColumn::Kind::kWindowEnd, request.projections[window.end_column]}};
+}
+
+StreamId AddTransform(StreamId input, std::string description, std::shared_ptr<const Transform> transform,
+                      std::vector<PhysicalNode>& nodes) {
+  nodes.push_back({std::move(description), TransformStep{input, std::move(transform)}});
+  return {static_cast<int>(nodes.size()) - 1};
+}
+
+}  // namespace
+
+TimedInput BindAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
+                          std::vector<PhysicalNode>& nodes) {
+  TimedInput timed_input;
+  std::vector<TimeColumn> time_columns;
+  std::vector<std::string> time_signatures;
+  for (const AggregateRequest& request : requests) {
+    BoundAggregate aggregate{&request, AggregateDefinition(request.node, request.needs_sort_keys)};
+    for (const int column : aggregate.definition.aggregate().key_columns) {
+      aggregate.grouping_signature += ComputeExpressionSignature(request.projections[column], input) + ", ";
+    }
+    for (const TimeColumn& column : ListTimeColumns(request)) {
+      const std::string signature = fmt::format("time {} of {} in {};", static_cast<int>(column.kind),
+                                                ComputeExpressionSignature(column.timestamp, input),
+                                                aggregate.definition.window().time_zone.name());
+      const int index = FindOrAppend(time_signatures, signature);
+      if (index == std::ssize(time_columns)) time_columns.push_back(column);
+      if (aggregate.time) aggregate.keys.push_back(aggregate.time);
+      aggregate.time = MakeColumnReference(index, {TypeKind::kBigInt});
+      aggregate.grouping_signature += signature;
+    }
+    timed_input.aggregates.push_back(std::move(aggregate));
+  }
+
+  const auto shift_column = [&](const Expression& column) {
+    return MakeColumnReference(column.column_index + std::ssize(time_columns), column.type, column.is_serialized);
+  };
+  for (BoundAggregate& aggregate : timed_input.aggregates) {
+    if (aggregate.request->filter) aggregate.filter = ReplaceColumns(aggregate.request->filter, shift_column);
+    for (const ExpressionPtr& projection : aggregate.request->projections) {
+      aggregate.projections.push_back(ReplaceColumns(projection, shift_column));
+    }
+    const auto keys = SelectElements(aggregate.projections, aggregate.definition.aggregate().key_columns);
+    aggregate.keys.insert(aggregate.keys.begin(), keys.begin(), keys.end());
+  }
+  const std::shared_ptr<const Transform> transform = CreateTimeTransform(time_columns);
+  for (const StreamId stream : input.streams) {
+    timed_input.streams.push_back(AddTransform(stream, "Convert times for aggregates", transform, nodes));
+  }
+  return timed_input;
+}
+
+AggregateColumns::AggregateColumns(std::span<const BoundAggregate* const> aggregates)
+    : time_(aggregates.front()->time), columns_(aggregates.front()->keys) {
+  for (size_t index = 0; index < columns_.size(); ++index) column_indexes_.emplace(ToString(*columns_[index]), index);
+  std::vector<std::string> filter_texts;
+  std::vector<ExpressionPtr> filters;
+  for (const BoundAggregate* aggregate : aggregates) {
+    if (!aggregate->filter) return;
+    if (FindOrAppend(filter_texts, ToString(*aggregate->filter)) == std::ssize(filters)) {
+      filters.push_back(aggregate->filter);
+    }
+  }
+  has_common_filter_ = filters.size() == 1;
+  filter_ = has_common_filter_ ? filters.front() : MakeCall("OR", filters);
+}
+
+int AggregateColumns::AddColumn(const ExpressionPtr& expression) {
+  const auto [entry, is_new] = column_indexes_.try_emplace(ToString(*expression), columns_.size());
+  if (is_new) columns_.push_back(expression);
+  return entry->second;
+}
+
+ExpressionPtr AggregateColumns::GetResidualFilter(const BoundAggregate& aggregate) const {
+  return has_common_filter_ ? nullptr : aggregate.filter;
+}
+
+int AggregateColumns::AddFilter(const BoundAggregate& aggregate) {
+  const ExpressionPtr filter = GetResidualFilter(aggregate);
+  return filter ? AddColumn(filter) : -1;
+}
+
+std::vector<AccumulatorSpec> AggregateColumns::AddAccumulators(const BoundAggregate& aggregate, bool applies_filter) {
+  std::vector<AccumulatorSpec> specs = aggregate.definition.accumulators();
+  for (AccumulatorSpec& spec : specs) {
+    ExpressionPtr filter = applies_filter ? GetResidualFilter(aggregate) : nullptr;
+    if (spec.filter_column >= 0) {
+      const ExpressionPtr& call_filter = aggregate.projections[spec.filter_column];
+      filter = filter ? MakeCall("AND", {filter, call_filter}) : call_filter;
+    }
+    spec.filter_column = filter ? AddColumn(filter) : -1;
+    if (spec.argument_column >= 0) spec.argument_column = AddColumn(aggregate.projections[spec.argument_column]);
+  }
+  return specs;
+}
+
+std::vector<StreamId> AggregateColumns::PlanInput(const std::vector<StreamId>& streams,
+                                                  std::vector<PhysicalNode>& nodes) const {
+  std::vector<ExpressionPtr> projections = columns_;
+  projections.push_back(time_);
+  Schema schema;
+  std::vector<std::string> texts;
+  for (const ExpressionPtr& projection : projections) {
+    schema.push_back({"", projection->type});
+    texts.push_back(ToString(*projection));
+  }
+  const std::string description =
+      fmt::format("Calc {}{}", fmt::join(texts, ", "), filter_ ? " where " + ToString(*filter_) : "");
+  const std::shared_ptr<const Transform> calc = CreateCalcTransform(filter_, projections);
+  const std::vector<int> truncated_columns = FindTruncatedColumns(schema);
+  std::vector<StreamId> outputs;
+  for (const StreamId stream : streams) {
+    outputs.push_back(AddTransform(stream, description, calc, nodes));
+    if (truncated_columns.empty()) continue;
+    outputs.back() = AddTransform(outputs.back(), "Truncate timestamps to milliseconds",
+                                  CreateTimestampTruncation(truncated_columns), nodes);
+  }
+  return outputs;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,151 @@
+#include "physical/aggregate_planner.h"
+
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include <numeric>
+
+#include "native/aggregate/session_operator.h"
+#include "native/aggregate/shared_slice_operator.h"
+#include "native/aggregate/slice_operator.h"
+#include "native/reordering_operator.h"
+#include "physical/combiner_planner.h"
+#include "physical/state_id.h"
+
+namespace lockstep {
+namespace {
+
+using AggregateList = std::vector<const BoundAggregate*>;
+
+// Estimates for OperatorStep::cost. A final operator sees a small fraction of the rows if its combiner reduces them.
+constexpr double kFinalCost = 0.25;
+constexpr double kSliceMemberCost = 1;
+constexpr double kSessionLookupCost = 3;
+constexpr double kSessionMemberCost = 0.75;
+
+enum class Strategy { kCombine, kOrderedSlices, kSessions };
+
+Strategy ChooseStrategy(const AggregateInput& input, const BoundAggregate& aggregate) {
+  if (aggregate.definition.window().kind == WindowKind::kSession) return Strategy::kSessions;
+  const bool needs_order = input.needs_reordering || !DescribeOrderSensitivity(*aggregate.request->node).empty();
+  return needs_order ? Strategy::kOrderedSlices : Strategy::kCombine;
+}
+
+AggregateMemberPtr CreateMember(const BoundAggregate& aggregate, std::vector<AccumulatorSpec> specs,
+                                int filter_column) {
+  const std::string& signature = aggregate.request->signature;
+  return std::make_shared<AggregateMember>(AggregateMember{aggregate.definition, RecordLayout(std::move(specs)),
+                                                           filter_column,
+                                                           XXH3_64bits(signature.data(), signature.size())});
+}
+
+// Returns a step with one output for each aggregate, whose input is distributed by its leading key columns.
+OperatorStep CreateKeyedStep(const AggregateList& aggregates, std::vector<StreamId> streams) {
+  std::vector<int> key_columns(aggregates.front()->definition.key_count());
+  std::iota(key_columns.begin(), key_columns.end(), 0);
+  OperatorStep step{.inputs = {{std::move(streams), key_columns}},
+                    .distribution = key_columns.empty() ? Distribution::kSingle : Distribution::kHash,
+                    .output_count = static_cast<int>(aggregates.size())};
+  for (const BoundAggregate* aggregate : aggregates) step.query_indexes.push_back(aggregate->request->query_indexes);
+  return step;
+}
+
+class AggregatePlanner {
+ public:
+  AggregatePlanner(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
+                   std::vector<PhysicalNode>& nodes)
+      : input_(input), nodes_(nodes), timed_input_(BindAggregates(input, requests, nodes)), outputs_(requests.size()) {}
+
+  std::vector<StreamId> Plan() {
+    std::map<std::pair<Strategy, std::string>, AggregateList> groups;
+    for (const BoundAggregate& aggregate : timed_input_.aggregates) {
+      groups[{ChooseStrategy(input_, aggregate), aggregate.grouping_signature}].push_back(&aggregate);
+    }
+    for (const auto& [key, aggregates] : groups) {
+      if (key.first == Strategy::kCombine) {
+        for (const AggregateList& combined : GroupByCombiner(aggregates)) PlanCombined(combined);
+      } else {
+        PlanOrdered(aggregates, key.first == Strategy::kSessions);
+      }
+    }
+    return outputs_;
+  }
+
+ private:
+  int AddOperator(std::string description, OperatorStep step) {
+    nodes_.push_back({std::move(description), std::move(step)});
+    return static_cast<int>(nodes_.size()) - 1;
+  }
+
+  StreamId& GetOutput(const BoundAggregate* aggregate) { return outputs_[aggregate - timed_input_.aggregates.data()]; }
+
+  void PlanCombined(const AggregateList& aggregates) {
+    AggregateColumns columns(aggregates);
+    const auto plan = std::make_shared<const CombinerPlan>(PlanCombiner(aggregates, columns));
+    OperatorStep step = CreateKeyedStep(aggregates, columns.PlanInput(timed_input_.streams, nodes_));
+    step.distribution = Distribution::kLocal;
+    step.inputs[0].key_columns.clear();
+    step.create_operator = [plan](const OperatorContext&) { return CreateCombiner(plan); };
+    std::vector<int64_t> lengths;
+    for (const CombinerLevel& level : plan->levels) lengths.push_back(level.slices.slice_length());
+    const int node_index = AddOperator(fmt::format("Combine {} accumulators in slices of {} ms",
+                                                   plan->levels[0].layout->specs().size(), fmt::join(lengths, ", ")),
+                                       std::move(step));
+    for (int index = 0; index < std::ssize(aggregates); ++index) PlanFinal(aggregates[index], {node_index, index});
+  }
+
+  void PlanFinal(const BoundAggregate* aggregate, StreamId partials) {
+    const AggregateMemberPtr member = CreateMember(*aggregate, aggregate->definition.accumulators(), -1);
+    OperatorStep step = CreateKeyedStep({aggregate}, {partials});
+    step.state_id = ComputeStateId("final aggregate 1: " + aggregate->request->signature);
+    step.cost = kFinalCost;
+    step.create_operator = [member](const OperatorContext&) {
+      return CreateSliceOperator(member, InputForm::kPartials);
+    };
+    GetOutput(aggregate) = {AddOperator(DescribeNode(*aggregate->request->node), std::move(step))};
+  }
+
+  void PlanOrdered(const AggregateList& aggregates, bool has_sessions) {
+    AggregateColumns columns(aggregates);
+    std::vector<AggregateMemberPtr> members;
+    std::vector<std::string> descriptions;
+    for (const BoundAggregate* aggregate : aggregates) {
+      const int filter_column = columns.AddFilter(*aggregate);
+      members.push_back(CreateMember(*aggregate, columns.AddAccumulators(*aggregate, has_sessions), filter_column));
+      descriptions.push_back(DescribeNode(*aggregate->request->node));
+    }
+    OperatorStep step = CreateKeyedStep(aggregates, columns.PlanInput(timed_input_.streams, nodes_));
+    const bool needs_reordering = input_.needs_reordering || !input_.has_order_keys;
+    step.inputs[0].is_ordered = !needs_reordering;
+    step.state_id =
+        ComputeStateId(needs_reordering ? "reordered aggregate 1: " + aggregates.front()->request->signature
+                                        : fmt::format("ordered {} 1: {} by {}", has_sessions ? "sessions" : "slices",
+                                                      input_.signature, aggregates.front()->grouping_signature));
+    const auto member_count = static_cast<double>(members.size());
+    step.cost = has_sessions ? kSessionLookupCost + kSessionMemberCost * member_count : kSliceMemberCost * member_count;
+    step.create_operator = [=, key_columns = step.inputs[0].key_columns](const OperatorContext&) {
+      auto instance = has_sessions ? CreateSessionOperator(members) : CreateSharedSliceOperator(members);
+      return needs_reordering ? CreateReorderingOperator(std::move(instance), {key_columns}) : std::move(instance);
+    };
+    const int node_index = AddOperator(fmt::format("{}", fmt::join(descriptions, "; ")), std::move(step));
+    for (int index = 0; index < std::ssize(aggregates); ++index) GetOutput(aggregates[index]) = {node_index, index};
+  }
+
+  const AggregateInput& input_;
+  std::vector<PhysicalNode>& nodes_;
+  TimedInput timed_input_;
+  std::vector<StreamId> outputs_;
+};
+
+}  // namespace
+
+std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node) {
+  return DescribeAggregateOrderSensitivity(aggregate_node);
+}
+
+std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
+                                     std::vector<PhysicalNode>& nodes) {
+  return AggregatePlanner(input, requests, nodes).Plan();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,71 @@
+#include "state/change_log.h"
+
+#include <bit>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kBlockRowCount = 65536;
+// Bounds the small blocks that a slowly changing table accumulates.
+constexpr size_t kMaxExtraBlockCount = 32;
+
+}  // namespace
+
+void WriteSlotRange(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFactory& create_block,
+                    uint64_t& next_block_id, StateWriter& writer) {
+  std::vector<uint32_t> slots;
+  for (size_t slot = begin_slot; slot < end_slot; slot += kBlockRowCount) {
+    slots.resize(std::min(kBlockRowCount, end_slot - slot));
+    std::iota(slots.begin(), slots.end(), slot);
+    writer.Add(next_block_id++, create_block(slots));
+  }
+}
+
+size_t ChangeLog::CountChangedSlots(size_t slot_count) const {
+  size_t count = slot_count - written_slot_count_;
+  if (!has_changes_) return count;
+  for (const uint64_t word : changed_bits_) count += std::popcount(word);
+  return count;
+}
+
+std::vector<uint32_t> ChangeLog::ListChangedSlots(size_t slot_count) const {
+  std::vector<uint32_t> slots;
+  for (size_t index = 0; has_changes_ && index < changed_bits_.size(); ++index) {
+    for (uint64_t word = changed_bits_[index]; word != 0; word &= word - 1) {
+      slots.push_back(index * 64 + std::countr_zero(word));
+    }
+  }
+  for (size_t slot = written_slot_count_; slot < slot_count; ++slot) slots.push_back(slot);
+  return slots;
+}
+
+void ChangeLog::Write(size_t slot_count, const BlockFactory& create_block, uint64_t& next_block_id,
+                      StateWriter& writer) {
+  if (has_changes_) changed_bits_.back() &= (uint64_t{1} << written_slot_count_ % 64) - 1;
+  const size_t changed_count = CountChangedSlots(slot_count);
+  const bool is_log_short = written_row_count_ + changed_count <= 2 * slot_count &&
+                            block_ids_.size() <= kMaxExtraBlockCount + 2 * slot_count / kBlockRowCount;
+  const bool is_log_useful = changed_count == 0 || (is_log_short && changed_count <= slot_count / 4 * 3);
+  const uint64_t first_new_block_id = next_block_id;
+  // If only some blocks can be reused, they stay in this snapshot, and the full table replaces their rows.
+  if (is_log_useful && std::ranges::all_of(block_ids_, [&](uint64_t block_id) { return writer.Reuse(block_id); })) {
+    if (changed_count == 0) return;
+    const std::vector<uint32_t> slots = ListChangedSlots(slot_count);
+    for (size_t begin = 0; begin < slots.size(); begin += kBlockRowCount) {
+      const size_t count = std::min(kBlockRowCount, slots.size() - begin);
+      writer.Add(next_block_id++, create_block(std::span(slots).subspan(begin, count)));
+    }
+    written_row_count_ += slots.size();
+  } else {
+    block_ids_.clear();
+    WriteSlotRange(0, slot_count, create_block, next_block_id, writer);
+    written_row_count_ = slot_count;
+  }
+  for (uint64_t block_id = first_new_block_id; block_id < next_block_id; ++block_id) block_ids_.push_back(block_id);
+  written_slot_count_ = slot_count;
+  changed_bits_.assign(slot_count / 64 + 1, 0);
+  has_changes_ = false;
+}
+
+}  // namespace lockstep

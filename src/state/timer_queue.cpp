@@ -1,0 +1,58 @@
+#include "state/timer_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lockstep {
+
+void TimerQueue::Push(Timer timer) {
+  const auto time_offset = static_cast<uint32_t>(timer.time & (kBucketLength - 1));
+  Bucket& bucket = buckets_[timer.time - time_offset];
+  capacity_ -= bucket.entries.capacity();
+  bucket.entries.push_back({timer.slot, time_offset});
+  capacity_ += bucket.entries.capacity();
+  bucket.min_time_offset = std::min(bucket.min_time_offset, time_offset);
+}
+
+std::vector<TimerQueue::Timer> TimerQueue::PopBefore(int64_t end_time, size_t max_count) {
+  std::vector<Timer> timers;
+  while (!buckets_.empty() && timers.size() < max_count && *GetNextTime() < end_time) {
+    auto& [start_time, bucket] = *buckets_.begin();
+    std::vector<Entry>& entries = bucket.entries;
+    uint32_t min_time_offset = kBucketLength;
+    size_t index = entries.size();
+    for (; index > 0 && timers.size() < max_count; --index) {
+      Entry& entry = entries[index - 1];
+      if (start_time + entry.time_offset < end_time) {
+        timers.push_back({start_time + entry.time_offset, entry.slot});
+        entry = entries.back();
+        entries.pop_back();
+      } else {
+        min_time_offset = std::min(min_time_offset, entry.time_offset);
+      }
+    }
+    if (index == 0) bucket.min_time_offset = min_time_offset;  // Otherwise the old value remains a lower bound.
+    if (entries.empty()) {
+      capacity_ -= entries.capacity();
+      buckets_.erase(buckets_.begin());
+    }
+  }
+  return timers;
+}
+
+std::optional<int64_t> TimerQueue::GetNextTime() const {
+  if (buckets_.empty()) return std::nullopt;
+  return buckets_.begin()->first + buckets_.begin()->second.min_time_offset;
+}
+
+void TimerQueue::RenumberSlots(std::span<const uint32_t> new_slots, uint32_t removed_slot) {
+  for (auto bucket = buckets_.begin(); bucket != buckets_.end();) {
+    std::vector<Entry>& entries = bucket->second.entries;
+    for (Entry& entry : entries) entry.slot = new_slots[entry.slot];
+    std::erase_if(entries, [&](const Entry& entry) { return entry.slot == removed_slot; });
+    if (entries.empty()) capacity_ -= entries.capacity();
+    bucket = entries.empty() ? buckets_.erase(bucket) : std::next(bucket);
+  }
+}
+
+}  // namespace lockstep
