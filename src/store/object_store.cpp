@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "store/directory_store.h"
+#include "store/s3_store.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -38,6 +39,10 @@ std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location,
   for (const std::string_view scheme : {"file://", "file:"}) {
     if (location.starts_with(scheme)) return OpenDirectoryStore(working_directory / location.substr(scheme.size()));
   }
+  // Flink also accepts the schemes of its Hadoop and Presto clients.
+  for (const std::string_view scheme : {"s3://", "s3a://", "s3p://"}) {
+    if (location.starts_with(scheme)) return OpenS3Store(location.substr(scheme.size()), ReadS3Environment());
+  }
   if (location.find("://") != std::string::npos) throw PlanError("the location '{}' has an unknown scheme", location);
   return OpenDirectoryStore(working_directory / location);
 }
@@ -48,7 +53,6 @@ void VerifyAtomicCreate(ObjectStore& store) {
     const std::vector<std::string> winners = RaceCreates(store, key);
     const std::optional<std::string> content = store.Read(key);
     store.Delete(key);
-    if (winners.empty() && content) throw TransientError("the outcome of the store's conditional create is unknown");
     if (winners.size() != 1 || content != winners.front()) {
       throw JobError(
           "the store's conditional create is not atomic: {} of {} concurrent creates of one key succeeded, so it "

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "connectors/kafka/protocol/record_batch.h"
+#include "formats/map_order.h"
 
 namespace lockstep {
 namespace {
@@ -33,18 +34,16 @@ constexpr MetadataDescription kMetadataDescriptions[] = {
     {"headers", KafkaMetadataKey::kHeaders, HoldsHeaders, "MAP<STRING, BYTES>"},
 };
 
-// The last header of each name wins.
 Row ReadHeaders(std::string_view headers) {
   Row entries;
-  std::map<std::string_view, size_t> value_indexes;
   RecordParser parser(headers);
   for (int64_t count = parser.ReadVarint(); count > 0; --count) {
     const std::string_view name = parser.ReadNullableBytes();
     const std::string_view value = parser.ReadNullableBytes();
-    const auto [entry, is_new] = value_indexes.try_emplace(name, entries.size() + 1);
-    if (is_new) entries.insert(entries.end(), {Value{std::string(name)}, Value{}});
-    entries[entry->second] = value.data() == nullptr ? Value{} : Value{std::string(value)};
+    entries.push_back({std::string(name)});
+    entries.push_back(value.data() == nullptr ? Value{} : Value{std::string(value)});
   }
+  ApplyHashMapOrder(entries);
   return entries;
 }
 

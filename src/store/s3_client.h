@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lockstep {
+
+// It holds secrets: only the endpoint and the region may appear in a message.
+struct S3Options {
+  std::string endpoint;  // Empty for Amazon S3.
+  std::string region = "us-east-1";
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;
+  std::string ca_bundle_path;
+  std::chrono::seconds stall_timeout{10};  // The longest time without a transferred byte.
+};
+
+// Reads the AWS SDKs' environment variables. No other source of credentials is consulted.
+S3Options ReadS3Environment();
+
+struct S3Request {
+  std::string method;
+  std::string key;                           // Empty for the bucket itself.
+  std::map<std::string, std::string> query;  // No value is empty.
+  std::vector<std::string> headers;
+  std::span<const std::string_view> body;
+};
+
+struct S3Response {
+  int status = 0;
+  std::string body;
+  std::string error_code;  // Such as "NoSuchKey".
+  std::string writer_id;   // The object's metadata kS3WriterHeader.
+};
+
+inline constexpr const char* kS3WriterHeader = "x-amz-meta-lockstep-writer";
+
+// Sends signed requests for one bucket, and reuses connections. Thread-safe.
+class S3Client {
+ public:
+  S3Client(S3Options options, std::string bucket);
+
+  // Blocks, and retries timeouts, throttling, conflicts and server errors with backoff. Returns a success or one of
+  // the statuses 404 (for a missing key), 412 and 416. Throws TransientError once the retries are used up, and
+  // JobError for any other status.
+  S3Response Send(const S3Request& request);
+
+ private:
+  using Handle = std::unique_ptr<void, void (*)(void*)>;
+
+  // Throws TransientError if there is no whole response.
+  S3Response SendOnce(const S3Request& request, const std::string& body_digest);
+  std::string BuildUrl(const S3Request& request) const;
+  Handle TakeHandle();
+
+  const S3Options options_;
+  const std::string bucket_;
+  std::mutex mutex_;
+  std::vector<Handle> idle_handles_;  // Each keeps its connection open.
+};
+
+}  // namespace lockstep

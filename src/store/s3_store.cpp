@@ -1,0 +1,111 @@
+#include "store/s3_store.h"
+
+#include <absl/strings/str_split.h>
+#include <pugixml.hpp>
+
+#include "common/error.h"
+#include "store/unique_name.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kNotFound = 404;
+constexpr int kPreconditionFailed = 412;
+constexpr int kPartialContent = 206;
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(S3Options options, const std::string& bucket, std::string prefix)
+      : client_(std::move(options), bucket),
+        location_(fmt::format("s3://{}/{}", bucket, prefix)),
+        prefix_(std::move(prefix)) {}
+
+  bool Create(const std::string& key, std::span<const std::string_view> parts) override {
+    const std::string writer_id = GenerateUniqueName();
+    const S3Response response =
+        client_.Send({.method = "PUT",
+                      .key = prefix_ + key,
+                      .headers = {"If-None-Match: *", fmt::format("{}: {}", kS3WriterHeader, writer_id)},
+                      .body = parts});
+    if (response.status / 100 == 2) return true;
+    if (response.status != kPreconditionFailed) {
+      throw JobError("creating {}{} failed: HTTP status {} {}", location_, key, response.status, response.error_code);
+    }
+    // The object is this call's own if the response to an earlier attempt was lost.
+    const S3Response existing = client_.Send({.method = "HEAD", .key = prefix_ + key});
+    if (existing.status == kNotFound) throw TransientError("{}{} was deleted while it was created", location_, key);
+    return existing.writer_id == writer_id;
+  }
+
+  std::optional<std::string> Read(const std::string& key) override {
+    S3Response response = client_.Send({.method = "GET", .key = prefix_ + key});
+    if (response.status == kNotFound) return std::nullopt;
+    return std::move(response.body);
+  }
+
+  std::optional<std::string> ReadRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (size == 0) {  // HTTP has no empty ranges.
+      if (client_.Send({.method = "HEAD", .key = prefix_ + key}).status == kNotFound) return std::nullopt;
+      return "";
+    }
+    S3Response response = client_.Send({.method = "GET",
+                                        .key = prefix_ + key,
+                                        .headers = {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)}});
+    if (response.status == kNotFound) return std::nullopt;
+    if (response.status != kPartialContent || response.body.size() != size) {
+      throw JobError("{}{} is truncated: it lacks some of the {} bytes at offset {}", location_, key, size, offset);
+    }
+    return std::move(response.body);
+  }
+
+  std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after) override {
+    S3Request request{.method = "GET", .query = {{"list-type", "2"}}};
+    if (!(prefix_ + prefix).empty()) request.query["prefix"] = prefix_ + prefix;
+    if (start_after >= prefix && !start_after.empty()) request.query["start-after"] = prefix_ + start_after;
+    std::vector<ObjectInfo> objects;
+    for (std::string token; !(token = ListPage(request, objects)).empty();) request.query["continuation-token"] = token;
+    return objects;
+  }
+
+  void Delete(const std::string& key) override { client_.Send({.method = "DELETE", .key = prefix_ + key}); }
+
+ private:
+  // Returns the token of the next page, or an empty string after the last.
+  std::string ListPage(const S3Request& request, std::vector<ObjectInfo>& objects) {
+    const std::string body = client_.Send(request).body;
+    pugi::xml_document document;
+    const bool is_parsed = document.load_buffer(body.data(), body.size());
+    const pugi::xml_node page = document.child("ListBucketResult");
+    std::string token = page.child_value("NextContinuationToken");
+    const bool is_truncated = page.child("IsTruncated").text().as_bool();
+    if (!is_parsed || !page || (is_truncated && token.empty())) {
+      throw TransientError("the listing of {} is malformed", location_);
+    }
+    for (const pugi::xml_node entry : page.children("Contents")) {
+      const std::string key = entry.child_value("Key");
+      // Consoles show directories as empty objects whose keys end with a slash.
+      if (!key.starts_with(prefix_) || key.ends_with('/')) continue;
+      objects.push_back({key.substr(prefix_.size()), entry.child("Size").text().as_ullong()});
+    }
+    return is_truncated ? token : "";
+  }
+
+  S3Client client_;
+  const std::string location_;
+  const std::string prefix_;  // Empty, or ends with a slash.
+};
+
+}  // namespace
+
+std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, S3Options options) {
+  const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  if (components.empty() ||
+      components.front().find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") != std::string::npos) {
+    throw PlanError("an S3 location has the form s3://bucket/prefix, with only a-z, 0-9, '.' and '-' in the bucket");
+  }
+  std::string prefix;
+  for (size_t index = 1; index < components.size(); ++index) prefix += components[index] + '/';
+  return std::make_shared<S3Store>(std::move(options), components.front(), std::move(prefix));
+}
+
+}  // namespace lockstep

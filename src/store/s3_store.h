@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "store/object_store.h"
+#include "store/s3_client.h"
+
+namespace lockstep {
+
+// Returns the store at `path`, which is "bucket" or "bucket/prefix". The bucket must exist, and the server must support
+// `If-None-Match: *`. Throws PlanError for an invalid bucket name. Performs no I/O.
+std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, S3Options options);
+
+}  // namespace lockstep

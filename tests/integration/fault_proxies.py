@@ -1,0 +1,116 @@
+"""Loopback proxies that inject faults between Lockstep and a server that the test has started."""
+
+import contextlib
+import http.client
+import http.server
+import socket
+import socketserver
+import struct
+import threading
+
+from server_process import LOOPBACK_HOST
+
+
+@contextlib.contextmanager
+def serve_in_background(server):
+    server.daemon_threads = True
+    server.handle_error = lambda *_: None  # Clients disconnect at any moment.
+    threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.05}, daemon=True).start()
+    try:
+        yield server
+    finally:
+        server.shutdown()
+        server.server_close()
+
+
+def run_s3_proxy(target_port, choose_fault):
+    """Returns a context manager of an HTTP server. `choose_fault(method, path)` returns None, a status to answer with,
+    "lose_request", "lose_response", "cut_response", "hang" or "ignore_condition"."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
+        def setup(self):
+            super().setup()
+            self.server.connection_count += 1
+
+        def forward_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            fault = choose_fault(self.command, self.path)
+            self.close_connection = fault in ("lose_request", "lose_response", "cut_response", "hang")
+            if isinstance(fault, int):
+                return self.send_reply(fault, [("Content-Length", "0")], b"")
+            if fault == "hang":
+                self.rfile.read(1)  # Until the client gives up.
+            if fault in ("lose_request", "hang"):
+                return None
+            with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, target_port)) as connection:
+                connection.request(self.command, self.path, body if self.command == "PUT" else None, dict(self.headers))
+                response = connection.getresponse()
+                content = response.read()
+            if fault == "lose_response":
+                return None
+            headers = [
+                header for header in response.getheaders() if header[0] not in ("Transfer-Encoding", "Connection")
+            ]
+            if response.getheader("Content-Length") is None:
+                headers.append(("Content-Length", str(len(content))))
+            status = 200 if fault == "ignore_condition" and response.status == 412 else response.status
+            return self.send_reply(
+                status, headers, content[: len(content) // 2] if fault == "cut_response" else content
+            )
+
+        def send_reply(self, status, headers, content):
+            self.send_response_only(status)
+            for name, value in headers:
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_GET = do_PUT = do_HEAD = do_DELETE = forward_request  # noqa: N815
+
+    http.server.ThreadingHTTPServer.request_queue_size = 128
+    server = http.server.ThreadingHTTPServer((LOOPBACK_HOST, 0), Handler)
+    server.connection_count = 0
+    return serve_in_background(server)
+
+
+def read_kafka_frame(stream):
+    header = stream.read(4)
+    return header + stream.read(struct.unpack(">i", header)[0])
+
+
+def send_kafka_request(port, frame):
+    """Sends one request on a new connection and returns the response."""
+    with socket.create_connection((LOOPBACK_HOST, port)) as connection:
+        connection.sendall(frame)
+        return read_kafka_frame(connection.makefile("rb"))
+
+
+def run_kafka_proxy(port, target_port, handle_request):
+    """Returns a context manager. `handle_request(api_key, frame, forward)` returns the response, which `forward()`
+    gets from the broker, or None to close the connection."""
+
+    class Handler(socketserver.StreamRequestHandler):
+        disable_nagle_algorithm = True
+
+        def handle(self):
+            with socket.create_connection((LOOPBACK_HOST, target_port)) as broker, broker.makefile("rb") as responses:
+                while True:
+                    frame = read_kafka_frame(self.rfile)
+
+                    def forward(frame=frame):
+                        broker.sendall(frame)
+                        return read_kafka_frame(responses)
+
+                    response = handle_request(struct.unpack_from(">h", frame, 4)[0], frame, forward)
+                    if response is None:
+                        return
+                    self.wfile.write(response)
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = True
+        request_queue_size = 128
+
+    return serve_in_background(Server((LOOPBACK_HOST, port), Handler))
