@@ -53,8 +53,8 @@ def check_job(arguments: argparse.Namespace, job: Job, failure_directory: Path |
 
 
 def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
-    rows = result.reference_outcome.rows
-    counts = result.counts + Counter(["jobs", f"jobs that the reference {result.reference_outcome.status}"])
+    rows = result.outcome.rows
+    counts = result.counts + Counter(["jobs", f"jobs {result.outcome.status}"])
     counts["jobs that emit rows"] += any(rows.values())
     counts["jobs with late rows"] += bool(result.reference_report.get("late_rows"))
     counts["jobs with outliers"] += bool(result.reference_report.get("outliers"))

@@ -9,13 +9,13 @@ from typing import Any, Protocol
 from .engines import BINARY, FlinkOracle, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job
-from .outcome import Difference, Outcome, compare_outcomes
+from .outcome import CRASHED, REFUSED, Difference, Outcome, compare_outcomes
 
 
 @dataclass(frozen=True)
 class CaseResult:
     difference: Difference | None
-    reference_outcome: Outcome
+    outcome: Outcome
     reference_report: dict[str, Any]
     counts: Counter[str] = field(default_factory=Counter)
 
@@ -41,7 +41,11 @@ class FlinkLink:
     def check_case(self, case: Path, seed: int) -> CaseResult:
         outcome, report = run_reference(case)
         counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
-        return CaseResult(compare_outcomes(self.oracle.run_case(case), outcome), outcome, report, counts)
+        expected = self.oracle.run_case(case)
+        if expected.status == REFUSED and outcome.status != CRASHED:
+            # Flink's planner loses track of windows in some nested queries. There is then no result to compare.
+            return CaseResult(None, expected, {})
+        return CaseResult(compare_outcomes(expected, outcome), outcome, report, counts)
 
 
 def generate_run_options(random: Random) -> list[str]:

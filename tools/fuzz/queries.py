@@ -130,7 +130,8 @@ class QueryGenerator:
         key_pairs = [(a, b) for a, b in pairs if a.is_key and b.is_key]
         candidates = key_pairs if key_pairs and self.draw_flag(0.9) else pairs
         for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
-            conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if self.draw_flag(0.15) else '='} r.{b.name}")
+            matches_null = self.draw_flag(0.2) and a.sql_type != "" and a.sql_type == b.sql_type
+            conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if matches_null else '='} r.{b.name}")
         if pairs and self.draw_flag(0.4):
             a, b = self.random.choice(pairs)
             conditions.append(f"l.{a.name} {self.random.choice(('<', '>=', '<>'))} r.{b.name}")
@@ -281,7 +282,7 @@ class QueryGenerator:
         return self.add_window_assignment(self.add_sample(stream), window)
 
     def add_window_join(self, window: Window, depth: int, is_final: bool) -> Relation:
-        left = self.generate_join_input(window, depth, None)
+        left = self.generate_join_input(window, depth if self.draw_flag(0.2) else 0, None)
         right = self.generate_join_input(window, 0, left)
         join_type = self.random.choice((*(JOIN_TYPES if is_final else JOIN_TYPES[:-1]), "SEMI", "ANTI"))
         self.operators.add(f"window join {join_type}")

@@ -33,10 +33,13 @@ bool IsOutlier(int64_t watermark, int64_t raised_watermark, int64_t threshold_ms
     consecutive_count = IsBehind(row.watermark, raised_watermark, threshold_ms) ? consecutive_count + 1 : 0;
     if (consecutive_count == kRefutingRowCount) return true;
   }
-  return reaches_end && !later_rows.empty() && IsBehind(watermark, raised_watermark, kEndOfPartitionThresholdMs) &&
-         std::ranges::all_of(later_rows, [&](const Proposal& row) {
-           return IsBehind(row.watermark, raised_watermark, kEndOfPartitionThresholdMs);
-         });
+  return reaches_end && !later_rows.empty() && later_rows.size() < kRefutingRowCount &&
+         IsBehind(watermark, raised_watermark, kEndOfPartitionThresholdMs) &&
+         std::ranges::all_of(
+             later_rows,
+             [&](const Proposal& row) {
+               return IsBehind(row.watermark, raised_watermark, kEndOfPartitionThresholdMs);
+             });
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+lockstep_add_test(reference lockstep_reference lockstep_sql)
