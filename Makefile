@@ -1,13 +1,58 @@
+# Every target installs the packages that it lacks; see tools/install_packages.sh.
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+JOBS ?= $(shell nproc)
+CTEST_OPTIONS ?=
+PYTEST_OPTIONS ?=
 
-.PHONY: all configure
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
+CXX_FILES = $(call list_files,'*.cpp' '*.h')
+TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
+SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run)
+
+.PHONY: all configure test fuzz-sql lint format clean
 
 all: configure
-	cmake --build $(BUILD_DIRECTORY)
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
 
-configure: $(BUILD_DIRECTORY)/build.ninja
+configure:
+	@tools/install_packages.sh build
+	@test -e $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
+	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPTIONS)
 
-$(BUILD_DIRECTORY)/build.ninja:
-	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
-	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPTIONS)
+# pytest ends with the suites that it skipped and the reason for each.
+test: configure
+	@tools/install_packages.sh test
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_OPTIONS)
+	LOCKSTEP_BINARY=$(abspath $(BUILD_DIRECTORY))/lockstep .venv/bin/pytest --quiet --numprocesses $(JOBS) \
+	  --maxprocesses 12 --dist loadgroup $(PYTEST_OPTIONS)
+
+# A longer run of the SQL fuzzer under AddressSanitizer, on a new seed unless SEED is given.
+SEED ?= $(shell date +%s)
+ITERATIONS ?= 1000000
+fuzz-sql:
+	@tools/install_packages.sh test
+	$(MAKE) configure BUILD_DIRECTORY=build-address CMAKE_OPTIONS=-DLOCKSTEP_SANITIZER=address,undefined
+	cmake --build build-address --parallel $(JOBS) --target sql_test
+	LOCKSTEP_FUZZ_SEED=$(SEED) LOCKSTEP_FUZZ_ITERATIONS=$(ITERATIONS) build-address/sql_test --gtest_filter='SqlFuzz*'
+
+lint: configure
+	@tools/install_packages.sh lint
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	.venv/bin/ruff format --check
+	.venv/bin/ruff check
+	@.venv/bin/mypy $(TYPED_PYTHON_FILES)
+	@shellcheck $(SHELL_FILES)
+	@cmake $(BUILD_DIRECTORY) >/dev/null
+	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | xargs --max-args 1 --max-procs $(JOBS) \
+	  clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet --extra-arg=-fno-caret-diagnostics
+
+format:
+	@tools/install_packages.sh lint
+	@clang-format-19 -i $(CXX_FILES)
+	.venv/bin/ruff check --fix-only
+	.venv/bin/ruff format
+
+clean:
+	rm -rf $(BUILD_DIRECTORY) build-address build-thread .venv .mypy_cache .pytest_cache .ruff_cache

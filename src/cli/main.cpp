@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);
   app.require_subcommand(1);
   lockstep::AddDiffCommand(app);
+  lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);
 
   try {
