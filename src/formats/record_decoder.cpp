@@ -61,7 +61,7 @@ RecordDecoder::RecordDecoder(const Schema& schema, const std::vector<FieldPath>&
     outputs_.push_back({static_cast<size_t>(outer - decoded_fields_.begin()),
                         FieldPath(field.begin() + std::ssize(*outer), field.end()), GetFieldType(schema, field)});
   }
-  if (create_fast_path) fast_path_ = create_fast_path(decoded_fields_);
+  fast_path_ = create_fast_path(decoded_fields_);
 }
 
 DecodedRows RecordDecoder::Decode(std::span<const Record> records) {

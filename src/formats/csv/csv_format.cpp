@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "formats/csv/csv_encoder.h"
+#include "formats/csv/csv_fast_path.h"
 #include "formats/csv/csv_parser.h"
 #include "formats/csv/csv_splitter.h"
 
@@ -18,9 +19,12 @@ class CsvFormat final : public Format {
 
   bool IgnoresParseErrors() const override { return options_.ignores_parse_errors; }
 
-  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode /*mode*/) const override {
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    const FastPathFactory create_fast_path = [&](const std::vector<FieldPath>& decoded_fields) {
+      return mode == DecodeMode::kPlain ? nullptr : CreateCsvFastPath(schema_, decoded_fields, options_);
+    };
     return std::make_unique<RecordDecoder>(schema_, fields, options_.ignores_parse_errors,
-                                           CreateCsvParser(schema_, options_), nullptr);
+                                           CreateCsvParser(schema_, options_), create_fast_path);
   }
 
   std::unique_ptr<Encoder> CreateEncoder() const override { return CreateCsvEncoder(schema_, options_); }

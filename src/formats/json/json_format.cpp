@@ -1,6 +1,7 @@
 #include "formats/json/json_format.h"
 
 #include "formats/json/json_encoder.h"
+#include "formats/json/json_fast_path.h"
 #include "formats/json/json_parser.h"
 
 namespace lockstep {
@@ -12,9 +13,14 @@ class JsonFormat final : public Format {
 
   bool IgnoresParseErrors() const override { return options_.ignores_parse_errors; }
 
-  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode /*mode*/) const override {
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    // If malformed records are skipped, a scan must recognize them as well.
+    const bool is_scan = mode == DecodeMode::kScan && !options_.ignores_parse_errors;
+    const FastPathFactory create_fast_path = [&](const std::vector<FieldPath>& decoded_fields) {
+      return mode == DecodeMode::kPlain ? nullptr : CreateJsonFastPath(schema_, decoded_fields, options_, is_scan);
+    };
     return std::make_unique<RecordDecoder>(schema_, fields, options_.ignores_parse_errors,
-                                           std::make_unique<JsonParser>(schema_, options_), nullptr);
+                                           std::make_unique<JsonParser>(schema_, options_), create_fast_path);
   }
 
   std::unique_ptr<Encoder> CreateEncoder() const override { return CreateJsonEncoder(schema_, options_); }

@@ -54,6 +54,17 @@ void JsonParser::Parse(std::string_view payload, std::vector<Row>& rows) {
   }
 }
 
+const char* JsonParser::ParseValue(std::string_view input, const DataType& type, size_t max_depth, Value& value) {
+  try {
+    tokenizer_.Reset(input, max_depth);
+    if (tokenizer_.Advance() == JsonToken::kEnd) return nullptr;
+    value = ConvertNullable(type);
+  } catch (const MalformedError&) {
+    return nullptr;
+  }
+  return tokenizer_.depth() == 0 ? tokenizer_.cursor() : nullptr;
+}
+
 Value JsonParser::ConvertNullable(const DataType& type) {
   if (tokenizer_.token() == JsonToken::kNull) return {};
   try {

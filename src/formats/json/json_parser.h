@@ -18,6 +18,10 @@ class JsonParser final : public RecordParser {
 
   void Parse(std::string_view payload, std::vector<Row>& rows) override;
 
+  // Converts the value at the start of `input` and returns its end. Returns nullptr if it is malformed, nests deeper
+  // than `max_depth`, or is not consumed whole.
+  const char* ParseValue(std::string_view input, const DataType& type, size_t max_depth, Value& value);
+
  private:
   // Each converts the value at the current token, and leaves the tokenizer at its last token.
   Value ConvertNullable(const DataType& type);

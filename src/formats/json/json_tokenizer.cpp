@@ -31,7 +31,8 @@ const char* FindJsonNumberEnd(const char* cursor, const char* end) {
   return digit_count <= kMaxJsonNumberSize ? cursor : nullptr;
 }
 
-void JsonTokenizer::Reset(std::string_view input) {
+void JsonTokenizer::Reset(std::string_view input, size_t max_depth) {
+  max_depth_ = max_depth;
   begin_ = cursor_ = input.data();
   end_ = begin_ + input.size();
   token_ = JsonToken::kEnd;
@@ -84,7 +85,7 @@ JsonToken JsonTokenizer::ReadValue() {
     return JsonToken::kString;
   }
   if (first == '{' || first == '[') {
-    if (closers_.size() == kMaxJsonDepth) throw JsonSyntaxError("JSON nests deeper than {} levels", kMaxJsonDepth);
+    if (closers_.size() == max_depth_) throw JsonSyntaxError("JSON nests deeper than {} levels", max_depth_);
     closers_.push_back(first == '{' ? '}' : ']');
     return TakeText(first == '{' ? JsonToken::kBeginObject : JsonToken::kBeginArray, 1);
   }

@@ -14,7 +14,19 @@ namespace lockstep {
 inline constexpr size_t kMaxJsonDepth = 1000;
 inline constexpr size_t kMaxJsonNumberSize = 1000;
 
-enum class JsonToken { kEnd, kBeginObject, kEndObject, kBeginArray, kEndArray, kName, kString, kInteger, kFraction, kBoolean, kNull };
+enum class JsonToken {
+  kEnd,
+  kBeginObject,
+  kEndObject,
+  kBeginArray,
+  kEndArray,
+  kName,
+  kString,
+  kInteger,
+  kFraction,
+  kBoolean,
+  kNull
+};
 
 // The record is not JSON. Unlike an invalid value, 'ignore-parse-errors' does not turn this into NULL.
 class JsonSyntaxError : public MalformedError {
@@ -33,7 +45,7 @@ const char* FindJsonNumberEnd(const char* cursor, const char* end);
 class JsonTokenizer {
  public:
   // `input` has Record::kPadding and outlives the tokens.
-  void Reset(std::string_view input);
+  void Reset(std::string_view input, size_t max_depth = kMaxJsonDepth);
 
   // Returns kEnd after the first whole value, whatever follows it. Throws JsonSyntaxError.
   JsonToken Advance();
@@ -45,6 +57,7 @@ class JsonTokenizer {
   // The decoded name or string, or else the source text. Valid until the next token.
   std::string_view text() const { return text_; }
   const char* cursor() const { return cursor_; }
+  size_t depth() const { return closers_.size(); }
 
  private:
   char PeekCharacter();
@@ -57,6 +70,7 @@ class JsonTokenizer {
   const char* begin_ = nullptr;
   const char* cursor_ = nullptr;
   const char* end_ = nullptr;
+  size_t max_depth_ = 0;
   JsonToken token_ = JsonToken::kEnd;
   std::string_view text_;
   std::string closers_;  // The bracket that closes each open level.

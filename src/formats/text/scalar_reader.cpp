@@ -1,0 +1,40 @@
+#include "formats/text/scalar_reader.h"
+
+#include "formats/text/scalar_text.h"
+#include "types/calendar.h"
+#include "types/number_text.h"
+
+namespace lockstep {
+
+ScalarReader::ScalarReader(const DataType& type, bool uses_iso_8601) {
+  if (type.IsInteger()) {
+    kind_ = ScalarKind::kInteger;
+    max_integer_ = GetMaxInteger(type.kind);
+    while (kUint64PowersOfTen[safe_digit_count_ + 1] <= max_integer_) ++safe_digit_count_;
+  } else if (type.kind == TypeKind::kDecimal && type.scale <= 18) {
+    kind_ = ScalarKind::kDecimal;
+    is_wide_ = GetStorage(type) == Storage::kInt128;
+    scale_ = type.scale;
+    safe_digit_count_ = type.precision - type.scale;
+  } else if (type.IsTimestamp()) {
+    kind_ = ScalarKind::kTimestamp;
+    syntax_ = {uses_iso_8601, type.kind == TypeKind::kTimestampLtz};
+    date_ = *ParseDate(uses_iso_8601 ? "1970-01-01T" : "1970-01-01 ", syntax_);
+  } else if (type.kind == TypeKind::kDouble) {
+    kind_ = ScalarKind::kDouble;
+  } else if (type.kind == TypeKind::kBoolean) {
+    kind_ = ScalarKind::kBoolean;
+  } else if (type.kind == TypeKind::kString) {
+    kind_ = ScalarKind::kString;
+  }
+}
+
+double ScalarReader::ConvertLongDouble(const char* begin, const char* end) { return *ParseDouble({begin, end}); }
+
+std::optional<ScalarReader::CachedDate> ScalarReader::ParseDate(const char* text, TimestampSyntax syntax) {
+  const std::optional<int64_t> days = ParseIsoDate({text, kDateSize - 1});
+  if (!days || text[kDateSize - 1] != (syntax.is_iso_8601 ? 'T' : ' ')) return std::nullopt;
+  return CachedDate{LoadUnaligned<uint64_t>(text), LoadUnaligned<uint32_t>(text + 7), *days * kMillisPerDay};
+}
+
+}  // namespace lockstep

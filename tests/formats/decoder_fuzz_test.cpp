@@ -1,0 +1,203 @@
+// Compares every fast path with the plain parser on seeded random input. LOCKSTEP_FUZZ_SEED_COUNT lengthens the run.
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <set>
+
+#include "formats/csv/csv_scanner.h"
+#include "formats/json/json_fast_path.h"
+#include "formats/random_input.h"
+#include "formats/simd.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+uint64_t GetSeedCount() {
+  const char* text = std::getenv("LOCKSTEP_FUZZ_SEED_COUNT");
+  return text == nullptr ? 150 : std::stoull(text);
+}
+
+// Returns the exact content of each row, and each error, by position.
+std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded) {
+  std::map<int64_t, std::string> descriptions;
+  for (size_t row = 0; row < decoded.rows.row_count; ++row) {
+    std::string& text = descriptions[decoded.rows.order.positions->data<int64_t>()[row]];
+    for (const ColumnPtr& column : decoded.rows.columns) {
+      ByteWriter writer(text);
+      WriteValue(column->GetValue(row), writer);
+      VisitStorage(column->storage(), [&]<typename T>() {
+        if constexpr (std::is_same_v<T, StringRef>) {
+          const StringRef& element = column->data<T>()[row];
+          EXPECT_TRUE(element == StringRef(element.view()));
+        }
+        EXPECT_TRUE(!column->IsNull(row) || column->data<T>()[row] == T{});
+      });
+    }
+  }
+  for (const MalformedRecord& record : decoded.malformed_records)
+    descriptions[MakePosition(record.offset)] = record.reason;
+  return descriptions;
+}
+
+class DecoderFuzzTest : public testing::Test {
+ protected:
+  void TearDown() override {
+    LimitInstructionSet(InstructionSet::kAvx512);
+    EXPECT_GT(row_count_, GetSeedCount() * 100);
+    EXPECT_GT(malformed_count_, GetSeedCount());
+  }
+
+  static RandomInput StartSeed(uint64_t seed) {
+    LimitInstructionSet(static_cast<InstructionSet>(seed % 3));
+    RandomInput input(seed);
+    input.unusual_value_rate = std::stod(input.Choose({"0", "0.01", "0.1"}));
+    input.layout_change_rate = std::stod(input.Choose({"0", "0.02", "0.3"}));
+    return input;
+  }
+
+  void CompareModes(RandomInput& input, const Format& format, const Schema& schema,
+                    const std::function<std::string()>& draw_payload) {
+    const std::vector<FieldPath> fields = input.DrawFields(schema);
+    const auto plain = format.CreateDecoder(fields, DecodeMode::kPlain);
+    const auto fast = format.CreateDecoder(fields, DecodeMode::kFast);
+    const auto scan = format.CreateDecoder(fields, DecodeMode::kScan);
+    const double mutation_rate = input.DrawChance(0.5) ? 0.2 : 0;
+    std::vector<std::string> payloads(600);
+    for (std::string& payload : payloads) {
+      payload = draw_payload();
+      if (input.DrawChance(mutation_rate)) input.Mutate(payload);
+    }
+    const PaddedRecords records(payloads, input.Choose({"7", "\"", "}", "\"}", ",", " ", "\xFF", "a", ".5", "null"}));
+    for (std::span<const Record> rest = records.get(); !rest.empty() && !HasFailure();) {
+      const std::span<const Record> chunk = rest.first(std::min(rest.size(), 1 + input.DrawIndex(150)));
+      const DecodedRows expected = plain->Decode(chunk);
+      const bool has_stopped = !format.IgnoresParseErrors() && !expected.malformed_records.empty();
+      const size_t valid_count = has_stopped ? expected.malformed_records[0].offset - chunk[0].offset : chunk.size();
+      auto expected_rows = DescribeRows(expected);
+      ExpectSameRows(expected_rows, DescribeRows(fast->Decode(chunk)), payloads);
+      if (has_stopped) expected_rows.erase(std::prev(expected_rows.end()));
+      ExpectSameRows(expected_rows, DescribeRows(scan->Decode(chunk.first(valid_count))), payloads);
+      if (has_stopped) scan->Decode(chunk.subspan(valid_count, 1));  // Any result is allowed, but no crash.
+      row_count_ += expected.rows.row_count;
+      malformed_count_ += expected.malformed_records.size();
+      rest = rest.subspan(valid_count + has_stopped);
+    }
+  }
+
+  static void ExpectSameRows(const std::map<int64_t, std::string>& expected,
+                             const std::map<int64_t, std::string>& actual, const std::vector<std::string>& payloads) {
+    const auto [expected_row, actual_row] = std::ranges::mismatch(expected, actual);
+    if (expected_row == expected.end() && actual_row == actual.end()) return;
+    const auto describe = [&](const auto& rows, auto row) {
+      return row == rows.end()
+                 ? "nothing"
+                 : absl::CHexEscape(row->second) + " from " + absl::CHexEscape(payloads[GetOffset(row->first)]);
+    };
+    ADD_FAILURE() << "expected " << describe(expected, expected_row) << "\nactual " << describe(actual, actual_row);
+  }
+
+  size_t row_count_ = 0;
+  size_t malformed_count_ = 0;
+};
+
+TEST_F(DecoderFuzzTest, JsonFastPathsEqualParser) {
+  for (uint64_t seed = 0; seed < GetSeedCount() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomInput input = StartSeed(seed);
+    const Schema schema = input.DrawSchema(static_cast<int>(input.DrawIndex(3)), true);
+    input.uses_iso_8601 = input.DrawChance(0.3);
+    OptionMap options{{"timestamp-format.standard", input.uses_iso_8601 ? "ISO-8601" : "SQL"}};
+    if (input.DrawChance(0.5))
+      options[input.DrawChance(0.7) ? "ignore-parse-errors" : "fail-on-missing-field"] = "true";
+    CompareModes(input, *MakeFormat("json", schema, options), schema, [&] {
+      std::string object = input.DrawJsonObject(schema);
+      if (!input.DrawChance(input.layout_change_rate / 4)) return object;
+      return input.Choose({"[" + object + "," + object + "]", object + object, " " + object + " x", "", "[]"});
+    });
+  }
+}
+
+TEST_F(DecoderFuzzTest, CsvFastPathEqualsParser) {
+  for (uint64_t seed = 0; seed < GetSeedCount() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomInput input = StartSeed(seed);
+    const Schema schema = input.DrawSchema(1, false);
+    const std::string delimiter = input.Choose({",", ",", "\t", "|", "+"});
+    OptionMap options{{"field-delimiter", delimiter}};
+    for (const char* key : {"ignore-parse-errors", "allow-comments", "disable-quote-character"}) {
+      if (input.DrawChance(0.25)) options[key] = "true";
+    }
+    if (input.DrawChance(0.3)) options["escape-character"] = input.Choose({"\\", "\\", "\""});
+    if (input.DrawChance(0.3)) options["null-literal"] = input.Choose({"", "N/A", "1", "true"});
+    CompareModes(input, *MakeFormat("csv", schema, options), schema,
+                 [&] { return input.DrawCsvRecord(schema, delimiter); });
+  }
+}
+
+// The comparisons above would also pass if the fast path declined everything.
+TEST(JsonFastPathTest, AcceptsValidRecordsInAnyLayout) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    RandomInput input(seed);
+    Schema schema = input.DrawSchema(2, true);
+    std::vector<std::string> payloads;
+    for (int index = 0; index < 200; ++index) {
+      Schema written_schema = schema;
+      std::ranges::rotate(written_schema,
+                          written_schema.begin() + static_cast<ptrdiff_t>(input.DrawIndex(schema.size())));
+      payloads.push_back(input.DrawJsonObject(written_schema));
+    }
+    std::vector<Column> columns;
+    for (const Field& field : schema) columns.emplace_back(field.type, payloads.size());
+    std::vector<uint32_t> declined_indexes;
+    CreateJsonFastPath(schema, ListColumns(schema), {}, false)
+        ->Decode(PaddedRecords(payloads).get(), columns, declined_indexes);
+    EXPECT_EQ(declined_indexes.size(), 0) << "seed " << seed;
+  }
+}
+
+// Splits by the scanner alone, which is the definition of where a record ends.
+std::vector<std::string> SplitCsvByScanner(std::string_view input, const CsvOptions& options) {
+  std::vector<std::string> payloads;
+  for (std::string field; !input.empty();) {
+    const char* start = input.data();
+    while (ConsumeCsvField(options, input, field) == CsvFieldEnd::kDelimiter) {
+    }
+    input.remove_prefix(std::min(input.find_first_of("\r\n"), input.size()));
+    payloads.emplace_back(start, input.data());
+    input.remove_prefix(input.starts_with("\r\n") ? 2 : std::min<size_t>(input.size(), 1));
+  }
+  return payloads;
+}
+
+TEST(CsvSplitterTest, EqualsScannerAtAnyReadSize) {
+  for (uint64_t seed = 0; seed < GetSeedCount() * 10; ++seed) {
+    RandomInput input(seed);
+    std::string text;
+    for (size_t count = input.DrawIndex(80); count > 0; --count) {
+      text += input.Choose({"a", ",", ",", "\"", "\"x\",", "\n", "\r\n", "\r", "\\", " ", std::string(30, 'b')});
+    }
+    const bool has_escape = seed % 2 == 0;
+    const auto splitter = MakeFormat("csv", {{"text", {TypeKind::kString}}},
+                                     has_escape ? OptionMap{{"escape-character", "\\"}} : OptionMap{})
+                              ->CreateSplitter();
+    std::vector<std::string> payloads;
+    int64_t line_count = 0;
+    for (size_t start = 0, end = 0; start < text.size();) {
+      end = std::min(text.size(), end + 1 + input.DrawIndex(200));
+      const PaddedRecords bytes({text.substr(start, end - start)}, "\n\"");
+      std::vector<Record> records;
+      std::string storage;
+      const SplitResult result = splitter->Split(bytes.get()[0].payload, end == text.size(), records, storage);
+      for (const Record& record : records) payloads.emplace_back(record.payload);
+      start += result.byte_count;
+      line_count += result.line_count;
+    }
+    ASSERT_EQ(payloads, SplitCsvByScanner(text, {.escape = has_escape ? std::optional('\\') : std::nullopt})) << seed;
+    ASSERT_EQ(line_count, std::ranges::count(text, '\n')) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep
