@@ -7,6 +7,7 @@
 namespace lockstep {
 
 void AddDiffCommand(CLI::App& app);
+void AddGenerateCommand(CLI::App& app);
 void AddExplainCommand(CLI::App& app);
 void AddReferenceCommand(CLI::App& app);
 

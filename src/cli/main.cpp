@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   lockstep::AddDiffCommand(app);
   lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);
+  lockstep::AddGenerateCommand(app);
 
   try {
     app.parse(argc, argv);

@@ -9,6 +9,7 @@
 #include "connectors/diagnostic_sinks.h"
 #include "connectors/filesystem/file_sink.h"
 #include "connectors/filesystem/file_source.h"
+#include "connectors/generator/generator_source.h"
 #include "connectors/kafka/kafka_connector.h"
 
 namespace lockstep {
@@ -24,6 +25,7 @@ std::vector<Factory<Source>> ListSourceFactories() {
   return {
       {"filesystem", &CreateFileSource},
       {"kafka", &CreateKafkaSource},
+      {"vireo-generator", &CreateGeneratorSource},
   };
 }
 

@@ -1,0 +1,101 @@
+#include <absl/time/clock.h>
+
+#include <ctime>
+#include <thread>
+
+#include "cli/commands.h"
+#include "connectors/generator/vireo_producer.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+struct GenerateArguments {
+  VireoParameters parameters;
+  double events_per_second = 0;
+  int64_t duration_s = 90;
+  std::string start_time;
+  std::string directory;
+  std::string brokers;
+  VireoTopic topic{.name = "bid"};
+  std::vector<std::string> properties;
+  int thread_count = 0;
+};
+
+VireoParameters ResolveParameters(const GenerateArguments& arguments) {
+  VireoParameters parameters = arguments.parameters;
+  if (arguments.events_per_second > 0) {
+    parameters.scale = arguments.events_per_second / VireoParameters::kEventsPerSecondAtScaleOne;
+  }
+  const int64_t duration_ms = arguments.duration_s * 1000;
+  parameters.start_ms = VireoParameters::GetDefaultStartMs(duration_ms);
+  if (arguments.topic.is_live) parameters.start_ms = absl::ToUnixSeconds(absl::Now()) * 1000 + 1000;
+  if (!arguments.start_time.empty()) {
+    const std::optional<Timestamp> start = ParseFormattedTimestamp(arguments.start_time, {});
+    if (!start)
+      throw PlanError("--start-time must have the form 'yyyy-MM-dd HH:mm:ss', but is '{}'", arguments.start_time);
+    parameters.start_ms = start->millis;
+  }
+  parameters.end_ms = parameters.start_ms + duration_ms;
+  return parameters;
+}
+
+int64_t GenerateBids(const GenerateArguments& arguments, const VireoParameters& parameters) {
+  // Each producer has its own threads and connections, so a few are enough.
+  const int core_count = static_cast<int>(std::max(std::thread::hardware_concurrency(), 1U));
+  const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 4);
+  const int thread_count = arguments.thread_count > 0 ? arguments.thread_count : default_thread_count;
+  if (!arguments.directory.empty()) {
+    return WriteVireoFiles(parameters, std::filesystem::path(arguments.directory) / "input" / "bid", thread_count);
+  }
+  if (arguments.brokers.empty()) return DiscardVireoBids(parameters, thread_count);
+  VireoTopic topic = arguments.topic;
+  topic.properties["bootstrap.servers"] = arguments.brokers;
+  for (const std::string& property : arguments.properties) {
+    const size_t index = property.find('=');
+    if (index == std::string::npos) throw PlanError("--property must have the form KEY=VALUE");
+    topic.properties[property.substr(0, index)] = property.substr(index + 1);
+  }
+  return ProduceVireoBids(parameters, topic, thread_count);
+}
+
+void RunGenerate(const GenerateArguments& arguments) {
+  const VireoParameters parameters = ResolveParameters(arguments);
+  const int64_t bid_count = GenerateBids(arguments, parameters);
+  char start_text[kMaxTimeTextSize];
+  const std::string_view start_time(start_text, TimestampWriter({}).Write({parameters.start_ms}, start_text));
+  fmt::print("generated {} bids from start time {} in {:.2f} CPU-seconds\n", bid_count, start_time,
+             static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+}
+
+}  // namespace
+
+void AddGenerateCommand(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("generate", "Generate Vireo's bids into files or a Kafka topic");
+  const auto arguments = std::make_shared<GenerateArguments>();
+  VireoParameters& parameters = arguments->parameters;
+  command->option_defaults()->always_capture_default();
+  CLI::Option* scale =
+      command->add_option("--scale", parameters.scale, "1 is 2 million bids per second")->check(CLI::Range(1e-9, 1e3));
+  command->add_option("--rate", arguments->events_per_second, "Bids per second, instead of --scale")
+      ->check(CLI::Range(1e-3, 2e9))
+      ->excludes(scale);
+  command->add_option("--seconds", arguments->duration_s, "Length in event time")->check(CLI::Range(1, 1'000'000'000));
+  command->add_option("--seed", parameters.seed, "Seed of all random draws");
+  command->add_option("--partitions", parameters.partition_count, "Number of files or partitions")
+      ->check(CLI::Range(1, 1 << kPartitionIndexBits));
+  command->add_option("--start-time", arguments->start_time, "First arrival in UTC; with --live the default is now");
+  command->add_option("--threads", arguments->thread_count, "0 chooses by the core count")->check(CLI::Range(0, 1024));
+
+  CLI::App* destination = command->add_option_group("Destination")->require_option(1);
+  destination->add_option("--directory", arguments->directory, "Write files to DIRECTORY/input/bid");
+  CLI::Option* kafka = destination->add_option("--kafka", arguments->brokers, "Produce to these brokers (HOST:PORT)");
+  destination->add_flag("--discard")->description("Keep nothing, to measure the generator's CPU time");
+  command->add_option("--topic", arguments->topic.name, "Created if it is missing")->needs(kafka);
+  command->add_flag("--live", arguments->topic.is_live, "Send each bid at its arrival time")->needs(kafka);
+  command->add_option("--property", arguments->properties, "A librdkafka property, such as compression.type=lz4")
+      ->needs(kafka);
+  command->callback([arguments] { RunGenerate(*arguments); });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,227 @@
+#include "connectors/generator/generator_source.h"
+
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <ctime>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "connectors/chunk_buffer.h"
+#include "connectors/format_chunk_decoder.h"
+#include "connectors/generator/vireo_stream.h"
+#include "types/number_text.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::chrono::milliseconds kWakeInterval(10);
+
+int64_t GetWallTimeMs() { return absl::ToUnixMillis(absl::Now()); }
+
+int64_t GetThreadCpuNanos() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+struct GeneratedChunk : RecordChunk {
+  ChunkBuffer buffer;
+};
+
+class GeneratorSession final : public SourceSession {
+ public:
+  GeneratorSession(std::string table_name, const VireoParameters& parameters, bool is_real_time)
+      : table_name_(std::move(table_name)), parameters_(parameters), rates_(ComputePartitionRates(parameters)) {
+    if (is_real_time) waker_ = std::jthread([this](const std::stop_token& stop) { WakeReaders(stop); });
+  }
+
+  ~GeneratorSession() override {
+    if (record_count_ == 0) return;
+    spdlog::info("the generator of table '{}' used {:.3f} CPU-seconds for {} records", table_name_,
+                 static_cast<double>(cpu_nanos_) / 1e9, record_count_.load());
+  }
+
+  std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
+                                                 const ReadPosition& position, Task on_readable) override {
+    const int64_t start_wall_ms = std::stoll(partition.descriptor.substr(partition.descriptor.rfind(' ')));
+    return std::make_unique<Reader>(*this, partition_index, position, parameters_.start_ms - start_wall_ms,
+                                    std::move(on_readable));
+  }
+
+ private:
+  class Reader final : public PartitionReader {
+   public:
+    Reader(GeneratorSession& session, int partition_index, const ReadPosition& position, int64_t clock_offset_ms,
+           Task on_readable)
+        : session_(session),
+          partition_index_(partition_index),
+          partition_(session.parameters_, partition_index, session.rates_[partition_index]),
+          start_offset_(position.offset),
+          clock_offset_ms_(clock_offset_ms),
+          on_readable_(std::move(on_readable)) {
+      if (!position.resume_token.empty())
+        partition_.Restore(ByteReader(position.resume_token).Read<VireoPartition::State>());
+    }
+
+    ~Reader() override {
+      const std::lock_guard lock(session_.mutex_);
+      session_.waiting_callbacks_.erase(&on_readable_);
+    }
+
+    ReadResult Read(size_t max_bytes) override {
+      for (char skipped[VireoPartition::kMaxBidSize]; partition_.state().offset < start_offset_;) {
+        partition_.WriteNextBid(skipped);
+      }
+      if (partition_.IsFinished()) return {ReadStatus::kFinished, nullptr, 0, 0};
+      int64_t end_ms = session_.parameters_.end_ms;
+      if (session_.waker_.joinable()) end_ms = std::min(end_ms, GetWallTimeMs() + clock_offset_ms_);
+      if (partition_.GetNextArrivalMs() < end_ms) return {ReadStatus::kData, GenerateChunk(max_bytes, end_ms)};
+      const std::lock_guard lock(session_.mutex_);
+      session_.waiting_callbacks_.insert(&on_readable_);
+      return {ReadStatus::kCaughtUp, nullptr, 0, 0};
+    }
+
+   private:
+    std::unique_ptr<RecordChunk> GenerateChunk(size_t max_bytes, int64_t end_ms) {
+      const int64_t start_cpu_nanos = GetThreadCpuNanos();
+      auto chunk = std::make_unique<GeneratedChunk>();
+      chunk->partition_index = partition_index_;
+      ByteWriter(chunk->resume_token).Write(partition_.state());
+      chunk->records.reserve(max_bytes / 256 + 1);
+      char* output = chunk->buffer.Allocate(max_bytes + VireoPartition::kMaxBidSize);
+      const char* limit = output + max_bytes;
+      do {
+        const int64_t offset = partition_.state().offset;
+        const char* bid = output;
+        output = partition_.WriteNextBid(output);
+        chunk->records.push_back({{bid, output}, offset});
+      } while (output < limit && partition_.GetNextArrivalMs() < end_ms);
+      chunk->next_offset = partition_.state().offset;
+      session_.record_count_ += std::ssize(chunk->records);
+      session_.cpu_nanos_ += GetThreadCpuNanos() - start_cpu_nanos;
+      return chunk;
+    }
+
+    GeneratorSession& session_;
+    const int partition_index_;
+    VireoPartition partition_;
+    const int64_t start_offset_;
+    const int64_t clock_offset_ms_;  // Arrival time minus wall time.
+    const Task on_readable_;
+  };
+
+  void WakeReaders(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::this_thread::sleep_for(kWakeInterval);
+      const std::lock_guard lock(mutex_);
+      for (const Task* callback : std::exchange(waiting_callbacks_, {})) (*callback)();
+    }
+  }
+
+  const std::string table_name_;
+  const VireoParameters parameters_;
+  const std::vector<double> rates_;
+  std::atomic<int64_t> cpu_nanos_ = 0;
+  std::atomic<int64_t> record_count_ = 0;
+  std::mutex mutex_;
+  std::set<const Task*> waiting_callbacks_;
+  std::jthread waker_;
+};
+
+class GeneratorChunkDecoder final : public FormatChunkDecoder {
+ public:
+  using FormatChunkDecoder::FormatChunkDecoder;
+
+ private:
+  std::string DescribeRecord(const RecordChunk& /*chunk*/, int64_t /*offset*/) const override { return "generated"; }
+  void FillMetadata(const RecordChunk& /*chunk*/, const MetadataColumn& metadata,
+                    std::span<const uint32_t> /*record_indexes*/, Column& /*column*/) const override {
+    throw InternalError("the generator has no metadata '{}'", metadata.key);
+  }
+};
+
+VireoParameters ReadParameters(OptionReader& options) {
+  VireoParameters parameters;
+  if (const auto scale = options.FindString("scale")) parameters.scale = ParseDouble(*scale).value_or(0);
+  if (!(parameters.scale > 0 && parameters.scale <= 1000))
+    options.RefuseOption("scale", "it must be above 0 and at most 1000");
+  parameters.seed = options.GetInteger("seed", 1);
+  const int64_t partition_count = options.GetInteger("partitions", parameters.partition_count);
+  if (partition_count < 1 || partition_count > 1 << kPartitionIndexBits) {
+    options.RefuseOption("partitions", fmt::format("it must be from 1 to {}", 1 << kPartitionIndexBits));
+  }
+  parameters.partition_count = static_cast<int>(partition_count);
+  const int64_t duration_ms = options.GetDurationMs("duration", 90'000);
+  parameters.start_ms = VireoParameters::GetDefaultStartMs(duration_ms);
+  if (const auto text = options.FindString("start-time")) {
+    const std::optional<Timestamp> start = ParseFormattedTimestamp(*text, {});
+    if (!start) options.RefuseOption("start-time", "it must have the form 'yyyy-MM-dd HH:mm:ss'");
+    parameters.start_ms = start->millis;
+  }
+  parameters.end_ms = parameters.start_ms + duration_ms;
+  return parameters;
+}
+
+// A partition's descriptor is the parameters, followed by the wall time at which the job first listed it.
+class GeneratorSource final : public Source {
+ public:
+  explicit GeneratorSource(const ConnectorContext& context)
+      : table_(context.table),
+        parameters_(ReadParameters(context.options)),
+        is_real_time_(context.options.GetBool("real-time", false)),
+        watermark_options_(ReadWatermarkOptions(context)),
+        format_(CreateFormat(context.options.GetChoice("format", {"json"}), "json.", table_->physical_columns,
+                             context.options)) {
+    if (!table_->metadata_columns.empty()) {
+      throw PlanError(table_->location, "table '{}' has a metadata column, but the generator has none", table_->name);
+    }
+  }
+
+  bool IsBounded() const override { return true; }
+  // In real time, the records that the outlier rule looks at may be far in the future.
+  bool HasDeterministicOutliers() const override { return !is_real_time_; }
+  WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
+
+  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
+    const std::string identity = fmt::format("scale={} seed={} partitions={} start={} ", parameters_.scale,
+                                             parameters_.seed, parameters_.partition_count, parameters_.start_ms);
+    if (!known.empty() && !known.front().descriptor.starts_with(identity)) {
+      throw JobError("the generator of table '{}' now has {}but the job started with {}", table_->name, identity,
+                     known.front().descriptor.substr(0, known.front().descriptor.rfind(' ')));
+    }
+    if (!known.empty()) return known;
+    const std::string descriptor = identity + std::to_string(is_real_time_ ? GetWallTimeMs() : 0);
+    std::vector<PartitionInfo> partitions;
+    for (const double rate : ComputePartitionRates(parameters_)) {
+      partitions.push_back({fmt::format("part-{:04}", partitions.size()), descriptor, rate});
+    }
+    return partitions;
+  }
+
+  std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
+    return std::make_unique<GeneratorSession>(table_->name, parameters_, is_real_time_);
+  }
+
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    return std::make_unique<GeneratorChunkDecoder>(table_, *format_, fields, mode);
+  }
+
+ private:
+  const TablePtr table_;
+  const VireoParameters parameters_;
+  const bool is_real_time_;
+  const WatermarkOptions watermark_options_;
+  const std::shared_ptr<const Format> format_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Source> CreateGeneratorSource(const ConnectorContext& context) {
+  return std::make_shared<GeneratorSource>(context);
+}
+
+}  // namespace lockstep
