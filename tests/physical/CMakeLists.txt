@@ -1,0 +1,1 @@
+lockstep_add_test(physical lockstep_physical lockstep_sql)

@@ -1,0 +1,170 @@
+#include "native/serial_operator.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+#include "native/join/interval_join.h"
+#include "physical/reference_subtree.h"
+#include "physical/shard_group.h"
+#include "reference/operator_tree.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kPartitionCount = 3;
+constexpr size_t kWatermarkInput = 2;
+
+// A row of one side, or a change (partition id, watermark) for kWatermarkInput.
+struct SourceEvent {
+  OrderKey order_key;
+  size_t input_index = 0;
+  Row values;
+};
+
+// Divides the rows among partitions, and returns them with the changes of watermarks in canonical order.
+std::vector<SourceEvent> CreateEvents(const std::vector<TestRow>& rows, RandomSource& random) {
+  const int64_t delay = random.DrawInteger(20);
+  std::vector<SourceEvent> events;
+  std::array<OrderKey, kPartitionCount> last_keys;
+  std::array<int64_t, kPartitionCount> watermarks = {kMinWatermark, kMinWatermark, kMinWatermark};
+  for (int64_t position = 0; position < std::ssize(rows); ++position) {
+    const int64_t partition = random.DrawInteger(kPartitionCount);
+    const OrderKey key = last_keys[partition] = {watermarks[partition], partition, position};
+    events.push_back({key, rows[position].input_index, rows[position].values});
+    const int64_t watermark = rows[position].values[kTime].Get<Timestamp>().millis - delay;
+    if (watermark <= watermarks[partition]) continue;
+    watermarks[partition] = watermark;
+    events.push_back({key, kWatermarkInput, {{partition}, {watermark}}});
+  }
+  for (int64_t partition = 0; partition < kPartitionCount; ++partition) {
+    events.push_back({last_keys[partition], kWatermarkInput, {{partition}, {kMaxWatermark}}});
+  }
+  std::ranges::sort(events, {}, [](const SourceEvent& event) {
+    const int64_t watermark = event.input_index == kWatermarkInput ? event.values[1].Get<int64_t>() : kMinWatermark;
+    return std::pair(event.order_key, watermark);
+  });
+  return events;
+}
+
+std::string FormatStampedRow(const Row& row, int64_t watermark) {
+  return fmt::format("{}@{}", FormatRow(row), watermark);
+}
+
+std::vector<std::string> RunOperatorTree(const LogicalNodePtr& node, const std::vector<SourceEvent>& events) {
+  struct Collector final : RowCollector {
+    explicit Collector(const LogicalNodePtr& root) : tree(root) {}
+    void Emit(Row row, const Firing* /*firing*/) override {
+      rows.push_back(FormatStampedRow(row, tree.GetOutputWatermark()));
+    }
+    void ReportLateRow() override {}
+    OperatorTree tree;
+    std::vector<std::string> rows;
+  } collector(node);
+  std::array<int64_t, kPartitionCount> watermarks = {kMinWatermark, kMinWatermark, kMinWatermark};
+  for (const SourceEvent& event : events) {
+    if (event.input_index != kWatermarkInput) {
+      collector.tree.ProcessRow(static_cast<int>(event.input_index), event.values, collector);
+      continue;
+    }
+    watermarks[event.values[0].Get<int64_t>()] = event.values[1].Get<int64_t>();
+    for (const int leaf_index : {0, 1})
+      collector.tree.ProcessWatermark(leaf_index, std::ranges::min(watermarks), collector);
+  }
+  return collector.rows;
+}
+
+Batch CreateInput(std::span<const SourceEvent> events, size_t input_index) {
+  std::vector<Row> values;
+  std::vector<int64_t> watermarks, partition_ids, positions;
+  for (const SourceEvent& event : events) {
+    if (event.input_index != input_index) continue;
+    values.push_back(event.values);
+    watermarks.push_back(event.order_key.watermark);
+    partition_ids.push_back(event.order_key.partition_id);
+    positions.push_back(event.order_key.position);
+  }
+  const std::vector<DataType> watermark_types(2, {TypeKind::kBigInt});
+  Batch batch =
+      MakeBatch(input_index == kWatermarkInput ? watermark_types : GetColumnTypes(CreateTestScan()->schema), values);
+  batch.order = {MakeBigIntColumn(watermarks), MakeBigIntColumn(partition_ids), MakeBigIntColumn(positions)};
+  return batch;
+}
+
+std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_native,
+                                           std::span<const SourceEvent> events, int64_t max_epoch_size,
+                                           RandomSource& random) {
+  const auto create_operator = [&] {
+    return CreateSerialOperator(is_native ? CreateIntervalJoin(*node, true) : CreateReferenceSubtree(node), 2,
+                                {{0, kPartitionCount}});
+  };
+  ShardGroup shards(create_operator, {{}, {}, {}}, random);
+  while (!events.empty()) {
+    size_t size = std::min<size_t>(events.size(), 1 + random.DrawInteger(max_epoch_size));
+    while (size < events.size() && events[size].order_key == events[size - 1].order_key) ++size;
+    const auto epoch = events.first(size);
+    events = events.subspan(size);
+    const std::array inputs = {CreateInput(epoch, 0), CreateInput(epoch, 1), CreateInput(epoch, kWatermarkInput)};
+    shards.RunEpoch(inputs, events.empty() ? kMaxWatermark : events.front().order_key.watermark);
+  }
+  const Batch output = ConcatenateBatches(shards.output_batches());
+  std::vector<std::string> rows;
+  for (size_t row = 0; row < output.row_count; ++row) {
+    EXPECT_EQ(output.order.positions->data<int64_t>()[row], row);
+    rows.push_back(FormatStampedRow(output.GetRow(row), output.order.watermarks->data<int64_t>()[row]));
+  }
+  return rows;
+}
+
+LogicalNodePtr CreateJoinNode(const JoinCondition& condition, int64_t lower_bound, int64_t upper_bound) {
+  const LogicalNodePtr scan = CreateTestScan();
+  LogicalNode node{IntervalJoinNode{condition, kTime, kTime, lower_bound, upper_bound}, {scan, scan}, scan->schema};
+  node.schema.insert(node.schema.end(), scan->schema.begin(), scan->schema.end());
+  return std::make_shared<LogicalNode>(std::move(node));
+}
+
+// Every fourth seed runs the reference subtree instead of the native join.
+TEST(SerialOperatorTest, IntervalJoinEqualsReferenceInOrderAndWatermarks) {
+  size_t row_count = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSource random(seed);
+    const JoinCondition condition =
+        DrawJoinCondition({JoinType::kInner, JoinType::kLeft, JoinType::kRight, JoinType::kFull}, random);
+    const int64_t lower_bound = random.DrawInteger(30) - 20;
+    const LogicalNodePtr node = CreateJoinNode(condition, lower_bound, lower_bound + random.DrawInteger(20) - 2);
+    const std::vector<SourceEvent> events = CreateEvents(GenerateRows(2, random), random);
+    const std::vector<std::string> expected = RunOperatorTree(node, events);
+    ASSERT_EQ(RunSerialOperator(node, seed % 4 != 0, events, 60, random), expected);
+    row_count += expected.size();
+  }
+  EXPECT_GT(row_count, 20000);
+}
+
+TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {
+  RandomSource random(1);
+  std::vector<TestRow> rows(60000, GenerateRows(1, random).front());
+  for (int64_t id = 0; id < std::ssize(rows); ++id) {
+    rows[id].input_index = random.DrawInteger(2);
+    rows[id].values[kInteger] = {random.DrawInteger(100)};
+    rows[id].values[kId] = {id};
+    rows[id].values[kTime] = {Timestamp{id / 10 + random.DrawInteger(30)}};
+  }
+  const LogicalNodePtr node = CreateJoinNode({JoinType::kFull, {{kInteger, kInteger}}}, -5, 5);
+  const std::vector<SourceEvent> events = CreateEvents(rows, random);
+  EXPECT_EQ(RunSerialOperator(node, true, events, 20000, random), RunOperatorTree(node, events));
+}
+
+TEST(SerialOperatorTest, TableWithoutPartitionsHasEnded) {
+  RandomSource random(1);
+  const LogicalNodePtr node = CreateJoinNode({}, 0, 0);
+  const std::unique_ptr<Operator> instance = CreateSerialOperator(CreateIntervalJoin(*node, true), 2, {{0, 0}});
+  EXPECT_TRUE(instance->HasDueWork(kMaxWatermark));
+  ShardGroup shards([&] { return CreateSerialOperator(CreateIntervalJoin(*node, true), 2, {{0, 0}}); }, {{}, {}, {}},
+                    random);
+  shards.RunEpoch(std::array<Batch, 3>{}, kMaxWatermark);
+}
+
+}  // namespace
+}  // namespace lockstep
