@@ -115,8 +115,7 @@ bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == R
 
 PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
                                 std::vector<int> query_indexes, StreamBuilder& builder) {
-  const std::string identity = GetOperatorIdentity(node);
-  OperatorStep step{.state_id = ComputeStateId(identity), .query_indexes = {std::move(query_indexes)}};
+  OperatorStep step{.state_id = ComputeStateId(GetOperatorIdentity(node)), .query_indexes = {std::move(query_indexes)}};
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
   if (IsSerialOperator(node)) {
