@@ -1,0 +1,228 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "aggregate/plan_simulator.h"
+#include "aggregate/random_workload.h"
+#include "reference/row_operator.h"
+
+namespace lockstep {
+namespace {
+
+using Checkpoint = PlanSimulator::Checkpoint;
+
+constexpr size_t kUnlimitedBudget = size_t{1} << 40;
+
+std::string EncodeRow(Row row) {
+  std::string bytes;
+  ByteWriter writer(bytes);
+  WriteValue({std::move(row)}, writer);
+  return bytes;
+}
+
+struct ExpectedResult final : RowCollector {
+  void Emit(Row row, const Firing* /*firing*/) override { rows.push_back(EncodeRow(std::move(row))); }
+  void ReportLateRow() override { late_positions.push_back(position); }
+
+  std::vector<std::string> rows;
+  std::vector<int64_t> late_positions;
+  int64_t position = 0;
+};
+
+ExpectedResult RunReference(const AggregateRequest& request, const Stream& stream) {
+  const std::unique_ptr<RowOperator> reference = CreateRowOperator(request.node);
+  ExpectedResult result;
+  for (const Row& row : stream.rows) {
+    const Value is_selected = request.filter ? row[request.filter->column_index] : Value{true};
+    if (!is_selected.IsNull() && is_selected.Get<bool>()) reference->ProcessRow(0, row, result);
+    const int64_t watermark = stream.watermarks[++result.position];
+    if (watermark > stream.watermarks[result.position - 1]) reference->ProcessWatermark(watermark, result);
+  }
+  reference->ProcessWatermark(kMaxWatermark, result);
+  return result;
+}
+
+// The native plan of some requests, with all that it has emitted.
+class NativeRun {
+ public:
+  NativeRun(std::vector<AggregateRequest> requests, uint64_t seed)
+      : requests_(std::move(requests)), simulator_(PlanNodes(), seed), results_(requests_.size()) {}
+
+  PlanSimulator& simulator() { return simulator_; }
+
+  // Also checks that each result follows the watermark that fires it, and precedes that of its own stream.
+  void RunEpoch(const Batch& rows, int64_t watermark, size_t row_budget, Checkpoint checkpoint = Checkpoint::kNone) {
+    std::vector<int64_t> previous_watermarks;
+    for (const StreamId output : outputs_) previous_watermarks.push_back(simulator_.GetWatermark(output));
+    simulator_.RunEpoch(rows, watermark, row_budget, checkpoint);
+    for (size_t index = 0; index < outputs_.size(); ++index) {
+      const WindowSpec& window = std::get<WindowAggregateNode>(requests_[index].node->operation).window.spec;
+      for (const Batch& batch : simulator_.TakeOutput(outputs_[index])) {
+        for (size_t row = 0; row < batch.row_count; ++row) {
+          const int64_t fire_time = window.GetFireTime(batch.columns.end()[-2]->data<Timestamp>()[row].millis);
+          ASSERT_TRUE(fire_time > previous_watermarks[index] && fire_time <= watermark) << "query " << index;
+          const std::string bytes = EncodeRow(batch.GetRow(row));
+          const bool has_sort_key = requests_[index].needs_sort_keys;
+          results_[index].emplace_back(has_sort_key ? batch.order.sort_keys->data<StringRef>()[row].view() : bytes,
+                                       bytes);
+        }
+      }
+    }
+  }
+
+  void Finish() {
+    do {
+      RunEpoch({}, kMaxWatermark, kUnlimitedBudget);
+    } while (!simulator_.IsFinished());
+    EXPECT_EQ(simulator_.GetMetrics().open_group_count, 0);
+    EXPECT_EQ(simulator_.GetMetrics().state_bytes, 0);
+  }
+
+  void ExpectReferenceResult(size_t index, const Stream& stream) {
+    const AggregateRequest& request = requests_[index];
+    SCOPED_TRACE(fmt::format("query {}: {}", index, DescribeNode(*request.node)));
+    ExpectedResult expected = RunReference(request, stream);
+    if (!request.needs_sort_keys) std::ranges::sort(expected.rows);
+    std::ranges::sort(results_[index]);
+    ASSERT_EQ(results_[index].size(), expected.rows.size());
+    for (size_t row = 0; row < expected.rows.size(); ++row) ASSERT_EQ(results_[index][row].second, expected.rows[row]);
+    std::vector<int64_t>& late_positions = simulator_.late_positions()[request.query_indexes[0]];
+    std::ranges::sort(late_positions);
+    EXPECT_EQ(late_positions, expected.late_positions);
+  }
+
+  void FinishAndCompare(const Stream& stream) {
+    Finish();
+    for (size_t index = 0; index < requests_.size(); ++index) ExpectReferenceResult(index, stream);
+  }
+
+ private:
+  std::vector<PhysicalNode> PlanNodes() {
+    std::vector<PhysicalNode> nodes(1);
+    outputs_ = PlanAggregates({.streams = {{0, 0}}, .signature = "stream"}, requests_, nodes);
+    return nodes;
+  }
+
+  std::vector<AggregateRequest> requests_;
+  std::vector<StreamId> outputs_;
+  PlanSimulator simulator_;
+  std::vector<std::vector<std::pair<std::string, std::string>>> results_;  // Each row after its sort key.
+};
+
+WorkloadShape DrawShape(std::mt19937_64& random) {
+  WorkloadShape shape{.row_count = 1 + random() % (random() % 10 == 0 ? 5000 : 500),
+                      .key_count = int64_t{1} << random() % 8,
+                      .time_unit = random() % 2 == 0 ? 1000 : static_cast<int64_t>(1 + random() % 3),
+                      .unit_count = static_cast<int64_t>(1 + random() % 200)};
+  if (random() % 4 == 0) {
+    constexpr int64_t kSpringTransition = 1710054000000;
+    constexpr int64_t kAutumnTransition = 1730613600000;
+    shape.time_zone = TimeZone::Load("America/New_York");
+    shape.time_unit = 7 * kMillisPerMinute + 30 * kMillisPerSecond;
+    shape.start_time = random() % 2 == 0 ? kSpringTransition : kAutumnTransition;
+  }
+  shape.start_time -= shape.time_unit * shape.unit_count / 2;
+  return shape;
+}
+
+void RunRandomSchedule(const Stream& stream, NativeRun& run, std::mt19937_64& random) {
+  const size_t max_epoch_size = std::max<size_t>(stream.rows.size() >> random() % 7, 2);
+  const size_t max_budget = size_t{2} << random() % 12;
+  const auto run_epoch = [&](const Batch& rows, int64_t watermark) {
+    const Checkpoint checkpoint = random() % 3 != 0   ? Checkpoint::kNone
+                                  : random() % 3 != 0 ? Checkpoint::kSnapshot
+                                                      : Checkpoint::kRestore;
+    run.RunEpoch(rows, watermark, random() % max_budget, checkpoint);
+  };
+  for (size_t begin = 0, end = 0; begin < stream.rows.size(); begin = end) {
+    end = std::min(stream.rows.size(), begin + random() % max_epoch_size);
+    run_epoch(stream.MakeRowBatch(begin, end), stream.watermarks[end]);
+  }
+  for (int count = 0; count < 5; ++count) run_epoch({}, kMaxWatermark);
+}
+
+// With --gtest_repeat and --gtest_shuffle, each repetition takes new seeds.
+TEST(AggregateTest, EqualsReferenceUnderRandomSchedules) {
+  constexpr uint64_t kSeedCount = 400;
+  const uint64_t first_seed =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
+  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    const WorkloadShape shape = DrawShape(random);
+    const Stream stream = DrawStream(shape, random);
+    std::vector<AggregateRequest> requests(1 + random() % (seed % 8 == 0 ? 40 : 6));
+    for (int index = 0; index < std::ssize(requests); ++index) requests[index] = DrawRequest(shape, index, random);
+    NativeRun run(requests, seed);
+    RunRandomSchedule(stream, run, random);
+    run.FinishAndCompare(stream);
+  }
+}
+
+AggregateRequest MakeSumRequest(WindowSpec window, int argument_column, int query_index) {
+  return MakeRequest({.window = {std::move(window)},
+                      .time_column = kTimeColumn,
+                      .key_columns = {kBigIntColumn},
+                      .aggregates = {MakeAggregateCall(AggregateFunction::kCount, -1),
+                                     MakeAggregateCall(AggregateFunction::kSum, argument_column)}},
+                     -1, query_index);
+}
+
+TEST(AggregateTest, EqualsReferenceWhenKeysDoNotRepeat) {
+  std::mt19937_64 random(1);
+  const Stream stream =
+      DrawStream({.row_count = 250000, .key_count = 1 << 30, .time_unit = 1000, .unit_count = 400}, random);
+  NativeRun run({MakeSumRequest({WindowKind::kHop, 40000, 20000}, kNarrowDecimalColumn, 0)}, 0);
+  for (size_t begin = 0; begin < stream.rows.size(); begin += 10000) {
+    run.RunEpoch(stream.MakeRowBatch(begin, begin + 10000), stream.watermarks[begin + 10000], 50000);
+  }
+  run.FinishAndCompare(stream);
+}
+
+TEST(AggregateTest, SnapshotWritesOnlyChangedGroups) {
+  std::mt19937_64 random(2);
+  const Stream stream = DrawStream({.row_count = 5010, .key_count = 4000, .start_time = 5000}, random);
+  for (const WindowKind kind : {WindowKind::kTumble, WindowKind::kSession}) {
+    NativeRun run({MakeSumRequest({kind, 100000, 100000}, kNarrowDecimalColumn, 0)}, 0);
+    run.RunEpoch(stream.MakeRowBatch(0, 5000), stream.watermarks[5000], kUnlimitedBudget, Checkpoint::kSnapshot);
+    EXPECT_GT(run.simulator().CountSnapshotRows(), 2000);
+    run.RunEpoch(stream.MakeRowBatch(5000, 5010), stream.watermarks[5010], kUnlimitedBudget, Checkpoint::kSnapshot);
+    EXPECT_LE(run.simulator().CountSnapshotRows(), 10);
+  }
+}
+
+TEST(AggregateTest, KeepsStateWhenOtherQueriesChange) {
+  std::mt19937_64 random(3);
+  const Stream stream = DrawStream({.row_count = 400, .key_count = 5, .start_time = 5000, .unit_count = 50}, random);
+  for (const WindowKind kind : {WindowKind::kTumble, WindowKind::kSession}) {
+    for (const int column : {kNarrowDecimalColumn, kDoubleColumn}) {
+      const auto make_request = [&](int query_index) {
+        const int64_t size = 10000 * (query_index + 1);
+        return MakeSumRequest({kind, size, size}, query_index == 1 ? column : kFloatColumn, query_index);
+      };
+      NativeRun old_run({make_request(0), make_request(1)}, 1);
+      old_run.RunEpoch(stream.MakeRowBatch(0, 200), stream.watermarks[200], kUnlimitedBudget, Checkpoint::kSnapshot);
+      NativeRun new_run({make_request(1), make_request(2)}, 2);
+      new_run.simulator().RestoreFrom(old_run.simulator());
+      new_run.RunEpoch(stream.MakeRowBatch(200, 400), stream.watermarks[400], kUnlimitedBudget);
+      new_run.Finish();
+      new_run.ExpectReferenceResult(0, stream);
+    }
+  }
+}
+
+TEST(AggregateTest, NullEventTimeFailsOnlyIfTheRowIsSelected) {
+  std::mt19937_64 random(4);
+  Stream stream = DrawStream({.row_count = 1}, random);
+  stream.rows[0][kTimeColumn] = {};
+  stream.rows[0][kFirstFlagColumn] = {false};
+  for (const WindowKind kind : {WindowKind::kTumble, WindowKind::kSession}) {
+    AggregateRequest request = MakeSumRequest({kind, 10, 10}, kIntColumn, 0);
+    EXPECT_THROW(NativeRun({request}, 0).RunEpoch(stream.MakeRowBatch(0, 1), 0, 1), JobError);
+    request.filter = request.projections[kFirstFlagColumn];
+    EXPECT_NO_THROW(NativeRun({request}, 0).RunEpoch(stream.MakeRowBatch(0, 1), 0, 1));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep
