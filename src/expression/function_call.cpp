@@ -117,6 +117,14 @@ DataType FunctionCall::CastArgumentsToCommonType() {
   return type;
 }
 
+void FunctionCall::WidenFloatArguments() {
+  const auto is_double = [](const ExpressionPtr& argument) { return argument->type.kind == TypeKind::kDouble; };
+  if (std::ranges::none_of(arguments, is_double)) return;
+  for (size_t index = 0; index < size(); ++index) {
+    if (GetType(index).kind == TypeKind::kFloat) CastArgument(index, {TypeKind::kDouble});
+  }
+}
+
 void FunctionCall::SetDefault(size_t index, Value value, TypeKind kind) {
   if (size() == index) arguments.push_back(MakeLiteral(std::move(value), {kind}));
 }

@@ -24,7 +24,7 @@ class IntervalJoin final : public StatefulOperator {
   int64_t GetNextFireTime() const override { return timers_.empty() ? kMaxWatermark : timers_.begin()->first.first; }
 
   int64_t GetOutputWatermark(int64_t watermark) const override {
-    if (watermark == kMinWatermark || watermark == kMaxWatermark || HasEmptyRange()) return watermark;
+    if (watermark == kMinWatermark || watermark == kMaxWatermark) return watermark;
     return watermark - std::max(sides_[0].reach, sides_[1].reach);
   }
 
@@ -74,7 +74,6 @@ class IntervalJoin final : public StatefulOperator {
     std::map<Row, Cache, KeyLess> caches;  // A key has a cache, possibly empty, exactly while it has a timer.
   };
 
-  bool HasEmptyRange() const { return join_.lower_bound > join_.upper_bound; }
   int64_t GetTime(int side, const Row& row) const { return GetMillisOrZero(row[sides_[side].time_column]); }
   int64_t GetOperatorTime() const { return std::max<int64_t>(watermark(), 0); }
 
@@ -83,11 +82,11 @@ class IntervalJoin final : public StatefulOperator {
     const int64_t time = GetTime(side, row);
     const int64_t last_match_time = time + sides_[side].reach;
     bool is_matched = false;
-    if (!HasEmptyRange() && sides_[1 - side].expiration < last_match_time) {
+    if (sides_[1 - side].expiration < last_match_time) {
       is_matched = JoinWithCache(side, key, row, collector);
       EvictRows(1 - side, key, collector);
     }
-    if (!HasEmptyRange() && GetOperatorTime() < last_match_time) {
+    if (GetOperatorTime() < last_match_time) {
       const auto [cache, is_new] = sides_[side].caches.try_emplace(key);
       cache->second.emplace(time, CachedRow{row, is_matched});
       if (is_new) SetTimer(side, key, time);

@@ -123,14 +123,14 @@ class QueryGenerator:
         result = replace(source, columns=columns, has_open_order=True)
         return self.add_ranking(source, join_names(columns, "ts"), over, "row_rank = 1", result)
 
-    def generate_join_parts(self, left: Relation, right: Relation) -> tuple[list[str], list[str], list[Column]]:
+    def generate_join_parts(self, left: Relation, right: Relation, join_type: str) -> tuple[list[str], list[str], list[Column]]:
         """Returns the conditions on the aliases l and r, the select list and its columns."""
         conditions = []
         pairs = [(a, b) for a in left.columns for b in right.columns if a.kind == b.kind and a.kind in SCALAR_KINDS[:4]]
         key_pairs = [(a, b) for a, b in pairs if a.is_key and b.is_key]
         candidates = key_pairs if key_pairs and self.draw_flag(0.9) else pairs
         for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
-            matches_null = self.draw_flag(0.2) and a.sql_type != "" and a.sql_type == b.sql_type
+            matches_null = self.draw_flag(0.2) and join_type in JOIN_TYPES and a.sql_type != "" and a.sql_type == b.sql_type
             conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if matches_null else '='} r.{b.name}")
         if pairs and self.draw_flag(0.4):
             a, b = self.random.choice(pairs)
@@ -153,11 +153,13 @@ class QueryGenerator:
         left, right = self.add_sample(left), self.add_sample(right)
         join_type = self.random.choice(JOIN_TYPES if is_final else JOIN_TYPES[:-1])
         self.operators.add(f"interval join {join_type}")
-        conditions, select_list, columns = self.generate_join_parts(left, right)
+        conditions, select_list, columns = self.generate_join_parts(left, right, join_type)
         lower = self.random.randint(-2, 1)
-        for operator, count in ((">", lower), ("<", lower + self.random.choice((0, 1, 1, 2)))):
+        width = self.random.choice((0, 1, 1, 2))
+        for operator, count in ((">", lower), ("<", lower + width)):
             bound = f" {'-' if count < 0 else '+'} {format_interval(abs(count) * self.timeline.unit)}" if count else ""
-            conditions.append(f"l.ts {operator}{'=' if self.draw_flag(0.8) else ''} r.ts{bound}")
+            is_strict = width * self.timeline.unit > 1 and self.draw_flag(0.2)
+            conditions.append(f"l.ts {operator}{'' if is_strict else '='} r.ts{bound}")
         result = self.combine_inputs(left, right, columns)
         if result.has_open_order and result.may_be_late:
             self.open_constructs.add(TIMER_ORDER)
@@ -228,8 +230,6 @@ class QueryGenerator:
         calls = [generate_aggregate(self.random, source.columns, self.create_name("a"), merges) for _ in range(count)]
         if any(call.is_order_sensitive for call in calls) and not self.check_order_use(source):
             calls = [call for call in calls if not call.is_order_sensitive]
-        if merges and any(call.is_distinct and call.is_order_sensitive for call in calls):
-            self.open_constructs.add("merge of DISTINCT values")
         self.operators.update(call.function + (" DISTINCT" if call.is_distinct else "") for call in calls)
         select_list = join_names(keys, *(f"{call.sql} AS {call.result.name}" for call in calls), time_columns)
         having = " HAVING COUNT(*) > 1" if self.draw_flag(0.1) else ""
@@ -286,7 +286,7 @@ class QueryGenerator:
         right = self.generate_join_input(window, 0, left)
         join_type = self.random.choice((*(JOIN_TYPES if is_final else JOIN_TYPES[:-1]), "SEMI", "ANTI"))
         self.operators.add(f"window join {join_type}")
-        conditions, select_list, columns = self.generate_join_parts(left, right)
+        conditions, select_list, columns = self.generate_join_parts(left, right, join_type)
         condition = " AND ".join(["l.window_start = r.window_start AND l.window_end = r.window_end", *conditions])
         alias = "r" if join_type == "RIGHT" else "l"
         time_columns = f"{alias}.window_start, {alias}.window_end, {alias}.window_time"

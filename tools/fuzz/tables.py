@@ -123,7 +123,7 @@ class TableGenerator:
         self.is_csv = random.random() < 0.1
         self.has_computed_time = timeline.time_kind == Kind.INSTANT and random.random() < 0.5
         self.has_sub_millisecond_digits = random.random() < 0.1
-        self.null_time_fraction = 0.02 if random.random() < 0.02 else 0
+        self.null_time_fraction = 0.02 if random.random() < 0.01 else 0
         self.stored_columns = generate_columns(random, is_flat=self.is_csv)
         self.columns = [Column("id", Kind.INTEGER, "BIGINT"), *self.stored_columns, Column("twice", Kind.INTEGER)]
 

@@ -135,6 +135,7 @@ ExpressionPtr ResolveComparison(FunctionCall& call) {
   if (call.GetType(0).kind == TypeKind::kNull || call.GetType(1).kind == TypeKind::kNull) {
     return MakeLiteral({}, {TypeKind::kBoolean});
   }
+  if (!IsEquality(call) || call.GetType(0).kind == TypeKind::kDouble) call.WidenFloatArguments();
   if (call.IsLiteral(0) && !call.IsLiteral(1)) SwapOperands(call);
   if (call.GetType(0).IsNumeric() && call.GetType(1).IsNumeric()) return ResolveNumericComparison(call);
   UnifyKinds(call);
@@ -148,6 +149,7 @@ ExpressionPtr ResolveComparison(FunctionCall& call) {
 
 ExpressionPtr ResolveDistinctness(FunctionCall& call) {
   call.RequireCount(2, 2);
+  call.WidenFloatArguments();
   const ExpressionPtr is_equal = call.Resolve("=", call.arguments);
   if (is_equal->kind == Expression::Kind::kLiteral && !(call.IsLiteral(0) && call.IsLiteral(1))) {
     return call.Resolve(call.name == "IS DISTINCT FROM" ? "IS NOT NULL" : "IS NULL",
@@ -224,6 +226,7 @@ ExpressionPtr ResolveIn(FunctionCall& call) {
 
 ExpressionPtr ResolveExtremum(FunctionCall& call) {
   call.RequireVariadic(TypeFamily::kAny, 1);
+  call.WidenFloatArguments();
   const DataType type = call.CastArgumentsToCommonType();
   if (call.size() == 1) return call.arguments[0];
   if (call.size() > 2) {

@@ -93,6 +93,7 @@ ExpressionPtr ResolveNullIf(FunctionCall& call) {
 // Flink evaluates every argument up to the first one that cannot be NULL.
 ExpressionPtr ResolveCoalesce(FunctionCall& call) {
   call.RequireCount(call.name == "IFNULL" ? 2 : 1, call.name == "IFNULL" ? 2 : call.size());
+  call.WidenFloatArguments();
   const DataType type = call.CastArgumentsToCommonType();
   if (call.size() == 1 || call.FindConstant(0) != nullptr) return call.arguments[0];
   call.arguments = {call.arguments[0], call.Resolve("COALESCE", {call.arguments.begin() + 1, call.arguments.end()})};
