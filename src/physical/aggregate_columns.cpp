@@ -32,13 +32,13 @@ std::vector<TimeColumn> ListTimeColumns(const AggregateRequest& request) {
           {TimeColumn::Kind::kWindowEnd, request.projections[window.end_column]}};
 }
 
-StreamId AddTransform(StreamId input, std::string description, std::shared_ptr<const Transform> transform,
-                      std::vector<PhysicalNode>& nodes) {
+}  // namespace
+
+StreamId AddTransformNode(StreamId input, std::string description, std::shared_ptr<const Transform> transform,
+                          std::vector<PhysicalNode>& nodes) {
   nodes.push_back({std::move(description), TransformStep{input, std::move(transform)}});
   return {static_cast<int>(nodes.size()) - 1};
 }
-
-}  // namespace
 
 TimedInput BindAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
                           std::vector<PhysicalNode>& nodes) {
@@ -76,7 +76,7 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
   }
   const std::shared_ptr<const Transform> transform = CreateTimeTransform(time_columns);
   for (const StreamId stream : input.streams) {
-    timed_input.streams.push_back(AddTransform(stream, "Convert times for aggregates", transform, nodes));
+    timed_input.streams.push_back(AddTransformNode(stream, "Convert times for aggregates", transform, nodes));
   }
   return timed_input;
 }
@@ -141,10 +141,10 @@ std::vector<StreamId> AggregateColumns::PlanInput(const std::vector<StreamId>& s
   const std::vector<int> truncated_columns = FindTruncatedColumns(schema);
   std::vector<StreamId> outputs;
   for (const StreamId stream : streams) {
-    outputs.push_back(AddTransform(stream, description, calc, nodes));
+    outputs.push_back(AddTransformNode(stream, description, calc, nodes));
     if (truncated_columns.empty()) continue;
-    outputs.back() = AddTransform(outputs.back(), "Truncate timestamps to milliseconds",
-                                  CreateTimestampTruncation(truncated_columns), nodes);
+    outputs.back() = AddTransformNode(outputs.back(), "Truncate timestamps to milliseconds",
+                                      CreateTimestampTruncation(truncated_columns), nodes);
   }
   return outputs;
 }

@@ -26,6 +26,10 @@ struct TimedInput {
   std::vector<BoundAggregate> aggregates;
 };
 
+// Appends a transform of `input` to `nodes`, and returns its output.
+StreamId AddTransformNode(StreamId input, std::string description, std::shared_ptr<const Transform> transform,
+                          std::vector<PhysicalNode>& nodes);
+
 // Appends the time conversions to `nodes`. The result points to `requests`.
 TimedInput BindAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
                           std::vector<PhysicalNode>& nodes);

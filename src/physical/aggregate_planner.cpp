@@ -8,8 +8,10 @@
 #include "native/aggregate/session_operator.h"
 #include "native/aggregate/shared_slice_operator.h"
 #include "native/aggregate/slice_operator.h"
+#include "native/expression/column_evaluator.h"
 #include "native/reordering_operator.h"
 #include "physical/combiner_planner.h"
+#include "physical/distinct_count_rewrite.h"
 #include "physical/state_id.h"
 
 namespace lockstep {
@@ -69,6 +71,12 @@ class AggregatePlanner {
       }
     }
     return outputs_;
+  }
+
+  // For a single request that is known to be order-insensitive.
+  StreamId PlanUnordered() {
+    PlanCombined({&timed_input_.aggregates.front()});
+    return outputs_.front();
   }
 
  private:
@@ -137,6 +145,18 @@ class AggregatePlanner {
   std::vector<StreamId> outputs_;
 };
 
+// `branch_outputs` starts with the outputs of the rewrite's branches.
+StreamId PlanDistinctCountMerge(const DistinctCountRewrite& rewrite, std::span<const StreamId> branch_outputs,
+                                std::vector<PhysicalNode>& nodes) {
+  AggregateInput input{.has_order_keys = false};
+  for (size_t index = 0; index < rewrite.branches.size(); ++index) {
+    input.streams.push_back(AddTransformNode(branch_outputs[index], "Align the branches of COUNT(DISTINCT)",
+                                             CreateCalcTransform(nullptr, rewrite.branches[index].projections), nodes));
+  }
+  const std::vector<AggregateRequest> requests = {rewrite.merge};
+  return AggregatePlanner(input, requests, nodes).PlanUnordered();
+}
+
 }  // namespace
 
 std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node) {
@@ -145,7 +165,24 @@ std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node) {
 
 std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
                                      std::vector<PhysicalNode>& nodes) {
-  return AggregatePlanner(input, requests, nodes).Plan();
+  std::vector<std::optional<DistinctCountRewrite>> rewrites;
+  std::vector<AggregateRequest> plain_requests;
+  for (const AggregateRequest& request : requests) {
+    rewrites.push_back(input.needs_reordering ? std::nullopt : RewriteDistinctCounts(request));
+    if (rewrites.back()) {
+      for (const auto& branch : rewrites.back()->branches) plain_requests.push_back(branch.request);
+    } else {
+      plain_requests.push_back(request);
+    }
+  }
+  const std::vector<StreamId> plain_outputs = AggregatePlanner(input, plain_requests, nodes).Plan();
+  std::span remaining_outputs = plain_outputs;
+  std::vector<StreamId> outputs;
+  for (const std::optional<DistinctCountRewrite>& rewrite : rewrites) {
+    outputs.push_back(rewrite ? PlanDistinctCountMerge(*rewrite, remaining_outputs, nodes) : remaining_outputs.front());
+    remaining_outputs = remaining_outputs.subspan(rewrite ? rewrite->branches.size() : 1);
+  }
+  return outputs;
 }
 
 }  // namespace lockstep

@@ -33,7 +33,8 @@ int64_t ComputeCommonSliceLength(std::span<const BoundAggregate* const> aggregat
 // Adds the aggregate's accumulators to `specs`, and returns an output that refers to them.
 CombinerOutput BindOutput(const BoundAggregate& aggregate, AggregateColumns& columns,
                           std::vector<AccumulatorSpec>& specs) {
-  CombinerOutput output{.windows = WindowAssigner(aggregate.definition.window())};
+  CombinerOutput output{.windows = WindowAssigner(aggregate.definition.window()),
+                        .reports_late_rows = !aggregate.request->query_indexes.empty()};
   for (const AccumulatorSpec& spec : columns.AddAccumulators(aggregate, true)) {
     output.accumulators.push_back(FindOrAppend(specs, spec));
   }

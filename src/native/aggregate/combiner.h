@@ -15,6 +15,7 @@ struct CombinerOutput {
   WindowAssigner windows;
   std::vector<int> accumulators;
   int presence_accumulator = -1;  // Counts the rows that pass the aggregate's filter; -1 if all rows do.
+  bool reports_late_rows = true;
 };
 
 // Groups by one slice length, which divides the slice lengths of its outputs and of its children.
