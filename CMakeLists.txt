@@ -34,6 +34,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 include(cmake/Libraries.cmake)
+include(cmake/Protobuf.cmake)
 
 file(GLOB library_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 foreach(library_file IN LISTS library_files)

@@ -1,0 +1,130 @@
+#include "checkpoint/audit_trail.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include "checkpoint/manifest.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+class TrailPublisher final : public SinkPublisher {
+ public:
+  TrailPublisher(std::shared_ptr<ObjectStore> store, Environment& environment, std::string job_id, int destination,
+                 int shard_index)
+      : store_(std::move(store)),
+        environment_(environment),
+        job_id_(std::move(job_id)),
+        destination_(destination),
+        shard_index_(shard_index) {}
+
+  void Publish(const OutputUnit& unit) override {
+    for (size_t index = 0; index < unit.segment_loaders.size(); ++index) {
+      proto::TrailSegment segment;
+      segment.set_wall_time_ms(environment_.GetWallTimeMs());
+      segment.set_content(unit.segment_loaders[index]());
+      WriteStoredMessage(*store_, GetTrailKey(job_id_, destination_, shard_index_, unit.checkpoint_id, index), segment);
+    }
+  }
+
+ private:
+  std::shared_ptr<ObjectStore> store_;
+  Environment& environment_;
+  std::string job_id_;
+  int destination_;
+  int shard_index_;
+};
+
+// Returns the staged segments that `manifest` still lists, by the key that they get when they are published.
+std::map<std::string, proto::Extent> FindStagedSegments(ObjectStore& store, const std::string& job_id,
+                                                        const proto::Manifest& manifest, int destination) {
+  std::map<std::string, proto::Extent> segments;
+  for (const proto::PendingCheckpoint& pending : manifest.pending()) {
+    for (const proto::PartReference& part : pending.parts()) {
+      // A part is deleted only after it is published.
+      if (!store.ReadRange(part.index().key(), 0, 1)) continue;
+      const proto::PartIndex index = ReadPartIndex(store, part);
+      for (const proto::StagedOutput& output : index.outputs()) {
+        if (output.destination() != destination) continue;
+        for (int segment = 0; segment < output.segments_size(); ++segment) {
+          const auto shard_index = static_cast<int>(part.shard_index());
+          segments[GetTrailKey(job_id, destination, shard_index, pending.checkpoint_id(), segment)] =
+              output.segments(segment);
+        }
+      }
+    }
+  }
+  return segments;
+}
+
+void ReadTrail(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest, int destination,
+               const std::function<void(std::string_view content)>& consume) {
+  std::map<std::string, proto::Extent> staged = FindStagedSegments(store, job_id, manifest, destination);
+  for (const ObjectInfo& object : store.List(GetTrailPrefix(job_id, destination), "")) {
+    const uint64_t checkpoint_id = std::stoull(object.key.substr(object.key.rfind('/') + 1));
+    proto::TrailSegment segment;
+    if (checkpoint_id > manifest.checkpoint_id() || !ReadStoredMessage(store, object.key, segment)) continue;
+    staged.erase(object.key);
+    consume(segment.content());
+  }
+  for (const auto& [key, extent] : staged) consume(ReadExtent(store, extent));
+}
+
+}  // namespace
+
+std::string EncodeOverrides(const std::vector<WatermarkOverride>& overrides) {
+  proto::OverrideList list;
+  for (const WatermarkOverride& decision : overrides) {
+    proto::Override& entry = *list.add_overrides();
+    entry.set_is_outlier(decision.kind == WatermarkOverride::Kind::kOutlier);
+    entry.set_partition_id(decision.partition_id);
+    entry.set_position(decision.position);
+    entry.set_watermark(decision.watermark);
+  }
+  return list.SerializeAsString();
+}
+
+std::unique_ptr<SinkPublisher> CreateTrailPublisher(std::shared_ptr<ObjectStore> store, Environment& environment,
+                                                    std::string job_id, int destination, int shard_index) {
+  return std::make_unique<TrailPublisher>(std::move(store), environment, std::move(job_id), destination, shard_index);
+}
+
+std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::string& job_id,
+                                             const proto::Manifest& manifest) {
+  using Kind = WatermarkOverride::Kind;
+  std::vector<WatermarkOverride> overrides;
+  ReadTrail(store, job_id, manifest, kOverrideDestination, [&](std::string_view content) {
+    proto::OverrideList list;
+    if (!list.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+      throw JobError("the overrides of job {} are corrupt", job_id);
+    }
+    for (const proto::Override& entry : list.overrides()) {
+      overrides.push_back({entry.is_outlier() ? Kind::kOutlier : Kind::kAdvance, entry.partition_id(), entry.position(),
+                           entry.watermark()});
+    }
+  });
+  std::ranges::sort(overrides, {}, [](const WatermarkOverride& decision) {
+    return std::tuple(decision.partition_id, decision.position, decision.kind, decision.watermark);
+  });
+  return overrides;
+}
+
+void ReadAuditTrail(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+                    const std::function<void(std::string_view lines)>& consume) {
+  ReadTrail(store, job_id, manifest, kAuditDestination, consume);
+}
+
+void DeleteExpiredAudit(ObjectStore& store, const std::string& job_id, int shard_index, int64_t wall_time_ms) {
+  const int64_t expiry_time_ms = wall_time_ms - std::chrono::milliseconds(kAuditRetention).count();
+  for (const ObjectInfo& object : store.List(GetTrailPrefix(job_id, kAuditDestination, shard_index), "")) {
+    proto::TrailSegment segment;
+    if (ReadStoredMessage(store, object.key, segment) && segment.wall_time_ms() > expiry_time_ms) return;
+    store.Delete(object.key);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "common/environment.h"
+#include "connectors/sink.h"
+#include "store/object_store.h"
+#include "types/order_key.h"
+
+// A job's audit records and watermark overrides. They are staged like output, and then published into the store.
+// Functions that take a store block.
+namespace lockstep {
+
+// Overrides are kept for the life of the job, because its output cannot be verified without them.
+inline constexpr std::chrono::days kAuditRetention{30};
+
+std::string EncodeOverrides(const std::vector<WatermarkOverride>& overrides);
+
+// `destination` is kAuditDestination or kOverrideDestination. `environment` must outlive the publisher.
+std::unique_ptr<SinkPublisher> CreateTrailPublisher(std::shared_ptr<ObjectStore> store, Environment& environment,
+                                                    std::string job_id, int destination, int shard_index);
+
+// Returns the overrides up to the checkpoint of `manifest`, sorted by partition, position and watermark.
+std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::string& job_id,
+                                             const proto::Manifest& manifest);
+
+// Calls `consume` with the retained audit records up to the checkpoint of `manifest`, as whole JSON lines, each once.
+void ReadAuditTrail(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+                    const std::function<void(std::string_view lines)>& consume);
+
+// Deletes the shard's audit segments that are older than kAuditRetention.
+void DeleteExpiredAudit(ObjectStore& store, const std::string& job_id, int shard_index, int64_t wall_time_ms);
+
+}  // namespace lockstep

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "runtime/snapshot.h"
+#include "store/object_store.h"
+
+// Reads checkpoints, and converts between their messages and the engine's types. Functions that take a store block,
+// and throw JobError for a missing or corrupt object.
+namespace lockstep {
+
+proto::Manifest ReadManifest(ObjectStore& store, const std::string& key);
+
+proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& reference);
+
+// Reads the indexes of the parts that overlap `key_groups`. Blocks are read when their loaders are called.
+RestoredState LoadRestoredState(const std::shared_ptr<ObjectStore>& store, const proto::Manifest& manifest,
+                                KeyGroupRange key_groups);
+
+proto::PartitionProgress EncodePartitionState(const PartitionState& state);
+
+// Returns no partitions for a table that the manifest does not list.
+std::vector<PartitionInfo> GetPartitions(const proto::Manifest& manifest, int table_index);
+void SetPartitions(proto::Manifest& manifest, int table_index, const std::vector<PartitionInfo>& partitions);
+
+struct InputCounts {
+  uint64_t row_count = 0;
+  uint64_t malformed_record_count = 0;
+};
+
+// Since the job began. A partition that two pipelines read counts once.
+InputCounts CountInput(const proto::Manifest& manifest);
+
+}  // namespace lockstep

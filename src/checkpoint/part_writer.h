@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "runtime/snapshot.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+
+// Staged bytes by destination (store_layout.h).
+using OutputBuffers = std::map<int, std::vector<std::string>>;
+
+// One node's durable part of one checkpoint.
+struct SavedPart {
+  proto::PartReference reference;
+  proto::PartIndex index;
+  std::set<std::string> state_keys;  // The objects that a restore reads.
+  uint64_t written_bytes = 0;
+  uint64_t live_state_bytes = 0;
+  uint64_t retained_bytes = 0;  // The size of the objects of earlier checkpoints among `state_keys`, less live blocks.
+  uint32_t retained_checkpoint_count = 0;
+};
+
+// Writes the parts of one node in one attempt. A part is one object unless it exceeds `max_object_bytes`, which also
+// bounds the memory in use. Calls block. Not thread-safe, and unusable after an exception.
+class PartWriter {
+ public:
+  PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
+             size_t max_object_bytes);
+
+  // Makes output durable ahead of the snapshot of `checkpoint_id`.
+  void WriteOutput(uint64_t checkpoint_id, OutputBuffers output);
+
+  // Writes the snapshot's new blocks and overrides, the rest of its output, and the index. Releases the blocks.
+  SavedPart WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output);
+
+ private:
+  struct StoredObject {
+    uint64_t checkpoint_id = 0;
+    uint64_t size = 0;
+  };
+
+  void AppendOutput(uint64_t checkpoint_id, OutputBuffers output);
+  void AppendShards(NodeSnapshot& snapshot, proto::PartIndex& index);
+  proto::Extent AppendExtent(uint64_t checkpoint_id, std::span<std::string> pieces);
+  void FlushObject();
+  void MeasureRetention(uint64_t checkpoint_id, SavedPart& part);
+
+  std::shared_ptr<ObjectStore> store_;
+  std::string job_id_;
+  int shard_index_;
+  uint64_t attempt_id_;
+  size_t max_object_bytes_;
+
+  uint64_t object_count_ = 0;
+  std::string open_key_;
+  std::vector<std::string> open_pieces_;
+  uint64_t open_size_ = 0;
+
+  std::map<std::string, StoredObject> objects_;
+  std::map<uint64_t, std::map<int, proto::StagedOutput>> outputs_;  // By checkpoint id and destination.
+  absl::flat_hash_map<uint64_t, proto::Extent> previous_blocks_;    // By block id.
+};
+
+}  // namespace lockstep

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "common/environment.h"
+#include "common/error.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+
+// The store kept failing for this node.
+class StoreUnavailableError : public TransientError {
+ public:
+  using TransientError::TransientError;
+};
+
+// Returns a store that repeats a call after a TransientError, for about a second and a half, and then throws
+// StoreUnavailableError. `environment` must outlive it.
+std::shared_ptr<ObjectStore> CreateRetryingStore(std::shared_ptr<ObjectStore> store, Environment& environment);
+
+}  // namespace lockstep

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+// The keys of a store. Numbers are padded, so that keys sort like them. See docs/checkpoint-format.md.
+namespace lockstep {
+
+// Staged output that goes to the store instead of a sink. Other destinations are the table indexes of sinks.
+inline constexpr int kAuditDestination = -1;
+inline constexpr int kOverrideDestination = -2;
+
+inline constexpr std::string_view kLogPrefix = "log/";
+
+inline std::string GetLogKey(uint64_t sequence) { return fmt::format("{}{:020}", kLogPrefix, sequence); }
+
+inline std::string GetManifestPrefix(std::string_view job_id) { return fmt::format("jobs/{}/manifests/", job_id); }
+
+// `manifest_id` comes from the log's counter. The random `nonce` separates writers that took the same id.
+inline std::string GetManifestKey(std::string_view job_id, uint64_t manifest_id, uint64_t nonce) {
+  return fmt::format("{}{:020}-{:016x}", GetManifestPrefix(job_id), manifest_id, nonce);
+}
+
+inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("jobs/{}/parts/", job_id); }
+
+inline std::string GetPartPrefix(std::string_view job_id, int shard_index) {
+  return fmt::format("{}{}/", GetPartPrefix(job_id), shard_index);
+}
+
+inline std::string GetPartKey(std::string_view job_id, int shard_index, uint64_t attempt_id, uint64_t checkpoint_id,
+                              uint64_t object_index) {
+  return fmt::format("{}{:012}-{:012}-{}", GetPartPrefix(job_id, shard_index), attempt_id, checkpoint_id, object_index);
+}
+
+// `destination` is kAuditDestination or kOverrideDestination.
+inline std::string GetTrailPrefix(std::string_view job_id, int destination) {
+  return fmt::format("jobs/{}/{}/", job_id, destination == kAuditDestination ? "audit" : "overrides");
+}
+
+inline std::string GetTrailPrefix(std::string_view job_id, int destination, int shard_index) {
+  return fmt::format("{}{}/", GetTrailPrefix(job_id, destination), shard_index);
+}
+
+inline std::string GetTrailKey(std::string_view job_id, int destination, int shard_index, uint64_t checkpoint_id,
+                               size_t segment_index) {
+  return fmt::format("{}{:012}-{:06}", GetTrailPrefix(job_id, destination, shard_index), checkpoint_id, segment_index);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,67 @@
+#include "checkpoint/stored_message.h"
+
+#include <xxhash.h>
+
+#include <array>
+
+#include "common/bytes.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::string_view kMagic = "LKSP";
+constexpr size_t kChecksumEnd = kMagic.size() + sizeof(uint64_t);
+constexpr size_t kHeaderSize = kChecksumEnd + sizeof(uint32_t);
+
+}  // namespace
+
+uint64_t ComputeChecksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+std::string EncodeStoredMessage(const google::protobuf::MessageLite& message) {
+  std::string bytes(kMagic);
+  bytes.resize(kChecksumEnd);
+  ByteWriter(bytes).Write(kStoreFormatVersion);
+  message.AppendToString(&bytes);
+  const uint64_t checksum = ComputeChecksum(std::string_view(bytes).substr(kChecksumEnd));
+  std::memcpy(bytes.data() + kMagic.size(), &checksum, sizeof(checksum));
+  return bytes;
+}
+
+void DecodeStoredMessage(const std::string& key, std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (bytes.size() < kHeaderSize || !bytes.starts_with(kMagic) ||
+      LoadUnaligned<uint64_t>(bytes.data() + kMagic.size()) != ComputeChecksum(bytes.substr(kChecksumEnd))) {
+    throw JobError("store object '{}' is corrupt: its {} bytes do not match their checksum", key, bytes.size());
+  }
+  const auto version = LoadUnaligned<uint32_t>(bytes.data() + kChecksumEnd);
+  if (version > kStoreFormatVersion) {
+    throw JobError("store object '{}' has format version {}; this release reads up to version {}", key, version,
+                   kStoreFormatVersion);
+  }
+  if (!message.ParseFromArray(bytes.data() + kHeaderSize, static_cast<int>(bytes.size() - kHeaderSize))) {
+    throw JobError("store object '{}' is corrupt: it is not a {}", key, message.GetTypeName());
+  }
+}
+
+void WriteStoredMessage(ObjectStore& store, const std::string& key, const google::protobuf::MessageLite& message) {
+  const std::string bytes = EncodeStoredMessage(message);
+  store.Create(key, std::array{std::string_view(bytes)});
+}
+
+bool ReadStoredMessage(ObjectStore& store, const std::string& key, google::protobuf::MessageLite& message) {
+  const std::optional<std::string> bytes = store.Read(key);
+  if (bytes) DecodeStoredMessage(key, *bytes, message);
+  return bytes.has_value();
+}
+
+std::string ReadExtent(ObjectStore& store, const proto::Extent& extent) {
+  if (extent.size() == 0) return {};
+  std::optional<std::string> bytes = store.ReadRange(extent.key(), extent.offset(), extent.size());
+  if (!bytes) throw JobError("store object '{}' is missing, but the checkpoint refers to it", extent.key());
+  if (ComputeChecksum(*bytes) != extent.checksum()) {
+    throw JobError("store object '{}' is corrupt: the {} bytes at offset {} do not match their checksum", extent.key(),
+                   extent.size(), extent.offset());
+  }
+  return std::move(*bytes);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "store/object_store.h"
+
+// Checksummed reads and writes. All of them block and pass on the store's exceptions.
+namespace lockstep {
+
+// A release reads the versions from 1 up to its own.
+inline constexpr uint32_t kStoreFormatVersion = 1;
+
+uint64_t ComputeChecksum(std::string_view bytes);
+
+// Prefixes the serialized `message` with a magic number, the format version and a checksum.
+std::string EncodeStoredMessage(const google::protobuf::MessageLite& message);
+
+// Throws JobError, naming `key`, if `bytes` are corrupt or have a later format version.
+void DecodeStoredMessage(const std::string& key, std::string_view bytes, google::protobuf::MessageLite& message);
+
+// Does nothing if `key` exists, so every writer of `key` must supply equivalent content.
+void WriteStoredMessage(ObjectStore& store, const std::string& key, const google::protobuf::MessageLite& message);
+
+// Returns false if the object does not exist.
+bool ReadStoredMessage(ObjectStore& store, const std::string& key, google::protobuf::MessageLite& message);
+
+// Throws JobError if the object is missing or the checksum differs.
+std::string ReadExtent(ObjectStore& store, const proto::Extent& extent);
+
+}  // namespace lockstep

@@ -1,0 +1,3 @@
+find_package(OpenSSL REQUIRED)
+lockstep_add_library(cluster LAYERS checkpoint LIBRARIES OpenSSL::SSL)
+lockstep_add_protobuf(cluster control)

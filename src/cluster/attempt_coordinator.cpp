@@ -1,0 +1,172 @@
+#include "cluster/attempt_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/garbage_collection.h"
+#include "checkpoint/stored_message.h"
+#include "cluster/checkpoint_builder.h"
+
+namespace lockstep {
+namespace {
+
+// A restored attempt commits early, so that a failure delays output by less than a whole interval.
+constexpr Duration kFirstCheckpointDelayAfterRestore = std::chrono::seconds(1);
+
+}  // namespace
+
+AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, int node_count,
+                                       CommandSender send_command, Callbacks callbacks)
+    : context_(context),
+      log_(log),
+      job_(job),
+      attempt_id_(GetRecord().attempt_id()),
+      node_count_(node_count),
+      send_command_(std::move(send_command)),
+      callbacks_(std::move(callbacks)),
+      tracker_(
+          context, job.plan, GetRecord().job_id(), node_count, job.manifest, [this] { CheckDrained(); },
+          [this](const proto::Failure& failure) { ReportFailure(failure); }),
+      is_draining_(job.manifest->is_final()),
+      metrics_time_(context.environment.GetMonotonicTime()),
+      timer_scope_(context.executor),
+      scope_(context.executor) {
+  const bool is_restored = job.manifest->checkpoint_id() > 0 || GetRecord().recovery_count() > 0;
+  ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstCheckpointDelayAfterRestore) : GetInterval());
+}
+
+proto::JobRecord& AttemptCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
+
+Duration AttemptCoordinator::GetInterval() const {
+  return std::chrono::milliseconds(job_.manifest->spec().checkpoint_interval_ms());
+}
+
+void AttemptCoordinator::HandleReport(const proto::Report& report) {
+  const auto node_index = static_cast<int>(report.node_index());
+  if (report.has_part_saved()) {
+    HandlePart(node_index, report.part_saved());
+  } else if (report.has_publish_progress()) {
+    tracker_.HandleProgress(node_index, report.publish_progress());
+    CheckDrained();
+  } else if (report.has_end_of_input()) {
+    RequestCheckpoint([] {});
+  } else if (report.has_attempt_failure()) {
+    ReportFailure(report.attempt_failure());
+  }
+}
+
+void AttemptCoordinator::RequestCheckpoint(Task on_saved) {
+  if (is_draining_) return scope_.Post(std::move(on_saved));
+  next_waiters_.push_back(std::move(on_saved));
+  BeginCheckpoint();
+}
+
+void AttemptCoordinator::Drain() {
+  RequestCheckpoint([this] {
+    is_draining_ = true;
+    CheckDrained();
+  });
+}
+
+void AttemptCoordinator::ScheduleCheckpoint(Duration delay) {
+  timer_scope_.Reset();
+  timer_scope_.PostDelayed(delay, [this] { BeginCheckpoint(); });
+}
+
+void AttemptCoordinator::BeginCheckpoint() {
+  if (is_checkpointing_ || is_draining_) return;
+  is_checkpointing_ = true;
+  checkpoint_start_time_ = context_.environment.GetMonotonicTime();
+  current_waiters_ = std::exchange(next_waiters_, {});
+  proto::Command command;
+  command.set_attempt_id(attempt_id_);
+  command.mutable_request_checkpoint()->set_rewrites_all_blocks(needs_compaction_);
+  send_command_(command);
+}
+
+void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part) {
+  parts_[node_index] = part;
+  if (std::ssize(parts_) == node_count_) WriteManifest();
+}
+
+void AttemptCoordinator::WriteManifest() {
+  std::vector<proto::PartSaved> parts;
+  written_bytes_ = 0;
+  for (auto& [node_index, part] : std::exchange(parts_, {})) {
+    written_bytes_ += part.written_bytes();
+    parts.push_back(std::move(part));
+  }
+  needs_compaction_ = NeedsCompaction(parts);
+  const uint64_t released_id = tracker_.GetReleasedCheckpointId();
+  const std::string key = log_.IssueManifestKey(GetRecord().job_id());
+  scope_.RunBlocking(
+      [store = context_.store, previous = job_.manifest, parts = std::move(parts), released_id, key] {
+        auto manifest = std::make_shared<const proto::Manifest>(BuildManifest(*previous, parts, released_id));
+        WriteStoredMessage(*store, key, *manifest);
+        return manifest;
+      },
+      [this, key, released_id](std::shared_ptr<const proto::Manifest> manifest) {
+        job_.manifest = std::move(manifest);
+        GetRecord().set_manifest_key(key);
+        log_.Persist(scope_.Guard([this, released_id] { FinishCheckpoint(released_id); }));
+      },
+      [this](const proto::Failure& failure) { ReportFailure(failure); });
+}
+
+void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
+  const Duration duration = context_.environment.GetMonotonicTime() - checkpoint_start_time_;
+  last_checkpoint_ = {context_.environment.GetWallTimeMs(), duration, written_bytes_};
+  spdlog::debug("job '{}': saved checkpoint {} ({} bytes) in {} ms", job_.name, job_.manifest->checkpoint_id(),
+                written_bytes_, duration / std::chrono::milliseconds(1));
+  tracker_.SetManifest(job_.manifest);
+  proto::Command command;
+  command.set_attempt_id(attempt_id_);
+  command.mutable_commit_checkpoint()->set_checkpoint_id(job_.manifest->checkpoint_id());
+  command.mutable_commit_checkpoint()->set_released_checkpoint_id(released_checkpoint_id);
+  send_command_(command);
+  scope_.RunBlocking(
+      [store = context_.store, record = GetRecord()] {
+        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key());
+      },
+      [] {}, [](const proto::Failure& failure) { spdlog::warn("deleting old manifests: {}", failure.message()); });
+
+  is_draining_ = is_draining_ || job_.manifest->is_final();
+  scope_.Post(callbacks_.on_commit);
+  for (Task& waiter : std::exchange(current_waiters_, {})) scope_.Post(std::move(waiter));
+  // The waiters run first, since they may end the attempt.
+  scope_.Post([this, duration] {
+    is_checkpointing_ = false;
+    ScheduleCheckpoint(std::max(GetInterval() - duration, Duration::zero()));
+    for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
+    CheckDrained();
+  });
+}
+
+void AttemptCoordinator::CheckDrained() {
+  if (is_draining_ && !is_checkpointing_ && tracker_.IsComplete()) scope_.Post(callbacks_.on_drained);
+}
+
+void AttemptCoordinator::ReportFailure(const proto::Failure& failure) {
+  scope_.Post([on_failure = callbacks_.on_failure, failure] { on_failure(failure); });
+}
+
+void AttemptCoordinator::HandleMetrics(const proto::AttemptMetrics& metrics) {
+  const Duration now = context_.environment.GetMonotonicTime();
+  const double seconds = std::chrono::duration<double>(now - std::exchange(metrics_time_, now)).count();
+  if (seconds > 0 && metrics.input_row_count() >= metrics_.input_row_count()) {
+    input_rows_per_second_ = static_cast<double>(metrics.input_row_count() - metrics_.input_row_count()) / seconds;
+  }
+  metrics_ = metrics;
+}
+
+void AttemptCoordinator::DescribeAttempt(JobStatus& status) const {
+  status.has_attempt = true;
+  status.last_checkpoint = last_checkpoint_;
+  status.metrics = metrics_;
+  status.input_rows_per_second = input_rows_per_second_;
+  for (const auto& [table_index, sink] : job_.plan->connectors.sinks) {
+    status.complete_watermarks[table_index] = tracker_.GetCompleteWatermark(table_index);
+  }
+}
+
+}  // namespace lockstep

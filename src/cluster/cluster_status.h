@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/control.pb.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+struct CheckpointTiming {
+  int64_t wall_time_ms = 0;  // Of the commit; 0 if this leader has committed none.
+  Duration duration{};
+  uint64_t written_bytes = 0;
+};
+
+struct JobStatus {
+  proto::JobRecord record;
+  // Both are nullptr until this leader has prepared an attempt.
+  std::shared_ptr<const PhysicalPlan> plan;
+  std::shared_ptr<const proto::Manifest> manifest;
+  bool has_attempt = false;
+  std::string last_failure;  // Of an attempt, since the last checkpoint.
+  CheckpointTiming last_checkpoint;
+  proto::AttemptMetrics metrics;
+  double input_rows_per_second = 0;
+  std::map<int, int64_t> complete_watermarks;  // By the sink's table index.
+};
+
+// What the leader knows.
+struct ClusterStatus {
+  uint64_t term = 0;
+  std::vector<proto::Member> members;  // The first is the leader.
+  std::vector<JobStatus> jobs;
+};
+
+}  // namespace lockstep

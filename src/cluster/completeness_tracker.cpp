@@ -1,0 +1,90 @@
+#include "cluster/completeness_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/backoff.h"
+#include "cluster/output_publisher.h"
+
+namespace lockstep {
+
+CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
+                                         std::string job_id, int node_count,
+                                         std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
+                                         FailureHandler on_failure)
+    : plan_(std::move(plan)),
+      job_id_(std::move(job_id)),
+      manifest_(std::move(manifest)),
+      on_progress_(std::move(on_progress)),
+      on_failure_(std::move(on_failure)),
+      scope_(context.executor) {
+  for (const int id : GetDestinations(*plan_)) destinations_.push_back({id, std::vector<uint64_t>(node_count)});
+}
+
+void CompletenessTracker::HandleProgress(int node_index, const proto::PublishProgress& progress) {
+  if (progress.checkpoint_ids_size() != std::ssize(destinations_)) return;
+  for (int index = 0; index < progress.checkpoint_ids_size(); ++index) {
+    Destination& destination = destinations_[index];
+    destination.node_checkpoint_ids[node_index] = progress.checkpoint_ids(index);
+    destination.checkpoint_id = std::ranges::min(destination.node_checkpoint_ids);
+    if (destination.destination_id >= 0) UpdateMarker(destination);
+  }
+}
+
+uint64_t CompletenessTracker::GetReleasedCheckpointId() const {
+  return std::ranges::min_element(destinations_, {}, &Destination::checkpoint_id)->checkpoint_id;
+}
+
+bool CompletenessTracker::IsComplete() const {
+  return GetReleasedCheckpointId() == manifest_->checkpoint_id() &&
+         std::ranges::none_of(destinations_, &Destination::is_writing);
+}
+
+int64_t CompletenessTracker::GetCompleteWatermark(int table_index) const {
+  return std::ranges::find(destinations_, table_index, &Destination::destination_id)->watermark;
+}
+
+int64_t CompletenessTracker::GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, int table_index) const {
+  int64_t watermark = kMaxWatermark;
+  const std::vector<Query>& queries = plan_->logical_plan.queries;
+  for (int query = 0; query < std::ssize(queries); ++query) {
+    if (queries[query].sink->table_index != table_index) continue;
+    watermark = std::min(watermark, checkpoint.query_watermarks(query));
+  }
+  return watermark;
+}
+
+void CompletenessTracker::UpdateMarker(Destination& sink) {
+  if (sink.is_writing) return;
+  const auto& pending = manifest_->pending();
+  const auto checkpoint = std::find_if(pending.rbegin(), pending.rend(), [&](const proto::PendingCheckpoint& entry) {
+    return entry.checkpoint_id() <= sink.checkpoint_id;
+  });
+  if (checkpoint == pending.rend()) return;
+  const int64_t watermark = GetSinkWatermark(*checkpoint, sink.destination_id);
+  if (watermark <= sink.watermark) return;
+
+  sink.is_writing = true;
+  const Task finish_write = [this, &sink] {
+    sink.is_writing = false;
+    UpdateMarker(sink);
+    on_progress_();
+  };
+  scope_.RunBlocking(
+      [connector = plan_->connectors.sinks.at(sink.destination_id), job_id = job_id_,
+       checkpoint_id = checkpoint->checkpoint_id(),
+       watermark] { connector->PublishCompleteness(job_id, checkpoint_id, watermark); },
+      [&sink, watermark, finish_write] {
+        sink.watermark = watermark;
+        sink.failure_count = 0;
+        finish_write();
+      },
+      [this, &sink, finish_write](const proto::Failure& failure) {
+        if (!IsTransient(failure)) return on_failure_(failure);
+        spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
+        scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
+      });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// Follows, on the leader, how far all nodes of one attempt have published, and writes each sink's completeness marker.
+// Use it on the executor.
+class CompletenessTracker {
+ public:
+  // `on_progress` runs after a marker is written.
+  CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, std::string job_id, int node_count,
+                      std::shared_ptr<const proto::Manifest> manifest, Task on_progress, FailureHandler on_failure);
+
+  // The manifest's checkpoint must be saved.
+  void SetManifest(std::shared_ptr<const proto::Manifest> manifest) { manifest_ = std::move(manifest); }
+
+  void HandleProgress(int node_index, const proto::PublishProgress& progress);
+
+  // All output up to this checkpoint is published.
+  uint64_t GetReleasedCheckpointId() const;
+
+  // Whether the output and the markers of the manifest's checkpoint are visible.
+  bool IsComplete() const;
+
+  // The watermark of the last marker that this attempt wrote for the sink.
+  int64_t GetCompleteWatermark(int table_index) const;
+
+ private:
+  struct Destination {
+    int destination_id = 0;
+    std::vector<uint64_t> node_checkpoint_ids;
+    uint64_t checkpoint_id = 0;  // Their minimum.
+    int64_t watermark = kMinWatermark;
+    bool is_writing = false;
+    int failure_count = 0;
+  };
+
+  void UpdateMarker(Destination& sink);
+  int64_t GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, int table_index) const;
+
+  std::shared_ptr<const PhysicalPlan> plan_;
+  std::string job_id_;
+  std::shared_ptr<const proto::Manifest> manifest_;
+  Task on_progress_;
+  FailureHandler on_failure_;
+  std::vector<Destination> destinations_;  // In the order of GetDestinations.
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,73 @@
+#include "cluster/election.h"
+
+#include "checkpoint/cluster_log.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kDeferralTicks = 3;
+
+}  // namespace
+
+void Election::ObserveSequence(uint64_t log_sequence) {
+  if (log_sequence <= log_sequence_) return;
+  log_sequence_ = log_sequence;
+  lease_tick_count_ = 0;
+}
+
+void Election::DeferCandidacy() { deferral_tick_count_ = kDeferralTicks; }
+
+void Election::HandleTick() {
+  ++lease_tick_count_;
+  if (deferral_tick_count_ > 0) --deferral_tick_count_;
+}
+
+void Election::Poll() {
+  if (std::exchange(is_busy_, true)) return;
+  scope_.RunBlocking(
+      [store = context_.store, sequence = latest_entry_.sequence()] { return ReadEntryAfter(*store, sequence); },
+      [this](std::optional<proto::LogEntry> entry) {
+        is_busy_ = false;
+        if (entry) latest_entry_ = std::move(*entry);
+        HandleEntry();
+      },
+      [this](const proto::Failure& failure) { HandleFailure(failure); });
+}
+
+void Election::HandleEntry() {
+  ObserveSequence(latest_entry_.sequence());
+  if (!callbacks_.on_entry(latest_entry_)) return;
+  const bool is_own_term = latest_entry_.leader().node_id() == context_.member.node_id();
+  const bool is_vacant = !latest_entry_.has_leader() || is_own_term || latest_entry_.term() == dead_term_ ||
+                         lease_tick_count_ >= kLeaseTimeoutTicks;
+  if (!is_vacant) {
+    callbacks_.on_leader_found(latest_entry_.leader());
+  } else if (deferral_tick_count_ == 0) {
+    StartTerm();
+  }
+}
+
+void Election::StartTerm() {
+  is_busy_ = true;
+  proto::LogEntry entry = latest_entry_;
+  entry.set_sequence(entry.sequence() + 1);
+  entry.set_term(entry.sequence());
+  entry.set_writer_id(context_.random());
+  *entry.mutable_leader() = context_.member;
+  scope_.RunBlocking([store = context_.store, entry] { return AppendEntry(*store, entry); },
+                     [this, entry](bool is_appended) {
+                       is_busy_ = false;
+                       if (is_appended) return callbacks_.on_elected(entry, latest_entry_.term());
+                       // Either another node has won, or the presumed dead leader is alive.
+                       dead_term_ = 0;
+                       Poll();
+                     },
+                     [this](const proto::Failure& failure) { HandleFailure(failure); });
+}
+
+void Election::HandleFailure(const proto::Failure& failure) {
+  is_busy_ = false;
+  callbacks_.on_failure(failure);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// Finds the leader through the store for a node that has no view, and starts a term if there is none. A leader counts
+// as alive while it appends to the log, so a node that merely cannot reach it does not depose it. Use it on the executor.
+class Election {
+ public:
+  struct Callbacks {
+    // Receives every entry that a poll finds. Returns whether the node may start a term after it.
+    std::function<bool(const proto::LogEntry& entry)> on_entry;
+    std::function<void(const proto::Member& leader)> on_leader_found;
+    std::function<void(const proto::LogEntry& entry, uint64_t previous_term)> on_elected;
+    FailureHandler on_failure;
+  };
+
+  Election(NodeContext& context, Callbacks callbacks)
+      : context_(context), callbacks_(std::move(callbacks)), scope_(context.executor) {}
+
+  uint64_t log_sequence() const { return log_sequence_; }
+  const proto::LogEntry& latest_entry() const { return latest_entry_; }
+  bool is_busy() const { return is_busy_; }
+
+  // Records a sequence number that another member has reported.
+  void ObserveSequence(uint64_t log_sequence);
+
+  // The connection to this term's leader was closed, so its lease need not expire first.
+  void PresumeLeaderDead(uint64_t term) { dead_term_ = term; }
+
+  // Gives other nodes time to start the next term.
+  void DeferCandidacy();
+
+  void HandleTick();
+
+  // Reads the log once, and acts on it. Does nothing while an earlier poll is in progress.
+  void Poll();
+
+ private:
+  void HandleEntry();
+  void StartTerm();
+  void HandleFailure(const proto::Failure& failure);
+
+  NodeContext& context_;
+  Callbacks callbacks_;
+  proto::LogEntry latest_entry_;
+  uint64_t log_sequence_ = 0;
+  int lease_tick_count_ = 0;  // Since `log_sequence_` changed.
+  int deferral_tick_count_ = 0;
+  uint64_t dead_term_ = 0;
+  bool is_busy_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,107 @@
+#include "cluster/job_admission.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxJobNameLength = 64;
+
+proto::LogEntry ReadRunEntry(ObjectStore& store) {
+  proto::LogEntry entry = ReadLatestEntry(store);
+  if (entry.sequence() > 0 && entry.run_id() == 0) {
+    throw PlanError("the store belongs to a cluster; submit the job to it, or choose another --store");
+  }
+  return entry;
+}
+
+// Returns the successor of `entry` that fences the previous run.
+proto::LogEntry CreateTakeoverEntry(proto::LogEntry entry, uint64_t run_id) {
+  entry.set_sequence(entry.sequence() + 1);
+  entry.set_run_id(run_id);
+  entry.set_writer_id(run_id);
+  entry.clear_leader();
+  return entry;
+}
+
+// Returns false if a running process has replaced the manifest since `entry` was read.
+bool AdmitRunJob(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan, std::mt19937_64& random,
+                 proto::LogEntry& entry) {
+  const proto::JobRecord record = FindOrCreateRecord(entry, spec.name(), random);
+  entry.set_last_issued_id(entry.last_issued_id() + 1);
+  try {
+    const std::string manifest_key = GetManifestKey(record.job_id(), entry.last_issued_id(), random());
+    const proto::JobRecord admitted = AdmitJob(store, record, spec, plan, manifest_key);
+    entry.clear_jobs();
+    *entry.add_jobs() = admitted;
+    return true;
+  } catch (const JobError&) {
+    if (ReadEntryAfter(store, entry.sequence())) return false;
+    throw;
+  }
+}
+
+}  // namespace
+
+void CheckJobName(const std::string& name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
+  };
+  if (name.empty() || name.size() > kMaxJobNameLength || !std::ranges::all_of(name, is_allowed)) {
+    throw PlanError("a job name must consist of 1 to {} letters, digits, '-', '_' and '.'", kMaxJobNameLength);
+  }
+}
+
+proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::string& name, std::mt19937_64& random) {
+  if (const proto::JobRecord* record = FindJob(entry, name)) return *record;
+  proto::JobRecord record;
+  record.set_name(name);
+  record.set_job_id(fmt::format("{:016x}", random()));
+  return record;
+}
+
+proto::JobRecord AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec,
+                          const PhysicalPlan& plan, const std::string& manifest_key) {
+  proto::Manifest manifest;
+  if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
+  CheckPlanMatchesManifest(plan, manifest);
+  if (record.state() == proto::JobRecord::FINISHED) return record;
+
+  const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+  // Without a checkpoint, the manifest only fixes where the same job starts to read.
+  if (manifest.checkpoint_id() == 0 && identity.SerializeAsString() != manifest.identity().SerializeAsString()) {
+    manifest.Clear();
+  }
+  *manifest.mutable_spec() = spec;
+  *manifest.mutable_identity() = identity;
+  WriteStoredMessage(store, manifest_key, manifest);
+  record.set_manifest_key(manifest_key);
+  record.set_state(proto::JobRecord::RUNNING);
+  record.set_attempt_id(0);
+  record.clear_error();
+  return record;
+}
+
+proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                              std::mt19937_64& random) {
+  const uint64_t run_id = random() | 1;
+  while (true) {
+    proto::LogEntry entry = ReadRunEntry(store);
+    if (!AdmitRunJob(store, spec, plan, random, entry)) continue;
+    if (entry.jobs(0).state() == proto::JobRecord::FINISHED) return entry;
+    entry = CreateTakeoverEntry(std::move(entry), run_id);
+    if (AppendEntry(store, entry)) return entry;
+    // The previous run is alive, and could win every race against a takeover that first writes a manifest.
+    while (!AppendEntry(store, CreateTakeoverEntry(ReadRunEntry(store), run_id))) continue;
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <string>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+#include "store/object_store.h"
+
+// Turns a job into a record for the log. Functions that take a store block, and throw PlanError to refuse the job.
+namespace lockstep {
+
+// The name of the only job in a store of `lockstep run`.
+inline constexpr const char* kRunJobName = "job";
+
+// Throws PlanError unless `name` consists of 1 to 64 letters, digits, '-', '_' and '.'.
+void CheckJobName(const std::string& name);
+
+// Returns the job's record in `entry`, or a new one with a random id.
+proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::string& name, std::mt19937_64& random);
+
+// Writes a manifest with `spec` and the job's last checkpoint, if any, under `manifest_key`, and returns `record` ready
+// to run from it. A finished job is returned unchanged.
+proto::JobRecord AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec,
+                          const PhysicalPlan& plan, const std::string& manifest_key);
+
+// Makes the store that of a new invocation of `lockstep run`, which fences an earlier one, and lets its nodes start a
+// term at once. Returns the new entry, or the current one, with nothing written, if the job has finished.
+proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                              std::mt19937_64& random);
+
+}  // namespace lockstep

@@ -1,0 +1,207 @@
+#include "cluster/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "cluster/job_admission.h"
+#include "cluster/view_channel.h"
+
+namespace lockstep {
+namespace {
+
+// Nodes that start together enter one view: the leader waits for a tick without a join, but not longer than this.
+constexpr int kMaxJoinWaitTicks = 4;
+constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
+
+std::vector<proto::Member> PrependLeader(const proto::Member& leader, std::vector<proto::Member> followers) {
+  followers.insert(followers.begin(), leader);
+  return followers;
+}
+
+}  // namespace
+
+Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, std::vector<proto::Member> followers)
+    : context_(context),
+      host_(host),
+      log_(
+          context, std::move(entry), [this] { host_.EndTerm(std::nullopt); },
+          [this](const proto::Failure& failure) { host_.EndTerm(failure); }),
+      membership_(context.environment, PrependLeader(context.member, std::move(followers))),
+      has_recent_join_(true),
+      rescale_scope_(context.executor),
+      scope_(context.executor) {
+  for (const proto::JobRecord& record : log_.entry().jobs()) {
+    if (IsJobActive(record)) AddCoordinator(record.name());
+  }
+  if (membership_.members().size() > 1 || context.options.initial_node_count == 1) ChangeView(false);
+}
+
+void Leader::AddCoordinator(const std::string& name) {
+  JobCoordinator::Callbacks callbacks{
+      [this](const proto::Command& command) { host_.SendCommand(command); },
+      [this] { return static_cast<int>(std::ranges::count_if(log_.entry().jobs(), IsJobActive)); },
+      [this, name] { host_.HandleJobEnded(*FindJob(log_.entry(), name)); }};
+  jobs_[name] = std::make_unique<JobCoordinator>(context_, log_, name, std::move(callbacks));
+}
+
+void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id) {
+  if (membership_.Contains(member.node_id())) {
+    // The node has given up the current view, and stopped its attempts.
+    if (view_ && view_->view_id() == last_view_id) ChangeView(false);
+    return;
+  }
+  if (!membership_.AddJoining(member)) return;
+  has_recent_join_ = true;
+  const auto node_count = static_cast<int>(membership_.members().size() + membership_.joining_count());
+  if (!view_ && node_count == context_.options.initial_node_count) ChangeView(false);
+}
+
+void Leader::HandleReport(const proto::Report& report) {
+  if (!view_ || report.node_index() >= static_cast<uint32_t>(view_->members_size())) return;
+  const uint64_t node_id = view_->members(static_cast<int>(report.node_index())).node_id();
+  if (report.has_unreachable_node_id()) {
+    HandleUnreachableNode(node_id, report.unreachable_node_id());
+  } else if (report.has_leave_request()) {
+    membership_.AddLeaving(node_id);
+    RescaleAfterCheckpoint();
+  } else if (report.has_stop_request()) {
+    for (auto& [name, job] : jobs_) job->Stop();
+  } else if (report.attempt_failure().kind() == proto::Failure::STORE_UNAVAILABLE && report.node_index() > 0) {
+    ExcludeNode(node_id, report.attempt_failure().message());
+  } else {
+    for (auto& [name, job] : jobs_) job->HandleReport(report);
+  }
+}
+
+void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id) {
+  if (reporter_id == suspect_id || !membership_.Contains(reporter_id) || !membership_.Contains(suspect_id)) return;
+  ExcludeNode(membership_.ChooseFaultyNode(reporter_id, suspect_id),
+              fmt::format("node {:016x} cannot reach node {:016x}", reporter_id, suspect_id));
+}
+
+void Leader::ExcludeNode(uint64_t node_id, std::string_view reason) {
+  if (!membership_.Contains(node_id)) return;
+  spdlog::warn("continuing without node {:016x}: {}", node_id, reason);
+  membership_.Exclude(node_id);
+  ChangeView(false);
+}
+
+void Leader::HandleMetrics(const proto::SubtreeMetrics& metrics) {
+  for (auto& [name, job] : jobs_) job->HandleMetrics(metrics);
+}
+
+void Leader::HandleTick() {
+  log_.HandleTick();
+  // Followers that still hear this node would never replace it. The only node of a run has no replacement.
+  if (log_.IsStalled() && context_.options.initial_node_count != 1) {
+    spdlog::warn("giving up leadership: the store has not completed a write for several seconds");
+    return host_.EndTerm(std::nullopt);
+  }
+  if (view_ && !membership_.HasPlannedChanges()) return;
+  const bool expects_joins = std::exchange(has_recent_join_, false) || (!view_ && context_.options.initial_node_count > 0);
+  if (expects_joins && ++waiting_tick_count_ < kMaxJoinWaitTicks) return;
+  RescaleAfterCheckpoint();
+}
+
+void Leader::RescaleAfterCheckpoint() {
+  if (is_changing_view_ || std::exchange(is_rescaling_, true)) return;
+  auto remaining_count = std::make_shared<size_t>(jobs_.size() + 1);
+  const auto rescale = [this](bool is_planned) { membership_.IsLeaderLeaving() ? Resign() : ChangeView(is_planned); };
+  const Task count_checkpoint = rescale_scope_.Guard([=, this] {
+    if (--*remaining_count > 0) return;
+    SuspendJobs(true);
+    rescale(true);
+  });
+  for (auto& [name, job] : jobs_) job->RequestCheckpoint(count_checkpoint);
+  rescale_scope_.Post(count_checkpoint);
+  rescale_scope_.PostDelayed(kRescaleCheckpointTimeout, [rescale] { rescale(false); });
+}
+
+void Leader::SuspendJobs(bool is_planned) {
+  rescale_scope_.Reset();
+  is_rescaling_ = false;
+  for (auto& [name, job] : jobs_) job->Suspend(is_planned);
+}
+
+void Leader::ChangeView(bool is_planned) {
+  if (is_resigning_ || std::exchange(is_changing_view_, true)) return;
+  SuspendJobs(is_planned);
+  log_.Persist(scope_.Guard([this, view_id = log_.IssueId()] { AnnounceView(view_id); }));
+}
+
+void Leader::AnnounceView(uint64_t view_id) {
+  if (is_resigning_) return;
+  is_changing_view_ = false;
+  waiting_tick_count_ = 0;
+  membership_.ApplyPlannedChanges();
+  view_.emplace();
+  view_->set_view_id(view_id);
+  view_->set_term(log_.entry().term());
+  view_->mutable_members()->Add(membership_.members().begin(), membership_.members().end());
+  view_->set_group_size(ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
+  spdlog::info("leading {} node(s) in term {}", view_->members_size(), view_->term());
+  host_.AnnounceView(*view_);
+  for (auto& [name, job] : jobs_) job->Start(*view_);
+}
+
+void Leader::Resign() {
+  if (std::exchange(is_resigning_, true)) return;
+  is_changing_view_ = true;
+  SuspendJobs(false);
+  log_.entry().clear_leader();
+  log_.Persist([this] { host_.EndTerm(std::nullopt); });
+}
+
+void Leader::SubmitJob(const proto::JobSpec& spec, const RecordHandler& on_accepted, const FailureHandler& on_failure) {
+  const std::string& name = spec.name();
+  const auto existing = jobs_.find(name);
+  if ((existing != jobs_.end() && !existing->second->has_ended()) || !admitting_names_.insert(name).second) {
+    return on_failure(DescribeFailure(
+        std::make_exception_ptr(PlanError("job '{}' is running; stop it first, or choose another name", name))));
+  }
+  const proto::JobRecord record = FindOrCreateRecord(log_.entry(), name, context_.random);
+  scope_.RunBlocking(
+      [store = context_.store, plan_provider = context_.plan_provider, record, spec,
+       key = log_.IssueManifestKey(record.job_id())] { return AdmitJob(*store, record, spec, *plan_provider(spec), key); },
+      [this, on_accepted](const proto::JobRecord& admitted) {
+        proto::JobRecord* current = FindJob(log_.entry(), admitted.name());
+        *(current != nullptr ? current : log_.entry().add_jobs()) = admitted;
+        // A sink is claimed under the job's id, so the id must be durable first.
+        log_.Persist(scope_.Guard([this, admitted, on_accepted] {
+          StartSubmittedJob(admitted);
+          on_accepted(admitted);
+        }));
+      },
+      [this, name, on_failure](const proto::Failure& failure) {
+        admitting_names_.erase(name);
+        on_failure(failure);
+      });
+}
+
+void Leader::StartSubmittedJob(const proto::JobRecord& record) {
+  admitting_names_.erase(record.name());
+  if (!IsJobActive(record)) return;
+  // The running jobs give up part of their memory.
+  for (auto& [name, job] : jobs_) job->RestartAfterCheckpoint();
+  AddCoordinator(record.name());
+  if (view_ && !is_changing_view_) jobs_.at(record.name())->Start(*view_);
+}
+
+bool Leader::StopJob(const std::string& name) {
+  const auto job = jobs_.find(name);
+  if (job != jobs_.end() && !admitting_names_.contains(name)) job->second->Stop();
+  return FindJob(log_.entry(), name) != nullptr;
+}
+
+ClusterStatus Leader::GetStatus() const {
+  ClusterStatus status{.term = log_.entry().term(), .members = membership_.members()};
+  for (const proto::JobRecord& record : log_.entry().jobs()) {
+    const auto job = jobs_.find(record.name());
+    status.jobs.push_back(job != jobs_.end() ? job->second->GetStatus() : JobStatus{.record = record});
+  }
+  return status;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/job_coordinator.h"
+#include "cluster/membership.h"
+
+namespace lockstep {
+
+// What a leader needs from its node. No method may call the leader or destroy it before it returns.
+class LeaderHost {
+ public:
+  virtual ~LeaderHost() = default;
+
+  virtual void AnnounceView(const proto::View& view) = 0;
+  virtual void SendCommand(const proto::Command& command) = 0;
+  virtual void HandleJobEnded(const proto::JobRecord& record) = 0;
+
+  // `failure` is set if the store has a lasting error.
+  virtual void EndTerm(std::optional<proto::Failure> failure) = 0;
+};
+
+using RecordHandler = std::function<void(const proto::JobRecord& record)>;
+
+// One term of leadership: chooses the views, and coordinates the jobs. Use it on the executor.
+class Leader {
+ public:
+  // `entry` started the term. `followers` are those of the previous view, if this node knows it.
+  Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, std::vector<proto::Member> followers);
+
+  uint64_t log_sequence() const { return log_.entry().sequence(); }
+
+  // `last_view_id` is that of the last view that the node was in.
+  void HandleJoin(const proto::Member& member, uint64_t last_view_id);
+  void HandleReport(const proto::Report& report);
+  void HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id);
+  void HandleMetrics(const proto::SubtreeMetrics& metrics);
+  void HandleTick();
+
+  // Lets another node start a term at once.
+  void Resign();
+
+  // Starts a job, or resumes the stopped or failed one with this name. Exactly one handler runs unless the term ends.
+  void SubmitJob(const proto::JobSpec& spec, const RecordHandler& on_accepted, const FailureHandler& on_failure);
+
+  // Returns false if no job has this name.
+  bool StopJob(const std::string& name);
+
+  ClusterStatus GetStatus() const;
+
+ private:
+  void AddCoordinator(const std::string& name);
+  void StartSubmittedJob(const proto::JobRecord& record);
+  void ExcludeNode(uint64_t node_id, std::string_view reason);
+  void RescaleAfterCheckpoint();
+  void ChangeView(bool is_planned);
+  void AnnounceView(uint64_t view_id);
+  void SuspendJobs(bool is_planned);
+
+  NodeContext& context_;
+  LeaderHost& host_;
+  LogWriter log_;
+  Membership membership_;
+  std::optional<proto::View> view_;                              // The last one announced.
+  std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
+  std::set<std::string> admitting_names_;
+  bool is_changing_view_ = false;
+  bool is_rescaling_ = false;
+  bool is_resigning_ = false;
+  bool has_recent_join_ = false;
+  int waiting_tick_count_ = 0;  // For more nodes to join.
+  TaskScope rescale_scope_;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

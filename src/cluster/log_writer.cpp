@@ -1,0 +1,74 @@
+#include "cluster/log_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/store_layout.h"
+#include "cluster/backoff.h"
+
+namespace lockstep {
+namespace {
+
+constexpr uint64_t kTrimPeriod = 8;
+
+}  // namespace
+
+LogWriter::LogWriter(NodeContext& context, proto::LogEntry entry, Task on_fenced, FailureHandler on_failure)
+    : context_(context),
+      entry_(std::move(entry)),
+      on_fenced_(std::move(on_fenced)),
+      on_failure_(std::move(on_failure)),
+      scope_(context.executor) {}
+
+uint64_t LogWriter::IssueId() {
+  entry_.set_last_issued_id(entry_.last_issued_id() + 1);
+  return entry_.last_issued_id();
+}
+
+std::string LogWriter::IssueManifestKey(const std::string& job_id) {
+  return GetManifestKey(job_id, IssueId(), context_.random());
+}
+
+void LogWriter::Persist(Task on_durable) {
+  next_callbacks_.push_back(std::move(on_durable));
+  scope_.Post([this] { StartAppend(); });
+}
+
+void LogWriter::HandleTick() {
+  if (++tick_count_ >= kLeaseRenewalTicks && !is_appending_) Persist([] {});
+}
+
+void LogWriter::StartAppend() {
+  if (is_appending_ || next_callbacks_.empty()) return;
+  is_appending_ = true;
+  tick_count_ = 0;
+  current_callbacks_ = std::exchange(next_callbacks_, {});
+  proto::LogEntry entry = entry_;
+  entry.set_sequence(entry_.sequence() + 1);
+  Append(entry, 0);
+}
+
+void LogWriter::Append(const proto::LogEntry& entry, int failure_count) {
+  scope_.RunBlocking(
+      [store = context_.store, entry] { return AppendEntry(*store, entry); },
+      [this, sequence = entry.sequence()](bool is_appended) { is_appended ? FinishAppend(sequence) : on_fenced_(); },
+      [this, entry, failure_count](const proto::Failure& failure) {
+        if (!IsTransient(failure)) return on_failure_(failure);
+        // The entry may exist, so only the same bytes may be written under its number.
+        spdlog::warn("writing log entry {} failed and will be retried: {}", entry.sequence(), failure.message());
+        scope_.PostDelayed(ComputeBackoff(failure_count + 1), [=, this] { Append(entry, failure_count + 1); });
+      });
+}
+
+void LogWriter::FinishAppend(uint64_t sequence) {
+  entry_.set_sequence(sequence);
+  is_appending_ = false;
+  for (const Task& callback : std::exchange(current_callbacks_, {})) callback();
+  if (sequence % kTrimPeriod == 0) {
+    scope_.RunBlocking([store = context_.store, sequence] { TrimLog(*store, sequence); }, [] {},
+                       [](const proto::Failure& failure) { spdlog::warn("trimming the log: {}", failure.message()); });
+  }
+  StartAppend();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// The leader's copy of the cluster's state. The leader changes it freely, but lets a change have an effect only after
+// Persist has confirmed it. Changes made during one append share the next. Use it on the executor.
+class LogWriter {
+ public:
+  // `entry` started the term. After `on_fenced` or `on_failure`, nothing more is written or confirmed.
+  LogWriter(NodeContext& context, proto::LogEntry entry, Task on_fenced, FailureHandler on_failure);
+
+  // Its sequence number is that of the last durable entry.
+  proto::LogEntry& entry() { return entry_; }
+  const proto::LogEntry& entry() const { return entry_; }
+
+  uint64_t IssueId();
+  std::string IssueManifestKey(const std::string& job_id);
+
+  // Callbacks run in the order of the calls.
+  void Persist(Task on_durable);
+
+  // Renews the lease.
+  void HandleTick();
+
+  bool IsStalled() const { return is_appending_ && tick_count_ > kStoreTimeoutTicks; }
+
+ private:
+  void StartAppend();
+  void Append(const proto::LogEntry& entry, int failure_count);
+  void FinishAppend(uint64_t sequence);
+
+  NodeContext& context_;
+  proto::LogEntry entry_;
+  Task on_fenced_;
+  FailureHandler on_failure_;
+  std::vector<Task> current_callbacks_;
+  std::vector<Task> next_callbacks_;
+  bool is_appending_ = false;
+  int tick_count_ = 0;  // Since the last append began.
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

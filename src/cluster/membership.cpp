@@ -1,0 +1,62 @@
+#include "cluster/membership.h"
+
+#include <algorithm>
+
+#include "cluster/backoff.h"
+
+namespace lockstep {
+namespace {
+
+// Readmitting a node whose link to another follower is still broken stalls all jobs for a peer timeout.
+constexpr Duration kFirstExclusionTime = std::chrono::seconds(5);
+constexpr Duration kMaxExclusionTime = std::chrono::minutes(5);
+constexpr Duration kHistoryRetention = 2 * kMaxExclusionTime;
+
+}  // namespace
+
+bool Membership::Contains(uint64_t node_id) const {
+  return std::ranges::find(members_, node_id, &proto::Member::node_id) != members_.end();
+}
+
+bool Membership::AddJoining(const proto::Member& member) {
+  const auto history = histories_.find(member.node_id());
+  if (history != histories_.end() && environment_.GetMonotonicTime() < history->second.readmission_time) return false;
+  return member.weight() > 0 && joining_.emplace(member.node_id(), member).second;
+}
+
+void Membership::AddLeaving(uint64_t node_id) { leaving_.insert(node_id); }
+
+Membership::History& Membership::RecordFailure(uint64_t node_id) {
+  const Duration now = environment_.GetMonotonicTime();
+  std::erase_if(histories_, [&](const auto& item) { return now - item.second.last_failure_time > kHistoryRetention; });
+  History& history = histories_[node_id];
+  history.last_failure_time = now;
+  return history;
+}
+
+void Membership::Exclude(uint64_t node_id) {
+  std::erase_if(members_, [&](const proto::Member& member) { return member.node_id() == node_id; });
+  History& history = RecordFailure(node_id);
+  history.readmission_time =
+      history.last_failure_time + ComputeBackoff(++history.exclusion_count, kFirstExclusionTime, kMaxExclusionTime);
+}
+
+uint64_t Membership::ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id) {
+  const uint64_t leader_id = members_.front().node_id();
+  if (reporter_id == leader_id) return suspect_id;
+  if (suspect_id == leader_id) return reporter_id;
+  const int reporter_count = ++RecordFailure(reporter_id).failed_link_count;
+  const int suspect_count = ++RecordFailure(suspect_id).failed_link_count;
+  return reporter_count > suspect_count ? reporter_id : suspect_id;
+}
+
+void Membership::ApplyPlannedChanges() {
+  for (auto& [node_id, member] : std::exchange(joining_, {})) members_.push_back(std::move(member));
+  const uint64_t leader_id = members_.front().node_id();
+  std::erase_if(members_, [&](const proto::Member& member) {
+    return member.node_id() != leader_id && leaving_.contains(member.node_id());
+  });
+  std::erase_if(leaving_, [&](uint64_t node_id) { return node_id != leader_id; });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "common/environment.h"
+
+namespace lockstep {
+
+// The leader's choice of members for the next view. Not thread-safe.
+class Membership {
+ public:
+  // The first of `members` is the leader. `environment` must outlive the object.
+  Membership(const Environment& environment, std::vector<proto::Member> members)
+      : environment_(environment), members_(std::move(members)) {}
+
+  const std::vector<proto::Member>& members() const { return members_; }
+  size_t joining_count() const { return joining_.size(); }
+  bool Contains(uint64_t node_id) const;
+
+  // Returns false if the node is already joining or must wait after an exclusion.
+  bool AddJoining(const proto::Member& member);
+  void AddLeaving(uint64_t node_id);
+
+  // Removes a follower, and refuses it for a time that doubles with each recent exclusion.
+  void Exclude(uint64_t node_id);
+
+  // Returns which of two members to exclude when `reporter_id` cannot reach `suspect_id`: never the leader, and the
+  // reporter only if it was part of more failed links.
+  uint64_t ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id);
+
+  bool HasPlannedChanges() const { return !joining_.empty() || !leaving_.empty(); }
+  bool IsLeaderLeaving() const { return leaving_.contains(members_.front().node_id()); }
+  void ApplyPlannedChanges();
+
+ private:
+  struct History {
+    int failed_link_count = 0;
+    int exclusion_count = 0;
+    Duration last_failure_time{};
+    Duration readmission_time{};
+  };
+
+  History& RecordFailure(uint64_t node_id);
+
+  const Environment& environment_;
+  std::vector<proto::Member> members_;
+  std::map<uint64_t, proto::Member> joining_;
+  std::set<uint64_t> leaving_;
+  std::map<uint64_t, History> histories_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,308 @@
+#include "cluster/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/retrying_store.h"
+#include "cluster/attempt_metrics.h"
+
+namespace lockstep {
+namespace {
+
+constexpr uint64_t kMetricsPeriodTicks = 2;
+constexpr Duration kLeaveTimeout = std::chrono::seconds(15);
+
+proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoint) {
+  proto::Member member;
+  member.set_node_id(endpoint.node_id);
+  member.set_address(endpoint.address);
+  member.set_api_url(options.api_url);
+  member.set_weight(options.weight);
+  return member;
+}
+
+}  // namespace
+
+Node::Node(NodeOptions options, Environment& environment, Transport& transport, std::shared_ptr<ObjectStore> store,
+           PlanProvider plan_provider, uint64_t seed, ExitHandler on_exit)
+    : context_{options,
+               DescribeMember(options, transport.GetLocalEndpoint()),
+               environment,
+               std::make_shared<SerialExecutor>(environment),
+               CreateRetryingStore(std::move(store), environment),
+               std::move(plan_provider),
+               std::mt19937_64(seed)},
+      on_exit_(std::move(on_exit)),
+      links_(transport),
+      election_(context_, {[this](const proto::LogEntry& entry) { return HandleLogEntry(entry); },
+                           [this](const proto::Member& leader) { links_.SendPing(GetEndpoint(leader)); },
+                           [this](const proto::LogEntry& entry, uint64_t term) { BecomeLeader(entry, term); },
+                           [this](const proto::Failure& failure) { HandleStoreFailure(failure); }}),
+      attempts_(context_),
+      scope_(context_.executor) {
+  scope_.Post([this, &transport] {
+    transport.Start(*this);
+    HandleTick();
+  });
+}
+
+void Node::Leave() {
+  scope_.Post([this] {
+    is_leaving_ = true;
+    scope_.PostDelayed(kLeaveTimeout, [this] { Exit(std::nullopt); });
+    channel_ != nullptr ? SendRequests() : Exit(std::nullopt);
+  });
+}
+
+void Node::StopJobs() {
+  scope_.Post([this] {
+    is_stopping_jobs_ = true;
+    if (channel_ != nullptr) SendRequests();
+  });
+}
+
+void Node::CallLeader(LeaderTask task) {
+  scope_.Post([this, task = std::move(task)] {
+    const proto::Member& leader = channel_ != nullptr ? last_view_.members(0) : election_.latest_entry().leader();
+    task(leader_.get(), leader.node_id() == context_.member.node_id() ? "" : leader.api_url());
+  });
+}
+
+void Node::OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) {
+  scope_.Post([this, sender, channel, bytes = std::make_shared<std::string>(std::move(bytes))] {
+    if (channel != kControlChannel) return attempts_.HandleFrame(channel_.get(), sender.node_id, channel, std::move(*bytes));
+    proto::ControlMessage message;
+    if (message.ParseFromString(*bytes)) return HandleMessage(sender, message);
+    spdlog::warn("ignoring a malformed control message from node {:016x}", sender.node_id);
+  });
+}
+
+void Node::OnLinkFailure(uint64_t node_id) {
+  scope_.Post([this, node_id] { HandleUnreachablePeer(node_id, false); });
+}
+
+void Node::HandleMessage(const Endpoint& sender, const proto::ControlMessage& message) {
+  if (message.has_ping()) {
+    proto::ControlMessage response;
+    response.set_view_id(channel_ != nullptr ? last_view_.view_id() : 0);
+    response.mutable_pong()->set_log_sequence(leader_ != nullptr ? leader_->log_sequence() : election_.log_sequence());
+    links_.SendControl(sender, response);
+  } else if (message.has_pong()) {
+    HandlePong(sender, message);
+  } else if (message.has_join() && leader_ != nullptr) {
+    leader_->HandleJoin(message.join(), message.view_id());
+  } else if (message.has_join() && election_.is_busy()) {
+    early_joins_[sender.node_id] = message;
+  } else if (message.has_view()) {
+    InstallView(message.view());
+  } else if (channel_ != nullptr && message.view_id() == last_view_.view_id()) {
+    HandleViewMessage(sender, message);
+  }
+}
+
+void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage& message) {
+  if (message.has_command()) {
+    SendCommand(message.command());
+  } else if (message.has_reports()) {
+    for (const proto::Report& report : message.reports().reports()) channel_->ForwardReport(report);
+  } else if (message.has_metrics()) {
+    child_metrics_[sender.node_id] = message.metrics();
+  } else if (message.has_abandon_view()) {
+    AbandonView();
+  }
+}
+
+void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& message) {
+  if (channel_ != nullptr) {
+    if (message.view_id() != last_view_.view_id()) return;
+    links_.HandlePong(sender.node_id);
+    election_.ObserveSequence(message.pong().log_sequence());
+  } else if (leader_ == nullptr && sender.node_id == election_.latest_entry().leader().node_id()) {
+    // The node has just read the store, and reached the leader in both directions.
+    proto::ControlMessage request;
+    request.set_view_id(last_view_.view_id());
+    *request.mutable_join() = context_.member;
+    links_.SendControl(sender, request);
+  }
+}
+
+void Node::HandleTick() {
+  scope_.PostDelayed(kTickInterval, [this] { HandleTick(); });
+  election_.HandleTick();
+  const std::vector<uint64_t> timed_out_ids = links_.HandleTick();
+  if (!timed_out_ids.empty() && leader_ != nullptr && channel_->IsIsolated()) {
+    // The followers are more likely alive than all dead, and one of them can then lead the rest.
+    spdlog::warn("giving up leadership: no follower responds");
+    CloseView();
+    last_view_.clear_members();
+    leader_->Resign();
+  }
+  for (const uint64_t node_id : timed_out_ids) HandleUnreachablePeer(node_id, true);
+  if (leader_ != nullptr) leader_->HandleTick();
+  if (channel_ != nullptr) {
+    attempts_.HandleTick();
+    SendRequests();
+    if (++tick_count_ % kMetricsPeriodTicks == 0) SendMetrics();
+  } else if (leader_ == nullptr) {
+    election_.Poll();
+  }
+}
+
+// Repeated at every tick, because a request is lost if its view ends.
+void Node::SendRequests() {
+  proto::Report report;
+  if (is_stopping_jobs_) {
+    report.mutable_stop_request();
+  } else if (is_leaving_) {
+    report.mutable_leave_request();
+  } else {
+    return;
+  }
+  channel_->SendReport(std::move(report));
+}
+
+void Node::SendMetrics() {
+  proto::ControlMessage message;
+  proto::SubtreeMetrics& total = *message.mutable_metrics();
+  const auto merge_subtree = [&](const proto::SubtreeMetrics& subtree) {
+    for (const auto& [attempt_id, metrics] : subtree.attempts()) MergeMetrics(metrics, (*total.mutable_attempts())[attempt_id]);
+  };
+  merge_subtree(attempts_.GetMetrics());
+  for (const auto& [node_id, subtree] : child_metrics_) merge_subtree(subtree);
+  leader_ != nullptr ? leader_->HandleMetrics(total) : channel_->SendToParent(std::move(message));
+}
+
+bool Node::HandleLogEntry(const proto::LogEntry& entry) {
+  has_read_log_ = true;
+  const uint64_t run_id = context_.options.run_id;
+  if (entry.run_id() != run_id) {
+    Exit(DescribeFailure(
+        run_id == 0 ? std::make_exception_ptr(PlanError("the store belongs to 'lockstep run'; choose another --store"))
+                    : std::make_exception_ptr(JobError("another process has taken over the job's store"))));
+  } else if (run_id != 0 && std::ranges::none_of(entry.jobs(), IsJobActive)) {
+    Exit(std::nullopt);
+  }
+  return on_exit_ != nullptr && channel_ == nullptr;
+}
+
+void Node::HandleStoreFailure(const proto::Failure& failure) {
+  // A member of a cluster outlasts a full disk or expired credentials, once it has shown that its options are right.
+  if (!IsTransient(failure) && (context_.options.run_id != 0 || !has_read_log_)) return Exit(failure);
+  spdlog::warn("cannot use the store: {}", failure.message());
+}
+
+void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
+  if (last_view_.term() > entry.term() || on_exit_ == nullptr) return;
+  CloseView();
+  // Taking over the previous view spares its members a join each.
+  std::vector<proto::Member> followers;
+  for (int index = 1; last_view_.term() == previous_term && index < last_view_.members_size(); ++index) {
+    if (last_view_.members(index).node_id() != context_.member.node_id()) followers.push_back(last_view_.members(index));
+  }
+  leader_ = std::make_unique<Leader>(context_, static_cast<LeaderHost&>(*this), entry, std::move(followers));
+  for (const auto& [node_id, message] : std::exchange(early_joins_, {})) leader_->HandleJoin(message.join(), 0);
+}
+
+void Node::EndTerm(std::optional<proto::Failure> failure) {
+  scope_.Post([this, failure = std::move(failure), leader = leader_.get()] {
+    if (leader_.get() != leader) return;
+    leader_.reset();
+    election_.DeferCandidacy();
+    if (failure) HandleStoreFailure(*failure);
+    if (on_exit_ != nullptr) AbandonView();
+  });
+}
+
+void Node::HandleJobEnded(const proto::JobRecord& record) {
+  if (context_.options.run_id != 0) return scope_.Post([this] { Exit(std::nullopt); });
+  if (record.state() == proto::JobRecord::FAILED) return spdlog::error("job '{}' failed: {}", record.name(), record.error());
+  spdlog::info("job '{}' has {}", record.name(), record.state() == proto::JobRecord::FINISHED ? "finished" : "stopped");
+}
+
+void Node::AnnounceView(const proto::View& view) {
+  // Members that are left out learn it at once, instead of by a timeout.
+  proto::ControlMessage message;
+  message.mutable_view()->set_view_id(view.view_id());
+  for (const proto::Member& member : last_view_.members()) {
+    if (std::ranges::find(view.members(), member.node_id(), &proto::Member::node_id) == view.members().end()) {
+      links_.SendControl(GetEndpoint(member), message);
+    }
+  }
+  InstallView(view);
+}
+
+void Node::InstallView(const proto::View& view) {
+  if (view.view_id() <= last_view_.view_id()) return;
+  const auto member = std::ranges::find(view.members(), context_.member.node_id(), &proto::Member::node_id);
+  if (member == view.members().end()) {
+    if (channel_ != nullptr && leader_ == nullptr) AbandonView();
+    return;
+  }
+  const auto node_index = static_cast<int>(member - view.members().begin());
+  if (view.group_size() == 0 || (node_index == 0 && leader_ == nullptr)) return;
+  if (node_index > 0) leader_.reset();
+  CloseView();
+  early_joins_.clear();
+  last_view_ = view;
+  attempts_.DiscardFramesThrough(view.view_id());
+  channel_ = std::make_unique<ViewChannel>(context_, links_, view, node_index,
+                                           [this](const proto::Report& report) { leader_->HandleReport(report); });
+  proto::ControlMessage message;
+  *message.mutable_view() = view;
+  channel_->SendToChildren(std::move(message));
+}
+
+void Node::SendCommand(const proto::Command& command) {
+  if (channel_ == nullptr) return;
+  if (!command.has_request_checkpoint()) {
+    proto::ControlMessage message;
+    *message.mutable_command() = command;
+    channel_->SendToChildren(std::move(message));
+  }
+  attempts_.HandleCommand(*channel_, command);
+}
+
+void Node::HandleUnreachablePeer(uint64_t node_id, bool is_timeout) {
+  const bool is_watched = links_.IsWatched(node_id);
+  const bool is_parent_silent = channel_ != nullptr && leader_ == nullptr && links_.IsSilent(channel_->GetParentId());
+  links_.Disconnect(node_id);
+  if (!is_watched) return;
+  // Frames may be lost, so no later one may be sent in the same attempt.
+  attempts_.StopAll();
+  if (leader_ != nullptr) return leader_->HandleUnreachableNode(context_.member.node_id(), node_id);
+  const bool is_leader = node_id == last_view_.members(0).node_id();
+  if (is_leader && !is_timeout) election_.PresumeLeaderDead(last_view_.term());
+  // A node that hears nobody is itself at fault, and must not accuse others.
+  if (node_id == channel_->GetParentId() || (is_timeout && is_parent_silent)) return AbandonView();
+  proto::Report report;
+  report.set_unreachable_node_id(node_id);
+  channel_->SendReport(std::move(report));
+}
+
+void Node::CloseView() {
+  attempts_.StopAll();
+  channel_.reset();
+  child_metrics_.clear();
+}
+
+void Node::AbandonView() {
+  if (channel_ != nullptr) {
+    proto::ControlMessage message;
+    message.mutable_abandon_view();
+    channel_->SendToChildren(std::move(message));
+  }
+  CloseView();
+  is_leaving_ ? Exit(std::nullopt) : election_.Poll();
+}
+
+void Node::Exit(const std::optional<proto::Failure>& failure) {
+  if (on_exit_ == nullptr) return;
+  scope_.Cancel();
+  CloseView();
+  leader_.reset();
+  std::exchange(on_exit_, nullptr)(failure);
+}
+
+}  // namespace lockstep

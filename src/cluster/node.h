@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/attempt_table.h"
+#include "cluster/election.h"
+#include "cluster/leader.h"
+#include "cluster/peer_links.h"
+#include "cluster/view_channel.h"
+
+namespace lockstep {
+
+// One member of a cluster. It is either in a view, where it runs its share of every job, or it polls the store to find
+// or become the leader. Public methods are thread-safe and do not block. Destroy it only when its environment runs no
+// further task.
+class Node final : private TransportListener, private LeaderHost {
+ public:
+  // Runs at most once, on the executor: when the node has left, when the job of its run has ended, or with the failure
+  // that keeps it from working.
+  using ExitHandler = std::function<void(const std::optional<proto::Failure>& failure)>;
+
+  // `leader` is nullptr on a follower, and `leader_url` is then the API of the leader, or empty if none is known.
+  using LeaderTask = std::function<void(Leader* leader, const std::string& leader_url)>;
+
+  // `environment` and `transport` must outlive the node. `seed` must differ between nodes.
+  Node(NodeOptions options, Environment& environment, Transport& transport, std::shared_ptr<ObjectStore> store,
+       PlanProvider plan_provider, uint64_t seed, ExitHandler on_exit);
+
+  // Leaves the cluster after a checkpoint of every job.
+  void Leave();
+
+  // Asks the leader to stop every job after a checkpoint.
+  void StopJobs();
+
+  // Runs `task` on the executor.
+  void CallLeader(LeaderTask task);
+
+ private:
+  void OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) override;
+  void OnLinkFailure(uint64_t node_id) override;
+  void AnnounceView(const proto::View& view) override;
+  void SendCommand(const proto::Command& command) override;
+  void HandleJobEnded(const proto::JobRecord& record) override;
+  void EndTerm(std::optional<proto::Failure> failure) override;
+
+  void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);
+  void HandleViewMessage(const Endpoint& sender, const proto::ControlMessage& message);
+  void HandlePong(const Endpoint& sender, const proto::ControlMessage& message);
+  void HandleTick();
+  void SendRequests();
+  void SendMetrics();
+
+  bool HandleLogEntry(const proto::LogEntry& entry);
+  void HandleStoreFailure(const proto::Failure& failure);
+  void BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term);
+  void InstallView(const proto::View& view);
+  void HandleUnreachablePeer(uint64_t node_id, bool is_timeout);
+  void CloseView();
+  void AbandonView();
+  void Exit(const std::optional<proto::Failure>& failure);
+
+  NodeContext context_;
+  ExitHandler on_exit_;
+  PeerLinks links_;
+  Election election_;
+  std::unique_ptr<ViewChannel> channel_;  // nullptr while the node has no view.
+  AttemptTable attempts_;
+  std::unique_ptr<Leader> leader_;
+  proto::View last_view_;
+  std::map<uint64_t, proto::SubtreeMetrics> child_metrics_;  // By node id.
+  std::map<uint64_t, proto::ControlMessage> early_joins_;    // Received while this node was becoming the leader.
+  uint64_t tick_count_ = 0;
+  bool has_read_log_ = false;
+  bool is_leaving_ = false;
+  bool is_stopping_jobs_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <random>
+#include <string>
+
+#include "cluster/task_scope.h"
+#include "runtime/engine.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+
+// Failure detection counts ticks instead of elapsed time, so that a node which was paused does not blame its peers.
+// These values affect liveness only.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(500);
+inline constexpr int kPeerTimeoutTicks = 6;   // Without a response to pings.
+inline constexpr int kLeaseRenewalTicks = 2;  // The leader appends an entry at least this often.
+inline constexpr int kLeaseTimeoutTicks = 6;  // Without a new entry, before a node that has no view starts a term.
+inline constexpr int kStoreTimeoutTicks = 8;  // For an append, before the leader gives up its term.
+
+// Compiles a job. Blocks, and may be called from several threads. Throws PlanError.
+using PlanProvider = std::function<std::shared_ptr<const PhysicalPlan>(const proto::JobSpec& spec)>;
+
+struct NodeOptions {
+  std::string api_url;
+  double weight = 1;  // The node's share of partitions and key groups, relative to the other nodes.
+  // Parallelism, memory limit and spill directory of the whole node. Each attempt sets the rest.
+  EngineOptions engine;
+  // For the nodes of `lockstep run`: they end with their job, and when the log has another run id.
+  uint64_t run_id = 0;
+  // A new leader starts the jobs as soon as this many nodes have joined; 0 if the number is unknown.
+  int initial_node_count = 0;
+  int tree_min_node_count = 17;  // From this size on, control messages pass through relays.
+  size_t max_part_object_bytes = size_t{32} << 20;
+  size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
+};
+
+// What the components of one node share. Use it on the executor only.
+struct NodeContext {
+  NodeOptions options;
+  proto::Member member;
+  Environment& environment;
+  std::shared_ptr<SerialExecutor> executor;
+  std::shared_ptr<ObjectStore> store;
+  PlanProvider plan_provider;
+  std::mt19937_64 random;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,127 @@
+#include "cluster/output_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+#include "cluster/backoff.h"
+
+namespace lockstep {
+namespace {
+
+// Every unpublished checkpoint is listed in each manifest, so their number must be bounded too.
+constexpr uint64_t kMaxUnpublishedCheckpointCount = 64;
+
+Task CreateOwnershipCheck(std::shared_ptr<ObjectStore> store, const proto::JobRecord& job) {
+  auto confirmed_sequence = std::make_shared<std::atomic<uint64_t>>(0);
+  return [store = std::move(store), name = job.name(), attempt_id = job.attempt_id(), confirmed_sequence] {
+    const uint64_t sequence = *confirmed_sequence;
+    const std::optional<proto::LogEntry> entry = ReadEntryAfter(*store, sequence);
+    if (!entry && sequence > 0) return;
+    const proto::JobRecord* current = entry ? FindJob(*entry, name) : nullptr;
+    if (current == nullptr || current->attempt_id() != attempt_id) {
+      throw TransientError("attempt {} of job '{}' is no longer current", attempt_id, name);
+    }
+    *confirmed_sequence = entry->sequence();
+  };
+}
+
+}  // namespace
+
+std::vector<int> GetDestinations(const PhysicalPlan& plan) {
+  std::vector<int> destinations = {kOverrideDestination, kAuditDestination};
+  for (const auto& [table_index, sink] : plan.connectors.sinks) destinations.push_back(table_index);
+  return destinations;
+}
+
+OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
+                                 const proto::JobRecord& job, Task on_progress, FailureHandler on_failure)
+    : context_(context),
+      plan_(std::move(plan)),
+      job_id_(job.job_id()),
+      confirm_ownership_(CreateOwnershipCheck(context.store, job)),
+      on_progress_(std::move(on_progress)),
+      on_failure_(std::move(on_failure)),
+      scope_(context.executor) {
+  for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
+}
+
+void OutputPublisher::AddPart(uint64_t checkpoint_id, int shard_index, const proto::PartIndex& index) {
+  for (const proto::StagedOutput& output : index.outputs()) {
+    QueuedUnit queued{.shard_index = shard_index, .unit = {.checkpoint_id = checkpoint_id}};
+    for (const proto::Extent& segment : output.segments()) {
+      queued.byte_count += segment.size();
+      queued.unit.segment_loaders.emplace_back([store = context_.store, segment] { return ReadExtent(*store, segment); });
+    }
+    std::deque<QueuedUnit>& units = destinations_.at(output.destination()).units;
+    units.push_back(std::move(queued));
+    ++unit_count_;
+    if (units.size() == 1) PublishFirstUnit(output.destination());
+  }
+}
+
+proto::PublishProgress OutputPublisher::GetProgress(uint64_t committed_checkpoint_id) const {
+  proto::PublishProgress progress;
+  for (const auto& [destination_id, destination] : destinations_) {
+    const std::deque<QueuedUnit>& units = destination.units;
+    progress.add_checkpoint_ids(units.empty() ? committed_checkpoint_id : units.front().unit.checkpoint_id - 1);
+  }
+  return progress;
+}
+
+uint64_t OutputPublisher::GetUnpublishedBytes(uint64_t before_checkpoint_id) const {
+  uint64_t byte_count = 0;
+  for (const auto& [destination_id, destination] : destinations_) {
+    for (const QueuedUnit& queued : destination.units) {
+      if (queued.unit.checkpoint_id < before_checkpoint_id) byte_count += queued.byte_count;
+    }
+  }
+  return byte_count;
+}
+
+bool OutputPublisher::IsBacklogged(uint64_t committed_checkpoint_id) const {
+  return GetUnpublishedBytes(committed_checkpoint_id) > context_.options.max_unpublished_bytes ||
+         std::ranges::any_of(destinations_,
+                             [](const auto& item) { return item.second.units.size() > kMaxUnpublishedCheckpointCount; });
+}
+
+std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id, int shard_index) {
+  std::shared_ptr<SinkPublisher>& publisher = destinations_.at(destination_id).publishers[shard_index];
+  if (publisher == nullptr) {
+    publisher = destination_id < 0
+                    ? CreateTrailPublisher(context_.store, context_.environment, job_id_, destination_id, shard_index)
+                    : plan_->connectors.sinks.at(destination_id)->CreatePublisher({job_id_, shard_index, confirm_ownership_});
+  }
+  return publisher;
+}
+
+void OutputPublisher::PublishFirstUnit(int destination_id) {
+  Destination& destination = destinations_.at(destination_id);
+  const QueuedUnit& queued = destination.units.front();
+  scope_.RunBlocking(
+      // A publisher may refer to its sink, which the plan owns.
+      [plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index), unit = queued.unit] {
+        publisher->Publish(unit);
+      },
+      [this, destination_id, &destination] {
+        destination.failure_count = 0;
+        destination.units.pop_front();
+        --unit_count_;
+        if (!destination.units.empty()) PublishFirstUnit(destination_id);
+        on_progress_();
+      },
+      [this, destination_id](const proto::Failure& failure) { HandleFailure(destination_id, failure); });
+}
+
+void OutputPublisher::HandleFailure(int destination_id, const proto::Failure& failure) {
+  if (failure.kind() != proto::Failure::TRANSIENT) return on_failure_(failure);
+  spdlog::warn("publishing output failed and will be retried: {}", failure.message());
+  scope_.PostDelayed(ComputeBackoff(++destinations_.at(destination_id).failure_count),
+                     [this, destination_id] { PublishFirstUnit(destination_id); });
+}
+
+}  // namespace lockstep

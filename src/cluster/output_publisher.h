@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// The destinations of a job's staged output: the overrides, the audit trail and the sinks' table indexes, ascending.
+std::vector<int> GetDestinations(const PhysicalPlan& plan);
+
+// Publishes the committed output of the shards that one node owns in one attempt: each destination in checkpoint order,
+// and different destinations concurrently. It retries transient failures until it is destroyed. Use it on the executor.
+class OutputPublisher {
+ public:
+  // `on_progress` runs after each published unit, and `on_failure` after an error that ends the attempt.
+  OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
+                  Task on_progress, FailureHandler on_failure);
+
+  // The part's checkpoint must be saved. Call it by ascending `checkpoint_id`.
+  void AddPart(uint64_t checkpoint_id, int shard_index, const proto::PartIndex& index);
+
+  // All parts up to `committed_checkpoint_id` must have been added.
+  proto::PublishProgress GetProgress(uint64_t committed_checkpoint_id) const;
+
+  bool IsIdle() const { return unit_count_ == 0; }
+  uint64_t GetUnpublishedBytes(uint64_t before_checkpoint_id = UINT64_MAX) const;
+
+  // Whether a sink is so far behind `committed_checkpoint_id` that the node should produce no more output.
+  bool IsBacklogged(uint64_t committed_checkpoint_id) const;
+
+ private:
+  struct QueuedUnit {
+    int shard_index = 0;
+    uint64_t byte_count = 0;
+    OutputUnit unit;
+  };
+
+  struct Destination {
+    std::deque<QueuedUnit> units;  // The first is being published.
+    std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
+    int failure_count = 0;
+  };
+
+  std::shared_ptr<SinkPublisher> GetPublisher(int destination_id, int shard_index);
+  void PublishFirstUnit(int destination_id);
+  void HandleFailure(int destination_id, const proto::Failure& failure);
+
+  NodeContext& context_;
+  std::shared_ptr<const PhysicalPlan> plan_;
+  std::string job_id_;
+  Task confirm_ownership_;
+  Task on_progress_;
+  FailureHandler on_failure_;
+  std::map<int, Destination> destinations_;
+  size_t unit_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "checkpoint/part_writer.h"
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// Buffers the output and snapshots of one node's attempt, and writes them to the store, one write at a time.
+// Use it on the executor.
+class OutputStager {
+ public:
+  struct Callbacks {
+    std::function<void(const NodeSnapshot& snapshot, SavedPart part)> on_part_saved;
+    Task on_buffer_released;
+    FailureHandler on_failure;
+  };
+
+  OutputStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
+               Callbacks callbacks);
+
+  void AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes);
+  void AddSnapshot(NodeSnapshot snapshot);
+
+  // Whether the store is too slow for the rate of output.
+  bool IsFull() const;
+
+ private:
+  struct CheckpointOutput {
+    OutputBuffers buffers;
+    size_t byte_count = 0;
+  };
+
+  void StartNextWrite();
+  void WriteSnapshot();
+  void WriteOutput(uint64_t checkpoint_id);
+  CheckpointOutput TakeOutput(uint64_t checkpoint_id);
+  void FinishWrite(size_t byte_count);
+
+  size_t flush_bytes_;
+  std::shared_ptr<PartWriter> writer_;
+  Callbacks callbacks_;
+  std::map<uint64_t, CheckpointOutput> outputs_;  // By checkpoint id.
+  std::deque<NodeSnapshot> snapshots_;
+  size_t buffered_bytes_ = 0;  // Including those of the current write.
+  bool is_writing_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

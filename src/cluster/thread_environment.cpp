@@ -1,0 +1,122 @@
+#include "cluster/thread_environment.h"
+
+#include <pthread.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace lockstep {
+namespace {
+
+// Each sink may block a thread during an outage, and the log must still find one.
+constexpr size_t kMaxBlockingThreadCount = 2048;
+
+// Runs tasks in order of posting. It starts a thread whenever a task would otherwise wait.
+class ThreadPool {
+ public:
+  ThreadPool(const char* thread_name, size_t max_thread_count)
+      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+
+  void Post(Task task) {
+    std::unique_lock lock(mutex_);
+    tasks_.push_back(std::move(task));
+    if (!idle_threads_.empty()) {
+      // The thread that ran last has the warmest caches.
+      IdleThread* thread = idle_threads_.back();
+      idle_threads_.pop_back();
+      thread->is_woken = true;
+      lock.unlock();
+      thread->condition.notify_one();
+    } else if (thread_count_ < max_thread_count_) {
+      ++thread_count_;
+      lock.unlock();
+      std::thread([this] { RunTasks(); }).detach();
+    }
+  }
+
+ private:
+  struct IdleThread {
+    std::condition_variable condition;
+    bool is_woken = false;
+  };
+
+  [[noreturn]] void RunTasks() {
+    pthread_setname_np(pthread_self(), thread_name_);
+    IdleThread self;
+    std::unique_lock lock(mutex_);
+    while (true) {
+      if (tasks_.empty()) {
+        self.is_woken = false;
+        idle_threads_.push_back(&self);
+        self.condition.wait(lock, [&] { return self.is_woken; });
+        continue;
+      }
+      Task task = std::move(tasks_.front());
+      tasks_.pop_front();
+      lock.unlock();
+      std::exchange(task, nullptr)();
+      lock.lock();
+    }
+  }
+
+  const char* thread_name_;
+  size_t max_thread_count_;
+  std::mutex mutex_;
+  std::deque<Task> tasks_;
+  std::vector<IdleThread*> idle_threads_;
+  size_t thread_count_ = 0;
+};
+
+}  // namespace
+
+struct ThreadEnvironment::State {
+  explicit State(int compute_thread_count) : compute_pool("compute", compute_thread_count) {}
+
+  asio::io_context io_context;
+  ThreadPool compute_pool;
+  ThreadPool blocking_pool{"blocking", kMaxBlockingThreadCount};
+};
+
+ThreadEnvironment::ThreadEnvironment(int compute_thread_count) : state_(std::make_unique<State>(compute_thread_count)) {}
+
+ThreadEnvironment::~ThreadEnvironment() = default;
+
+ThreadEnvironment& ThreadEnvironment::Create(int compute_thread_count) {
+  return *new ThreadEnvironment(compute_thread_count);
+}
+
+asio::io_context& ThreadEnvironment::io_context() { return state_->io_context; }
+
+void ThreadEnvironment::RunEventLoop() {
+  const auto work_guard = asio::make_work_guard(state_->io_context);
+  state_->io_context.run();
+}
+
+void ThreadEnvironment::StopEventLoop() { state_->io_context.stop(); }
+
+Duration ThreadEnvironment::GetMonotonicTime() const { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+int64_t ThreadEnvironment::GetWallTimeMs() const {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+void ThreadEnvironment::PostCompute(Task task) { state_->compute_pool.Post(std::move(task)); }
+
+void ThreadEnvironment::PostBlocking(Task task) { state_->blocking_pool.Post(std::move(task)); }
+
+void ThreadEnvironment::PostDelayed(Duration delay, Task task) {
+  if (delay <= Duration::zero()) return asio::post(state_->io_context, std::move(task));
+  auto timer = std::make_shared<asio::steady_timer>(state_->io_context, delay);
+  timer->async_wait([timer, task = std::move(task)](const std::error_code&) { task(); });
+}
+
+void ThreadEnvironment::Sleep(Duration duration) { std::this_thread::sleep_for(duration); }
+
+}  // namespace lockstep

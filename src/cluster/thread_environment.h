@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "common/environment.h"
+
+namespace asio {
+class io_context;
+}
+
+namespace lockstep {
+
+// The real clock and threads of a process: `compute_thread_count` workers, a pool for blocking tasks that grows on
+// demand, and the event thread, which runs timers and sockets. Threads start on first use and run until the process
+// exits, because a task may be blocked in a broker's or store's client; so the object is never destroyed.
+class ThreadEnvironment final : public Environment {
+ public:
+  static ThreadEnvironment& Create(int compute_thread_count);
+
+  asio::io_context& io_context();
+
+  // Makes the calling thread the event thread, until StopEventLoop.
+  void RunEventLoop();
+  void StopEventLoop();
+
+  Duration GetMonotonicTime() const override;
+  int64_t GetWallTimeMs() const override;
+  void PostCompute(Task task) override;
+  void PostBlocking(Task task) override;
+  void PostDelayed(Duration delay, Task task) override;
+  void Sleep(Duration duration) override;
+
+ private:
+  struct State;
+
+  explicit ThreadEnvironment(int compute_thread_count);
+  ~ThreadEnvironment() override;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep
