@@ -17,14 +17,14 @@ inline constexpr std::string_view kLogPrefix = "log/";
 
 inline std::string GetLogKey(uint64_t sequence) { return fmt::format("{}{:020}", kLogPrefix, sequence); }
 
-inline std::string GetManifestPrefix(std::string_view job_id) { return fmt::format("jobs/{}/manifests/", job_id); }
+inline std::string GetManifestPrefix(std::string_view job_id) { return fmt::format("manifests/{}-", job_id); }
 
 // `manifest_id` comes from the log's counter. The random `nonce` separates writers that took the same id.
 inline std::string GetManifestKey(std::string_view job_id, uint64_t manifest_id, uint64_t nonce) {
   return fmt::format("{}{:020}-{:016x}", GetManifestPrefix(job_id), manifest_id, nonce);
 }
 
-inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("jobs/{}/parts/", job_id); }
+inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("parts/{}-", job_id); }
 
 inline std::string GetPartPrefix(std::string_view job_id, int shard_index) {
   return fmt::format("{}{}/", GetPartPrefix(job_id), shard_index);
@@ -37,7 +37,7 @@ inline std::string GetPartKey(std::string_view job_id, int shard_index, uint64_t
 
 // `destination` is kAuditDestination or kOverrideDestination.
 inline std::string GetTrailPrefix(std::string_view job_id, int destination) {
-  return fmt::format("jobs/{}/{}/", job_id, destination == kAuditDestination ? "audit" : "overrides");
+  return fmt::format("{}/{}-", destination == kAuditDestination ? "audit" : "overrides", job_id);
 }
 
 inline std::string GetTrailPrefix(std::string_view job_id, int destination, int shard_index) {

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cli/node_process.h"
+
+namespace lockstep {
+
+inline constexpr int kMaxLocalNodeCount = 1024;
+
+struct ResourceUsage {
+  double cpu_seconds = 0;       // User and system.
+  uint64_t peak_rss_bytes = 0;  // The sum of each process's peak.
+};
+
+ResourceUsage GetOwnResourceUsage();
+
+// Nodes that run as child processes, and die with this one. The process must have no other thread. While the object
+// exists, SIGTERM and SIGINT are delivered through WaitForEvent.
+class ChildNodes {
+ public:
+  struct Event {
+    enum class Kind { kStopSignal, kExited, kKilled, kFailed, kRefused };
+
+    Kind kind = Kind::kStopSignal;
+    int child_index = -1;
+    std::string message;
+  };
+
+  explicit ChildNodes(NodeConfiguration configuration);
+  ChildNodes(const ChildNodes&) = delete;
+  ChildNodes& operator=(const ChildNodes&) = delete;
+  ~ChildNodes() { KillAll(); }
+
+  // Only child 0 uses the configured API port.
+  void Spawn(int child_index);
+
+  bool IsEmpty() const { return children_.empty(); }
+  void SignalAll(int signal_number) const;
+
+  // Blocks until a child ends or a signal arrives.
+  Event WaitForEvent();
+
+  // Waits until they have ended.
+  void KillAll();
+
+  // Of the children that have ended.
+  const ResourceUsage& usage() const { return usage_; }
+
+ private:
+  struct Child {
+    int child_index = 0;
+    int error_descriptor = -1;  // A pipe, to which the child writes why it failed.
+  };
+
+  [[noreturn]] void RunChild(int child_index, pid_t parent_id, int error_descriptor) const;
+  std::optional<Event> ReapChild(int wait_options);
+
+  NodeConfiguration configuration_;
+  std::map<pid_t, Child> children_;
+  ResourceUsage usage_;
+};
+
+// Throws the PlanError or JobError that a child reported, if any.
+void RethrowChildFailure(const ChildNodes::Event& event);
+
+}  // namespace lockstep

@@ -1,0 +1,105 @@
+#include <thread>
+
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/job_file.h"
+#include "cli/status_text.h"
+#include "cluster/job_admission.h"
+#include "server/api_client.h"
+#include "server/job_submission.h"
+
+namespace lockstep {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::chrono::milliseconds kPollInterval{100};
+
+struct ClientArguments {
+  std::string url;
+  std::string store = kDefaultStore;
+  std::string token_path;
+  std::string ca_path;
+  std::string job_name;
+
+  void AddTo(CLI::App& command) {
+    command.add_option("--url", url, "API of any node (default: the leader's, read from the store)")->envname("LOCKSTEP_URL");
+    AddStoreOption(command, store);
+    AddTokenOption(command, token_path);
+    command.add_option("--tls-ca", ca_path, "PEM certificate authority of nodes that have --tls-certificate")->type_name("FILE");
+  }
+
+  ApiClientOptions CreateOptions() const { return {url, OpenObjectStore(store), LoadClusterToken(token_path), ca_path}; }
+
+  std::string GetJobPath() const {
+    CheckJobName(job_name);
+    return "/api/v1/jobs/" + job_name;
+  }
+};
+
+// Polls until the job has ended. With `repeats_stop`, asks again if a new leader has not learned of the request.
+void WaitForEnd(const ApiClientOptions& options, const std::string& job_path, Json job, bool repeats_stop) {
+  while (job["state"] == "running" || job["state"] == "stopping") {
+    std::this_thread::sleep_for(kPollInterval);
+    job = repeats_stop && job["state"] == "running" ? SendApiRequest(options, job_path + "/stop", Json::object())
+                                                    : SendApiRequest(options, job_path);
+  }
+  if (job["state"] == "failed" && !repeats_stop) throw JobError("{}", job["error"].get<std::string>());
+  fmt::print("Job '{}' has {}.\n", job["name"].get<std::string>(), job["state"].get<std::string>());
+}
+
+void SubmitJob(const ClientArguments& client, const JobArguments& job, bool waits) {
+  const std::string job_path = client.GetJobPath();
+  proto::JobSpec spec = job.CreateSpec();
+  spec.set_name(client.job_name);
+  spec.set_sql(ReadJobText(job.path));
+  spec.set_working_directory(std::filesystem::current_path());
+  const ApiClientOptions options = client.CreateOptions();
+  const Json accepted = SendApiRequest(options, "/api/v1/jobs", EncodeSubmission(spec));
+  if (waits || accepted["state"] != "running") return WaitForEnd(options, job_path, accepted, false);
+  fmt::print("Job '{}' is running.\n", client.job_name);
+}
+
+}  // namespace
+
+void AddSubmitCommand(CLI::App& app) {
+  auto client = std::make_shared<ClientArguments>();
+  auto job = std::make_shared<JobArguments>();
+  CLI::App& command = *app.add_subcommand("submit", "Start a job on a cluster, or resume a stopped or failed one");
+  job->AddTo(command);
+  command.add_option("--name", client->job_name, "The job's name (default: the file's, without its extension)");
+  const CLI::Option* wait = command.add_flag("--wait", "Wait until the job ends, and exit with status 3 if it fails");
+  client->AddTo(command);
+  command.footer("Example:\n  lockstep submit job.sql --name invoices --store s3://bucket/cluster");
+  command.callback([client, job, wait] {
+    if (client->job_name.empty()) client->job_name = std::filesystem::path(job->path).stem();
+    SubmitJob(*client, *job, wait->count() > 0);
+  });
+}
+
+void AddStatusCommand(CLI::App& app) {
+  auto client = std::make_shared<ClientArguments>();
+  CLI::App& command = *app.add_subcommand("status", "Show a cluster's nodes, jobs, queries and watermarks");
+  command.add_option("name", client->job_name, "Show only this job");
+  const CLI::Option* json = command.add_flag("--json", "Print the API's JSON document");
+  client->AddTo(command);
+  command.callback([client, json] {
+    const bool is_cluster = client->job_name.empty();
+    const Json status = SendApiRequest(client->CreateOptions(), is_cluster ? "/api/v1/status" : client->GetJobPath());
+    fmt::print("{}", json->count() > 0 ? status.dump(2) + "\n" : is_cluster ? FormatClusterText(status) : FormatJobText(status));
+  });
+}
+
+void AddStopCommand(CLI::App& app) {
+  auto client = std::make_shared<ClientArguments>();
+  CLI::App& command = *app.add_subcommand("stop", "Stop a job after a checkpoint; submit resumes it");
+  command.add_option("name", client->job_name, "The job")->required();
+  client->AddTo(command);
+  command.callback([client] {
+    const ApiClientOptions options = client->CreateOptions();
+    const std::string job_path = client->GetJobPath();
+    WaitForEnd(options, job_path, SendApiRequest(options, job_path + "/stop", Json::object()), true);
+  });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,94 @@
+#include "cli/cluster_options.h"
+
+#include <absl/strings/ascii.h>
+
+#include <fstream>
+
+#include "plan/option_reader.h"
+#include "server/job_submission.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kMaxParallelism = 1024;
+constexpr uint64_t kMinMemoryLimit = uint64_t{1} << 20;
+
+}  // namespace
+
+void JobArguments::AddTo(CLI::App& command) {
+  command.add_option("job", path, "The SQL file")->required()->type_name("JOB.sql");
+  command.add_option("--checkpoint-interval", checkpoint_interval, "Time between checkpoints, which release output")
+      ->type_name("DURATION")
+      ->capture_default_str();
+  command.add_option("--operators", operators, "Whether native operators replace the reference's")
+      ->check(CLI::IsMember({"native", "reference"}))
+      ->capture_default_str();
+  command.add_option("--batch-size", batch_size, "The most rows that a node reads from a table at once")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+}
+
+proto::JobSpec JobArguments::CreateSpec() const {
+  const std::optional<int64_t> interval_ms = ParseDurationMs(checkpoint_interval);
+  if (!interval_ms || *interval_ms < 1 || *interval_ms > kMaxCheckpointIntervalMs) {
+    throw PlanError("--checkpoint-interval must be a duration from 1ms to 24h, such as 200ms or 10s, not '{}'",
+                    checkpoint_interval);
+  }
+  proto::JobSpec spec;
+  spec.set_checkpoint_interval_ms(*interval_ms);
+  spec.set_batch_size(batch_size);
+  spec.set_reference_fraction(operators == "reference" ? 1 : 0);
+  return spec;
+}
+
+void NodeArguments::AddTo(CLI::App& command) {
+  AddStoreOption(command, store);
+  command.add_option("--parallelism", parallelism, "Threads per node (default: the CPUs, divided among the nodes)")
+      ->check(CLI::Range(1, kMaxParallelism).description(""));
+  command
+      .add_option("--memory-limit", memory_limit,
+                  "Memory per node, such as 256MiB; state beyond it spills to disk (default: half of the available "
+                  "memory, divided among the nodes)")
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->check(CLI::Range(kMinMemoryLimit, uint64_t{INT64_MAX}).description(""))
+      ->type_name("SIZE");
+  command.add_option("--spill-directory", spill_directory, "Where state spills (default: the temporary directory)")
+      ->type_name("DIRECTORY");
+  command.add_option("--api", api_address, "Address of the HTTP API; port 0 chooses a free one")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  AddTokenOption(command, token_path);
+  auto* certificate = command.add_option("--tls-certificate", certificate_path,
+                                         "PEM certificate of the HTTP API (default: derived from the token)");
+  auto* key = command.add_option("--tls-key", private_key_path, "PEM private key of --tls-certificate");
+  certificate->type_name("FILE")->needs(key);
+  key->type_name("FILE")->needs(certificate);
+  command.add_option("--log-level", log_level, "The least severe messages to log")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+}
+
+void AddStoreOption(CLI::App& command, std::string& store) {
+  command.add_option("--store", store, "Where checkpoints are kept")
+      ->type_name("DIRECTORY|s3://BUCKET/PREFIX")
+      ->capture_default_str();
+}
+
+void AddTokenOption(CLI::App& command, std::string& token_path) {
+  command.add_option("--token-file", token_path, "File with the cluster token (default: the variable LOCKSTEP_TOKEN)")
+      ->type_name("FILE");
+}
+
+std::shared_ptr<const ClusterToken> LoadClusterToken(const std::string& token_path) {
+  std::string secret;
+  if (token_path.empty()) {
+    const char* variable = std::getenv("LOCKSTEP_TOKEN");
+    if (variable == nullptr || *variable == '\0') return nullptr;
+    secret = variable;
+  } else if (std::ifstream file(token_path); !std::getline(file, secret)) {
+    throw PlanError("cannot read a token from '{}'", token_path);
+  }
+  absl::StripAsciiWhitespace(&secret);
+  return std::make_shared<const ClusterToken>(std::move(secret));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "cluster/cluster_token.h"
+
+// Command-line options that several commands share. Each struct must outlive the command that it is added to.
+namespace lockstep {
+
+inline constexpr const char* kDefaultStore = ".lockstep";
+
+// How a job runs.
+struct JobArguments {
+  std::string path;
+  std::string checkpoint_interval = "10s";
+  std::string operators = "native";
+  uint64_t batch_size = 0;
+
+  void AddTo(CLI::App& command);
+
+  // Sets everything but the name and the SQL. Throws PlanError.
+  proto::JobSpec CreateSpec() const;
+};
+
+// How a node runs. Zero and empty values are chosen when it starts.
+struct NodeArguments {
+  std::string store = kDefaultStore;
+  int parallelism = 0;
+  uint64_t memory_limit = 0;
+  std::string spill_directory;
+  std::string api_address;
+  std::string token_path;
+  std::string certificate_path;
+  std::string private_key_path;
+  std::string log_level = "info";
+  // Only `node` sets these.
+  std::string listen_address = "127.0.0.1:0";
+  std::string advertised_host;
+  double weight = 0;
+
+  void AddTo(CLI::App& command);
+};
+
+void AddStoreOption(CLI::App& command, std::string& store);
+void AddTokenOption(CLI::App& command, std::string& token_path);
+
+// Reads the file, or else LOCKSTEP_TOKEN. Returns nullptr if there is neither. Throws PlanError.
+std::shared_ptr<const ClusterToken> LoadClusterToken(const std::string& token_path);
+
+}  // namespace lockstep

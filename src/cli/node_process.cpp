@@ -1,0 +1,120 @@
+#include "cli/node_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/signal_set.hpp>
+#include <csignal>
+
+#include "cli/machine_resources.h"
+#include "cluster/node.h"
+
+namespace lockstep {
+namespace {
+
+// The rest is left for the page cache, the allocator's slack, network buffers and other programs.
+constexpr size_t kMemoryShareDivisor = 2;
+constexpr int kSignalStatusBase = 128;
+
+SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& arguments, bool has_token) {
+  SocketAddress address = ParseSocketAddress(text);
+  if (!has_token && !IsLoopbackHost(address.host)) {
+    throw PlanError("listening on {} needs a cluster token: set LOCKSTEP_TOKEN or --token-file", text);
+  }
+  if (IsWildcardHost(address.host) && arguments.advertised_host.empty()) {
+    throw PlanError("others cannot connect to {}; listen on one address, or give 'lockstep node' --advertise-host", text);
+  }
+  return address;
+}
+
+// The parts of a running node. Other threads use them until the process exits, so they are never destroyed.
+class NodeProcess {
+ public:
+  explicit NodeProcess(NodeConfiguration configuration)
+      : environment_(ThreadEnvironment::Create(configuration.node.engine.parallelism)),
+        signals_(environment_.io_context(), SIGTERM, SIGUSR1),
+        stops_jobs_on_signal_(configuration.stops_jobs_on_signal) {
+    configuration.transport.node_id = CreateRandomSeed();
+    transport_ = CreateTcpTransport(environment_, configuration.transport);
+    if (configuration.api) configuration.node.api_url = api_server_.emplace(*configuration.api).url();
+    spdlog::info("node {:016x} (process {}) listens on {}{}", configuration.transport.node_id, getpid(),
+                 transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
+    node_.emplace(configuration.node, environment_, *transport_, OpenObjectStore(configuration.store_location),
+                  configuration.plan_provider, CreateRandomSeed(), [this](const std::optional<proto::Failure>& failure) {
+                    failure_ = failure;
+                    environment_.StopEventLoop();
+                  });
+    if (api_server_) api_server_->Start(*node_);
+    HandleSignals();
+  }
+
+  std::optional<proto::Failure> Run() {
+    environment_.RunEventLoop();
+    return failure_;
+  }
+
+ private:
+  void HandleSignals() {
+    // A child ignores SIGINT, which a terminal sends to its parent too, and starts with the other signals blocked.
+    struct sigaction action {};
+    if (sigaction(SIGINT, nullptr, &action) == 0 && (stops_jobs_on_signal_ || action.sa_handler != SIG_IGN)) signals_.add(SIGINT);
+    sigset_t no_signals;
+    sigemptyset(&no_signals);
+    pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+    WaitForSignal();
+  }
+
+  void WaitForSignal() {
+    signals_.async_wait([this](const std::error_code&, int signal_number) {
+      if (signal_number != SIGUSR1 && std::exchange(has_received_signal_, true) && stops_jobs_on_signal_) {
+        std::quick_exit(kSignalStatusBase + signal_number);
+      }
+      signal_number == SIGUSR1 || stops_jobs_on_signal_ ? node_->StopJobs() : node_->Leave();
+      WaitForSignal();
+    });
+  }
+
+  ThreadEnvironment& environment_;
+  asio::signal_set signals_;
+  bool stops_jobs_on_signal_;
+  bool has_received_signal_ = false;
+  std::unique_ptr<Transport> transport_;
+  std::optional<ApiServer> api_server_;
+  std::optional<Node> node_;
+  std::optional<proto::Failure> failure_;
+};
+
+}  // namespace
+
+NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_count) {
+  spdlog::set_level(spdlog::level::from_str(arguments.log_level));
+  NodeConfiguration configuration{.store_location = arguments.store};
+  EngineOptions& engine = configuration.node.engine;
+  engine.parallelism = arguments.parallelism > 0 ? arguments.parallelism : std::max(GetAvailableCpuCount() / local_node_count, 1);
+  engine.memory_limit = arguments.memory_limit > 0 ? arguments.memory_limit
+                                                   : GetAvailableMemoryBytes() / kMemoryShareDivisor / local_node_count;
+  engine.spill_directory = arguments.spill_directory.empty() ? std::filesystem::temp_directory_path()
+                                                             : std::filesystem::absolute(arguments.spill_directory);
+  configuration.node.weight = arguments.weight > 0 ? arguments.weight : engine.parallelism;
+
+  const std::shared_ptr<const ClusterToken> token = LoadClusterToken(arguments.token_path);
+  if (token == nullptr && !arguments.certificate_path.empty()) throw PlanError("--tls-certificate needs a cluster token");
+  configuration.transport = {.listen_address = ParseListenAddress(arguments.listen_address, arguments, token != nullptr),
+                             .advertised_host = arguments.advertised_host,
+                             .token = token};
+  if (!arguments.api_address.empty()) {
+    configuration.api = {ParseListenAddress(arguments.api_address, arguments, token != nullptr), arguments.advertised_host,
+                         token, arguments.certificate_path, arguments.private_key_path};
+  }
+  return configuration;
+}
+
+void RunNode(NodeConfiguration configuration) {
+  RaiseOpenFileLimit();
+  static auto* const process = new NodeProcess(std::move(configuration));
+  const std::optional<proto::Failure> failure = process->Run();
+  if (!failure) return;
+  if (failure->kind() == proto::Failure::REFUSED) throw PlanError("{}", failure->message());
+  throw JobError("{}", failure->message());
+}
+
+}  // namespace lockstep

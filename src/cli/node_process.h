@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "cli/cluster_options.h"
+#include "cluster/node_context.h"
+#include "cluster/tcp_transport.h"
+#include "server/api_server.h"
+
+namespace lockstep {
+
+// Everything that a process needs to be a node.
+struct NodeConfiguration {
+  std::string store_location;
+  NodeOptions node;
+  TcpTransportOptions transport;
+  std::optional<ApiServerOptions> api;
+  PlanProvider plan_provider;
+  // Otherwise SIGTERM makes the node leave, and SIGUSR1 stops the jobs.
+  bool stops_jobs_on_signal = false;
+};
+
+// Validates the arguments, and divides the machine among `local_node_count` nodes. Also sets the log level.
+// Throws PlanError.
+NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_count);
+
+// Makes this process a node until that exits, and throws its failure. Call it once. The node's threads keep running, so
+// the process must end with std::quick_exit.
+void RunNode(NodeConfiguration configuration);
+
+}  // namespace lockstep

@@ -1,0 +1,133 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
+#include "cli/child_nodes.h"
+#include "cli/commands.h"
+#include "cli/job_file.h"
+#include "cli/machine_resources.h"
+#include "cluster/job_admission.h"
+#include "server/status_json.h"
+
+namespace lockstep {
+namespace {
+
+
+struct RunArguments {
+  JobArguments job;
+  NodeArguments node{.log_level = "warning"};
+  int node_count = 1;
+  std::string report_path;
+  PlannerOptions planner;
+};
+
+// Every node is gone or about to be, so this is the outcome of the run.
+proto::JobRecord ReadOwnJob(ObjectStore& store, uint64_t run_id) {
+  const proto::LogEntry entry = ReadLatestEntry(store);
+  if (entry.run_id() != run_id) throw JobError("another process has taken over the job's store");
+  return entry.jobs(0);
+}
+
+ResourceUsage RunChildNodes(const NodeConfiguration& configuration, int node_count, ObjectStore& store) {
+  using Kind = ChildNodes::Event::Kind;
+  ChildNodes children(configuration);
+  for (int index = 0; index < node_count; ++index) children.Spawn(index);
+  bool is_stopping = false;
+  while (!children.IsEmpty()) {
+    const ChildNodes::Event event = children.WaitForEvent();
+    RethrowChildFailure(event);
+    if (event.kind == Kind::kStopSignal) {
+      if (std::exchange(is_stopping, true)) throw JobError("interrupted before the checkpoint; run the job again to resume");
+      children.SignalAll(SIGUSR1);
+    } else if (!IsJobActive(ReadOwnJob(store, configuration.node.run_id))) {
+      children.KillAll();
+    } else if (event.kind == Kind::kKilled) {
+      spdlog::warn("{}", event.message);
+      if (children.IsEmpty()) throw JobError("every node has died; run the job again to resume");
+    }
+  }
+  return children.usage();
+}
+
+void WriteReport(const std::string& path, const nlohmann::json& report) {
+  std::ofstream file(path);
+  file << report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n' << std::flush;
+  if (!file) throw JobError("cannot write the report to '{}'", path);
+}
+
+void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const ResourceUsage& child_usage,
+                   std::chrono::duration<double> elapsed_time) {
+  nlohmann::json report = FormatJobStatus(status);
+  const ResourceUsage own_usage = GetOwnResourceUsage();
+  report.erase("attempt");
+  report["cpu_seconds"] = own_usage.cpu_seconds + child_usage.cpu_seconds;
+  report["peak_rss_bytes"] = own_usage.peak_rss_bytes + child_usage.peak_rss_bytes;
+  report["wall_seconds"] = elapsed_time.count();
+  if (!arguments.report_path.empty()) WriteReport(arguments.report_path, report);
+  if (status.record.state() == proto::JobRecord::FAILED) throw JobError("{}", status.record.error());
+  const auto get_count = [&](const char* key) { return report[key].get<uint64_t>(); };
+  fmt::print(stderr, "{} at checkpoint {}: {} input events, {} output rows, {} late rows; {:.2f} s, {:.2f} CPU-s\n",
+             status.record.state() == proto::JobRecord::FINISHED ? "Finished" : "Stopped", get_count("checkpoint_count"),
+             get_count("input_events"), get_count("output_rows"), get_count("late_rows"), elapsed_time.count(),
+             report["cpu_seconds"].get<double>());
+}
+
+void RunJob(const RunArguments& arguments) {
+  const auto start_time = std::chrono::steady_clock::now();
+  NodeConfiguration configuration = ConfigureNode(arguments.node, arguments.node_count);
+  proto::JobSpec spec = arguments.job.CreateSpec();
+  spec.set_name(kRunJobName);
+  spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
+  spec.set_planner_seed(arguments.planner.seed);
+  const auto plan = std::make_shared<const PhysicalPlan>(
+      PlanJobFile(LoadJobFile(arguments.job.path), {spec.reference_fraction(), spec.planner_seed()}));
+
+  const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
+  // A directory's creates are hard links, which every supported file system makes atomic.
+  if (arguments.node.store.starts_with("s3://")) VerifyAtomicCreate(*store);
+  std::mt19937_64 random(CreateRandomSeed());
+  const proto::LogEntry entry = TakeOverStore(*store, spec, *plan, random);
+
+  ResourceUsage child_usage;
+  if (IsJobActive(entry.jobs(0))) {
+    configuration.plan_provider = [plan](const proto::JobSpec&) { return plan; };
+    configuration.node.run_id = entry.run_id();
+    configuration.node.initial_node_count = arguments.node_count;
+    configuration.stops_jobs_on_signal = arguments.node_count == 1;
+    if (configuration.api) configuration.api->accepts_jobs = false;
+    if (arguments.node_count == 1) {
+      RunNode(std::move(configuration));
+    } else {
+      child_usage = RunChildNodes(configuration, arguments.node_count, *store);
+    }
+  } else {
+    fmt::print(stderr, "The job has already finished. To run it anew, remove '{}' and its output.\n", arguments.node.store);
+  }
+  JobStatus status{.record = ReadOwnJob(*store, entry.run_id()), .plan = plan};
+  status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, status.record.manifest_key()));
+  ReportOutcome(arguments, status, child_usage, std::chrono::steady_clock::now() - start_time);
+}
+
+}  // namespace
+
+void AddRunCommand(CLI::App& app) {
+  auto arguments = std::make_shared<RunArguments>();
+  CLI::App& command = *app.add_subcommand("run", "Run a job until its input ends or a signal stops it");
+  arguments->job.AddTo(command);
+  command.add_option("--nodes", arguments->node_count, "Processes that run the job; it survives the loss of some")
+      ->check(CLI::Range(1, kMaxLocalNodeCount).description(""))
+      ->capture_default_str();
+  command.add_option("--report", arguments->report_path, "Write the job's figures to this JSON file")->type_name("FILE");
+  arguments->node.AddTo(command);
+  command.add_option("--reference-fraction", arguments->planner.reference_fraction)->check(CLI::Range(0.0, 1.0))->group("");
+  command.add_option("--planner-seed", arguments->planner.seed)->group("");
+  command.footer(
+      "The same command again resumes from the last checkpoint, with any number of nodes and threads.\n\n"
+      "Examples:\n  lockstep run job.sql\n  lockstep run job.sql --nodes 3 --checkpoint-interval 1s --report report.json");
+  command.callback([arguments] { RunJob(*arguments); });
+}
+
+}  // namespace lockstep

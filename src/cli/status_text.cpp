@@ -1,0 +1,111 @@
+#include "cli/status_text.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+using Json = nlohmann::json;
+using TextRow = std::vector<std::string>;
+
+// Names and error messages come from users' SQL and data, and must not control the terminal.
+std::string FormatText(const Json& value) {
+  std::string text = value.get<std::string>();
+  std::ranges::replace_if(text, [](unsigned char byte) { return (byte < ' ' && byte != '\n') || byte == 0x7f; }, '?');
+  return text;
+}
+
+std::string FormatBytes(const Json& value) {
+  if (value.is_null()) return "-";
+  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB"};
+  auto size = value.get<double>();
+  size_t unit = 0;
+  for (; size >= 1024 && unit + 1 < kUnits.size(); ++unit) size /= 1024;
+  return fmt::format("{:.{}f} {}", size, unit == 0 ? 0 : 1, kUnits[unit]);
+}
+
+std::string FormatTime(const Json& value) {
+  if (value.is_null()) return "-";
+  if (value == kMaxWatermark) return "end of input";
+  return absl::FormatTime("%Y-%m-%d %H:%M:%E3S", absl::FromUnixMillis(value.get<int64_t>()), absl::UTCTimeZone());
+}
+
+std::string FormatTable(const std::vector<TextRow>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const TextRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) widths[column] = std::max(widths[column], row[column].size());
+  }
+  std::string text;
+  for (const TextRow& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("  {:<{}}", row[column], column + 1 < row.size() ? widths[column] : 1);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+std::string FormatAttemptText(const Json& attempt) {
+  std::string text = fmt::format("  now: {:.0f} events/s; unread {} records, {}; {} open groups in {}; {} unpublished\n",
+                                 attempt["input_events_per_second"].get<double>(), attempt["unread_records"].dump(),
+                                 FormatBytes(attempt["unread_bytes"]), attempt["open_groups"].dump(),
+                                 FormatBytes(attempt["state_bytes"]), FormatBytes(attempt["unpublished_bytes"]));
+  if (const Json& checkpoint = attempt["last_checkpoint"]; !checkpoint.is_null()) {
+    text += fmt::format("  last checkpoint: {} UTC, {} in {:.0f} ms\n", FormatTime(checkpoint["time"]),
+                        FormatBytes(checkpoint["written_bytes"]), checkpoint["duration_ms"].get<double>());
+  }
+  for (const Json& holder : attempt["watermark_holders"]) {
+    text += fmt::format("  watermark of '{}': {}, held by partition {} ({}) for {:.1f} s\n", FormatText(holder["table"]),
+                        FormatTime(holder["watermark"]), holder["partition"].dump(), FormatText(holder["partition_name"]),
+                        holder["stalled_seconds"].get<double>());
+  }
+  for (const Json& outlier : attempt["recent_outliers"]) {
+    text += fmt::format("  timestamp outlier in '{}': partition {} ({}), offset {}\n", FormatText(outlier["table"]),
+                        outlier["partition"].dump(), FormatText(outlier["partition_name"]), outlier["offset"].dump());
+  }
+  return text;
+}
+
+std::string FormatQueriesText(const Json& queries) {
+  std::vector<TextRow> rows = {{"SINK", "MODE", "ROWS", "LATE", "STATE", "CPU-S", "WATERMARK", "COMPLETE THROUGH"}};
+  for (const Json& query : queries) {
+    rows.push_back({FormatText(query["sink"]), query["mode"], query["output_rows"].dump(), query["late_rows"].dump(),
+                    FormatBytes(query.value("state_bytes", Json())), fmt::format("{:.1f}", query.value("busy_seconds", 0.0)),
+                    FormatTime(query.value("watermark", Json())), FormatTime(query.value("complete_watermark", Json()))});
+  }
+  return FormatTable(rows);
+}
+
+}  // namespace
+
+std::string FormatJobText(const Json& job) {
+  std::string text = fmt::format("Job '{}': {}\n", FormatText(job["name"]), FormatText(job["state"]));
+  if (!job["error"].is_null()) text += fmt::format("  error: {}\n", FormatText(job["error"]));
+  if (!job.contains("queries")) return text;
+  text += fmt::format("  at checkpoint {}: {} input events, {} output rows, {} late rows, {} malformed records, {} recoveries\n",
+                      job["checkpoint_count"].dump(), job["input_events"].dump(), job["output_rows"].dump(),
+                      job["late_rows"].dump(), job["malformed_records"].dump(), job["recovery_count"].dump());
+  if (!job["attempt"].is_null()) text += FormatAttemptText(job["attempt"]);
+  return text + "\n" + FormatQueriesText(job["queries"]);
+}
+
+std::string FormatClusterText(const Json& cluster) {
+  std::vector<TextRow> rows = {{"NODE", "ROLE", "WEIGHT", "ADDRESS", "API"}};
+  for (const Json& node : cluster["nodes"]) {
+    rows.push_back({node["id"], node["is_leader"] ? "leader" : "follower", fmt::format("{:g}", node["weight"].get<double>()),
+                    FormatText(node["address"]), FormatText(node["api_url"])});
+  }
+  std::string text = fmt::format("Cluster: {} node(s), {} job(s)\n", cluster["nodes"].size(), cluster["jobs"].size());
+  text += FormatTable(rows);
+  for (const Json& job : cluster["jobs"]) text += "\n" + FormatJobText(job);
+  return text;
+}
+
+}  // namespace lockstep

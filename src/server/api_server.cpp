@@ -1,0 +1,207 @@
+#include "server/api_server.h"
+
+#include <httplib.h>
+
+#include <future>
+#include <thread>
+
+#include "server/job_submission.h"
+#include "server/status_json.h"
+
+namespace lockstep {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaxRequestBytes = size_t{16} << 20;
+constexpr int kMaxRequestDepth = 4;
+constexpr size_t kThreadCount = 8;
+constexpr std::chrono::seconds kLeaderTimeout{60};
+
+struct Reply {
+  int status = 200;
+  Json body;
+  std::string leader_url;  // For a redirect.
+};
+
+using ReplyHandler = std::function<void(Reply reply)>;
+
+Reply MakeErrorReply(int status, const std::string& message) { return {status, {{"error", message}}}; }
+
+void WriteReply(const Reply& reply, const httplib::Request& request, httplib::Response& response) {
+  response.status = reply.status;
+  if (!reply.leader_url.empty()) response.set_header("Location", reply.leader_url + request.target);
+  response.set_header("X-Content-Type-Options", "nosniff");
+  // Error messages can quote input that is not UTF-8.
+  response.set_content(reply.body.dump(2, ' ', false, Json::error_handler_t::replace) + "\n", "application/json");
+}
+
+// Runs `handle` on the node's executor if the node leads, and waits for its reply.
+Reply AskLeader(Node& node, const std::function<void(Leader& leader, const ReplyHandler& reply)>& handle) {
+  auto promise = std::make_shared<std::promise<Reply>>();
+  std::future<Reply> future = promise->get_future();
+  node.CallLeader([handle, promise = std::move(promise)](Leader* leader, const std::string& leader_url) {
+    const ReplyHandler reply = [promise](Reply value) { promise->set_value(std::move(value)); };
+    if (leader != nullptr) return handle(*leader, reply);
+    if (leader_url.empty()) return reply(MakeErrorReply(503, "the cluster has no leader at the moment"));
+    reply({307, {{"leader_url", leader_url}}, leader_url});
+  });
+  try {
+    if (future.wait_for(kLeaderTimeout) == std::future_status::ready) return future.get();
+    return MakeErrorReply(504, "the leader did not answer in time; the request may have taken effect");
+  } catch (const std::future_error&) {
+    return MakeErrorReply(504, "the leader changed; the request may have taken effect");
+  }
+}
+
+// The status is formatted on the request's thread, so that a large one does not delay heartbeats.
+Reply ReadStatus(Node& node, const std::function<Reply(const ClusterStatus& status)>& format_status) {
+  auto status = std::make_shared<ClusterStatus>();
+  const Reply reply = AskLeader(node, [status](Leader& leader, const ReplyHandler& send_reply) {
+    *status = leader.GetStatus();
+    send_reply({});
+  });
+  return reply.status == 200 ? format_status(*status) : reply;
+}
+
+Reply ReadJob(Node& node, const std::string& name) {
+  return ReadStatus(node, [&](const ClusterStatus& status) {
+    for (const JobStatus& job : status.jobs) {
+      if (job.record.name() == name) return Reply{200, FormatJobStatus(job)};
+    }
+    return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));
+  });
+}
+
+Reply SubmitJob(Node& node, const std::string& body) {
+  const auto limit_depth = [](int depth, Json::parse_event_t, Json&) {
+    if (depth > kMaxRequestDepth) throw PlanError("the request body is nested more than {} deep", kMaxRequestDepth);
+    return true;
+  };
+  const proto::JobSpec spec = DecodeSubmission(Json::parse(body, limit_depth, false));
+  return AskLeader(node, [spec](Leader& leader, const ReplyHandler& reply) {
+    leader.SubmitJob(
+        spec, [reply](const proto::JobRecord& record) { reply({202, FormatJobStatus({.record = record})}); },
+        [reply](const proto::Failure& failure) {
+          const bool is_refused = failure.kind() == proto::Failure::REFUSED;
+          reply(MakeErrorReply(is_refused ? 400 : IsTransient(failure) ? 503 : 500, failure.message()));
+        });
+  });
+}
+
+Reply StopJob(Node& node, const std::string& name) {
+  const Reply reply = AskLeader(node, [name](Leader& leader, const ReplyHandler& send_reply) {
+    leader.StopJob(name);
+    send_reply({});
+  });
+  return reply.status == 200 ? ReadJob(node, name) : reply;
+}
+
+bool HasLoopbackHost(const std::string& host_header) {
+  const bool has_port = !host_header.ends_with(']') && host_header.find(':') != std::string::npos;
+  try {
+    return IsLoopbackHost(ParseSocketAddress(has_port ? host_header : host_header + ":80").host);
+  } catch (const PlanError&) {
+    return false;
+  }
+}
+
+// Without a token, any web page that the operator visits can send requests to a loopback port, directly or through a
+// DNS name of its own.
+std::optional<Reply> FindRefusal(const httplib::Request& request, const ClusterToken* token) {
+  const std::string host = request.get_header_value("Host");
+  if (token == nullptr && !HasLoopbackHost(host)) return MakeErrorReply(403, "the Host header must be a loopback address");
+  if (request.has_header("Origin") && request.get_header_value("Origin") != (token ? "https://" : "http://") + host) {
+    return MakeErrorReply(403, "cross-origin requests are refused");
+  }
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string authorization = request.get_header_value("Authorization");
+  if (token != nullptr && request.path != "/healthz" &&
+      !(authorization.starts_with(kScheme) && token->Matches(authorization.substr(kScheme.size())))) {
+    return MakeErrorReply(401, "the request needs the header 'Authorization: Bearer TOKEN' with the cluster token");
+  }
+  if (request.method == "GET" || request.method == "HEAD") return std::nullopt;
+  if (request.method != "POST") return MakeErrorReply(405, "the method must be GET or POST");
+  if (!request.get_header_value("Content-Type").starts_with("application/json")) {
+    return MakeErrorReply(415, "the Content-Type must be application/json");
+  }
+  // The library limits the size of neither a chunked nor a decompressed body.
+  if (!request.has_header("Content-Length") || request.has_header("Transfer-Encoding") ||
+      request.has_header("Content-Encoding")) {
+    return MakeErrorReply(411, "the body must have a Content-Length and no encoding");
+  }
+  return std::nullopt;
+}
+
+httplib::Server::Handler CreateHandler(std::function<Reply(const httplib::Request& request)> handle) {
+  return [handle = std::move(handle)](const httplib::Request& request, httplib::Response& response) {
+    try {
+      WriteReply(handle(request), request, response);
+    } catch (const PlanError& error) {
+      WriteReply(MakeErrorReply(400, error.what()), request, response);
+    }
+  };
+}
+
+std::unique_ptr<httplib::Server> CreateServer(const ApiServerOptions& options) {
+  if (options.token == nullptr) return std::make_unique<httplib::Server>();
+  if (!options.certificate_path.empty()) {
+    return std::make_unique<httplib::SSLServer>(options.certificate_path.c_str(), options.private_key_path.c_str());
+  }
+  return std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
+    options.token->UseCertificate(context);
+    return true;
+  });
+}
+
+}  // namespace
+
+ApiServer::ApiServer(ApiServerOptions options) : options_(std::move(options)), server_(CreateServer(options_)) {
+  if (!server_->is_valid()) {
+    throw JobError("cannot use the certificate '{}' with the key '{}'", options_.certificate_path, options_.private_key_path);
+  }
+  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  server_->set_payload_max_length(kMaxRequestBytes);
+  // The unread body of a refused request must not be taken for another request.
+  server_->set_keep_alive_max_count(1);
+  // The library's default, SO_REUSEPORT, would let two nodes share a port unnoticed.
+  server_->set_socket_options([](int descriptor) {
+    const int is_enabled = 1;
+    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  });
+  const auto& [host, port] = options_.listen_address;
+  const int bound_port = port == 0 ? server_->bind_to_any_port(host) : server_->bind_to_port(host, port) ? port : -1;
+  if (bound_port < 0) throw JobError("cannot listen on {} for the HTTP API", FormatSocketAddress(options_.listen_address));
+  const bool is_advertised = !options_.advertised_host.empty() && !IsLoopbackHost(host);
+  url_ = fmt::format("{}://{}", options_.token ? "https" : "http",
+                     FormatSocketAddress({is_advertised ? options_.advertised_host : host, static_cast<uint16_t>(bound_port)}));
+}
+
+ApiServer::~ApiServer() = default;
+
+void ApiServer::Start(Node& node) {
+  using Request = httplib::Request;
+  server_->set_pre_routing_handler([this](const Request& request, httplib::Response& response) {
+    const std::optional<Reply> refusal = FindRefusal(request, options_.token.get());
+    if (refusal) WriteReply(*refusal, request, response);
+    return refusal ? httplib::Server::HandlerResponse::Handled : httplib::Server::HandlerResponse::Unhandled;
+  });
+  server_->Get("/healthz", CreateHandler([&node](const Request&) {
+                 const Reply reply = AskLeader(node, [](Leader&, const ReplyHandler& send_reply) { send_reply({}); });
+                 return reply.status < 400 ? Reply{200, {{"is_leader", reply.status == 200}}} : reply;
+               }));
+  server_->Get("/api/v1/status", CreateHandler([&node](const Request&) {
+                 return ReadStatus(node, [](const ClusterStatus& status) { return Reply{200, FormatClusterStatus(status)}; });
+               }));
+  server_->Get("/api/v1/jobs/([^/]{1,64})",
+               CreateHandler([&node](const Request& request) { return ReadJob(node, request.matches[1]); }));
+  server_->Post("/api/v1/jobs/([^/]{1,64})/stop",
+                CreateHandler([&node](const Request& request) { return StopJob(node, request.matches[1]); }));
+  server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
+                  if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
+                  return SubmitJob(node, request.body);
+                }));
+  std::thread([this] { server_->listen_after_bind(); }).detach();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/cluster_token.h"
+#include "cluster/node.h"
+#include "cluster/socket_address.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace lockstep {
+
+struct ApiServerOptions {
+  SocketAddress listen_address;  // Port 0 chooses a free one.
+  std::string advertised_host;   // Empty for that of `listen_address`.
+  // If set, the server uses TLS and requires the token.
+  std::shared_ptr<const ClusterToken> token;
+  // PEM files. Without them the server presents the token's certificate.
+  std::string certificate_path;
+  std::string private_key_path;
+  bool accepts_jobs = true;
+};
+
+// A node's HTTP API (docs/http-api.md), on threads of its own. It serves until the process exits.
+class ApiServer {
+ public:
+  // Binds the port, and throws JobError if it cannot.
+  explicit ApiServer(ApiServerOptions options);
+  ~ApiServer();
+
+  const std::string& url() const { return url_; }
+
+  // Neither the server nor `node` may be destroyed afterwards.
+  void Start(Node& node);
+
+ private:
+  ApiServerOptions options_;
+  std::unique_ptr<httplib::Server> server_;
+  std::string url_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,97 @@
+#include "server/job_submission.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/job_admission.h"
+#include "sql/compile_job.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::array kSecretKeyParts = {"password",  "secret",   "jaas",        "token",       "key.pem", "keystore.key",
+                                        "user-info", "api-key", "credential", "private-key", "passphrase"};
+constexpr std::array kPublicKeySuffixes = {".url", ".location", ".source", "-source", ".class", ".ms"};
+
+bool IsSecretKey(const std::string& key) {
+  const std::string lower_key = absl::AsciiStrToLower(key);
+  return std::ranges::any_of(kSecretKeyParts, [&](const char* part) { return lower_key.find(part) != std::string::npos; }) &&
+         std::ranges::none_of(kPublicKeySuffixes, [&](const char* suffix) { return lower_key.ends_with(suffix); });
+}
+
+// A value that refers to the environment differs from its literal.
+void RefuseLiteralSecrets(const std::map<std::string, TableOption>& options, const std::string& sql) {
+  for (const auto& [key, option] : options) {
+    if (option.value.empty() || !IsSecretKey(key)) continue;
+    if (sql.find("'" + absl::StrReplaceAll(option.value, {{"'", "''"}}) + "'") == std::string::npos) continue;
+    throw PlanError(option.location,
+                    "option '{}' holds a secret, and the cluster would store it. Write ${{env:NAME}} instead, and set "
+                    "NAME in the environment of every node",
+                    key);
+  }
+}
+
+int64_t DecodeInteger(const std::string& key, const nlohmann::json& value, int64_t min_value, int64_t max_value) {
+  if (!value.is_number_integer() || value < min_value || value > max_value) {
+    throw PlanError("field '{}' must be an integer from {} to {}", key, min_value, max_value);
+  }
+  return value.get<int64_t>();
+}
+
+std::string DecodeString(const std::string& key, const nlohmann::json& value) {
+  if (!value.is_string()) throw PlanError("field '{}' must be a string", key);
+  return value.get<std::string>();
+}
+
+}  // namespace
+
+nlohmann::json EncodeSubmission(const proto::JobSpec& spec) {
+  return {{"name", spec.name()},
+          {"sql", spec.sql()},
+          {"working_directory", spec.working_directory()},
+          {"checkpoint_interval_ms", spec.checkpoint_interval_ms()},
+          {"batch_size", spec.batch_size()},
+          {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
+}
+
+proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
+  if (!body.is_object()) throw PlanError("the request body must be a JSON object");
+  proto::JobSpec spec;
+  spec.set_checkpoint_interval_ms(kDefaultCheckpointIntervalMs);
+  spec.set_working_directory(std::filesystem::current_path());
+  for (const auto& [key, value] : body.items()) {
+    if (key == "name") {
+      spec.set_name(DecodeString(key, value));
+    } else if (key == "sql") {
+      spec.set_sql(DecodeString(key, value));
+    } else if (key == "working_directory") {
+      spec.set_working_directory(std::filesystem::current_path() / DecodeString(key, value));
+    } else if (key == "checkpoint_interval_ms") {
+      spec.set_checkpoint_interval_ms(DecodeInteger(key, value, 1, kMaxCheckpointIntervalMs));
+    } else if (key == "batch_size") {
+      spec.set_batch_size(DecodeInteger(key, value, 0, INT32_MAX));
+    } else if (key == "operators") {
+      if (value != "native" && value != "reference") throw PlanError("field 'operators' must be 'native' or 'reference'");
+      spec.set_reference_fraction(value == "reference" ? 1 : 0);
+    } else {
+      throw PlanError("unknown field '{}'", key);
+    }
+  }
+  CheckJobName(spec.name());
+  if (spec.sql().empty()) throw PlanError("field 'sql' is required");
+  return spec;
+}
+
+std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec) {
+  LogicalPlan plan = CompileJob(spec.sql());
+  for (const TablePtr& table : plan.tables) RefuseLiteralSecrets(table->options, spec.sql());
+  RefuseLiteralSecrets(plan.settings, spec.sql());
+  JobConnectors connectors = CreateConnectors(plan, spec.working_directory());
+  return std::make_shared<const PhysicalPlan>(
+      CreatePhysicalPlan(std::move(plan), std::move(connectors), {spec.reference_fraction(), spec.planner_seed()}));
+}
+
+}  // namespace lockstep

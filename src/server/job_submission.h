@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+inline constexpr int64_t kDefaultCheckpointIntervalMs = 10'000;
+inline constexpr int64_t kMaxCheckpointIntervalMs = int64_t{24} * 60 * 60 * 1000;
+
+// Convert between a job and the body of POST /api/v1/jobs. Decoding throws PlanError for an invalid or unknown field.
+nlohmann::json EncodeSubmission(const proto::JobSpec& spec);
+proto::JobSpec DecodeSubmission(const nlohmann::json& body);
+
+// The PlanProvider of a cluster. The store keeps a submitted job's SQL, so this throws PlanError if the SQL contains a
+// secret, as well as for anything unsupported.
+std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec);
+
+}  // namespace lockstep
