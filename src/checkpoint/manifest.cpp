@@ -16,14 +16,14 @@ bool OverlapsKeyGroups(const Message& message, KeyGroupRange key_groups) {
 
 PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
   PartitionState state{.table_index = progress.table_index(),
-          .partition_index = progress.partition_index(),
-          .is_ordered = progress.is_ordered(),
-          .resume_token = progress.resume_token(),
-          .position = progress.position(),
-          .watermark = progress.watermark(),
-          .is_finished = progress.is_finished(),
-          .row_count = progress.row_count(),
-          .malformed_record_count = progress.malformed_record_count()};
+                       .partition_index = progress.partition_index(),
+                       .is_ordered = progress.is_ordered(),
+                       .resume_token = progress.resume_token(),
+                       .position = progress.position(),
+                       .watermark = progress.watermark(),
+                       .is_finished = progress.is_finished(),
+                       .row_count = progress.row_count(),
+                       .malformed_record_count = progress.malformed_record_count()};
   state.is_watermark_provisional = progress.is_watermark_provisional();
   return state;
 }

@@ -89,8 +89,9 @@ std::optional<ChildNodes::Event> ChildNodes::ReapChild(int wait_options) {
     event.kind = WEXITSTATUS(status) == kRefusedStatus ? Event::Kind::kRefused : Event::Kind::kFailed;
   } else if (status != 0) {
     event.kind = Event::Kind::kKilled;
-    event.message = fmt::format("node process {} ended with {} {}", entry.key(), WIFEXITED(status) ? "status" : "signal",
-                                WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status));
+    event.message =
+        fmt::format("node process {} ended with {} {}", entry.key(), WIFEXITED(status) ? "status" : "signal",
+                    WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status));
   }
   return event;
 }

@@ -1,3 +1,4 @@
+#include <fstream>
 #include <thread>
 
 #include "cli/cluster_options.h"
@@ -23,19 +24,29 @@ struct ClientArguments {
   std::string job_name;
 
   void AddTo(CLI::App& command) {
-    command.add_option("--url", url, "API of any node (default: the leader's, read from the store)")->envname("LOCKSTEP_URL");
+    command.add_option("--url", url, "API of any node (default: the leader's, read from the store)")
+        ->envname("LOCKSTEP_URL");
     AddStoreOption(command, store);
     AddTokenOption(command, token_path);
-    command.add_option("--tls-ca", ca_path, "PEM certificate authority of nodes that have --tls-certificate")->type_name("FILE");
+    command.add_option("--tls-ca", ca_path, "PEM certificate authority of nodes that have --tls-certificate")
+        ->type_name("FILE");
   }
 
-  ApiClientOptions CreateOptions() const { return {url, OpenObjectStore(store), LoadClusterToken(token_path), ca_path}; }
+  ApiClientOptions CreateOptions() const {
+    return {url, OpenObjectStore(store), LoadClusterToken(token_path), ca_path};
+  }
 
   std::string GetJobPath() const {
     CheckJobName(job_name);
     return "/api/v1/jobs/" + job_name;
   }
 };
+
+std::string ReadJobText(const std::string& path) {
+  std::ifstream file(path);
+  if (!file) throw PlanError("cannot read '{}'", path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
 
 // Polls until the job has ended. With `repeats_stop`, asks again if a new leader has not learned of the request.
 void WaitForEnd(const ApiClientOptions& options, const std::string& job_path, Json job, bool repeats_stop) {
@@ -68,12 +79,13 @@ void AddSubmitCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("submit", "Start a job on a cluster, or resume a stopped or failed one");
   job->AddTo(command);
   command.add_option("--name", client->job_name, "The job's name (default: the file's, without its extension)");
-  const CLI::Option* wait = command.add_flag("--wait", "Wait until the job ends, and exit with status 3 if it fails");
+  auto waits = std::make_shared<bool>(false);
+  command.add_flag("--wait", *waits, "Wait until the job ends, and exit with status 3 if it fails");
   client->AddTo(command);
   command.footer("Example:\n  lockstep submit job.sql --name invoices --store s3://bucket/cluster");
-  command.callback([client, job, wait] {
+  command.callback([client, job, waits] {
     if (client->job_name.empty()) client->job_name = std::filesystem::path(job->path).stem();
-    SubmitJob(*client, *job, wait->count() > 0);
+    SubmitJob(*client, *job, *waits);
   });
 }
 
@@ -81,12 +93,15 @@ void AddStatusCommand(CLI::App& app) {
   auto client = std::make_shared<ClientArguments>();
   CLI::App& command = *app.add_subcommand("status", "Show a cluster's nodes, jobs, queries and watermarks");
   command.add_option("name", client->job_name, "Show only this job");
-  const CLI::Option* json = command.add_flag("--json", "Print the API's JSON document");
+  auto prints_json = std::make_shared<bool>(false);
+  command.add_flag("--json", *prints_json, "Print the API's JSON document");
   client->AddTo(command);
-  command.callback([client, json] {
+  command.callback([client, prints_json] {
     const bool is_cluster = client->job_name.empty();
     const Json status = SendApiRequest(client->CreateOptions(), is_cluster ? "/api/v1/status" : client->GetJobPath());
-    fmt::print("{}", json->count() > 0 ? status.dump(2) + "\n" : is_cluster ? FormatClusterText(status) : FormatJobText(status));
+    fmt::print("{}", *prints_json ? status.dump(2) + "\n"
+                     : is_cluster ? FormatClusterText(status)
+                                  : FormatJobText(status));
   });
 }
 

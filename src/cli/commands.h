@@ -6,9 +6,15 @@
 // CLI::RuntimeError for any other status.
 namespace lockstep {
 
+void AddClusterCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);
 void AddExplainCommand(CLI::App& app);
+void AddNodeCommand(CLI::App& app);
 void AddReferenceCommand(CLI::App& app);
+void AddRunCommand(CLI::App& app);
+void AddStatusCommand(CLI::App& app);
+void AddStopCommand(CLI::App& app);
+void AddSubmitCommand(CLI::App& app);
 
 }  // namespace lockstep

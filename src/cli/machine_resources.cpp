@@ -32,7 +32,8 @@ std::vector<std::filesystem::path> ListCgroupDirectories() {
 
 int GetAvailableCpuCount() {
   cpu_set_t cpus;
-  int64_t count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency();
+  int64_t count =
+      sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency();
   for (const std::filesystem::path& directory : ListCgroupDirectories()) {
     int64_t quota = 0;
     int64_t period = 0;
@@ -43,8 +44,10 @@ int GetAvailableCpuCount() {
 
 size_t GetAvailableMemoryBytes() {
   auto byte_count = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGE_SIZE));
-  std::vector<std::filesystem::path> limit_paths = {std::filesystem::path(kCgroupRoot) / "memory/memory.limit_in_bytes"};
-  for (const std::filesystem::path& directory : ListCgroupDirectories()) limit_paths.push_back(directory / "memory.max");
+  std::vector<std::filesystem::path> limit_paths = {std::filesystem::path(kCgroupRoot) /
+                                                    "memory/memory.limit_in_bytes"};
+  for (const std::filesystem::path& directory : ListCgroupDirectories())
+    limit_paths.push_back(directory / "memory.max");
   for (const std::filesystem::path& path : limit_paths) {
     size_t limit = 0;
     if (std::ifstream(path) >> limit) byte_count = std::min(byte_count, limit);

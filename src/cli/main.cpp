@@ -4,16 +4,11 @@
 #include <csignal>
 
 #include "cli/commands.h"
-#include "common/error.h"
+#include "cli/exit_status.h"
 
 namespace {
 
-constexpr int kRefusedStatus = 2;
-constexpr int kFailedStatus = 3;
-
-}  // namespace
-
-int main(int argc, char** argv) {
+int RunCommand(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt("lockstep"));
 
@@ -30,13 +25,20 @@ int main(int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kRefusedStatus;
-  } catch (const lockstep::PlanError& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
-    return kRefusedStatus;
+    return app.exit(error) == 0 ? 0 : lockstep::kRefusedStatus;
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
-    return kFailedStatus;
+    return lockstep::GetExitStatus(error);
   }
   return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const int status = RunCommand(argc, argv);
+  // A node's threads may still be running, so static objects must not be destroyed.
+  std::cout.flush();
+  std::fflush(nullptr);
+  std::quick_exit(status);
 }

@@ -46,7 +46,8 @@ void AddNodeCommand(CLI::App& app) {
   command.add_option("--listen", arguments->listen_address, "Address for other nodes; any but loopback needs a token")
       ->type_name("HOST:PORT")
       ->capture_default_str();
-  command.add_option("--advertise-host", arguments->advertised_host, "Name by which others reach this node")->type_name("HOST");
+  command.add_option("--advertise-host", arguments->advertised_host, "Name by which others reach this node")
+      ->type_name("HOST");
   command.add_option("--weight", arguments->weight, "The node's relative share of the work (default: its parallelism)")
       ->check(CLI::Range(1e-3, 1e6).description(""));
   arguments->AddTo(command);

@@ -1,8 +1,8 @@
 #include "cli/node_process.h"
 
+#include <asio/signal_set.hpp>
 #include <spdlog/spdlog.h>
 
-#include <asio/signal_set.hpp>
 #include <csignal>
 
 #include "cli/machine_resources.h"
@@ -21,7 +21,8 @@ SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& a
     throw PlanError("listening on {} needs a cluster token: set LOCKSTEP_TOKEN or --token-file", text);
   }
   if (IsWildcardHost(address.host) && arguments.advertised_host.empty()) {
-    throw PlanError("others cannot connect to {}; listen on one address, or give 'lockstep node' --advertise-host", text);
+    throw PlanError("others cannot connect to {}; listen on one address, or give 'lockstep node' --advertise-host",
+                    text);
   }
   return address;
 }
@@ -39,7 +40,8 @@ class NodeProcess {
     spdlog::info("node {:016x} (process {}) listens on {}{}", configuration.transport.node_id, getpid(),
                  transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
     node_.emplace(configuration.node, environment_, *transport_, OpenObjectStore(configuration.store_location),
-                  configuration.plan_provider, CreateRandomSeed(), [this](const std::optional<proto::Failure>& failure) {
+                  configuration.plan_provider, CreateRandomSeed(),
+                  [this](const std::optional<proto::Failure>& failure) {
                     failure_ = failure;
                     environment_.StopEventLoop();
                   });
@@ -55,8 +57,9 @@ class NodeProcess {
  private:
   void HandleSignals() {
     // A child ignores SIGINT, which a terminal sends to its parent too, and starts with the other signals blocked.
-    struct sigaction action {};
-    if (sigaction(SIGINT, nullptr, &action) == 0 && (stops_jobs_on_signal_ || action.sa_handler != SIG_IGN)) signals_.add(SIGINT);
+    struct sigaction action{};
+    if (sigaction(SIGINT, nullptr, &action) == 0 && (stops_jobs_on_signal_ || action.sa_handler != SIG_IGN))
+      signals_.add(SIGINT);
     sigset_t no_signals;
     sigemptyset(&no_signals);
     pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
@@ -89,7 +92,8 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
   spdlog::set_level(spdlog::level::from_str(arguments.log_level));
   NodeConfiguration configuration{.store_location = arguments.store};
   EngineOptions& engine = configuration.node.engine;
-  engine.parallelism = arguments.parallelism > 0 ? arguments.parallelism : std::max(GetAvailableCpuCount() / local_node_count, 1);
+  engine.parallelism =
+      arguments.parallelism > 0 ? arguments.parallelism : std::max(GetAvailableCpuCount() / local_node_count, 1);
   engine.memory_limit = arguments.memory_limit > 0 ? arguments.memory_limit
                                                    : GetAvailableMemoryBytes() / kMemoryShareDivisor / local_node_count;
   engine.spill_directory = arguments.spill_directory.empty() ? std::filesystem::temp_directory_path()
@@ -97,13 +101,15 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
   configuration.node.weight = arguments.weight > 0 ? arguments.weight : engine.parallelism;
 
   const std::shared_ptr<const ClusterToken> token = LoadClusterToken(arguments.token_path);
-  if (token == nullptr && !arguments.certificate_path.empty()) throw PlanError("--tls-certificate needs a cluster token");
-  configuration.transport = {.listen_address = ParseListenAddress(arguments.listen_address, arguments, token != nullptr),
-                             .advertised_host = arguments.advertised_host,
-                             .token = token};
+  if (token == nullptr && !arguments.certificate_path.empty())
+    throw PlanError("--tls-certificate needs a cluster token");
+  configuration.transport = {
+      .listen_address = ParseListenAddress(arguments.listen_address, arguments, token != nullptr),
+      .advertised_host = arguments.advertised_host,
+      .token = token};
   if (!arguments.api_address.empty()) {
-    configuration.api = {ParseListenAddress(arguments.api_address, arguments, token != nullptr), arguments.advertised_host,
-                         token, arguments.certificate_path, arguments.private_key_path};
+    configuration.api = {ParseListenAddress(arguments.api_address, arguments, token != nullptr),
+                         arguments.advertised_host, token, arguments.certificate_path, arguments.private_key_path};
   }
   return configuration;
 }
@@ -113,7 +119,7 @@ void RunNode(NodeConfiguration configuration) {
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;
-  if (failure->kind() == proto::Failure::REFUSED) throw PlanError("{}", failure->message());
+  if (failure->kind() == proto::Failure::PLAN_ERROR) throw PlanError("{}", failure->message());
   throw JobError("{}", failure->message());
 }
 

@@ -15,7 +15,6 @@
 namespace lockstep {
 namespace {
 
-
 struct RunArguments {
   JobArguments job;
   NodeArguments node{.log_level = "warning"};
@@ -40,7 +39,8 @@ ResourceUsage RunChildNodes(const NodeConfiguration& configuration, int node_cou
     const ChildNodes::Event event = children.WaitForEvent();
     RethrowChildFailure(event);
     if (event.kind == Kind::kStopSignal) {
-      if (std::exchange(is_stopping, true)) throw JobError("interrupted before the checkpoint; run the job again to resume");
+      if (std::exchange(is_stopping, true))
+        throw JobError("interrupted before the checkpoint; run the job again to resume");
       children.SignalAll(SIGUSR1);
     } else if (!IsJobActive(ReadOwnJob(store, configuration.node.run_id))) {
       children.KillAll();
@@ -70,9 +70,9 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
   if (status.record.state() == proto::JobRecord::FAILED) throw JobError("{}", status.record.error());
   const auto get_count = [&](const char* key) { return report[key].get<uint64_t>(); };
   fmt::print(stderr, "{} at checkpoint {}: {} input events, {} output rows, {} late rows; {:.2f} s, {:.2f} CPU-s\n",
-             status.record.state() == proto::JobRecord::FINISHED ? "Finished" : "Stopped", get_count("checkpoint_count"),
-             get_count("input_events"), get_count("output_rows"), get_count("late_rows"), elapsed_time.count(),
-             report["cpu_seconds"].get<double>());
+             status.record.state() == proto::JobRecord::FINISHED ? "Finished" : "Stopped",
+             get_count("checkpoint_count"), get_count("input_events"), get_count("output_rows"), get_count("late_rows"),
+             elapsed_time.count(), report["cpu_seconds"].get<double>());
 }
 
 void RunJob(const RunArguments& arguments) {
@@ -104,7 +104,8 @@ void RunJob(const RunArguments& arguments) {
       child_usage = RunChildNodes(configuration, arguments.node_count, *store);
     }
   } else {
-    fmt::print(stderr, "The job has already finished. To run it anew, remove '{}' and its output.\n", arguments.node.store);
+    fmt::print(stderr, "The job has already finished. To run it anew, remove '{}' and its output.\n",
+               arguments.node.store);
   }
   JobStatus status{.record = ReadOwnJob(*store, entry.run_id()), .plan = plan};
   status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, status.record.manifest_key()));
@@ -120,13 +121,17 @@ void AddRunCommand(CLI::App& app) {
   command.add_option("--nodes", arguments->node_count, "Processes that run the job; it survives the loss of some")
       ->check(CLI::Range(1, kMaxLocalNodeCount).description(""))
       ->capture_default_str();
-  command.add_option("--report", arguments->report_path, "Write the job's figures to this JSON file")->type_name("FILE");
+  command.add_option("--report", arguments->report_path, "Write the job's figures to this JSON file")
+      ->type_name("FILE");
   arguments->node.AddTo(command);
-  command.add_option("--reference-fraction", arguments->planner.reference_fraction)->check(CLI::Range(0.0, 1.0))->group("");
+  command.add_option("--reference-fraction", arguments->planner.reference_fraction)
+      ->check(CLI::Range(0.0, 1.0))
+      ->group("");
   command.add_option("--planner-seed", arguments->planner.seed)->group("");
   command.footer(
       "The same command again resumes from the last checkpoint, with any number of nodes and threads.\n\n"
-      "Examples:\n  lockstep run job.sql\n  lockstep run job.sql --nodes 3 --checkpoint-interval 1s --report report.json");
+      "Examples:\n  lockstep run job.sql\n  lockstep run job.sql --nodes 3 --checkpoint-interval 1s --report "
+      "report.json");
   command.callback([arguments] { RunJob(*arguments); });
 }
 

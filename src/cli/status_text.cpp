@@ -40,7 +40,8 @@ std::string FormatTime(const Json& value) {
 std::string FormatTable(const std::vector<TextRow>& rows) {
   std::vector<size_t> widths(rows.front().size());
   for (const TextRow& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) widths[column] = std::max(widths[column], row[column].size());
+    for (size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], row[column].size());
   }
   std::string text;
   for (const TextRow& row : rows) {
@@ -53,18 +54,19 @@ std::string FormatTable(const std::vector<TextRow>& rows) {
 }
 
 std::string FormatAttemptText(const Json& attempt) {
-  std::string text = fmt::format("  now: {:.0f} events/s; unread {} records, {}; {} open groups in {}; {} unpublished\n",
-                                 attempt["input_events_per_second"].get<double>(), attempt["unread_records"].dump(),
-                                 FormatBytes(attempt["unread_bytes"]), attempt["open_groups"].dump(),
-                                 FormatBytes(attempt["state_bytes"]), FormatBytes(attempt["unpublished_bytes"]));
+  std::string text =
+      fmt::format("  now: {:.0f} events/s; unread {} records, {}; {} open groups in {}; {} unpublished\n",
+                  attempt["input_events_per_second"].get<double>(), attempt["unread_records"].dump(),
+                  FormatBytes(attempt["unread_bytes"]), attempt["open_groups"].dump(),
+                  FormatBytes(attempt["state_bytes"]), FormatBytes(attempt["unpublished_bytes"]));
   if (const Json& checkpoint = attempt["last_checkpoint"]; !checkpoint.is_null()) {
     text += fmt::format("  last checkpoint: {} UTC, {} in {:.0f} ms\n", FormatTime(checkpoint["time"]),
                         FormatBytes(checkpoint["written_bytes"]), checkpoint["duration_ms"].get<double>());
   }
   for (const Json& holder : attempt["watermark_holders"]) {
-    text += fmt::format("  watermark of '{}': {}, held by partition {} ({}) for {:.1f} s\n", FormatText(holder["table"]),
-                        FormatTime(holder["watermark"]), holder["partition"].dump(), FormatText(holder["partition_name"]),
-                        holder["stalled_seconds"].get<double>());
+    text += fmt::format("  watermark of '{}': {}, held by partition {} ({}) for {:.1f} s\n",
+                        FormatText(holder["table"]), FormatTime(holder["watermark"]), holder["partition"].dump(),
+                        FormatText(holder["partition_name"]), holder["stalled_seconds"].get<double>());
   }
   for (const Json& outlier : attempt["recent_outliers"]) {
     text += fmt::format("  timestamp outlier in '{}': partition {} ({}), offset {}\n", FormatText(outlier["table"]),
@@ -76,9 +78,10 @@ std::string FormatAttemptText(const Json& attempt) {
 std::string FormatQueriesText(const Json& queries) {
   std::vector<TextRow> rows = {{"SINK", "MODE", "ROWS", "LATE", "STATE", "CPU-S", "WATERMARK", "COMPLETE THROUGH"}};
   for (const Json& query : queries) {
-    rows.push_back({FormatText(query["sink"]), query["mode"], query["output_rows"].dump(), query["late_rows"].dump(),
-                    FormatBytes(query.value("state_bytes", Json())), fmt::format("{:.1f}", query.value("busy_seconds", 0.0)),
-                    FormatTime(query.value("watermark", Json())), FormatTime(query.value("complete_watermark", Json()))});
+    rows.push_back(
+        {FormatText(query["sink"]), query["mode"], query["output_rows"].dump(), query["late_rows"].dump(),
+         FormatBytes(query.value("state_bytes", Json())), fmt::format("{:.1f}", query.value("busy_seconds", 0.0)),
+         FormatTime(query.value("watermark", Json())), FormatTime(query.value("complete_watermark", Json()))});
   }
   return FormatTable(rows);
 }
@@ -89,9 +92,10 @@ std::string FormatJobText(const Json& job) {
   std::string text = fmt::format("Job '{}': {}\n", FormatText(job["name"]), FormatText(job["state"]));
   if (!job["error"].is_null()) text += fmt::format("  error: {}\n", FormatText(job["error"]));
   if (!job.contains("queries")) return text;
-  text += fmt::format("  at checkpoint {}: {} input events, {} output rows, {} late rows, {} malformed records, {} recoveries\n",
-                      job["checkpoint_count"].dump(), job["input_events"].dump(), job["output_rows"].dump(),
-                      job["late_rows"].dump(), job["malformed_records"].dump(), job["recovery_count"].dump());
+  text += fmt::format(
+      "  at checkpoint {}: {} input events, {} output rows, {} late rows, {} malformed records, {} recoveries\n",
+      job["checkpoint_count"].dump(), job["input_events"].dump(), job["output_rows"].dump(), job["late_rows"].dump(),
+      job["malformed_records"].dump(), job["recovery_count"].dump());
   if (!job["attempt"].is_null()) text += FormatAttemptText(job["attempt"]);
   return text + "\n" + FormatQueriesText(job["queries"]);
 }
@@ -99,8 +103,9 @@ std::string FormatJobText(const Json& job) {
 std::string FormatClusterText(const Json& cluster) {
   std::vector<TextRow> rows = {{"NODE", "ROLE", "WEIGHT", "ADDRESS", "API"}};
   for (const Json& node : cluster["nodes"]) {
-    rows.push_back({node["id"], node["is_leader"] ? "leader" : "follower", fmt::format("{:g}", node["weight"].get<double>()),
-                    FormatText(node["address"]), FormatText(node["api_url"])});
+    rows.push_back({node["id"], node["is_leader"] ? "leader" : "follower",
+                    fmt::format("{:g}", node["weight"].get<double>()), FormatText(node["address"]),
+                    FormatText(node["api_url"])});
   }
   std::string text = fmt::format("Cluster: {} node(s), {} job(s)\n", cluster["nodes"].size(), cluster["jobs"].size());
   text += FormatTable(rows);

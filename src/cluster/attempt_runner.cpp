@@ -37,8 +37,10 @@ namespace {
 // Nodes with different releases or environment variables could compile different plans from one job.
 void CheckPlanIdentity(const PhysicalPlan& plan, const proto::Manifest& manifest) {
   if (ComputePlanIdentity(plan).SerializeAsString() != manifest.identity().SerializeAsString()) {
-    throw JobError("a node compiles job '{}' to another plan than the leader; all nodes need the same release and the "
-                   "same values for ${{env:...}}", manifest.spec().name());
+    throw JobError(
+        "a node compiles job '{}' to another plan than the leader; all nodes need the same release and the "
+        "same values for ${{env:...}}",
+        manifest.spec().name());
   }
 }
 
@@ -112,10 +114,11 @@ void AttemptRunner::Launch(Restoration restoration) {
 }
 
 void AttemptRunner::LaunchEngine(Restoration& restoration) {
-  stager_.emplace(context_, start_.job(), channel_.node_index(), GetMemoryLimit(),
-                  OutputStager::Callbacks{
-                      [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
-                      [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
+  stager_.emplace(
+      context_, start_.job(), channel_.node_index(), GetMemoryLimit(),
+      OutputStager::Callbacks{
+          [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
+          [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
   EngineOptions options = context_.options.engine;
   options.node_index = channel_.node_index();
   options.batch_size = restoration.manifest.spec().batch_size();
@@ -123,7 +126,8 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
   engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state),
                         std::move(options), context_.environment, *this);
-  for (auto& [node_index, frame] : std::exchange(early_frames_, {})) engine_->ReceiveFrame(node_index, std::move(frame));
+  for (auto& [node_index, frame] : std::exchange(early_frames_, {}))
+    engine_->ReceiveFrame(node_index, std::move(frame));
   if (early_request_) engine_->RequestCheckpoint(early_request_->rewrites_all_blocks());
 }
 

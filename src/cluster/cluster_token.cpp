@@ -20,8 +20,8 @@ const unsigned char* AsBytes(std::string_view text) { return reinterpret_cast<co
 
 std::shared_ptr<EVP_PKEY> DeriveKey(const std::string& secret) {
   std::array<unsigned char, 32> seed{};
-  const int status = PKCS5_PBKDF2_HMAC(secret.data(), static_cast<int>(secret.size()), AsBytes(kKeySalt), kKeySalt.size(),
-                                       kKeyIterationCount, EVP_sha256(), seed.size(), seed.data());
+  const int status = PKCS5_PBKDF2_HMAC(secret.data(), static_cast<int>(secret.size()), AsBytes(kKeySalt),
+                                       kKeySalt.size(), kKeyIterationCount, EVP_sha256(), seed.size(), seed.data());
   std::shared_ptr<EVP_PKEY> key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()),
                                 EVP_PKEY_free);
   LOCKSTEP_CHECK(status == 1 && key != nullptr, "cannot derive an Ed25519 key");
@@ -36,7 +36,8 @@ std::shared_ptr<X509> CreateCertificate(EVP_PKEY* key) {
                           ASN1_TIME_set_string(X509_getm_notBefore(x509), "200101000000Z") &&
                           ASN1_TIME_set_string(X509_getm_notAfter(x509), "99991231235959Z") &&
                           X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, AsBytes("lockstep"), -1, -1, 0) &&
-                          X509_set_issuer_name(x509, name) && X509_set_pubkey(x509, key) && X509_sign(x509, key, nullptr);
+                          X509_set_issuer_name(x509, name) && X509_set_pubkey(x509, key) &&
+                          X509_sign(x509, key, nullptr);
   LOCKSTEP_CHECK(is_created, "cannot create the cluster certificate");
   return certificate;
 }
@@ -65,7 +66,8 @@ bool ClusterToken::Matches(std::string_view candidate) const {
 
 void ClusterToken::UseCertificate(SSL_CTX& context) const {
   const bool is_set = SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) &&
-                      SSL_CTX_use_certificate(&context, certificate_.get()) && SSL_CTX_use_PrivateKey(&context, key_.get());
+                      SSL_CTX_use_certificate(&context, certificate_.get()) &&
+                      SSL_CTX_use_PrivateKey(&context, key_.get());
   LOCKSTEP_CHECK(is_set, "cannot use the cluster certificate");
 }
 

@@ -71,20 +71,19 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     UpdateMarker(sink);
     on_progress_();
   };
-  scope_.RunBlocking(
-      [connector = plan_->connectors.sinks.at(sink.destination_id), job_id = job_id_,
-       checkpoint_id = checkpoint->checkpoint_id(),
-       watermark] { connector->PublishCompleteness(job_id, checkpoint_id, watermark); },
-      [&sink, watermark, finish_write] {
-        sink.watermark = watermark;
-        sink.failure_count = 0;
-        finish_write();
-      },
-      [this, &sink, finish_write](const proto::Failure& failure) {
-        if (!IsTransient(failure)) return on_failure_(failure);
-        spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
-        scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
-      });
+  scope_.RunBlocking([connector = plan_->connectors.sinks.at(sink.destination_id), job_id = job_id_,
+                      checkpoint_id = checkpoint->checkpoint_id(),
+                      watermark] { connector->PublishCompleteness(job_id, checkpoint_id, watermark); },
+                     [&sink, watermark, finish_write] {
+                       sink.watermark = watermark;
+                       sink.failure_count = 0;
+                       finish_write();
+                     },
+                     [this, &sink, finish_write](const proto::Failure& failure) {
+                       if (!IsTransient(failure)) return on_failure_(failure);
+                       spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
+                       scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
+                     });
 }
 
 }  // namespace lockstep

@@ -13,8 +13,9 @@ namespace lockstep {
 class CompletenessTracker {
  public:
   // `on_progress` runs after a marker is written.
-  CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, std::string job_id, int node_count,
-                      std::shared_ptr<const proto::Manifest> manifest, Task on_progress, FailureHandler on_failure);
+  CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, std::string job_id,
+                      int node_count, std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
+                      FailureHandler on_failure);
 
   // The manifest's checkpoint must be saved.
   void SetManifest(std::shared_ptr<const proto::Manifest> manifest) { manifest_ = std::move(manifest); }

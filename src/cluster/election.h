@@ -7,7 +7,8 @@
 namespace lockstep {
 
 // Finds the leader through the store for a node that has no view, and starts a term if there is none. A leader counts
-// as alive while it appends to the log, so a node that merely cannot reach it does not depose it. Use it on the executor.
+// as alive while it appends to the log, so a node that merely cannot reach it does not depose it. Use it on the
+// executor.
 class Election {
  public:
   struct Callbacks {

@@ -9,7 +9,8 @@
 
 namespace lockstep {
 
-// Runs one job on the leader, as a sequence of attempts, until it finishes, fails or is stopped. Use it on the executor.
+// Runs one job on the leader, as a sequence of attempts, until it finishes, fails or is stopped. Use it on the
+// executor.
 class JobCoordinator {
  public:
   struct Callbacks {

@@ -100,7 +100,8 @@ void Leader::HandleTick() {
     return host_.EndTerm(std::nullopt);
   }
   if (view_ && !membership_.HasPlannedChanges()) return;
-  const bool expects_joins = std::exchange(has_recent_join_, false) || (!view_ && context_.options.initial_node_count > 0);
+  const bool expects_joins =
+      std::exchange(has_recent_join_, false) || (!view_ && context_.options.initial_node_count > 0);
   if (expects_joins && ++waiting_tick_count_ < kMaxJoinWaitTicks) return;
   RescaleAfterCheckpoint();
 }
@@ -162,22 +163,22 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const RecordHandler& on_accep
         std::make_exception_ptr(PlanError("job '{}' is running; stop it first, or choose another name", name))));
   }
   const proto::JobRecord record = FindOrCreateRecord(log_.entry(), name, context_.random);
-  scope_.RunBlocking(
-      [store = context_.store, plan_provider = context_.plan_provider, record, spec,
-       key = log_.IssueManifestKey(record.job_id())] { return AdmitJob(*store, record, spec, *plan_provider(spec), key); },
-      [this, on_accepted](const proto::JobRecord& admitted) {
-        proto::JobRecord* current = FindJob(log_.entry(), admitted.name());
-        *(current != nullptr ? current : log_.entry().add_jobs()) = admitted;
-        // A sink is claimed under the job's id, so the id must be durable first.
-        log_.Persist(scope_.Guard([this, admitted, on_accepted] {
-          StartSubmittedJob(admitted);
-          on_accepted(admitted);
-        }));
-      },
-      [this, name, on_failure](const proto::Failure& failure) {
-        admitting_names_.erase(name);
-        on_failure(failure);
-      });
+  scope_.RunBlocking([store = context_.store, plan_provider = context_.plan_provider, record, spec,
+                      key = log_.IssueManifestKey(
+                          record.job_id())] { return AdmitJob(*store, record, spec, *plan_provider(spec), key); },
+                     [this, on_accepted](const proto::JobRecord& admitted) {
+                       proto::JobRecord* current = FindJob(log_.entry(), admitted.name());
+                       *(current != nullptr ? current : log_.entry().add_jobs()) = admitted;
+                       // A sink is claimed under the job's id, so the id must be durable first.
+                       log_.Persist(scope_.Guard([this, admitted, on_accepted] {
+                         StartSubmittedJob(admitted);
+                         on_accepted(admitted);
+                       }));
+                     },
+                     [this, name, on_failure](const proto::Failure& failure) {
+                       admitting_names_.erase(name);
+                       on_failure(failure);
+                     });
 }
 
 void Leader::StartSubmittedJob(const proto::JobRecord& record) {

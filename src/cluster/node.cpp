@@ -72,7 +72,8 @@ void Node::CallLeader(LeaderTask task) {
 
 void Node::OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) {
   scope_.Post([this, sender, channel, bytes = std::make_shared<std::string>(std::move(bytes))] {
-    if (channel != kControlChannel) return attempts_.HandleFrame(channel_.get(), sender.node_id, channel, std::move(*bytes));
+    if (channel != kControlChannel)
+      return attempts_.HandleFrame(channel_.get(), sender.node_id, channel, std::move(*bytes));
     proto::ControlMessage message;
     if (message.ParseFromString(*bytes)) return HandleMessage(sender, message);
     spdlog::warn("ignoring a malformed control message from node {:016x}", sender.node_id);
@@ -167,7 +168,8 @@ void Node::SendMetrics() {
   proto::ControlMessage message;
   proto::SubtreeMetrics& total = *message.mutable_metrics();
   const auto merge_subtree = [&](const proto::SubtreeMetrics& subtree) {
-    for (const auto& [attempt_id, metrics] : subtree.attempts()) MergeMetrics(metrics, (*total.mutable_attempts())[attempt_id]);
+    for (const auto& [attempt_id, metrics] : subtree.attempts())
+      MergeMetrics(metrics, (*total.mutable_attempts())[attempt_id]);
   };
   merge_subtree(attempts_.GetMetrics());
   for (const auto& [node_id, subtree] : child_metrics_) merge_subtree(subtree);
@@ -199,7 +201,8 @@ void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
   // Taking over the previous view spares its members a join each.
   std::vector<proto::Member> followers;
   for (int index = 1; last_view_.term() == previous_term && index < last_view_.members_size(); ++index) {
-    if (last_view_.members(index).node_id() != context_.member.node_id()) followers.push_back(last_view_.members(index));
+    if (last_view_.members(index).node_id() != context_.member.node_id())
+      followers.push_back(last_view_.members(index));
   }
   leader_ = std::make_unique<Leader>(context_, static_cast<LeaderHost&>(*this), entry, std::move(followers));
   for (const auto& [node_id, message] : std::exchange(early_joins_, {})) leader_->HandleJoin(message.join(), 0);
@@ -217,7 +220,8 @@ void Node::EndTerm(std::optional<proto::Failure> failure) {
 
 void Node::HandleJobEnded(const proto::JobRecord& record) {
   if (context_.options.run_id != 0) return scope_.Post([this] { Exit(std::nullopt); });
-  if (record.state() == proto::JobRecord::FAILED) return spdlog::error("job '{}' failed: {}", record.name(), record.error());
+  if (record.state() == proto::JobRecord::FAILED)
+    return spdlog::error("job '{}' failed: {}", record.name(), record.error());
   spdlog::info("job '{}' has {}", record.name(), record.state() == proto::JobRecord::FINISHED ? "finished" : "stopped");
 }
 

@@ -55,7 +55,8 @@ void OutputPublisher::AddPart(uint64_t checkpoint_id, int shard_index, const pro
     QueuedUnit queued{.shard_index = shard_index, .unit = {.checkpoint_id = checkpoint_id}};
     for (const proto::Extent& segment : output.segments()) {
       queued.byte_count += segment.size();
-      queued.unit.segment_loaders.emplace_back([store = context_.store, segment] { return ReadExtent(*store, segment); });
+      queued.unit.segment_loaders.emplace_back(
+          [store = context_.store, segment] { return ReadExtent(*store, segment); });
     }
     std::deque<QueuedUnit>& units = destinations_.at(output.destination()).units;
     units.push_back(std::move(queued));
@@ -85,16 +86,17 @@ uint64_t OutputPublisher::GetUnpublishedBytes(uint64_t before_checkpoint_id) con
 
 bool OutputPublisher::IsBacklogged(uint64_t committed_checkpoint_id) const {
   return GetUnpublishedBytes(committed_checkpoint_id) > context_.options.max_unpublished_bytes ||
-         std::ranges::any_of(destinations_,
-                             [](const auto& item) { return item.second.units.size() > kMaxUnpublishedCheckpointCount; });
+         std::ranges::any_of(
+             destinations_, [](const auto& item) { return item.second.units.size() > kMaxUnpublishedCheckpointCount; });
 }
 
 std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id, int shard_index) {
   std::shared_ptr<SinkPublisher>& publisher = destinations_.at(destination_id).publishers[shard_index];
   if (publisher == nullptr) {
-    publisher = destination_id < 0
-                    ? CreateTrailPublisher(context_.store, context_.environment, job_id_, destination_id, shard_index)
-                    : plan_->connectors.sinks.at(destination_id)->CreatePublisher({job_id_, shard_index, confirm_ownership_});
+    publisher =
+        destination_id < 0
+            ? CreateTrailPublisher(context_.store, context_.environment, job_id_, destination_id, shard_index)
+            : plan_->connectors.sinks.at(destination_id)->CreatePublisher({job_id_, shard_index, confirm_ownership_});
   }
   return publisher;
 }

@@ -40,7 +40,7 @@ class OutputPublisher {
   };
 
   struct Destination {
-    std::deque<QueuedUnit> units;  // The first is being published.
+    std::deque<QueuedUnit> units;                              // The first is being published.
     std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
     int failure_count = 0;
   };

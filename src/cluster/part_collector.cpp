@@ -36,8 +36,9 @@ void PartCollector::Collect(const proto::CheckpointCommit& commit, std::set<std:
   const bool is_full = collection_count_++ % kFullCollectionPeriod == 0;
   nonempty_shards_.insert(node_index_);
   scope_.RunBlocking(
-      [store = context_.store, job = job_, checkpoint_id = commit.checkpoint_id(), keys = std::move(state_keys), is_full,
-       shards = is_full ? owned_shards_ : nonempty_shards_, wall_time_ms = context_.environment.GetWallTimeMs()] {
+      [store = context_.store, job = job_, checkpoint_id = commit.checkpoint_id(), keys = std::move(state_keys),
+       is_full, shards = is_full ? owned_shards_ : nonempty_shards_,
+       wall_time_ms = context_.environment.GetWallTimeMs()] {
         std::set<int> nonempty_shards;
         for (const int shard : shards) {
           if (DeleteUnreferencedParts(*store, job.job_id(), shard, job.attempt_id(), checkpoint_id, keys) > 0) {

@@ -1,8 +1,8 @@
 #include "cluster/socket_address.h"
 
 #include <absl/strings/numbers.h>
-
 #include <asio/ip/address.hpp>
+
 #include <optional>
 
 #include "common/error.h"
@@ -21,7 +21,8 @@ std::optional<asio::ip::address> ParseIpAddress(const std::string& host) {
 SocketAddress ParseSocketAddress(const std::string& text) {
   const size_t colon = text.rfind(':');
   uint32_t port = 0;
-  if (colon == std::string::npos || colon == 0 || !absl::SimpleAtoi(text.substr(colon + 1), &port) || port > UINT16_MAX) {
+  if (colon == std::string::npos || colon == 0 || !absl::SimpleAtoi(text.substr(colon + 1), &port) ||
+      port > UINT16_MAX) {
     throw PlanError("'{}' is not an address of the form HOST:PORT", text);
   }
   const bool has_brackets = text.front() == '[' && text[colon - 1] == ']';

@@ -46,7 +46,7 @@ proto::Failure DescribeFailure(const std::exception_ptr& error) {
     set_failure(proto::Failure::TRANSIENT, exception.what());
   } catch (const PlanError& exception) {
     const auto [line, column] = exception.location();
-    set_failure(proto::Failure::REFUSED,
+    set_failure(proto::Failure::PLAN_ERROR,
                 line == 0 ? exception.what() : fmt::format("line {}, column {}: {}", line, column, exception.what()));
   } catch (const std::exception& exception) {
     set_failure(proto::Failure::FATAL, exception.what());

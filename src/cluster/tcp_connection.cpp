@@ -1,10 +1,9 @@
 #include "cluster/tcp_connection.h"
 
-#include <spdlog/spdlog.h>
-
 #include <asio/connect.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
+#include <spdlog/spdlog.h>
 
 #include "cluster/control.pb.h"
 
@@ -56,7 +55,9 @@ void Stream::Close() {
 
 OutgoingConnection::OutgoingConnection(asio::io_context& io_context, asio::ssl::context* tls_context,
                                        std::function<void()> on_failure)
-    : resolver_(io_context), stream_(asio::ip::tcp::socket(io_context), tls_context), on_failure_(std::move(on_failure)) {}
+    : resolver_(io_context),
+      stream_(asio::ip::tcp::socket(io_context), tls_context),
+      on_failure_(std::move(on_failure)) {}
 
 Stream::Handler OutgoingConnection::CreateHandler(std::function<void()> next_step) {
   return [self = shared_from_this(), next_step = std::move(next_step)](const std::error_code& error) {
@@ -74,8 +75,9 @@ void OutgoingConnection::Connect(const SocketAddress& address) {
   resolver_.async_resolve(address.host, std::to_string(address.port),
                           [this, on_connected](const std::error_code& error, const auto& endpoints) {
                             if (error || is_closed_) return on_connected(error);
-                            asio::async_connect(stream_.socket(), endpoints,
-                                                [on_connected](const std::error_code& result, const auto&) { on_connected(result); });
+                            asio::async_connect(
+                                stream_.socket(), endpoints,
+                                [on_connected](const std::error_code& result, const auto&) { on_connected(result); });
                           });
 }
 
@@ -101,7 +103,8 @@ void OutgoingConnection::WriteChunks() {
     for (Message& message : queues_[lane]) {
       if (write_size >= kMaxChunkSize || headers_.size() == kMaxChunksPerWrite) break;
       const size_t chunk_size = std::min(message.bytes.size() - message.sent_size, kMaxChunkSize);
-      headers_.push_back({message.channel, static_cast<uint32_t>(message.bytes.size()), static_cast<uint32_t>(chunk_size)});
+      headers_.push_back(
+          {message.channel, static_cast<uint32_t>(message.bytes.size()), static_cast<uint32_t>(chunk_size)});
       buffers.emplace_back(&headers_.back(), sizeof(ChunkHeader));
       buffers.emplace_back(message.bytes.data() + message.sent_size, chunk_size);
       message.sent_size += chunk_size;
@@ -135,7 +138,8 @@ IncomingConnection::IncomingConnection(asio::ip::tcp::socket socket, asio::ssl::
 Stream::Handler IncomingConnection::CreateHandler(void (IncomingConnection::*next_step)()) {
   return [self = shared_from_this(), next_step](const std::error_code& error) {
     if (!error) return (*self.*next_step)();
-    if (error.category() == asio::error::get_ssl_category()) self->Reject("TLS failed, perhaps because its token differs");
+    if (error.category() == asio::error::get_ssl_category())
+      self->Reject("TLS failed, perhaps because its token differs");
   };
 }
 
@@ -195,7 +199,8 @@ bool IncomingConnection::AcceptHello(const std::string& bytes) {
 
 void IncomingConnection::Reject(std::string_view reason) {
   std::error_code error;
-  spdlog::warn("closing a connection from {}: {}", stream_.socket().remote_endpoint(error).address().to_string(), reason);
+  spdlog::warn("closing a connection from {}: {}", stream_.socket().remote_endpoint(error).address().to_string(),
+               reason);
   stream_.Close();
 }
 

@@ -3,6 +3,7 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
 #include <asio/steady_timer.hpp>
+
 #include <cstdint>
 #include <deque>
 #include <functional>

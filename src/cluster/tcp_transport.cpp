@@ -1,7 +1,6 @@
 #include "cluster/tcp_transport.h"
 
 #include <absl/container/flat_hash_map.h>
-
 #include <asio/dispatch.hpp>
 
 #include "cluster/control.pb.h"
@@ -29,7 +28,8 @@ class TcpTransport final : public Transport {
       : environment_(environment),
         options_(std::move(options)),
         acceptor_(BindAcceptor(environment.io_context(), options_.listen_address)) {
-    const std::string& host = options_.advertised_host.empty() ? options_.listen_address.host : options_.advertised_host;
+    const std::string& host =
+        options_.advertised_host.empty() ? options_.listen_address.host : options_.advertised_host;
     endpoint_ = {options_.node_id, FormatSocketAddress({host, acceptor_.local_endpoint().port()})};
     if (options_.token == nullptr) return;
     tls_context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls);
@@ -63,7 +63,8 @@ class TcpTransport final : public Transport {
   void AcceptConnection() {
     acceptor_.async_accept([this](const std::error_code& error, asio::ip::tcp::socket socket) {
       if (error) return environment_.PostDelayed(kAcceptRetryDelay, [this] { AcceptConnection(); });
-      std::make_shared<IncomingConnection>(std::move(socket), tls_context_.get(), endpoint_.node_id, *listener_)->Start();
+      std::make_shared<IncomingConnection>(std::move(socket), tls_context_.get(), endpoint_.node_id, *listener_)
+          ->Start();
       AcceptConnection();
     });
   }

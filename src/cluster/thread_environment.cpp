@@ -1,11 +1,11 @@
 #include "cluster/thread_environment.h"
 
-#include <pthread.h>
-
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <pthread.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -84,7 +84,8 @@ struct ThreadEnvironment::State {
   ThreadPool blocking_pool{"blocking", kMaxBlockingThreadCount};
 };
 
-ThreadEnvironment::ThreadEnvironment(int compute_thread_count) : state_(std::make_unique<State>(compute_thread_count)) {}
+ThreadEnvironment::ThreadEnvironment(int compute_thread_count)
+    : state_(std::make_unique<State>(compute_thread_count)) {}
 
 ThreadEnvironment::~ThreadEnvironment() = default;
 

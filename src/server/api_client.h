@@ -1,7 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <nlohmann/json.hpp>
+
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -11,7 +12,7 @@
 namespace lockstep {
 
 struct ApiClientOptions {
-  std::string url;                     // Of any node. If empty, the client finds the leader in `store`.
+  std::string url;  // Of any node. If empty, the client finds the leader in `store`.
   std::shared_ptr<ObjectStore> store;
   std::shared_ptr<const ClusterToken> token;
   std::string ca_path;  // Verifies a server that has a certificate of its own instead of the token's.

@@ -55,7 +55,7 @@ Reply AskLeader(Node& node, const std::function<void(Leader& leader, const Reply
 }
 
 // The status is formatted on the request's thread, so that a large one does not delay heartbeats.
-Reply ReadStatus(Node& node, const std::function<Reply(const ClusterStatus& status)>& format_status) {
+Reply QueryStatus(Node& node, const std::function<Reply(const ClusterStatus& status)>& format_status) {
   auto status = std::make_shared<ClusterStatus>();
   const Reply reply = AskLeader(node, [status](Leader& leader, const ReplyHandler& send_reply) {
     *status = leader.GetStatus();
@@ -65,7 +65,7 @@ Reply ReadStatus(Node& node, const std::function<Reply(const ClusterStatus& stat
 }
 
 Reply ReadJob(Node& node, const std::string& name) {
-  return ReadStatus(node, [&](const ClusterStatus& status) {
+  return QueryStatus(node, [&](const ClusterStatus& status) {
     for (const JobStatus& job : status.jobs) {
       if (job.record.name() == name) return Reply{200, FormatJobStatus(job)};
     }
@@ -83,7 +83,7 @@ Reply SubmitJob(Node& node, const std::string& body) {
     leader.SubmitJob(
         spec, [reply](const proto::JobRecord& record) { reply({202, FormatJobStatus({.record = record})}); },
         [reply](const proto::Failure& failure) {
-          const bool is_refused = failure.kind() == proto::Failure::REFUSED;
+          const bool is_refused = failure.kind() == proto::Failure::PLAN_ERROR;
           reply(MakeErrorReply(is_refused ? 400 : IsTransient(failure) ? 503 : 500, failure.message()));
         });
   });
@@ -110,7 +110,8 @@ bool HasLoopbackHost(const std::string& host_header) {
 // DNS name of its own.
 std::optional<Reply> FindRefusal(const httplib::Request& request, const ClusterToken* token) {
   const std::string host = request.get_header_value("Host");
-  if (token == nullptr && !HasLoopbackHost(host)) return MakeErrorReply(403, "the Host header must be a loopback address");
+  if (token == nullptr && !HasLoopbackHost(host))
+    return MakeErrorReply(403, "the Host header must be a loopback address");
   if (request.has_header("Origin") && request.get_header_value("Origin") != (token ? "https://" : "http://") + host) {
     return MakeErrorReply(403, "cross-origin requests are refused");
   }
@@ -158,7 +159,8 @@ std::unique_ptr<httplib::Server> CreateServer(const ApiServerOptions& options) {
 
 ApiServer::ApiServer(ApiServerOptions options) : options_(std::move(options)), server_(CreateServer(options_)) {
   if (!server_->is_valid()) {
-    throw JobError("cannot use the certificate '{}' with the key '{}'", options_.certificate_path, options_.private_key_path);
+    throw JobError("cannot use the certificate '{}' with the key '{}'", options_.certificate_path,
+                   options_.private_key_path);
   }
   server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
   server_->set_payload_max_length(kMaxRequestBytes);
@@ -171,10 +173,12 @@ ApiServer::ApiServer(ApiServerOptions options) : options_(std::move(options)), s
   });
   const auto& [host, port] = options_.listen_address;
   const int bound_port = port == 0 ? server_->bind_to_any_port(host) : server_->bind_to_port(host, port) ? port : -1;
-  if (bound_port < 0) throw JobError("cannot listen on {} for the HTTP API", FormatSocketAddress(options_.listen_address));
+  if (bound_port < 0)
+    throw JobError("cannot listen on {} for the HTTP API", FormatSocketAddress(options_.listen_address));
   const bool is_advertised = !options_.advertised_host.empty() && !IsLoopbackHost(host);
-  url_ = fmt::format("{}://{}", options_.token ? "https" : "http",
-                     FormatSocketAddress({is_advertised ? options_.advertised_host : host, static_cast<uint16_t>(bound_port)}));
+  url_ = fmt::format(
+      "{}://{}", options_.token ? "https" : "http",
+      FormatSocketAddress({is_advertised ? options_.advertised_host : host, static_cast<uint16_t>(bound_port)}));
 }
 
 ApiServer::~ApiServer() = default;
@@ -191,7 +195,8 @@ void ApiServer::Start(Node& node) {
                  return reply.status < 400 ? Reply{200, {{"is_leader", reply.status == 200}}} : reply;
                }));
   server_->Get("/api/v1/status", CreateHandler([&node](const Request&) {
-                 return ReadStatus(node, [](const ClusterStatus& status) { return Reply{200, FormatClusterStatus(status)}; });
+                 return QueryStatus(
+                     node, [](const ClusterStatus& status) { return Reply{200, FormatClusterStatus(status)}; });
                }));
   server_->Get("/api/v1/jobs/([^/]{1,64})",
                CreateHandler([&node](const Request& request) { return ReadJob(node, request.matches[1]); }));

@@ -12,13 +12,15 @@
 namespace lockstep {
 namespace {
 
-constexpr std::array kSecretKeyParts = {"password",  "secret",   "jaas",        "token",       "key.pem", "keystore.key",
-                                        "user-info", "api-key", "credential", "private-key", "passphrase"};
+constexpr std::array kSecretKeyParts = {"password",   "secret",       "jaas",      "token",
+                                        "key.pem",    "keystore.key", "user-info", "api-key",
+                                        "credential", "private-key",  "passphrase"};
 constexpr std::array kPublicKeySuffixes = {".url", ".location", ".source", "-source", ".class", ".ms"};
 
 bool IsSecretKey(const std::string& key) {
   const std::string lower_key = absl::AsciiStrToLower(key);
-  return std::ranges::any_of(kSecretKeyParts, [&](const char* part) { return lower_key.find(part) != std::string::npos; }) &&
+  return std::ranges::any_of(kSecretKeyParts,
+                             [&](const char* part) { return lower_key.find(part) != std::string::npos; }) &&
          std::ranges::none_of(kPublicKeySuffixes, [&](const char* suffix) { return lower_key.ends_with(suffix); });
 }
 
@@ -74,7 +76,8 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
     } else if (key == "batch_size") {
       spec.set_batch_size(DecodeInteger(key, value, 0, INT32_MAX));
     } else if (key == "operators") {
-      if (value != "native" && value != "reference") throw PlanError("field 'operators' must be 'native' or 'reference'");
+      if (value != "native" && value != "reference")
+        throw PlanError("field 'operators' must be 'native' or 'reference'");
       spec.set_reference_fraction(value == "reference" ? 1 : 0);
     } else {
       throw PlanError("unknown field '{}'", key);

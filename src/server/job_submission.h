@@ -1,7 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <nlohmann/json.hpp>
+
+#include <memory>
 
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"

@@ -72,8 +72,8 @@ Json FormatAttempt(const JobStatus& status) {
     holder["stalled_seconds"] = ToSeconds(slowest.stall_duration_ns());
   }
   for (const proto::Override& outlier : metrics.recent_outliers()) {
-    attempt["recent_outliers"].emplace_back(FormatPartition(status, outlier.partition_id(), outlier.watermark()))["offset"] =
-        GetOffset(outlier.position());
+    attempt["recent_outliers"].emplace_back(
+        FormatPartition(status, outlier.partition_id(), outlier.watermark()))["offset"] = GetOffset(outlier.position());
   }
   if (const CheckpointTiming& timing = status.last_checkpoint; timing.wall_time_ms != 0) {
     attempt["last_checkpoint"] = {{"time", timing.wall_time_ms},
