@@ -23,6 +23,7 @@ inline constexpr int kMaxPlanDepth = 300;
 inline constexpr int64_t kMaxQuerySize = 200'000;
 inline constexpr int64_t kMaxJobSize = 5'000'000;
 
+inline constexpr int64_t kMaxTypeSize = 10'000;  // The fields of one type, at all levels.
 inline constexpr size_t kMaxColumnCount = 4096;
 inline constexpr size_t kMaxGroupingSetCount = 256;
 inline constexpr int64_t kMaxSlicesPerWindow = 1'000'000;

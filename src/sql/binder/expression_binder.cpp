@@ -62,6 +62,7 @@ ExpressionPtr ExpressionBinder::Bind(const SyntaxExpression& syntax) const {
       break;
   }
   MeasureExpression(*result, syntax.location);
+  MeasureType(result->type, syntax.location);
   return result;
 }
 

@@ -122,7 +122,7 @@ DeclaredType ParseBaseType(TokenCursor& cursor) {
 DeclaredType ParseTypeSuffixes(TokenCursor& cursor, DeclaredType declared) {
   const TokenCursor::NestingGuard guard(cursor);
   declared.is_not_null = cursor.Accept("NOT NULL");
-  if (!declared.is_not_null) cursor.Accept("NULL");
+  if (!declared.is_not_null && !cursor.IsAt("NULL ON")) cursor.Accept("NULL");  // NULL ON belongs to JSON_VALUE.
   if (!cursor.Accept("ARRAY")) return declared;
   return ParseTypeSuffixes(cursor, {.type = {.kind = TypeKind::kArray, .fields = {{"", std::move(declared.type)}}}});
 }

@@ -27,6 +27,13 @@ int64_t MeasureExpression(const Expression& expression, SqlLocation location) {
   return count;
 }
 
+int64_t MeasureType(const DataType& type, SqlLocation location) {
+  int64_t size = 1;
+  for (const Field& field : type.fields) size += MeasureType(field.type, location);
+  if (size > kMaxTypeSize) throw PlanError(location, "the type exceeds the limit of {} fields", kMaxTypeSize);
+  return size;
+}
+
 ExpressionPtr SubstituteColumns(const ExpressionPtr& expression, const Expressions& replacements,
                                 SqlLocation location) {
   ExpressionPtr result =

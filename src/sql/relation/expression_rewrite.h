@@ -22,6 +22,9 @@ bool ReadsOnlyColumns(const Expression& expression, int begin, int end);
 // Returns the node count. Throws PlanError as soon as a limit is exceeded, so shared subtrees cannot make it slow.
 int64_t MeasureExpression(const Expression& expression, SqlLocation location);
 
+// Returns 1 plus the number of fields at all levels. Throws PlanError above the limit.
+int64_t MeasureType(const DataType& type, SqlLocation location);
+
 // Replaces each column i with replacements[i], and applies the limits to the result.
 ExpressionPtr SubstituteColumns(const ExpressionPtr& expression, const Expressions& replacements, SqlLocation location);
 

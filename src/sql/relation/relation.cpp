@@ -105,7 +105,8 @@ RelationPtr MakeRelation(RelationOperation operation, std::vector<RelationPtr> i
     add_size(MeasureExpression(**expression, location));
   }
   relation.columns = std::visit(ColumnDeriver(relation.inputs), relation.operation);
-  add_size(1 + relation.column_count());
+  add_size(1);
+  for (const RelationColumn& column : relation.columns) add_size(MeasureType(column.type, location));
   return std::make_shared<Relation>(std::move(relation));
 }
 

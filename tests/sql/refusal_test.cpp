@@ -1,0 +1,198 @@
+#include <gmock/gmock.h>
+
+#include "sql/compile_job.h"
+#include "sql/error_report.h"
+#include "sql/plan_limits.h"
+#include "sql/test_job.h"
+
+// In each text, ^ marks the expected location of the error.
+namespace lockstep {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using Refusals = std::vector<std::pair<std::string, std::string>>;
+
+void ExpectRefusals(const std::string& prefix, const Refusals& refusals) {
+  for (const auto& [sql, text] : refusals)
+    ExpectRefusal(fmt::format("{}{}\n{}", GetTestDeclarations(), prefix, sql), text);
+}
+
+void ExpectQueryRefusals(const Refusals& refusals) { ExpectRefusals("CREATE TABLE results AS", refusals); }
+
+std::string RepeatText(const std::string& text, size_t count) {
+  std::string result;
+  for (size_t i = 0; i < count; ++i) result += text;
+  return result;
+}
+
+PlanError CatchRefusal(const std::string& sql) {
+  try {
+    CompileJob(sql);
+  } catch (const PlanError& error) {
+    return error;
+  }
+  return PlanError("the job was accepted");
+}
+
+TEST(Refusals, Syntax) {
+  ExpectQueryRefusals({
+      {"SELECT id, ^FROM bids", "found the keyword FROM"},
+      {"SELECT ^\"id\" FROM bids", "no double quotes"},
+      {"SELECT ^'text FROM bids", "no closing '"},
+      {"SELECT id ^/* FROM bids", "no closing */"},
+      {"SELECT 'a^\xFF' FROM bids", "UTF-8"},
+      {"SELECT (id ^FROM bids", "expected ',' or ')'"},
+      {"SELECT id FROM bids WHERE^", "the end of the text"},
+      {"SELECT ^12345678901234567890 FROM bids", "out of range"},
+      {"SELECT ^DATE '2023-02-29' FROM bids", "valid DATE"},
+      {"SELECT ts + ^INTERVAL '1.5' MINUTE FROM bids", "does not match its unit"},
+      {"SELECT CAST(id AS ^STRNG) FROM bids", "did you mean 'STRING'"},
+      {"SELECT CAST(id AS DECIMAL(^39)) FROM bids", "from 1 to 38"},
+      {"SELECT id FROM TABLE(HOP(TABLE bids, DESCRIPTOR(ts), INTERVAL '1' SECOND^))", "argument SIZE of HOP"},
+  });
+}
+
+TEST(Refusals, NamesAndTypes) {
+  ExpectQueryRefusals({
+      {"SELECT ^scroe FROM bids", "did you mean 'score'"},
+      {"SELECT b.^ID FROM bids b", "did you mean 'id'"},
+      {"SELECT id FROM ^bid", "did you mean 'bids'"},
+      {"SELECT detail.^cod FROM bids", "cod"},
+      {"SELECT ^id FROM bids, asks", "ambiguous"},
+      {"SELECT 1 FROM bids, ^bids", "two tables are named"},
+      {"SELECT ^MY_FUNCTION(id) FROM bids", "MY_FUNCTION"},
+      {"SELECT id ^+ detail FROM bids", "cannot apply"},
+      {"SELECT id FROM bids WHERE ^qty", "must be BOOLEAN"},
+      {"SELECT id FROM bids UNION ALL ^SELECT id, id FROM bids", "has 2 columns"},
+      {"SELECT ^qty FROM tumbled GROUP BY window_start, window_end", "'qty' must be in GROUP BY"},
+      {"SELECT SUM(^MAX(qty)) FROM tumbled GROUP BY window_start, window_end", "outside other aggregates"},
+      {"SELECT ^SUM(tag) FROM tumbled GROUP BY window_start, window_end", "does not accept STRING"},
+      {"SELECT ^TUMBLE_END(ts, INTERVAL '2' SECOND) FROM bids GROUP BY TUMBLE(ts, INTERVAL '1' SECOND)",
+       "same arguments"},
+  });
+}
+
+TEST(Refusals, UpdatingOrUnboundedQueries) {
+  ExpectQueryRefusals({
+      {"SELECT ^COUNT(*) FROM bids", "would update"},
+      {"^SELECT DISTINCT id FROM bids", "would update"},
+      {"SELECT COUNT(*) FROM tumbled ^GROUP BY window_end", "both window_start and window_end"},
+      {"SELECT COUNT(*) FROM sessions ^GROUP BY window_start, window_end", "PARTITION BY columns"},
+      {"SELECT COUNT(*) FROM tumbled ^GROUP BY ROLLUP (window_start, window_end)", "would update"},
+      {"SELECT COUNT(*) FROM (TABLE tumbled UNION ALL TABLE hopped) ^GROUP BY window_start, window_end",
+       "would update"},
+      {"SELECT b.id FROM bids b ^JOIN asks a ON a.id = b.id AND a.ts > b.ts", "keep every row forever"},
+      {"SELECT b.id FROM tumbled b ^JOIN hopped a USING (window_start, window_end)", "same window function"},
+      {"SELECT id FROM bids QUALIFY ^ROW_NUMBER() OVER (ORDER BY qty) < 3", "would update"},
+      {"SELECT ^ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY qty) FROM tumbled", "upper bound"},
+      {"SELECT ^SUM(qty) OVER (ORDER BY ts) FROM bids", "only OVER function"},
+      {"SELECT id FROM bids ^UNION SELECT id FROM asks", "UNION ALL"},
+      {"SELECT id FROM bids ^ORDER BY id", "has no order"},
+      {"SELECT id FROM bids WHERE id > ^(SELECT MAX(id) FROM asks)", "scalar subquery"},
+      {"SELECT id FROM bids, ^UNNEST(tags)", "table function UNNEST"},
+  });
+}
+
+TEST(Refusals, TimeAndWindows) {
+  ExpectQueryRefusals({
+      {"SELECT ^CURRENT_TIMESTAMP FROM bids", "processing time"},
+      {"SELECT id FROM ^TUMBLE(TABLE plain, DESCRIPTOR(ts), INTERVAL '1' SECOND)", "WATERMARK"},
+      {"SELECT id FROM ^TUMBLE((SELECT id, CAST(ts AS TIMESTAMP(3)) AS ts FROM bids), DESCRIPTOR(ts), INTERVAL '1' "
+       "SECOND)",
+       "needs an event time"},
+      {"SELECT id FROM TUMBLE(TABLE bids, DESCRIPTOR(ts), ^INTERVAL '1' MONTH)", "YEAR TO MONTH"},
+      {"SELECT id FROM TUMBLE(TABLE bids, DESCRIPTOR(ts), ^INTERVAL '0' SECOND)", "positive"},
+      {"SELECT id FROM TUMBLE(TABLE bids, DESCRIPTOR(ts), INTERVAL '1' SECOND, ^INTERVAL '-1' SECOND)", "offset"},
+      {"SELECT id FROM CUMULATE(TABLE bids, DESCRIPTOR(ts), INTERVAL '2' SECOND, ^INTERVAL '5' SECOND)", "multiple"},
+      {"SELECT id FROM ^TUMBLE(TABLE tumbled, DESCRIPTOR(window_time), INTERVAL '1' DAY)", "already has a column"},
+      {"SELECT ^LAST_VALUE(id) FROM sessions GROUP BY window_start, window_end, tag", "need a TUMBLE"},
+      {"SELECT ^SUM(DISTINCT id) FROM hopped GROUP BY window_start, window_end", "HOP"},
+      {"SELECT ^AVG(DISTINCT score) FROM hopped GROUP BY window_start, window_end", "hash table"},
+  });
+}
+
+TEST(Refusals, Statements) {
+  ExpectRefusals(
+      "CREATE TABLE results (id INT NOT NULL, tag STRING);",
+      {
+          {"^SELECT id FROM bids", "needs a sink"},
+          {"^INSERT INTO results SELECT qty FROM bids", "needs 2"},
+          {"^INSERT INTO results SELECT id, tag FROM bids", "add a CAST"},
+          {"^INSERT INTO results (tag) SELECT tag FROM bids", "omits 'id'"},
+          {"^INSERT INTO results SELECT qty, CAST(clock AS STRING) FROM bids", "PROCTIME"},
+          {"INSERT INTO ^tumbled SELECT qty, tag FROM bids", "is a view"},
+          {"CREATE TABLE ^bids (x INT)", "already exists"},
+          {"CREATE TABLE t (x INT, ^x INT)", "two columns"},
+          {"CREATE TABLE t (x TIMESTAMP, WATERMARK FOR ^x AS x)", "TIMESTAMP(6)"},
+          {"CREATE TABLE t (x INT) WITH (^'k' = '${env:LOCKSTEP_UNSET}')", "'LOCKSTEP_UNSET', which is not set"},
+          {"CREATE ^FUNCTION f AS 'F'", "user-defined"},
+          {"SET ^'table.local-timezone' = 'UTC'", "did you mean 'table.local-time-zone'"},
+          {"SET ^'table.local-time-zone' = 'Mars/Base'", "Mars/Base"},
+          {"SET ^'table.exec.emit.early-fire.enabled' = 'true'", "changes results"},
+          {"INSERT INTO results SELECT qty, tag FROM bids; SET ^'table.local-time-zone' = 'Asia/Tokyo'",
+           "before the first INSERT"},
+          {"SET 'table.exec.state.ttl' = '1 h'; INSERT INTO results SELECT qty, tag FROM bids QUALIFY ^ROW_NUMBER() "
+           "OVER (ORDER BY ts) = 1",
+           "forget keys"},
+      });
+}
+
+TEST(Refusals, Limits) {
+  const auto chain_views = [](const std::string& query, int count) {
+    std::string sql = "CREATE VIEW v0 AS SELECT id FROM bids;";
+    for (int i = 0; i < count; ++i)
+      sql += fmt::format("CREATE VIEW v{} AS {};", i + 1, fmt::format(fmt::runtime(query), i));
+    return sql + fmt::format("CREATE TABLE r AS SELECT id FROM v{};", count);
+  };
+  const std::string select = "CREATE TABLE r AS SELECT ";
+  const Refusals refusals = {
+      {std::string(kMaxSqlSize, ' '), "bytes"},
+      {select + RepeatText("(", 100'000), "nesting"},
+      {select + RepeatText("- ", 100'000), "nesting"},
+      {select + "id FROM " + RepeatText("(", 100'000), "nesting"},
+      {select + "id FROM bids" + RepeatText(", bids", 100'000), "nesting"},
+      {"CREATE TABLE t (x INT" + RepeatText(" ARRAY", 100'000), "nesting"},
+      {select + "id" + RepeatText(" + id", 100'000), "nested operations"},
+      {select + "id" + RepeatText(" BETWEEN id AND id", 60), "terms"},
+      {select + RepeatText("NULLIF(", 50) + "id" + RepeatText(", 1)", 50) + " FROM bids", "terms"},
+      {select + "1 FROM bids GROUP BY CUBE (id" + RepeatText(", id", 60) + ")", "grouping sets"},
+      {chain_views("TABLE v{0} UNION ALL TABLE v{0}", 60), "the query exceeds"},
+      {chain_views("SELECT id + id AS id FROM v{}", 60), "terms"},
+      {chain_views("SELECT id FROM v{}", 1000), "nested operators"},
+      {chain_views("SELECT ROW(id, id) AS id FROM v{}", 60), "type"},
+  };
+  for (const auto& [sql, text] : refusals) {
+    EXPECT_THAT(CatchRefusal(GetTestDeclarations() + sql).what(), testing::AllOf(HasSubstr("limit"), HasSubstr(text)))
+        << sql.substr(0, 99);
+  }
+}
+
+TEST(ErrorReport, QuotesTheLineWithACaret) {
+  const std::string sql = "\xEF\xBB\xBF-- é\r\n\tCREATE TABLE `é` (x INTT);\r\n";
+  EXPECT_EQ(FormatPlanError(CatchRefusal(sql), "job.sql", sql),
+            "job.sql:2:22: the type INTT is not supported; did you mean 'INT'?\n"
+            "   CREATE TABLE `é` (x INTT); \n"
+            "                       ^");
+}
+
+TEST(ErrorReport, ShowsOnlyTheContextOfALongLine) {
+  const std::string sql = RepeatText(";", 5000) + "?" + RepeatText(";", 5000);
+  const std::string report = FormatPlanError(CatchRefusal(sql), "job.sql", sql);
+  EXPECT_THAT(report, testing::EndsWith("\n  ..." + RepeatText(";", 60) + "?" + RepeatText(";", 59) + "...\n" +
+                                        RepeatText(" ", 65) + "^"));
+}
+
+TEST(ErrorReport, HidesSecrets) {
+  for (const std::string_view options :
+       {"'s3.secret-key' = 'hunter2' 'k'", "'password' 'hunter2'", "'password' = 'it''s hunter2' x",
+        "'properties.sasl.jaas.config' =\n'a\nhunter2' x", "'url' = 'https://me:hunter2@host' x",
+        "'password' = 'hunter2"}) {
+    const std::string sql = fmt::format("-- it's\nCREATE TABLE t (x INT) WITH ({}", options);
+    EXPECT_THAT(FormatPlanError(CatchRefusal(sql), "job.sql", sql),
+                testing::AllOf(Not(HasSubstr("hunter2")), HasSubstr("***")));
+  }
+}
+
+}  // namespace
+}  // namespace lockstep
