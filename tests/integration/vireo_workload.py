@@ -2,11 +2,9 @@
 
 import fcntl
 import hashlib
-import os
 import shutil
-import subprocess
 
-from lockstep_command import PROJECT_ROOT, read_committed_rows
+from lockstep_command import PROJECT_ROOT, read_committed_rows, run_lockstep
 
 WORKLOAD_DIRECTORY = PROJECT_ROOT / "workloads" / "vireo"
 
@@ -17,9 +15,7 @@ def generate_vireo_input(directory):
     with (directory / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not (directory / "job.sql").exists():
-            compiler = [os.environ.get("CXX", "c++"), "-O1", "-std=c++20", "-pthread"]
-            subprocess.run([*compiler, WORKLOAD_DIRECTORY / "generate.cpp", "-o", directory / "generate"], check=True)
-            subprocess.run([directory / "generate", directory, "0.002", "90", "1"], check=True)
+            run_lockstep(directory, "generate", "--directory=.", "--scale=0.002", "--seconds=90", "--seed=1")
             shutil.copy(WORKLOAD_DIRECTORY / "job.sql", directory)
     return directory
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 from collections.abc import Sequence
@@ -86,5 +87,7 @@ class FlinkOracle:
             return Outcome(CRASHED, f"the oracle ended with exit status {process.returncode}")
         if (error_file := case / "expected" / "error.txt").exists():
             message = error_file.read_text().strip()
-            return Outcome(REFUSED if message.startswith("plan:") else FAILED, message[:600])
+            # Flink reports at run time that it cannot compile the code that it generated for a query.
+            is_refused = re.match(r"plan:|runtime: Line \d+, Column \d+", message)
+            return Outcome(REFUSED if is_refused else FAILED, message[:600])
         return Outcome(FINISHED, rows={path.stem: count_lines([path]) for path in (case / "expected").iterdir()})

@@ -211,6 +211,8 @@ class QueryGenerator:
             self.operators.add("aggregate of attached windows")
         elif is_legacy:
             self.operators.add(f"legacy {window.kind}")
+            if window.kind == "HOP" and self.timeline.skips_local_hour:
+                self.open_constructs.add(TIMER_ORDER)
             arguments = f"(ts, {window.format_intervals()})"
             group_list = window.kind + arguments
             suffixes = (("START", "start"), ("END", "end"), ("ROWTIME", "time"))
@@ -233,7 +235,11 @@ class QueryGenerator:
         self.operators.update(call.function + (" DISTINCT" if call.is_distinct else "") for call in calls)
         select_list = join_names(keys, *(f"{call.sql} AS {call.result.name}" for call in calls), time_columns)
         having = " HAVING COUNT(*) > 1" if self.draw_flag(0.1) else ""
-        select = f"SELECT {select_list} FROM {from_clause} GROUP BY {join_names(keys, group_list)}{having}"
+        grouping = join_names(keys, group_list)
+        if keys and source.window is None and not is_legacy and not is_session and self.draw_flag(0.05):
+            self.operators.add("ROLLUP or CUBE")
+            grouping = f"{group_list}, {self.random.choice(('ROLLUP', 'CUBE'))} ({join_names(keys)})"
+        select = f"SELECT {select_list} FROM {from_clause} GROUP BY {grouping}{having}"
         columns = (*keys, *(call.result for call in calls))
         has_open_order = bool(keys) or self.timeline.time_kind == Kind.INSTANT
         return self.add_step(

@@ -34,6 +34,7 @@ class Timeline:
     unit: int
     start: int
     unit_count: int
+    skips_local_hour: bool
 
     def get_time_type(self) -> str:
         return "TIMESTAMP_LTZ(3)" if self.time_kind == Kind.INSTANT else "TIMESTAMP(3)"
@@ -46,7 +47,8 @@ def generate_timeline(random: Random) -> Timeline:
     center = 0 if random.random() < 0.06 else int(transition.timestamp()) * SECOND
     time_kind = Kind.INSTANT if random.random() < 0.3 else Kind.TIMESTAMP
     time_zone = time_zone if random.random() < 0.6 else "UTC"
-    return Timeline(time_zone, time_kind, unit, center - unit * (unit_count // 2), unit_count)
+    skips_local_hour = time_kind == Kind.INSTANT and time_zone != "UTC" and transition.month == 3
+    return Timeline(time_zone, time_kind, unit, center - unit * (unit_count // 2), unit_count, skips_local_hour)
 
 
 def format_interval(millis: int) -> str:
