@@ -15,6 +15,12 @@ int RunCommand(int argc, char** argv) {
   CLI::App app("Runs Flink SQL window queries with exactly the reference engine's answers.", "lockstep");
   app.set_version_flag("--version", "lockstep " LOCKSTEP_VERSION);
   app.require_subcommand(1);
+  lockstep::AddRunCommand(app);
+  lockstep::AddClusterCommand(app);
+  lockstep::AddNodeCommand(app);
+  lockstep::AddSubmitCommand(app);
+  lockstep::AddStatusCommand(app);
+  lockstep::AddStopCommand(app);
   lockstep::AddDiffCommand(app);
   lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);
