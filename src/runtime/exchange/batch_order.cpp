@@ -82,12 +82,19 @@ struct WatermarkRange {
 
 std::vector<uint32_t> RankByOrderKey(std::span<const BatchSlice> slices, bool may_share_partitions) {
   const WatermarkRange range(slices);
-  // A partition id needs 31 bits, or 32 with the -1 of a serial operator added, and an index 28 at most.
+  int64_t max_partition_id = 0;
+  for (const BatchSlice& slice : slices) {
+    const int64_t* partition_ids = slice.batch->order.partition_ids->data<int64_t>();
+    for (size_t row = slice.begin; row < slice.end; ++row)
+      max_partition_id = std::max(max_partition_id, partition_ids[row]);
+  }
+  // Partition ids start at -1. Within a run, the index orders rows as their positions do.
+  const int partition_bits = std::bit_width(static_cast<uint64_t>(max_partition_id + 1));
   const int index_bits = std::bit_width(range.row_count);
-  if (!may_share_partitions && std::bit_width(range.GetDistance(range.max)) + 32 + index_bits <= 64) {
+  if (!may_share_partitions && std::bit_width(range.GetDistance(range.max)) + partition_bits + index_bits <= 64) {
     const auto make_entry = [&](const Batch& batch, size_t row, uint32_t index) -> uint64_t {
       const OrderKey key = GetOrderKey(batch, row);
-      return (range.GetDistance(key.watermark) << 32 | (key.partition_id + 1)) << index_bits | index;
+      return (range.GetDistance(key.watermark) << partition_bits | (key.partition_id + 1)) << index_bits | index;
     };
     return RankByMerging(slices, range.row_count, make_entry,
                          [&](uint64_t entry) { return entry & ((uint64_t{1} << index_bits) - 1); });
