@@ -93,11 +93,12 @@ EpochExecutor::Epoch& EpochExecutor::GetEpoch(uint64_t number) {
 void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
   Epoch& epoch = GetEpoch(started_epoch_count_);
   ++started_epoch_count_;
-  if (!stager_) {
-    stager_ = std::make_shared<OutputStager>(graph_.plan(), next_checkpoint_id_++, memory_->budget.limit / 64, host_);
+  if (!collector_) {
+    collector_ =
+        std::make_shared<OutputCollector>(graph_.plan(), next_checkpoint_id_++, memory_->budget.limit / 64, host_);
   }
   epoch.plan = plan;
-  epoch.stager = plan.is_checkpoint ? std::move(stager_) : stager_;
+  epoch.collector = plan.is_checkpoint ? std::move(collector_) : collector_;
   epoch.start_time = scheduler_.GetTime();
   epoch.snapshot.partitions = std::move(input.partition_states);
   for (const int source_index : graph_.source_indexes()) {
@@ -109,7 +110,7 @@ void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
 
 void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table) {
   const StreamId watermark_stream{source_index, SourceStep::kWatermarkOutput};
-  epoch.stager->AddInputEvents(table, graph_.IsConsumed(watermark_stream));
+  epoch.collector->AddInputEvents(table, graph_.IsConsumed(watermark_stream));
   metrics_.malformed_record_count += table.malformed_records.size();
   for (const ChunkSlice& slice : table.slices) metrics_.input_row_count += slice.end - slice.begin;
   for (const WatermarkOverride& watermark_override : table.overrides) {
@@ -158,11 +159,11 @@ void EpochExecutor::AddOutput(Epoch& epoch, RoutedOutput& output) {
   }
   for (EncodedRows& rows : output.encoded_rows) {
     metrics_.queries[rows.query_index].output_row_count += rows.row_count;
-    epoch.stager->AddRows(std::move(rows));
+    epoch.collector->AddRows(std::move(rows));
   }
   for (const LateRows& rows : output.late_rows) {
     for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count;
-    epoch.stager->AddLateRows(rows);
+    epoch.collector->AddLateRows(rows);
   }
 }
 
@@ -337,7 +338,7 @@ void EpochExecutor::FinishEpoch(Epoch& epoch) {
   if (!epoch.plan.is_checkpoint) return;
   epoch.snapshot.is_final = epoch.plan.is_final;
   epoch.snapshot.barrier_delay = scheduler_.GetTime() - epoch.start_time;
-  epoch.stager->Finish(epoch.snapshot);
+  epoch.collector->Finish(epoch.snapshot);
   host_.SaveSnapshot(std::move(epoch.snapshot));
 }
 

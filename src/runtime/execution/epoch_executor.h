@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "runtime/engine.h"
-#include "runtime/execution/output_stager.h"
+#include "runtime/execution/output_collector.h"
 #include "runtime/execution/router.h"
 #include "runtime/execution/shard.h"
 #include "runtime/task_scheduler.h"
@@ -65,7 +65,7 @@ class EpochExecutor {
   struct Epoch {
     uint64_t number = 0;
     EpochPlan plan;
-    std::shared_ptr<OutputStager> stager;
+    std::shared_ptr<OutputCollector> collector;
     Duration start_time{};
     int stage = 0;
     int unfinished_count = 0;                // The sources, shards or relay tasks that the current stage waits for.
@@ -106,7 +106,7 @@ class EpochExecutor {
   uint64_t started_epoch_count_ = 0;
   uint64_t finished_epoch_count_ = 0;
   uint64_t next_checkpoint_id_;
-  std::shared_ptr<OutputStager> stager_;  // For the next checkpoint.
+  std::shared_ptr<OutputCollector> collector_;  // For the next checkpoint.
   bool has_events_ = false;
   uint8_t report_flags_ = EpochReport::kIsUnfinished;
   EngineMetrics metrics_;

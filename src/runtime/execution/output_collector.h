@@ -11,9 +11,9 @@ namespace lockstep {
 
 // Collects one node's output, audit trail, overrides and counts for one checkpoint, and hands the bytes to the host in
 // segments. Not thread-safe.
-class OutputStager {
+class OutputCollector {
  public:
-  OutputStager(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes, EngineHost& host);
+  OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes, EngineHost& host);
 
   void AddRows(EncodedRows rows);
   void AddLateRows(const LateRows& rows);

@@ -1,4 +1,4 @@
-#include "runtime/execution/output_stager.h"
+#include "runtime/execution/output_collector.h"
 
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
@@ -19,8 +19,8 @@ std::string QuoteJson(std::string_view text) {
 
 }  // namespace
 
-OutputStager::OutputStager(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes,
-                           EngineHost& host)
+OutputCollector::OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes,
+                                 EngineHost& host)
     : plan_(plan),
       checkpoint_id_(checkpoint_id),
       max_buffered_bytes_(max_buffered_bytes),
@@ -28,12 +28,12 @@ OutputStager::OutputStager(const PhysicalPlan& plan, uint64_t checkpoint_id, siz
       output_row_counts_(plan.logical_plan.queries.size()),
       late_row_counts_(plan.logical_plan.queries.size()) {}
 
-void OutputStager::AddRows(EncodedRows rows) {
+void OutputCollector::AddRows(EncodedRows rows) {
   output_row_counts_[rows.query_index] += rows.row_count;
   Append(rows.query_index, std::move(rows.staged_bytes));
 }
 
-void OutputStager::Append(int query_index, std::string bytes) {
+void OutputCollector::Append(int query_index, std::string bytes) {
   if (bytes.empty()) return;
   if (bytes.size() < kMinSegmentSize) {
     std::string& buffer = buffers_[query_index];
@@ -49,21 +49,21 @@ void OutputStager::Append(int query_index, std::string bytes) {
   host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
 }
 
-void OutputStager::FlushBuffers() {
+void OutputCollector::FlushBuffers() {
   for (auto& [query_index, bytes] : std::exchange(buffers_, {})) {
     if (!bytes.empty()) host_.StageOutput({checkpoint_id_, query_index, std::move(bytes)});
   }
   buffered_bytes_ = 0;
 }
 
-void OutputStager::AddLateRows(const LateRows& rows) {
+void OutputCollector::AddLateRows(const LateRows& rows) {
   for (const int query_index : *rows.query_indexes) late_row_counts_[query_index] += rows.row_count;
   for (const auto& record : rows.records) late_records_.emplace_back(record, rows.query_indexes);
   if (late_records_.size() >= kMaxPendingLateRecordCount) FlushLateRecords();
 }
 
 // A row that several operators drop gets one line if they report it at about the same time, on one node.
-void OutputStager::FlushLateRecords() {
+void OutputCollector::FlushLateRecords() {
   std::vector<std::string> sink_names;
   for (const Query& query : plan_.logical_plan.queries) sink_names.push_back(QuoteJson(query.sink->name));
   std::ranges::sort(late_records_, {}, [](const auto& entry) { return entry.first; });
@@ -85,7 +85,7 @@ void OutputStager::FlushLateRecords() {
   late_records_.clear();
 }
 
-void OutputStager::AddInputEvents(const TableEpoch& table, bool keeps_every_override) {
+void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_override) {
   for (const auto& [partition_id, record] : table.malformed_records) {
     AppendAuditLine("malformed", partition_id, MakePosition(record.offset),
                     fmt::format(R"("reason":{},"payload":{})", QuoteJson(record.reason),
@@ -107,8 +107,8 @@ void OutputStager::AddInputEvents(const TableEpoch& table, bool keeps_every_over
   }
 }
 
-void OutputStager::AppendAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
-                                   std::string_view details) {
+void OutputCollector::AppendAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
+                                      std::string_view details) {
   const std::string& table_name = plan_.logical_plan.tables.at(GetTableIndex(partition_id))->name;
   const int64_t offset = GetOffset(position);
   Append(OutputSegment::kAuditIndex, fmt::format(R"({{"kind":"{}","table":{},"partition":{},"offset":{},"row":{},{}}})"
@@ -117,7 +117,7 @@ void OutputStager::AppendAuditLine(std::string_view kind, int64_t partition_id, 
                                                  position - MakePosition(offset), details));
 }
 
-void OutputStager::Finish(NodeSnapshot& snapshot) {
+void OutputCollector::Finish(NodeSnapshot& snapshot) {
   FlushLateRecords();
   FlushBuffers();
   snapshot.checkpoint_id = checkpoint_id_;
