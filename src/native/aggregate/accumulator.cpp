@@ -112,7 +112,7 @@ struct ConstantReplacement {
 
 // `Argument` is the element type of the argument column, or void if every row adds 1.
 template <typename Rule, typename Argument = typename Rule::Partial>
-class FixedSizeAccumulator final : public Accumulator {
+class FixedSizeAccumulator final : public ColumnAccumulator {
  public:
   explicit FixedSizeAccumulator(DataType partial_type) : partial_type_(std::move(partial_type)) {}
 
@@ -177,11 +177,11 @@ class FixedSizeAccumulator final : public Accumulator {
 };
 
 template <typename Rule, typename Argument = typename Rule::Partial>
-std::unique_ptr<Accumulator> CreateWithRule(const DataType& partial_type) {
+std::unique_ptr<ColumnAccumulator> CreateWithRule(const DataType& partial_type) {
   return std::make_unique<FixedSizeAccumulator<Rule, Argument>>(partial_type);
 }
 
-std::unique_ptr<Accumulator> CreateSum(const AccumulatorSpec& spec) {
+std::unique_ptr<ColumnAccumulator> CreateSum(const AccumulatorSpec& spec) {
   const DataType& type = spec.argument_type;
   if (type.kind == TypeKind::kFloat) return CreateWithRule<FloatingSumRule<float>>(type);
   if (type.kind == TypeKind::kDouble) return CreateWithRule<FloatingSumRule<double>>(type);
@@ -194,7 +194,7 @@ std::unique_ptr<Accumulator> CreateSum(const AccumulatorSpec& spec) {
 }
 
 template <typename ShouldReplace>
-std::unique_ptr<Accumulator> CreateSelection(const AccumulatorSpec& spec) {
+std::unique_ptr<ColumnAccumulator> CreateSelection(const AccumulatorSpec& spec) {
   return VisitStorage(GetStorage(spec.argument_type), [&]<typename T>() {
     if constexpr (std::is_same_v<T, StringRef>) {
       return CreateHeapAccumulator(spec);
@@ -205,7 +205,7 @@ std::unique_ptr<Accumulator> CreateSelection(const AccumulatorSpec& spec) {
 }
 
 template <typename ShouldReplace, int64_t kNoValue>
-std::unique_ptr<Accumulator> CreateExtremum(const AccumulatorSpec& spec) {
+std::unique_ptr<ColumnAccumulator> CreateExtremum(const AccumulatorSpec& spec) {
   const DataType& type = spec.argument_type;
   if (GetStorage(type) != Storage::kInt64 || type.kind == TypeKind::kBigInt || type.kind == TypeKind::kIntervalMillis) {
     return CreateSelection<ShouldReplace>(spec);
@@ -215,7 +215,7 @@ std::unique_ptr<Accumulator> CreateExtremum(const AccumulatorSpec& spec) {
 
 }  // namespace
 
-std::unique_ptr<Accumulator> CreateAccumulator(const AccumulatorSpec& spec) {
+std::unique_ptr<ColumnAccumulator> CreateAccumulator(const AccumulatorSpec& spec) {
   switch (spec.kind) {
     case AccumulatorKind::kCount:
       return CreateWithRule<CountRule, void>({TypeKind::kBigInt});

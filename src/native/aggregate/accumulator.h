@@ -63,9 +63,9 @@ struct AccumulatorInput {
 // The operations on one accumulator's state, which is unaligned and can be moved with memcpy. A partial is a state as
 // a column value. Merging a partial into an initial state reproduces its state, and merging the partial of one row
 // equals updating with that row. `heap_bytes` tracks the memory that states own. Immutable.
-class Accumulator {
+class ColumnAccumulator {
  public:
-  virtual ~Accumulator() = default;
+  virtual ~ColumnAccumulator() = default;
 
   virtual std::string GetInitialState() const = 0;
   virtual DataType GetPartialType() const = 0;
@@ -81,10 +81,10 @@ class Accumulator {
   virtual void Destroy(char* /*state*/, uint64_t& /*heap_bytes*/) const {}
 };
 
-std::unique_ptr<Accumulator> CreateAccumulator(const AccumulatorSpec& spec);
+std::unique_ptr<ColumnAccumulator> CreateAccumulator(const AccumulatorSpec& spec);
 
 // The part of CreateAccumulator for states of variable size: distinct values, and everything over strings.
-std::unique_ptr<Accumulator> CreateHeapAccumulator(const AccumulatorSpec& spec);
+std::unique_ptr<ColumnAccumulator> CreateHeapAccumulator(const AccumulatorSpec& spec);
 
 // Returns a column of `type` with the values of one kDistinctValues partial.
 ColumnPtr DecodeDistinctValues(std::string_view partial, const DataType& type);

@@ -15,7 +15,7 @@ std::string_view GetPartial(const ValueSet& values) { return values.bytes(); }
 // An accumulator whose state is a pointer to an `Object`, or nullptr before the first value, and whose partial is a
 // byte string.
 template <typename Object>
-class HeapAccumulator : public Accumulator {
+class HeapAccumulator : public ColumnAccumulator {
  public:
   std::string GetInitialState() const final { return std::string(sizeof(Object*), '\0'); }
 
@@ -128,7 +128,7 @@ class DistinctAccumulator final : public HeapAccumulator<ValueSet> {
 
 }  // namespace
 
-std::unique_ptr<Accumulator> CreateHeapAccumulator(const AccumulatorSpec& spec) {
+std::unique_ptr<ColumnAccumulator> CreateHeapAccumulator(const AccumulatorSpec& spec) {
   if (spec.kind == AccumulatorKind::kDistinctValues) return std::make_unique<DistinctAccumulator>();
   return std::make_unique<StringAccumulator>(spec);
 }

@@ -43,7 +43,7 @@ class RecordLayout {
 
  private:
   struct Field {
-    std::unique_ptr<Accumulator> accumulator;
+    std::unique_ptr<ColumnAccumulator> accumulator;
     size_t offset = 0;
   };
 

@@ -202,13 +202,13 @@ Batch SessionMember::Fire(int64_t min_open_end, size_t row_budget) {
 
   // A key's older sessions leave before its newest, which keeps the key alive.
   std::vector<std::unique_ptr<char[]>> fired_storage;
-  const std::vector<TimerQueue::Timer> older_timers = older_timers_.PopBefore(min_open_end, row_budget);
+  const std::vector<TimerWheel::Timer> older_timers = older_timers_.PopBefore(min_open_end, row_budget);
   for (const auto [end, slot] : older_timers) {
     auto entry = older_sessions_.extract({slot, end});
     if (entry) add_result(slot, AsSession(fired_storage.emplace_back(std::move(entry.mapped())).get()));
   }
   const size_t older_count = slots.size();
-  const std::vector<TimerQueue::Timer> timers =
+  const std::vector<TimerWheel::Timer> timers =
       newest_timers_.PopBefore(min_open_end, row_budget - older_timers.size());
   for (size_t index = 0; index < timers.size(); ++index) {
     constexpr size_t kPrefetchDistance = 16;

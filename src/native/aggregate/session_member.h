@@ -15,7 +15,7 @@
 #include "state/change_log.h"
 #include "state/key_table.h"
 #include "state/slot_array.h"
-#include "state/timer_queue.h"
+#include "state/timer_wheel.h"
 
 namespace lockstep {
 
@@ -124,8 +124,8 @@ class SessionMember {
   int64_t gap_;
   std::string initial_session_;
   OlderSessions older_sessions_;
-  TimerQueue newest_timers_;  // One for each newest session, at or before its end.
-  TimerQueue older_timers_;   // One at the end of each older session, and stale ones.
+  TimerWheel newest_timers_;  // One for each newest session, at or before its end.
+  TimerWheel older_timers_;   // One at the end of each older session, and stale ones.
   size_t newest_count_ = 0;
   uint64_t heap_bytes_ = 0;
 };

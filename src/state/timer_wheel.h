@@ -9,9 +9,9 @@
 
 namespace lockstep {
 
-// A timer wheel of 8-byte entries. Timers cannot be cancelled: the owner checks each one when it is due, and pushes it
-// again if its deadline has moved. Not thread-safe.
-class TimerQueue {
+// Timers in buckets by time, 8 bytes each. Timers cannot be cancelled: the owner checks each one when it is due, and
+// pushes it again if its deadline has moved. Not thread-safe.
+class TimerWheel {
  public:
   struct Timer {
     int64_t time = 0;

@@ -1,11 +1,11 @@
-#include "state/timer_queue.h"
+#include "state/timer_wheel.h"
 
 #include <algorithm>
 #include <utility>
 
 namespace lockstep {
 
-void TimerQueue::Push(Timer timer) {
+void TimerWheel::Push(Timer timer) {
   const auto time_offset = static_cast<uint32_t>(timer.time & (kBucketLength - 1));
   Bucket& bucket = buckets_[timer.time - time_offset];
   capacity_ -= bucket.entries.capacity();
@@ -14,7 +14,7 @@ void TimerQueue::Push(Timer timer) {
   bucket.min_time_offset = std::min(bucket.min_time_offset, time_offset);
 }
 
-std::vector<TimerQueue::Timer> TimerQueue::PopBefore(int64_t end_time, size_t max_count) {
+std::vector<TimerWheel::Timer> TimerWheel::PopBefore(int64_t end_time, size_t max_count) {
   std::vector<Timer> timers;
   while (!buckets_.empty() && timers.size() < max_count && *GetNextTime() < end_time) {
     auto& [start_time, bucket] = *buckets_.begin();
@@ -40,12 +40,12 @@ std::vector<TimerQueue::Timer> TimerQueue::PopBefore(int64_t end_time, size_t ma
   return timers;
 }
 
-std::optional<int64_t> TimerQueue::GetNextTime() const {
+std::optional<int64_t> TimerWheel::GetNextTime() const {
   if (buckets_.empty()) return std::nullopt;
   return buckets_.begin()->first + buckets_.begin()->second.min_time_offset;
 }
 
-void TimerQueue::RenumberSlots(std::span<const uint32_t> new_slots, uint32_t removed_slot) {
+void TimerWheel::RenumberSlots(std::span<const uint32_t> new_slots, uint32_t removed_slot) {
   for (auto bucket = buckets_.begin(); bucket != buckets_.end();) {
     std::vector<Entry>& entries = bucket->second.entries;
     for (Entry& entry : entries) entry.slot = new_slots[entry.slot];
