@@ -44,7 +44,7 @@ Schema CreateSchema() {
 // Ids are unique. Items and countries are log-uniform, so a few are far more frequent than the rest.
 Batch GenerateBatch(int64_t batch_index, std::mt19937_64& random) {
   const auto draw_skewed = [&](double count) {
-    return static_cast<int64_t>(std::pow(count, std::uniform_real_distribution()(random)));
+    return static_cast<int64_t>(std::pow(count, static_cast<double>(random() >> 11) * 0x1p-53));
   };
   std::vector<Row> rows;
   std::vector<int64_t> watermarks, positions;
@@ -95,7 +95,9 @@ class Benchmark {
 
   void MeasureTransform(std::string_view name, const Transform& transform) const {
     Measure(name, 1, [&](CountingOutput& output) {
-      for (const auto& epoch : epochs_) output.Emit(0, transform.Apply(epoch[0]));
+      // A transform runs directly after decoding, when its input is in the CPU cache.
+      for (int64_t index = 0; index < kBatchCount; ++index)
+        output.Emit(0, transform.Apply(epochs_[index / 10 * 10][0]));
     });
   }
 

@@ -87,6 +87,15 @@ void RowStore::Append(std::span<const ColumnPtr> columns, std::span<const uint32
   }
 }
 
+void RowStore::Reserve(size_t row_count) {
+  if (row_count <= capacity_) return;
+  capacity_ = std::max(row_count, capacity_ * 2);
+  for (const std::shared_ptr<Column>& column : columns_) {
+    column->Resize(row_count);
+    column->Resize(size());
+  }
+}
+
 void RowStore::CopyStrings(Column& column, size_t first_row) {
   for (size_t row = first_row; row < size(); ++row) {
     const StringRef text = column.data<StringRef>()[row];
@@ -98,6 +107,7 @@ void RowStore::CopyStrings(Column& column, size_t first_row) {
 
 void RowStore::Compact(std::span<const uint32_t> kept_rows) {
   RowStore compacted(GetColumnTypes(rows_.columns));
+  compacted.Reserve(std::min(size(), kept_rows.size() * 9 / 4));  // The next compaction is due at twice the size.
   compacted.Append(rows_.columns, kept_rows);
   *this = std::move(compacted);
 }

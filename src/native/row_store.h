@@ -51,6 +51,9 @@ class RowStore {
 
   void Append(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows);
 
+  // Makes room for `row_count` rows in all.
+  void Reserve(size_t row_count);
+
   // Keeps only `kept_rows`, of which kept_rows[i] becomes row i, and frees the memory of the others.
   void Compact(std::span<const uint32_t> kept_rows);
 

@@ -12,6 +12,11 @@ namespace {
 // Keeps the columns of an emitted batch in the CPU cache for its consumer.
 constexpr size_t kMaxEmittedRowCount = 4096;
 
+// A window that reaches this share of the keys of the last one that fired is expected to reach its size. Reserving that
+// saves the last steps of growth, which copy and rehash the most, while a stray window reserves nothing.
+constexpr size_t kReservationDivisor = 8;
+constexpr size_t kMinReservedKeyCount = 4096;
+
 class WindowBufferOperator final : public Operator {
  public:
   WindowBufferOperator(std::span<const WindowedInput> inputs, WindowBufferFactory create_buffer)
@@ -35,6 +40,8 @@ class WindowBufferOperator final : public Operator {
     row_budget = std::max<size_t>(row_budget, 1);
     for (size_t work_count = 0; work_count < row_budget && HasDueWork(watermark);) {
       WindowBuffer& buffer = *windows_.begin()->second.buffer;
+      if (!std::exchange(windows_.begin()->second.is_firing, true))
+        fired_key_count_ = buffer.GetMetrics().open_group_count;
       SubtractMetrics(buffer);
       work_count += buffer.EmitRows(std::min(row_budget - work_count, kMaxEmittedRowCount), output);
       if (buffer.IsFinished()) {
@@ -83,6 +90,8 @@ class WindowBufferOperator final : public Operator {
   struct OpenWindow {
     int64_t fire_time = 0;
     std::unique_ptr<WindowBuffer> buffer;
+    bool is_reserved = false;
+    bool is_firing = false;
   };
 
   HashedKeys HashKeyColumns(const std::vector<ColumnPtr>& columns, size_t row_count) const {
@@ -99,6 +108,11 @@ class WindowBufferOperator final : public Operator {
       window.buffer = create_buffer_({bounds, window.fire_time});
     }
     update(*window.buffer);
+    if (!window.is_reserved && fired_key_count_ >= kMinReservedKeyCount &&
+        window.buffer->GetMetrics().open_group_count * kReservationDivisor >= fired_key_count_) {
+      window.buffer->Reserve(fired_key_count_ + fired_key_count_ / 16);
+      window.is_reserved = true;
+    }
     AddMetrics(*window.buffer);
   }
 
@@ -119,6 +133,7 @@ class WindowBufferOperator final : public Operator {
   absl::btree_map<WindowBounds, OpenWindow> windows_;
   BlockIdSequence block_ids_;
   OperatorMetrics metrics_;
+  size_t fired_key_count_ = 0;  // Of the last window that began to fire.
 };
 
 }  // namespace

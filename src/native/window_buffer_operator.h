@@ -31,6 +31,9 @@ class WindowBuffer {
   virtual void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const HashedKeys& keys,
                        std::span<const uint32_t> rows) = 0;
 
+  // Makes room for about the given total of keys, and for rows in proportion to those that it has.
+  virtual void Reserve(size_t key_count) = 0;
+
   // Emits the next results, and returns the number of rows that it worked on: at least 1, and about `row_budget` at
   // most.
   virtual size_t EmitRows(size_t row_budget, OperatorOutput& output) = 0;

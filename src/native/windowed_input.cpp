@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 
 #include "native/row_store.h"
 #include "types/order_key.h"
@@ -20,6 +21,48 @@ ColumnPtr MakeBoundColumn(const DataType& type, int64_t bound, std::span<const u
   return column;
 }
 
+// Numbers the windows of a batch. Rows near a boundary alternate between windows at random, so a comparison with the
+// previous row would be mispredicted; a direct-mapped cache hits either way.
+class WindowIndex {
+ public:
+  struct Entry {
+    WindowBounds bounds{kMinWatermark};
+    int64_t fire_time = 0;
+    size_t window_index = 0;
+  };
+
+  explicit WindowIndex(const WindowSpec& spec) : spec_(spec) {}
+
+  const Entry& FindWindow(WindowBounds bounds, std::vector<WindowRows>& windows) {
+    Entry& entry = cache_[static_cast<uint64_t>(bounds.end) * kMultiplier >> (64 - kCacheBits)];
+    if (entry.bounds != bounds) [[unlikely]] {
+      const auto [position, is_new] = window_indexes_.try_emplace({bounds.end, bounds.start}, windows.size());
+      if (is_new) windows.push_back({bounds});
+      entry = {bounds, spec_.GetFireTime(bounds.end), position->second};
+    }
+    return entry;
+  }
+
+ private:
+  static constexpr int kCacheBits = 6;
+  static constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+
+  const WindowSpec& spec_;
+  std::array<Entry, size_t{1} << kCacheBits> cache_;
+  absl::flat_hash_map<std::pair<int64_t, int64_t>, size_t> window_indexes_;
+};
+
+// Returns the number of leading rows that are in the first row's window and not late.
+size_t CountUniformRows(const Timestamp* starts, const Timestamp* ends, const int64_t* watermarks, size_t row_count,
+                        int64_t fire_time) {
+  size_t row = 0;
+  while (row < row_count && ((ends[row].millis ^ ends[0].millis) | (starts[row].millis ^ starts[0].millis)) == 0 &&
+         (watermarks == nullptr || watermarks[row] < fire_time)) {
+    ++row;
+  }
+  return row;
+}
+
 }  // namespace
 
 RowsByWindow GroupRowsByWindow(const Batch& input, const AttachedWindow& window) {
@@ -28,21 +71,17 @@ RowsByWindow GroupRowsByWindow(const Batch& input, const AttachedWindow& window)
   const int64_t* watermarks = input.order.watermarks ? input.order.watermarks->data<int64_t>() : nullptr;
 
   RowsByWindow result;
-  std::vector<int64_t> fire_times;
-  absl::flat_hash_map<std::pair<int64_t, int64_t>, size_t> window_indexes;
-  for (uint32_t row = 0; row < input.row_count;) {
-    const WindowBounds bounds{ends[row].millis, starts[row].millis};
-    const auto [entry, is_new] = window_indexes.try_emplace({bounds.end, bounds.start}, result.windows.size());
-    if (is_new) {
-      result.windows.push_back({bounds});
-      fire_times.push_back(window.spec.GetFireTime(bounds.end));
-      if (row == 0) result.windows.back().rows.reserve(input.row_count);
+  WindowIndex index(window.spec);
+  const int64_t first_fire_time = index.FindWindow({ends[0].millis, starts[0].millis}, result.windows).fire_time;
+  const size_t uniform_count = CountUniformRows(starts, ends, watermarks, input.row_count, first_fire_time);
+  result.windows.front().rows = MakeRowRange(0, uniform_count);
+  for (auto row = static_cast<uint32_t>(uniform_count); row < input.row_count; ++row) {
+    const WindowIndex::Entry& entry = index.FindWindow({ends[row].millis, starts[row].millis}, result.windows);
+    if (watermarks != nullptr && watermarks[row] >= entry.fire_time) [[unlikely]] {
+      result.late_rows.push_back(row);
+    } else {
+      result.windows[entry.window_index].rows.push_back(row);
     }
-    std::vector<uint32_t>& rows = result.windows[entry->second].rows;
-    const int64_t fire_time = fire_times[entry->second];
-    do {
-      (watermarks != nullptr && watermarks[row] >= fire_time ? result.late_rows : rows).push_back(row);
-    } while (++row < input.row_count && ends[row].millis == bounds.end && starts[row].millis == bounds.start);
   }
   std::erase_if(result.windows, [](const WindowRows& window_rows) { return window_rows.rows.empty(); });
   return result;

@@ -28,6 +28,7 @@ struct RowsByWindow {
   std::vector<uint32_t> late_rows;  // Their window has fired at their own watermark.
 };
 
+// `input` has at least one row.
 RowsByWindow GroupRowsByWindow(const Batch& input, const AttachedWindow& window);
 
 // The columns by which the rows of an operator over attached windows are distributed. Without `key_columns` the window

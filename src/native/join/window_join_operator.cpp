@@ -83,6 +83,16 @@ class JoinBuffer final : public WindowBuffer {
     }
   }
 
+  void Reserve(size_t key_count) override {
+    keys_.Reserve(key_count);
+    for (JoinSide& side : sides_) {
+      const size_t row_count = side.store.size() * key_count / keys_.size();
+      side.store.Reserve(row_count);
+      side.previous_rows.reserve(row_count);
+      side.last_rows.reserve(key_count);
+    }
+  }
+
   size_t EmitRows(size_t row_budget, OperatorOutput& output) override {
     if (!has_started_) StartEmission();
     const size_t work_count = ListPairs(row_budget);

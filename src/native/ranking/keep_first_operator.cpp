@@ -127,6 +127,7 @@ class KeepFirstOperator final : public Operator {
   struct Candidate {
     int64_t time = 0;
     uint32_t slot = 0;
+    bool is_current = true;  // Neither replaced nor emitted.
   };
 
   struct TimedRows {
@@ -134,19 +135,25 @@ class KeepFirstOperator final : public Operator {
     std::vector<int64_t> fire_times;
   };
 
-  bool IsCurrent(uint32_t row) const { return candidate_rows_[candidates_[row].slot] == row; }
+  bool IsCurrent(uint32_t row) const { return row != kNoRow && candidates_[row].is_current; }
 
   // The caller appends the candidate's row to `store_`.
   void AddCandidate(Candidate candidate, int64_t fire_time) {
     const auto row = static_cast<uint32_t>(candidates_.size());
     candidates_.push_back(candidate);
-    current_count_ += std::exchange(candidate_rows_[candidate.slot], row) == kNoRow;
+    if (const uint32_t replaced_row = std::exchange(candidate_rows_[candidate.slot], row); replaced_row != kNoRow) {
+      candidates_[replaced_row].is_current = false;
+    } else {
+      ++current_count_;
+    }
     timers_.AddTimer(fire_time, row);
   }
 
   TimedRows CollectCandidates() const {
     std::vector<int64_t> fire_times(candidates_.size());
-    timers_.VisitTimers([&](int64_t fire_time, uint32_t row) { fire_times[row] = fire_time; });
+    timers_.VisitTimers([&](int64_t fire_time, uint32_t row) {
+      if (row != kNoRow) fire_times[row] = fire_time;
+    });
     TimedRows result;
     for (uint32_t row = 0; row < candidates_.size(); ++row) {
       if (!IsCurrent(row)) continue;
@@ -156,12 +163,19 @@ class KeepFirstOperator final : public Operator {
     return result;
   }
 
+  // The timers of replaced candidates stay, with the id kNoRow.
   void RemoveObsoleteRows() {
-    const auto [rows, fire_times] = CollectCandidates();
-    const std::vector<Candidate> old_candidates = std::exchange(candidates_, {});
-    timers_ = {};
-    for (size_t index = 0; index < rows.size(); ++index) AddCandidate(old_candidates[rows[index]], fire_times[index]);
-    store_.Compact(rows);
+    std::vector<uint32_t> kept_rows;
+    std::vector<uint32_t> new_rows(candidates_.size(), kNoRow);
+    for (uint32_t row = 0; row < candidates_.size(); ++row) {
+      if (!candidates_[row].is_current) continue;
+      new_rows[row] = candidate_rows_[candidates_[row].slot] = static_cast<uint32_t>(kept_rows.size());
+      candidates_[kept_rows.size()] = candidates_[row];
+      kept_rows.push_back(row);
+    }
+    candidates_.resize(kept_rows.size());
+    timers_.RenumberIds(new_rows);
+    store_.Compact(kept_rows);
   }
 
   // Empties both vectors.
@@ -172,6 +186,7 @@ class KeepFirstOperator final : public Operator {
     times.reserve(rows.size());
     for (const uint32_t row : rows) {
       candidate_rows_[candidates_[row].slot] = kNoRow;
+      candidates_[row].is_current = false;
       times.push_back(candidates_[row].time);
     }
     current_count_ -= rows.size();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <limits>
 
 #include "native/row_store.h"
 #include "native/windowed_input.h"
@@ -12,6 +13,9 @@ namespace {
 
 // After a batch that keeps more than half of its rows, this many rows pass unexamined for each row of that batch.
 constexpr int64_t kSkipFactor = 32;
+
+// Bounds the memory of the heaps. A window with more keys than this allows is unlikely to shrink much.
+constexpr size_t kMaxHeapRowsPerRow = 4;
 
 std::vector<int> GetSortIndexes(const Ranking& ranking) {
   std::vector<int> indexes;
@@ -42,8 +46,8 @@ class RankFilter final : public Transform {
  private:
   // The best rows of one key so far, as a heap whose top is the worst of them.
   struct RowHeap {
-    uint32_t begin = 0;
-    uint32_t size = 0;
+    size_t size = 0;
+    int64_t max_prefix = std::numeric_limits<int64_t>::max();  // Of a full heap.
   };
 
   std::vector<uint32_t> SelectRows(const Batch& input) const {
@@ -51,36 +55,47 @@ class RankFilter final : public Transform {
     std::vector<ColumnPtr> columns = input.columns;
     columns.push_back(input.order.sort_keys);
     const HashedKeys keys(SelectElements(input.columns, ranking_.key_columns), input.row_count);
+    const std::vector<int64_t> prefixes = comparator_.ComputePrefixes(columns, input.row_count);
     std::vector<uint32_t> kept_rows = std::move(groups.late_rows);
-    for (const WindowRows& window : groups.windows) SelectWindowRows(columns, keys, window.rows, kept_rows);
+    for (const WindowRows& window : groups.windows) SelectWindowRows(columns, keys, prefixes, window.rows, kept_rows);
     std::ranges::sort(kept_rows);
     return kept_rows;
   }
 
-  void SelectWindowRows(std::span<const ColumnPtr> columns, const HashedKeys& keys, std::span<const uint32_t> rows,
-                        std::vector<uint32_t>& kept_rows) const {
+  void SelectWindowRows(std::span<const ColumnPtr> columns, const HashedKeys& keys, std::span<const int64_t> prefixes,
+                        std::span<const uint32_t> rows, std::vector<uint32_t>& kept_rows) const {
     std::vector<uint32_t> slots(rows.size());
     KeyTable key_table;
-    if (!ranking_.key_columns.empty()) key_table.FindOrInsert(keys, rows, slots.data());
-    std::vector<RowHeap> heaps(std::max<size_t>(key_table.size(), 1));
-    for (const uint32_t slot : slots) ++heaps[slot].size;
-    const auto limit = static_cast<uint32_t>(ranking_.last_rank);
-    auto kept_count = static_cast<uint32_t>(kept_rows.size());
-    for (RowHeap& heap : heaps) heap = {std::exchange(kept_count, kept_count + std::min(heap.size, limit))};
-    kept_rows.resize(kept_count);
-
+    key_table.FindOrInsert(keys, rows, slots.data());
+    const size_t limit = ranking_.last_rank;
+    if (key_table.size() * limit > rows.size() * kMaxHeapRowsPerRow) {
+      kept_rows.insert(kept_rows.end(), rows.begin(), rows.end());
+      return;
+    }
+    std::vector<RowHeap> heaps(key_table.size());
+    std::vector<uint32_t> heap_rows(heaps.size() * limit);
     const auto ranks_before = [&](uint32_t left, uint32_t right) {
+      if (prefixes[left] != prefixes[right]) return prefixes[left] < prefixes[right];
       return comparator_.RanksBefore(columns, left, right);
     };
     for (size_t index = 0; index < rows.size(); ++index) {
       RowHeap& heap = heaps[slots[index]];
-      uint32_t* heap_rows = kept_rows.data() + heap.begin;
-      if (heap.size == limit) {
-        if (!ranks_before(rows[index], heap_rows[0])) continue;
-        std::pop_heap(heap_rows, heap_rows + heap.size--, ranks_before);
+      const uint32_t row = rows[index];
+      if (prefixes[row] > heap.max_prefix) [[likely]] {
+        continue;
       }
-      heap_rows[heap.size++] = rows[index];
-      std::push_heap(heap_rows, heap_rows + heap.size, ranks_before);
+      uint32_t* const top = heap_rows.data() + slots[index] * limit;
+      if (heap.size == limit) {
+        if (!ranks_before(row, *top)) continue;
+        std::pop_heap(top, top + heap.size--, ranks_before);
+      }
+      top[heap.size++] = row;
+      std::push_heap(top, top + heap.size, ranks_before);
+      if (heap.size == limit) heap.max_prefix = prefixes[*top];
+    }
+    for (size_t slot = 0; slot < heaps.size(); ++slot) {
+      const uint32_t* const top = heap_rows.data() + slot * limit;
+      kept_rows.insert(kept_rows.end(), top, top + heaps[slot].size);
     }
   }
 

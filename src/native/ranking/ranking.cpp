@@ -1,10 +1,15 @@
 #include "native/ranking/ranking.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <limits>
 
 namespace lockstep {
 namespace {
+
+constexpr int64_t kMinPrefix = std::numeric_limits<int64_t>::min();
+constexpr int64_t kMaxPrefix = std::numeric_limits<int64_t>::max();
 
 using CompareFunction = int (*)(const Column&, uint32_t, const Column&, uint32_t);
 
@@ -61,6 +66,25 @@ CompareFunction SelectCompareFunction(const DataType& type, const SortColumn& so
   return VisitStorage(GetStorage(type), [&]<typename T>() { return SelectDirection<ElementOrder<T>>(sort); });
 }
 
+// Never decreases as the element increases.
+template <typename T>
+int64_t GetPrefix(const T& element) {
+  if constexpr (std::is_same_v<T, double>) {
+    if (std::isnan(element)) return kMaxPrefix;
+    const auto bits = std::bit_cast<int64_t>(element + 0.0);  // The sum turns -0.0 into 0.0.
+    return bits < 0 ? bits ^ kMaxPrefix : bits;
+  } else if constexpr (std::is_same_v<T, Int128>) {
+    return static_cast<int64_t>(std::clamp<Int128>(element, kMinPrefix, kMaxPrefix));
+  } else if constexpr (std::is_same_v<T, Timestamp>) {
+    return element.millis;
+  } else if constexpr (std::is_same_v<T, StringRef>) {
+    // Inline strings are padded with zeros, and the others have more than 8 bytes.
+    return static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(element.data()))) ^ kMinPrefix;
+  } else {
+    return element;
+  }
+}
+
 }  // namespace
 
 Ranking CreateRanking(const LogicalNode& node, bool reads_sort_keys) {
@@ -83,12 +107,14 @@ Ranking CreateRanking(const LogicalNode& node, bool reads_sort_keys) {
 }
 
 RankComparator::RankComparator(const Ranking& ranking, std::span<const int> sort_indexes)
-    : prefers_later_rows_(ranking.prefers_later_rows) {
+    : reads_null_as_zero_(ranking.is_deduplication), prefers_later_rows_(ranking.prefers_later_rows) {
   for (size_t index = 0; index < ranking.sort_columns.size(); ++index) {
     if (sort_indexes[index] < 0) continue;
     const SortColumn& sort = ranking.sort_columns[index];
     const CompareFunction compare_millis = sort.is_descending ? CompareMillis<true> : CompareMillis<false>;
     const DataType& type = ranking.input_schema[sort.column].type;
+    if (criteria_.empty() && !type.IsNested())
+      prefix_sort_ = {sort_indexes[index], sort.is_descending, sort.has_nulls_first};
     criteria_.push_back(
         {sort_indexes[index], ranking.is_deduplication ? compare_millis : SelectCompareFunction(type, sort)});
   }
@@ -96,6 +122,22 @@ RankComparator::RankComparator(const Ranking& ranking, std::span<const int> sort
     criteria_.push_back(
         {sort_indexes.back(), SelectDirection<ElementOrder<StringRef>>({.is_descending = prefers_later_rows_})});
   }
+}
+
+std::vector<int64_t> RankComparator::ComputePrefixes(std::span<const ColumnPtr> columns, size_t row_count) const {
+  std::vector<int64_t> prefixes(row_count);
+  if (prefix_sort_.column < 0) return prefixes;
+  const Column& column = *columns[prefix_sort_.column];
+  const int64_t direction_mask = prefix_sort_.is_descending ? -1 : 0;
+  VisitStorage(column.storage(), [&]<typename T>() {
+    std::transform(column.data<T>(), column.data<T>() + row_count, prefixes.begin(),
+                   [=](const T& element) { return GetPrefix(element) ^ direction_mask; });
+  });
+  if (column.nulls() == nullptr || reads_null_as_zero_) return prefixes;
+  for (size_t row = 0; row < row_count; ++row) {
+    if (column.IsNull(row)) prefixes[row] = prefix_sort_.has_nulls_first ? kMinPrefix : kMaxPrefix;
+  }
+  return prefixes;
 }
 
 }  // namespace lockstep

@@ -59,6 +59,10 @@ class RankComparator {
     return order < 0 || (order == 0 && prefers_later_rows_);
   }
 
+  // Returns a number for each row, from its first sort column. A row with a lower number ranks first; between equal
+  // numbers, Compare decides.
+  std::vector<int64_t> ComputePrefixes(std::span<const ColumnPtr> columns, size_t row_count) const;
+
  private:
   struct Criterion {
     int index = 0;
@@ -66,6 +70,8 @@ class RankComparator {
   };
 
   std::vector<Criterion> criteria_;
+  SortColumn prefix_sort_;  // Its column is an index like Criterion::index, or -1.
+  bool reads_null_as_zero_;
   bool prefers_later_rows_;
 };
 

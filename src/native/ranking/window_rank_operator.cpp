@@ -63,6 +63,12 @@ class RankBuffer final : public WindowBuffer {
     if (outranked_count_ >= kMinCompactedRowCount && outranked_count_ * 2 >= store_.size()) RemoveOutrankedRows();
   }
 
+  void Reserve(size_t key_count) override {
+    keys_.Reserve(key_count);
+    store_.Reserve(store_.size() * key_count / keys_.size());
+    threshold_rows_.reserve(key_count);
+  }
+
   size_t EmitRows(size_t row_budget, OperatorOutput& output) override {
     const auto skipped_count = static_cast<size_t>(program_.ranking.first_rank - 1);
     std::vector<uint32_t> rows;
