@@ -34,6 +34,12 @@ std::vector<DataType> GetColumnTypes(const Schema& schema) {
   return types;
 }
 
+std::vector<uint32_t> InvertSelection(std::span<const uint32_t> kept_indexes, size_t size) {
+  std::vector<uint32_t> new_indexes(size, kNoRow);
+  for (uint32_t index = 0; index < kept_indexes.size(); ++index) new_indexes[kept_indexes[index]] = index;
+  return new_indexes;
+}
+
 ColumnPtr MakeBigIntColumn(std::span<const int64_t> values) {
   auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, values.size());
   std::ranges::copy(values, column->mutable_data<int64_t>());

@@ -27,6 +27,16 @@ std::vector<T> SelectElements(const std::vector<T>& elements, std::span<const in
   return selection;
 }
 
+// Moves element kept_indexes[i] to index i, and removes the others. `kept_indexes` ascend.
+template <typename T>
+void KeepElements(std::span<const uint32_t> kept_indexes, std::vector<T>& elements) {
+  for (size_t index = 0; index < kept_indexes.size(); ++index) elements[index] = elements[kept_indexes[index]];
+  elements.resize(kept_indexes.size());
+}
+
+// Returns, for each of `size` elements, its index in `kept_indexes` or kNoRow.
+std::vector<uint32_t> InvertSelection(std::span<const uint32_t> kept_indexes, size_t size);
+
 ColumnPtr MakeBigIntColumn(std::span<const int64_t> values);
 
 // Whether `rows` contains kNoRow.

@@ -38,9 +38,29 @@ SideDefinition DefineSide(const LogicalNode& node, size_t side) {
 struct SideCache {
   explicit SideCache(const SideDefinition& definition) : store(definition.types) {}
 
+  std::vector<uint32_t> CollectCachedRows() const {
+    std::vector<uint32_t> rows(index.size() + 1);
+    size_t row_count = 0;
+    for (uint32_t row = 0; row < store.size(); ++row) {
+      rows[row_count] = row;
+      row_count += index.ContainsRow(row);
+    }
+    rows.pop_back();
+    return rows;
+  }
+
+  void Compact(std::span<const uint32_t> kept_slots, std::span<const uint32_t> new_slots) {
+    const std::vector<uint32_t> kept_rows = CollectCachedRows();
+    store.Compact(kept_rows);
+    KeepElements(kept_rows, is_matched);
+    KeepElements(kept_slots, has_timer);
+    index.Compact(kept_slots, kept_rows);
+    timers.RenumberIds(new_slots);
+  }
+
   RowStore store;                   // Includes evicted rows until the next compaction.
   std::vector<uint8_t> is_matched;  // By row.
-  std::vector<bool> has_timer;      // By slot.
+  std::vector<uint8_t> has_timer;   // By slot.
   RowTimeIndex index;
   TimerQueue timers;  // For slots.
 };
@@ -51,11 +71,6 @@ struct PreparedRows {
   uint32_t first_stored_row = 0;
   std::vector<ColumnPtr> keys;
   std::vector<uint32_t> slots;
-};
-
-struct ExportedSide {
-  Batch timers;
-  Batch rows;
 };
 
 // Section 9 of docs/flink-semantics.md, whose terms this class uses. Which rows are cached does not depend on the
@@ -90,7 +105,7 @@ class IntervalJoin final : public SerialComputation {
     }
     if (!has_empty_range_ && GetOperatorTime() < last_match_time) {
       caches_[side].index.InsertRow(slot, time, stored_row);
-      if (!caches_[side].has_timer[slot]) SetTimer(side, slot, last_match_time + 1);
+      if (caches_[side].has_timer[slot] == 0) SetTimer(side, slot, last_match_time + 1);
     } else if (definitions_[side].is_outer) {
       AddPair(side, stored_row, kNoRow);
     }
@@ -131,13 +146,16 @@ class IntervalJoin final : public SerialComputation {
     ByteWriter(scalars).Write(expirations_);
     writer.Add(block_ids.GenerateId(), {scalars});
     for (const size_t side : {kLeftSide, kRightSide}) {
-      const auto write_batch = [&](char tag, const Batch& batch) {
-        WriteBlocks(header_prefix + tag + static_cast<char>(side), batch, MakeRowRange(0, batch.row_count), block_ids,
-                    writer);
-      };
-      const ExportedSide exported = ExportSide(side);
-      write_batch(kTimersTag, exported.timers);
-      write_batch(kRowsTag, exported.rows);
+      const Batch timers = ExportTimers(side);
+      WriteBlocks(header_prefix + kTimersTag + static_cast<char>(side), timers, MakeRowRange(0, timers.row_count),
+                  block_ids, writer);
+      const SideCache& cache = caches_[side];
+      auto is_matched = std::make_shared<Column>(DataType{TypeKind::kBoolean}, cache.is_matched.size());
+      std::ranges::copy(cache.is_matched, is_matched->mutable_data<uint8_t>());
+      Batch rows = cache.store.rows();
+      rows.columns.push_back(std::move(is_matched));
+      WriteBlocks(header_prefix + kRowsTag + static_cast<char>(side), rows, cache.CollectCachedRows(), block_ids,
+                  writer);
     }
   }
 
@@ -194,6 +212,7 @@ class IntervalJoin final : public SerialComputation {
       prepared.keys.push_back(TakeRows(*input.columns[column], rows));
     }
     prepared.slots = FindOrInsertKeys(prepared.keys, rows.size());
+    for (const SideCache& cache : caches_) cache.index.PrefetchSlots(prepared.slots);
   }
 
   void AddPair(size_t side, uint32_t row, uint32_t other_row) {
@@ -203,7 +222,7 @@ class IntervalJoin final : public SerialComputation {
   }
 
   void SetTimer(size_t side, uint32_t slot, int64_t time) {
-    caches_[side].has_timer[slot] = true;
+    caches_[side].has_timer[slot] = 1;
     caches_[side].timers.AddTimer(time, slot);
   }
 
@@ -220,9 +239,10 @@ class IntervalJoin final : public SerialComputation {
     fired_slots_.clear();
     cache.timers.PopTimers(kNoRow, fired_slots_);
     if (keeps_timer_order_ && definitions_[side].is_outer && fired_slots_.size() > 1) SortByKey(fired_slots_);
+    cache.index.PrefetchSlots(fired_slots_);
     for (const uint32_t slot : fired_slots_) {
       EvictRows(side, slot);
-      cache.has_timer[slot] = false;
+      cache.has_timer[slot] = 0;
       if (!cache.index.IsEmpty(slot))
         SetTimer(side, slot, cache.index.GetFirstTime(slot) + definitions_[side].reach + 1);
       if (pair_watermarks_.size() >= kMaxPairCount) FlushPairs(output);
@@ -271,32 +291,19 @@ class IntervalJoin final : public SerialComputation {
     pair_watermarks_.clear();
   }
 
-  // A key has cached rows only while it has a timer. The rows stay in order of arrival.
-  ExportedSide ExportSide(size_t side) const {
-    const SideCache& cache = caches_[side];
+  Batch ExportTimers(size_t side) const {
     std::vector<uint32_t> slots;
     std::vector<int64_t> times;
-    std::vector<bool> is_cached(cache.store.size());
-    cache.timers.VisitTimers([&](int64_t time, uint32_t slot) {
+    caches_[side].timers.VisitTimers([&](int64_t time, uint32_t slot) {
       slots.push_back(slot);
       times.push_back(time);
-      cache.index.VisitRows(slot, kMinWatermark, kMaxWatermark, [&](uint32_t row) { is_cached[row] = true; });
     });
-    std::vector<uint32_t> rows;
-    auto is_matched = std::make_shared<Column>(DataType{TypeKind::kBoolean}, cache.index.size());
-    for (uint32_t row = 0; row < is_cached.size(); ++row) {
-      if (!is_cached[row]) continue;
-      is_matched->mutable_data<uint8_t>()[rows.size()] = cache.is_matched[row];
-      rows.push_back(row);
-    }
-    ExportedSide exported{{slots.size(), keys_.ExportKeys(slots)}, TakeRows(cache.store.rows(), rows)};
-    exported.timers.columns.push_back(MakeBigIntColumn(times));
-    exported.rows.columns.push_back(std::move(is_matched));
-    return exported;
+    Batch timers{slots.size(), keys_.ExportKeys(slots)};
+    timers.columns.push_back(MakeBigIntColumn(times));
+    return timers;
   }
 
   void ImportTimers(size_t side, const Batch& timers) {
-    if (timers.row_count == 0) return;
     const std::vector<uint32_t> slots =
         FindOrInsertKeys({timers.columns.begin(), timers.columns.end() - 1}, timers.row_count);
     const auto* times = timers.columns.back()->data<int64_t>();
@@ -304,7 +311,6 @@ class IntervalJoin final : public SerialComputation {
   }
 
   void ImportRows(size_t side, const Batch& rows) {
-    if (rows.row_count == 0) return;
     SideCache& cache = caches_[side];
     const auto first_row = static_cast<uint32_t>(cache.store.size());
     cache.store.Append(rows.columns, MakeRowRange(0, rows.row_count));
@@ -317,15 +323,16 @@ class IntervalJoin final : public SerialComputation {
     }
   }
 
+  // A key has cached rows only while it has a timer.
   void RemoveEvictedRows() {
-    const std::array exported = {ExportSide(kLeftSide), ExportSide(kRightSide)};
-    keys_ = {};
-    keys_.Reserve(exported[kLeftSide].timers.row_count + exported[kRightSide].timers.row_count);
-    caches_ = {SideCache(definitions_[kLeftSide]), SideCache(definitions_[kRightSide])};
-    for (const size_t side : {kLeftSide, kRightSide}) {
-      ImportRows(side, exported[side].rows);
-      ImportTimers(side, exported[side].timers);
+    std::vector<uint32_t> kept_slots;
+    for (uint32_t slot = 0; slot < keys_.size(); ++slot) {
+      if ((caches_[kLeftSide].has_timer[slot] | caches_[kRightSide].has_timer[slot]) != 0) kept_slots.push_back(slot);
     }
+    const std::vector<uint32_t> new_slots = InvertSelection(kept_slots, keys_.size());
+    for (SideCache& cache : caches_) cache.Compact(kept_slots, new_slots);
+    keys_.Compact(kept_slots);
+    keys_.Reserve(new_slots.size());
   }
 
   std::array<SideDefinition, 2> definitions_;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -24,13 +25,26 @@ class RowTimeIndex {
   size_t size() const { return size_; }
   bool IsEmpty(uint32_t slot) const { return lists_[slot].row_count == 0; }
 
+  bool ContainsRow(uint32_t row) const { return nodes_[row].is_cached; }
+
+  // Loads the slots' lists and first rows into the CPU cache, with their cache misses overlapped.
+  void PrefetchSlots(std::span<const uint32_t> slots) const {
+    for (const uint32_t slot : slots) __builtin_prefetch(&lists_[slot]);
+    for (const uint32_t slot : slots) {
+      if (!IsEmpty(slot)) __builtin_prefetch(&nodes_[lists_[slot].first_row]);
+    }
+  }
+
+  // Both lists ascend, and include every slot that has rows and every row. Element i of each gets the number i.
+  void Compact(std::span<const uint32_t> kept_slots, std::span<const uint32_t> kept_rows);
+
   // The slot must not be empty.
   int64_t GetFirstTime(uint32_t slot) const { return nodes_[lists_[slot].first_row].time; }
 
   // `row` exceeds every row of the slot that has the same time.
   void InsertRow(uint32_t slot, int64_t time, uint32_t row) {
     List& list = lists_[slot];
-    nodes_[row].time = time;
+    nodes_[row] = {.time = time, .is_cached = true};
     if (list.row_count == kMaxListLength && !list.is_in_tree) MoveToTree(slot);
     if (list.is_in_tree) {
       tree_.insert({slot, row, time});
@@ -64,6 +78,7 @@ class RowTimeIndex {
     List& list = lists_[slot];
     while (list.row_count > 0 && GetFirstTime(slot) <= max_time) {
       const uint32_t row = list.first_row;
+      nodes_[row].is_cached = false;
       --size_;
       --list.row_count;
       if (list.is_in_tree) {
@@ -92,7 +107,8 @@ class RowTimeIndex {
 
   struct Node {
     int64_t time = 0;
-    uint32_t next_row = kNoRow;
+    uint32_t next_row = kNoRow;  // Meaningless in a tree.
+    bool is_cached = false;
   };
 
   struct Entry {

@@ -166,15 +166,13 @@ class KeepFirstOperator final : public Operator {
   // The timers of replaced candidates stay, with the id kNoRow.
   void RemoveObsoleteRows() {
     std::vector<uint32_t> kept_rows;
-    std::vector<uint32_t> new_rows(candidates_.size(), kNoRow);
     for (uint32_t row = 0; row < candidates_.size(); ++row) {
       if (!candidates_[row].is_current) continue;
-      new_rows[row] = candidate_rows_[candidates_[row].slot] = static_cast<uint32_t>(kept_rows.size());
-      candidates_[kept_rows.size()] = candidates_[row];
+      candidate_rows_[candidates_[row].slot] = static_cast<uint32_t>(kept_rows.size());
       kept_rows.push_back(row);
     }
-    candidates_.resize(kept_rows.size());
-    timers_.RenumberIds(new_rows);
+    timers_.RenumberIds(InvertSelection(kept_rows, candidates_.size()));
+    KeepElements(kept_rows, candidates_);
     store_.Compact(kept_rows);
   }
 

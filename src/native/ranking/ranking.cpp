@@ -5,6 +5,8 @@
 #include <cmath>
 #include <limits>
 
+#include "native/row_store.h"
+
 namespace lockstep {
 namespace {
 
@@ -122,6 +124,14 @@ RankComparator::RankComparator(const Ranking& ranking, std::span<const int> sort
     criteria_.push_back(
         {sort_indexes.back(), SelectDirection<ElementOrder<StringRef>>({.is_descending = prefers_later_rows_})});
   }
+}
+
+void RankComparator::PrefetchRows(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows) const {
+  if (prefix_sort_.column < 0) return;
+  const Column& column = *columns[prefix_sort_.column];
+  VisitStorage(column.storage(), [&]<typename T>() {
+    for (const uint32_t row : rows) __builtin_prefetch(column.data<T>() + (row == kNoRow ? 0 : row));
+  });
 }
 
 std::vector<int64_t> RankComparator::ComputePrefixes(std::span<const ColumnPtr> columns, size_t row_count) const {

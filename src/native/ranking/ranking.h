@@ -63,6 +63,9 @@ class RankComparator {
   // numbers, Compare decides.
   std::vector<int64_t> ComputePrefixes(std::span<const ColumnPtr> columns, size_t row_count) const;
 
+  // Loads the first sort column of `rows`, other than kNoRow, into the CPU cache.
+  void PrefetchRows(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows) const;
+
  private:
   struct Criterion {
     int index = 0;

@@ -1,6 +1,7 @@
 #include "native/ranking/window_rank_operator.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "native/window_buffer_operator.h"
 
@@ -35,6 +36,7 @@ struct RankProgram {
 
 // Appends each row that outranks its key's threshold, the row that was last in the result when it was last computed.
 // Outranked rows are removed once they are half of all rows, so a row costs constant time and snapshots mostly append.
+// The threshold of a Top-1 is always its best row, which is all that it keeps for a key.
 class RankBuffer final : public WindowBuffer {
  public:
   RankBuffer(const RankProgram& program, const FiringWindow& window)
@@ -46,20 +48,22 @@ class RankBuffer final : public WindowBuffer {
     std::vector<uint32_t> slots(rows.size());
     keys_.FindOrInsert(keys, rows, slots.data());
     threshold_rows_.resize(keys_.size(), kNoRow);
-    if (!IsTopOne()) lists_.resize(keys_.size());
+    if (!IsTopOne()) row_counts_.resize(keys_.size());
 
+    std::vector<uint32_t> thresholds(rows.size());
+    for (size_t index = 0; index < rows.size(); ++index) thresholds[index] = threshold_rows_[slots[index]];
+    program_.comparator.PrefetchRows(stored_columns(), thresholds);
     std::vector<uint32_t> candidates(rows.size());
     size_t candidate_count = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
-      const uint32_t threshold = threshold_rows_[slots[index]];
-      if (threshold == kNoRow || program_.comparator.DisplacesRow(columns, rows[index], stored_columns(), threshold)) {
-        candidates[candidate_count] = rows[index];
-        slots[candidate_count++] = slots[index];
-      }
+      candidates[candidate_count] = rows[index];
+      slots[candidate_count] = slots[index];
+      candidate_count += thresholds[index] == kNoRow ||
+                         program_.comparator.DisplacesRow(columns, rows[index], stored_columns(), thresholds[index]);
     }
     const auto first_row = static_cast<uint32_t>(store_.size());
     store_.Append(columns, std::span(candidates).first(candidate_count));
-    for (uint32_t index = 0; index < candidate_count; ++index) LinkRow(slots[index], first_row + index);
+    for (uint32_t index = 0; index < candidate_count; ++index) AddCandidate(slots[index], first_row + index);
     if (outranked_count_ >= kMinCompactedRowCount && outranked_count_ * 2 >= store_.size()) RemoveOutrankedRows();
   }
 
@@ -70,16 +74,17 @@ class RankBuffer final : public WindowBuffer {
   }
 
   size_t EmitRows(size_t row_budget, OperatorOutput& output) override {
-    const auto skipped_count = static_cast<size_t>(program_.ranking.first_rank - 1);
+    if (next_slot_ == 0) grouped_rows_ = GroupCandidates();
     std::vector<uint32_t> rows;
     std::vector<int64_t> ranks;
     size_t work_count = 0;
     for (; !IsFinished() && work_count < row_budget; ++next_slot_) {
-      const size_t begin = rows.size();
-      work_count += AppendBestRows(next_slot_, rows);
-      const auto group_rows = rows.begin() + static_cast<ptrdiff_t>(begin);
-      rows.erase(group_rows, group_rows + static_cast<ptrdiff_t>(std::min(skipped_count, rows.size() - begin)));
-      for (int64_t rank = program_.ranking.first_rank; ranks.size() < rows.size(); ++rank) ranks.push_back(rank);
+      const std::span<const RankedRow> best_rows = SortCandidates(next_slot_, grouped_rows_);
+      work_count += IsTopOne() ? 1 : row_counts_[next_slot_];
+      for (int64_t rank = program_.ranking.first_rank; rank <= std::ssize(best_rows); ++rank) {
+        rows.push_back(best_rows[rank - 1].row);
+        ranks.push_back(rank);
+      }
     }
     if (!rows.empty()) output.Emit(0, CreateOutput(rows, ranks));
     return std::max<size_t>(work_count, 1);
@@ -91,71 +96,88 @@ class RankBuffer final : public WindowBuffer {
     const std::string header = header_prefix + '\0';
     if (next_slot_ == 0) return store_.Snapshot(header, block_ids, writer);
     std::vector<uint32_t> rows;
-    for (uint32_t slot = next_slot_; slot < keys_.size(); ++slot) AppendBestRows(slot, rows);
+    for (uint32_t slot = next_slot_; slot < keys_.size(); ++slot) {
+      for (const RankedRow& ranked : SortCandidates(slot, grouped_rows_)) rows.push_back(ranked.row);
+    }
     WriteBlocks(header, store_.rows(), rows, block_ids, writer);
   }
 
   OperatorMetrics GetMetrics() const override {
-    const size_t index_size = (threshold_rows_.capacity() + previous_rows_.capacity()) * sizeof(uint32_t) +
-                              lists_.capacity() * sizeof(RowList);
-    return {keys_.size() - next_slot_, keys_.GetByteSize() + store_.GetByteSize() + index_size};
+    const size_t index_count =
+        threshold_rows_.capacity() + row_counts_.capacity() + row_slots_.capacity() + grouped_rows_.ends.capacity();
+    return {keys_.size() - next_slot_, keys_.GetByteSize() + store_.GetByteSize() + index_count * sizeof(uint32_t) +
+                                           grouped_rows_.rows.capacity() * sizeof(RankedRow)};
   }
 
  private:
-  // The candidates of one key, linked through `previous_rows_`. A Top-1 has none: its threshold is its only candidate.
-  struct RowList {
-    uint32_t last_row = kNoRow;
-    uint32_t row_count = 0;
+  struct RankedRow {
+    int64_t prefix = 0;
+    uint32_t row = 0;
+  };
+
+  // The candidates by ascending slot. A Top-1 has room for one row and no `ends`.
+  struct GroupedRows {
+    std::vector<RankedRow> rows;
+    std::vector<uint32_t> ends;  // By slot.
   };
 
   bool IsTopOne() const { return program_.limit == 1; }
   std::span<const ColumnPtr> stored_columns() const { return store_.rows().columns; }
 
-  void LinkRow(uint32_t slot, uint32_t row) {
+  void AddCandidate(uint32_t slot, uint32_t row) {
     if (IsTopOne()) {
       uint32_t& best_row = threshold_rows_[slot];
       outranked_count_ += best_row != kNoRow;
       if (best_row == kNoRow || program_.comparator.RanksBefore(stored_columns(), row, best_row)) best_row = row;
     } else {
-      RowList& list = lists_[slot];
-      previous_rows_.push_back(std::exchange(list.last_row, row));
-      outranked_count_ += ++list.row_count > program_.limit;
+      row_slots_.push_back(slot);
+      outranked_count_ += ++row_counts_[slot] > program_.limit;
     }
   }
 
-  // Appends the key's first `limit` rows by rank. Returns the number of its candidates.
-  size_t AppendBestRows(uint32_t slot, std::vector<uint32_t>& rows) const {
-    if (IsTopOne()) {
-      rows.push_back(threshold_rows_[slot]);
-      return 1;
+  // A counting sort, whose cache misses overlap. Those of a linked list for each key would not.
+  GroupedRows GroupCandidates() const {
+    if (IsTopOne()) return {std::vector<RankedRow>(1)};
+    const std::vector<int64_t> prefixes = program_.comparator.ComputePrefixes(stored_columns(), store_.size());
+    GroupedRows grouped{std::vector<RankedRow>(store_.size()), row_counts_};
+    std::exclusive_scan(row_counts_.begin(), row_counts_.end(), grouped.ends.begin(), uint32_t{0});
+    for (uint32_t row = 0; row < row_slots_.size(); ++row) {
+      grouped.rows[grouped.ends[row_slots_[row]]++] = {prefixes[row], row};
     }
-    const size_t begin = rows.size();
-    for (uint32_t row = lists_[slot].last_row; row != kNoRow; row = previous_rows_[row]) rows.push_back(row);
-    const std::span<uint32_t> candidates = std::span(rows).subspan(begin);
-    const auto ranks_before = [&](uint32_t left, uint32_t right) {
-      return program_.comparator.RanksBefore(stored_columns(), left, right);
+    return grouped;
+  }
+
+  // Returns the key's first `limit` rows by rank, which are valid until the next call.
+  std::span<const RankedRow> SortCandidates(uint32_t slot, GroupedRows& grouped) const {
+    if (IsTopOne()) {
+      grouped.rows.front().row = threshold_rows_[slot];
+      return grouped.rows;
+    }
+    const auto ranks_before = [&](const RankedRow& left, const RankedRow& right) {
+      if (left.prefix != right.prefix) return left.prefix < right.prefix;
+      return program_.comparator.RanksBefore(stored_columns(), left.row, right.row);
     };
-    const std::span<uint32_t> best_rows = candidates.first(std::min(candidates.size(), program_.limit));
+    const auto candidates = std::span(grouped.rows).first(grouped.ends[slot]).last(row_counts_[slot]);
+    const auto best_rows = candidates.first(std::min(candidates.size(), program_.limit));
     std::ranges::nth_element(candidates, best_rows.end(), ranks_before);
     std::ranges::sort(best_rows, ranks_before);
-    rows.resize(begin + best_rows.size());
-    return candidates.size();
+    return best_rows;
   }
 
   // Ties stay in order of arrival, because that is their order by rank.
   void RemoveOutrankedRows() {
+    GroupedRows grouped = GroupCandidates();
     std::vector<uint32_t> kept_rows;
-    std::vector<uint32_t> previous_rows;
+    kept_rows.reserve(store_.size() - outranked_count_);
+    row_slots_.clear();
     for (uint32_t slot = 0; slot < keys_.size(); ++slot) {
-      const auto begin = static_cast<uint32_t>(kept_rows.size());
-      AppendBestRows(slot, kept_rows);
-      const auto end = static_cast<uint32_t>(kept_rows.size());
-      threshold_rows_[slot] = end - begin == program_.limit ? end - 1 : kNoRow;
+      const std::span<const RankedRow> best_rows = SortCandidates(slot, grouped);
+      for (const RankedRow& ranked : best_rows) kept_rows.push_back(ranked.row);
+      threshold_rows_[slot] = best_rows.size() == program_.limit ? static_cast<uint32_t>(kept_rows.size()) - 1 : kNoRow;
       if (IsTopOne()) continue;
-      lists_[slot] = {end - 1, end - begin};
-      for (uint32_t row = begin; row < end; ++row) previous_rows.push_back(row == begin ? kNoRow : row - 1);
+      row_counts_[slot] = static_cast<uint32_t>(best_rows.size());
+      row_slots_.resize(kept_rows.size(), slot);
     }
-    previous_rows_ = std::move(previous_rows);
     store_.Compact(kept_rows);
     outranked_count_ = 0;
   }
@@ -176,8 +198,9 @@ class RankBuffer final : public WindowBuffer {
   KeyTable keys_;
   RowStore store_;
   std::vector<uint32_t> threshold_rows_;  // By slot; kNoRow if unknown.
-  std::vector<RowList> lists_;            // By slot.
-  std::vector<uint32_t> previous_rows_;   // By row.
+  std::vector<uint32_t> row_counts_;      // By slot, except in a Top-1.
+  std::vector<uint32_t> row_slots_;       // By row, except in a Top-1.
+  GroupedRows grouped_rows_;              // During emission.
   size_t outranked_count_ = 0;
   uint32_t next_slot_ = 0;  // Lower slots have been emitted.
 };
