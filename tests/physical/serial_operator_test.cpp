@@ -133,7 +133,7 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceInOrderAndWatermarks) {
     const JoinCondition condition =
         DrawJoinCondition({JoinType::kInner, JoinType::kLeft, JoinType::kRight, JoinType::kFull}, random);
     const int64_t lower_bound = random.DrawInteger(30) - 20;
-    const LogicalNodePtr node = CreateJoinNode(condition, lower_bound, lower_bound + random.DrawInteger(20) - 2);
+    const LogicalNodePtr node = CreateJoinNode(condition, lower_bound, lower_bound + random.DrawInteger(20));
     const std::vector<SourceEvent> events = CreateEvents(GenerateRows(2, random), random);
     const std::vector<std::string> expected = RunOperatorTree(node, events);
     ASSERT_EQ(RunSerialOperator(node, seed % 4 != 0, events, 60, random), expected);

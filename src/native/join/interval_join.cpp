@@ -81,7 +81,6 @@ class IntervalJoin final : public SerialComputation {
   IntervalJoin(const LogicalNode& node, bool keeps_timer_order)
       : definitions_{DefineSide(node, kLeftSide), DefineSide(node, kRightSide)},
         predicate_(node, std::get<IntervalJoinNode>(node.operation).condition),
-        has_empty_range_(definitions_[kLeftSide].reach + definitions_[kRightSide].reach < 0),
         keeps_timer_order_(keeps_timer_order),
         caches_{SideCache(definitions_[kLeftSide]), SideCache(definitions_[kRightSide])} {}
 
@@ -96,14 +95,14 @@ class IntervalJoin final : public SerialComputation {
     const int64_t last_match_time = time + definitions_[side].reach;
 
     const size_t old_pair_count = pair_watermarks_.size();
-    if (!has_empty_range_ && expirations_[other_side] < last_match_time) {
+    if (expirations_[other_side] < last_match_time) {
       if (!predicate_.HasUnmatchableKey(prepared.keys, index)) {
         caches_[other_side].index.VisitRows(slot, time - definitions_[other_side].reach, last_match_time,
                                             [&](uint32_t other_row) { AddPair(side, stored_row, other_row); });
       }
       EvictRows(other_side, slot);
     }
-    if (!has_empty_range_ && GetOperatorTime() < last_match_time) {
+    if (GetOperatorTime() < last_match_time) {
       caches_[side].index.InsertRow(slot, time, stored_row);
       if (caches_[side].has_timer[slot] == 0) SetTimer(side, slot, last_match_time + 1);
     } else if (definitions_[side].is_outer) {
@@ -186,7 +185,7 @@ class IntervalJoin final : public SerialComputation {
   int64_t GetOperatorTime() const { return std::max<int64_t>(watermark_, 0); }
 
   void UpdateOutputWatermark() {
-    const bool has_lag = watermark_ != kMinWatermark && watermark_ != kMaxWatermark && !has_empty_range_;
+    const bool has_lag = watermark_ != kMinWatermark && watermark_ != kMaxWatermark;
     output_watermark_ =
         watermark_ - (has_lag ? std::max(definitions_[kLeftSide].reach, definitions_[kRightSide].reach) : 0);
   }
@@ -337,7 +336,6 @@ class IntervalJoin final : public SerialComputation {
 
   std::array<SideDefinition, 2> definitions_;
   JoinPredicate predicate_;
-  bool has_empty_range_;
   bool keeps_timer_order_;
 
   int64_t watermark_ = kMinWatermark;
