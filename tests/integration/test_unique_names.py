@@ -21,4 +21,5 @@ def test_each_type_and_inline_constant_is_defined_once():
         for match in DEFINITION.finditer(text):
             paths_by_name[namespace and namespace[1], match[1] or match[2]].add(str(path.relative_to(SOURCE_DIRECTORY)))
     assert ("lockstep", "Batch") in paths_by_name
-    assert {name: paths for name, paths in paths_by_name.items() if len(paths) > 1} == {}
+    duplicates = [f"{name}: {sorted(paths)}" for (_, name), paths in paths_by_name.items() if len(paths) > 1]
+    assert not duplicates, "\n".join(duplicates)
