@@ -67,7 +67,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   CompiledPlan compiled_plan_;
 
   std::shared_ptr<Engine> engine_;
-  std::optional<ClusterOutputStager> stager_;
+  std::optional<OutputStager> stager_;
   std::optional<OutputPublisher> publisher_;
   std::optional<PartCollector> collector_;
 
