@@ -149,7 +149,6 @@ S3Response S3Client::Send(const S3Request& request) {
 S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_digest) {
   std::vector<std::string> headers = request.headers;
   headers.push_back("x-amz-content-sha256: " + body_digest);
-  headers.emplace_back("Expect:");  // Saves the round trip of "100 Continue".
   if (!options_.session_token.empty()) headers.push_back("x-amz-security-token: " + options_.session_token);
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> header_list(nullptr, curl_slist_free_all);
   for (const std::string& header : headers) header_list.reset(curl_slist_append(header_list.release(), header.c_str()));

@@ -4,6 +4,8 @@ import os
 import shutil
 
 import pytest
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver
 from lockstep_command import BINARY
 from vireo_workload import generate_vireo_input
 
@@ -28,3 +30,21 @@ def vireo_directory(tmp_path_factory):
     base_directory = tmp_path_factory.getbasetemp()
     is_worker = "PYTEST_XDIST_WORKER" in os.environ
     return generate_vireo_input((base_directory.parent if is_worker else base_directory) / "vireo")
+
+
+@pytest.fixture(scope="session")
+def kafka(require_micromamba, tmp_path_factory):
+    """One broker with every listener, for tests that do not disturb it."""
+    settings = {
+        "auto.create.topics.enable": "false",
+        "log.cleaner.backoff.ms": 200,
+        "transaction.abort.timed.out.transaction.cleanup.interval.ms": 500,
+    }
+    with KafkaCluster(tmp_path_factory.mktemp("kafka"), is_secured=True, settings=settings) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def driver(kafka):
+    with KafkaDriver(kafka.get_bootstrap_servers()) as kafka_driver:
+        yield kafka_driver

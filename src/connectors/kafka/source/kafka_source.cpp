@@ -1,6 +1,7 @@
 #include "connectors/kafka/kafka_connector.h"
 #include "connectors/kafka/metadata_columns.h"
 #include "connectors/kafka/source/fetch_session.h"
+#include "connectors/kafka/source/librdkafka_session.h"
 #include "connectors/kafka/source/message_decoder.h"
 #include "connectors/kafka/source/partition_listing.h"
 
@@ -27,7 +28,11 @@ class KafkaSource final : public Source {
         lister_(context.options),
         layout_(ReadMessageLayout(context.options)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
-        watermark_options_(ReadWatermarkOptions(context)) {
+        watermark_options_(ReadWatermarkOptions(context)),
+        uses_librdkafka_(context.options.GetChoice("scan.client", {"native", "librdkafka"}) == "librdkafka") {
+    if (uses_librdkafka_ && watermark_options_.idle_timeout_ms > 0) {
+      context.options.RefuseOption("scan.client", "librdkafka cannot confirm that a partition is idle");
+    }
     for (const MetadataColumn& column : table_->metadata_columns) ResolveMetadataKey(*table_, column);
     context.options.GetInteger("scan.parallelism", 1);
   }
@@ -48,6 +53,8 @@ class KafkaSource final : public Source {
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const override {
+    if (uses_librdkafka_)
+      return OpenLibrdkafkaSession(connection_context_->options(), consume_options_, max_buffered_bytes);
     return OpenFetchSession(connection_context_, consume_options_, max_buffered_bytes);
   }
 
@@ -62,6 +69,7 @@ class KafkaSource final : public Source {
   MessageLayout layout_;
   ConsumeOptions consume_options_;
   WatermarkOptions watermark_options_;
+  bool uses_librdkafka_;
 };
 
 }  // namespace

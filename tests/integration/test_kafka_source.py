@@ -1,0 +1,279 @@
+"""The Kafka source against a real broker, with input from Kafka's Java producer."""
+
+import json
+import subprocess
+import time
+
+import pytest
+from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, create_certificate
+from kafka_driver import Message
+from kafka_jobs import (
+    BOUNDED,
+    FILE_SINK,
+    RunningJob,
+    consume_ids,
+    create_topic,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    read_file_rows,
+    run_job,
+    write_job,
+)
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from server_process import wait_until
+
+CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
+each_client = pytest.mark.parametrize("client", ["native", "librdkafka"])
+
+
+@each_client
+def test_reads_every_codec_and_batches_larger_than_a_fetch(kafka, driver, tmp_path, client):
+    topic = create_topic(driver, 3, settings={"max.message.bytes": 10 << 20})
+    for index, codec in enumerate(CODECS):
+        settings = {"compression.type": codec, "batch.size": 200_000, "max.request.size": 10 << 20}
+        driver.produce(topic, make_messages(range(index * 3000, index * 3000 + 2997), 3, 300), settings)
+        driver.produce(topic, make_messages(range(index * 3000 + 2997, index * 3000 + 3000), 3, 3 << 20), settings)
+    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | {"scan.client": client}))
+    assert read_file_ids(tmp_path) == list(range(15000))
+
+
+@each_client
+@pytest.mark.parametrize("isolation_level", ["read_committed", "read_uncommitted"])
+def test_interleaved_transactions_match_the_java_consumer(kafka, driver, tmp_path, client, isolation_level):
+    topic = create_topic(driver)
+    outcomes = [None, None, "abort", "commit", "commit", None, "abort", "abort", None, "commit", "commit", "abort"]
+    for index, outcome in enumerate(outcomes):
+        settings = {"transactional.id": f"{topic}-{index % 2}", "compression.type": CODECS[index % 2]}
+        driver.produce(topic, make_messages(range(index * 500, index * 500 + 500), 1, 2000), settings, outcome)
+    options = {"scan.client": client, "properties.isolation.level": isolation_level}
+    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | options))
+    assert len(read_file_ids(tmp_path)) == (3000 if isolation_level == "read_committed" else 6000)
+    assert read_file_ids(tmp_path) == consume_ids(driver, topic, isolation_level)
+
+
+def test_compaction_gaps_and_tombstones(kafka, driver, tmp_path):
+    settings = {"cleanup.policy": "compact", "segment.ms": 100, "min.cleanable.dirty.ratio": 0}
+    topic = create_topic(driver, settings=settings)
+    messages = [Message(json.dumps({"id": index}), key=str(index if index % 7 == 0 else -1)) for index in range(700)]
+    driver.produce(topic, [*messages, Message(None, key="7")], {"batch.size": 500})
+
+    def is_compacted():
+        driver.produce(topic, [Message(None, key="roll")])  # The cleaner leaves the active segment alone.
+        return len(driver.consume(topic)) < 500
+
+    wait_until(is_compacted, "compaction")
+    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED))
+    assert read_file_ids(tmp_path) == [0, *range(14, 700, 7), 699]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_ids"),
+    [
+        ({"scan.startup.mode": "latest-offset"}, []),
+        ({"scan.startup.mode": "timestamp", "scan.startup.timestamp-millis": 1009}, [9]),
+        (
+            {"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": "partition:1,offset:3"},
+            [0, 2, 4, 6, 7, 8, 9],
+        ),
+        ({"scan.startup.mode": None, "properties.auto.offset.reset": "latest"}, [4, 6, 8]),
+        ({"scan.bounded.mode": "timestamp", "scan.bounded.timestamp-millis": 1003}, [0, 1, 2]),
+        (
+            {
+                "scan.bounded.mode": "specific-offsets",
+                "scan.bounded.specific-offsets": "partition:0,offset:1;partition:1,offset:2",
+            },
+            [0, 1, 3],
+        ),
+    ],
+)
+def test_startup_and_bounded_modes(kafka, driver, tmp_path, options, expected_ids):
+    topic = create_topic(driver, 2)
+    driver.produce(
+        topic, [Message(json.dumps({"id": index}), index % 2, timestamp=1000 + index) for index in range(10)]
+    )
+    driver.commit_offset(topic, topic, partition=0, offset=2)
+    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | {"properties.group.id": topic} | options))
+    assert read_file_ids(tmp_path) == expected_ids
+
+
+@each_client
+def test_keys_metadata_and_topic_lists(kafka, driver, tmp_path, client):
+    first, second = create_topic(driver, 2), create_topic(driver)
+    driver.produce(first, [Message('{"id":1}', 1, '{"name":"a"}', 1500, {"trace": "t1"}), Message('{"id":2}', 1)])
+    driver.produce(second, [Message('[{"id":3},{"id":4}]', 0, '{"name":"b"}', 2500)])
+    columns = """key_name STRING, id INT, topic STRING METADATA, part INT METADATA FROM 'partition',
+        record_offset BIGINT METADATA FROM 'offset', created TIMESTAMP_LTZ(3) METADATA FROM 'timestamp',
+        headers MAP<STRING, BYTES> METADATA"""
+    options = {"key.format": "json", "key.fields": "key_name", "key.fields-prefix": "key_", "scan.client": client}
+    source = get_table_options(kafka, f"{first};{second}") | BOUNDED | options | {"value.fields-include": "EXCEPT_KEY"}
+    sink_columns = "a STRING, b INT, c STRING, d INT, e BIGINT, f TIMESTAMP_LTZ(3), g MAP<STRING, BYTES>"
+    run_job(write_job(tmp_path, source, FILE_SINK, columns, sink_columns))
+    assert [list(row.values()) for row in read_file_rows(tmp_path)] == [
+        ["a", 1, first, 1, 0, "1970-01-01 00:00:01.5Z", {"trace": "dDE="}],
+        ["b", 3, second, 0, 0, "1970-01-01 00:00:02.5Z", {}],
+        ["b", 4, second, 0, 0, "1970-01-01 00:00:02.5Z", {}],
+    ]
+
+
+def test_topic_pattern_and_new_partitions(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages([0]))
+    source = get_table_options(kafka, None) | {"topic-pattern": f"{topic}.*"}
+    with RunningJob(write_job(tmp_path, source)) as job:
+        job.wait_until(lambda: read_file_ids(tmp_path) == [0], "the first row")
+        job.stop()
+    driver.grow_topic(topic, 2)
+    driver.create_topic(f"{topic}-new")
+    driver.produce(topic, make_messages([1], 2))
+    driver.produce(f"{topic}-new", make_messages([2]))
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: read_file_ids(tmp_path) == [0, 1, 2], "the rows of the new partitions")
+
+
+def test_malformed_record_is_located(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+    driver.produce(topic, [*make_messages(range(6), 2), Message("{broken", 1)])
+    error = run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED), FAILED_STATUS).stderr
+    assert f"table 'events', partition 1, offset 3 ({topic}-1)" in error
+
+
+def test_open_transaction_prevents_idleness(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+
+    def make_event(partition, second):
+        return Message(json.dumps({"event_time": f"2020-01-01 00:00:{second:02}"}), partition)
+
+    transaction = {"transactional.id": topic}
+    driver.produce(topic, [make_event(0, 0)], transaction)
+    driver.produce(topic, [make_event(1, second) for second in range(6)])
+    source = get_table_options(kafka, topic) | {"scan.watermark.idle-timeout": "200 ms"}
+    columns = "event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time"
+    query = """SELECT CAST(COUNT(*) AS INT) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '4' SECOND))
+        GROUP BY window_start, window_end"""
+    with RunningJob(write_job(tmp_path, source, FILE_SINK, columns, query=query)) as job:
+        time.sleep(2)
+        assert read_file_ids(tmp_path) == []
+        driver.produce(topic, [], transaction, "commit")
+        job.wait_until(lambda: read_file_ids(tmp_path), "the idle timeout")
+        assert read_file_ids(tmp_path) == [5]
+
+
+def test_expired_offset_fails_the_job(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages(range(5)))
+    with RunningJob(write_job(tmp_path, get_table_options(kafka, topic))) as job:
+        job.wait_until(lambda: len(read_file_ids(tmp_path)) == 5, "the first rows")
+    driver.produce(topic, make_messages(range(5, 10)))
+    driver.delete_records(topic, 0, before_offset=6)
+    assert f"{topic}-0: offset 5 is out of range" in run_job(tmp_path, FAILED_STATUS).stderr
+    assert read_file_ids(tmp_path) == list(range(5))
+
+
+def test_deleted_and_recreated_topic_fails_the_job(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages(range(5)))
+    with RunningJob(write_job(tmp_path, get_table_options(kafka, topic))) as job:
+        job.wait_until(lambda: len(read_file_ids(tmp_path)) == 5, "the first rows")
+        driver.delete_topic(topic)
+        assert f"topic '{topic}' was deleted" in job.wait_for_exit(FAILED_STATUS)
+    driver.create_topic(topic)
+    driver.produce(topic, make_messages(range(10, 20)))
+    assert "deleted and recreated" in run_job(tmp_path, FAILED_STATUS).stderr
+    assert read_file_ids(tmp_path) == list(range(5))
+
+
+def get_secure_options(kafka, topic, protocol, mechanism=None, password=SASL_PASSWORD):
+    options = get_table_options(kafka, topic, protocol) | {"properties.security.protocol": protocol}
+    if protocol.endswith("SSL"):
+        options["properties.ssl.truststore.type"] = "PEM"
+        options["properties.ssl.truststore.location"] = kafka.directory / "broker.crt"
+    if protocol == "SSL":
+        options["properties.ssl.keystore.type"] = "PEM"
+        options["properties.ssl.keystore.location"] = kafka.directory / "client.pem"
+    if mechanism:
+        options["properties.sasl.mechanism"] = mechanism
+        options["properties.sasl.jaas.config"] = (
+            f'x.LoginModule required username="{SASL_USERNAME}" password="{password}";'
+        )
+    return options
+
+
+@pytest.mark.parametrize(
+    ("protocol", "mechanism"),
+    [("SSL", None), ("SASL_PLAINTEXT", "PLAIN"), ("SASL_PLAINTEXT", "SCRAM-SHA-256"), ("SASL_SSL", "SCRAM-SHA-512")],
+)
+def test_secure_source_and_sink(kafka, driver, tmp_path, protocol, mechanism):
+    topic, output_topic = create_topic(driver), create_topic(driver)
+    driver.produce(topic, make_messages(range(20000), 1, 100))
+    source, sink = (get_secure_options(kafka, name, protocol, mechanism) for name in (topic, output_topic))
+    run_job(write_job(tmp_path, source | BOUNDED, sink))
+    assert consume_ids(driver, output_topic) == list(range(20000))
+
+
+def test_pkcs12_stores(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages([1]))
+    options = get_secure_options(kafka, topic, "SSL") | BOUNDED
+    for store, arguments in {"truststore": ["-nokeys", "-in", "broker.crt"], "keystore": ["-in", "client.pem"]}.items():
+        command = [
+            "openssl",
+            "pkcs12",
+            "-export",
+            *arguments,
+            "-passout",
+            "pass:store-password",
+            "-out",
+            tmp_path / store,
+        ]
+        subprocess.run(command, cwd=kafka.directory, check=True)
+        prefix = f"properties.ssl.{store}."
+        options |= {f"{prefix}type": None, f"{prefix}location": store, f"{prefix}password": "store-password"}
+    run_job(write_job(tmp_path, options))
+    assert read_file_ids(tmp_path) == [1]
+
+
+@pytest.mark.parametrize("mechanism", ["PLAIN", "SCRAM-SHA-256"])
+def test_wrong_password_fails_without_being_logged(kafka, tmp_path, mechanism):
+    write_job(tmp_path, get_secure_options(kafka, "events", "SASL_PLAINTEXT", mechanism, "mistyped-secret"))
+    result = run_job(tmp_path, FAILED_STATUS)
+    assert "SASL_AUTHENTICATION_FAILED" in result.stderr
+    assert "mistyped-secret" not in result.stdout + result.stderr
+
+
+def test_untrusted_certificate_and_wrong_host_name_are_rejected(kafka, tmp_path):
+    create_certificate(tmp_path, "other")
+    options = get_secure_options(kafka, "events", "SSL")
+    untrusted = write_job(tmp_path / "untrusted", options | {"properties.ssl.truststore.location": "../other.crt"})
+    assert "is rejected: self-signed certificate" in run_job(untrusted, FAILED_STATUS).stderr
+    by_name = write_job(
+        tmp_path / "name", options | {"properties.bootstrap.servers": f"localhost:{kafka.ports[0]['SSL']}"}
+    )
+    assert "is rejected: hostname mismatch" in run_job(by_name, FAILED_STATUS).stderr
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_error"),
+    [
+        ({"properties.bootstrap.servers": "no-port"}, "host:port"),
+        ({"scan.startup.mode": None}, "requires 'properties.group.id'"),
+        ({"topic": "a/b"}, "not a valid topic name"),
+        ({"topic-pattern": "a.*"}, "exactly one of"),
+        ({"key.fields": "id"}, "must be given together"),
+        ({"properties.securty.protocol": "SSL"}, "properties.security.protocol"),
+        (
+            {
+                "properties.security.protocol": "SASL_PLAINTEXT",
+                "properties.sasl.mechanism": "PLAIN",
+                "properties.sasl.jaas.config": 'x required password="unquoted-secret";',
+            },
+            "needs a username",
+        ),
+    ],
+)
+def test_invalid_options_are_refused(tmp_path, options, expected_error):
+    source = {"connector": "kafka", "topic": "a", "properties.bootstrap.servers": "127.0.0.1:1", "format": "json"}
+    write_job(tmp_path, source | {"scan.startup.mode": "earliest-offset"} | options)
+    error = run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
+    assert expected_error in error
+    assert "unquoted-secret" not in error

@@ -1,0 +1,137 @@
+"""The S3 store and S3 file sinks against a real MinIO server, directly and through a faulty proxy."""
+
+import itertools
+import json
+import os
+import random
+import subprocess
+import time
+import uuid
+import xml.etree.ElementTree as ElementTree
+
+import pytest
+from fault_proxies import run_s3_proxy
+from kafka_jobs import RunningJob, write_job
+from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
+from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
+
+ROW_COUNT = 300_000
+FAULTS = [409, 500, 503, "lose_request", "lose_response", "cut_response"]
+
+
+@pytest.fixture(scope="module")
+def minio(require_micromamba, tmp_path_factory):
+    with MinioServer(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def use_endpoint(minio, monkeypatch):
+    """Directs child processes to MinIO, and returns a function that directs them to a proxy's port instead."""
+
+    def set_port(port):
+        for name, value in minio.get_environment(port).items():
+            monkeypatch.setenv(name, value)
+
+    set_port(minio.port)
+    return set_port
+
+
+def download(minio, path):
+    options = ["--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+    options += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
+    return subprocess.check_output(["curl", *options, f"http://127.0.0.1:{minio.port}/{BUCKET}/{path}"])
+
+
+def list_keys(minio, prefix):
+    listing = ElementTree.fromstring(download(minio, f"?list-type=2&prefix={prefix}"))
+    return [key.text for key in listing.iterfind("{*}Contents/{*}Key")]
+
+
+def write_s3_job(directory, row_count):
+    """Returns the prefix under which the job has its store and its output, and the arguments for that store."""
+    prefix = uuid.uuid4().hex
+    (directory / "events.json").write_text("".join(f'{{"id":{index}}}\n' for index in range(row_count)))
+    source = {"connector": "filesystem", "path": "events.json", "format": "json"}
+    write_job(directory, source, source | {"path": f"s3://{BUCKET}/{prefix}/output"})
+    return prefix, ["--store", f"s3://{BUCKET}/{prefix}/store"]
+
+
+def read_output_ids(minio, prefix):
+    keys = [key for key in list_keys(minio, prefix) if key.startswith(f"{prefix}/output/part-")]
+    return sorted(json.loads(line)["id"] for key in keys for line in download(minio, key).splitlines())
+
+
+def run_contract_tests():
+    command = [BINARY.with_name("store_test"), "--gtest_brief=1", "--gtest_filter=*StoreContractTest*"]
+    subprocess.run(command, env=os.environ | {"LOCKSTEP_TEST_STORE": f"s3://{BUCKET}/contract"}, check=True)
+
+
+def make_fault_chooser(seed, probability):
+    generator = random.Random(seed)
+    return lambda *_: generator.choice(FAULTS) if generator.random() < probability else None
+
+
+@pytest.mark.usefixtures("use_endpoint")
+def test_store_contract():
+    run_contract_tests()
+
+
+def test_store_contract_through_faults(minio, use_endpoint):
+    with run_s3_proxy(minio.port, make_fault_chooser(seed=1, probability=0.1)) as proxy:
+        use_endpoint(proxy.server_port)
+        run_contract_tests()
+
+
+def test_job_publishes_each_row_once_through_kills_and_faults(minio, use_endpoint, tmp_path):
+    prefix, arguments = write_s3_job(tmp_path, ROW_COUNT)
+    generator = random.Random(3)
+    with run_s3_proxy(minio.port, make_fault_chooser(seed=2, probability=0.05)) as proxy:
+        use_endpoint(proxy.server_port)
+        for _ in range(5):
+            with RunningJob(tmp_path, *arguments, "--batch-size", 20):
+                time.sleep(generator.uniform(0.5, 1.2))
+        run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, *arguments)
+    assert read_output_ids(minio, prefix) == list(range(ROW_COUNT))
+
+
+def test_hanging_request_times_out_and_connections_are_reused(minio, use_endpoint, tmp_path):
+    prefix, arguments = write_s3_job(tmp_path, 10)
+    request_numbers, upload_numbers = itertools.count(), itertools.count()
+
+    def choose_fault(_, path):
+        next(request_numbers)
+        return "hang" if "/output/part-" in path and next(upload_numbers) == 0 else None
+
+    with run_s3_proxy(minio.port, choose_fault) as proxy:
+        use_endpoint(proxy.server_port)
+        run_lockstep(tmp_path, "run", "job.sql", *arguments)
+    assert read_output_ids(minio, prefix) == list(range(10))
+    assert proxy.connection_count < next(request_numbers) / 2
+
+
+def test_store_without_conditional_create_is_refused(minio, use_endpoint, tmp_path):
+    _, arguments = write_s3_job(tmp_path, 1)
+    with run_s3_proxy(minio.port, lambda *_: "ignore_condition") as proxy:
+        use_endpoint(proxy.server_port)
+        error = run_lockstep(tmp_path, "run", "job.sql", *arguments, expected_status=FAILED_STATUS).stderr
+    assert "conditional create is not atomic" in error
+
+
+@pytest.mark.usefixtures("use_endpoint")
+@pytest.mark.parametrize(
+    ("secret_key", "bucket", "expected_error"),
+    [
+        ("mistyped-secret", BUCKET, "SignatureDoesNotMatch"),
+        ("", BUCKET, "AWS_SECRET_ACCESS_KEY"),
+        (SECRET_ACCESS_KEY, "missing", "NoSuchBucket"),
+    ],
+)
+def test_lasting_errors_name_their_cause(tmp_path, monkeypatch, secret_key, bucket, expected_error):
+    write_s3_job(tmp_path, 1)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret_key)
+    error = run_lockstep(
+        tmp_path, "run", "job.sql", "--store", f"s3://{bucket}/store", expected_status=FAILED_STATUS
+    ).stderr
+    assert expected_error in error
+    assert not secret_key or secret_key not in error

@@ -1,0 +1,108 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "connectors/kafka/source/prefetch_state.h"
+#include "kafka/batch_fixture.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(RecordCursorTest, StartsAndStopsInsideBatches) {
+  RecordCursor cursor = MakeCursor({.start_offset = 1, .stop_offset = 11});
+  cursor.Append(MakeFetched(MakeBatch({0, {"a", "b"}}) + MakeBatch({10, {"c", "d"}}) + MakeBatch({12, {"e"}})));
+  EXPECT_THAT(DrainCursor(cursor, 1), ElementsAre("1=b", "10=c"));
+  EXPECT_EQ(cursor.offset(), 11);
+}
+
+TEST(RecordCursorTest, DropsOnlyAbortedTransactionsAcrossFetches) {
+  RecordCursor cursor = MakeCursor();
+  FetchedPartition first = MakeFetched(MakeBatch({0, {"a"}, 7}) + MakeTransactionMarker(1, 7, true) +
+                                       MakeBatch({2, {"b"}, 7}) + MakeBatch({3, {"c"}, 8}) + MakeBatch({4, {"d"}}));
+  FetchedPartition second =
+      MakeFetched(MakeBatch({5, {"e"}, 7}) + MakeTransactionMarker(6, 7, false) + MakeBatch({7, {"f"}, 7}));
+  first.aborted_transactions = second.aborted_transactions = {{7, 2}};
+  cursor.Append(first);
+  cursor.Append(second);
+  EXPECT_THAT(DrainCursor(cursor), ElementsAre("0=a", "3=c", "4=d", "7=f"));
+}
+
+TEST(RecordCursorTest, AnyChangedContentByteFailsTheChecksum) {
+  const std::string batch = MakeBatch({5, {"value"}});
+  for (size_t index = 17; index < batch.size(); ++index) {
+    std::string corrupt = batch;
+    corrupt[index] ^= 1;
+    RecordCursor cursor = MakeCursor();
+    cursor.Append(MakeFetched(corrupt));
+    EXPECT_THAT([&] { DrainCursor(cursor); }, ThrowsMessage<JobError>(HasSubstr("checksum"))) << index;
+  }
+}
+
+TEST(RecordCursorTest, DecompressesBatchesThatOutgrowTheEstimate) {
+  const std::string value(3 << 20, 'x');
+  for (const KafkaCodec codec : {KafkaCodec::kGzip, KafkaCodec::kSnappy, KafkaCodec::kLz4, KafkaCodec::kZstd}) {
+    RecordCursor cursor = MakeCursor();
+    cursor.Append(MakeFetched(MakeBatch({.values = {"a"}, .codec = codec}) +
+                              MakeBatch({.base_offset = 1, .values = {value}, .codec = codec})));
+    EXPECT_TRUE((DrainCursor(cursor) == std::vector<std::string>{"0=a", "1=" + value})) << static_cast<int>(codec);
+  }
+}
+
+TEST(RecordCursorTest, ResumeTokenGivesTheEpochBeforeEachOffset) {
+  RecordCursor cursor = MakeCursor();
+  cursor.Append(MakeFetched(MakeBatch({0, {"a"}, -1, 3}) + MakeBatch({1, {"b", "c"}, -1, 4})));
+  EXPECT_EQ(cursor.ReadChunk(1 << 20)->next_offset, 1);
+  const std::string token = cursor.ReadChunk(1 << 20)->resume_token;
+  const auto get_epoch = [&](int64_t offset) { return ResolveReadPosition({}, {token, offset}).previous_epoch; };
+  EXPECT_THAT((std::array{get_epoch(1), get_epoch(2), get_epoch(3), get_epoch(4)}), ElementsAre(3, 4, 4, -1));
+}
+
+class PrefetchStateTest : public testing::Test {
+ protected:
+  PrefetchState state_{std::make_shared<KafkaPartition>(), {}, /*reads_committed=*/true};
+  const PrefetchState::TimePoint now_;
+};
+
+TEST_F(PrefetchStateTest, IsCaughtUpOnlyAfterARecentAnswerAtTheHighWatermark) {
+  EXPECT_EQ(state_.GetStatus(now_), ReadStatus::kPending);
+  state_.AcceptResponse(MakeFetched("", 0), now_);
+  EXPECT_EQ(state_.GetStatus(now_ + 900ms), ReadStatus::kCaughtUp);
+  EXPECT_EQ(state_.GetStatus(now_ + 1100ms), ReadStatus::kPending);
+  EXPECT_THROW(state_.AcceptResponse({.error = KafkaError{6}}, now_), TransientError);
+  EXPECT_EQ(state_.GetStatus(now_), ReadStatus::kPending);
+  state_.AcceptResponse({.high_watermark = 1, .last_stable_offset = 0}, now_);
+  EXPECT_EQ(state_.GetStatus(now_), ReadStatus::kPending);
+  EXPECT_FALSE(state_.HasBacklog());
+}
+
+TEST_F(PrefetchStateTest, FetchesAnIncompleteBatchAgainWithRoomForIt) {
+  const std::string whole = MakeBatch({0, {"a", "b"}, -1, 9});
+  const std::string large = MakeBatch({2, {std::string(5000, 'x')}, -1, 9});
+  EXPECT_TRUE(state_.AcceptResponse(MakeFetched(whole + large.substr(0, 100)), now_));
+  const PartitionFetch fetch = state_.MakeFetch(9, 1000);
+  EXPECT_EQ(fetch.offset, 2);
+  EXPECT_EQ(fetch.last_fetched_epoch, 9);
+  EXPECT_EQ(fetch.max_bytes, large.size());
+  EXPECT_EQ(state_.TakeFetches().at(0).batches, whole);
+}
+
+TEST_F(PrefetchStateTest, PausesUntilTheReaderReleasesBytes) {
+  const std::string batch = MakeBatch({0, {std::string(600, 'x')}});
+  state_.AcceptResponse(MakeFetched(batch), now_);
+  state_.TakeFetches();
+  EXPECT_FALSE(state_.CanFetch(1000));
+  state_.Release(batch.size());
+  EXPECT_TRUE(state_.CanFetch(1000));
+}
+
+TEST_F(PrefetchStateTest, RefusesRepeatedOffsets) {
+  EXPECT_THROW(state_.AcceptResponse(MakeFetched(MakeBatch({0, {"a", "b"}}) + MakeBatch({1, {"c", "d"}})), now_),
+               JobError);
+}
+
+}  // namespace
+}  // namespace lockstep
