@@ -64,6 +64,7 @@ class TopicProducer {
     std::map<std::string, std::string> properties = topic.properties;
     properties.insert({{"enable.idempotence", "true"},
                        {"linger.ms", "20"},
+                       {"allow.auto.create.topics", "false"},  // The broker would choose the partition count.
                        {"delivery.report.only.error", "true"},
                        {"queue.buffering.max.messages", "500000"},
                        {"client.id", "lockstep-generate"}});
