@@ -116,7 +116,7 @@ void AttemptRunner::Launch(Restoration restoration) {
 void AttemptRunner::LaunchEngine(Restoration& restoration) {
   stager_.emplace(
       context_, start_.job(), channel_.node_index(), GetMemoryLimit(),
-      OutputStager::Callbacks{
+      PartStager::Callbacks{
           [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
           [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
   EngineOptions options = context_.options.engine;

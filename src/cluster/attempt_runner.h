@@ -9,8 +9,8 @@
 
 #include "cluster/node_context.h"
 #include "cluster/output_publisher.h"
-#include "cluster/output_stager.h"
 #include "cluster/part_collector.h"
+#include "cluster/part_stager.h"
 #include "cluster/view_channel.h"
 
 namespace lockstep {
@@ -67,7 +67,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   CompiledPlan compiled_plan_;
 
   std::shared_ptr<Engine> engine_;
-  std::optional<OutputStager> stager_;
+  std::optional<PartStager> stager_;
   std::optional<OutputPublisher> publisher_;
   std::optional<PartCollector> collector_;
 

@@ -1,4 +1,4 @@
-#include "cluster/output_stager.h"
+#include "cluster/part_stager.h"
 
 #include <algorithm>
 
@@ -12,15 +12,15 @@ constexpr size_t kMinFlushBytes = size_t{1} << 20;
 
 }  // namespace
 
-OutputStager::OutputStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
-                           Callbacks callbacks)
+PartStager::PartStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
+                       Callbacks callbacks)
     : flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       writer_(std::make_shared<PartWriter>(context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_)),
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {}
 
-void OutputStager::AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes) {
+void PartStager::AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes) {
   if (staged_bytes.empty()) return;
   CheckpointOutput& output = outputs_[checkpoint_id];
   output.byte_count += staged_bytes.size();
@@ -29,14 +29,14 @@ void OutputStager::AddOutput(uint64_t checkpoint_id, int destination, std::strin
   StartNextWrite();
 }
 
-void OutputStager::AddSnapshot(NodeSnapshot snapshot) {
+void PartStager::AddSnapshot(NodeSnapshot snapshot) {
   snapshots_.push_back(std::move(snapshot));
   StartNextWrite();
 }
 
-bool OutputStager::IsFull() const { return buffered_bytes_ > kBufferedObjectCount * flush_bytes_; }
+bool PartStager::IsFull() const { return buffered_bytes_ > kBufferedObjectCount * flush_bytes_; }
 
-void OutputStager::StartNextWrite() {
+void PartStager::StartNextWrite() {
   if (is_writing_) return;
   if (!snapshots_.empty()) return WriteSnapshot();
   for (const auto& [checkpoint_id, output] : outputs_) {
@@ -44,7 +44,7 @@ void OutputStager::StartNextWrite() {
   }
 }
 
-void OutputStager::WriteSnapshot() {
+void PartStager::WriteSnapshot() {
   is_writing_ = true;
   auto snapshot = std::make_shared<NodeSnapshot>(std::move(snapshots_.front()));
   snapshots_.pop_front();
@@ -60,7 +60,7 @@ void OutputStager::WriteSnapshot() {
       callbacks_.on_failure);
 }
 
-void OutputStager::WriteOutput(uint64_t checkpoint_id) {
+void PartStager::WriteOutput(uint64_t checkpoint_id) {
   is_writing_ = true;
   CheckpointOutput output = TakeOutput(checkpoint_id);
   scope_.RunBlocking(
@@ -70,12 +70,12 @@ void OutputStager::WriteOutput(uint64_t checkpoint_id) {
       [this, byte_count = output.byte_count] { FinishWrite(byte_count); }, callbacks_.on_failure);
 }
 
-OutputStager::CheckpointOutput OutputStager::TakeOutput(uint64_t checkpoint_id) {
+PartStager::CheckpointOutput PartStager::TakeOutput(uint64_t checkpoint_id) {
   auto entry = outputs_.extract(checkpoint_id);
   return entry ? std::move(entry.mapped()) : CheckpointOutput();
 }
 
-void OutputStager::FinishWrite(size_t byte_count) {
+void PartStager::FinishWrite(size_t byte_count) {
   is_writing_ = false;
   buffered_bytes_ -= byte_count;
   StartNextWrite();

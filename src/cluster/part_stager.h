@@ -12,7 +12,7 @@ namespace lockstep {
 
 // Buffers the output and snapshots of one node's attempt, and writes them to the store, one write at a time.
 // Use it on the executor.
-class OutputStager {
+class PartStager {
  public:
   struct Callbacks {
     std::function<void(const NodeSnapshot& snapshot, SavedPart part)> on_part_saved;
@@ -20,8 +20,8 @@ class OutputStager {
     FailureHandler on_failure;
   };
 
-  OutputStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
-               Callbacks callbacks);
+  PartStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
+             Callbacks callbacks);
 
   void AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes);
   void AddSnapshot(NodeSnapshot snapshot);
