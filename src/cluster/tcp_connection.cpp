@@ -23,11 +23,11 @@ size_t GetTransferLimit(const std::error_code& error, size_t /*transferred_size*
 
 }  // namespace
 
-Stream::Stream(asio::ip::tcp::socket socket, asio::ssl::context* tls_context) : socket_(std::move(socket)) {
+SocketStream::SocketStream(asio::ip::tcp::socket socket, asio::ssl::context* tls_context) : socket_(std::move(socket)) {
   if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
 }
 
-void Stream::Handshake(asio::ssl::stream_base::handshake_type role, Handler handler) {
+void SocketStream::Handshake(asio::ssl::stream_base::handshake_type role, Handler handler) {
   std::error_code error;
   if (socket_.set_option(asio::ip::tcp::no_delay(true), error) ||
       socket_.set_option(asio::socket_base::keep_alive(true), error) || !tls_stream_) {
@@ -36,19 +36,19 @@ void Stream::Handshake(asio::ssl::stream_base::handshake_type role, Handler hand
   tls_stream_->async_handshake(role, std::move(handler));
 }
 
-void Stream::Read(asio::mutable_buffer buffer, Handler handler) {
+void SocketStream::Read(asio::mutable_buffer buffer, Handler handler) {
   auto on_read = [handler = std::move(handler)](const std::error_code& error, size_t) { handler(error); };
   tls_stream_ ? asio::async_read(*tls_stream_, buffer, GetTransferLimit, std::move(on_read))
               : asio::async_read(socket_, buffer, GetTransferLimit, std::move(on_read));
 }
 
-void Stream::Write(const std::vector<asio::const_buffer>& buffers, Handler handler) {
+void SocketStream::Write(const std::vector<asio::const_buffer>& buffers, Handler handler) {
   auto on_written = [handler = std::move(handler)](const std::error_code& error, size_t) { handler(error); };
   tls_stream_ ? asio::async_write(*tls_stream_, buffers, GetTransferLimit, std::move(on_written))
               : asio::async_write(socket_, buffers, GetTransferLimit, std::move(on_written));
 }
 
-void Stream::Close() {
+void SocketStream::Close() {
   std::error_code error;
   std::ignore = socket_.close(error);
 }
@@ -59,7 +59,7 @@ OutgoingConnection::OutgoingConnection(asio::io_context& io_context, asio::ssl::
       stream_(asio::ip::tcp::socket(io_context), tls_context),
       on_failure_(std::move(on_failure)) {}
 
-Stream::Handler OutgoingConnection::CreateHandler(std::function<void()> next_step) {
+SocketStream::Handler OutgoingConnection::CreateHandler(std::function<void()> next_step) {
   return [self = shared_from_this(), next_step = std::move(next_step)](const std::error_code& error) {
     if (self->is_closed_) return;
     if (!error && next_step) return next_step();
@@ -70,7 +70,7 @@ Stream::Handler OutgoingConnection::CreateHandler(std::function<void()> next_ste
 }
 
 void OutgoingConnection::Connect(const SocketAddress& address) {
-  const Stream::Handler on_connected = CreateHandler(
+  const SocketStream::Handler on_connected = CreateHandler(
       [this] { stream_.Handshake(asio::ssl::stream_base::client, CreateHandler([this] { StartWriting(); })); });
   resolver_.async_resolve(address.host, std::to_string(address.port),
                           [this, on_connected](const std::error_code& error, const auto& endpoints) {
@@ -135,7 +135,7 @@ IncomingConnection::IncomingConnection(asio::ip::tcp::socket socket, asio::ssl::
       local_node_id_(local_node_id),
       listener_(listener) {}
 
-Stream::Handler IncomingConnection::CreateHandler(void (IncomingConnection::*next_step)()) {
+SocketStream::Handler IncomingConnection::CreateHandler(void (IncomingConnection::*next_step)()) {
   return [self = shared_from_this(), next_step](const std::error_code& error) {
     if (!error) return (*self.*next_step)();
     if (error.category() == asio::error::get_ssl_category())

@@ -27,11 +27,11 @@ struct ChunkHeader {
 };
 
 // A TCP socket, with TLS if a context is given.
-class Stream {
+class SocketStream {
  public:
   using Handler = std::function<void(const std::error_code& error)>;
 
-  Stream(asio::ip::tcp::socket socket, asio::ssl::context* tls_context);
+  SocketStream(asio::ip::tcp::socket socket, asio::ssl::context* tls_context);
 
   asio::ip::tcp::socket& socket() { return socket_; }
 
@@ -63,12 +63,12 @@ class OutgoingConnection : public std::enable_shared_from_this<OutgoingConnectio
   };
 
   // Returns a handler that keeps the connection alive, and runs `next_step` unless there is an error.
-  Stream::Handler CreateHandler(std::function<void()> next_step);
+  SocketStream::Handler CreateHandler(std::function<void()> next_step);
   void StartWriting();
   void WriteChunks();
 
   asio::ip::tcp::resolver resolver_;
-  Stream stream_;
+  SocketStream stream_;
   std::function<void()> on_failure_;
   std::array<std::deque<Message>, 2> queues_;  // Control messages, then frames.
   std::deque<ChunkHeader> headers_;            // Of the current write.
@@ -91,7 +91,7 @@ class IncomingConnection : public std::enable_shared_from_this<IncomingConnectio
     std::string bytes;
   };
 
-  Stream::Handler CreateHandler(void (IncomingConnection::*next_step)());
+  SocketStream::Handler CreateHandler(void (IncomingConnection::*next_step)());
   PartialMessage& GetPartialMessage() { return messages_[header_.channel == kControlChannel ? 0 : 1]; }
   void ReadHeader();
   void ReadChunk();
@@ -99,7 +99,7 @@ class IncomingConnection : public std::enable_shared_from_this<IncomingConnectio
   bool AcceptHello(const std::string& bytes);
   void Reject(std::string_view reason);
 
-  Stream stream_;
+  SocketStream stream_;
   asio::steady_timer hello_timer_;
   uint64_t local_node_id_;
   TransportListener& listener_;

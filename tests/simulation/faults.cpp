@@ -1,0 +1,166 @@
+#include "simulation/faults.h"
+
+namespace lockstep {
+namespace {
+
+using MachinePairs = std::vector<std::pair<int, int>>;
+
+int DrawOtherMachine(SimulatedCluster& cluster, int machine_index) {
+  const auto step = static_cast<int>(cluster.scheduler().DrawInteger(1, cluster.machine_count() - 1));
+  return (machine_index + step) % cluster.machine_count();
+}
+
+Task BlockLinks(SimulatedCluster& cluster, const MachinePairs& links) {
+  for (const auto& [source, destination] : links) cluster.network().Block(source, destination);
+  return [&cluster, links] {
+    for (const auto& [source, destination] : links) cluster.network().Unblock(source, destination);
+  };
+}
+
+template <bool BlocksOutgoing, bool BlocksIncoming>
+Task IsolateMachine(SimulatedCluster& cluster, int machine_index) {
+  MachinePairs links;
+  for (int other = 0; other < cluster.machine_count(); ++other) {
+    if (BlocksOutgoing) links.emplace_back(machine_index, other);
+    if (BlocksIncoming) links.emplace_back(other, machine_index);
+  }
+  return BlockLinks(cluster, links);
+}
+
+Task CutLink(SimulatedCluster& cluster, int machine_index) {
+  const int other = DrawOtherMachine(cluster, machine_index);
+  MachinePairs links = {{machine_index, other}};
+  if (cluster.scheduler().DrawChance(0.5)) links.emplace_back(other, machine_index);
+  return BlockLinks(cluster, links);
+}
+
+Task SplitNetwork(SimulatedCluster& cluster, int machine_index) {
+  std::vector<bool> sides(cluster.machine_count());
+  for (int index = 0; index < cluster.machine_count(); ++index) sides[index] = cluster.scheduler().DrawChance(0.5);
+  sides[DrawOtherMachine(cluster, machine_index)] = !sides[machine_index];
+  MachinePairs links;
+  for (int source = 0; source < cluster.machine_count(); ++source) {
+    for (int destination = 0; destination < cluster.machine_count(); ++destination) {
+      if (sides[source] != sides[destination]) links.emplace_back(source, destination);
+    }
+  }
+  return BlockLinks(cluster, links);
+}
+
+Task ResetConnections(SimulatedCluster& cluster, int machine_index) {
+  cluster.network().ResetConnections(machine_index, DrawOtherMachine(cluster, machine_index));
+  return [] {};
+}
+
+template <bool IsSilent>
+Task KillNode(SimulatedCluster& cluster, int machine_index) {
+  cluster.KillNode(machine_index, IsSilent);
+  return [&cluster, machine_index] { cluster.StartNode(machine_index); };
+}
+
+Task PauseNode(SimulatedCluster& cluster, int machine_index) {
+  SimulatedProcess* process = cluster.FindProcess(machine_index);
+  if (process == nullptr) return [] {};
+  process->Pause();
+  return [process] { process->Resume(); };
+}
+
+Task CutPower(SimulatedCluster& cluster, int /*machine_index*/) {
+  for (int index = 0; index < cluster.machine_count(); ++index) cluster.KillNode(index, true);
+  cluster.storage().CutPower();
+  return [&cluster] {
+    for (int index = 0; index < cluster.machine_count(); ++index) cluster.StartNode(index);
+  };
+}
+
+Task BeginOutage(RemoteService& service, const SimulatedProcess* process) {
+  service.ChangeOutageCount(process, 1);
+  return [&service, process] { service.ChangeOutageCount(process, -1); };
+}
+
+Task CutOffFromStore(SimulatedCluster& cluster, int machine_index) {
+  return BeginOutage(cluster.store_service(), cluster.FindProcess(machine_index));
+}
+
+Task StopStore(SimulatedCluster& cluster, int /*machine_index*/) {
+  return BeginOutage(cluster.store_service(), nullptr);
+}
+
+Task StopBroker(SimulatedCluster& cluster, int /*machine_index*/) {
+  return BeginOutage(cluster.sink_service(), nullptr);
+}
+
+Task SlowDownStore(SimulatedCluster& cluster, int /*machine_index*/) {
+  cluster.store_service().ChangeSlowdownCount(1);
+  return [&cluster] { cluster.store_service().ChangeSlowdownCount(-1); };
+}
+
+Task ShiftClock(SimulatedCluster& cluster, int machine_index) {
+  constexpr int64_t kMaxShiftMs = 24 * 60 * 60 * 1000;
+  const auto shift_ms = static_cast<int64_t>(cluster.scheduler().DrawInteger(0, 2 * kMaxShiftMs)) - kMaxShiftMs;
+  if (SimulatedProcess* process = cluster.FindProcess(machine_index)) process->ShiftWallClock(shift_ms);
+  return [] {};
+}
+
+Task LeaveCluster(SimulatedCluster& cluster, int machine_index) {
+  if (Node* node = cluster.FindNode(machine_index)) node->Leave();
+  // The node may still be leaving, and the cluster must not end up empty.
+  return [&cluster] { cluster.AddMachine(); };
+}
+
+Task JoinCluster(SimulatedCluster& cluster, int /*machine_index*/) {
+  cluster.AddMachine();
+  return [] {};
+}
+
+// The simulated operator submits a stopped job again.
+Task StopJobs(SimulatedCluster& cluster, int /*machine_index*/) {
+  if (Node* node = cluster.FindNode(cluster.FindLeaderMachine().value_or(0))) {
+    node->CallLeader([](Leader* leader, const std::string&) {
+      if (leader == nullptr) return;
+      for (const JobStatus& job : leader->GetStatus().jobs) leader->StopJob(job.record.name());
+    });
+  }
+  return [] {};
+}
+
+}  // namespace
+
+const std::vector<FaultKind>& GetFaultKinds() {
+  static const std::vector<FaultKind> kinds = {
+      {"kill", KillNode<false>, true},
+      {"destroy", KillNode<true>, true},
+      {"pause", PauseNode, true},
+      {"isolate", IsolateMachine<true, true>, true},
+      {"block-outgoing", IsolateMachine<true, false>, true},
+      {"block-incoming", IsolateMachine<false, true>, true},
+      {"cut-link", CutLink, true},
+      {"reset-connections", ResetConnections, true},
+      {"cut-off-from-store", CutOffFromStore, true},
+      {"split-network", SplitNetwork},
+      {"power-loss", CutPower},
+      {"store-outage", StopStore},
+      {"slow-store", SlowDownStore},
+      {"broker-outage", StopBroker},
+  };
+  return kinds;
+}
+
+const std::vector<FaultKind>& GetOperationKinds() {
+  static const std::vector<FaultKind> kinds = {
+      {"shift-clock", ShiftClock}, {"leave", LeaveCluster}, {"join", JoinCluster}, {"stop-jobs", StopJobs}};
+  return kinds;
+}
+
+int DrawVictim(SimulatedCluster& cluster) {
+  std::vector<int> machine_indexes;
+  for (int index = 0; index < cluster.machine_count(); ++index) {
+    if (cluster.FindNode(index) != nullptr) machine_indexes.push_back(index);
+  }
+  const std::optional<int> leader_index = cluster.FindLeaderMachine();
+  if (leader_index && cluster.FindNode(*leader_index) != nullptr && cluster.scheduler().DrawChance(0.4))
+    return *leader_index;
+  return machine_indexes.empty() ? 0 : cluster.scheduler().DrawChoice(machine_indexes);
+}
+
+}  // namespace lockstep

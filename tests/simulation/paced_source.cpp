@@ -1,0 +1,167 @@
+#include "simulation/paced_source.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kScanBytes = size_t{1} << 20;
+constexpr uint64_t kMaxBurstCount = 12;
+constexpr int64_t kIdleTimeoutMs = 1500;
+
+// The records below `end_offset` exist from `time` on.
+struct Burst {
+  Duration time{};
+  int64_t end_offset = 0;
+};
+
+class PacedReader final : public PartitionReader {
+ public:
+  PacedReader(SourceSession& session, int partition_index, PartitionInfo partition, ReadPosition position,
+              const std::vector<Burst>& bursts, Scheduler& scheduler, Task on_readable)
+      : session_(session),
+        partition_index_(partition_index),
+        partition_(std::move(partition)),
+        position_(std::move(position)),
+        bursts_(bursts),
+        scheduler_(scheduler),
+        on_readable_(std::make_shared<Task>(std::move(on_readable))) {}
+
+  ReadResult Read(size_t max_bytes) override {
+    const auto next_burst = std::ranges::upper_bound(bursts_, scheduler_.now(), {}, &Burst::time);
+    const bool has_ended = next_burst == bursts_.end();
+    const int64_t end_offset = has_ended ? INT64_MAX : next_burst == bursts_.begin() ? 0 : (next_burst - 1)->end_offset;
+    if (position_.offset >= end_offset) return WaitForBurst(next_burst->time);
+
+    if (reader_ == nullptr) reader_ = session_.OpenPartition(partition_index_, partition_, position_, [] {});
+    ReadResult result = reader_->Read(max_bytes);
+    if (result.status != ReadStatus::kData) return has_ended ? std::move(result) : WaitForBurst(bursts_.back().time);
+    RecordChunk& chunk = *result.chunk;
+    if (chunk.next_offset > end_offset) {
+      std::erase_if(chunk.records, [&](const Record& record) { return record.offset >= end_offset; });
+      chunk.next_offset = end_offset;
+      reader_ = nullptr;
+    }
+    position_ = {chunk.resume_token, chunk.next_offset};
+    return result;
+  }
+
+ private:
+  ReadResult WaitForBurst(Duration time) {
+    if (std::exchange(wake_time_, time) != time) {
+      scheduler_.Schedule(time - scheduler_.now(), [weak_callback = std::weak_ptr(on_readable_)] {
+        if (const auto callback = weak_callback.lock()) (*callback)();
+      });
+    }
+    return {ReadStatus::kCaughtUp};
+  }
+
+  SourceSession& session_;
+  int partition_index_;
+  PartitionInfo partition_;
+  ReadPosition position_;
+  const std::vector<Burst>& bursts_;
+  Scheduler& scheduler_;
+  std::shared_ptr<Task> on_readable_;
+  std::unique_ptr<PartitionReader> reader_;
+  Duration wake_time_{};
+};
+
+using BurstTable = std::vector<std::vector<Burst>>;  // By partition index, then by time.
+
+class PacedSession final : public SourceSession {
+ public:
+  PacedSession(std::unique_ptr<SourceSession> session, std::shared_ptr<const BurstTable> bursts, Scheduler& scheduler)
+      : session_(std::move(session)), bursts_(std::move(bursts)), scheduler_(scheduler) {}
+
+  std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
+                                                 const ReadPosition& position, Task on_readable) override {
+    return std::make_unique<PacedReader>(*session_, partition_index, partition, position, bursts_->at(partition_index),
+                                         scheduler_, std::move(on_readable));
+  }
+
+ private:
+  std::unique_ptr<SourceSession> session_;
+  std::shared_ptr<const BurstTable> bursts_;
+  Scheduler& scheduler_;
+};
+
+std::vector<Burst> DrawBursts(Scheduler& scheduler, int64_t end_offset, Duration end_time) {
+  std::vector<Burst> bursts;
+  const auto burst_count = static_cast<int64_t>(scheduler.DrawInteger(2, kMaxBurstCount));
+  for (int64_t index = 1; index < burst_count; ++index) {
+    const Duration time = scheduler.DrawDuration(end_time * (index - 1) / burst_count, end_time * index / burst_count);
+    bursts.push_back({time, end_offset * index / burst_count});
+  }
+  bursts.push_back({end_time, end_offset});
+  return bursts;
+}
+
+class PacedSource final : public Source {
+ public:
+  PacedSource(const RecordedTable& table, Scheduler& scheduler, PacingOptions options)
+      : table_(table),
+        scheduler_(scheduler),
+        is_live_(options.is_live),
+        first_partition_count_(table.partitions.size()) {
+    for (const int64_t end_offset : table.end_offsets)
+      bursts_->push_back(DrawBursts(scheduler, end_offset, options.end_time));
+    if (!is_live_ || table.partitions.empty()) return;
+    first_partition_count_ = scheduler.DrawInteger(1, table.partitions.size());
+    growth_time_ = scheduler.DrawDuration(Duration::zero(), options.end_time / 2);
+  }
+
+  bool IsBounded() const override { return !is_live_; }
+  bool HasDeterministicOutliers() const override { return !is_live_ && table_.source->HasDeterministicOutliers(); }
+
+  WatermarkOptions GetWatermarkOptions() const override {
+    WatermarkOptions options = table_.source->GetWatermarkOptions();
+    options.idle_timeout_ms = is_live_ ? kIdleTimeoutMs : 0;
+    return options;
+  }
+
+  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& /*known*/) const override {
+    std::vector<PartitionInfo> partitions = table_.partitions;
+    if (scheduler_.now() < growth_time_) partitions.resize(first_partition_count_);
+    return partitions;
+  }
+
+  std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const override {
+    return std::make_unique<PacedSession>(table_.source->OpenSession(max_buffered_bytes), bursts_, scheduler_);
+  }
+
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    return table_.source->CreateDecoder(fields, mode);
+  }
+
+ private:
+  const RecordedTable& table_;
+  Scheduler& scheduler_;
+  bool is_live_;
+  size_t first_partition_count_;
+  Duration growth_time_{};
+  std::shared_ptr<BurstTable> bursts_ = std::make_shared<BurstTable>();
+};
+
+}  // namespace
+
+RecordedTable RecordTable(std::shared_ptr<const Source> source) {
+  RecordedTable table{.source = std::move(source)};
+  table.partitions = table.source->ListPartitions({});
+  const std::unique_ptr<SourceSession> session = table.source->OpenSession(kScanBytes);
+  for (int index = 0; index < std::ssize(table.partitions); ++index) {
+    const std::unique_ptr<PartitionReader> reader = session->OpenPartition(index, table.partitions[index], {}, [] {});
+    int64_t& end_offset = table.end_offsets.emplace_back();
+    for (ReadResult result = reader->Read(kScanBytes); result.chunk != nullptr; result = reader->Read(kScanBytes)) {
+      end_offset = result.chunk->next_offset;
+    }
+  }
+  return table;
+}
+
+std::shared_ptr<const Source> CreatePacedSource(const RecordedTable& table, Scheduler& scheduler,
+                                                PacingOptions options) {
+  return std::make_shared<PacedSource>(table, scheduler, options);
+}
+
+}  // namespace lockstep

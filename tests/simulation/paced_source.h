@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "connectors/source.h"
+#include "simulation/scheduler.h"
+
+namespace lockstep {
+
+// A bounded table, with the length of each partition.
+struct RecordedTable {
+  std::shared_ptr<const Source> source;
+  std::vector<PartitionInfo> partitions;
+  std::vector<int64_t> end_offsets;  // By partition index.
+};
+
+RecordedTable RecordTable(std::shared_ptr<const Source> source);
+
+struct PacingOptions {
+  Duration end_time{};  // The last records, and the end of each partition, arrive then.
+  // Behave like a topic: partitions appear while the job runs and become idle, and overrides decide the outliers.
+  bool is_live = false;
+};
+
+// Returns a source that delivers the table's records in bursts of simulated time. Both arguments must outlive it.
+std::shared_ptr<const Source> CreatePacedSource(const RecordedTable& table, Scheduler& scheduler,
+                                                PacingOptions options);
+
+}  // namespace lockstep

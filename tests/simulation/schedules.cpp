@@ -1,0 +1,215 @@
+#include "simulation/schedules.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "simulation/faults.h"
+#include "simulation/simulated_job.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
+
+constexpr Duration kObservationInterval = 250ms;
+constexpr Duration kCompletionTimeout = 10min;
+constexpr Duration kMaxRecoveryTime = 10s;
+
+const Scheduler* current_scheduler = nullptr;
+
+class Schedule {
+ public:
+  Schedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options)
+      : workloads_(workloads),
+        options_(options),
+        is_ordinary_(options.kind == ScheduleKind::kRecovery || options.kind == ScheduleKind::kScale),
+        scheduler_(seed),
+        cluster_(
+            scheduler_, [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->plan(); },
+            is_ordinary_) {
+    current_scheduler = &scheduler_;
+  }
+  ~Schedule() { current_scheduler = nullptr; }
+
+  ScheduleResult Run() {
+    switch (options_.kind) {
+      case ScheduleKind::kFaults:
+        RunFaults();
+        break;
+      case ScheduleKind::kRecovery:
+        RunRecovery();
+        break;
+      case ScheduleKind::kFaultFree:
+        RunFaultFree();
+        break;
+      case ScheduleKind::kScale:
+        RunScale();
+        break;
+    }
+    RunUntil("the jobs to end", [&] { return std::ranges::all_of(jobs_, &SimulatedJob::HasEnded); });
+    for (const auto& job : jobs_) {
+      job->CheckOutcome();
+      result_.checkpoint_count += job->saved_checkpoint_id();
+      result_.recovery_count += job->record().recovery_count();
+    }
+    RunFor(0s);
+    result_.trace_hash = scheduler_.trace_hash();
+    result_.simulated_time = scheduler_.now();
+    return result_;
+  }
+
+ private:
+  void RunFaults() {
+    Duration time = scheduler_.DrawDuration(1s, 4s);
+    Duration last_end_time{};
+    for (uint64_t count = scheduler_.DrawInteger(3, 7); count > 0; --count) {
+      // A long pause outlasts the retention of the log entry that the paused node would write next.
+      const Duration duration = scheduler_.DrawDuration(0s, scheduler_.DrawChoice<Duration>({1s, 5s, 5s, 10s, 30s}));
+      ScheduleFault(scheduler_.DrawChoice(GetFaultKinds()), time, duration);
+      ++result_.fault_count;
+      last_end_time = std::max(last_end_time, time + duration);
+      time += scheduler_.DrawDuration(0s, scheduler_.DrawChoice<Duration>({50ms, 2s, 6s}));
+    }
+    for (uint64_t count = scheduler_.DrawInteger(0, 2); count > 0; --count) {
+      ScheduleFault(scheduler_.DrawChoice(GetOperationKinds()), scheduler_.DrawDuration(1s, last_end_time), 1s);
+    }
+    cluster_.store_service().SetErrorProbability(scheduler_.DrawChoice<double>({0, 0.005, 0.03}));
+    cluster_.sink_service().SetErrorProbability(scheduler_.DrawChoice<double>({0, 0.02, 0.2}));
+    StartCluster(3, 6);
+    const Duration input_end_time = last_end_time + scheduler_.DrawDuration(100ms, 2s);
+    AddJob(input_end_time, scheduler_.DrawChoice<Duration>({300ms, 1s, 1s, 3s}), true);
+    if (scheduler_.DrawChance(0.15)) AddJob(input_end_time, 1s, false);
+
+    RunFor(last_end_time);
+    SimulatedJob& job = *jobs_.front();
+    job.ObserveLog();
+    const uint64_t checkpoint_id = job.saved_checkpoint_id();
+    RunUntil("a commit after the last fault", [&] {
+      return job.saved_checkpoint_id() > checkpoint_id || job.record().state() == proto::JobRecord::FAILED;
+    });
+  }
+
+  void RunRecovery() {
+    StartCluster(3, 20);
+    AddJob(45s, 10s, true);
+    SimulatedJob& job = *jobs_.front();
+    RunFor(scheduler_.DrawDuration(12s, 22s));
+    const FaultKind* kind = nullptr;
+    do {
+      kind = &GetFaultKinds()[scheduler_.DrawInteger(0, GetFaultKinds().size() - 1)];
+    } while (!kind->is_single_failure);
+    InjectFault(*kind, 1h);
+    ++result_.fault_count;
+    // A checkpoint that is already being committed does not count.
+    const Duration fault_time = scheduler_.now();
+    RunFor(200ms);
+    job.ObserveLog();
+    const uint64_t checkpoint_id = job.saved_checkpoint_id();
+    RunUntil("commits to resume", [&] { return job.saved_checkpoint_id() > checkpoint_id || job.HasEnded(); });
+    if (job.record().recovery_count() == 0) return;  // The fault hit a link that is not in use.
+    result_.recovery_time = scheduler_.now() - fault_time;
+    if (result_.recovery_time > kMaxRecoveryTime) {
+      throw PromiseViolation(
+          fmt::format("commits resumed {} ms after the fault {}", result_.recovery_time / 1ms, kind->name));
+    }
+  }
+
+  void RunFaultFree() {
+    StartCluster(1, 4);
+    AddJob(scheduler_.DrawDuration(0s, 5s), scheduler_.DrawChoice<Duration>({50ms, 300ms, 10s}), false);
+  }
+
+  void RunScale() {
+    StartCluster(100, 100);
+    AddJob(25s, 2s, true);
+    // The leader's links to joining nodes are closed by then.
+    RunFor(15s);
+    cluster_.network().ResetMaxLinkCount();
+    cluster_.store_service().ResetRequestCounts();
+    const uint64_t first_checkpoint_id = jobs_.front()->saved_checkpoint_id();
+    RunFor(8s);
+    const uint64_t checkpoint_count = std::max<uint64_t>(jobs_.front()->saved_checkpoint_id() - first_checkpoint_id, 1);
+    const size_t link_count = cluster_.network().max_link_count();
+    const uint64_t request_count = cluster_.store_service().GetMaxRequestCountOfProcess() / checkpoint_count;
+    fmt::print("{} nodes: at most {} links, and {} store requests per checkpoint, on one node\n",
+               cluster_.machine_count(), link_count, request_count);
+    const double limit = 4 * std::sqrt(cluster_.machine_count());
+    if (link_count > limit || request_count > 40 + limit)
+      throw PromiseViolation("a node's load grows with the cluster");
+  }
+
+  void StartCluster(uint64_t min_node_count, uint64_t max_node_count) {
+    uint64_t count =
+        options_.node_count > 0 ? options_.node_count : scheduler_.DrawInteger(min_node_count, max_node_count);
+    for (; count > 0; --count) cluster_.AddMachine();
+    scheduler_.Schedule(kObservationInterval, [this] { OperateJobs(); });
+  }
+
+  // A job that fails commits nothing after the last fault, so the first job does so only if every workload does.
+  void AddJob(Duration input_end_time, Duration checkpoint_interval, bool should_succeed) {
+    const Workload* workload = nullptr;
+    should_succeed = should_succeed && std::ranges::any_of(workloads_, [](const Workload& entry) {
+                       return entry.expected_rows.has_value();
+                     });
+    do {
+      workload = &workloads_[scheduler_.DrawInteger(0, workloads_.size() - 1)];
+    } while (should_succeed && !workload->expected_rows);
+    jobs_.push_back(std::make_unique<SimulatedJob>(
+        cluster_, *workload,
+        SimulatedJobOptions{std::to_string(jobs_.size()), input_end_time, is_ordinary_, checkpoint_interval}));
+  }
+
+  void OperateJobs() {
+    scheduler_.Schedule(kObservationInterval, [this] { OperateJobs(); });
+    for (const auto& job : jobs_) {
+      job->ObserveLog();
+      job->SubmitIfIdle();
+    }
+  }
+
+  void ScheduleFault(const FaultKind& kind, Duration time, Duration duration) {
+    scheduler_.Schedule(time, [=, this] { InjectFault(kind, duration); });
+  }
+
+  void InjectFault(const FaultKind& kind, Duration duration) {
+    const int machine_index = DrawVictim(cluster_);
+    spdlog::info("FAULT {} on machine {} for {} ms; the leader is on machine {}", kind.name, machine_index,
+                 duration / 1ms, cluster_.FindLeaderMachine().value_or(-1));
+    scheduler_.Schedule(duration, kind.inject(cluster_, machine_index));
+    for (const auto& job : jobs_) job->ObserveLog();
+  }
+
+  void RunFor(Duration duration) {
+    bool has_elapsed = false;
+    scheduler_.Schedule(duration, [&] { has_elapsed = true; });
+    while (!has_elapsed) scheduler_.RunNextEvent();
+  }
+
+  void RunUntil(std::string_view description, const std::function<bool()>& condition) {
+    const Duration deadline = scheduler_.now() + kCompletionTimeout;
+    while (!condition()) {
+      if (scheduler_.now() > deadline) throw PromiseViolation(fmt::format("timed out waiting for {}", description));
+      RunFor(kObservationInterval / 5);
+    }
+  }
+
+  const std::vector<Workload>& workloads_;
+  ScheduleOptions options_;
+  bool is_ordinary_;
+  Scheduler scheduler_;
+  std::vector<std::unique_ptr<SimulatedJob>> jobs_;  // They outlive the nodes, whose sinks call them.
+  SimulatedCluster cluster_;
+  ScheduleResult result_;
+};
+
+}  // namespace
+
+ScheduleResult RunSchedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options) {
+  return Schedule(seed, workloads, options).Run();
+}
+
+Duration GetSimulatedTime() { return current_scheduler != nullptr ? current_scheduler->now() : Duration::zero(); }
+
+}  // namespace lockstep

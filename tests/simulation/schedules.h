@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "simulation/workload.h"
+
+namespace lockstep {
+
+enum class ScheduleKind {
+  // At least 3 nodes, at least 3 overlapping faults with errors in the background, and a commit after the last fault.
+  kFaults,
+  // One lasting failure under the default checkpoint interval. Commits must resume within 10 s.
+  kRecovery,
+  // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.
+  kFaultFree,
+  // No fault. Links and store requests per node must stay within a multiple of the square root of the node count.
+  kScale,
+};
+
+struct ScheduleOptions {
+  ScheduleKind kind = ScheduleKind::kFaults;
+  int node_count = 0;  // 0 draws one.
+};
+
+struct ScheduleResult {
+  uint64_t trace_hash = 0;
+  uint64_t fault_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t recovery_count = 0;
+  Duration simulated_time{};
+  Duration recovery_time{};  // kRecovery only.
+};
+
+// Runs the schedule of `seed` on one or two of `workloads`. Throws PromiseViolation.
+ScheduleResult RunSchedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options);
+
+// The time of the running schedule, for log messages.
+Duration GetSimulatedTime();
+
+}  // namespace lockstep

@@ -1,0 +1,90 @@
+#include "simulation/simulated_cluster.h"
+
+#include "checkpoint/cluster_log.h"
+
+namespace lockstep {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+constexpr const char* kStoreName = "store";
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Scheduler& scheduler, PlanProvider plan_provider, bool is_ordinary)
+    : scheduler_(scheduler),
+      plan_provider_(std::move(plan_provider)),
+      is_ordinary_(is_ordinary),
+      uses_disk_(!is_ordinary && scheduler.DrawChance(0.35)),
+      grid_min_node_count_(!is_ordinary && scheduler.DrawChance(0.4) ? 3 : EngineOptions().grid_min_node_count),
+      store_service_(
+          scheduler, "the store",
+          uses_disk_ ? milliseconds(2) : scheduler.DrawChoice<milliseconds>({milliseconds(2), milliseconds(40)}),
+          !uses_disk_),
+      sink_service_(scheduler, "the broker", scheduler.DrawChoice<Duration>({milliseconds(2), milliseconds(100)}),
+                    true),
+      storage_(uses_disk_ ? CreateSimulatedDisk(store_service_) : CreateSimulatedBucket(store_service_)),
+      observed_store_(storage_->OpenStore(kStoreName)),
+      network_(scheduler) {}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (int index = 0; index < machine_count(); ++index) KillNode(index, true);
+}
+
+int SimulatedCluster::AddMachine() {
+  machines_.emplace_back();
+  StartNode(machine_count() - 1);
+  return machine_count() - 1;
+}
+
+NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
+  NodeOptions options{.api_url = std::to_string(machine_index)};
+  options.engine.spill_directory = std::filesystem::temp_directory_path();
+  if (is_ordinary_) return options;
+  options.weight = scheduler_.DrawChoice<double>({1, 1, 2, 0.1});
+  options.engine.parallelism = scheduler_.DrawChoice<int>({1, 1, 2, 3, 8});
+  options.engine.memory_limit =
+      scheduler_.DrawChoice<size_t>({size_t{1} << 30, size_t{1} << 30, 1 << 20, 16 << 10, 1 << 10});
+  options.engine.grid_min_node_count = grid_min_node_count_;
+  if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;
+  if (scheduler_.DrawChance(0.3)) options.max_part_object_bytes = scheduler_.DrawInteger(256, 8192);
+  if (scheduler_.DrawChance(0.3)) options.max_unpublished_bytes = 0;
+  return options;
+}
+
+void SimulatedCluster::StartNode(int machine_index) {
+  Machine& machine = machines_[machine_index];
+  if (machine.node != nullptr) return;
+  SimulatedProcess& process = *processes_.emplace_back(std::make_unique<SimulatedProcess>(scheduler_));
+  const auto on_exit = [this, machine_index, &process](const std::optional<proto::Failure>& failure) {
+    if (failure) scheduler_.RecordViolation("a node has exited: " + failure->message());
+    scheduler_.Schedule(microseconds(100), [this, machine_index, &process] {
+      if (process.is_alive()) KillNode(machine_index, false);
+    });
+  };
+  NodeOptions options = DrawNodeOptions(machine_index);
+  Transport& transport = network_.CreateTransport(process, machine_index);
+  machine.process = &process;
+  machine.node = std::make_unique<Node>(std::move(options), process, transport, storage_->OpenStore(kStoreName),
+                                        plan_provider_, scheduler_.DrawSeed(), on_exit);
+}
+
+void SimulatedCluster::KillNode(int machine_index, bool is_silent) {
+  Machine& machine = machines_[machine_index];
+  if (machine.node == nullptr) return;
+  machine.process->Kill();
+  network_.RemoveProcess(*machine.process, is_silent);
+  machine = {};
+}
+
+Node* SimulatedCluster::FindNode(int machine_index) { return machines_[machine_index].node.get(); }
+
+SimulatedProcess* SimulatedCluster::FindProcess(int machine_index) { return machines_[machine_index].process; }
+
+std::optional<int> SimulatedCluster::FindLeaderMachine() {
+  const proto::LogEntry entry = ReadLatestEntry(*observed_store_);
+  return entry.has_leader() ? std::optional(std::stoi(entry.leader().api_url())) : std::nullopt;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/node.h"
+#include "simulation/simulated_network.h"
+#include "simulation/simulated_storage.h"
+
+namespace lockstep {
+
+// Machines that run the product's Node on simulated processes, with their network, store and broker.
+class SimulatedCluster {
+ public:
+  // `is_ordinary` excludes the extreme options that make small clusters and jobs use every code path.
+  SimulatedCluster(Scheduler& scheduler, PlanProvider plan_provider, bool is_ordinary);
+  ~SimulatedCluster();
+
+  Scheduler& scheduler() { return scheduler_; }
+  SimulatedNetwork& network() { return network_; }
+  SimulatedStorage& storage() { return *storage_; }
+  RemoteService& store_service() { return store_service_; }
+  RemoteService& sink_service() { return sink_service_; }
+  ObjectStore& observed_store() { return *observed_store_; }
+  int machine_count() const { return static_cast<int>(machines_.size()); }
+
+  // Returns the new machine's index.
+  int AddMachine();
+
+  // Each does nothing if the machine is already in that state.
+  void StartNode(int machine_index);
+  void KillNode(int machine_index, bool is_silent);
+
+  // Both return nullptr if the machine runs no node.
+  Node* FindNode(int machine_index);
+  SimulatedProcess* FindProcess(int machine_index);
+
+  // The machine that the log names, whether or not its node is alive.
+  std::optional<int> FindLeaderMachine();
+
+ private:
+  struct Machine {
+    SimulatedProcess* process = nullptr;
+    std::unique_ptr<Node> node;
+  };
+
+  NodeOptions DrawNodeOptions(int machine_index);
+
+  Scheduler& scheduler_;
+  PlanProvider plan_provider_;
+  bool is_ordinary_;
+  bool uses_disk_;
+  int grid_min_node_count_;
+  RemoteService store_service_;
+  RemoteService sink_service_;
+  std::unique_ptr<SimulatedStorage> storage_;
+  std::shared_ptr<ObjectStore> observed_store_;
+  std::vector<std::unique_ptr<SimulatedProcess>> processes_;
+  SimulatedNetwork network_;
+  std::vector<Machine> machines_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,156 @@
+#include "simulation/simulated_job.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
+#include "connectors/filesystem/file_sink.h"
+#include "simulation/simulated_sinks.h"
+
+namespace lockstep {
+namespace {
+
+// Gives the reference the recorded input of a live table, so that it applies only the job's overrides.
+class ReplayedSource final : public Source {
+ public:
+  explicit ReplayedSource(const Source& source) : source_(source) {}
+
+  bool IsBounded() const override { return true; }
+  bool HasDeterministicOutliers() const override { return false; }
+  WatermarkOptions GetWatermarkOptions() const override { return source_.GetWatermarkOptions(); }
+  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override { return known; }
+  std::unique_ptr<SourceSession> OpenSession(size_t max_bytes) const override { return source_.OpenSession(max_bytes); }
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    return source_.CreateDecoder(fields, mode);
+  }
+
+ private:
+  const Source& source_;
+};
+
+std::string DescribeDifference(const std::vector<std::string>& rows, const std::vector<std::string>& expected_rows) {
+  const auto [row, expected_row] = std::ranges::mismatch(rows, expected_rows);
+  const bool is_unexpected = expected_row == expected_rows.end() || (row != rows.end() && *row < *expected_row);
+  return fmt::format("{} rows instead of {}; {} {}", rows.size(), expected_rows.size(),
+                     is_unexpected ? "unexpected" : "missing", is_unexpected ? *row : *expected_row);
+}
+
+}  // namespace
+
+SimulatedJob::SimulatedJob(SimulatedCluster& cluster, const Workload& workload, const SimulatedJobOptions& options)
+    : cluster_(cluster), workload_(workload) {
+  Scheduler& scheduler = cluster.scheduler();
+  spec_.set_name(options.name);
+  spec_.set_checkpoint_interval_ms(options.checkpoint_interval / std::chrono::milliseconds(1));
+  if (!options.is_ordinary) {
+    spec_.set_batch_size(scheduler.DrawChoice<uint64_t>({0, 0, 0, 64, 64, 7, 7, 1}));
+    spec_.set_reference_fraction(scheduler.DrawChoice<double>({0, 0, 0, 0, 0.5, 1}));
+    spec_.set_planner_seed(scheduler.DrawSeed());
+  }
+  try {
+    CreatePlan(options, !options.is_ordinary && workload.expected_rows && scheduler.DrawChance(0.3));
+  } catch (const PlanError&) {
+    CreatePlan(options, false);  // Some queries are refused over unbounded tables.
+  }
+  spdlog::info("job '{}' is {}: batch size {}, reference fraction {}, {} input", name(), workload.directory.string(),
+               spec_.batch_size(), spec_.reference_fraction(), is_live_ ? "live" : "bounded");
+}
+
+void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) {
+  Scheduler& scheduler = cluster_.scheduler();
+  is_live_ = is_live;
+  JobConnectors connectors;
+  for (const auto& [table_index, table] : workload_.tables) {
+    connectors.sources[table_index] = CreatePacedSource(table, scheduler, {options.input_end_time, is_live});
+  }
+  for (const auto& [table_index, format] : workload_.connectors.sinks) {
+    OptionReader table_options(*workload_.plan.tables[table_index]);
+    const bool is_file_sink = table_options.FindString("connector") == "filesystem" && scheduler.DrawChance(0.3);
+    std::shared_ptr<const Sink> sink =
+        is_file_sink ? CreateFileSinkOnStore(table_options,
+                                             cluster_.storage().OpenStore(fmt::format("{}-{}", name(), table_index)))
+                     : CreateTransactionalSink(format, cluster_.sink_service());
+    connectors.sinks[table_index] = CreateCheckedSink(std::move(sink), [this](uint64_t id) { CheckRelease(id); });
+  }
+  plan_ = std::make_shared<const PhysicalPlan>(
+      CreatePhysicalPlan(workload_.plan, std::move(connectors), {spec_.reference_fraction(), spec_.planner_seed()}));
+}
+
+void SimulatedJob::RecordViolation(const std::string& message) {
+  cluster_.scheduler().RecordViolation(fmt::format("{}: {}", workload_.directory.filename().string(), message));
+}
+
+void SimulatedJob::ObserveLog() {
+  cluster_.scheduler().RunAsObserver([this] {
+    const proto::LogEntry entry = ReadLatestEntry(cluster_.observed_store());
+    const proto::JobRecord* record = FindJob(entry, name());
+    const std::string previous_key = record_.manifest_key();
+    record_ = record != nullptr ? *record : proto::JobRecord();
+    if (record_.manifest_key() == previous_key) return;
+    saved_checkpoint_id_ =
+        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()).checkpoint_id() : 0;
+    if (saved_checkpoint_id_ >= released_checkpoint_id_) return;
+    RecordViolation(fmt::format("P2: the log is back at checkpoint {}, after checkpoint {} was acknowledged",
+                                saved_checkpoint_id_, released_checkpoint_id_));
+  });
+}
+
+void SimulatedJob::CheckRelease(uint64_t checkpoint_id) {
+  if (checkpoint_id > saved_checkpoint_id_) ObserveLog();
+  if (checkpoint_id > saved_checkpoint_id_) {
+    RecordViolation(fmt::format("P3: output of checkpoint {} is released, but the log has checkpoint {}", checkpoint_id,
+                                saved_checkpoint_id_));
+  }
+  released_checkpoint_id_ = std::max(released_checkpoint_id_, checkpoint_id);
+}
+
+void SimulatedJob::SubmitIfIdle() {
+  if (!record_.name().empty() && record_.state() != proto::JobRecord::STOPPED) return;
+  const std::optional<int> machine_index = cluster_.FindLeaderMachine();
+  Node* node = machine_index ? cluster_.FindNode(*machine_index) : nullptr;
+  if (node == nullptr) return;
+  node->CallLeader([spec = spec_](Leader* leader, const std::string&) {
+    if (leader != nullptr) leader->SubmitJob(spec, [](const proto::JobRecord&) {}, [](const proto::Failure&) {});
+  });
+}
+
+bool SimulatedJob::HasEnded() const {
+  return record_.state() == proto::JobRecord::FINISHED || record_.state() == proto::JobRecord::FAILED;
+}
+
+std::optional<SinkRows> SimulatedJob::ComputeExpectedRows() {
+  if (!is_live_) return workload_.expected_rows;
+  ObjectStore& store = cluster_.observed_store();
+  const proto::Manifest manifest = ReadManifest(store, record_.manifest_key());
+  ReferenceOptions options{.overrides = ReadOverrides(store, record_.job_id(), manifest)};
+  JobConnectors connectors = workload_.connectors;
+  for (auto& [table_index, source] : connectors.sources) {
+    source = std::make_shared<ReplayedSource>(*workload_.connectors.sources.at(table_index));
+    options.inputs[table_index].partitions = GetPartitions(manifest, table_index);
+  }
+  return ComputeReferenceRows(workload_.plan, connectors, std::move(options));
+}
+
+void SimulatedJob::CheckOutcome() {
+  std::optional<SinkRows> expected_rows = ComputeExpectedRows();
+  if (record_.state() == proto::JobRecord::FAILED) {
+    const bool is_lockstep_error =
+        record_.error().starts_with("internal error") || record_.error().starts_with("store object");
+    if (expected_rows || is_lockstep_error) RecordViolation("the job has failed: " + record_.error());
+    return;
+  }
+  if (!expected_rows) return RecordViolation("the job has finished, but the reference fails");
+  for (const auto& [table_index, sink] : plan_->connectors.sinks) {
+    std::vector<std::string> rows;
+    sink->ReadCommitted([&](std::string_view payload) { rows.emplace_back(payload); });
+    std::ranges::sort(rows);
+    if (rows == (*expected_rows)[table_index]) continue;
+    RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,
+                                DescribeDifference(rows, (*expected_rows)[table_index])));
+  }
+}
+
+}  // namespace lockstep

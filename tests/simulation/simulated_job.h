@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "simulation/simulated_cluster.h"
+#include "simulation/workload.h"
+
+namespace lockstep {
+
+struct SimulatedJobOptions {
+  std::string name;
+  Duration input_end_time{};
+  bool is_ordinary = false;  // As for SimulatedCluster.
+  Duration checkpoint_interval{};
+};
+
+// One job of a simulation: its paced input, its sinks, the operator who submits it, and the checks of its promises,
+// which record violations. The arguments must outlive it.
+class SimulatedJob {
+ public:
+  SimulatedJob(SimulatedCluster& cluster, const Workload& workload, const SimulatedJobOptions& options);
+
+  const std::shared_ptr<const PhysicalPlan>& plan() const { return plan_; }
+  const std::string& name() const { return spec_.name(); }
+
+  // Reads the log, and checks that no checkpoint that it ever had is lost (P2). Call it often, and after a power loss.
+  void ObserveLog();
+
+  // Submits the job if the log lacks it or has it stopped.
+  void SubmitIfIdle();
+
+  uint64_t saved_checkpoint_id() const { return saved_checkpoint_id_; }
+  const proto::JobRecord& record() const { return record_; }
+  bool HasEnded() const;
+
+  // Compares the output with the reference's (P1).
+  void CheckOutcome();
+
+ private:
+  void CreatePlan(const SimulatedJobOptions& options, bool is_live);
+  void CheckRelease(uint64_t checkpoint_id);
+  std::optional<SinkRows> ComputeExpectedRows();
+  void RecordViolation(const std::string& message);
+
+  SimulatedCluster& cluster_;
+  const Workload& workload_;
+  proto::JobSpec spec_;
+  std::shared_ptr<const PhysicalPlan> plan_;
+  bool is_live_ = false;
+  proto::JobRecord record_;
+  uint64_t saved_checkpoint_id_ = 0;
+  uint64_t released_checkpoint_id_ = 0;
+};
+
+}  // namespace lockstep

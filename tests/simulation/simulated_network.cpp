@@ -1,0 +1,136 @@
+#include "simulation/simulated_network.h"
+
+#include <fmt/format.h>
+
+namespace lockstep {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+struct SimulatedNetwork::Link {
+  struct Message {
+    uint64_t channel = 0;
+    std::string bytes;
+  };
+
+  Port* source = nullptr;
+  Port* destination = nullptr;
+  std::array<std::deque<Message>, 2> lanes;  // Control messages and frames are delayed independently.
+  std::array<bool, 2> is_transmitting{};
+  bool has_failed = false;
+  bool is_disconnected = false;
+};
+
+class SimulatedNetwork::Port final : public Transport {
+ public:
+  Port(SimulatedNetwork& network, SimulatedProcess& process, int machine_index, uint64_t node_id)
+      : process(process), machine_index(machine_index), network_(network), node_id_(node_id) {}
+
+  Endpoint GetLocalEndpoint() const override { return {node_id_, fmt::format("machine-{}:1", machine_index)}; }
+
+  void Start(TransportListener& new_listener) override { listener = &new_listener; }
+
+  void Send(const Endpoint& destination, uint64_t channel, std::string bytes) override {
+    std::shared_ptr<Link>& link = links[destination.node_id];
+    if (link == nullptr) link = std::make_shared<Link>(Link{this, network_.ports_.at(destination.node_id).get()});
+    network_.max_link_count_ = std::max(network_.max_link_count_, links.size());
+    if (link->has_failed) return;
+    const size_t lane = channel == kControlChannel ? 0 : 1;
+    link->lanes[lane].push_back({channel, std::move(bytes)});
+    network_.Transmit(link, lane);
+  }
+
+  void Disconnect(uint64_t node_id) override {
+    const auto entry = links.extract(node_id);
+    if (entry.empty()) return;
+    entry.mapped()->is_disconnected = true;
+    // What the kernel already holds is still delivered, perhaps after messages of the next connection.
+    for (auto& lane : entry.mapped()->lanes) lane.resize(network_.scheduler_.DrawInteger(0, lane.size()));
+  }
+
+  SimulatedProcess& process;
+  int machine_index;
+  TransportListener* listener = nullptr;
+  bool is_silent = false;
+  std::map<uint64_t, std::shared_ptr<Link>> links;  // By the destination's node id.
+
+ private:
+  SimulatedNetwork& network_;
+  uint64_t node_id_;
+};
+
+SimulatedNetwork::SimulatedNetwork(Scheduler& scheduler)
+    : scheduler_(scheduler),
+      max_latency_(scheduler.DrawChoice<Duration>({microseconds(200), milliseconds(2), milliseconds(10)})) {}
+
+SimulatedNetwork::~SimulatedNetwork() = default;
+
+Transport& SimulatedNetwork::CreateTransport(SimulatedProcess& process, int machine_index) {
+  const uint64_t node_id = scheduler_.DrawSeed() | 1;
+  return *(ports_[node_id] = std::make_unique<Port>(*this, process, machine_index, node_id));
+}
+
+void SimulatedNetwork::Transmit(const std::shared_ptr<Link>& link, size_t lane) {
+  if (link->lanes[lane].empty() || std::exchange(link->is_transmitting[lane], true)) return;
+  const auto deliver = [this, link, lane] {
+    link->is_transmitting[lane] = false;
+    const Port& destination = *link->destination;
+    if (block_counts_[{link->source->machine_index, destination.machine_index}] > 0 || destination.is_silent) return;
+    if (!destination.process.is_alive()) return FailLink(link);
+    std::deque<Link::Message>& messages = link->lanes[lane];
+    if (messages.empty()) return;
+    const Endpoint sender = link->source->GetLocalEndpoint();
+    for (uint64_t count = scheduler_.DrawInteger((messages.size() + 1) / 2, messages.size()); count > 0; --count) {
+      destination.listener->OnMessage(sender, messages.front().channel, std::move(messages.front().bytes));
+      messages.pop_front();
+    }
+    Transmit(link, lane);
+  };
+  scheduler_.Schedule(scheduler_.DrawDuration(microseconds(20), max_latency_), deliver);
+}
+
+void SimulatedNetwork::FailLink(const std::shared_ptr<Link>& link) {
+  if (std::exchange(link->has_failed, true)) return;
+  link->lanes = {};
+  link->source->process.PostDelayed(scheduler_.DrawDuration(microseconds(20), max_latency_), [link] {
+    if (!link->is_disconnected) link->source->listener->OnLinkFailure(link->destination->GetLocalEndpoint().node_id);
+  });
+}
+
+void SimulatedNetwork::RemoveProcess(const SimulatedProcess& process, bool is_silent) {
+  for (auto& [node_id, port] : ports_) {
+    if (&port->process != &process) continue;
+    port->is_silent = is_silent;
+    while (!port->links.empty()) port->Disconnect(port->links.begin()->first);
+    for (auto& [peer_id, peer] : ports_) {
+      const auto link = peer->links.find(node_id);
+      const bool is_blocked = block_counts_[{port->machine_index, peer->machine_index}] > 0;
+      if (link != peer->links.end() && !is_silent && !is_blocked) FailLink(link->second);
+    }
+  }
+}
+
+void SimulatedNetwork::Block(int source_machine, int destination_machine) {
+  ++block_counts_[{source_machine, destination_machine}];
+}
+
+void SimulatedNetwork::Unblock(int source_machine, int destination_machine) {
+  if (--block_counts_[{source_machine, destination_machine}] > 0) return;
+  for (auto& [node_id, port] : ports_) {
+    if (port->machine_index != source_machine) continue;
+    for (auto& [destination_id, link] : port->links) {
+      for (size_t lane = 0; lane < link->lanes.size(); ++lane) Transmit(link, lane);
+    }
+  }
+}
+
+void SimulatedNetwork::ResetConnections(int source_machine, int destination_machine) {
+  for (auto& [node_id, port] : ports_) {
+    if (port->machine_index != source_machine) continue;
+    for (auto& [destination_id, link] : port->links) {
+      if (link->destination->machine_index == destination_machine) FailLink(link);
+    }
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,145 @@
+#include "simulation/simulated_sinks.h"
+
+#include <map>
+
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+using PayloadConsumer = std::function<void(std::string_view payload)>;
+
+class ForwardingSink : public Sink {
+ public:
+  explicit ForwardingSink(std::shared_ptr<const Sink> sink) : sink_(std::move(sink)) {}
+
+  std::unique_ptr<SinkEncoder> CreateEncoder() const override { return sink_->CreateEncoder(); }
+  void ReadStaged(std::string_view bytes, const PayloadConsumer& consume) const override {
+    sink_->ReadStaged(bytes, consume);
+  }
+
+ protected:
+  const Sink& sink() const { return *sink_; }
+
+ private:
+  std::shared_ptr<const Sink> sink_;
+};
+
+class FunctionPublisher final : public SinkPublisher {
+ public:
+  explicit FunctionPublisher(std::function<void(const OutputUnit&)> publish) : publish_(std::move(publish)) {}
+
+  void Publish(const OutputUnit& unit) override { publish_(unit); }
+
+ private:
+  std::function<void(const OutputUnit&)> publish_;
+};
+
+struct Topic {
+  struct Shard {
+    uint64_t producer_epoch = 0;
+    uint64_t checkpoint_id = 0;
+  };
+
+  std::string job_id;
+  std::map<int, Shard> shards;
+  std::string staged_bytes;
+  uint64_t complete_checkpoint_id = 0;
+};
+
+class TransactionalSink final : public ForwardingSink {
+ public:
+  TransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service)
+      : ForwardingSink(std::move(format)), service_(service) {}
+
+  void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
+    bool is_valid = true;
+    service_.Request([&] {
+      if (topic_->job_id.empty()) topic_->job_id = job_id;
+      is_valid = topic_->job_id == job_id;
+      for (const auto& [index, shard] : topic_->shards) is_valid = is_valid && shard.checkpoint_id <= checkpoint_id;
+    });
+    if (!is_valid) throw JobError("the topic has output of another job, or from after checkpoint {}", checkpoint_id);
+  }
+
+  std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
+    return std::make_unique<FunctionPublisher>([this, options](const OutputUnit& unit) { PublishUnit(options, unit); });
+  }
+
+  void PublishCompleteness(const std::string&, uint64_t checkpoint_id, int64_t) const override {
+    service_.Request([&] { topic_->complete_checkpoint_id = std::max(topic_->complete_checkpoint_id, checkpoint_id); });
+  }
+
+  void ReadCommitted(const PayloadConsumer& consume) const override { ReadStaged(topic_->staged_bytes, consume); }
+
+ private:
+  void PublishUnit(const PublisherOptions& options, const OutputUnit& unit) const {
+    Topic::Shard shard;
+    options.confirm_ownership();
+    service_.Request([&] {
+      ++topic_->shards[options.shard_index].producer_epoch;
+      shard = topic_->shards[options.shard_index];
+    });
+    options.confirm_ownership();
+    if (shard.checkpoint_id >= unit.checkpoint_id) return;
+    std::string staged_bytes;
+    for (const auto& load_segment : unit.segment_loaders) staged_bytes += load_segment();
+
+    auto is_committed = std::make_shared<bool>(false);
+    const auto commit = [=, topic = topic_, &scheduler = service_.scheduler(), index = options.shard_index,
+                         checkpoint_id = unit.checkpoint_id] {
+      if (topic->shards[index].producer_epoch != shard.producer_epoch) return;
+      if (checkpoint_id <= topic->complete_checkpoint_id) {
+        scheduler.RecordViolation(
+            fmt::format("rows of checkpoint {} appeared after the completeness marker of checkpoint {}", checkpoint_id,
+                        topic->complete_checkpoint_id));
+      }
+      topic->staged_bytes += staged_bytes;
+      topic->shards[index].checkpoint_id = checkpoint_id;
+      *is_committed = true;
+    };
+    service_.Request(commit, true);
+    if (!*is_committed) throw TransientError("the producer is fenced");
+  }
+
+  RemoteService& service_;
+  std::shared_ptr<Topic> topic_ = std::make_shared<Topic>();
+};
+
+class CheckedSink final : public ForwardingSink {
+ public:
+  CheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release)
+      : ForwardingSink(std::move(sink)), check_release_(std::move(check_release)) {}
+
+  void Claim(const std::string& job_id, uint64_t checkpoint_id) const override { sink().Claim(job_id, checkpoint_id); }
+
+  std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
+    const std::shared_ptr<SinkPublisher> publisher = sink().CreatePublisher(std::move(options));
+    return std::make_unique<FunctionPublisher>([this, publisher](const OutputUnit& unit) {
+      check_release_(unit.checkpoint_id);
+      publisher->Publish(unit);
+    });
+  }
+
+  void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {
+    check_release_(checkpoint_id);
+    sink().PublishCompleteness(job_id, checkpoint_id, watermark);
+  }
+
+  void ReadCommitted(const PayloadConsumer& consume) const override { sink().ReadCommitted(consume); }
+
+ private:
+  ReleaseCheck check_release_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Sink> CreateTransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service) {
+  return std::make_shared<TransactionalSink>(std::move(format), service);
+}
+
+std::shared_ptr<const Sink> CreateCheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release) {
+  return std::make_shared<CheckedSink>(std::move(sink), std::move(check_release));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,41 @@
+#include "simulation/workload.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "physical/physical_plan.h"
+#include "sql/compile_job.h"
+
+namespace lockstep {
+
+Workload LoadWorkload(const std::filesystem::path& directory) {
+  std::ifstream file(directory / "job.sql");
+  Workload workload{directory, CompileJob(std::string(std::istreambuf_iterator<char>(file), {}))};
+  workload.connectors = CreateConnectors(workload.plan, std::filesystem::absolute(directory));
+  CreatePhysicalPlan(workload.plan, workload.connectors, {});
+  for (const auto& [table_index, source] : workload.connectors.sources) {
+    if (!source->IsBounded()) throw PlanError("the simulator needs bounded input");
+    workload.tables[table_index] = RecordTable(source);
+  }
+  workload.expected_rows = ComputeReferenceRows(workload.plan, workload.connectors, {});
+  return workload;
+}
+
+std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobConnectors& connectors,
+                                             ReferenceOptions options) {
+  SinkRows rows;
+  try {
+    RunReference(plan, connectors, std::move(options), [&](int query_index, const std::string& staged_bytes) {
+      const int table_index = plan.queries[query_index].sink->table_index;
+      connectors.sinks.at(table_index)->ReadStaged(staged_bytes, [&](std::string_view payload) {
+        rows[table_index].emplace_back(payload);
+      });
+    });
+  } catch (const JobError&) {
+    return std::nullopt;
+  }
+  for (auto& [table_index, payloads] : rows) std::ranges::sort(payloads);
+  return rows;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "reference/driver/reference_engine.h"
+#include "simulation/paced_source.h"
+
+namespace lockstep {
+
+using SinkRows = std::map<int, std::vector<std::string>>;  // Sorted payloads, by the sink's table index.
+
+// A case directory (job.sql and its input), with the reference's result.
+struct Workload {
+  std::filesystem::path directory;
+  LogicalPlan plan;
+  JobConnectors connectors;
+  std::map<int, RecordedTable> tables;
+  std::optional<SinkRows> expected_rows;  // Absent if the job fails at run time.
+};
+
+// Throws PlanError if the job is refused, and JobError if its input cannot be read.
+Workload LoadWorkload(const std::filesystem::path& directory);
+
+// Returns nothing if the job fails.
+std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobConnectors& connectors,
+                                             ReferenceOptions options);
+
+}  // namespace lockstep
