@@ -50,7 +50,7 @@ DataType GetAverageSumType(const DataType& argument_type) {
   return {.kind = TypeKind::kDecimal, .precision = kMaxDecimalPrecision, .scale = argument_type.scale};
 }
 
-Value ComputeAverage(const Accumulator& accumulator, const DataType& sum_type, const DataType& result_type) {
+Value ComputeAverage(const RowAccumulator& accumulator, const DataType& sum_type, const DataType& result_type) {
   const Value& sum = accumulator.value;
   if (accumulator.count == 0 || sum.IsNull()) return {};
   if (sum_type.IsInteger()) return {WrapInteger(sum.Get<int64_t>() / accumulator.count, result_type.kind)};
@@ -67,7 +67,8 @@ bool StartsAtZero(AggregateFunction function) {
 }
 
 // Adds `value`, which is one input value or, in a merge, another accumulator's result over `count` values.
-void AddValue(const AggregateCall& call, const DataType& type, const Value& value, int64_t count, Accumulator& target) {
+void AddValue(const AggregateCall& call, const DataType& type, const Value& value, int64_t count,
+              RowAccumulator& target) {
   target.count += count;
   Value& current = target.value;
   if (call.function == AggregateFunction::kCount) return;
@@ -89,12 +90,12 @@ void AddValue(const AggregateCall& call, const DataType& type, const Value& valu
   }
 }
 
-void AddInput(const AggregateCall& call, const DataType& type, const Value& value, Accumulator& target) {
+void AddInput(const AggregateCall& call, const DataType& type, const Value& value, RowAccumulator& target) {
   if (call.is_distinct && !target.distinct_values.try_emplace(value, target.count).second) return;
   AddValue(call, type, value, 1, target);
 }
 
-std::vector<const Value*> ListDistinctValuesByRank(const Accumulator& accumulator) {
+std::vector<const Value*> ListDistinctValuesByRank(const RowAccumulator& accumulator) {
   std::vector<const Value*> values(accumulator.distinct_values.size());
   for (const auto& [value, rank] : accumulator.distinct_values) values[rank] = &value;
   return values;
@@ -164,7 +165,7 @@ Row Aggregator::ComputeResult(const Window& window, const Row& key, const Accumu
 // Each accumulator is (value, count, distinct value...).
 Value EncodeAccumulators(const Accumulators& accumulators) {
   Row encoded;
-  for (const Accumulator& accumulator : accumulators) {
+  for (const RowAccumulator& accumulator : accumulators) {
     Row fields{accumulator.value, {accumulator.count}};
     for (const Value* value : ListDistinctValuesByRank(accumulator)) fields.push_back(*value);
     encoded.push_back({std::move(fields)});
@@ -176,7 +177,7 @@ Accumulators DecodeAccumulators(const Value& value) {
   Accumulators accumulators;
   for (const Value& encoded : value.Get<Row>()) {
     const Row& fields = encoded.Get<Row>();
-    Accumulator accumulator{.value = fields[0], .count = fields[1].Get<int64_t>()};
+    RowAccumulator accumulator{.value = fields[0], .count = fields[1].Get<int64_t>()};
     for (size_t index = 2; index < fields.size(); ++index) accumulator.distinct_values[fields[index]] = index - 2;
     accumulators.push_back(std::move(accumulator));
   }

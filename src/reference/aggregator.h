@@ -10,14 +10,14 @@
 namespace lockstep {
 
 // The state of one aggregate call.
-struct Accumulator {
+struct RowAccumulator {
   Value value;                                        // The sum, extreme, first or last value, or text so far.
   int64_t count = 0;                                  // The number of values added.
   std::map<Value, int64_t, KeyLess> distinct_values;  // DISTINCT only: each value and the rank of its first occurrence.
 };
 
 // One accumulator for each call of a node, or none before the first fold or merge.
-using Accumulators = std::vector<Accumulator>;
+using Accumulators = std::vector<RowAccumulator>;
 
 // The aggregate functions of one WindowAggregateNode (section 5). The node must outlive it.
 class Aggregator {
@@ -34,7 +34,7 @@ class Aggregator {
   void InitializeIfEmpty(Accumulators& accumulators) const;
 
   const WindowAggregateNode& node_;
-  std::vector<DataType> value_types_;  // Of Accumulator::value, by call.
+  std::vector<DataType> value_types_;  // Of RowAccumulator::value, by call.
 };
 
 Value EncodeAccumulators(const Accumulators& accumulators);

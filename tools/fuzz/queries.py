@@ -130,6 +130,8 @@ class QueryGenerator:
         key_pairs = [(a, b) for a, b in pairs if a.is_key and b.is_key]
         candidates = key_pairs if key_pairs and self.draw_flag(0.9) else pairs
         for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
+            # Flink removes a join whose condition is a contradiction, and then keeps the late rows of an outer side.
+            pairs.remove((a, b))
             matches_null = self.draw_flag(0.2) and join_type in JOIN_TYPES and a.sql_type != "" and a.sql_type == b.sql_type
             conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if matches_null else '='} r.{b.name}")
         if pairs and self.draw_flag(0.4):
