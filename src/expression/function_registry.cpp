@@ -47,6 +47,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterPatternFunctions(registry);
     RegisterStringFunctions(registry);
     RegisterSubstringFunctions(registry);
+    RegisterUrlFunctions(registry);
     return registry;
   }();
   return kRegistry;

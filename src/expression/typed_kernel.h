@@ -136,7 +136,11 @@ class TypedKernel final : public Kernel {
       return text.has_value();
     } else {
       const std::optional<Plain> value = function_(arguments...);
-      if (value) result.mutable_data<Element>()[row] = Element(*value);
+      if constexpr (std::is_same_v<Plain, std::string_view>) {
+        if (value) result.mutable_data<Element>()[row] = value->empty() ? Element() : Element::FromPaddedText(*value);
+      } else {
+        if (value) result.mutable_data<Element>()[row] = *value;
+      }
       return value.has_value();
     }
   }

@@ -1,0 +1,49 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "expression/function_call.h"
+#include "expression/row_evaluator.h"
+
+namespace lockstep {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+ExpressionPtr MakeTextColumn() { return MakeColumnReference(0, {TypeKind::kString}); }
+
+void ExpectRefusal(const std::string& name, const std::vector<ExpressionPtr>& arguments, const std::string& reason) {
+  EXPECT_THAT([&] { MakeCall(name, arguments); }, ThrowsMessage<PlanError>(HasSubstr(reason))) << name;
+}
+
+TEST(FunctionRefusalTest, GivesTheReason) {
+  ExpectRefusal("RAND", {}, "not determined by the input");
+  ExpectRefusal("UNIX_TIMESTAMP", {}, "not determined by the input");
+  ExpectRefusal("LN", {MakeColumnReference(0, {TypeKind::kDouble})}, "last bit");
+  ExpectRefusal("SUBSTRNG", {}, "did you mean 'SUBSTRING'");
+  ExpectRefusal("+", {MakeTextColumn(), MakeTextColumn()}, "(STRING, STRING)");
+  ExpectRefusal("REGEXP", {MakeTextColumn(), MakeTextColumn()}, "must be a constant");
+  ExpectRefusal("DATE_FORMAT", {MakeTextColumn(), MakeStringLiteral("YYYY-ww")}, "'YYYY' is not supported");
+  ExpectRefusal("JSON_VALUE", {MakeTextColumn(), MakeStringLiteral("$..a")}, "JSON path");
+}
+
+TEST(FunctionRefusalTest, RefusesRegularExpressionsWithoutAnExactTranslation) {
+  for (const char* pattern : {"[a-z&&[^b]]", "(?x) a", "\\G", "(*UCP)a", "a{,2}", "(a", "a)", "[a", "\\", "\\u12", "\\p{IsGreek}"}) {
+    ExpectRefusal("REGEXP", {MakeTextColumn(), MakeStringLiteral(pattern)}, pattern);
+  }
+}
+
+TEST(FunctionRefusalTest, BoundsTheSizeOfRewrittenExpressions) {
+  const auto nest_calls = [expression = MakeTextColumn()]() mutable {
+    for (int depth = 0; depth < 64; ++depth) expression = MakeCall("NULLIF", {expression, MakeStringLiteral("")});
+  };
+  EXPECT_THROW(std::function<void()>(nest_calls)(), PlanError);
+}
+
+TEST(FunctionRefusalTest, BoundsBacktracking) {
+  const RowEvaluator evaluate = CompileRowEvaluator(MakeCall("REGEXP", {MakeTextColumn(), MakeStringLiteral("^(a|aa)+$")}));
+  EXPECT_THAT([&] { evaluate({{std::string(100, 'a') + "!"}}); }, ThrowsMessage<JobError>(HasSubstr("match limit")));
+}
+
+}  // namespace
+}  // namespace lockstep
