@@ -78,7 +78,8 @@ TEST(ColumnEvaluatorTest, ProjectsOnlyRowsThatPassTheFilter) {
   const std::vector<DataType> types = {{TypeKind::kInt}};
   const ExpressionPtr divisor = MakeColumnReference(0, types[0]);
   const auto make_int = [&](int64_t value) { return MakeLiteral({value}, types[0]); };
-  const auto transform = CreateCalcTransform(MakeCall("<>", {divisor, make_int(0)}), {MakeCall("/", {make_int(6), divisor})});
+  const auto transform =
+      CreateCalcTransform(MakeCall("<>", {divisor, make_int(0)}), {MakeCall("/", {make_int(6), divisor})});
   Batch input = MakeBatch(types, std::vector<Row>{{{int64_t{0}}}, {{int64_t{3}}}, Row(1), {{int64_t{-2}}}});
   input.order.positions = input.columns[0];
 

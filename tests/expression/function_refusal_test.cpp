@@ -28,7 +28,8 @@ TEST(FunctionRefusalTest, GivesTheReason) {
 }
 
 TEST(FunctionRefusalTest, RefusesRegularExpressionsWithoutAnExactTranslation) {
-  for (const char* pattern : {"[a-z&&[^b]]", "(?x) a", "\\G", "(*UCP)a", "a{,2}", "(a", "a)", "[a", "\\", "\\u12", "\\p{IsGreek}"}) {
+  for (const char* pattern :
+       {"[a-z&&[^b]]", "(?x) a", "\\G", "(*UCP)a", "a{,2}", "(a", "a)", "[a", "\\", "\\u12", "\\p{IsGreek}"}) {
     ExpectRefusal("REGEXP", {MakeTextColumn(), MakeStringLiteral(pattern)}, pattern);
   }
 }
@@ -41,7 +42,8 @@ TEST(FunctionRefusalTest, BoundsTheSizeOfRewrittenExpressions) {
 }
 
 TEST(FunctionRefusalTest, BoundsBacktracking) {
-  const RowEvaluator evaluate = CompileRowEvaluator(MakeCall("REGEXP", {MakeTextColumn(), MakeStringLiteral("^(a|aa)+$")}));
+  const RowEvaluator evaluate =
+      CompileRowEvaluator(MakeCall("REGEXP", {MakeTextColumn(), MakeStringLiteral("^(a|aa)+$")}));
   EXPECT_THAT([&] { evaluate({{std::string(100, 'a') + "!"}}); }, ThrowsMessage<JobError>(HasSubstr("match limit")));
 }
 

@@ -25,8 +25,8 @@ const std::vector<int64_t> kSmallIntegers = {0, 0, 1, 1, -1, 2, 3, -3, 7, 256};
 }  // namespace
 
 RandomExpressions::RandomExpressions(uint64_t seed) : random_(seed) {
-  for (const TypeKind kind : {kBoolean, kBoolean, kTinyInt, kSmallInt, kInt, kInt, kBigInt, kFloat, kDouble, kString, kString,
-                              kString, kBytes, kDate, kTime, kIntervalMonths, kIntervalMillis}) {
+  for (const TypeKind kind : {kBoolean, kBoolean, kTinyInt, kSmallInt, kInt, kInt, kBigInt, kFloat, kDouble, kString,
+                              kString, kString, kBytes, kDate, kTime, kIntervalMonths, kIntervalMillis}) {
     column_types_.push_back({kind});
   }
   const DataType strings{.kind = kArray, .fields = {{"", {kString}}}};
@@ -66,7 +66,8 @@ Value RandomExpressions::GenerateValue(const DataType& type, size_t null_period)
     }
     return {std::move(elements)};
   }
-  if (type.IsTimestamp()) return {Timestamp{generate(kMaxDays * kMillisPerDay), std::abs(generate(kNanosPerMilli - 1))}};
+  if (type.IsTimestamp())
+    return {Timestamp{generate(kMaxDays * kMillisPerDay), std::abs(generate(kNanosPerMilli - 1))}};
   if (type.IsFloatingPoint()) return {type.kind == kFloat ? static_cast<float>(Pick(kDoubles)) : Pick(kDoubles)};
   if (type.kind == kBoolean) return {PickIndex(2) == 0};
   if (type.kind == kDecimal) return {GenerateInteger(GetPowerOfTen(type.precision) - 1)};
@@ -79,7 +80,8 @@ ExpressionPtr RandomExpressions::GenerateArgument() {
   if (choice < 3 && !calls_.empty()) return Pick(calls_);
   const size_t index = PickIndex(column_types_.size());
   if (choice < 7) return MakeColumnReference(static_cast<int>(index), column_types_[index], PickIndex(2) == 0);
-  const DataType type = choice == 7 ? column_types_[index] : DataType{choice == 8 || PickIndex(2) == 0 ? kString : kInt};
+  const DataType type =
+      choice == 7 ? column_types_[index] : DataType{choice == 8 || PickIndex(2) == 0 ? kString : kInt};
   return MakeLiteral(GenerateValue(type, 12), type);
 }
 
@@ -93,9 +95,10 @@ ExpressionPtr RandomExpressions::GenerateCall(const std::string& function_name) 
     std::vector<ExpressionPtr> arguments(Pick(std::vector<size_t>{0, 1, 1, 2, 2, 2, 3, 3, 3, 4, 5}));
     for (ExpressionPtr& argument : arguments) argument = GenerateArgument();
     try {
-      ExpressionPtr call = function_name.ends_with("CAST")
-                               ? MakeCast(GenerateArgument(), Pick(column_types_), Pick(kZones), function_name != "CAST")
-                               : MakeCall(function_name, std::move(arguments), Pick(kZones));
+      ExpressionPtr call =
+          function_name.ends_with("CAST")
+              ? MakeCast(GenerateArgument(), Pick(column_types_), Pick(kZones), function_name != "CAST")
+              : MakeCall(function_name, std::move(arguments), Pick(kZones));
       if (is_reusable && call->node_count > 1 && call->node_count <= kMaxReusedNodeCount) calls_.push_back(call);
       return call;
     } catch (const PlanError&) {
