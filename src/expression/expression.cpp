@@ -75,15 +75,18 @@ void InsertColumns(const Expression& expression, std::set<int>& column_indexes) 
 
 }  // namespace
 
-ExpressionPtr MakeColumnReference(int column_index, DataType type, bool is_serialized) {
+ExpressionPtr MakeColumnReference(int column_index, DataType type, bool is_serialized, bool is_not_null) {
   return std::make_shared<Expression>(Expression{.kind = Expression::Kind::kColumn,
                                                  .type = std::move(type),
                                                  .column_index = column_index,
-                                                 .is_serialized = is_serialized});
+                                                 .is_serialized = is_serialized,
+                                                 .is_not_null = is_not_null});
 }
 
 ExpressionPtr MakeLiteral(Value value, DataType type) {
-  return std::make_shared<Expression>(Expression{.type = std::move(type), .literal = std::move(value)});
+  const bool is_not_null = !value.IsNull();
+  return std::make_shared<Expression>(
+      Expression{.type = std::move(type), .literal = std::move(value), .is_not_null = is_not_null});
 }
 
 bool CanFail(const Expression& expression) {

@@ -32,11 +32,14 @@ struct Expression {
   // Whether Flink holds a STRING result only as UTF-8 bytes. Two strings that it also holds as Java objects compare in
   // UTF-16 order, and all others in UTF-8 order.
   bool is_serialized = false;
+  // Whether Flink's type is known to be NOT NULL. A DECIMAL overflow gives NULL nevertheless.
+  bool is_not_null = false;
   size_t node_count = 1;
 };
 
 // `is_serialized` is true for a column that has passed through an exchange or through state.
-ExpressionPtr MakeColumnReference(int column_index, DataType type, bool is_serialized = false);
+ExpressionPtr MakeColumnReference(int column_index, DataType type, bool is_serialized = false,
+                                  bool is_not_null = false);
 ExpressionPtr MakeLiteral(Value value, DataType type);
 
 // Resolves a function, inserts implicit casts and infers the result type as Flink does. Throws PlanError, without a

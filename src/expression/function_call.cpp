@@ -1,6 +1,7 @@
 #include "expression/function_call.h"
 
 #include <algorithm>
+#include <set>
 
 #include "expression/row_evaluator.h"
 
@@ -38,13 +39,37 @@ ExpressionPtr FoldConstantCall(const ExpressionPtr& call) {
   const auto is_literal = [](const ExpressionPtr& argument) { return argument->kind == Expression::Kind::kLiteral; };
   if (!std::ranges::all_of(call->arguments, is_literal)) return call;
   try {
-    return MakeLiteral(CompileRowEvaluator(call)({}), call->type);
+    Value value = CompileRowEvaluator(call)({});
+    return value.IsNull() && call->is_not_null ? call : MakeLiteral(std::move(value), call->type);
   } catch (const JobError&) {
     return call;  // As in Flink, it fails the job when a row reaches it.
   }
 }
 
-ExpressionPtr FinishCall(const FunctionCall& call, DataType type, KernelPtr kernel) {
+// Covers the functions whose result is a number, since only those lead to a DECIMAL overflow.
+bool IsNotNull(const FunctionCall& call, const DataType& type) {
+  static const std::set<std::string> kStrictFunctions = {"+",   "-",    "*",   "/",      "%",
+                                                         "ABS", "CAST", "MOD", "NEGATE", "ROUND"};
+  const auto is_not_null = [](const ExpressionPtr& argument) { return argument->is_not_null; };
+  if (call.name == "COALESCE" || call.name == "IFNULL") return std::ranges::any_of(call.arguments, is_not_null);
+  return type.IsNumeric() && kStrictFunctions.contains(call.name) && std::ranges::all_of(call.arguments, is_not_null);
+}
+
+// Where a NOT NULL DECIMAL overflows, Flink's cast to another kind gives a placeholder such as -1 or ''.
+ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument) {
+  const auto require_value = [](std::optional<Int128> value) {
+    if (!value) throw JobError("a NOT NULL DECIMAL expression overflows, for which Flink's result is undefined");
+    return *value;
+  };
+  return FunctionCall{"REQUIRE_NOT_NULL", {argument}}.Bind(argument->type, require_value, kCanFail);
+}
+
+ExpressionPtr FinishCall(FunctionCall call, DataType type, KernelPtr kernel) {
+  if (call.name == "CAST" && type.kind != TypeKind::kDecimal && call.GetType(0).kind == TypeKind::kDecimal &&
+      call.arguments[0]->is_not_null && call.arguments[0]->kind == Expression::Kind::kCall) {
+    call.arguments[0] = GuardAgainstOverflow(call.arguments[0]);
+  }
+  const bool is_not_null = IsNotNull(call, type);
   size_t node_count = 1;
   for (const ExpressionPtr& argument : call.arguments) node_count += argument->node_count;
   if (node_count > kMaxNodeCount) throw PlanError("an expression expands to more than {} terms", kMaxNodeCount);
@@ -55,6 +80,7 @@ ExpressionPtr FinishCall(const FunctionCall& call, DataType type, KernelPtr kern
                                                                   .time_zone = call.time_zone,
                                                                   .kernel = std::move(kernel),
                                                                   .is_serialized = call.is_serialized,
+                                                                  .is_not_null = is_not_null,
                                                                   .node_count = node_count}));
 }
 
@@ -117,12 +143,17 @@ DataType FunctionCall::CastArgumentsToCommonType() {
   return type;
 }
 
-void FunctionCall::WidenFloatArguments() {
-  const auto is_double = [](const ExpressionPtr& argument) { return argument->type.kind == TypeKind::kDouble; };
-  if (std::ranges::none_of(arguments, is_double)) return;
-  for (size_t index = 0; index < size(); ++index) {
-    if (GetType(index).kind == TypeKind::kFloat) CastArgument(index, {TypeKind::kDouble});
+DataType FunctionCall::CastArgumentsToFlinkCommonType() {
+  DataType type;
+  for (const ExpressionPtr& argument : arguments) {
+    const DataType& next = argument->type;
+    const bool takes_next = type.IsNumeric() && type.kind != TypeKind::kDouble && next.IsFloatingPoint();
+    const bool is_instant = type.kind == TypeKind::kTimestampLtz || next.kind == TypeKind::kTimestampLtz;
+    type = takes_next ? next : FindCommonType(type, next);
+    if (is_instant) type.kind = TypeKind::kTimestampLtz;
   }
+  for (size_t index = 0; index < size(); ++index) CastArgument(index, type);
+  return type;
 }
 
 void FunctionCall::SetDefault(size_t index, Value value, TypeKind kind) {

@@ -49,9 +49,8 @@ struct FunctionCall {
 
   void CastArgument(size_t index, const DataType& type);
   DataType CastArgumentsToCommonType();
-
-  // If an argument is DOUBLE, casts each FLOAT argument to DOUBLE, which the common type of the two need not be.
-  void WidenFloatArguments();
+  // For functions that Flink implements itself, whose common type differs from Calcite's for FLOAT and TIMESTAMP_LTZ.
+  DataType CastArgumentsToFlinkCommonType();
 
   // Appends `value` if the call has exactly `index` arguments.
   void SetDefault(size_t index, Value value, TypeKind kind);

@@ -8,7 +8,7 @@ namespace lockstep {
 namespace {
 
 DataType FindCommonNumericType(const DataType& left, const DataType& right) {
-  // Calcite gives FLOAT and DOUBLE the same precision, and keeps the first of two such types.
+  // Calcite gives FLOAT and DOUBLE the same precision, so the first of them wins.
   if (left.IsFloatingPoint() && right.IsFloatingPoint()) return left;
   if (left.kind != TypeKind::kDecimal && right.kind != TypeKind::kDecimal) return {std::max(left.kind, right.kind)};
   if (left.IsFloatingPoint() || right.IsFloatingPoint()) return {TypeKind::kDouble};

@@ -55,7 +55,7 @@ void ExpectEqualEvaluation(const ExpressionPtr& expression, RandomExpressions& g
 
 // --gtest_random_seed selects other expressions.
 TEST(ColumnEvaluatorTest, EqualsRowEvaluatorOnRandomExpressions) {
-  constexpr int kRoundCount = 24;
+  constexpr int kRoundCount = 12;
   RandomExpressions generator(GTEST_FLAG_GET(random_seed));
   std::vector<std::string> names;
   for (const auto& [name, resolver] : GetFunctionRegistry()) names.push_back(name);

@@ -35,10 +35,11 @@ TEST(FunctionRefusalTest, RefusesRegularExpressionsWithoutAnExactTranslation) {
 }
 
 TEST(FunctionRefusalTest, BoundsTheSizeOfRewrittenExpressions) {
-  const auto nest_calls = [expression = MakeTextColumn()]() mutable {
+  const auto nest_calls = [] {
+    ExpressionPtr expression = MakeTextColumn();
     for (int depth = 0; depth < 64; ++depth) expression = MakeCall("NULLIF", {expression, MakeStringLiteral("")});
   };
-  EXPECT_THROW(std::function<void()>(nest_calls)(), PlanError);
+  EXPECT_THROW(nest_calls(), PlanError);
 }
 
 TEST(FunctionRefusalTest, BoundsBacktracking) {

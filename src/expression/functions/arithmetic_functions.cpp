@@ -122,6 +122,11 @@ ExpressionPtr ResolveArithmetic(FunctionCall& call) {
     return VisitIntegerType(type.kind, [&]<typename Integer>() { return BindIntegerArithmetic<Integer>(call, type); });
   }
   call.CastArgumentsToCommonType();
+  for (const size_t index : {0, 1}) {
+    // Flink's planner removes the addition of zero, which keeps -0.0.
+    const Value* constant = call.FindConstant(index);
+    if (call.name == "+" && constant != nullptr && constant->Get<double>() == 0) return call.arguments[1 - index];
+  }
   return VisitFloatingPointType(type.kind,
                                 [&]<typename Float>() { return BindFloatingPointArithmetic<Float>(call, type); });
 }

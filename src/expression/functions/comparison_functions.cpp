@@ -70,7 +70,29 @@ ExpressionPtr BindFloatingPointDecimalComparison(const FunctionCall& call) {
   });
 }
 
+// Flink's planner assumes that a value equals itself, which makes that true for NaN too.
+bool IsFloatingPointSelfComparison(const FunctionCall& call) {
+  return call.GetType(0).IsFloatingPoint() && call.GetType(0) == call.GetType(1) &&
+         ToString(*call.arguments[0]) == ToString(*call.arguments[1]);
+}
+
+// Compares a floating-point number with an integer constant, which keeps its type for MergeFloatingPointComparisons.
+ExpressionPtr BindIntegerConstantComparison(const FunctionCall& call) {
+  const double constant = MakeCast(call.arguments[1], call.GetType(0))->literal.Get<double>();
+  return BindComparison(call, [constant](auto compare) {
+    return [=](double left, int64_t /*constant*/) { return compare(left, constant); };
+  });
+}
+
 ExpressionPtr ResolveNumericComparison(FunctionCall& call) {
+  if (IsFloatingPointSelfComparison(call)) {
+    return call.Bind(TypeKind::kBoolean,
+                     [result = call.name.ends_with('=')](double /*left*/, double /*right*/) { return result; });
+  }
+  if (!IsEquality(call) && call.GetType(0).IsFloatingPoint() && call.GetType(1).IsInteger() &&
+      call.FindConstant(1) != nullptr) {
+    return BindIntegerConstantComparison(call);
+  }
   const auto is_mixed = [&](size_t index) {
     return call.GetType(index).IsFloatingPoint() && call.GetType(1 - index).kind == TypeKind::kDecimal;
   };
@@ -81,7 +103,11 @@ ExpressionPtr ResolveNumericComparison(FunctionCall& call) {
   // Only = and <> convert both sides. That changes an exact comparison if the common type loses fraction digits.
   const DataType common_type = FindCommonType(call.arguments);
   const bool loses_digits = common_type.scale < std::max(call.GetType(0).scale, call.GetType(1).scale);
-  if (common_type.IsFloatingPoint() || (IsEquality(call) && loses_digits)) call.CastArgumentsToCommonType();
+  const bool are_both_floating_point = call.GetType(0).IsFloatingPoint() && call.GetType(1).IsFloatingPoint();
+  if (IsEquality(call) ? common_type.IsFloatingPoint() || loses_digits
+                       : common_type.IsFloatingPoint() && !are_both_floating_point) {
+    call.CastArgumentsToCommonType();
+  }
   return common_type.IsFloatingPoint() ? BindPlainComparison<double>(call) : BindExactComparison(call);
 }
 
@@ -122,9 +148,10 @@ void UnifyKinds(FunctionCall& call) {
   }
   for (const size_t index : {0, 1}) {
     const DataType& other = index == 0 ? right : left;
-    const TypeKind kind = call.GetType(index).kind;
-    if ((kind == TypeKind::kString && IsTimePoint(other)) || (kind == TypeKind::kDate && other.IsTimestamp())) {
-      return call.CastArgument(index, other);
+    if (call.GetType(index).kind == TypeKind::kString && IsTimePoint(other)) {
+      const bool is_try_cast = IsEquality(call) && !call.IsLiteral(index);
+      call.arguments[index] = MakeCast(call.arguments[index], other, call.time_zone, is_try_cast);
+      return;
     }
   }
   call.RefuseArgumentTypes();
@@ -135,7 +162,8 @@ ExpressionPtr ResolveComparison(FunctionCall& call) {
   if (call.GetType(0).kind == TypeKind::kNull || call.GetType(1).kind == TypeKind::kNull) {
     return MakeLiteral({}, {TypeKind::kBoolean});
   }
-  if (!IsEquality(call) || call.GetType(0).kind == TypeKind::kDouble) call.WidenFloatArguments();
+  if (IsEquality(call) && call.GetType(0).IsFloatingPoint() && call.GetType(1).IsFloatingPoint())
+    call.CastArgumentsToCommonType();
   if (call.IsLiteral(0) && !call.IsLiteral(1)) SwapOperands(call);
   if (call.GetType(0).IsNumeric() && call.GetType(1).IsNumeric()) return ResolveNumericComparison(call);
   UnifyKinds(call);
@@ -143,26 +171,34 @@ ExpressionPtr ResolveComparison(FunctionCall& call) {
   const DataType& type = call.GetType(0);
   if (type.IsNested()) throw PlanError("comparing values of type {} is not supported", type.ToString());
   if (type.IsTimestamp()) return BindPlainComparison<Timestamp>(call);
+  if (type.kind == TypeKind::kBoolean && IsEquality(call) && call.FindConstant(1) != nullptr) {
+    const bool is_identity = call.FindConstant(1)->Get<bool>() == (call.name == "=");
+    return is_identity ? call.arguments[0] : call.Resolve("NOT", {call.arguments[0]});
+  }
   if (type.kind == TypeKind::kBoolean) return BindPlainComparison<bool>(call);
   return GetStorage(type) == Storage::kString ? ResolveStringComparison(call) : BindPlainComparison<int64_t>(call);
 }
 
 ExpressionPtr ResolveDistinctness(FunctionCall& call) {
   call.RequireCount(2, 2);
-  call.WidenFloatArguments();
-  const ExpressionPtr is_equal = call.Resolve("=", call.arguments);
-  if (is_equal->kind == Expression::Kind::kLiteral && !(call.IsLiteral(0) && call.IsLiteral(1))) {
-    return call.Resolve(call.name == "IS DISTINCT FROM" ? "IS NOT NULL" : "IS NULL",
-                        {call.arguments[call.IsLiteral(0)]});
+  const bool is_distinct = call.name == "IS DISTINCT FROM";
+  if (IsFloatingPointSelfComparison(call)) return MakeLiteral({!is_distinct}, {TypeKind::kBoolean});
+  const bool has_floating_point = call.GetType(0).IsFloatingPoint() || call.GetType(1).IsFloatingPoint();
+  if (has_floating_point && call.GetType(0) != call.GetType(1)) {
+    // Unlike =, it does not convert its arguments, so it compares as <= and >= do.
+    const auto test_null = [&](size_t index) { return call.Resolve("IS NULL", {call.arguments[index]}); };
+    const ExpressionPtr is_equal =
+        call.Resolve("AND", {call.Resolve("<=", call.arguments), call.Resolve(">=", call.arguments)});
+    const ExpressionPtr are_null = call.Resolve("AND", {test_null(0), test_null(1)});
+    return call.Resolve(is_distinct ? "IS NOT TRUE" : "IS TRUE", {call.Resolve("OR", {are_null, is_equal})});
   }
   return VisitParameterType(call.CastArgumentsToCommonType(), [&]<typename T>() -> ExpressionPtr {
     if constexpr (std::is_same_v<T, Row>) {
       call.RefuseArgumentTypes();
     } else {
-      return call.Bind(TypeKind::kBoolean,
-                       [is_negated = call.name == "IS DISTINCT FROM"](std::optional<T> left, std::optional<T> right) {
-                         return (left == right) != is_negated;
-                       });
+      return call.Bind(TypeKind::kBoolean, [is_distinct](std::optional<T> left, std::optional<T> right) {
+        return (left == right) != is_distinct;
+      });
     }
   });
 }
@@ -219,6 +255,7 @@ ExpressionPtr ResolveIn(FunctionCall& call) {
   if (is_constant_set) return type.IsInteger() ? BindSetMembership<int64_t>(call) : BindSetMembership<StringRef>(call);
   std::vector<ExpressionPtr> comparisons;
   for (size_t index = 1; index < call.size(); ++index) {
+    if (type.kind == TypeKind::kFloat && call.GetType(index).IsNumeric()) call.CastArgument(index, type);
     comparisons.push_back(call.Resolve("=", {call.arguments[0], call.arguments[index]}));
   }
   return comparisons.size() == 1 ? comparisons[0] : call.Resolve("OR", std::move(comparisons));
@@ -226,8 +263,7 @@ ExpressionPtr ResolveIn(FunctionCall& call) {
 
 ExpressionPtr ResolveExtremum(FunctionCall& call) {
   call.RequireVariadic(TypeFamily::kAny, 1);
-  call.WidenFloatArguments();
-  const DataType type = call.CastArgumentsToCommonType();
+  const DataType type = call.CastArgumentsToFlinkCommonType();
   if (call.size() == 1) return call.arguments[0];
   if (call.size() > 2) {
     const ExpressionPtr first = call.Resolve(call.name, {call.arguments.begin(), call.arguments.end() - 1});

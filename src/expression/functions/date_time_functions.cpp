@@ -90,6 +90,14 @@ int64_t RoundDate(int64_t days, int64_t month_count, bool is_floor) {
   return ToEpochDays(date.year + month_index / 12, static_cast<int>(month_index % 12) + 1, 1);
 }
 
+// Flink's planner removes a rounding inside another one to the same or a coarser unit.
+bool CanRollUp(const Expression& inner, const std::string& outer_unit) {
+  static constexpr std::array kUnits = {"SECOND", "MINUTE", "HOUR", "DAY", "MONTH", "QUARTER", "YEAR"};
+  const auto outer = std::ranges::find(kUnits, outer_unit);
+  return inner.arguments.size() == 2 && outer != kUnits.end() &&
+         std::ranges::find(kUnits, inner.arguments[1]->literal.Get<std::string>()) <= outer;
+}
+
 // `round` maps local milliseconds. The result keeps the offset that applies at the argument.
 template <typename Round>
 ExpressionPtr BindTimestampRounding(const FunctionCall& call, Round round) {
@@ -155,6 +163,9 @@ ExpressionPtr ResolveTimestampAdd(FunctionCall& call) {
 
 ExpressionPtr ResolveTimeRounding(FunctionCall& call, bool is_floor) {
   const std::string& unit = call.GetConstantString(1, "unit");
+  if (const Expression& inner = *call.arguments[0]; inner.function_name == call.name && CanRollUp(inner, unit)) {
+    return call.Resolve(call.name, {inner.arguments[0], call.arguments[1]});
+  }
   const DataType& type = call.GetType(0);
   if (unit == "WEEK" || kMonthsPerUnit.contains(unit)) {
     const int64_t month_count = unit == "WEEK" ? 0 : kMonthsPerUnit.at(unit);

@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <set>
 
 #include "expression/function_registry.h"
+#include "expression/functions/floating_point_predicates.h"
 
 // Three-valued logic, tests for NULL, and conditional functions.
 namespace lockstep {
@@ -30,8 +32,19 @@ class NullTestKernel final : public Kernel {
 
 bool IsNegatedTest(const FunctionCall& call) { return call.name.starts_with("IS NOT "); }
 
+// Flink's planner assumes that these operators give NULL only for a NULL argument, although a DECIMAL overflow does
+// too.
 ExpressionPtr ResolveNullTest(FunctionCall& call) {
+  static const std::set<std::string> kStrictOperators = {"+", "-",  "*", "/",  "NEGATE", "FLOOR", "CEIL",
+                                                         "=", "<>", "<", "<=", ">",      ">="};
   call.RequireCount(1, 1);
+  const Expression& argument = *call.arguments[0];
+  if (kStrictOperators.contains(argument.function_name)) {
+    std::vector<ExpressionPtr> tests;
+    tests.reserve(argument.arguments.size());
+    for (const ExpressionPtr& operand : argument.arguments) tests.push_back(call.Resolve(call.name, {operand}));
+    return tests.size() == 1 ? tests[0] : call.Resolve(IsNegatedTest(call) ? "AND" : "OR", std::move(tests));
+  }
   return call.BindKernel(std::make_shared<NullTestKernel>(IsNegatedTest(call)));
 }
 
@@ -43,13 +56,19 @@ ExpressionPtr ResolveTruthTest(FunctionCall& call) {
 
 ExpressionPtr ResolveConnective(FunctionCall& call) {
   call.RequireVariadic(TypeFamily::kBoolean, 2);
+  for (const ExpressionPtr& term : std::exchange(call.arguments, {})) {
+    const std::span<const ExpressionPtr> terms =
+        term->function_name == call.name ? std::span(term->arguments) : std::span(&term, 1);
+    call.arguments.insert(call.arguments.end(), terms.begin(), terms.end());
+  }
+  MergeFloatingPointComparisons(call);
   return call.BindControlFlow({TypeKind::kBoolean});
 }
 
 // Flink's planner moves NOT into comparisons, which changes the result for NaN.
 ExpressionPtr ResolveNot(FunctionCall& call) {
-  static const std::map<std::string, std::string> kInverseOperators = {{"<", ">="}, {"<=", ">"},   {">", "<="},
-                                                                       {">=", "<"}, {"AND", "OR"}, {"OR", "AND"}};
+  static const std::map<std::string, std::string> kInverseOperators = {
+      {"<", ">="}, {"<=", ">"}, {">", "<="}, {">=", "<"}, {"=", "<>"}, {"<>", "="}, {"AND", "OR"}, {"OR", "AND"}};
   call.RequireArguments({TypeFamily::kBoolean});
   const Expression& argument = *call.arguments[0];
   if (argument.function_name == "NOT") return argument.arguments[0];
@@ -93,9 +112,8 @@ ExpressionPtr ResolveNullIf(FunctionCall& call) {
 // Flink evaluates every argument up to the first one that cannot be NULL.
 ExpressionPtr ResolveCoalesce(FunctionCall& call) {
   call.RequireCount(call.name == "IFNULL" ? 2 : 1, call.name == "IFNULL" ? 2 : call.size());
-  call.WidenFloatArguments();
-  const DataType type = call.CastArgumentsToCommonType();
-  if (call.size() == 1 || call.FindConstant(0) != nullptr) return call.arguments[0];
+  const DataType type = call.CastArgumentsToFlinkCommonType();
+  if (call.size() == 1 || call.arguments[0]->is_not_null) return call.arguments[0];
   call.arguments = {call.arguments[0], call.Resolve("COALESCE", {call.arguments.begin() + 1, call.arguments.end()})};
   call.is_serialized = call.arguments[0]->is_serialized || call.arguments[1]->is_serialized;
   return VisitParameterType(type, [&]<typename T>() {

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "expression/function_registry.h"
@@ -20,6 +22,18 @@ LikePattern CompileLikePattern(std::string_view pattern, std::string_view escape
   return std::move(*result);
 }
 
+// With ESCAPE, Flink garbles the characters of a constant pattern that Java source text would have to escape.
+void RequireUndistortedPattern(const std::string& pattern, const std::string& escape) {
+  const auto is_garbled = [&](char byte) {
+    return !absl::ascii_isprint(byte) || byte == '"' || (byte == '\\' && escape != "\\");
+  };
+  if (std::ranges::any_of(pattern, is_garbled) || pattern.find(R"(\\)") != std::string::npos) {
+    throw PlanError(
+        "with ESCAPE, the LIKE pattern '{}' must be printable ASCII without a literal backslash or double quote",
+        pattern);
+  }
+}
+
 ExpressionPtr ResolveLike(FunctionCall& call) {
   call.RequireArguments({kString, kString, kString}, 1);
   const bool has_escape = call.size() == 3;
@@ -36,8 +50,9 @@ ExpressionPtr ResolveLike(FunctionCall& call) {
     };
     return call.Bind(TypeKind::kBoolean, match, kCanFail);
   }
-  // Flink matches every text with the constant pattern ''.
   const std::string& text = constant->Get<std::string>();
+  if (has_escape) RequireUndistortedPattern(text, call.GetConstantString(2, "escape"));
+  // Flink matches every text with the constant pattern ''.
   const auto pattern = CompileLikePattern<PlanError>(text.empty() ? "%" : text, call.GetConstantString(2, "escape"));
   return call.Bind(TypeKind::kBoolean, [pattern](std::string_view value, StringRef /*pattern*/, StringRef /*escape*/) {
     return pattern.Matches(value);

@@ -111,6 +111,12 @@ void ReverseCodePoints(std::string_view text, std::string& output) {
   }
 }
 
+ExpressionPtr ResolveReverse(FunctionCall& call) {
+  call.RequireArguments({kString});
+  call.is_serialized = true;
+  return call.Bind(TypeKind::kString, ReverseCodePoints);
+}
+
 void ReplaceAll(std::string_view text, std::string_view target, std::string_view replacement, std::string& output) {
   if (target.empty()) {
     // Java inserts the replacement around every UTF-16 unit, also between those of a surrogate pair.
@@ -191,7 +197,7 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   registry["UPPER"] = ResolveCaseConversion<true>;
   registry["LOWER"] = ResolveCaseConversion<false>;
   registry["INITCAP"] = CreateResolver({kString}, TypeKind::kString, CapitalizeWords);
-  registry["REVERSE"] = CreateResolver({kString}, TypeKind::kString, ReverseCodePoints);
+  registry["REVERSE"] = ResolveReverse;
   registry["REPLACE"] = CreateResolver({kString, kString, kString}, TypeKind::kString, ReplaceAll);
   registry["REPEAT"] = CreateResolver({kString, kInt}, TypeKind::kString, Repeat, kCanFail);
   registry["LPAD"] = CreateResolver({kString, kInt, kString}, TypeKind::kString, Pad<true>, kCanFail);

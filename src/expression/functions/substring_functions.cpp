@@ -1,3 +1,5 @@
+#include <unicode/uchar.h>
+
 #include "expression/function_registry.h"
 #include "expression/utf8.h"
 
@@ -20,6 +22,12 @@ ExpressionPtr ResolveSubstring(FunctionCall& call) {
   call.SetDefault(2, {int64_t{std::numeric_limits<int32_t>::max()}}, TypeKind::kInt);
   call.is_serialized = true;
   return call.Bind(TypeKind::kString, GetSubstring);
+}
+
+ExpressionPtr ResolveAffix(FunctionCall& call) {
+  call.RequireArguments({kString, kInt});
+  call.is_serialized = true;
+  return call.Bind(TypeKind::kString, call.name == "LEFT" ? GetPrefix : GetSuffix);
 }
 
 std::string_view Trim(std::string_view text, std::string_view characters, bool trims_start, bool trims_end) {
@@ -67,17 +75,24 @@ ExpressionPtr ResolveLocate(FunctionCall& call) {
   return call.Bind(TypeKind::kInt, Locate);
 }
 
-// An empty `text` has no fields.
+size_t FindWhitespace(std::string_view text) {
+  for (std::string_view rest = text; !rest.empty(); ConsumeCodePoint(rest)) {
+    if (u_isWhitespace(DecodeCodePoint(rest))) return text.size() - rest.size();
+  }
+  return std::string_view::npos;
+}
+
+// An empty `text` has no fields. An empty `separator` stands for any whitespace character.
 OptionalText GetField(std::string_view text, std::string_view separator, int64_t index) {
   if (index < 0 || text.empty()) return std::nullopt;
   const auto find_separator = [&] {
-    if (separator.empty()) return text.find_first_of(" \t\n\v\f\r\x1C\x1D\x1E\x1F");
+    if (separator.empty()) return FindWhitespace(text);
     return separator.size() == 1 ? text.find(separator.front()) : text.find(separator);
   };
   for (; index > 0; --index) {
     const size_t offset = find_separator();
     if (offset == std::string_view::npos) return std::nullopt;
-    text.remove_prefix(offset + std::max<size_t>(separator.size(), 1));
+    text.remove_prefix(offset + (separator.empty() ? GetPrefix(text.substr(offset), 1) : separator).size());
   }
   return text.substr(0, find_separator());
 }
@@ -94,8 +109,7 @@ int64_t GetFirstByte(std::string_view text) { return text.empty() ? 0 : static_c
 void RegisterSubstringFunctions(FunctionRegistry& registry) {
   registry["CHAR_LENGTH"] = registry["CHARACTER_LENGTH"] = CreateResolver({kString}, TypeKind::kInt, CountCodePoints);
   registry["SUBSTRING"] = registry["SUBSTR"] = ResolveSubstring;
-  registry["LEFT"] = CreateResolver({kString, kInt}, TypeKind::kString, GetPrefix);
-  registry["RIGHT"] = CreateResolver({kString, kInt}, TypeKind::kString, GetSuffix);
+  registry["LEFT"] = registry["RIGHT"] = ResolveAffix;
   registry["TRIM"] = ResolveTrim;
   registry["LTRIM"] = registry["RTRIM"] = registry["BTRIM"] = ResolveOneSidedTrim;
   registry["POSITION"] = registry["LOCATE"] = registry["INSTR"] = ResolveLocate;

@@ -43,12 +43,6 @@ ExpressionPtr BindMillisAddition(const FunctionCall& call, int64_t sign) {
       return (time + kMillisPerDay + sign * (millis % kMillisPerDay)) % kMillisPerDay;
     });
   }
-  // In Flink the result for a fraction of a day is a DATE or a TIMESTAMP, depending on the unit of the interval.
-  const Value* interval = call.FindConstant(1);
-  const Value* unit = call.arguments[1]->function_name == "*" ? &call.arguments[1]->arguments[0]->literal : interval;
-  if (unit == nullptr || unit->IsNull() || unit->Get<int64_t>() % kMillisPerDay != 0) {
-    throw PlanError("only whole days can be added to a DATE: cast it to TIMESTAMP first");
-  }
   return call.Bind(type, [sign](int64_t days, int64_t millis) -> int64_t {
     return static_cast<int32_t>(days + sign * (millis / kMillisPerDay));
   });

@@ -42,7 +42,7 @@ bool IsValidPort(std::string_view port) {
 
 bool IsValidHostName(std::string_view host) {
   // Besides the delimiters, Java excludes the characters whose compatibility decomposition contains one.
-  constexpr std::u32string_view kExcluded = U"[\\]\x7F⁇⁈⁉℀℁℅℆⩴﹕﹖﹟﹫＃／：？＠";
+  constexpr std::u32string_view kExcluded = U"\"<>[\\]^`{|}\x7F⁇⁈⁉℀℁℅℆⩴﹕﹖﹟﹫＃／：？＠";
   while (!host.empty()) {
     const char32_t code_point = DecodeCodePoint(ConsumeCodePoint(host));
     if (code_point <= ' ' || kExcluded.find(code_point) != std::u32string_view::npos) return false;
@@ -54,7 +54,7 @@ bool ParseAuthority(std::string_view authority, Url& url) {
   url.authority = authority;
   std::string_view host = authority;
   if (const OptionalText rest = SplitSuffix(host, '@')) {
-    if (rest->find('@') != std::string_view::npos) return false;
+    if (rest->find('@') != std::string_view::npos) return true;  // Java leaves the host empty.
     url.user_info = std::exchange(host, *rest);
   }
   if (!host.starts_with('[')) {

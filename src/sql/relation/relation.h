@@ -98,7 +98,10 @@ struct Relation {
   int64_t size = 0;  // In the unit of kMaxQuerySize. A shared input counts once for each use.
 
   int column_count() const { return static_cast<int>(columns.size()); }
-  ExpressionPtr MakeReference(int column) const { return MakeColumnReference(column, columns.at(column).type); }
+  ExpressionPtr MakeReference(int column) const {
+    return MakeColumnReference(column, columns.at(column).type, /*is_serialized=*/false,
+                               columns.at(column).is_not_null);
+  }
 };
 
 // Derives the output columns. Throws PlanError if the relation exceeds a limit.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "expression/function_call.h"
+
+namespace lockstep {
+
+// Flink's planner merges the terms of an AND or OR that compare one value with constants into a single search. For a
+// floating-point value that changes the result for -0.0 and NaN. This rewrites such terms to give Flink's result.
+void MergeFloatingPointComparisons(FunctionCall& connective);
+
+}  // namespace lockstep
