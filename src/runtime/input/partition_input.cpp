@@ -11,7 +11,7 @@ constexpr size_t kLookaheadReadSize = 128 << 10;
 
 }  // namespace
 
-PartitionInput::PartitionInput(TableInput& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
+PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
                                Environment& environment, Task on_change)
     : table_(table),
       info_(std::move(info)),

@@ -11,7 +11,7 @@
 namespace lockstep {
 
 // What the partitions of one table in one pipeline share.
-struct TableInput {
+struct TableReading {
   int node_index = 0;  // Of the SourceStep in the physical plan.
   WatermarkOptions watermark_options;
   PartitionBuffer::Options buffer_options;
@@ -27,10 +27,10 @@ struct TableInput {
 class PartitionInput {
  public:
   // `on_change` runs after a task or the connector has changed what the methods return.
-  PartitionInput(TableInput& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
+  PartitionInput(TableReading& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
                  Environment& environment, Task on_change);
 
-  const TableInput& table() const { return table_; }
+  const TableReading& table() const { return table_; }
   const PartitionBuffer& buffer() const { return buffer_; }
   int running_read_count() const { return running_read_count_; }
   size_t last_chunk_row_count() const { return last_chunk_row_count_; }
@@ -89,7 +89,7 @@ class PartitionInput {
   std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
   void NotifyChange();
 
-  TableInput& table_;
+  TableReading& table_;
   const PartitionInfo info_;
   const ReadPosition start_;
   TaskScheduler& scheduler_;

@@ -43,7 +43,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
   const bool is_ordered = graph.plan().pipelines[pipeline_index_].is_ordered;
   const std::shared_ptr<const Source>& source = graph.plan().connectors.sources.at(table_index);
   const WatermarkOptions watermark_options = step.watermark ? source->GetWatermarkOptions() : WatermarkOptions{0, 0};
-  TableInput& table = tables_.emplace_back(TableInput{
+  TableReading& table = tables_.emplace_back(TableReading{
       .node_index = source_index,
       .watermark_options = watermark_options,
       .buffer_options = {.outlier_threshold_ms = partitions.size() > 1 ? watermark_options.outlier_threshold_ms : 0,
@@ -156,7 +156,7 @@ void PipelineInput::AddToReport(EpochReport& report) {
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
   }
-  if (std::ranges::none_of(tables_, [](const TableInput& table) { return table.watermark_options.idle_timeout_ms; })) {
+  if (std::ranges::none_of(tables_, [](const TableReading& table) { return table.watermark_options.idle_timeout_ms; })) {
     pipeline.min_active_watermark = frontier.watermark;
     return;
   }
@@ -219,7 +219,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   const auto& [cut, idle_watermark] = plan.pipelines[pipeline_index_];
   if (!plan.consumes_input) return last_cut_.watermark;
   last_cut_ = cut;
-  for (TableInput& table : tables_) table.last_cut = cut;
+  for (TableReading& table : tables_) table.last_cut = cut;
   const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
   for (const Entry& entry : entries_) {
     PartitionInput& input = *entry.input;

@@ -74,7 +74,7 @@ class PipelineInput {
   const bool has_cuts_;  // False if no operator needs order: every epoch then takes all buffered rows.
   const Limits limits_;
   TaskScheduler& scheduler_;
-  std::deque<TableInput> tables_;
+  std::deque<TableReading> tables_;
   std::vector<Entry> entries_;  // By partition id.
   size_t read_size_ = 0;
 
