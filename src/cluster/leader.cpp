@@ -68,7 +68,9 @@ void Leader::HandleReport(const proto::Report& report) {
     RescaleAfterCheckpoint();
   } else if (report.has_stop_request()) {
     for (auto& [name, job] : jobs_) job->Stop();
-  } else if (report.attempt_failure().kind() == proto::Failure::STORE_UNAVAILABLE && report.node_index() > 0) {
+  } else if (report.attempt_failure().kind() == proto::Failure::STORE_UNAVAILABLE && report.node_index() > 0 &&
+             !log_.IsSlow()) {
+    // The store works for the leader, so the fault is the follower's.
     ExcludeNode(node_id, report.attempt_failure().message());
   } else {
     for (auto& [name, job] : jobs_) job->HandleReport(report);

@@ -40,6 +40,7 @@ Node::Node(NodeOptions options, Environment& environment, Transport& transport, 
                            [this](const proto::Member& leader) { links_.SendPing(GetEndpoint(leader)); },
                            [this](const proto::LogEntry& entry, uint64_t term) { BecomeLeader(entry, term); },
                            [this](const proto::Failure& failure) { HandleStoreFailure(failure); }}),
+      store_probe_(context_, [this](const proto::Failure& failure) { HandleProbeFailure(failure); }),
       attempts_(context_),
       scope_(context_.executor) {
   scope_.Post([this, &transport] {
@@ -144,6 +145,7 @@ void Node::HandleTick() {
   if (leader_ != nullptr) leader_->HandleTick();
   if (channel_ != nullptr) {
     attempts_.HandleTick();
+    if (leader_ == nullptr) store_probe_.HandleTick(election_.log_sequence());
     SendRequests();
     if (++tick_count_ % kMetricsPeriodTicks == 0) SendMetrics();
   } else if (leader_ == nullptr) {
@@ -193,6 +195,13 @@ void Node::HandleStoreFailure(const proto::Failure& failure) {
   // A member of a cluster outlasts a full disk or expired credentials, once it has shown that its options are right.
   if (!IsTransient(failure) && (context_.options.run_id != 0 || !has_read_log_)) return Exit(failure);
   spdlog::warn("cannot use the store: {}", failure.message());
+}
+
+void Node::HandleProbeFailure(const proto::Failure& failure) {
+  if (channel_ == nullptr) return;
+  proto::Report report;
+  *report.mutable_attempt_failure() = failure;
+  channel_->SendReport(std::move(report));
 }
 
 void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {

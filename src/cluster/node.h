@@ -10,6 +10,7 @@
 #include "cluster/election.h"
 #include "cluster/leader.h"
 #include "cluster/peer_links.h"
+#include "cluster/store_probe.h"
 #include "cluster/view_channel.h"
 
 namespace lockstep {
@@ -56,6 +57,7 @@ class Node final : private TransportListener, private LeaderHost {
 
   bool HandleLogEntry(const proto::LogEntry& entry);
   void HandleStoreFailure(const proto::Failure& failure);
+  void HandleProbeFailure(const proto::Failure& failure);
   void BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term);
   void InstallView(const proto::View& view);
   void HandleUnreachablePeer(uint64_t node_id, bool is_timeout);
@@ -67,6 +69,7 @@ class Node final : private TransportListener, private LeaderHost {
   ExitHandler on_exit_;
   PeerLinks links_;
   Election election_;
+  StoreProbe store_probe_;
   std::unique_ptr<ViewChannel> channel_;  // nullptr while the node has no view.
   AttemptTable attempts_;
   std::unique_ptr<Leader> leader_;

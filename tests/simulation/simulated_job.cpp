@@ -1,5 +1,6 @@
 #include "simulation/simulated_job.h"
 
+#include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "connectors/filesystem/file_sink.h"
+#include "reference/driver/override_text.h"
 #include "simulation/simulated_sinks.h"
 
 namespace lockstep {
@@ -126,6 +128,9 @@ std::optional<SinkRows> SimulatedJob::ComputeExpectedRows() {
   ObjectStore& store = cluster_.observed_store();
   const proto::Manifest manifest = ReadManifest(store, record_.manifest_key());
   ReferenceOptions options{.overrides = ReadOverrides(store, record_.job_id(), manifest)};
+  for (const WatermarkOverride& decision : options.overrides) {
+    spdlog::info("override {}", EncodeOverride(workload_.plan, decision).dump());
+  }
   JobConnectors connectors = workload_.connectors;
   for (auto& [table_index, source] : connectors.sources) {
     source = std::make_shared<ReplayedSource>(*workload_.connectors.sources.at(table_index));

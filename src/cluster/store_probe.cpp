@@ -1,0 +1,32 @@
+#include "cluster/store_probe.h"
+
+#include "checkpoint/store_layout.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kProbePeriodTicks = 4;
+
+}  // namespace
+
+void StoreProbe::HandleTick(uint64_t log_sequence) {
+  ++tick_count_;
+  if (is_probing_ && tick_count_ > kStoreTimeoutTicks) return ReportFailure("the store does not respond");
+  if (is_probing_ || tick_count_ < kProbePeriodTicks) return;
+  is_probing_ = true;
+  tick_count_ = 0;
+  scope_.RunBlocking(
+      [store = context_.store, log_sequence] { store->List(std::string(kLogPrefix), GetLogKey(log_sequence)); },
+      [this] { is_probing_ = false; }, [this](const proto::Failure& failure) { ReportFailure(failure.message()); });
+}
+
+void StoreProbe::ReportFailure(const std::string& message) {
+  scope_.Reset();
+  is_probing_ = false;
+  proto::Failure failure;
+  failure.set_kind(proto::Failure::STORE_UNAVAILABLE);
+  failure.set_message(message);
+  on_failure_(failure);
+}
+
+}  // namespace lockstep

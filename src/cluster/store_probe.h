@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// Checks every few ticks that a follower can still use the store. Without it, the next checkpoint would be the first to
+// find out, and would wait for the store client's long timeouts. Use it on the executor.
+class StoreProbe {
+ public:
+  StoreProbe(NodeContext& context, FailureHandler on_failure)
+      : context_(context), on_failure_(std::move(on_failure)), scope_(context.executor) {}
+
+  // `log_sequence` keeps the probe's response small.
+  void HandleTick(uint64_t log_sequence);
+
+ private:
+  void ReportFailure(const std::string& message);
+
+  NodeContext& context_;
+  FailureHandler on_failure_;
+  int tick_count_ = 0;  // Since the last probe began.
+  bool is_probing_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep
