@@ -17,7 +17,7 @@ needs_python_tools=false
 for group in "$@"; do
   case $group in
     build) ;;
-    test) packages+=(curl libclang-rt-19-dev llvm-19 openssl python3-venv) needs_python_tools=true ;;
+    test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl python3-venv time) needs_python_tools=true ;;
     lint) packages+=(clang-format-19 clang-tidy-19 git python3-venv shellcheck) needs_python_tools=true ;;
     *) echo "error: unknown group '$group'; expected build, test or lint" >&2 && exit 2 ;;
   esac

@@ -74,7 +74,7 @@ class Lexer {
   void Advance() {
     size_t size = 0;
     UChar32 code_point = 0;
-    U8_NEXT(rest_.data(), size, rest_.size(), code_point);
+    U8_NEXT(rest_, size, rest_.size(), code_point);  // NOLINT(bugprone-inc-dec-in-conditions): inside ICU's macro.
     if (code_point <= 0) throw PlanError(location_, "the SQL text is not valid UTF-8 text; save the file as UTF-8");
     location_ =
         code_point == '\n' ? SqlLocation{location_.line + 1, 1} : SqlLocation{location_.line, location_.column + 1};
@@ -136,9 +136,9 @@ class Lexer {
     Advance();
     std::string text;
     while (true) {
-      const char* begin = rest_.data();
+      const std::string_view before = rest_;
       while (!rest_.empty() && !rest_.starts_with(quote)) Advance();
-      text.append(begin, rest_.data());
+      text += before.substr(0, before.size() - rest_.size());
       if (!Accept(quote)) throw PlanError(start, "the quoted text has no closing {}", quote);
       if (!Accept(quote)) return text;
       text += quote;

@@ -13,12 +13,12 @@ void CheckGroupingSetCount(size_t count, SqlLocation location) {
 }
 
 // Returns every concatenation of one set from `left` and one from `right`.
-GroupingSets MultiplyGroupingSets(GroupingSets left, const GroupingSets& right, SqlLocation location) {
+GroupingSets MultiplyGroupingSets(const GroupingSets& left, const GroupingSets& right, SqlLocation location) {
   CheckGroupingSetCount(left.size() * right.size(), location);
   GroupingSets product;
-  for (SyntaxExpressions& left_set : left) {
+  for (const SyntaxExpressions& left_set : left) {
     for (const SyntaxExpressions& right_set : right) {
-      SyntaxExpressions& set = product.emplace_back(&right_set == &right.back() ? std::move(left_set) : left_set);
+      SyntaxExpressions& set = product.emplace_back(left_set);
       set.insert(set.end(), right_set.begin(), right_set.end());
       if (set.size() > kMaxColumnCount) {
         throw PlanError(location, "GROUP BY exceeds the limit of {} keys", kMaxColumnCount);
@@ -52,7 +52,7 @@ GroupingSets ParseGroupingElement(TokenCursor& cursor) {
   GroupingSets sets = {{}};
   for (const SyntaxExpressions& keys : cursor.ParseParenthesizedList(ParseGroupingKeys)) {
     if (is_cube) {
-      sets = MultiplyGroupingSets(std::move(sets), {keys, {}}, location);
+      sets = MultiplyGroupingSets(sets, {keys, {}}, location);
     } else {
       sets.insert(sets.begin(), MultiplyGroupingSets({sets.front()}, {keys}, location).front());
       CheckGroupingSetCount(sets.size(), location);
@@ -82,7 +82,7 @@ SelectClause ParseSelect(TokenCursor& cursor) {
     select.grouping_sets = {{}};
     do {
       select.grouping_sets =
-          MultiplyGroupingSets(std::move(select.grouping_sets), ParseGroupingElement(cursor), select.grouping_location);
+          MultiplyGroupingSets(select.grouping_sets, ParseGroupingElement(cursor), select.grouping_location);
     } while (cursor.Accept(","));
   }
   if (cursor.Accept("HAVING")) select.having = ParseExpression(cursor);

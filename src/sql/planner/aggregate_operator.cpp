@@ -30,7 +30,7 @@ void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
   }
 }
 
-void ValidateWindowKeys(const AggregateRelation& aggregate, const Stream& input, SqlLocation location) {
+void ValidateWindowKeys(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location) {
   if (!input.FindRole(aggregate.keys, WindowRole::kStart) || !input.FindRole(aggregate.keys, WindowRole::kEnd)) {
     throw PlanError(location,
                     "this aggregation would update its results; group by both window_start and window_end of a window "
@@ -57,7 +57,7 @@ void ValidateWindowKeys(const AggregateRelation& aggregate, const Stream& input,
 
 // Flink lets the aggregate assign the windows if only a Calc that reads no window column lies between the two. Returns
 // the input of such an aggregate, with `columns` and then the event time, or nullptr.
-LogicalNodePtr AbsorbWindowAssignment(const Stream& input, Expressions columns, SqlLocation location) {
+LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions columns, SqlLocation location) {
   const CalcView calc = ViewAsCalc(input.node);
   const auto* assign = std::get_if<WindowAssignNode>(&calc.input->operation);
   if (assign == nullptr) return nullptr;
@@ -72,7 +72,7 @@ LogicalNodePtr AbsorbWindowAssignment(const Stream& input, Expressions columns, 
 }
 
 // Returns the operator's input, which starts with `columns`, and completes the window of `node`.
-LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const Stream& input, ExpressionSet columns,
+LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const PlannedStream& input, ExpressionSet columns,
                              WindowAggregateNode& node, SqlLocation location) {
   if (aggregate.legacy_time) {
     input.RequireEventTime(*aggregate.legacy_time, "a window", location);
@@ -92,8 +92,8 @@ LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const Stream& i
 }
 
 // Returns the output of the operator: the keys, the aggregates and the window columns.
-Stream CreateAggregateOperator(const AggregateRelation& aggregate, const Expressions& keys, const Stream& input,
-                               SqlLocation location) {
+PlannedStream CreateAggregateOperator(const AggregateRelation& aggregate, const Expressions& keys,
+                                      const PlannedStream& input, SqlLocation location) {
   WindowAggregateNode node;
   ExpressionSet columns;
   for (const ExpressionPtr& key : keys) node.key_columns.push_back(columns.FindOrAdd(key));
@@ -126,13 +126,13 @@ Stream CreateAggregateOperator(const AggregateRelation& aggregate, const Express
 
 }  // namespace
 
-Stream CreateAggregate(const AggregateRelation& aggregate, const Stream& input, SqlLocation location) {
+PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location) {
   const auto get_role = [&](const ExpressionPtr& key) {
     return aggregate.legacy_time ? WindowRole::kNone : input.GetTraits(*key).window_role;
   };
   Expressions plain_keys = aggregate.keys;
   std::erase_if(plain_keys, [&](const ExpressionPtr& key) { return get_role(key) != WindowRole::kNone; });
-  Stream stream = CreateAggregateOperator(aggregate, plain_keys, input, location);
+  PlannedStream stream = CreateAggregateOperator(aggregate, plain_keys, input, location);
   if (aggregate.legacy_time) return stream;
 
   const Expressions columns = MakeReferences(*stream.node);

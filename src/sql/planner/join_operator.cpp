@@ -38,7 +38,7 @@ struct ShiftedTime {
 };
 
 // Like Flink, evaluates the expression at time 0.
-std::optional<ShiftedTime> MatchShiftedTime(const ExpressionPtr& expression, const Stream& input,
+std::optional<ShiftedTime> MatchShiftedTime(const ExpressionPtr& expression, const PlannedStream& input,
                                             SqlLocation location) {
   const std::vector<int> columns = CollectColumns(*expression);
   if (columns.size() != 1 || !input.traits[columns[0]].is_event_time || !expression->type.IsTimestamp())
@@ -54,10 +54,10 @@ std::optional<ShiftedTime> MatchShiftedTime(const ExpressionPtr& expression, con
 
 class JoinBuilder {
  public:
-  JoinBuilder(const JoinRelation& join, const Stream& left, const Stream& right, SqlLocation location)
+  JoinBuilder(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right, SqlLocation location)
       : type_(join.type), left_(left), right_(right), location_(location), conjuncts_(join.conjuncts) {}
 
-  Stream Build() {
+  PlannedStream Build() {
     if (std::optional<WindowJoinNode> node = MatchWindowJoin()) return CreateOperator(std::move(*node), left_.window);
     if (std::optional<IntervalJoinNode> node = MatchIntervalJoin())
       return CreateOperator(std::move(*node), std::nullopt);
@@ -168,14 +168,15 @@ class JoinBuilder {
   }
 
   template <typename Operation>
-  Stream CreateOperator(Operation operation, const std::optional<StreamWindow>& window) const {
+  PlannedStream CreateOperator(Operation operation, const std::optional<StreamWindow>& window) const {
     ExpressionSet left_columns = MakeColumnSet(left_);
     ExpressionSet right_columns = MakeColumnSet(right_);
     operation.condition = CreateCondition(left_columns, right_columns);
     LogicalNode node{.operation = std::move(operation), .location = location_};
     std::vector<ColumnTraits> traits;
     Expressions outputs;
-    const auto add_input = [&](const Stream& input, const ExpressionSet& columns, bool is_output, bool is_padded) {
+    const auto add_input = [&](const PlannedStream& input, const ExpressionSet& columns, bool is_output,
+                               bool is_padded) {
       node.inputs.push_back(MakeCalc(input.node, nullptr, columns.expressions(), {}, location_));
       for (int i = 0; is_output && i < columns.size(); ++i) {
         const Field& field = node.inputs.back()->schema[i];
@@ -194,15 +195,16 @@ class JoinBuilder {
   }
 
   JoinType type_;
-  const Stream& left_;
-  const Stream& right_;
+  const PlannedStream& left_;
+  const PlannedStream& right_;
   SqlLocation location_;
   Expressions conjuncts_;
 };
 
 }  // namespace
 
-Stream CreateJoin(const JoinRelation& join, const Stream& left, const Stream& right, SqlLocation location) {
+PlannedStream CreateJoin(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
+                         SqlLocation location) {
   return JoinBuilder(join, left, right, location).Build();
 }
 

@@ -23,7 +23,7 @@ WindowTopNNode MakeTopN(const RankRelation& rank, ExpressionSet& columns, SqlLoc
 
 }  // namespace
 
-Stream CreateRank(const RankRelation& rank, const Stream& input, SqlLocation location) {
+PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location) {
   ValidateRange(rank, location);
   const ExpressionPtr start = input.FindRole(rank.keys, WindowRole::kStart);
   const ExpressionPtr end = input.FindRole(rank.keys, WindowRole::kEnd);
@@ -57,7 +57,7 @@ Stream CreateRank(const RankRelation& rank, const Stream& input, SqlLocation loc
     node.operation = std::move(top);
   }
 
-  Stream stream = ApplyCalc(input, nullptr, columns.expressions(), {}, location);
+  PlannedStream stream = ApplyCalc(input, nullptr, columns.expressions(), {}, location);
   node.inputs = {stream.node};
   node.schema = stream.node->schema;
   const DataType rank_type{TypeKind::kBigInt};

@@ -13,7 +13,7 @@ Schema MakeSchema(const Relation& relation) {
   return schema;
 }
 
-Stream CreateStream(const Relation& relation);
+PlannedStream CreateStream(const Relation& relation);
 
 class StreamBuilder {
  public:
@@ -21,7 +21,7 @@ class StreamBuilder {
     for (const RelationPtr& input : relation.inputs) inputs_.push_back(CreateStream(*input));
   }
 
-  Stream operator()(const ScanRelation& scan) const {
+  PlannedStream operator()(const ScanRelation& scan) const {
     ScanNode node{.table = scan.table};
     for (const int index : scan.stored_indexes) {
       if (index == ScanRelation::kProcessingTime) {
@@ -33,20 +33,20 @@ class StreamBuilder {
     return {MakeNode(std::move(node)), std::vector<ColumnTraits>(relation_.columns.size())};
   }
 
-  Stream operator()(const ProjectRelation& project) const {
-    Stream stream = ApplyCalc(inputs_[0], nullptr, project.expressions, project.names, relation_.location);
+  PlannedStream operator()(const ProjectRelation& project) const {
+    PlannedStream stream = ApplyCalc(inputs_[0], nullptr, project.expressions, project.names, relation_.location);
     if (project.event_time_column >= 0) stream.traits[project.event_time_column].is_event_time = true;
     return stream;
   }
 
-  Stream operator()(const FilterRelation& filter) const {
+  PlannedStream operator()(const FilterRelation& filter) const {
     return ApplyCalc(inputs_[0], CombineOperands(filter.conjuncts, "AND"), MakeReferences(*inputs_[0].node), {},
                      relation_.location);
   }
 
-  Stream operator()(const UnionRelation& /*union_relation*/) const {
-    Stream stream{MakeNode(UnionNode{}), inputs_[0].traits, inputs_[0].window};
-    for (const Stream& input : inputs_) {
+  PlannedStream operator()(const UnionRelation& /*union_relation*/) const {
+    PlannedStream stream{MakeNode(UnionNode{}), inputs_[0].traits, inputs_[0].window};
+    for (const PlannedStream& input : inputs_) {
       if (input.window != stream.window) stream.window.reset();
       for (size_t i = 0; i < stream.traits.size(); ++i) {
         ColumnTraits& traits = stream.traits[i];
@@ -58,7 +58,7 @@ class StreamBuilder {
     return stream;
   }
 
-  Stream operator()(const WindowRelation& window) const {
+  PlannedStream operator()(const WindowRelation& window) const {
     inputs_[0].RequireEventTime(*window.time, "a window", relation_.location);
     WindowAssignNode node{.window = window.window, .time_column = window.time->column_index};
     std::vector<ColumnTraits> traits;
@@ -72,13 +72,13 @@ class StreamBuilder {
             StreamWindow{window.window, window.time->type.kind, static_cast<int>(window.keys.size())}};
   }
 
-  Stream operator()(const AggregateRelation& aggregate) const {
+  PlannedStream operator()(const AggregateRelation& aggregate) const {
     return CreateAggregate(aggregate, inputs_[0], relation_.location);
   }
 
-  Stream operator()(const RankRelation& rank) const { return CreateRank(rank, inputs_[0], relation_.location); }
+  PlannedStream operator()(const RankRelation& rank) const { return CreateRank(rank, inputs_[0], relation_.location); }
 
-  Stream operator()(const JoinRelation& join) const {
+  PlannedStream operator()(const JoinRelation& join) const {
     return CreateJoin(join, inputs_[0], inputs_[1], relation_.location);
   }
 
@@ -86,25 +86,25 @@ class StreamBuilder {
   LogicalNodePtr MakeNode(decltype(LogicalNode::operation) operation) const {
     LogicalNode node{
         .operation = std::move(operation), .schema = MakeSchema(relation_), .location = relation_.location};
-    for (const Stream& input : inputs_) node.inputs.push_back(input.node);
+    for (const PlannedStream& input : inputs_) node.inputs.push_back(input.node);
     return std::make_shared<LogicalNode>(std::move(node));
   }
 
   const Relation& relation_;
-  std::vector<Stream> inputs_;
+  std::vector<PlannedStream> inputs_;
 };
 
-Stream CreateStream(const Relation& relation) { return std::visit(StreamBuilder(relation), relation.operation); }
+PlannedStream CreateStream(const Relation& relation) { return std::visit(StreamBuilder(relation), relation.operation); }
 
 }  // namespace
 
-ExpressionPtr Stream::FindRole(const Expressions& expressions, WindowRole role) const {
+ExpressionPtr PlannedStream::FindRole(const Expressions& expressions, WindowRole role) const {
   const auto found = std::ranges::find(
       expressions, role, [&](const ExpressionPtr& expression) { return GetTraits(*expression).window_role; });
   return found == expressions.end() ? nullptr : *found;
 }
 
-void Stream::RequireEventTime(const Expression& expression, std::string_view user, SqlLocation location) const {
+void PlannedStream::RequireEventTime(const Expression& expression, std::string_view user, SqlLocation location) const {
   if (GetTraits(expression).is_event_time) return;
   throw PlanError(
       location,
@@ -116,8 +116,8 @@ std::vector<ColumnTraits> MakeWindowTraits() {
   return {{false, WindowRole::kStart}, {false, WindowRole::kEnd}, {true, WindowRole::kTime}};
 }
 
-Stream ApplyCalc(const Stream& input, const ExpressionPtr& filter, Expressions projections,
-                 const std::vector<std::string>& names, SqlLocation location) {
+PlannedStream ApplyCalc(const PlannedStream& input, const ExpressionPtr& filter, Expressions projections,
+                        const std::vector<std::string>& names, SqlLocation location) {
   std::vector<ColumnTraits> traits;
   for (ExpressionPtr& projection : projections) {
     const ExpressionPtr materialized = FindMaterializedColumn(*projection);
@@ -128,7 +128,7 @@ Stream ApplyCalc(const Stream& input, const ExpressionPtr& filter, Expressions p
   return {MakeCalc(input.node, filter, projections, names, location), std::move(traits), input.window};
 }
 
-ExpressionSet MakeColumnSet(const Stream& stream) {
+ExpressionSet MakeColumnSet(const PlannedStream& stream) {
   ExpressionSet columns;
   for (const ExpressionPtr& reference : MakeReferences(*stream.node)) columns.FindOrAdd(reference);
   return columns;

@@ -30,7 +30,7 @@ struct StreamWindow {
   }
 };
 
-struct Stream {
+struct PlannedStream {
   LogicalNodePtr node;
   std::vector<ColumnTraits> traits;
   std::optional<StreamWindow> window;  // Present if any column has a window role.
@@ -48,14 +48,15 @@ struct Stream {
 std::vector<ColumnTraits> MakeWindowTraits();
 
 // MakeCalc with traits.
-Stream ApplyCalc(const Stream& input, const ExpressionPtr& filter, Expressions projections,
-                 const std::vector<std::string>& names, SqlLocation location);
+PlannedStream ApplyCalc(const PlannedStream& input, const ExpressionPtr& filter, Expressions projections,
+                        const std::vector<std::string>& names, SqlLocation location);
 
 // Returns a set that starts with the columns of `stream`, for an operator that needs further, computed columns.
-ExpressionSet MakeColumnSet(const Stream& stream);
+ExpressionSet MakeColumnSet(const PlannedStream& stream);
 
-Stream CreateAggregate(const AggregateRelation& aggregate, const Stream& input, SqlLocation location);
-Stream CreateRank(const RankRelation& rank, const Stream& input, SqlLocation location);
-Stream CreateJoin(const JoinRelation& join, const Stream& left, const Stream& right, SqlLocation location);
+PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location);
+PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location);
+PlannedStream CreateJoin(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
+                         SqlLocation location);
 
 }  // namespace lockstep

@@ -115,7 +115,7 @@ RelationPtr MakeFilter(RelationPtr input, Expressions conjuncts, SqlLocation loc
   return MakeRelation(FilterRelation{std::move(conjuncts)}, {std::move(input)}, location);
 }
 
-RelationPtr SelectColumns(RelationPtr input, const std::vector<int>& columns) {
+RelationPtr SelectColumns(const RelationPtr& input, const std::vector<int>& columns) {
   ProjectRelation project;
   bool is_identity = columns.size() == input->columns.size();
   for (const int column : columns) {

@@ -109,7 +109,7 @@ RelationPtr MakeRelation(RelationOperation operation, std::vector<RelationPtr> i
 
 // Both return `input` itself if they would change nothing.
 RelationPtr MakeFilter(RelationPtr input, Expressions conjuncts, SqlLocation location);
-RelationPtr SelectColumns(RelationPtr input, const std::vector<int>& columns);
+RelationPtr SelectColumns(const RelationPtr& input, const std::vector<int>& columns);
 
 // Returns the projection that outputs every column of `input` unchanged.
 ProjectRelation MakeIdentityProjection(const Relation& input);

@@ -1,0 +1,46 @@
+# Modelling Flink's planner
+
+## The problem
+
+One query can give different rows depending on the plan that Flink chooses. A HOP sum adds in another order if it is sliced,
+a filter before SESSION changes the sessions, and an interval join evicts by the rows that reach it. So the front end has to
+arrive at Flink's plan, not at any correct one.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Choose operators while binding each SELECT | Rejected after reading Flink's plans. A HAVING on `window_start` in an outer view moves below the aggregate and stops its slicing, and a VAR_POP that no outer query reads rewrites nothing. Neither is known when the inner SELECT is bound. |
+| Embed Calcite | Not tried: it needs a JVM at plan time. |
+| Bind to relational algebra, repeat the rewrites that matter, then choose operators | Chosen. The rewrites are filter pushdown, column pruning and aggregate reduction. |
+
+## A wrong guess: only variance rewrites its neighbours
+
+The specification first said that AVG becomes `SUM / COUNT` only beside a VAR or STDDEV. A plan for
+`AVG(qty), SUM(qty), COUNT(qty)` showed `$SUM0(qty), COUNT(qty)` and no AVG, so that average wraps in 32 bits. Yet the case
+`tumble_integer_overflow` has the same three calls and keeps its AVG. The rewrite is a cost-based rule, which applies to all
+calls of an aggregate at once and can apply twice.
+
+"Choose the form with the fewest calls" is wrong for that case: 8 calls would become 7. Flink's cost per input row is
+
+    calls + (1 - exp(-0.1 * keys)) * selectivity of HAVING * output expressions that are neither a column nor a cast
+
+There the rewrite adds 4 such expressions at 0.26 each, which outweighs the saved call by 0.04.
+`src/sql/planner/aggregate_reduction.cpp` evaluates this formula for the three forms.
+
+Random lists of 2 to 7 calls, with 0 to 3 further keys, FILTER, HAVING, and TUMBLE or legacy windows, were planned by both
+Flink 2.2.0 and Lockstep, and the aggregate functions of the two plans compared. They were equal for all 600 queries (two
+seeds). Flink had rewritten 89 of the 479 that have no variance.
+
+The model is not exact everywhere. It guesses the selectivity of a HAVING other than one comparison, does not know Flink's
+row estimates above a unique key, and rates each grouping set alone. A wrong choice changes only an overflowing integer
+AVG, the rounding of a FLOAT AVG, a sum of negative zeros or a DECIMAL overflow.
+
+## Other facts taken from Flink's plans
+
+Each has a case, named `planner_*`, `sql_*` or `session_attached_window`.
+
+- `COUNT(window_end)` becomes `COUNT(*)` and stays sliced, while `MAX(window_end)` does not. So nullability is tracked.
+- A string comparison in HAVING on a key moves below the exchange, and so compares in UTF-16 order instead of UTF-8.
+- `CAST(event_time AS TIMESTAMP(3))` keeps the type but turns a deduplication into a Top-N, which breaks ties the other way.
+- A WHERE that rejects padded rows turns an outer interval join into an inner one, and moves into its input.
