@@ -26,7 +26,8 @@ std::vector<TimeColumn> ListTimeColumns(const AggregateRequest& request) {
   const auto& aggregate = std::get<WindowAggregateNode>(request.node->operation);
   const AttachedWindow& window = aggregate.window;
   if (aggregate.time_column >= 0) {
-    return {{TimeColumn::Kind::kEventTime, request.projections[aggregate.time_column], window.spec.time_zone}};
+    const auto kind = window.spec.is_legacy ? TimeColumn::Kind::kLegacyEventTime : TimeColumn::Kind::kEventTime;
+    return {{kind, request.projections[aggregate.time_column], window.spec.time_zone}};
   }
   return {{TimeColumn::Kind::kWindowStart, request.projections[window.start_column]},
           {TimeColumn::Kind::kWindowEnd, request.projections[window.end_column]}};

@@ -1,4 +1,4 @@
-"""Short seeded runs of both differential fuzzers."""
+"""Short seeded runs of the differential fuzzers."""
 
 import subprocess
 import sys
@@ -21,6 +21,11 @@ def test_native_operators_match_the_reference(tmp_path):
     counts = run_fuzzer("native", 200, 2, tmp_path)
     assert counts["jobs that emit rows"] >= 0.9 * counts["jobs"]
     assert counts["native queries"] > counts["reference queries"] > 0
+
+
+def test_simulated_cluster_matches_the_reference(tmp_path):
+    counts = run_fuzzer("simulation", 60, 2, tmp_path)
+    assert counts["recoveries"] > 0
 
 
 @pytest.mark.usefixtures("require_micromamba")

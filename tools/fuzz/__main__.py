@@ -16,10 +16,10 @@ from pathlib import Path
 
 from .engines import PROJECT_ROOT
 from .job import Job
-from .links import CaseResult, FlinkLink, Link, NativeLink
+from .links import CaseResult, FlinkLink, Link, NativeLink, SimulationLink
 from .shrink import Shrinker
 
-LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink}
+LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink, "simulation": SimulationLink}
 CASE_ENTRIES = ("job.sql", "input", "expected", "overrides.jsonl", "outliers.jsonl")
 
 
@@ -41,7 +41,7 @@ def check_job(arguments: argparse.Namespace, job: Job, failure_directory: Path |
     with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
         case = Path(directory) / "case"
         job.write_case(case)
-        result = get_link(arguments.link).check_case(case, job.seed)
+        result = get_link(arguments.link).check_case(case, job)
         if result.difference is not None and failure_directory is not None:
             shutil.rmtree(failure_directory, ignore_errors=True)
             failure_directory.mkdir(parents=True)

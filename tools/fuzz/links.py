@@ -1,15 +1,17 @@
-"""The two comparisons: the reference against Flink, and `run` against the reference."""
+"""The comparisons: the reference against Flink, and `run` or a simulated cluster against the reference."""
 
+import re
 from collections import Counter
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from random import Random
 from typing import Any, Protocol
 
-from .engines import BINARY, FlinkOracle, run_lockstep, run_process, run_reference
+from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job
 from .outcome import CRASHED, REFUSED, Difference, Outcome, compare_outcomes
+from .queries import DERIVED_STREAM
 
 
 @dataclass(frozen=True)
@@ -23,7 +25,7 @@ class CaseResult:
 class Link(Protocol):
     def generate_job(self, seed: int, counts: Counter[str]) -> Job: ...
 
-    def check_case(self, case: Path, seed: int) -> CaseResult: ...
+    def check_case(self, case: Path, job: Job) -> CaseResult: ...
 
 
 class FlinkLink:
@@ -38,7 +40,7 @@ class FlinkLink:
             counts.update(f"excluded queries: {construct}" for construct in query.open_constructs)
         return replace(job, queries=tuple(query for query in job.queries if not query.open_constructs))
 
-    def check_case(self, case: Path, seed: int) -> CaseResult:
+    def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)
         counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
         expected = self.oracle.run_case(case)
@@ -59,15 +61,23 @@ def generate_run_options(random: Random) -> list[str]:
     return options
 
 
+def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | None:
+    modes = {query["sink"]: query["mode"] for query in report["queries"]}
+    for query in job.queries:
+        if modes[query.sink_name] != "native" and not query.operators & {DERIVED_STREAM, "SESSION table function"}:
+            return Difference("fallback", f"the query of {query.sink_name} did not run on native operators")
+    return None
+
+
 class NativeLink:
     def generate_job(self, seed: int, counts: Counter[str]) -> Job:
         return generate_job(seed, allows_overrides=False)
 
-    def check_case(self, case: Path, seed: int) -> CaseResult:
+    def check_case(self, case: Path, job: Job) -> CaseResult:
         expected, reference_report = run_reference(case)
-        random = Random(f"run options {seed}")
+        random = Random(f"run options {job.seed}")
         reference_fraction = random.choice((0, 0, 0, 0, 0.2, 0.5))
-        plan_options = [f"--reference-fraction={reference_fraction}", f"--planner-seed={seed}"]
+        plan_options = [f"--reference-fraction={reference_fraction}", f"--planner-seed={job.seed}"]
         counts = Counter({"jobs with a mixed plan": int(reference_fraction > 0)})
         commands = []
         for _ in range(random.choice((0, 0, 0, 0, 1, 3))):
@@ -79,9 +89,22 @@ class NativeLink:
 
         difference = compare_outcomes(expected, actual)
         counts.update(f"{query['mode']} queries" for query in report.get("queries", []))
-        if difference is None and report and reference_fraction == 0 and counts["reference queries"] > 0:
-            counts["jobs that fell back unforced"] += 1
+        if difference is None and report and reference_fraction == 0:
+            difference = find_unexpected_fallback(job, report)
         if difference is not None:
             history = "".join(f"\n  lockstep {' '.join(command)} job.sql" for command in commands)
             difference = replace(difference, description=difference.description + history)
         return CaseResult(difference, expected, reference_report, counts)
+
+
+class SimulationLink(NativeLink):
+    """Leaves the schedule and the comparison to the cluster simulator, which repeats exactly from a seed."""
+
+    def check_case(self, case: Path, job: Job) -> CaseResult:
+        outcome, report = run_reference(case)
+        arguments = f"--seed={job.seed} --count=1 ."
+        exit_status, output = run_process(case, [BINARY.with_name("simulate"), *arguments.split()], TIMEOUT_SECONDS)
+        if exit_status != 0:
+            return CaseResult(Difference("simulation failed", f"{output}\n  simulate {arguments}"), outcome, report)
+        totals = re.findall(r"(\d+) (faults|recoveries|checkpoints)", output)
+        return CaseResult(None, outcome, report, Counter({name: int(count) for count, name in totals}))

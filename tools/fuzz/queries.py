@@ -12,6 +12,7 @@ from .relations import Relation, Window
 from .tables import Timeline, format_interval
 
 TIMER_ORDER = "order of equal timers or of two paths"
+DERIVED_STREAM = "a stream derived by a stateful operator"
 JOIN_TYPES = ("INNER", "INNER", "LEFT", "RIGHT", "FULL")
 
 
@@ -123,7 +124,9 @@ class QueryGenerator:
         result = replace(source, columns=columns, has_open_order=True)
         return self.add_ranking(source, join_names(columns, "ts"), over, "row_rank = 1", result)
 
-    def generate_join_parts(self, left: Relation, right: Relation, join_type: str) -> tuple[list[str], list[str], list[Column]]:
+    def generate_join_parts(
+        self, left: Relation, right: Relation, join_type: str
+    ) -> tuple[list[str], list[str], list[Column]]:
         """Returns the conditions on the aliases l and r, the select list and its columns."""
         conditions = []
         pairs = [(a, b) for a in left.columns for b in right.columns if a.kind == b.kind and a.kind in SCALAR_KINDS[:4]]
@@ -132,7 +135,9 @@ class QueryGenerator:
         for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
             # Flink removes a join whose condition is a contradiction, and then keeps the late rows of an outer side.
             pairs.remove((a, b))
-            matches_null = self.draw_flag(0.2) and join_type in JOIN_TYPES and a.sql_type != "" and a.sql_type == b.sql_type
+            matches_null = (
+                self.draw_flag(0.2) and join_type in JOIN_TYPES and a.sql_type != "" and a.sql_type == b.sql_type
+            )
             conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if matches_null else '='} r.{b.name}")
         if pairs and self.draw_flag(0.4):
             a, b = self.random.choice(pairs)
@@ -196,6 +201,8 @@ class QueryGenerator:
             stream = self.convert_to_stream(self.generate_windowed(depth - 1))
         else:
             stream = self.random.choice(unread_tables if unread_tables and self.draw_flag(0.9) else self.tables)
+        if 0.08 <= choice < 0.27:
+            self.operators.add(DERIVED_STREAM)
         return self.add_calculation(stream) if self.draw_flag(0.3) else stream
 
     def add_window_assignment(self, source: Relation, window: Window, keys: Sequence[Column] = ()) -> Relation:

@@ -11,9 +11,10 @@ namespace lockstep {
 // A timestamp as the BIGINT milliseconds that aggregate operators read.
 struct TimeColumn {
   enum class Kind {
-    kEventTime,    // The local time in `time_zone`. NULL stays NULL.
-    kWindowStart,  // NULL is 0, as in Flink.
-    kWindowEnd,    // The window's last millisecond. A NULL end is 0.
+    kEventTime,        // The local time in `time_zone`. NULL stays NULL.
+    kLegacyEventTime,  // The same, except that NULL is the instant 0, as in Flink.
+    kWindowStart,      // NULL is 0, as in Flink.
+    kWindowEnd,        // The window's last millisecond. A NULL end is 0.
   };
 
   Kind kind = Kind::kEventTime;
