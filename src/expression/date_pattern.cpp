@@ -67,7 +67,8 @@ size_t GetMaxCount(char letter, bool is_legacy, bool is_parse) {
 
 void AppendNumber(int64_t value, size_t width, std::string& output) {
   const fmt::format_int digits(value);
-  output.append(width - std::min(width, digits.size()), '0').append(digits.data(), digits.size());
+  for (; width > digits.size(); --width) output += '0';
+  for (const char digit : std::string_view(digits.data(), digits.size())) output += digit;
 }
 
 void AppendYear(int64_t year, size_t count, bool is_legacy, std::string& output) {

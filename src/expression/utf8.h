@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/bytes.h"
+
 // Indexing of UTF-8 text by code points and by Java's UTF-16 code units.
 namespace lockstep {
 
@@ -14,9 +16,10 @@ constexpr bool IsContinuationByte(char byte) { return (static_cast<uint8_t>(byte
 constexpr bool IsSupplementaryLeadByte(char byte) { return static_cast<uint8_t>(byte) >= 0xF0; }
 
 inline bool IsAscii(std::string_view text) {
-  uint8_t bits = 0;
-  for (const char byte : text) bits |= byte;
-  return bits < 0x80;
+  uint64_t bits = 0;
+  for (; text.size() >= sizeof(bits); text.remove_prefix(sizeof(bits))) bits |= LoadUnaligned<uint64_t>(text.data());
+  for (const uint8_t byte : text) bits |= byte;
+  return (bits & 0x8080808080808080) == 0;
 }
 
 inline int64_t CountCodePoints(std::string_view text) {
@@ -31,6 +34,7 @@ inline int64_t CountUtf16Units(std::string_view text) {
 inline std::string_view GetPrefix(std::string_view text, int64_t count) {
   if (count >= std::ssize(text)) return text;
   size_t end = 0;
+  for (; count >= 8 && end + 8 <= text.size() && IsAscii(text.substr(end, 8)); count -= 8) end += 8;
   for (; count > 0 && end < text.size(); --count) {
     ++end;
     while (end < text.size() && IsContinuationByte(text[end])) ++end;

@@ -1,5 +1,6 @@
 #include "types/time_zone.h"
 
+#include <algorithm>
 #include <limits>
 #include <regex>
 
@@ -75,6 +76,15 @@ int64_t TimeZone::ToLocalTime(int64_t instant) const {
   if (fixed_offset_millis_) return AddSaturating(instant, *fixed_offset_millis_);
   const absl::Time time = absl::FromUnixSeconds(FloorDivide(instant, kMillisPerSecond));
   return AddSaturating(instant, zone_.At(time).offset * kMillisPerSecond);
+}
+
+int64_t TimeZone::ToLegacyLocalTime(int64_t instant) const {
+  if (instant >= ToEpochDays(1900, 1, 1) * kMillisPerDay || IsInfinite(instant)) return ToLocalTime(instant);
+  const auto get_future_offset = [&](int month) {
+    const int64_t sample = ToEpochDays(2100, month, 1) * kMillisPerDay;
+    return ToLocalTime(sample) - sample;
+  };
+  return AddSaturating(instant, std::min(get_future_offset(1), get_future_offset(7)));
 }
 
 int64_t TimeZone::ToInstant(int64_t local_time) const {

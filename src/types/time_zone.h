@@ -27,6 +27,9 @@ class TimeZone {
   // The conversions return the least and the greatest int64_t unchanged.
   int64_t ToLocalTime(int64_t instant) const;
 
+  // As java.util.TimeZone, which has no history before 1900 and uses the present standard offset there.
+  int64_t ToLegacyLocalTime(int64_t instant) const;
+
   // A repeated local time gives its first occurrence; a skipped one moves forward by the length of the gap.
   int64_t ToInstant(int64_t local_time) const;
 

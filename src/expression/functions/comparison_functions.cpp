@@ -29,6 +29,13 @@ ExpressionPtr BindPlainComparison(const FunctionCall& call) {
   return BindComparison(call, [](auto compare) { return [compare](T left, T right) { return compare(left, right); }; });
 }
 
+bool IsEqual(int64_t left, int64_t right) { return left == right; }
+
+// Branches only on `right`, which is usually a constant, unless that is a long string.
+bool IsEqual(const StringRef& left, const StringRef& right) {
+  return right.IsInline() ? ((left.head() ^ right.head()) | (left.tail() ^ right.tail())) == 0 : left == right;
+}
+
 void SwapOperands(FunctionCall& call) {
   std::swap(call.arguments[0], call.arguments[1]);
   if (!IsEquality(call)) call.name[0] = call.name[0] == '<' ? '>' : '<';
@@ -127,7 +134,7 @@ void SelectStringOrder(FunctionCall& call) {
 ExpressionPtr ResolveStringComparison(FunctionCall& call) {
   if (IsEquality(call)) {
     return call.Bind(TypeKind::kBoolean, [is_negated = call.name == "<>"](StringRef left, StringRef right) {
-      return (left == right) != is_negated;
+      return IsEqual(left, right) != is_negated;
     });
   }
   SelectStringOrder(call);
@@ -216,7 +223,7 @@ class ConstantSet {
   bool Contains(const T& value) const {
     if (table_.empty()) {
       bool is_found = false;
-      for (const T& element : list_) is_found |= element == value;
+      for (const T& element : list_) is_found |= IsEqual(value, element);
       return is_found;
     }
     if constexpr (std::is_same_v<T, StringRef>) {
@@ -249,13 +256,15 @@ ExpressionPtr ResolveIn(FunctionCall& call) {
   const DataType& type = call.GetType(0);
   bool is_constant_set = type.IsInteger() || type.kind == TypeKind::kString;
   for (size_t index = 1; index < call.size(); ++index) {
-    is_constant_set &= call.FindConstant(index) != nullptr &&
-                       (type.IsInteger() ? call.GetType(index).IsInteger() : call.GetType(index) == type);
+    // Flink converts a candidate of another kind to the type of the value, even if that changes it: 1.5 matches 1.
+    const DataType& candidate_type = call.GetType(index);
+    if (type.kind == TypeKind::kString && candidate_type.IsNumeric()) call.RefuseArgumentTypes();
+    if (candidate_type.kind != type.kind && type.kind != TypeKind::kNull) call.CastArgument(index, type);
+    is_constant_set &= call.FindConstant(index) != nullptr;
   }
   if (is_constant_set) return type.IsInteger() ? BindSetMembership<int64_t>(call) : BindSetMembership<StringRef>(call);
   std::vector<ExpressionPtr> comparisons;
   for (size_t index = 1; index < call.size(); ++index) {
-    if (type.kind == TypeKind::kFloat && call.GetType(index).IsNumeric()) call.CastArgument(index, type);
     comparisons.push_back(call.Resolve("=", {call.arguments[0], call.arguments[index]}));
   }
   return comparisons.size() == 1 ? comparisons[0] : call.Resolve("OR", std::move(comparisons));

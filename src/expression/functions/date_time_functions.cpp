@@ -49,7 +49,7 @@ ExpressionPtr BindField(const FunctionCall& call, GetField get_field) {
   }
   return call.Bind(TypeKind::kBigInt, [get_field, zone = kind == TypeKind::kTimestampLtz ? call.time_zone : TimeZone()](
                                           StringRef /*unit*/, Timestamp time) {
-    return get_field(zone.IsUtc() ? time.millis : zone.ToLocalTime(time.millis));
+    return get_field(zone.IsUtc() ? time.millis : zone.ToLegacyLocalTime(time.millis));
   });
 }
 
@@ -73,7 +73,7 @@ ExpressionPtr ResolveExtract(FunctionCall& call) {
   return call.Bind(TypeKind::kBigInt, [divisor = unit == "NANOSECOND" ? 1 : 1000,
                                        zone = type.kind == TypeKind::kTimestampLtz ? call.time_zone : TimeZone()](
                                           StringRef /*unit*/, Timestamp time) {
-    return zone.ToLocalTime(time.millis) % kMillisPerSecond * (kNanosPerMilli / divisor) + time.nanos / divisor;
+    return zone.ToLegacyLocalTime(time.millis) % kMillisPerSecond * (kNanosPerMilli / divisor) + time.nanos / divisor;
   });
 }
 
@@ -104,7 +104,7 @@ ExpressionPtr BindTimestampRounding(const FunctionCall& call, Round round) {
   const DataType& type = call.GetType(0);
   return call.Bind(type, [round, zone = type.kind == TypeKind::kTimestampLtz ? call.time_zone : TimeZone()](
                              Timestamp time, StringRef /*unit*/) {
-    const int64_t local_time = zone.IsUtc() ? time.millis : zone.ToLocalTime(time.millis);
+    const int64_t local_time = zone.IsUtc() ? time.millis : zone.ToLegacyLocalTime(time.millis);
     return Timestamp{SubtractWrapping(round(local_time), local_time - time.millis)};
   });
 }

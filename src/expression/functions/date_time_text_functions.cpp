@@ -19,23 +19,13 @@ constexpr int kPrecision = 3;
 constexpr int64_t kMinEpochMillis = ToEpochDays(0, 1, 1) * kMillisPerDay;
 constexpr int64_t kMaxEpochMillis = ToEpochDays(10'000, 1, 1) * kMillisPerDay - 1;
 
-// java.util.TimeZone has no history before 1900, and uses the zone's present standard offset there.
-void RequireSharedZoneHistory(const TimeZone& zone, int64_t millis) {
-  if (millis < ToEpochDays(1900, 1, 2) * kMillisPerDay && !zone.IsUtc()) {
-    throw JobError("this function does not support times before 1900-01-02 in the time zone {}", zone.name());
-  }
-}
-
-void FormatLegacyInstant(const DatePattern& pattern, const TimeZone& zone, int64_t instant, std::string& output) {
-  RequireSharedZoneHistory(zone, instant);
-  pattern.Format({zone.ToLocalTime(instant)}, output);
-}
-
 // Unlike java.time, SimpleDateFormat reads a repeated local time as its second occurrence.
 std::optional<int64_t> ParseLegacyInstant(const DatePattern& pattern, const TimeZone& zone, std::string_view text) {
   const std::optional<Timestamp> time = pattern.Parse(text);
   if (!time) return std::nullopt;
-  RequireSharedZoneHistory(zone, time->millis);
+  if (time->millis < ToEpochDays(1900, 1, 1) * kMillisPerDay) {
+    return SubtractWrapping(time->millis, zone.ToLegacyLocalTime(time->millis) - time->millis);
+  }
   const int64_t next_day = AddWrapping(time->millis, kMillisPerDay);
   const int64_t with_later_offset = SubtractWrapping(zone.ToInstant(next_day), kMillisPerDay);
   return zone.ToLocalTime(with_later_offset) == time->millis ? with_later_offset : zone.ToInstant(time->millis);
@@ -113,9 +103,9 @@ ExpressionPtr ResolveFromUnixTime(FunctionCall& call) {
   const auto format = [zone = call.time_zone,
                        pattern = DatePattern(call.GetConstantString(1, "pattern"), kLegacy, kFormat)](
                           int64_t seconds, StringRef /*pattern*/, std::string& output) {
-    FormatLegacyInstant(pattern, zone, MultiplyWrapping(seconds, kMillisPerSecond), output);
+    pattern.Format({zone.ToLegacyLocalTime(MultiplyWrapping(seconds, kMillisPerSecond))}, output);
   };
-  return call.Bind(TypeKind::kString, format, !call.time_zone.IsUtc());
+  return call.Bind(TypeKind::kString, format);
 }
 
 ExpressionPtr ResolveUnixTimestamp(FunctionCall& call) {
@@ -128,7 +118,7 @@ ExpressionPtr ResolveUnixTimestamp(FunctionCall& call) {
     const std::optional<int64_t> instant = ParseLegacyInstant(pattern, zone, text);
     return instant ? *instant / kMillisPerSecond : std::numeric_limits<int64_t>::min();
   };
-  return call.Bind(TypeKind::kBigInt, parse, !call.time_zone.IsUtc());
+  return call.Bind(TypeKind::kBigInt, parse);
 }
 
 ExpressionPtr ResolveConvertTimeZone(FunctionCall& call) {
@@ -137,10 +127,10 @@ ExpressionPtr ResolveConvertTimeZone(FunctionCall& call) {
                         target_zone = GetConstantZone(call, 2)](std::string_view text, StringRef /*source_zone*/,
                                                                 StringRef /*target_zone*/, std::string& output) {
     const std::optional<int64_t> instant = ParseLegacyInstant(pattern, source_zone, text);
-    if (instant) FormatLegacyInstant(pattern, target_zone, *instant, output);
+    if (instant) pattern.Format({target_zone.ToLegacyLocalTime(*instant)}, output);
     return instant.has_value();
   };
-  return call.Bind(TypeKind::kString, convert, kCanFail);
+  return call.Bind(TypeKind::kString, convert);
 }
 
 ExpressionPtr ResolveToDate(FunctionCall& call) {

@@ -81,7 +81,7 @@ ExpressionPtr ResolveCaseConversion(FunctionCall& call) {
     if (IsAscii(text)) {
       constexpr char kFirstLetter = IsUpper ? 'a' : 'A';
       output.assign(text);
-      for (char& byte : output) byte ^= static_cast<uint8_t>(byte - kFirstLetter) < 26 ? 0x20 : 0;
+      for (char& byte : std::span(output)) byte ^= static_cast<uint8_t>(byte - kFirstLetter) < 26 ? 0x20 : 0;
       return;
     }
     icu::StringByteSink<std::string> sink(&output);
