@@ -2,92 +2,83 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <queue>
 #include <span>
-#include <utility>
 #include <vector>
-
-#include "native/row_store.h"
 
 namespace lockstep {
 
-// Timers that carry a 32-bit id. Those of one time fill a list of pooled chunks, so the heap has one entry per distinct
-// millisecond, and firing costs one cache miss per chunk instead of one per timer. Not thread-safe.
+// Timers that carry a 32-bit id. Not thread-safe.
+//
+// A timer is appended to the bucket of its 64 milliseconds, so seconds of disorder touch only dozens of cache lines.
+// When a bucket begins to fire, its timers move to one list for each millisecond.
 class TimerQueue {
  public:
   void AddTimer(int64_t time, uint32_t id) {
-    const auto [entry, is_new] = last_chunks_.try_emplace(time, kNoRow);
-    if (is_new) times_.push(time);
-    if (is_new || chunks_[entry->second].id_count == kChunkIdCount) entry->second = AllocateChunk(entry->second);
-    Chunk& chunk = chunks_[entry->second];
-    chunk.ids[chunk.id_count++] = id;
+    const int64_t bucket_index = time >> kOffsetBits;
+    const auto offset = static_cast<uint32_t>(time & (kOffsetCount - 1));
+    next_time_ = std::min(next_time_, time);
+    if (open_offsets_ != 0 && bucket_index == open_bucket_index_) return AddToOpenBucket({offset, id});
+    Bucket& bucket = buckets_[bucket_index];
+    if (bucket.timers.empty()) bucket_indexes_.push(bucket_index);
+    bucket.timers.push_back({offset, id});
+    bucket.offsets |= uint64_t{1} << offset;
+    ++bucket_timer_count_;
   }
 
-  bool HasDueTimer(int64_t watermark) const { return !times_.empty() && times_.top() <= watermark; }
+  bool HasDueTimer(int64_t watermark) const {
+    return next_time_ <= watermark && (open_offsets_ != 0 || !buckets_.empty());
+  }
 
   // The queue must not be empty.
-  int64_t GetNextTime() const { return times_.top(); }
+  int64_t GetNextTime() const { return next_time_; }
 
   // Removes up to `max_count` timers of the next time, in no particular order, and appends their ids.
-  void PopTimers(size_t max_count, std::vector<uint32_t>& ids) {
-    const auto entry = last_chunks_.find(times_.top());
-    for (uint32_t& chunk_index = entry->second; chunk_index != kNoRow;) {
-      Chunk& chunk = chunks_[chunk_index];
-      for (; chunk.id_count > 0; --max_count) {
-        if (max_count == 0) return;
-        ids.push_back(chunk.ids[--chunk.id_count]);
-      }
-      chunk_index = std::exchange(chunk.previous_chunk, std::exchange(free_chunk_, chunk_index));
-    }
-    last_chunks_.erase(entry);
-    times_.pop();
-  }
+  void PopTimers(size_t max_count, std::vector<uint32_t>& ids);
 
   // Calls `visit(time, id)` for every timer, in no particular order.
-  template <typename Visit>
-  void VisitTimers(Visit visit) const {
-    for (const auto& [time, last_chunk] : last_chunks_) {
-      for (uint32_t index = last_chunk; index != kNoRow; index = chunks_[index].previous_chunk) {
-        for (const uint32_t id : std::span(chunks_[index].ids).first(chunks_[index].id_count)) visit(time, id);
-      }
-    }
-  }
+  void VisitTimers(const std::function<void(int64_t time, uint32_t id)>& visit) const;
 
   // Replaces each timer's id with new_ids[id], except for the id kNoRow.
-  void RenumberIds(std::span<const uint32_t> new_ids) {
-    for (Chunk& chunk : chunks_) {
-      for (uint32_t& id : std::span(chunk.ids).first(chunk.id_count)) id = id == kNoRow ? kNoRow : new_ids[id];
-    }
-  }
+  void RenumberIds(std::span<const uint32_t> new_ids);
 
-  size_t GetByteSize() const {
-    return chunks_.capacity() * sizeof(Chunk) + (last_chunks_.capacity() * 2 + times_.size()) * sizeof(int64_t);
-  }
+  size_t GetByteSize() const;
 
  private:
-  static constexpr uint32_t kChunkIdCount = 14;
+  static constexpr int kOffsetBits = 6;
+  static constexpr int64_t kOffsetCount = 1 << kOffsetBits;
 
-  struct alignas(64) Chunk {
-    uint32_t previous_chunk = kNoRow;
-    uint32_t id_count = 0;
-    std::array<uint32_t, kChunkIdCount> ids{};
+  struct Timer {
+    uint32_t offset = 0;
+    uint32_t id = 0;
   };
 
-  uint32_t AllocateChunk(uint32_t previous_chunk) {
-    if (free_chunk_ == kNoRow) {
-      free_chunk_ = static_cast<uint32_t>(chunks_.size());
-      chunks_.emplace_back();
-    }
-    return std::exchange(free_chunk_, std::exchange(chunks_[free_chunk_].previous_chunk, previous_chunk));
+  struct Bucket {
+    std::vector<Timer> timers;
+    uint64_t offsets = 0;  // One bit for each offset that has a timer.
+  };
+
+  void AddToOpenBucket(Timer timer) {
+    open_ids_[timer.offset].push_back(timer.id);
+    open_offsets_ |= uint64_t{1} << timer.offset;
   }
 
-  absl::flat_hash_map<int64_t, uint32_t> last_chunks_;  // By time.
-  std::priority_queue<int64_t, std::vector<int64_t>, std::greater<>> times_;
-  std::vector<Chunk> chunks_;
-  uint32_t free_chunk_ = kNoRow;  // Free chunks are linked like the others.
+  void OpenNextBucket();
+  void UpdateNextTime();
+
+  int64_t next_time_ = std::numeric_limits<int64_t>::max();
+  absl::flat_hash_map<int64_t, Bucket> buckets_;  // By index, without the open one.
+  std::priority_queue<int64_t, std::vector<int64_t>, std::greater<>> bucket_indexes_;
+  size_t bucket_timer_count_ = 0;
+
+  int64_t open_bucket_index_ = 0;
+  uint64_t open_offsets_ = 0;  // 0 if no bucket is open.
+  std::array<std::vector<uint32_t>, kOffsetCount> open_ids_;
 };
 
 }  // namespace lockstep

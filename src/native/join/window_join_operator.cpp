@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "native/join/join_predicate.h"
+#include "native/join/keyed_rows.h"
 #include "native/window_buffer_operator.h"
 
 namespace lockstep {
@@ -12,6 +13,9 @@ constexpr char kProgressTag = 2;
 
 // How many rows a semi or anti join first tests against one row. Each further step doubles the number tested.
 constexpr size_t kFirstProbeCount = 16;
+
+// Grouping a row costs about this fraction of emitting one.
+constexpr size_t kGroupedRowsPerWorkUnit = 8;
 
 // The join of one key is two nested loops: over the driving side, and within it over the probed side.
 struct JoinProgram {
@@ -36,22 +40,6 @@ struct JoinProgram {
   bool emits_sort_keys;
 };
 
-// The rows of one input, linked by key.
-struct JoinSide {
-  explicit JoinSide(const WindowedInput& input) : store(input.stored_types()) {}
-
-  // Appends the rows of `slot` in order of arrival.
-  void AppendRows(uint32_t slot, std::vector<uint32_t>& rows) const {
-    const auto begin = std::ssize(rows);
-    for (uint32_t row = last_rows[slot]; row != kNoRow; row = previous_rows[row]) rows.push_back(row);
-    std::reverse(rows.begin() + begin, rows.end());
-  }
-
-  RowStore store;
-  std::vector<uint32_t> last_rows;      // By slot.
-  std::vector<uint32_t> previous_rows;  // By row.
-};
-
 // How far the key in one slot has been emitted.
 struct JoinCursor {
   uint32_t slot = 0;
@@ -66,39 +54,28 @@ class JoinBuffer final : public WindowBuffer {
   JoinBuffer(const JoinProgram& program, const FiringWindow& window)
       : program_(program),
         window_(window),
-        sides_{JoinSide(program.inputs[kLeftSide]), JoinSide(program.inputs[kRightSide])} {}
+        sides_{KeyedRows(program.inputs[kLeftSide].stored_types()),
+               KeyedRows(program.inputs[kRightSide].stored_types())} {}
 
   void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const HashedKeys& keys,
                std::span<const uint32_t> rows) override {
     std::vector<uint32_t> slots(rows.size());
     keys_.FindOrInsert(keys, rows, slots.data());
-    for (JoinSide& side : sides_) side.last_rows.resize(keys_.size(), kNoRow);
-    JoinSide& side = sides_[input_index];
-    auto row = static_cast<uint32_t>(side.store.size());
-    side.store.Append(columns, rows);
-    side.previous_rows.resize(side.store.size());
-    for (const uint32_t slot : slots) {
-      side.previous_rows[row] = std::exchange(side.last_rows[slot], row);
-      ++row;
-    }
+    for (KeyedRows& side : sides_) side.SetKeyCount(keys_.size());
+    sides_[input_index].AddRows(columns, rows, slots);
   }
 
   void Reserve(size_t key_count) override {
     keys_.Reserve(key_count);
-    for (JoinSide& side : sides_) {
-      const size_t row_count = side.store.size() * key_count / keys_.size();
-      side.store.Reserve(row_count);
-      side.previous_rows.reserve(row_count);
-      side.last_rows.reserve(key_count);
-    }
+    for (KeyedRows& side : sides_) side.Reserve(key_count);
   }
 
   size_t EmitRows(size_t row_budget, OperatorOutput& output) override {
-    if (!has_started_) StartEmission();
+    if (phase_ != Phase::kEmitting) return GroupRows(row_budget);
     const size_t work_count = ListPairs(row_budget);
     const std::vector<uint8_t> matches =
         program_.predicate.MatchPairs(pairs_, [&](size_t side, int column, std::span<const uint32_t> rows) {
-          return program_.inputs[side].LoadColumn(sides_[side].store.rows(), column, rows, window_.bounds);
+          return program_.inputs[side].LoadColumn(sides_[side].store().rows(), column, rows, window_.bounds);
         });
     SelectResults(matches);
     if (!pair_slots_.empty()) output.Emit(0, CreateOutput());
@@ -108,17 +85,18 @@ class JoinBuffer final : public WindowBuffer {
   bool IsFinished() const override { return cursor_.slot == keys_.size(); }
 
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
-    if (!has_started_ && !restored_progress_.empty()) StartEmission();
-    if (has_started_) writer.Add(block_ids.GenerateId(), {header_prefix + kProgressTag, EncodeProgress()});
+    const bool is_emitting = phase_ == Phase::kEmitting;
+    if (is_emitting || !restored_progress_.empty()) {
+      const Batch progress = CreateProgressRow(is_emitting ? EncodeProgress() : restored_progress_);
+      writer.Add(block_ids.GenerateId(), {header_prefix + kProgressTag, progress});
+    }
     for (const size_t side : {kLeftSide, kRightSide}) {
       const std::string header = header_prefix + static_cast<char>(side);
-      if (!has_started_) {
-        sides_[side].store.Snapshot(header, block_ids, writer);
-        continue;
+      if (is_emitting) {
+        WriteBlocks(header, sides_[side].store().rows(), sides_[side].GetRowsFrom(cursor_.slot), block_ids, writer);
+      } else {
+        sides_[side].store().Snapshot(header, block_ids, writer);
       }
-      std::vector<uint32_t> rows;
-      for (uint32_t slot = cursor_.slot; slot < keys_.size(); ++slot) sides_[side].AppendRows(slot, rows);
-      WriteBlocks(header, sides_[side].store.rows(), rows, block_ids, writer);
     }
   }
 
@@ -127,25 +105,39 @@ class JoinBuffer final : public WindowBuffer {
     uint32_t slot = 0;
     keys_.FindOrInsert(keys, &slot);
     LOCKSTEP_CHECK(slot == 0, "the partly emitted key of a window join was restored to slot {}", slot);
+    for (KeyedRows& side : sides_) side.SetKeyCount(1);
     restored_progress_ = rows.columns.back()->data<StringRef>()->view();
   }
 
   OperatorMetrics GetMetrics() const override {
     OperatorMetrics metrics{keys_.size() - cursor_.slot, keys_.GetByteSize() + is_probed_row_matched_.capacity()};
-    for (const JoinSide& side : sides_) {
-      metrics.state_bytes +=
-          side.store.GetByteSize() + (side.last_rows.capacity() + side.previous_rows.capacity()) * sizeof(uint32_t);
-    }
+    for (const KeyedRows& side : sides_) metrics.state_bytes += side.GetByteSize();
     return metrics;
   }
 
  private:
+  enum class Phase { kAdding, kGrouping, kEmitting };
+
   bool PadsProbedRows() const { return program_.type == JoinType::kFull; }
   bool MarksDrivingRows() const { return program_.type != JoinType::kInner; }
 
+  size_t GroupRows(size_t row_budget) {
+    KeyedRows& driving = sides_[program_.driving_side];
+    KeyedRows& probed = sides_[program_.probed_side];
+    if (std::exchange(phase_, Phase::kGrouping) == Phase::kAdding) {
+      if (program_.type == JoinType::kInner || program_.type == JoinType::kSemi) driving.SkipUnmatchedKeys(probed);
+      if (!PadsProbedRows()) probed.SkipUnmatchedKeys(driving);
+    }
+    const size_t max_count = row_budget * kGroupedRowsPerWorkUnit;
+    size_t row_count = driving.GroupRows(max_count);
+    row_count += probed.GroupRows(max_count - row_count);
+    if (row_count < max_count) StartEmission();
+    return std::max<size_t>(row_count / kGroupedRowsPerWorkUnit, 1);
+  }
+
   void StartEmission() {
-    has_started_ = true;
-    if (PadsProbedRows()) is_probed_row_matched_.resize(sides_[program_.probed_side].store.size());
+    phase_ = Phase::kEmitting;
+    if (PadsProbedRows()) is_probed_row_matched_.resize(sides_[program_.probed_side].store().size());
     LoadKey();
     if (restored_progress_.empty()) return;
     ByteReader reader(restored_progress_);
@@ -157,7 +149,7 @@ class JoinBuffer final : public WindowBuffer {
     for (const uint32_t row : probed_rows_) is_probed_row_matched_[row] = reader.Read<uint8_t>();
   }
 
-  Batch EncodeProgress() const {
+  std::string EncodeProgress() const {
     std::string progress;
     ByteWriter writer(progress);
     writer.Write(cursor_.driving_index);
@@ -167,6 +159,10 @@ class JoinBuffer final : public WindowBuffer {
     if (PadsProbedRows()) {
       for (const uint32_t row : probed_rows_) writer.Write(is_probed_row_matched_[row]);
     }
+    return progress;
+  }
+
+  Batch CreateProgressRow(std::string_view progress) const {
     auto column = std::make_shared<Column>(DataType{TypeKind::kBytes}, 1);
     column->SetString(0, progress);
     Batch batch{1, keys_.ExportKeyRange(cursor_.slot, cursor_.slot + 1)};
@@ -175,14 +171,13 @@ class JoinBuffer final : public WindowBuffer {
   }
 
   void LoadKey() {
-    const JoinSide& driving = sides_[program_.driving_side];
-    driving_rows_.clear();
-    probed_rows_.clear();
-    driving.AppendRows(cursor_.slot, driving_rows_);
-    if (!driving_rows_.empty() || PadsProbedRows()) sides_[program_.probed_side].AppendRows(cursor_.slot, probed_rows_);
+    const KeyedRows& driving = sides_[program_.driving_side];
+    driving_rows_ = driving.GetRows(cursor_.slot);
+    probed_rows_ = sides_[program_.probed_side].GetRows(cursor_.slot);
     partner_count_ = probed_rows_.size();
     if (program_.is_filter && !program_.predicate.has_residual()) partner_count_ = std::min<size_t>(partner_count_, 1);
-    if (driving_rows_.empty() || program_.predicate.HasUnmatchableKey(driving.store.rows().columns, driving_rows_[0])) {
+    if (driving_rows_.empty() ||
+        program_.predicate.HasUnmatchableKey(driving.store().rows().columns, driving_rows_[0])) {
       partner_count_ = 0;
     }
   }
@@ -250,7 +245,7 @@ class JoinBuffer final : public WindowBuffer {
     Batch batch{.row_count = pair_slots_.size()};
     for (const size_t side : {kLeftSide, kRightSide}) {
       if (side == kRightSide && program_.is_filter) break;
-      program_.inputs[side].LoadColumns(sides_[side].store.rows(), pairs_[side], window_.bounds, batch.columns);
+      program_.inputs[side].LoadColumns(sides_[side].store().rows(), pairs_[side], window_.bounds, batch.columns);
     }
     if (program_.emits_sort_keys) {
       // Only the order of sequences within a key matters, so one counter serves all keys.
@@ -264,18 +259,18 @@ class JoinBuffer final : public WindowBuffer {
   const JoinProgram& program_;
   FiringWindow window_;
   KeyTable keys_;
-  std::array<JoinSide, 2> sides_;
+  std::array<KeyedRows, 2> sides_;
 
   std::string restored_progress_;
-  bool has_started_ = false;
+  Phase phase_ = Phase::kAdding;
   JoinCursor cursor_;
   bool is_driving_row_matched_ = false;
   std::vector<uint8_t> is_probed_row_matched_;  // By row, for a full join.
   int64_t next_sequence_ = 0;
 
   // The rows of the cursor's key, and how many of the probed ones each driving row is paired with.
-  std::vector<uint32_t> driving_rows_;
-  std::vector<uint32_t> probed_rows_;
+  std::span<const uint32_t> driving_rows_;
+  std::span<const uint32_t> probed_rows_;
   size_t partner_count_ = 0;
 
   RowPairs pairs_;
