@@ -60,6 +60,6 @@ def generate_aggregate(random: Random, columns: Sequence[Column], name: str, mer
     elif function in ("MIN", "MAX", *FIRST_AND_LAST):
         result = replace(argument, name=name)
     else:
-        may_be_nan = argument.may_be_nan or function in VARIANCE_FUNCTIONS
-        result = Column(name, argument.kind, may_be_nan=may_be_nan, may_overflow=argument.may_overflow)
+        has_special_values = argument.has_special_values or function in VARIANCE_FUNCTIONS
+        result = Column(name, argument.kind, has_special_values=has_special_values, may_overflow=argument.may_overflow)
     return AggregateCall(sql, function, result, is_distinct, check_order_sensitivity(function, argument))

@@ -33,7 +33,7 @@ class Column:
     sql_type: str = ""  # Empty if only the kind is known.
     is_key: bool = False  # It has few distinct values.
     is_stored: bool = False  # It comes from a table, so its type is nullable.
-    may_be_nan: bool = True
+    has_special_values: bool = True  # It can be NaN or -0.0.
     may_overflow: bool = True  # A DECIMAL sum of it can overflow.
 
 
@@ -55,8 +55,8 @@ WORDS = (
     *("straße", "Ünï", "日本語", "😀", "a😀b", 'quote"s', "back\\slash", "tab\t", "line\nfeed", "50%", "a_b", "\u0001"),
     *("2024-02-29", "2024-03-10 02:30:00", '{"a":1,"b":{"c":"x"}}', '{"a":[1,2]}', "https://example.org/p?q=1"),
 )
-FINITE_DOUBLES = ("0.0", "-0.0", "1.0", "-1.0", "0.1", "0.5", "2.5", "1.005", "1e16", "-1e16", "1e-7", "123456789.125")
-EXTREME_DOUBLES = ('"NaN"', '"Infinity"', '"-Infinity"', "1.7e308", "4.9e-324", "3.4e38")
+FINITE_DOUBLES = ("0.0", "1.0", "-1.0", "0.1", "0.5", "2.5", "1.005", "1e16", "-1e16", "1e-7", "123456789.125")
+EXTREME_DOUBLES = ('"NaN"', '"Infinity"', '"-Infinity"', "1.7e308", "4.9e-324", "-0.0", "3.4e38")
 
 
 def generate_decimal(random: Random, sql_type: str, is_extreme: bool) -> str:
@@ -83,8 +83,8 @@ def generate_value(random: Random, column: Column, is_extreme: bool) -> str:
             extremes = (limit - 1, -limit, random.randrange(-limit, limit)) if is_extreme else ()
             return str(random.choice((0, random.randint(-5, 5), random.randint(-100, 100), *extremes)))
         case Kind.FLOATING:
-            if column.may_be_nan and random.random() < 0.1:
-                return random.choice(EXTREME_DOUBLES)
+            if column.has_special_values and random.random() < 0.25:
+                return random.choice(EXTREME_DOUBLES if is_extreme else ("-0.0", "0.0"))
             return random.choice((random.choice(FINITE_DOUBLES), repr(random.uniform(-100, 100))))
         case Kind.DECIMAL:
             return generate_decimal(random, column.sql_type, is_extreme)

@@ -14,6 +14,10 @@ from .outcome import CRASHED, REFUSED, Difference, Outcome, compare_outcomes
 from .queries import DERIVED_STREAM
 
 
+# Only queries with one of these may need a reference operator.
+FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, "SESSION table function", "ROLLUP or CUBE"})
+
+
 @dataclass(frozen=True)
 class CaseResult:
     difference: Difference | None
@@ -64,7 +68,7 @@ def generate_run_options(random: Random) -> list[str]:
 def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | None:
     modes = {query["sink"]: query["mode"] for query in report["queries"]}
     for query in job.queries:
-        if modes[query.sink_name] != "native" and not query.operators & {DERIVED_STREAM, "SESSION table function"}:
+        if modes[query.sink_name] != "native" and not query.operators & FALLBACK_OPERATORS:
             return Difference("fallback", f"the query of {query.sink_name} did not run on native operators")
     return None
 

@@ -267,8 +267,8 @@ class QueryGenerator:
         if not sort_columns:
             return source
         self.operators.add("window Top-N")
-        if any(column.kind == Kind.FLOATING and column.may_be_nan for column in sort_columns):
-            self.open_constructs.add("Top-N with NaN keys")
+        if any(column.kind == Kind.FLOATING and column.has_special_values for column in sort_columns):
+            self.open_constructs.add("Top-N with NaN or signed zeros")
         directions = ("", " ASC", " DESC", " DESC", " ASC NULLS LAST", " DESC NULLS FIRST")
         order = ", ".join(column.name + self.random.choice(directions) for column in sort_columns)
         over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY {order}"
@@ -333,7 +333,9 @@ class QueryGenerator:
         if self.draw_flag(0.1):
             relation = self.add_calculation(relation)
         if window.kind != "SESSION" and self.draw_flag(0.25):
-            return self.add_top_n(relation) if self.draw_flag(0.6) else self.add_aggregate(relation, window)
+            # Flink takes the keys of a ROLLUP for unique, although a subtotal and a NULL key collide.
+            is_ranked = self.draw_flag(0.6) or "ROLLUP or CUBE" in self.operators
+            return self.add_top_n(relation) if is_ranked else self.add_aggregate(relation, window)
         return relation
 
     def generate_root(self) -> Relation:

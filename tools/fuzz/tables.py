@@ -93,8 +93,10 @@ def generate_columns(random: Random, is_flat: bool) -> list[Column]:
     types = [sql_type for sql_type, kind in TYPE_KINDS.items() if not is_flat or kind in SCALAR_KINDS]
     decimal_type = random.choice([sql_type for sql_type in types if TYPE_KINDS[sql_type] == Kind.DECIMAL])
     for index, sql_type in enumerate(("INT", "DOUBLE", decimal_type, *random.choices(types, k=random.randint(0, 5)))):
-        may_be_nan, may_overflow = random.random() < 0.3, sql_type.startswith("DECIMAL(38")
-        columns.append(Column(f"c{index}", TYPE_KINDS[sql_type], sql_type, False, True, may_be_nan, may_overflow))
+        has_special_values, may_overflow = random.random() < 0.5, sql_type.startswith("DECIMAL(38")
+        columns.append(
+            Column(f"c{index}", TYPE_KINDS[sql_type], sql_type, False, True, has_special_values, may_overflow)
+        )
     return columns
 
 
