@@ -7,15 +7,27 @@
 #include "checkpoint/manifest.h"
 
 namespace lockstep {
+namespace {
+
+// The end of a table's last partition has fired all its windows, so no partition can be added after that.
+bool CanGrow(const Source& source, const proto::Manifest& manifest, int table_index) {
+  if (manifest.checkpoint_id() == 0) return true;
+  return !source.IsBounded() &&
+         (GetPartitions(manifest, table_index).empty() ||
+          std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {
+            return progress.table_index() == table_index && !progress.is_finished();
+          }));
+}
+
+}  // namespace
 
 void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
   if (manifest.is_final()) return;
   for (const auto& [table_index, source] : plan.connectors.sources) {
-    const bool is_started = manifest.checkpoint_id() > 0;
     std::vector<PartitionInfo> known;
-    if (is_started || !source->IsBounded()) known = GetPartitions(manifest, table_index);
+    if (manifest.checkpoint_id() > 0 || !source->IsBounded()) known = GetPartitions(manifest, table_index);
     std::vector<PartitionInfo> partitions = source->ListPartitions(known);
-    if (is_started && source->IsBounded() && partitions.size() > known.size()) {
+    if (!CanGrow(*source, manifest, table_index) && partitions.size() > known.size()) {
       spdlog::warn("table '{}': ignoring {} partitions that appeared after the job began, such as '{}'",
                    plan.logical_plan.tables[table_index]->name, partitions.size() - known.size(),
                    partitions.back().name);
@@ -28,7 +40,7 @@ void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
 bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest) {
   return std::ranges::any_of(plan.connectors.sources, [&](const auto& item) {
     const auto& [table_index, source] = item;
-    if (source->IsBounded()) return false;
+    if (source->IsBounded() || !CanGrow(*source, manifest, table_index)) return false;
     const std::vector<PartitionInfo> known = GetPartitions(manifest, table_index);
     return source->ListPartitions(known).size() > known.size();
   });

@@ -73,6 +73,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
               environment, [this, index] { UpdateEntry(index); }));
     // A partition that joins a running job must start above every cut so far.
     if (!is_restored && step.watermark && table_watermark != kMaxWatermark) {
+      entries_[index].has_joined_late = true;
       input.AdvanceWatermark(GetWatermarkAbove(table_watermark));
     }
   }
@@ -156,7 +157,8 @@ void PipelineInput::AddToReport(EpochReport& report) {
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
   }
-  if (std::ranges::none_of(tables_, [](const TableReading& table) { return table.watermark_options.idle_timeout_ms; })) {
+  if (std::ranges::none_of(tables_,
+                           [](const TableReading& table) { return table.watermark_options.idle_timeout_ms; })) {
     pipeline.min_active_watermark = frontier.watermark;
     return;
   }
@@ -240,7 +242,12 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
 }
 
 void PipelineInput::AddPartitionStates(std::vector<PartitionState>& states) const {
-  for (const Entry& entry : entries_) states.push_back(entry.input->buffer().GetState());
+  for (const Entry& entry : entries_) {
+    PartitionState state = entry.input->buffer().GetState();
+    // Until its first override has taken effect, a restore must treat the partition as new again.
+    if (entry.has_joined_late && state.watermark == kMinWatermark) continue;
+    states.push_back(std::move(state));
+  }
 }
 
 void PipelineInput::AddMetrics(EngineMetrics& metrics) const {

@@ -53,7 +53,8 @@ class PipelineInput {
     OrderKey frontier = kLastOrderKey;
     OrderKey head = kLastOrderKey;
     std::optional<int64_t> read_priority;
-    bool needs_cut = true;  // Even if it has no row below the cut.
+    bool has_joined_late = false;  // Its first step is the override that raises its watermark above earlier cuts.
+    bool needs_cut = true;         // Even if it has no row below the cut.
     size_t row_count = 0;
     size_t byte_size = 0;
     size_t last_chunk_row_count = 0;
