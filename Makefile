@@ -10,7 +10,7 @@ CXX_FILES = $(call list_files,'*.cpp' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
 SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run)
 
-.PHONY: all configure test fuzz-sql lint format clean
+.PHONY: all configure test bench fuzz-formats fuzz-sql lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
@@ -27,6 +27,19 @@ test: configure
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_OPTIONS)
 	LOCKSTEP_BINARY=$(abspath $(BUILD_DIRECTORY))/lockstep .venv/bin/pytest --quiet --numprocesses $(JOBS) \
 	  --maxprocesses 12 --dist loadgroup $(PYTEST_OPTIONS)
+
+# Prints CPU time per million events and memory on a new seed. BENCH_OPTIONS=--flink adds tuned Flink; see --help.
+BENCH_OPTIONS ?=
+bench: all
+	python3 bench/run_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+
+# A longer run of the decoder fuzzers under AddressSanitizer.
+SEED_COUNT ?= 2000
+fuzz-formats:
+	@tools/install_packages.sh test
+	$(MAKE) configure BUILD_DIRECTORY=build-address CMAKE_OPTIONS=-DLOCKSTEP_SANITIZER=address,undefined
+	cmake --build build-address --parallel $(JOBS) --target formats_test
+	LOCKSTEP_FUZZ_SEED_COUNT=$(SEED_COUNT) build-address/formats_test
 
 # A longer run of the SQL fuzzer under AddressSanitizer, on a new seed unless SEED is given.
 SEED ?= $(shell date +%s)

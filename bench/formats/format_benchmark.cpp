@@ -20,9 +20,11 @@ struct Benchmark {
   size_t chunk_size = 0;
   size_t max_record_count = 0;
 
-  // Returns the least time of three passes that read chunks and give each to `consume`.
+  // Returns the least time of many short passes that read chunks and give each to `consume`.
   double Measure(const Consumer& consume) const {
-    return std::min({MeasureOnce(consume), MeasureOnce(consume), MeasureOnce(consume)});
+    double least_time = MeasureOnce(consume);
+    for (int pass = 1; pass < 15; ++pass) least_time = std::min(least_time, MeasureOnce(consume));
+    return least_time;
   }
 
   double MeasureOnce(const Consumer& consume) const {
@@ -126,6 +128,6 @@ int main(int argc, char** argv) {
   const auto connectors = lockstep::CreateConnectors(plan, std::filesystem::absolute(arguments[0]).parent_path());
   const auto& [table_index, source] = *connectors.sources.begin();
   lockstep::RunBenchmark({source, (arguments.size() > 1 ? std::stoul(arguments[1]) : 128) << 10,
-                          arguments.size() > 2 ? std::stoul(arguments[2]) : 2'000'000},
+                          arguments.size() > 2 ? std::stoul(arguments[2]) : 200'000},
                          *plan.tables[table_index]);
 }
