@@ -1,3 +1,3 @@
-pkg_check_modules(codecs REQUIRED IMPORTED_TARGET libisal liblz4 libzstd snappy)
+pkg_check_modules(format_libraries REQUIRED IMPORTED_TARGET libcurl libisal liblz4 libzstd snappy zlib)
 find_package(simdjson REQUIRED)
-lockstep_add_library(formats LAYERS plan LIBRARIES PkgConfig::codecs simdjson::simdjson)
+lockstep_add_library(formats LAYERS plan LIBRARIES PkgConfig::format_libraries simdjson::simdjson)

@@ -3,6 +3,7 @@
 #include <isa-l/igzip_lib.h>
 #include <lz4frame.h>
 #include <snappy.h>
+#include <zlib.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -167,6 +168,29 @@ void AppendDecompressed(Codec codec, std::string_view input, size_t max_size, st
     }
   }
   output.resize(start + size);
+}
+
+std::string Compress(Codec codec, std::string_view input) {
+  std::string output;
+  if (codec == Codec::kSnappy) {
+    snappy::Compress(input.data(), input.size(), &output);
+  } else if (codec == Codec::kZstd) {
+    output.resize(ZSTD_compressBound(input.size()));
+    const size_t size = ZSTD_compress(output.data(), output.size(), input.data(), input.size(), ZSTD_CLEVEL_DEFAULT);
+    LOCKSTEP_CHECK(ZSTD_isError(size) == 0, "{}", ZSTD_getErrorName(size));
+    output.resize(size);
+  } else {
+    LOCKSTEP_CHECK(codec == Codec::kDeflate, "codec {} has no compressor", static_cast<int>(codec));
+    constexpr size_t kZlibHeaderSize = 2;
+    constexpr size_t kZlibTrailerSize = 4;
+    uLongf size = compressBound(input.size());
+    output.resize(size);
+    const int status = compress(reinterpret_cast<Bytef*>(output.data()), &size,
+                                reinterpret_cast<const Bytef*>(input.data()), input.size());
+    LOCKSTEP_CHECK(status == Z_OK, "zlib status {}", status);
+    output = output.substr(kZlibHeaderSize, size - kZlibHeaderSize - kZlibTrailerSize);
+  }
+  return output;
 }
 
 }  // namespace lockstep

@@ -37,4 +37,7 @@ std::unique_ptr<StreamDecompressor> CreateStreamDecompressor(Codec codec);
 // exceeds `max_size` bytes. Thread-safe; each thread reuses its codec contexts.
 void AppendDecompressed(Codec codec, std::string_view input, size_t max_size, std::string& output);
 
+// Supports kDeflate, kZstd and raw kSnappy. Thread-safe.
+std::string Compress(Codec codec, std::string_view input);
+
 }  // namespace lockstep

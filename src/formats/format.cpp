@@ -1,5 +1,6 @@
 #include "formats/format.h"
 
+#include "formats/avro/avro_format.h"
 #include "formats/csv/csv_format.h"
 #include "formats/json/json_format.h"
 #include "formats/text/line_splitter.h"
@@ -12,8 +13,12 @@ std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::s
                                            const Schema& schema, OptionReader& options) {
   if (name == "json") return CreateJsonFormat(option_prefix, schema, options);
   if (name == "csv") return CreateCsvFormat(option_prefix, schema, options);
-  throw PlanError(options.table().location, "table '{}' has the format '{}'; the supported formats are 'json' and 'csv'",
-                  options.table().name, name);
+  if (name == "avro") return CreateAvroFormat(option_prefix, schema, options);
+  if (name == "avro-confluent") return CreateConfluentAvroFormat(option_prefix, schema, options);
+  throw PlanError(
+      options.table().location,
+      "table '{}' has the format '{}'; the supported formats are 'json', 'csv', 'avro' and 'avro-confluent'",
+      options.table().name, name);
 }
 
 }  // namespace lockstep

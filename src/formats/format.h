@@ -98,6 +98,10 @@ class Format {
 
   // The default finds the lines that are not empty.
   virtual std::unique_ptr<RecordSplitter> CreateSplitter() const;
+
+  // A file is this header followed by any results of a file encoder, which is called with the terminator "\n".
+  virtual std::string GetFileHeader() const { return ""; }
+  virtual std::unique_ptr<Encoder> CreateFileEncoder() const { return CreateEncoder(); }
 };
 
 // Creates the format `name` from the options that start with `option_prefix`, such as "json." or "value.json.".

@@ -53,8 +53,10 @@ struct DataType {
 struct Field {
   std::string name;
   DataType type;
+  // As a table declares it. Only Avro's encoding depends on it, so it is not part of the type's identity.
+  bool is_not_null = false;
 
-  bool operator==(const Field& other) const = default;
+  bool operator==(const Field& other) const { return name == other.name && type == other.type; }
 };
 
 using Schema = std::vector<Field>;

@@ -30,13 +30,16 @@ bool IsHidden(const std::string& key) {
 // A file's name and content depend only on the unit, so a repeated or stale publisher finds that its files exist.
 class FilePublisher final : public SinkPublisher {
  public:
-  FilePublisher(std::shared_ptr<ObjectStore> store, std::string extension, PublisherOptions options)
-      : store_(std::move(store)), extension_(std::move(extension)), options_(std::move(options)) {}
+  FilePublisher(std::shared_ptr<ObjectStore> store, std::string extension, std::string header, PublisherOptions options)
+      : store_(std::move(store)),
+        extension_(std::move(extension)),
+        header_(std::move(header)),
+        options_(std::move(options)) {}
 
   void Publish(const OutputUnit& unit) override {
     auto loader = unit.segment_loaders.begin();
     for (int file_index = 0; loader != unit.segment_loaders.end(); ++file_index) {
-      std::vector<std::string> segments;
+      std::vector<std::string> segments = {header_};
       size_t file_size = 0;
       for (; loader != unit.segment_loaders.end() && file_size < kTargetFileSize; ++loader) {
         file_size += segments.emplace_back((*loader)()).size();
@@ -51,6 +54,7 @@ class FilePublisher final : public SinkPublisher {
  private:
   std::shared_ptr<ObjectStore> store_;
   std::string extension_;
+  std::string header_;
   PublisherOptions options_;
 };
 
@@ -62,9 +66,6 @@ class FileSink final : public Sink {
         format_name_(options.GetRequiredString("format")),
         format_(CreateFormat(format_name_, format_name_ + '.', options.table().physical_columns, options)),
         store_(std::move(store)) {
-    if (format_name_ != "json" && format_name_ != "csv") {
-      options.RefuseOption("format", "a filesystem sink writes 'json' or 'csv'");
-    }
     for (const MetadataColumn& column : options.table().metadata_columns) {
       if (column.is_virtual) continue;
       throw PlanError(options.table().location, "a filesystem sink cannot write the metadata column `{}`", column.name);
@@ -75,7 +76,7 @@ class FileSink final : public Sink {
   }
 
   std::unique_ptr<SinkEncoder> CreateEncoder() const override {
-    return std::make_unique<LineSinkEncoder>(format_->CreateEncoder());
+    return std::make_unique<LineSinkEncoder>(format_->CreateFileEncoder());
   }
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
@@ -96,7 +97,7 @@ class FileSink final : public Sink {
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
-    return std::make_unique<FilePublisher>(store_, format_name_, std::move(options));
+    return std::make_unique<FilePublisher>(store_, format_name_, format_->GetFileHeader(), std::move(options));
   }
 
   // Objects are immutable, so each marker has a new name, and the greatest name is the current one.
@@ -112,13 +113,24 @@ class FileSink final : public Sink {
       if (IsHidden(file.key)) continue;
       const std::optional<std::string> content = store_->Read(file.key);
       if (!content) throw JobError("the file {} of sink `{}` has disappeared", file.key, table_name_);
-      ReadStaged(*content, consume);
+      ReadStaged(std::string_view(*content).substr(std::min(format_->GetFileHeader().size(), content->size())),
+                 consume);
     }
   }
 
   void ReadStaged(std::string_view staged_bytes,
                   const std::function<void(std::string_view payload)>& consume) const override {
-    ForEachStagedLine(staged_bytes, consume);
+    const std::string header = format_->GetFileHeader();
+    if (header.empty()) return ForEachStagedLine(staged_bytes, consume);
+    const std::unique_ptr<RecordSplitter> splitter = format_->CreateSplitter();
+    splitter->ReadHeader(header, false);
+    const std::string padded_bytes = std::string(staged_bytes) + std::string(Record::kPadding, '\0');
+    for (std::string_view rest(padded_bytes.data(), staged_bytes.size()); !rest.empty();) {
+      std::vector<Record> records;
+      std::string storage;
+      rest.remove_prefix(splitter->Split(rest, true, records, storage).byte_count);
+      for (const Record& record : records) consume(record.payload);
+    }
   }
 
  private:

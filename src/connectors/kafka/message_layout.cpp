@@ -36,7 +36,7 @@ MessagePart ReadKeyPart(OptionReader& options) {
       options.RefuseOption("key.fields", fmt::format("`{}` does not start with the prefix '{}'", name, prefix));
     }
     key.column_indexes.push_back(static_cast<int>(column - columns.begin()));
-    schema.push_back({name.substr(prefix.size()), column->type});
+    schema.push_back({name.substr(prefix.size()), column->type, column->is_not_null});
   }
   key.format = CreateFormat(*format_name, fmt::format("key.{}.", *format_name), schema, options);
   return key;

@@ -86,7 +86,7 @@ ScanRelation DeclareStoredColumns(const CreateTableStatement& statement, TableDe
       if (column.kind != kind) continue;
       const DeclaredType& declared = column.type;
       if (kind == ColumnSyntax::Kind::kPhysical) {
-        table.physical_columns.push_back({column.name.text, declared.type});
+        table.physical_columns.push_back({column.name.text, declared.type, declared.is_not_null});
       } else {
         table.metadata_columns.push_back({column.name.text, column.metadata_key, declared.type, column.is_virtual});
       }

@@ -69,6 +69,10 @@ void ParseLength(TokenCursor& cursor, const std::string& type_name, DeclaredType
   if (declared.max_length == kMaxLength) declared.max_length = 0;
 }
 
+Field MakeField(std::string name, DeclaredType declared) {
+  return {std::move(name), std::move(declared.type), declared.is_not_null};
+}
+
 Schema ParseRowFields(TokenCursor& cursor) {
   const bool has_parentheses = cursor.Accept("(");
   if (!has_parentheses) cursor.Expect("<");
@@ -81,7 +85,7 @@ Schema ParseRowFields(TokenCursor& cursor) {
     if (fields.size() == kMaxColumnCount) {
       throw PlanError(name.location, "the ROW exceeds the limit of {} fields", kMaxColumnCount);
     }
-    fields.push_back({name.text, ParseType(cursor).type});
+    fields.push_back(MakeField(name.text, ParseType(cursor)));
     if (cursor.Peek().kind == TokenKind::kString) cursor.TakeToken();  // The field's description.
   } while (cursor.Accept(","));
   cursor.Expect(has_parentheses ? ")" : ">");
@@ -90,10 +94,10 @@ Schema ParseRowFields(TokenCursor& cursor) {
 
 Schema ParseElementTypes(TokenCursor& cursor, TypeKind kind) {
   cursor.Expect("<");
-  Schema fields = {{"", ParseType(cursor).type}};
+  Schema fields = {MakeField("", ParseType(cursor))};
   if (kind == TypeKind::kMap) {
     cursor.Expect(",");
-    fields.push_back({"", ParseType(cursor).type});
+    fields.push_back(MakeField("", ParseType(cursor)));
   }
   cursor.Expect(">");
   return fields;
@@ -124,7 +128,8 @@ DeclaredType ParseTypeSuffixes(TokenCursor& cursor, DeclaredType declared) {
   declared.is_not_null = cursor.Accept("NOT NULL");
   if (!declared.is_not_null && !cursor.IsAt("NULL ON")) cursor.Accept("NULL");  // NULL ON belongs to JSON_VALUE.
   if (!cursor.Accept("ARRAY")) return declared;
-  return ParseTypeSuffixes(cursor, {.type = {.kind = TypeKind::kArray, .fields = {{"", std::move(declared.type)}}}});
+  return ParseTypeSuffixes(cursor,
+                           {.type = {.kind = TypeKind::kArray, .fields = {MakeField("", std::move(declared))}}});
 }
 
 }  // namespace

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "formats/output_buffer.h"
+#include "formats/record_decoder.h"
+#include "formats/simd.h"
+
+// The primitives of Avro's binary encoding.
+namespace lockstep {
+
+// Reads a zigzag varint from 10 readable bytes at `input`. Returns its end, or nullptr if it is longer.
+LOCKSTEP_INLINE inline const char* ReadAvroLong(const char* input, int64_t& value) {
+  const uint64_t word = LoadUnaligned<uint64_t>(input);
+  const uint64_t final_bytes = ~word & 0x8080808080808080;
+  uint64_t bits = word & (final_bytes ^ (final_bytes - 1)) & 0x7f7f7f7f7f7f7f7f;
+  bits = (bits & 0x007f007f007f007f) | (bits & 0x7f007f007f007f00) >> 1;
+  bits = (bits & 0x00003fff00003fff) | (bits & 0x3fff00003fff0000) >> 2;
+  bits = (bits & 0x000000000fffffff) | (bits & 0x0fffffff00000000) >> 4;
+  size_t size = std::countr_zero(final_bytes) / 8 + 1;
+  if (final_bytes == 0) {
+    const uint64_t ninth = static_cast<uint8_t>(input[8]);
+    const uint64_t tenth = static_cast<uint8_t>(input[9]) * (ninth >> 7);
+    if (tenth >= 0x80) return nullptr;
+    bits |= (ninth & 0x7f) << 56 | tenth << 63;
+    size += ninth >> 7;
+  }
+  value = static_cast<int64_t>(bits >> 1 ^ -(bits & 1));
+  return input + size;
+}
+
+// The data ends within a value.
+class AvroTruncatedError : public MalformedError {
+ public:
+  AvroTruncatedError() : MalformedError("the Avro data ends within a value") {}
+};
+
+// Reads from bytes that have Record::kPadding and outlive it. Throws MalformedError.
+class AvroInput {
+ public:
+  explicit AvroInput(std::string_view bytes)
+      : position_(bytes.data()), end_(position_ + bytes.size()), value_budget_(bytes.size() * 4 + (1 << 20)) {}
+
+  const char* position() const { return position_; }
+  std::string_view remaining() const { return {position_, end_}; }
+
+  int64_t ReadLong() {
+    int64_t value = 0;
+    const char* value_end = ReadAvroLong(position_, value);
+    if (value_end == nullptr && end_ - position_ >= 10) throw MalformedError("an Avro integer is longer than 10 bytes");
+    if (value_end == nullptr || value_end > end_) throw AvroTruncatedError();
+    position_ = value_end;
+    return value;
+  }
+
+  // Reads the index of a union's branch or of an enum's symbol.
+  size_t ReadIndex(size_t count) {
+    const int64_t index = ReadLong();
+    if (static_cast<uint64_t>(index) >= count) throw MalformedError("the Avro index {} is not below {}", index, count);
+    return index;
+  }
+
+  std::string_view ReadFixed(uint64_t size) {
+    if (size > remaining().size()) throw AvroTruncatedError();
+    return {std::exchange(position_, position_ + size), size};
+  }
+
+  std::string_view ReadBytes() {
+    const int64_t size = ReadLong();
+    if (size < 0) throw MalformedError("the Avro length {} is negative", size);
+    return ReadFixed(size);
+  }
+
+  // Calls `read_item()` for each item of an array or a map.
+  template <typename ReadItem>
+  void ReadBlocks(const ReadItem& read_item) {
+    while (const int64_t count = ReadLong()) {
+      if (count < 0) ReadLong();
+      for (uint64_t left = count < 0 ? -static_cast<uint64_t>(count) : count; left > 0; --left) {
+        CountValue();
+        read_item();
+      }
+    }
+  }
+
+  // Some values take no bytes, so a few bytes could otherwise stand for any number of them.
+  void CountValue() {
+    if (value_budget_-- == 0)
+      throw MalformedError("the Avro data has over a million more values than its size explains");
+  }
+
+ private:
+  const char* position_;
+  const char* end_;
+  size_t value_budget_;
+};
+
+inline void AppendAvroLong(int64_t value, OutputBuffer& output) {
+  char* position = output.Reserve(10);
+  uint64_t bits = static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63);
+  for (; bits >= 0x80; bits >>= 7) *position++ = static_cast<char>(bits | 0x80);
+  *position = static_cast<char>(bits);
+  output.Commit(position + 1);
+}
+
+inline void AppendAvroBytes(std::string_view bytes, OutputBuffer& output) {
+  AppendAvroLong(std::ssize(bytes), output);
+  output.Append(bytes);
+}
+
+template <typename T>
+void AppendRawBytes(const T& value, OutputBuffer& output) {
+  output.Append({reinterpret_cast<const char*>(&value), sizeof(T)});
+}
+
+}  // namespace lockstep

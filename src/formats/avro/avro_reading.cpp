@@ -1,0 +1,173 @@
+#include "formats/avro/avro_reading.h"
+
+#include <simdjson.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "formats/map_order.h"
+#include "types/decimal.h"
+
+namespace lockstep {
+namespace {
+
+bool IsText(AvroKind kind) {
+  return kind == AvroKind::kBytes || kind == AvroKind::kString || kind == AvroKind::kFixed || kind == AvroKind::kEnum;
+}
+
+bool IsPromotable(AvroKind writer, AvroKind reader) {
+  if (writer >= AvroKind::kInt && writer <= reader && reader <= AvroKind::kDouble) return true;
+  return writer == reader || (IsText(writer) && IsText(reader));
+}
+
+// Returns the child of `reader`, looking through a union with null.
+const AvroType* FindReaderChild(const AvroType* reader, size_t index) {
+  if (reader == nullptr) return nullptr;
+  if (reader->kind == AvroKind::kUnion) reader = reader->children[reader->children[0]->kind == AvroKind::kNull];
+  return index < reader->children.size() ? reader->children[index] : reader;
+}
+
+// Flink ignores the writer's logical type, so the result equals its result but is probably not what was meant.
+void WarnOfDifferentUnit(const AvroType& writer, const Field& field) {
+  const bool is_finer = writer.logical_type.ends_with("-micros") || writer.logical_type.ends_with("-nanos");
+  const bool has_other_scale = writer.logical_type == "decimal" && writer.scale != field.type.scale;
+  if ((is_finer && field.type.IsTimestamp()) || (has_other_scale && field.type.kind == TypeKind::kDecimal)) {
+    spdlog::warn("Avro field '{}' is written as {} with another unit than {} reads; as in Flink, it is not converted",
+                 field.name, writer.logical_type, field.type.ToString());
+  }
+}
+
+Value ConvertDecimal(std::string_view bytes, const DataType& type) {
+  if (bytes.empty()) throw MalformedError("an Avro decimal has no bytes");
+  Int128 value = static_cast<int8_t>(bytes[0]);
+  for (const char byte : bytes.substr(1)) {
+    if (__builtin_mul_overflow(value, 256, &value)) return {};
+    value |= static_cast<uint8_t>(byte);
+  }
+  return FitsPrecision(value, type.precision) ? Value{value} : Value{};
+}
+
+}  // namespace
+
+AvroReading::AvroReading(const AvroType& writer_type, const Field* declared_field, const AvroType* reader)
+    : writer(&writer_type), field(declared_field) {
+  if (field == nullptr) return;
+  if (writer->kind == AvroKind::kUnion) {
+    for (const AvroType* branch : writer->children) children.emplace_back(*branch, field, reader);
+  } else if (writer->kind == AvroKind::kNull) {
+    if (field->is_not_null) mismatch = fmt::format("field '{}' is NOT NULL, but the value is null", field->name);
+  } else if (!IsPromotable(writer->kind, GetAvroKind(field->type))) {
+    mismatch = fmt::format("field '{}': an Avro {} cannot be read as {}", field->name, GetAvroKindName(writer->kind),
+                           field->type.ToString());
+  } else if (writer->kind == AvroKind::kRecord) {
+    ResolveRecord(reader);
+  } else if (field->type.IsNested()) {
+    children.emplace_back(*writer->children[0], &field->type.fields.back(), FindReaderChild(reader, 0));
+  } else {
+    WarnOfDifferentUnit(*writer, *field);
+  }
+}
+
+void AvroReading::ResolveRecord(const AvroType* reader) {
+  const Schema& fields = field->type.fields;
+  std::vector<bool> is_written(fields.size());
+  for (size_t index = 0; index < writer->children.size(); ++index) {
+    const size_t match = std::ranges::find(fields, writer->names[index], &Field::name) - fields.begin();
+    const bool is_declared = match < fields.size() && !is_written[match];
+    children.emplace_back(*writer->children[index], is_declared ? &fields[match] : nullptr,
+                          FindReaderChild(reader, match));
+    children.back().field_index = match;
+    if (is_declared) is_written[match] = true;
+  }
+  const bool has_defaults = reader != nullptr && FindReaderChild(reader, fields.size())->has_field_defaults;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (is_written[index] || !(fields[index].is_not_null || has_defaults)) continue;
+    mismatch = fmt::format(
+        "the writer's schema lacks field '{}', {}", fields[index].name,
+        has_defaults ? "and the defaults and aliases of the option 'schema' are not supported" : "which is NOT NULL");
+  }
+}
+
+Value AvroReading::Read(AvroInput& input) const {
+  if (field == nullptr) {
+    SkipAvroValue(*writer, input);
+    return {};
+  }
+  if (!mismatch.empty()) throw MalformedError("{}", mismatch);
+  switch (writer->kind) {
+    case AvroKind::kUnion:
+      return children[input.ReadIndex(children.size())].Read(input);
+    case AvroKind::kNull:
+      return {};
+    case AvroKind::kBoolean:
+      return {input.ReadFixed(1)[0] == 1};
+    case AvroKind::kRecord:
+      return {ReadRecord(input)};
+    case AvroKind::kArray:
+    case AvroKind::kMap:
+      return {ReadCollection(input)};
+    default:
+      return IsText(writer->kind) ? ReadText(input) : ReadNumber(input);
+  }
+}
+
+Value AvroReading::ReadNumber(AvroInput& input) const {
+  if (writer->kind == AvroKind::kFloat) return {double{LoadUnaligned<float>(input.ReadFixed(4).data())}};
+  if (writer->kind == AvroKind::kDouble) return {LoadUnaligned<double>(input.ReadFixed(8).data())};
+  const int64_t value = input.ReadLong();
+  if (writer->kind == AvroKind::kInt && value != static_cast<int32_t>(value)) {
+    throw MalformedError("field '{}': {} is not an Avro int", field->name, value);
+  }
+  switch (field->type.kind) {
+    case TypeKind::kTinyInt:
+      return {int64_t{static_cast<int8_t>(value)}};
+    case TypeKind::kSmallInt:
+      return {int64_t{static_cast<int16_t>(value)}};
+    case TypeKind::kFloat:
+      return {double{static_cast<float>(value)}};
+    case TypeKind::kDouble:
+      return {static_cast<double>(value)};
+    case TypeKind::kTime:
+      if (value < 0 || value >= 86'400'000) ThrowInvalidValue(std::to_string(value), field->type);
+      return {value};
+    default:
+      return field->type.IsTimestamp() ? Value{Timestamp{value}} : Value{value};
+  }
+}
+
+Value AvroReading::ReadText(AvroInput& input) const {
+  const std::string_view bytes = writer->kind == AvroKind::kEnum
+                                     ? std::string_view(writer->names[input.ReadIndex(writer->names.size())])
+                                 : writer->kind == AvroKind::kFixed ? input.ReadFixed(writer->fixed_size)
+                                                                    : input.ReadBytes();
+  if (field->type.kind == TypeKind::kDecimal) return ConvertDecimal(bytes, field->type);
+  if (field->type.kind == TypeKind::kString && !simdjson::validate_utf8(bytes)) {
+    throw MalformedError("field '{}' is not valid UTF-8", field->name);
+  }
+  return {std::string(bytes)};
+}
+
+Row AvroReading::ReadRecord(AvroInput& input) const {
+  Row row(field->type.fields.size());
+  for (const AvroReading& child : children) {
+    Value value = child.Read(input);
+    if (child.field != nullptr) row[child.field_index] = std::move(value);
+  }
+  return row;
+}
+
+Row AvroReading::ReadCollection(AvroInput& input) const {
+  Row items;
+  input.ReadBlocks([&] {
+    if (writer->kind == AvroKind::kMap) {
+      const std::string_view key = input.ReadBytes();
+      if (!simdjson::validate_utf8(key)) throw MalformedError("a key of field '{}' is not valid UTF-8", field->name);
+      items.push_back({std::string(key)});
+    }
+    items.push_back(children[0].Read(input));
+  });
+  if (writer->kind == AvroKind::kMap) ApplyHashMapOrder(items);
+  return items;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "formats/avro/avro_schema.h"
+#include "types/value.h"
+
+namespace lockstep {
+
+// How to read values of a writer's type as a declared field, by Avro's rules of schema resolution. It is the
+// definition of Avro decoding. Both types outlive it.
+struct AvroReading {
+  // `reader` is the reader's own schema for `field` if the table gives one, or else nullptr.
+  AvroReading(const AvroType& writer, const Field* field, const AvroType* reader);
+
+  // Throws MalformedError.
+  Value Read(AvroInput& input) const;
+
+  const AvroType* writer;
+  const Field* field;                 // Null if the value is skipped.
+  std::vector<AvroReading> children;  // One for each of the writer's.
+  size_t field_index = 0;             // In the declared ROW, for a record's field.
+  // Why the value cannot be read. As in Avro, a mismatch fails only the records that have such a value.
+  std::string mismatch;
+
+ private:
+  void ResolveRecord(const AvroType* reader);
+  Value ReadNumber(AvroInput& input) const;
+  Value ReadText(AvroInput& input) const;
+  Row ReadRecord(AvroInput& input) const;
+  Row ReadCollection(AvroInput& input) const;
+};
+
+}  // namespace lockstep

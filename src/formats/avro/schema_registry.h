@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/avro/avro_schema.h"
+#include "plan/option_reader.h"
+
+namespace lockstep {
+
+// A client of the Confluent Schema Registry that remembers every answer. Thread-safe.
+//
+// The first use of a schema blocks. It throws TransientError if no server answers, and JobError if one refuses.
+class SchemaRegistry {
+ public:
+  // Reads the options that start with `option_prefix`. Throws PlanError. Performs no I/O.
+  SchemaRegistry(const std::string& option_prefix, OptionReader& options);
+
+  // The result lives as long as the registry. Throws MalformedError if the id is unknown or not a valid Avro schema.
+  const AvroSchema& FetchSchema(int32_t schema_id);
+
+  int32_t RegisterSchema(const std::string& subject, const AvroSchema& schema);
+
+ private:
+  struct Response {
+    long status = 0;
+    std::string body;
+  };
+
+  // Tries each server, several times. An empty `body` makes it a GET request. Returns a success or the status 404.
+  Response Send(const std::string& path, const std::string& body) const;
+  Response SendOnce(const std::string& url, const std::string& body) const;
+
+  std::string table_name_;
+  std::vector<std::string> urls_;  // They may hold secrets, like the next members.
+  std::optional<std::string> user_info_;
+  std::optional<std::string> bearer_token_;
+  std::optional<std::string> truststore_path_;
+  std::optional<std::string> keystore_path_;
+  std::optional<std::string> keystore_password_;
+  std::mutex mutex_;
+  std::map<int32_t, std::unique_ptr<AvroSchema>> schemas_;
+  std::map<std::string, int32_t> registered_ids_;  // By subject.
+};
+
+// Returns the option `key`, or its older spelling after "schema-registry.".
+std::optional<std::string> FindRegistryOption(const std::string& option_prefix, const std::string& key,
+                                              OptionReader& options);
+
+}  // namespace lockstep
