@@ -20,6 +20,7 @@ from pathlib import Path
 from engines import check_output, run_reference
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
+
 from workloads import PROJECT_DIRECTORY
 
 SOURCE_TOPIC = "bid"

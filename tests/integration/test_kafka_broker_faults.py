@@ -20,6 +20,8 @@ from kafka_jobs import (
 from lockstep_command import FAILED_STATUS
 from server_process import wait_until
 
+pytestmark = pytest.mark.xdist_group("kafka_broker_faults")
+
 
 @pytest.fixture(scope="module")
 def kafka(require_micromamba, tmp_path_factory):

@@ -23,6 +23,8 @@ from kafka_jobs import (
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from server_process import wait_until
 
+pytestmark = pytest.mark.xdist_group("kafka")
+
 PRODUCE, INIT_PRODUCER_ID, ADD_PARTITIONS, END_TRANSACTION = 0, 22, 24, 26
 PRODUCER_FENCED = 90
 

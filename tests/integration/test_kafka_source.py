@@ -23,6 +23,8 @@ from kafka_jobs import (
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from server_process import wait_until
 
+pytestmark = pytest.mark.xdist_group("kafka")
+
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
 each_client = pytest.mark.parametrize("client", ["native", "librdkafka"])
 

@@ -15,6 +15,8 @@ from kafka_jobs import RunningJob, write_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 
+pytestmark = pytest.mark.xdist_group("minio")
+
 ROW_COUNT = 300_000
 FAULTS = [409, 500, 503, "lose_request", "lose_response", "cut_response"]
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "connectors/kafka/source/record_cursor.h"
+#include "connectors/kafka/source/batch_cursor.h"
 
 namespace lockstep {
 
@@ -55,7 +55,7 @@ inline FetchedPartition MakeFetched(const std::string& batches, int64_t high_wat
   return fetched;
 }
 
-inline RecordCursor MakeCursor(const KafkaPartition& partition = {}, ConsumeOptions options = {}) {
+inline BatchCursor MakeCursor(const KafkaPartition& partition = {}, ConsumeOptions options = {}) {
   return {std::make_shared<KafkaPartition>(partition),
           {partition.start_offset},
           options,
@@ -63,7 +63,7 @@ inline RecordCursor MakeCursor(const KafkaPartition& partition = {}, ConsumeOpti
 }
 
 // Returns "offset=value" for each record.
-inline std::vector<std::string> DrainCursor(RecordCursor& cursor, size_t max_bytes = 1 << 20) {
+inline std::vector<std::string> DrainCursor(BatchCursor& cursor, size_t max_bytes = 1 << 20) {
   std::vector<std::string> records;
   while (cursor.buffered_byte_count() > 0 && !cursor.IsFinished()) {
     const std::unique_ptr<KafkaChunk> chunk = cursor.ReadChunk(max_bytes);

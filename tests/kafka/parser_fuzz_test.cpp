@@ -104,7 +104,7 @@ TEST_F(ParserFuzzTest, FetchResponsesAndRecordBatches) {
     WireReader reader(stream, response.size());
     PrefetchState state(std::make_shared<KafkaPartition>(), {}, true);
     for (FetchedPartition& fetched : ReadFetchResponse(reader, *pool)) state.AcceptResponse(std::move(fetched), {});
-    RecordCursor cursor = MakeCursor({}, {.keeps_details = true});
+    BatchCursor cursor = MakeCursor({}, {.keeps_details = true});
     for (FetchedPartition& fetched : state.TakeFetches()) cursor.Append(std::move(fetched));
 
     std::vector<std::string> records;

@@ -62,12 +62,15 @@ class TopicProducer {
  public:
   explicit TopicProducer(const VireoTopic& topic) : topic_name_(topic.name) {
     std::map<std::string, std::string> properties = topic.properties;
-    properties.insert({{"enable.idempotence", "true"},
-                       {"linger.ms", "20"},
-                       {"allow.auto.create.topics", "false"},  // The broker would choose the partition count.
-                       {"delivery.report.only.error", "true"},
-                       {"queue.buffering.max.messages", "500000"},
-                       {"client.id", "lockstep-generate"}});
+    properties.insert(
+        {{"enable.idempotence", "true"},
+         {"linger.ms", "20"},
+         // A new partition accepts any first sequence number, so a retried first batch would be lost behind a second.
+         {"max.in.flight", "1"},
+         {"allow.auto.create.topics", "false"},  // The broker would choose the partition count.
+         {"delivery.report.only.error", "true"},
+         {"queue.buffering.max.messages", "500000"},
+         {"client.id", "lockstep-generate"}});
     std::unique_ptr<rd_kafka_conf_t, decltype(&rd_kafka_conf_destroy)> config(rd_kafka_conf_new(),
                                                                               &rd_kafka_conf_destroy);
     char error[512];

@@ -36,7 +36,7 @@ constexpr MetadataDescription kMetadataDescriptions[] = {
 
 Row ReadHeaders(std::string_view headers) {
   Row entries;
-  RecordParser parser(headers);
+  BatchParser parser(headers);
   for (int64_t count = parser.ReadVarint(); count > 0; --count) {
     const std::string_view name = parser.ReadNullableBytes();
     const std::string_view value = parser.ReadNullableBytes();

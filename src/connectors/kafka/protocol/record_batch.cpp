@@ -60,13 +60,13 @@ void RecordBatch::VerifyChecksum() const {
 std::optional<bool> RecordBatch::ReadCommitDecision() const {
   if (record_count() == 0) return std::nullopt;  // Compaction has removed the marker.
   // The key is a version and a type.
-  const std::string_view key = RecordParser(records()).ReadRecord().key;
+  const std::string_view key = BatchParser(records()).ReadRecord().key;
   if (key.size() < 4) throw JobError("corrupt control record: its key has {} bytes", key.size());
   const auto type = LoadBigEndian<int16_t>(&key[2]);
   return type == 0 || type == 1 ? std::optional(type == 1) : std::nullopt;
 }
 
-void RecordParser::ThrowMalformedRecord() {
+void BatchParser::ThrowMalformedRecord() {
   throw JobError("corrupt record batch: a field extends past the end of its record");
 }
 

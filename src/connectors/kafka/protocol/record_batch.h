@@ -59,18 +59,18 @@ struct BatchRecord {
   int64_t timestamp_delta = 0;
   std::string_view key;
   std::string_view value;
-  std::string_view headers;  // A count and then each key and value, for another RecordParser.
+  std::string_view headers;  // A count and then each key and value, for another BatchParser.
 };
 
 // Reads uncompressed records from bytes that outlive it. Throws JobError instead of reading past their end.
-class RecordParser {
+class BatchParser {
  public:
-  explicit RecordParser(std::string_view bytes) : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+  explicit BatchParser(std::string_view bytes) : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
   bool IsAtEnd() const { return position_ == end_; }
 
   [[gnu::always_inline]] BatchRecord ReadRecord() {
-    RecordParser fields(ReadBytes(ReadVarint()));
+    BatchParser fields(ReadBytes(ReadVarint()));
     BatchRecord record;
     fields.ReadBytes(1);  // Attributes, which are unused.
     record.timestamp_delta = fields.ReadVarint();
@@ -82,6 +82,12 @@ class RecordParser {
   }
 
   [[gnu::always_inline]] int64_t ReadVarint() {
+    if (end_ - position_ >= 2) [[likely]] {
+      const auto first = static_cast<uint8_t>(position_[0]);
+      const auto second = static_cast<uint8_t>(position_[1]);
+      if (first < 0x80) return position_ += 1, DecodeZigzag(first);
+      if (second < 0x80) return position_ += 2, DecodeZigzag((first & 0x7f) | second << 7);
+    }
     uint64_t value = 0;
     for (int shift = 0; shift < 64 && position_ != end_; shift += 7) {
       const auto byte = static_cast<uint8_t>(*position_++);
@@ -109,7 +115,7 @@ class RecordParser {
   const char* end_;
 };
 
-// Appends a key, a value or a part of a header in the form that RecordParser::ReadNullableBytes reads.
+// Appends a key, a value or a part of a header in the form that BatchParser::ReadNullableBytes reads.
 void AppendNullableBytes(std::string_view bytes, std::string& output);
 
 struct ProducerIdentity {

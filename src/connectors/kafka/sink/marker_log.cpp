@@ -88,7 +88,7 @@ class MarkerScanner {
       content.resize(DecompressRecords(batch.codec(), batch.records(), content).value_or(0));
     }
     Entries entries;
-    RecordParser parser(content);
+    BatchParser parser(content);
     for (int32_t count = batch.record_count(); count > 0; --count) {
       const BatchRecord record = parser.ReadRecord();
       entries[std::string(record.key)] = {batch.base_offset() + record.offset_delta, std::string(record.value)};

@@ -95,10 +95,10 @@ class MessageEncoder final : public SinkEncoder {
 
 }  // namespace
 
-std::string_view StagedMessage::GetKey() const { return RecordParser(body).ReadNullableBytes(); }
+std::string_view StagedMessage::GetKey() const { return BatchParser(body).ReadNullableBytes(); }
 
 std::string_view StagedMessage::GetValue() const {
-  RecordParser parser(body);
+  BatchParser parser(body);
   parser.ReadNullableBytes();
   return parser.ReadNullableBytes();
 }

@@ -10,9 +10,10 @@
 #include <thread>
 
 #include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/source/batch_cursor.h"
+#include "connectors/kafka/source/prefetch_budget.h"
 #include "connectors/kafka/source/prefetch_state.h"
 #include "connectors/kafka/source/readiness_signal.h"
-#include "connectors/kafka/source/record_cursor.h"
 
 namespace lockstep {
 namespace {
@@ -20,8 +21,6 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMinPartitionBudget = 64 << 10;
-constexpr size_t kMaxPartitionBudget = 4 << 20;
 constexpr auto kMaxIdleFetchInterval = 250ms;  // Well below the lifetime of a confirmation.
 constexpr auto kSlowFetchDuration = 1s;        // After it, the leader may have changed without a word from the old one.
 constexpr auto kWarningInterval = 10s;
@@ -46,6 +45,7 @@ struct Subscription {
   Broker* broker = nullptr;  // nullptr while the leader is unknown.
   std::list<SubscriptionPtr>::iterator broker_entry;
   int32_t leader_epoch = -1;
+  size_t loan = 0;                             // Of the PrefetchBudget.
   uint64_t assignment_count = 0;               // A response to an earlier assignment is discarded.
   ReadStatus last_status = ReadStatus::kData;  // With any other, the reader awaits a signal.
 };
@@ -61,9 +61,9 @@ class FetchSession final : public SourceSession {
   FetchSession(std::shared_ptr<ConnectionContext> context, ConsumeOptions options, size_t max_buffered_bytes)
       : context_(std::move(context)),
         options_(options),
-        max_buffered_bytes_(max_buffered_bytes),
         pool_(std::make_shared<BufferPool>(max_buffered_bytes / 2)),
-        cancellation_(::eventfd(0, EFD_CLOEXEC)) {
+        cancellation_(::eventfd(0, EFD_CLOEXEC)),
+        budget_(max_buffered_bytes) {
     if (!cancellation_.is_open()) throw TransientError("cannot create an event descriptor: errno {}", errno);
     metadata_thread_ = std::jthread([this] { RunMetadataLoop(); });
   }
@@ -88,18 +88,19 @@ class FetchSession final : public SourceSession {
         PrefetchState(partition, position, options_.reads_committed), std::move(on_readable));
     const std::scoped_lock lock(mutex_);
     subscriptions_.insert(subscription);
+    budget_.AddReader();
     // With cached metadata, a second reader of a partition need not wait for a lookup.
     const auto topic = topics_.find(partition->topic);
     if (topic != topics_.end() && topic->second.id == partition->topic_id) AssignLeader(subscription, topic->second);
     if (subscription->broker == nullptr) metadata_wakeup_.notify_one();
     return std::make_unique<Reader>(*this, partition_index, subscription,
-                                    RecordCursor(partition, position, options_, pool_));
+                                    BatchCursor(partition, position, options_, pool_));
   }
 
  private:
   class Reader final : public PartitionReader {
    public:
-    Reader(FetchSession& session, int partition_index, SubscriptionPtr subscription, RecordCursor cursor)
+    Reader(FetchSession& session, int partition_index, SubscriptionPtr subscription, BatchCursor cursor)
         : session_(session),
           partition_index_(partition_index),
           subscription_(std::move(subscription)),
@@ -110,6 +111,7 @@ class FetchSession final : public SourceSession {
       const std::scoped_lock lock(session_.mutex_);
       session_.MoveSubscription(subscription_, nullptr);
       session_.subscriptions_.erase(subscription_);
+      session_.budget_.RemoveReader(subscription_->loan);
     }
 
     ReadResult Read(size_t max_bytes) override {
@@ -128,9 +130,12 @@ class FetchSession final : public SourceSession {
       const std::scoped_lock lock(session_.mutex_);
       PrefetchState& state = subscription_->state;
       for (FetchedPartition& fetched : state.TakeFetches()) cursor_.Append(std::move(fetched));
-      subscription_->last_status =
-          cursor_.buffered_byte_count() > 0 ? ReadStatus::kData : state.GetStatus(Clock::now());
-      return {.status = subscription_->last_status, .unread_record_count = state.CountUnreadRecords(cursor_.offset())};
+      const ReadStatus status = cursor_.buffered_byte_count() > 0 ? ReadStatus::kData : state.GetStatus(Clock::now());
+      if (std::exchange(subscription_->last_status, status) == ReadStatus::kData && status == ReadStatus::kPending &&
+          state.HasResponse() && state.HasBacklog()) {
+        session_.budget_.Grow(subscription_->loan);
+      }
+      return {.status = status, .unread_record_count = state.CountUnreadRecords(cursor_.offset())};
     }
 
     void ReadChunk(size_t max_bytes, ReadResult& result) {
@@ -148,18 +153,17 @@ class FetchSession final : public SourceSession {
     FetchSession& session_;
     const int partition_index_;
     const SubscriptionPtr subscription_;
-    RecordCursor cursor_;
+    BatchCursor cursor_;
   };
 
   // The methods below require the mutex, except the two loops, which take it.
 
-  size_t GetPartitionBudget() const {
-    return std::clamp(max_buffered_bytes_ / std::max<size_t>(subscriptions_.size(), 1), kMinPartitionBudget,
-                      kMaxPartitionBudget);
+  bool CanFetch(const SubscriptionPtr& subscription) const {
+    return subscription->state.CanFetch(budget_.GetReaderBudget(subscription->loan));
   }
 
   bool IsUrgent(const SubscriptionPtr& subscription) const {
-    return subscription->state.HasBacklog() && subscription->state.CanFetch(GetPartitionBudget());
+    return subscription->state.HasBacklog() && CanFetch(subscription);
   }
 
   void MoveSubscription(const SubscriptionPtr& subscription, Broker* broker) {
@@ -224,24 +228,26 @@ class FetchSession final : public SourceSession {
   void RunFetchLoop(Broker& broker, const BrokerAddress& address) {
     BrokerConnection connection(*context_, address, cancellation_.get());
     std::chrono::milliseconds interval = options_.fetch_interval;
+    Clock::time_point poll_time;  // When the partitions without a backlog were last fetched.
     std::unique_lock lock(mutex_);
     while (!is_stopped_) {
       const Clock::time_point start_time = Clock::now();
-      const bool has_progress = Fetch(broker, connection, lock);
-      interval = has_progress ? options_.fetch_interval
-                              : std::max(options_.fetch_interval, std::min(2 * interval + 1ms, kMaxIdleFetchInterval));
+      const bool polls_all = start_time >= poll_time + interval;
+      if (polls_all) poll_time = start_time;
+      const bool has_progress = Fetch(broker, connection, polls_all, lock);
+      interval = std::max(options_.fetch_interval, has_progress ? 0ms : std::min(2 * interval, kMaxIdleFetchInterval));
       // A broker that enforces a quota answers at once with nothing.
       if (!has_progress) broker.wakeup.wait_until(lock, start_time + 1ms, [&] { return is_stopped_; });
-      broker.wakeup.wait_until(lock, start_time + interval, [&] {
+      broker.wakeup.wait_until(lock, poll_time + interval, [&] {
         return is_stopped_ || std::ranges::any_of(broker.subscriptions, [&](auto& entry) { return IsUrgent(entry); });
       });
     }
   }
 
   // Returns whether any partition received batches.
-  bool Fetch(Broker& broker, BrokerConnection& connection, std::unique_lock<std::mutex>& lock) {
+  bool Fetch(Broker& broker, BrokerConnection& connection, bool polls_all, std::unique_lock<std::mutex>& lock) {
     InFlightFetches fetches;
-    const std::vector<PartitionFetch> request = SelectPartitions(broker, fetches);
+    const std::vector<PartitionFetch> request = SelectPartitions(broker, polls_all, fetches);
     if (request.empty()) return false;
     const Clock::time_point start_time = broker.fetch_start_time.emplace(Clock::now());
     lock.unlock();
@@ -268,12 +274,12 @@ class FetchSession final : public SourceSession {
     return has_progress;
   }
 
-  std::vector<PartitionFetch> SelectPartitions(Broker& broker, InFlightFetches& fetches) {
-    const size_t budget = GetPartitionBudget();
+  std::vector<PartitionFetch> SelectPartitions(Broker& broker, bool polls_all, InFlightFetches& fetches) {
     std::vector<PartitionFetch> request;
     std::vector<SubscriptionPtr> postponed;
     for (const SubscriptionPtr& subscription : broker.subscriptions) {
-      if (!subscription->state.CanFetch(budget)) continue;
+      if (!(polls_all ? CanFetch(subscription) : IsUrgent(subscription))) continue;
+      const size_t budget = budget_.GetReaderBudget(subscription->loan);
       const PartitionFetch fetch = subscription->state.MakeFetch(subscription->leader_epoch, budget);
       const InFlightFetch in_flight{subscription, subscription->assignment_count};
       if (fetches.try_emplace({fetch.topic_id, fetch.partition}, in_flight).second) {
@@ -297,7 +303,10 @@ class FetchSession final : public SourceSession {
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
       UpdateSubscription(subscription, [&] {
-        if (!subscription->state.AcceptResponse(std::move(fetched), start_time)) return;
+        const size_t size = fetched.batches.size();
+        const bool has_batches = subscription->state.AcceptResponse(std::move(fetched), start_time);
+        if (!subscription->state.HasBacklog()) budget_.Shrink(subscription->loan, size);
+        if (!has_batches) return;
         // A partition that got nothing, as when its next batch exceeds its limit, thus comes to be the first.
         broker.subscriptions.splice(broker.subscriptions.end(), broker.subscriptions, subscription->broker_entry);
         has_progress = true;
@@ -310,7 +319,7 @@ class FetchSession final : public SourceSession {
     const Clock::time_point slow_start_time = Clock::now() - kSlowFetchDuration;
     return std::ranges::any_of(subscriptions_, [&](const SubscriptionPtr& subscription) {
       const Broker* broker = subscription->broker;
-      if (broker == nullptr) return subscription->state.CanFetch(GetPartitionBudget());
+      if (broker == nullptr) return CanFetch(subscription);
       return broker->fetch_start_time && *broker->fetch_start_time < slow_start_time;
     });
   }
@@ -360,12 +369,12 @@ class FetchSession final : public SourceSession {
 
   const std::shared_ptr<ConnectionContext> context_;
   const ConsumeOptions options_;
-  const size_t max_buffered_bytes_;
   const std::shared_ptr<BufferPool> pool_;
   const FileDescriptor cancellation_;
 
   std::mutex mutex_;
   bool is_stopped_ = false;
+  PrefetchBudget budget_;
   std::set<SubscriptionPtr> subscriptions_;
   std::map<BrokerAddress, Broker> brokers_;
   std::map<std::string, TopicMetadata> topics_;

@@ -24,6 +24,7 @@ class PrefetchState {
   bool CanFetch(size_t budget) const;
   // Whether a fetch would return records at once, as far as the last response tells.
   bool HasBacklog() const { return position_.offset < readable_end_offset_; }
+  bool HasResponse() const { return high_watermark_ >= 0; }
   PartitionFetch MakeFetch(int32_t leader_epoch, size_t budget) const;
 
   // Takes the response to MakeFetch, which was sent at `send_time`. Returns whether it had new batches. Throws

@@ -1,4 +1,4 @@
-#include "connectors/kafka/source/record_cursor.h"
+#include "connectors/kafka/source/batch_cursor.h"
 
 #include <algorithm>
 
@@ -10,21 +10,22 @@ constexpr size_t kLz4BlockSize = 64 << 10;
 
 }  // namespace
 
-RecordCursor::RecordCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position,
+BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position,
                            ConsumeOptions options, std::shared_ptr<BufferPool> pool)
     : partition_(std::move(partition)), position_(position), options_(options), pool_(std::move(pool)) {}
 
-void RecordCursor::Append(FetchedPartition fetched) {
+void BatchCursor::Append(FetchedPartition fetched) {
   if (fetched.batches.empty()) return;
   std::ranges::sort(fetched.aborted_transactions, std::greater(), &AbortedTransaction::first_offset);
   buffered_byte_count_ += fetched.batches.size();
   fetches_.push_back(std::move(fetched));
 }
 
-std::unique_ptr<KafkaChunk> RecordCursor::ReadChunk(size_t max_bytes) {
+std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
   auto chunk = std::make_unique<KafkaChunk>();
   chunk->partition = partition_;
-  chunk->records.reserve(last_record_count_ + last_record_count_ / 4);
+  const double expected_size = std::min<double>(max_bytes, buffered_byte_count_ * expansion_ratio_);
+  chunk->records.reserve(static_cast<size_t>(expected_size * records_per_byte_ * 1.125));
   decompression_space_ = {};
   const LogPosition begin = position_;
   size_t chunk_size = 0;
@@ -47,13 +48,13 @@ std::unique_ptr<KafkaChunk> RecordCursor::ReadChunk(size_t max_bytes) {
       aborting_producer_ids_.clear();
     }
   } while (!fetches_.empty() && chunk_size < max_bytes && !IsFinished());
-  last_record_count_ = chunk->records.size();
+  records_per_byte_ = static_cast<double>(chunk->records.size()) / static_cast<double>(chunk_size);
   chunk->next_offset = position_.offset;
   chunk->resume_token = MakeResumeToken(begin, position_);
   return chunk;
 }
 
-size_t RecordCursor::ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
+size_t BatchCursor::ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
   batch.VerifyChecksum();
   if (IsAborted(batch) || batch.is_control() || batch.record_count() == 0) return batch.records().size();
   std::string_view records = batch.records();
@@ -67,7 +68,7 @@ size_t RecordCursor::ReadBatch(const RecordBatch& batch, size_t max_bytes, Kafka
 }
 
 // A fetch lists where each aborted transaction in its range begins. The producer's next abort marker ends it.
-bool RecordCursor::IsAborted(const RecordBatch& batch) {
+bool BatchCursor::IsAborted(const RecordBatch& batch) {
   if (!options_.reads_committed || !batch.is_transactional()) return false;
   std::vector<AbortedTransaction>& transactions = fetches_.front().aborted_transactions;
   for (; !transactions.empty() && transactions.back().first_offset < batch.next_offset(); transactions.pop_back()) {
@@ -77,7 +78,7 @@ bool RecordCursor::IsAborted(const RecordBatch& batch) {
   return aborting_producer_ids_.contains(batch.producer_id());
 }
 
-std::string_view RecordCursor::Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
+std::string_view BatchCursor::Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
   const auto estimate_size = [&](size_t size) { return static_cast<size_t>(expansion_ratio_ * 1.125 * size); };
   size_t required_size = std::min(estimate_size(batch.size()) + kLz4BlockSize, kMaxBatchContentSize);
   while (true) {
@@ -100,12 +101,12 @@ std::string_view RecordCursor::Decompress(const RecordBatch& batch, size_t max_b
   }
 }
 
-void RecordCursor::AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const {
+void BatchCursor::AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const {
   const int64_t base_offset = batch.base_offset();
   const int64_t end_delta = batch.next_offset() - base_offset;
   const int64_t first_offset = position_.offset;
   const int64_t stop_offset = partition_->stop_offset;
-  RecordParser parser(records);
+  BatchParser parser(records);
   int64_t previous_delta = -1;
   for (int32_t count = batch.record_count(); count > 0; --count) {
     const BatchRecord record = parser.ReadRecord();
@@ -115,7 +116,10 @@ void RecordCursor::AppendRecords(const RecordBatch& batch, std::string_view reco
     previous_delta = record.offset_delta;
     const int64_t offset = base_offset + record.offset_delta;
     if (offset < first_offset || offset >= stop_offset) continue;
-    chunk.records.push_back({record.value, offset});
+    // Copying a whole temporary would wait for its three stores to retire.
+    Record& output = chunk.records.emplace_back();
+    output.payload = record.value;
+    output.offset = offset;
     if (!options_.keeps_details) continue;
     const auto create_time =
         static_cast<int64_t>(batch.base_timestamp() + static_cast<uint64_t>(record.timestamp_delta));

@@ -12,15 +12,15 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-TEST(RecordCursorTest, StartsAndStopsInsideBatches) {
-  RecordCursor cursor = MakeCursor({.start_offset = 1, .stop_offset = 11});
+TEST(BatchCursorTest, StartsAndStopsInsideBatches) {
+  BatchCursor cursor = MakeCursor({.start_offset = 1, .stop_offset = 11});
   cursor.Append(MakeFetched(MakeBatch({0, {"a", "b"}}) + MakeBatch({10, {"c", "d"}}) + MakeBatch({12, {"e"}})));
   EXPECT_THAT(DrainCursor(cursor, 1), ElementsAre("1=b", "10=c"));
   EXPECT_EQ(cursor.offset(), 11);
 }
 
-TEST(RecordCursorTest, DropsOnlyAbortedTransactionsAcrossFetches) {
-  RecordCursor cursor = MakeCursor();
+TEST(BatchCursorTest, DropsOnlyAbortedTransactionsAcrossFetches) {
+  BatchCursor cursor = MakeCursor();
   FetchedPartition first = MakeFetched(MakeBatch({0, {"a"}, 7}) + MakeTransactionMarker(1, 7, true) +
                                        MakeBatch({2, {"b"}, 7}) + MakeBatch({3, {"c"}, 8}) + MakeBatch({4, {"d"}}));
   FetchedPartition second =
@@ -31,29 +31,29 @@ TEST(RecordCursorTest, DropsOnlyAbortedTransactionsAcrossFetches) {
   EXPECT_THAT(DrainCursor(cursor), ElementsAre("0=a", "3=c", "4=d", "7=f"));
 }
 
-TEST(RecordCursorTest, AnyChangedContentByteFailsTheChecksum) {
+TEST(BatchCursorTest, AnyChangedContentByteFailsTheChecksum) {
   const std::string batch = MakeBatch({5, {"value"}});
   for (size_t index = 17; index < batch.size(); ++index) {
     std::string corrupt = batch;
     corrupt[index] ^= 1;
-    RecordCursor cursor = MakeCursor();
+    BatchCursor cursor = MakeCursor();
     cursor.Append(MakeFetched(corrupt));
     EXPECT_THAT([&] { DrainCursor(cursor); }, ThrowsMessage<JobError>(HasSubstr("checksum"))) << index;
   }
 }
 
-TEST(RecordCursorTest, DecompressesBatchesThatOutgrowTheEstimate) {
+TEST(BatchCursorTest, DecompressesBatchesThatOutgrowTheEstimate) {
   const std::string value(3 << 20, 'x');
   for (const KafkaCodec codec : {KafkaCodec::kGzip, KafkaCodec::kSnappy, KafkaCodec::kLz4, KafkaCodec::kZstd}) {
-    RecordCursor cursor = MakeCursor();
+    BatchCursor cursor = MakeCursor();
     cursor.Append(MakeFetched(MakeBatch({.values = {"a"}, .codec = codec}) +
                               MakeBatch({.base_offset = 1, .values = {value}, .codec = codec})));
     EXPECT_TRUE((DrainCursor(cursor) == std::vector<std::string>{"0=a", "1=" + value})) << static_cast<int>(codec);
   }
 }
 
-TEST(RecordCursorTest, ResumeTokenGivesTheEpochBeforeEachOffset) {
-  RecordCursor cursor = MakeCursor();
+TEST(BatchCursorTest, ResumeTokenGivesTheEpochBeforeEachOffset) {
+  BatchCursor cursor = MakeCursor();
   cursor.Append(MakeFetched(MakeBatch({0, {"a"}, -1, 3}) + MakeBatch({1, {"b", "c"}, -1, 4})));
   EXPECT_EQ(cursor.ReadChunk(1 << 20)->next_offset, 1);
   const std::string token = cursor.ReadChunk(1 << 20)->resume_token;

@@ -13,9 +13,9 @@ namespace lockstep {
 
 // Turns the consecutive fetches of one partition into chunks, whose records point into the fetched or decompressed
 // bytes. It verifies checksums and drops control batches and aborted transactions. Not thread-safe.
-class RecordCursor {
+class BatchCursor {
  public:
-  RecordCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
+  BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
                std::shared_ptr<BufferPool> pool);
 
   // `fetched.batches` must consist of whole batches.
@@ -45,8 +45,8 @@ class RecordCursor {
   size_t buffered_byte_count_ = 0;
   absl::flat_hash_set<int64_t> aborting_producer_ids_;  // Within the first fetch.
   std::span<char> decompression_space_;                 // The unused end of a buffer of the current chunk.
-  double expansion_ratio_ = 4;                          // Of the last compressed batch.
-  size_t last_record_count_ = 0;
+  double expansion_ratio_ = 1;                          // Of the last compressed batch.
+  double records_per_byte_ = 0;  // Of the last chunk.
 };
 
 }  // namespace lockstep
