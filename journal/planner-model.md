@@ -36,6 +36,18 @@ The model is not exact everywhere. It guesses the selectivity of a HAVING other 
 row estimates above a unique key, and rates each grouping set alone. A wrong choice changes only an overflowing integer
 AVG, the rounding of a FLOAT AVG, a sum of negative zeros or a DECIMAL overflow.
 
+## A wrong guess: removing unused aggregates is harmless
+
+The differential fuzzer found a HOP average with other bits. Flink removes an unused call only after it has placed the
+projections. If the projection computed something for that call and nothing else, it disappears, and the rule that slices an
+aggregate no longer matches, because it expects a Calc. `column_pruning.cpp` reproduces this. On 300 random queries with unused
+calls, 48 of them not sliced by Flink, the first model differed in 31 and the present one differs in 3. Those 3 aggregate
+`window_end` itself beside an unused SUM or variance. Most of the others had shown that the rewrite above needs a SUM, an AVG
+or a variance to start.
+
+One more known difference is a tie in cost, where Flink's choice depends on the order in which its rules ran: it rewrote
+`SUM(DISTINCT x), LAST_VALUE(key)` below a second aggregate, which showed in a DECIMAL(38) overflow.
+
 ## Other facts taken from Flink's plans
 
 Each has a case, named `planner_*`, `sql_*` or `session_attached_window`.
@@ -43,4 +55,5 @@ Each has a case, named `planner_*`, `sql_*` or `session_attached_window`.
 - `COUNT(window_end)` becomes `COUNT(*)` and stays sliced, while `MAX(window_end)` does not. So nullability is tracked.
 - A string comparison in HAVING on a key moves below the exchange, and so compares in UTF-16 order instead of UTF-8.
 - `CAST(event_time AS TIMESTAMP(3))` keeps the type but turns a deduplication into a Top-N, which breaks ties the other way.
+- Projections move below UNION ALL, and so see the digits of a timestamp that the union's serialization drops.
 - A WHERE that rejects padded rows turns an outer interval join into an inner one, and moves into its input.

@@ -90,6 +90,8 @@ TEST(Refusals, UpdatingOrUnboundedQueries) {
       {"SELECT id FROM bids ^UNION SELECT id FROM asks", "UNION ALL"},
       {"SELECT id FROM bids ^ORDER BY id", "has no order"},
       {"SELECT id FROM bids WHERE id > ^(SELECT MAX(id) FROM asks)", "scalar subquery"},
+      {"SELECT id FROM tumbled b WHERE ^EXISTS (SELECT * FROM tumbled_asks WHERE qty IS NOT DISTINCT FROM b.qty)",
+       "matches no NULL"},
       {"SELECT id FROM bids, ^UNNEST(tags)", "table function UNNEST"},
   });
 }
@@ -108,6 +110,7 @@ TEST(Refusals, TimeAndWindows) {
       {"SELECT id FROM ^TUMBLE(TABLE tumbled, DESCRIPTOR(window_time), INTERVAL '1' DAY)", "already has a column"},
       {"SELECT ^LAST_VALUE(id) FROM sessions GROUP BY window_start, window_end, tag", "need a TUMBLE"},
       {"SELECT ^SUM(DISTINCT id) FROM hopped GROUP BY window_start, window_end", "HOP"},
+      {"SELECT 1 + ^STDDEV(COALESCE(qty, 0)) FROM hopped GROUP BY window_start, window_end", "group of one row"},
       {"SELECT ^AVG(DISTINCT score) FROM hopped GROUP BY window_start, window_end", "hash table"},
   });
 }

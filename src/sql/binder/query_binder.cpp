@@ -51,6 +51,17 @@ ScopeColumn MergeUsingColumn(const SyntaxName& name, Scope& left, Scope& right, 
   });
 }
 
+void RefuseNullSafeCorrelation(const Expression& condition, int outer_column_count, SqlLocation location) {
+  if (condition.function_name.ends_with("DISTINCT FROM") &&
+      !ReadsOnlyColumns(condition, outer_column_count, std::numeric_limits<int>::max())) {
+    throw PlanError(location,
+                    "a subquery cannot use IS [NOT] DISTINCT FROM on a column of the outer query, because Flink then "
+                    "matches no NULL; use = or a join");
+  }
+  for (const ExpressionPtr& argument : condition.arguments)
+    RefuseNullSafeCorrelation(*argument, outer_column_count, location);
+}
+
 }  // namespace
 
 RelationPtr QueryBinder::BindQuery(const SyntaxQuery& query) {
@@ -193,6 +204,8 @@ RelationPtr QueryBinder::BindSemiJoin(const SyntaxExpression& test, bool is_nega
     inner.outer = &scope;
     if (select->where)
       join.conjuncts = SplitOperands(ExpressionBinder(inner, time_zone).BindCondition(*select->where), "AND");
+    for (const ExpressionPtr& conjunct : join.conjuncts)
+      RefuseNullSafeCorrelation(*conjunct, left->column_count(), test.location);
     right_values = BindPlainSelectList(*select, inner, time_zone);
   } else {
     right = BindQuery(*test.subquery);

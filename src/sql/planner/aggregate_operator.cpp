@@ -55,7 +55,18 @@ void ValidateWindowKeys(const AggregateRelation& aggregate, const PlannedStream&
   }
 }
 
-// Flink lets the aggregate assign the windows if only a Calc that reads no window column lies between the two. Returns
+// Whether Flink computes any of `columns` below the aggregate. It casts each event time that it aggregates or groups
+// by.
+bool NeedsCalc(const AggregateRelation& aggregate, const PlannedStream& input, const Expressions& columns) {
+  const CalcView calc = ViewAsCalc(input.node);
+  return std::ranges::any_of(aggregate.terms, [](const AggregateTerm& term) { return term.filter != nullptr; }) ||
+         std::ranges::any_of(columns, [&](const ExpressionPtr& column) {
+           return !IsColumn(*column) || !IsColumn(*calc.projections[column->column_index]) ||
+                  input.GetTraits(*column).is_event_time;
+         });
+}
+
+// Flink lets the aggregate assign the windows if exactly a Calc that reads no window column lies between them. Returns
 // the input of such an aggregate, with `columns` and then the event time, or nullptr.
 LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions columns, SqlLocation location) {
   const CalcView calc = ViewAsCalc(input.node);
@@ -81,7 +92,8 @@ LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const PlannedSt
   } else {
     ValidateWindowKeys(aggregate, input, location);
     node.window.spec = input.window->spec;
-    if (LogicalNodePtr source = AbsorbWindowAssignment(input, columns.expressions(), location)) {
+    const bool has_calc = !aggregate.has_lost_projection || NeedsCalc(aggregate, input, columns.expressions());
+    if (LogicalNodePtr source = has_calc ? AbsorbWindowAssignment(input, columns.expressions(), location) : nullptr) {
       node.time_column = columns.size();
       return source;
     }

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "sql/planner/rewrites.h"
 
@@ -13,6 +14,11 @@ namespace {
 struct Consumer {
   std::vector<int> forward_counts;  // For each column: the number of outputs that are that column, unchanged.
   double selectivity = 1;
+  std::set<int> operand_columns;  // Those that a filter or a computed output reads.
+
+  void AddOperands(const Expression& expression) {
+    for (const int column : CollectColumns(expression)) operand_columns.insert(column);
+  }
 };
 
 // One form of an aggregate: its calls, and its original outputs as expressions over the keys and those calls.
@@ -26,6 +32,10 @@ ExpressionPtr MakeBigInt(int64_t value) { return MakeLiteral({value}, {TypeKind:
 // Returns NULL if `count` equals `excluded_count`, and otherwise `value`.
 ExpressionPtr MakeNullForCount(const ExpressionPtr& count, int64_t excluded_count, const ExpressionPtr& value) {
   return MakeCall("CASE", {MakeCall("=", {count, MakeBigInt(excluded_count)}), MakeLiteral({}, value->type), value});
+}
+
+bool TriggersRewrite(const AggregateTerm& term) {
+  return term.function == AggregateFunction::kSum || term.function == AggregateFunction::kAvg;
 }
 
 // Applies the rewrite once.
@@ -125,18 +135,38 @@ double ComputeCost(const AggregateForm& form, const Consumer& consumer, double o
   return cost;
 }
 
+// Flink types the sample variance of a NOT NULL argument as NOT NULL, and so outputs -1 instead of NULL for one row.
+// What an expression makes of that value depends on the generated code, so such a use is refused.
+void ReplaceNullVariances(const AggregateRelation& aggregate, const Relation& input, const Consumer& consumer,
+                          Expressions& outputs) {
+  int column = static_cast<int>(aggregate.keys.size()) - 1;
+  for (const AggregateTerm& term : aggregate.terms) {
+    ExpressionPtr& output = outputs[++column];
+    if (!term.variance || !term.variance->is_sample || term.filter || !IsNotNull(*term.argument, input.columns))
+      continue;
+    if (output->type.kind == TypeKind::kDecimal) continue;
+    if (consumer.operand_columns.contains(column)) {
+      throw PlanError(term.location,
+                      "Flink computes wrong values from the sample variance of a NOT NULL argument for a group of one "
+                      "row; select it unchanged, or use a nullable argument");
+    }
+    output = MakeCall("COALESCE", {output, MakeCast(MakeBigInt(-1), output->type)});
+  }
+}
+
 RelationPtr ChooseAggregateForm(const Relation& relation, const RelationPtr& input, const Consumer& consumer) {
   AggregateRelation aggregate = std::get<AggregateRelation>(relation.operation);
   ProjectRelation project = MakeIdentityProjection(relation);
   project.expressions.resize(aggregate.keys.size() + aggregate.terms.size());
   std::vector<AggregateForm> forms = {{aggregate.terms, project.expressions}};
-  for (int i = 0; i < 2; ++i)
+  while (std::ranges::any_of(forms.back().terms, TriggersRewrite))
     forms.push_back(TermReducer(aggregate.keys, input->columns).Reduce(forms.back(), relation.location));
   const double output_ratio = EstimateOutputRatio(aggregate);
   const auto cheapest = std::ranges::min_element(
       forms, {}, [&](const AggregateForm& form) { return ComputeCost(form, consumer, output_ratio); });
 
   const int first_window_column = static_cast<int>(aggregate.keys.size() + cheapest->terms.size());
+  ReplaceNullVariances(aggregate, *input, consumer, cheapest->outputs);
   aggregate.terms = cheapest->terms;
   RelationPtr result = MakeRelation(std::move(aggregate), {input}, relation.location);
   if (cheapest == forms.begin()) return result;
@@ -155,15 +185,19 @@ double EstimateSelectivity(const Expression& conjunct) {
 
 Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Consumer consumer) {
   if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
-    std::vector<int> counts(input.columns.size());
-    for (size_t i = 0; i < project->expressions.size(); ++i) {
-      if (IsColumn(*project->expressions[i]))
-        counts[project->expressions[i]->column_index] += consumer.forward_counts[i];
+    Consumer result{std::vector<int>(input.columns.size()), consumer.selectivity};
+    for (int i = 0; i < relation.column_count(); ++i) {
+      const Expression& output = *project->expressions[i];
+      if (IsColumn(output)) result.forward_counts[output.column_index] += consumer.forward_counts[i];
+      if (!IsColumn(output) || consumer.operand_columns.contains(i)) result.AddOperands(output);
     }
-    return {std::move(counts), consumer.selectivity};
+    return result;
   }
   if (const auto* filter = std::get_if<FilterRelation>(&relation.operation)) {
-    for (const ExpressionPtr& conjunct : filter->conjuncts) consumer.selectivity *= EstimateSelectivity(*conjunct);
+    for (const ExpressionPtr& conjunct : filter->conjuncts) {
+      consumer.selectivity *= EstimateSelectivity(*conjunct);
+      consumer.AddOperands(*conjunct);
+    }
     return consumer;
   }
   return {std::vector<int>(input.columns.size(), 1)};

@@ -28,6 +28,33 @@ int CountForwardedColumns(const Relation& relation) {
   return forwards_input ? relation.inputs[0]->column_count() : 0;
 }
 
+// Returns `expression` over the output of the window that only projections separate from `input`, and that window.
+// The window is nullptr if there is none.
+std::pair<ExpressionPtr, const WindowRelation*> TraceToWindow(const ExpressionPtr& expression, const Relation& input) {
+  const auto* project = std::get_if<ProjectRelation>(&input.operation);
+  if (project == nullptr) return {expression, std::get_if<WindowRelation>(&input.operation)};
+  return TraceToWindow(SubstituteColumns(expression, project->expressions, input.location), *input.inputs[0]);
+}
+
+bool ReadsWindowTime(const Expressions& keys, const Relation& input) {
+  const Relation* window = &input;
+  while (!std::holds_alternative<WindowRelation>(window->operation)) window = window->inputs[0].get();
+  return std::ranges::any_of(keys, [&](const ExpressionPtr& key) {
+    return TraceToWindow(key, input).first->column_index == window->column_count() - 1;
+  });
+}
+
+// Flink removes unused terms after it has placed the projections. It then drops the projection above a window if that
+// computed something for `unused_term`, or if it forwards every column: the event time and all three window columns.
+bool LosesProjection(const AggregateRelation& aggregate, const AggregateTerm& unused_term, const Relation& input) {
+  if (!unused_term.argument && !unused_term.filter) return false;
+  const auto [argument, window] =
+      TraceToWindow(unused_term.argument ? unused_term.argument : unused_term.filter, input);
+  if (window == nullptr || window->has_moved_filter) return false;
+  if (unused_term.filter || argument->kind == Expression::Kind::kCall) return true;
+  return argument->column_index == window->time->column_index && ReadsWindowTime(aggregate.keys, input);
+}
+
 // Removes from `operation` the outputs that it computes and nothing uses. Returns the computed outputs that remain.
 std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector<int>& used,
                                      RelationOperation& operation) {
@@ -49,7 +76,11 @@ std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector
   std::vector<int> used_terms;
   for (int column = CountForwardedColumns(relation); column < relation.column_count(); ++column) {
     const bool is_term = column >= first_term && column < first_term + term_count;
-    if (is_term && !std::ranges::binary_search(used, column)) continue;
+    if (is_term && !std::ranges::binary_search(used, column)) {
+      aggregate->has_lost_projection |=
+          LosesProjection(*aggregate, aggregate->terms[column - first_term], *relation.inputs[0]);
+      continue;
+    }
     if (is_term) used_terms.push_back(column - first_term);
     outputs.push_back(column);
   }

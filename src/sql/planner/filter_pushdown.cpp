@@ -42,6 +42,14 @@ bool ApplyRankBound(const Expression& conjunct, int rank_column, RankRelation& r
   return true;
 }
 
+// Flink projects before a UNION ALL serializes the rows, which drops digits of timestamps and changes string order.
+RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location) {
+  if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeRelation(project, {input}, location);
+  std::vector<RelationPtr> branches = input->inputs;
+  for (RelationPtr& branch : branches) branch = ProjectBelowUnions(project, branch, location);
+  return MakeRelation(UnionRelation{}, std::move(branches), input->location);
+}
+
 // Each overload returns the relation with its new inputs, and leaves in `conjuncts_` what must stay above it.
 class FilterPusher {
  public:
@@ -50,8 +58,9 @@ class FilterPusher {
   RelationPtr operator()(const ScanRelation& /*scan*/) const { return relation_; }
 
   RelationPtr operator()(const ProjectRelation& project) const {
-    return PushIntoInput(project,
-                         SubstituteConjuncts(std::exchange(conjuncts_, {}), project.expressions, relation_->location));
+    Expressions conjuncts =
+        SubstituteConjuncts(std::exchange(conjuncts_, {}), project.expressions, relation_->location);
+    return ProjectBelowUnions(project, PushConjuncts(relation_->inputs[0], std::move(conjuncts)), relation_->location);
   }
 
   RelationPtr operator()(const FilterRelation& filter) const {
@@ -69,13 +78,14 @@ class FilterPusher {
 
   // Flink moves no filter through a window. Filtering directly below a stateless one saves the copies and has no other
   // effect, but moving it further could change the operators there.
-  RelationPtr operator()(const WindowRelation& window) const {
+  RelationPtr operator()(WindowRelation window) const {
     const RelationPtr& input = relation_->inputs[0];
     const bool can_move =
         window.window.kind != WindowKind::kSession &&
         std::ranges::none_of(conjuncts_, [](const ExpressionPtr& conjunct) { return CanFail(*conjunct); });
     Expressions moved = can_move ? ExtractConjuncts(conjuncts_, input->column_count()) : Expressions{};
-    return MakeRelation(window, {MakeFilter(PushFilters(input), std::move(moved), relation_->location)},
+    window.has_moved_filter = !moved.empty();
+    return MakeRelation(std::move(window), {MakeFilter(PushFilters(input), std::move(moved), relation_->location)},
                         relation_->location);
   }
 

@@ -49,8 +49,9 @@ struct UnionRelation {};
 // A window table function. Appends window_start, window_end and window_time.
 struct WindowRelation {
   WindowSpec window;
-  ExpressionPtr time;  // A column.
-  Expressions keys;    // Columns.
+  ExpressionPtr time;             // A column.
+  Expressions keys;               // Columns.
+  bool has_moved_filter = false;  // A filter that Flink evaluates above the window is now below it.
 };
 
 // Outputs the keys, the terms and, for a legacy group window, its start, end and time.
@@ -59,6 +60,8 @@ struct AggregateRelation {
   std::vector<AggregateTerm> terms;
   WindowSpec legacy_window;
   ExpressionPtr legacy_time;  // nullptr without a legacy group window.
+  // Whether removing unused terms has made Flink drop the projection between a window and this aggregate.
+  bool has_lost_projection = false;
 };
 
 struct RankKey {
