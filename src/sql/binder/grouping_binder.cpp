@@ -46,7 +46,7 @@ ExpressionPtr GroupingBinder::BindTerm(const SyntaxExpression& syntax) {
   }
   if (syntax.function_name == "GROUPING" || syntax.function_name == "GROUPING_ID") return BindGroupingCall(syntax);
   const std::optional<LegacyWindowName> name = ParseLegacyWindowName(syntax.function_name);
-  if (!name || name->window_column < 0) return nullptr;
+  if (!name || name->window_column < 0) return key_sets_.size() > 1 ? BindOptionalKey(syntax) : nullptr;
   if (!legacy_window_ || !MatchesLegacyWindow(BindLegacyWindow(syntax, binder_))) {
     throw PlanError(syntax.location, "{} needs a window with the same arguments in GROUP BY", syntax.function_name);
   }
@@ -76,6 +76,18 @@ ExpressionPtr GroupingBinder::BindGroupingCall(const SyntaxExpression& call) {
     }
   }
   return AddTerm(mask, fmt::format("GROUPING {}", fmt::join(mask.key_indexes, ",")), {TypeKind::kBigInt});
+}
+
+// A key is NULL in the sets that lack it. It needs a nullable column before any call over it is simplified.
+ExpressionPtr GroupingBinder::BindOptionalKey(const SyntaxExpression& syntax) {
+  ExpressionPtr expression;
+  try {
+    expression = binder_.Bind(syntax);
+  } catch (const PlanError&) {
+    return nullptr;  // It contains an aggregate, or an error that the caller will meet too.
+  }
+  const int index = IsLiteral(*expression) ? -1 : keys_.Find(*expression);
+  return index < 0 ? nullptr : AddTerm(OptionalKey{index}, fmt::format("KEY {}", index), expression->type);
 }
 
 // Each grouping set is an aggregate of its own. Every group receives the same rows in the same order as in Flink, which
@@ -110,6 +122,8 @@ RelationPtr GroupingBinder::CreateAggregate(const std::vector<int>& key_indexes)
   for (const Term& term : terms_) {
     if (const auto* window_column = std::get_if<WindowColumn>(&term)) {
       project.expressions.push_back(aggregate->MakeReference(aggregate->column_count() - 3 + window_column->index));
+    } else if (const auto* key = std::get_if<OptionalKey>(&term)) {
+      project.expressions.push_back(project.expressions[key->key_index]);
     } else if (const auto* mask = std::get_if<GroupingMask>(&term)) {
       int64_t bits = 0;
       for (const int index : mask->key_indexes) bits = bits * 2 + (has_key(index) ? 0 : 1);

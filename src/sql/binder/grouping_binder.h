@@ -19,7 +19,8 @@ class GroupingBinder {
   // `scope` names the columns of `input`, and must outlive the binder.
   GroupingBinder(const SelectClause& select, RelationPtr input, const Scope& scope, const TimeZone& time_zone);
 
-  // Binds an aggregate, GROUPING or an auxiliary function such as TUMBLE_END. Returns nullptr for anything else.
+  // Binds an aggregate, GROUPING, an auxiliary function such as TUMBLE_END, or a key of one of several grouping sets.
+  // Returns nullptr for anything else.
   ExpressionPtr BindTerm(const SyntaxExpression& syntax);
 
   // Whether the SELECT aggregates. Known once all its clauses are bound.
@@ -38,11 +39,15 @@ class GroupingBinder {
   struct GroupingMask {
     std::vector<int> key_indexes;
   };
-  using Term = std::variant<AggregateTerm, WindowColumn, GroupingMask>;
+  struct OptionalKey {
+    int key_index = 0;
+  };
+  using Term = std::variant<AggregateTerm, WindowColumn, GroupingMask, OptionalKey>;
 
   bool MatchesLegacyWindow(const LegacyWindow& other) const;
   ExpressionPtr AddTerm(Term term, const std::string& identity, DataType type);
   ExpressionPtr BindGroupingCall(const SyntaxExpression& call);
+  ExpressionPtr BindOptionalKey(const SyntaxExpression& syntax);
   RelationPtr CreateAggregate(const std::vector<int>& key_indexes) const;
 
   RelationPtr input_;

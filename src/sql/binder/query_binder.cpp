@@ -47,7 +47,10 @@ ScopeColumn MergeUsingColumn(const SyntaxName& name, Scope& left, Scope& right, 
     const DataType type = FindCommonType(sides[0]->type, sides[1]->type);
     const ExpressionPtr value = join.type == JoinType::kFull ? MakeCall("COALESCE", sides, time_zone)
                                                              : sides[join.type == JoinType::kRight ? 1 : 0];
-    return ScopeColumn{"", name.text, MakeCast(value, type, time_zone)};
+    // A further outer join may pad the column.
+    Expression merged = *MakeCast(value, type, time_zone);
+    merged.is_not_null = false;
+    return ScopeColumn{"", name.text, std::make_shared<Expression>(std::move(merged))};
   });
 }
 
@@ -144,7 +147,14 @@ RelationPtr QueryBinder::BindNamedTable(const NamedTable& table) {
 QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocation location) {
   BoundFrom left = BindFrom(*join.left);
   BoundFrom right = BindFrom(*join.right);
+  // The names must refer to the join's own columns, where a padded side is nullable.
+  const RelationPtr product = MakeRelation(JoinRelation{.type = join.type}, {left.relation, right.relation}, location);
+  const Expressions references = MakeIdentityProjection(*product).expressions;
   right.scope = ShiftScope(std::move(right.scope), left.relation->column_count());
+  for (Scope* side : {&left.scope, &right.scope}) {
+    for (ScopeColumn& column : side->columns)
+      column.expression = SubstituteColumns(column.expression, references, location);
+  }
   const std::string& right_name = right.scope.columns.back().table_name;
   if (!right_name.empty() && left.scope.HasTable(right_name)) {
     throw PlanError(join.right->location, "two tables are named '{}'; give one an alias", right_name);

@@ -75,7 +75,11 @@ Value EvaluateConstant(const ExpressionPtr& expression, SqlLocation location) {
   }
 }
 
-ExpressionPtr MaterializeEventTime(const ExpressionPtr& column) { return MakeCall("COALESCE", {column, column}); }
+ExpressionPtr MaterializeEventTime(
+    const ExpressionPtr& column) {  // COALESCE of a NOT NULL column would be simplified to that column.
+  const ExpressionPtr nullable = MakeColumnReference(column->column_index, column->type);
+  return MakeCall("COALESCE", {nullable, nullable});
+}
 
 ExpressionPtr FindMaterializedColumn(const Expression& expression) {
   const Expressions& arguments = expression.arguments;
