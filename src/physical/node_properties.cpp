@@ -56,8 +56,14 @@ bool HasTotalOrder(const LogicalNode& node, const WindowTopNNode& top_n) {
   return equal_columns.size() == input.schema.size() || IsUniqueKey(input, equal_columns);
 }
 
+bool HasStatefulNode(const LogicalNode& root) {
+  return IsStateful(root) ||
+         std::ranges::any_of(root.inputs, [](const auto& input) { return HasStatefulNode(*input); });
+}
+
 // `is_buffered` says that the rows wait for their window's timer above `node`, which only that window's columns track.
 bool TracksTimer(const LogicalNode& node, int column, bool is_buffered) {
+  if (!is_buffered && !HasStatefulNode(node)) return true;  // The rows of a table carry their own watermarks.
   if (node.inputs.empty()) return false;
   const LogicalNode& input = *node.inputs.front();
   if (const auto* calc = std::get_if<CalcNode>(&node.operation)) {

@@ -43,12 +43,21 @@ StreamProperties UniteProperties(const std::vector<ReplacedNode>& inputs) {
   return united;
 }
 
+// Whether the operator acts on a row's watermark beyond judging that row, so that watermarks must ascend. A reference
+// operator advances to it, and HOP or CUMULATE fires the windows of a slice before a late row updates that slice.
+bool NeedsAscendingWatermarks(const ReplacedNode& node) {
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.logical->operation);
+  return node.mode == ExecutionMode::kReference ||
+         (aggregate != nullptr && aggregate->time_column >= 0 && aggregate->window.spec.kind != WindowKind::kTumble);
+}
+
 // Returns why the rows of one input do not tell a sharded operator all that it needs, or an empty string.
 std::string FindInputSerialReason(const ReplacedNode& node, size_t input_index) {
   const LogicalNode& logical = *node.logical;
   const StreamProperties& input = node.inputs[input_index].output;
   if (input.HasOrderKeys()) return "";
-  if (input.origin == RowOrigin::kMixed && (node.needs_ordered_input || input.can_be_late)) {
+  const bool has_inexact_lateness = input.can_be_late && (input.has_serial_input || NeedsAscendingWatermarks(node));
+  if (input.origin == RowOrigin::kMixed && (node.needs_ordered_input || has_inexact_lateness)) {
     return "the rows of a UNION ALL with a derived input interleave by the exact sequence of watermarks";
   }
   if (IsSessionNode(logical)) return "SESSION over derived rows depends on the exact sequence of watermarks";
@@ -82,12 +91,6 @@ std::string FindSerialReason(const ReplacedNode& node) {
   return node.mode == ExecutionMode::kReference && has_mixed_inputs ? node.fallback_reason : "";
 }
 
-// Whether a late row changes state that windows before and after its watermark share.
-bool HasSharedSlices(const LogicalNode& node) {
-  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
-  return aggregate != nullptr && aggregate->time_column >= 0 && aggregate->window.spec.kind != WindowKind::kTumble;
-}
-
 // A native Top-N or window deduplication breaks ties by sort key instead of waiting for ordered rows.
 bool ComparesSortKeys(const ReplacedNode& node) {
   return node.mode == ExecutionMode::kNative &&
@@ -109,7 +112,7 @@ void ReplaceStatefulNode(ReplacedNode& node) {
     return;
   }
   // Shards emit at different paces, so the watermarks of derived rows ascend only after reordering.
-  const bool needs_ordered_watermarks = node.mode == ExecutionMode::kReference || HasSharedSlices(*node.logical);
+  const bool needs_ordered_watermarks = NeedsAscendingWatermarks(node);
   node.needs_reordering = false;
   node.depth = 0;
   for (ReplacedNode& input : node.inputs) {

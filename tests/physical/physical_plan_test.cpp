@@ -134,7 +134,7 @@ TEST(PhysicalPlanTest, TopNNeedsNoOrderIfItSortsByTheUpstreamKey) {
 
 TEST(PhysicalPlanTest, KeepsCascadesAndJoinsNative) {
   for (const std::string& query :
-       {MakeAggregate("derived", "SUM(x)"), MakeAggregate("first_rows", "MAX(x)", "HOP"),
+       {MakeAggregate("derived", "SUM(x)"), MakeAggregate("mixed", "1E0"), MakeAggregate("first_rows", "MAX(x)", "HOP"),
         MakeAggregate("both_tables", "SUM(x)", "SESSION"), MakeTopN("sums", "v"), std::string(kIntervalJoin)}) {
     EXPECT_THAT(GetReport(query).fallback_reason, IsEmpty()) << query;
   }
@@ -142,8 +142,8 @@ TEST(PhysicalPlanTest, KeepsCascadesAndJoinsNative) {
 
 TEST(PhysicalPlanTest, FallsBackWhereTheExactWatermarkSequenceMatters) {
   EXPECT_THAT(GetReport(MakeAggregate("derived", "MAX(x)", "SESSION")).fallback_reason, HasSubstr("SESSION"));
-  EXPECT_THAT(GetReport(MakeAggregate("mixed", "MAX(x)")).fallback_reason, HasSubstr("UNION ALL"));
-  const PhysicalPlan plan = PlanQueries({MakeAggregate("mixed", "MAX(x)")});
+  EXPECT_THAT(GetReport(MakeAggregate("mixed", "SUM(x)")).fallback_reason, HasSubstr("UNION ALL"));
+  const PhysicalPlan plan = PlanQueries({MakeAggregate("mixed", "SUM(x)")});
   const auto steps = CollectSteps<OperatorStep>(plan);
   ASSERT_THAT(steps, SizeIs(1));
   EXPECT_EQ(steps[0].distribution, Distribution::kSingle);
