@@ -10,7 +10,7 @@ CXX_FILES = $(call list_files,'*.cpp' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
 SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run)
 
-.PHONY: all configure test bench fuzz-formats fuzz-sql lint format clean
+.PHONY: all configure test bench bench-kafka fuzz-formats fuzz-sql lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
@@ -32,6 +32,11 @@ test: configure
 BENCH_OPTIONS ?=
 bench: all
 	python3 bench/run_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+
+# The main job, from Kafka to Kafka. It needs micromamba and about 10 GB of disk.
+bench-kafka: all
+	@tools/install_packages.sh test
+	PYTHONPATH=tools/servers python3 bench/run_kafka_job.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
 # A longer run of the decoder fuzzers under AddressSanitizer.
 SEED_COUNT ?= 2000

@@ -89,7 +89,14 @@ def kill_follower(binary: Path, directory: Path, job_process_id: int) -> None:
 
 def run_job(arguments: argparse.Namespace, directory: Path, produce: list[str], start_time: float) -> float:
     """Runs the producer and the job, and returns the seconds from the end of the input to the end of the job."""
-    command = [arguments.binary, "run", "kafka.sql", "--report=report.json", f"--nodes={arguments.nodes}"]
+    command = [
+        arguments.binary,
+        "run",
+        "kafka.sql",
+        "--report=report.json",
+        "--api=127.0.0.1:0",
+        f"--nodes={arguments.nodes}",
+    ]
     command += [f"--parallelism={arguments.parallelism}", f"--checkpoint-interval={arguments.checkpoint_interval}"]
     time.sleep(max(0.0, start_time - 1 - time.time()))
     processes = [] if arguments.backlog else [subprocess.Popen([*produce, "--live"])]

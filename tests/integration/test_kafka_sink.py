@@ -80,8 +80,10 @@ def test_windows_equal_the_reference_through_kills(kafka, driver, tmp_path):
         value = {"user_id": int(generator.paretovariate(0.5)) % 500, "price": generator.random(), "event_time": text}
         return Message(json.dumps(value), generator.randrange(8))
 
-    columns = "user_id INT, price DOUBLE, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND"
-    query = """SELECT window_start, user_id, SUM(price) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECOND))
+    columns = """user_id INT, price DOUBLE, event_time TIMESTAMP(3),
+        WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND"""
+    query = """SELECT window_start, user_id, SUM(price)
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECOND))
         GROUP BY window_start, window_end, user_id"""
     stop_offsets = ";".join(f"partition:{partition},offset:9000" for partition in range(8))
     source = get_table_options(kafka, topic) | {

@@ -20,7 +20,7 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
-from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, run_lockstep
 from server_process import wait_until
 
 pytestmark = pytest.mark.xdist_group("kafka")
@@ -151,7 +151,8 @@ def test_open_transaction_prevents_idleness(kafka, driver, tmp_path):
     driver.produce(topic, [make_event(1, second) for second in range(6)])
     source = get_table_options(kafka, topic) | {"scan.watermark.idle-timeout": "200 ms"}
     columns = "event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time"
-    query = """SELECT CAST(COUNT(*) AS INT) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '4' SECOND))
+    query = """SELECT CAST(COUNT(*) AS INT)
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '4' SECOND))
         GROUP BY window_start, window_end"""
     with RunningJob(write_job(tmp_path, source, FILE_SINK, columns, query=query)) as job:
         time.sleep(2)
@@ -185,6 +186,16 @@ def test_deleted_and_recreated_topic_fails_the_job(kafka, driver, tmp_path):
     assert read_file_ids(tmp_path) == list(range(5))
 
 
+def test_example(kafka, driver, tmp_path):
+    servers = kafka.get_bootstrap_servers()
+    sql = (PROJECT_ROOT / "examples/kafka/job.sql").read_text()
+    (tmp_path / "job.sql").write_text(sql.replace("localhost:9092", servers))
+    driver.create_topic("channel-spend")
+    run_lockstep(tmp_path, "generate", "--kafka", servers, "--rate", 1000, "--partitions", 8, "--seconds", 20)
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: driver.consume("channel-spend"), "the first window")
+
+
 def get_secure_options(kafka, topic, protocol, mechanism=None, password=SASL_PASSWORD):
     options = get_table_options(kafka, topic, protocol) | {"properties.security.protocol": protocol}
     if protocol.endswith("SSL"):
@@ -211,6 +222,8 @@ def test_secure_source_and_sink(kafka, driver, tmp_path, protocol, mechanism):
     source, sink = (get_secure_options(kafka, name, protocol, mechanism) for name in (topic, output_topic))
     run_job(write_job(tmp_path, source | BOUNDED, sink))
     assert consume_ids(driver, output_topic) == list(range(20000))
+    stored_files = [path for path in (tmp_path / ".lockstep").rglob("*") if path.is_file()]
+    assert stored_files and not any(SASL_PASSWORD.encode() in path.read_bytes() for path in stored_files)
 
 
 def test_pkcs12_stores(kafka, driver, tmp_path):

@@ -1,0 +1,77 @@
+#include "connectors/filesystem/file_sink.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "store/directory_store.h"
+#include "store/volatile_file_system.h"
+
+namespace lockstep {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class FileSinkTest : public testing::Test {
+ protected:
+  void Publish(int shard_index, uint64_t checkpoint_id, const std::vector<std::string>& segments) {
+    OutputUnit unit{checkpoint_id};
+    for (const std::string& segment : segments) unit.segment_loaders.emplace_back([&] { return segment; });
+    sink_->CreatePublisher({"job", shard_index, [] {}})->Publish(unit);
+  }
+
+  std::vector<std::string> ListKeys() {
+    std::vector<std::string> keys;
+    for (const ObjectInfo& object : store_->List("", "")) keys.push_back(object.key);
+    return keys;
+  }
+
+  std::vector<std::string> ReadRows() {
+    std::vector<std::string> rows;
+    sink_->ReadCommitted([&](std::string_view row) { rows.emplace_back(row); });
+    return rows;
+  }
+
+  const TableDefinition table_{.name = "results",
+                               .physical_columns = {{"id", {TypeKind::kInt}}},
+                               .options = {{"path", {"output"}}, {"format", {"csv"}}}};
+  OptionReader options_{table_};
+  const std::shared_ptr<VolatileFileSystem> files_ = std::make_shared<VolatileFileSystem>();
+  const std::shared_ptr<ObjectStore> store_ = OpenDirectoryStore("/output", files_);
+  const std::shared_ptr<const Sink> sink_ = CreateFileSinkOnStore(options_, store_);
+};
+
+TEST_F(FileSinkTest, PublishingIsIdempotentDurableAndWritesNoEmptyFiles) {
+  sink_->Claim("job", 0);
+  Publish(0, 9, {"1\n", "", "2\n"});
+  Publish(1, 9, {"3\n"});
+  Publish(0, 9, {"1\n", "", "2\n"});
+  Publish(0, 10, {""});
+  Publish(1, 10, {});
+  sink_->PublishCompleteness("job", 10, 2000);
+  sink_->PublishCompleteness("job", 9, 1000);
+  EXPECT_THAT(ListKeys(), ElementsAre("_lockstep/complete-000000000010.json", "_lockstep/job",
+                                      "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
+  files_->LosePower();
+  EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
+}
+
+TEST_F(FileSinkTest, AnInterruptedUnitOfSeveralFilesIsCompleted) {
+  const std::string large = std::string(size_t{32} << 20, '1') + '\n';
+  Publish(0, 1, {large});
+  Publish(0, 1, {large, "2\n"});
+  EXPECT_THAT(ListKeys(), ElementsAre("part-job-000000000001-0-0.csv", "part-job-000000000001-0-1.csv"));
+  EXPECT_EQ(ReadRows().size(), 2);
+}
+
+TEST_F(FileSinkTest, ClaimRefusesAnotherJobAndAnOlderCheckpoint) {
+  sink_->Claim("job", 0);
+  Publish(0, 10, {"1\n"});
+  sink_->Claim("job", 10);
+  EXPECT_THAT([&] { sink_->Claim("job", 9); }, ThrowsMessage<JobError>(HasSubstr("would repeat rows")));
+  EXPECT_THAT([&] { sink_->Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
+}
+
+}  // namespace
+}  // namespace lockstep
