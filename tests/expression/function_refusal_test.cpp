@@ -42,6 +42,16 @@ TEST(FunctionRefusalTest, BoundsTheSizeOfRewrittenExpressions) {
   EXPECT_THROW(nest_calls(), PlanError);
 }
 
+TEST(FunctionRefusalTest, FailsWhereFlinkGivesAPlaceholderForAnOverflow) {
+  const auto cast_twice = [](bool is_not_null) {
+    const ExpressionPtr count = MakeColumnReference(0, {TypeKind::kBigInt}, false, is_not_null);
+    return CompileRowEvaluator(MakeCast(MakeCast(count, {TypeKind::kDecimal, 2, 0}), {TypeKind::kDouble}));
+  };
+  EXPECT_TRUE(cast_twice(false)({{int64_t{100}}}).IsNull());
+  EXPECT_EQ(cast_twice(true)({{int64_t{99}}}).Get<double>(), 99);
+  EXPECT_THROW(cast_twice(true)({{int64_t{100}}}), JobError);
+}
+
 TEST(FunctionRefusalTest, BoundsBacktracking) {
   const RowEvaluator evaluate =
       CompileRowEvaluator(MakeCall("REGEXP", {MakeTextColumn(), MakeStringLiteral("^(a|aa)+$")}));

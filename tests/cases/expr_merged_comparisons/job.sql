@@ -1,0 +1,73 @@
+-- Comparisons of one floating-point value with several constants, which the planner merges.
+CREATE TABLE events (
+  id BIGINT,
+  flag BOOLEAN,
+  ratio FLOAT,
+  score DOUBLE,
+  finite DOUBLE
+) WITH ('connector'='filesystem', 'path'='input/events', 'format'='json');
+
+CREATE TABLE results (
+  id BIGINT,
+  score_1 BOOLEAN,
+  score_2 BOOLEAN,
+  abs_1 BOOLEAN,
+  score_3 BOOLEAN,
+  score_4 BOOLEAN,
+  score_5 BOOLEAN,
+  score_6 BOOLEAN,
+  score_7 BOOLEAN,
+  score_8 BOOLEAN,
+  score_9 BOOLEAN,
+  score_10 BOOLEAN,
+  score_11 BOOLEAN,
+  score_12 BOOLEAN,
+  score_13 BOOLEAN,
+  score_14 BOOLEAN,
+  score_15 BOOLEAN,
+  ratio_1 BOOLEAN,
+  ratio_2 BOOLEAN,
+  score_16 BOOLEAN,
+  score_17 BOOLEAN,
+  score_18 BOOLEAN,
+  not_1 BOOLEAN,
+  not_2 BOOLEAN,
+  score_19 BOOLEAN,
+  score_20 BOOLEAN,
+  score_21 BOOLEAN,
+  score_22 BOOLEAN,
+  score_23 BOOLEAN
+) WITH ('connector'='filesystem', 'path'='output/results', 'format'='json');
+
+INSERT INTO results
+SELECT
+  id,
+  -score IN (0, 3) AS score_1,
+  score * 2 BETWEEN 0 AND 3.5 AS score_2,
+  ABS(score) < 0.5 OR ABS(score) > 3 AS abs_1,
+  score < 1 OR score > 1 AS score_3,
+  score < 2 OR score > 1 AS score_4,
+  score NOT IN (0, 3) AS score_5,
+  score NOT BETWEEN 0 AND 3.5 AS score_6,
+  score >= 0.0 AND score <> 3 AS score_7,
+  score > 0.5 AND score > 0 AND flag AS score_8,
+  score >= 0 AND score > -1.5 AS score_9,
+  score = 0 OR score > 2.5 AS score_10,
+  score >= 0 AND flag AND score < 3.5 AS score_11,
+  score = 0 AND score < 3.5 AS score_12,
+  score > 0.5 AND finite BETWEEN 0 AND 1 AS score_13,
+  score >= 0.0 AND score <= 0.0 AS score_14,
+  score < 0 OR score = 0 AS score_15,
+  ratio >= 0.1 AND ratio <> 3 AS ratio_1,
+  ratio BETWEEN 0 AND 0.1 AS ratio_2,
+  score IN (0, 3, finite) AS score_16,
+  score IN (0, NULL, 3) AS score_17,
+  score IN (0, 3) OR score > 10 AS score_18,
+  NOT (score >= 0 AND score < 3.5) AS not_1,
+  NOT (score > 0.5 AND flag) AS not_2,
+  score <> 3 OR score > 5 AS score_19,
+  score >= 0 AND score IS NOT NULL AS score_20,
+  score = 0 OR score IS NULL AS score_21,
+  score IS NOT DISTINCT FROM 0 AS score_22,
+  score IS DISTINCT FROM 0.0 AS score_23
+FROM events;

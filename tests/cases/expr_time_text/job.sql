@@ -1,0 +1,83 @@
+-- Formatting and parsing with patterns, and conversions from epoch numbers.
+SET 'table.local-time-zone' = 'America/New_York';
+
+CREATE TABLE events (
+  id BIGINT,
+  small SMALLINT,
+  qty INT,
+  total BIGINT,
+  score DOUBLE,
+  price DECIMAL(12, 2),
+  moment STRING,
+  ts TIMESTAMP(3),
+  fine TIMESTAMP(9),
+  instant TIMESTAMP_LTZ(3),
+  birthday DATE
+) WITH ('connector'='filesystem', 'path'='input/events', 'format'='json');
+
+CREATE TABLE results (
+  id BIGINT,
+  date_format_1 STRING,
+  date_format_2 STRING,
+  date_format_3 STRING,
+  date_format_4 STRING,
+  date_format_5 STRING,
+  from_unixtime_1 STRING,
+  from_unixtime_2 STRING,
+  unix_timestamp_1 BIGINT,
+  unix_timestamp_2 BIGINT,
+  unix_timestamp_3 BIGINT,
+  convert_tz_1 STRING,
+  convert_tz_2 STRING,
+  to_date_1 DATE,
+  to_date_2 BOOLEAN,
+  to_timestamp_1 TIMESTAMP(3),
+  to_timestamp_2 TIMESTAMP(3),
+  to_timestamp_3 TIMESTAMP(3),
+  to_timestamp_4 TIMESTAMP(3),
+  to_timestamp_5 TIMESTAMP(3),
+  to_timestamp_6 TIMESTAMP(3),
+  to_timestamp_ltz_1 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_2 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_3 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_4 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_5 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_6 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_7 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_8 TIMESTAMP_LTZ(3),
+  to_timestamp_ltz_9 TIMESTAMP_LTZ(3)
+) WITH ('connector'='filesystem', 'path'='output/results', 'format'='json');
+
+INSERT INTO results
+SELECT
+  id,
+  DATE_FORMAT(ts, 'yy/M/d h:m:s a') AS date_format_1,
+  DATE_FORMAT(fine, 'yyyyMMdd''T''HHmmss.SSSSSS') AS date_format_2,
+  DATE_FORMAT(instant, 'EEE, dd MMM yyyy kk KK') AS date_format_3,
+  DATE_FORMAT(ts, 'EEEE MMMM D DDD Q uuuu S') AS date_format_4,
+  DATE_FORMAT(moment, 'yyyy/MM/dd HH.S') AS date_format_5,
+  FROM_UNIXTIME(small) AS from_unixtime_1,
+  FROM_UNIXTIME(qty, 'yyyy-MM-dd EEE hh a') AS from_unixtime_2,
+  UNIX_TIMESTAMP(moment) AS unix_timestamp_1,
+  UNIX_TIMESTAMP(moment, 'yyyy-MM-dd') AS unix_timestamp_2,
+  UNIX_TIMESTAMP(moment, 'dd/MMM/yyyy') AS unix_timestamp_3,
+  CONVERT_TZ(moment, 'America/New_York', 'Asia/Kolkata') AS convert_tz_1,
+  CONVERT_TZ(moment, 'UTC', 'GMT+08:00') AS convert_tz_2,
+  TO_DATE(moment) AS to_date_1,
+  TO_DATE(moment, 'yyyy-MM-dd') = birthday AS to_date_2,
+  TO_TIMESTAMP(moment) AS to_timestamp_1,
+  TO_TIMESTAMP(moment, 'yyyy-MM-dd HH:mm:ss') AS to_timestamp_2,
+  TO_TIMESTAMP(moment, 'yyyyMMdd') AS to_timestamp_3,
+  TO_TIMESTAMP(moment, 'dd/MMM/yyyy') AS to_timestamp_4,
+  TO_TIMESTAMP(moment, 'yyyy-MM-dd''T''HH:mm:ss') AS to_timestamp_5,
+  TO_TIMESTAMP(moment, 'HH:mm:ss.SSS') AS to_timestamp_6,
+  TO_TIMESTAMP_LTZ(total, 3) AS to_timestamp_ltz_1,
+  TO_TIMESTAMP_LTZ(total, 0) AS to_timestamp_ltz_2,
+  TO_TIMESTAMP_LTZ(qty) AS to_timestamp_ltz_3,
+  TO_TIMESTAMP_LTZ(score, 0) AS to_timestamp_ltz_4,
+  TO_TIMESTAMP_LTZ(score, 3) AS to_timestamp_ltz_5,
+  TO_TIMESTAMP_LTZ(price, 0) AS to_timestamp_ltz_6,
+  TO_TIMESTAMP_LTZ('2024-01-02 03:04:05') AS to_timestamp_ltz_7,
+  TO_TIMESTAMP_LTZ(moment, 'yyyy-MM-dd HH:mm:ss') AS to_timestamp_ltz_8,
+  TO_TIMESTAMP_LTZ(moment, 'yyyy-MM-dd HH:mm:ss', 'Europe/Berlin') AS to_timestamp_ltz_9
+FROM events;
