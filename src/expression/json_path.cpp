@@ -93,9 +93,9 @@ class JsonScanner {
       bool is_selected = !steps.empty() && steps[0].index() == (closing == '}' ? 0 : 1);
       if (closing == '}') {
         SkipWhitespace();
-        const char* key = rest_.data();
+        const char* key = rest_.begin();
         if (!ScanString()) return false;
-        is_selected = is_selected && IsKey({key, rest_.data()}, std::get<std::string>(steps[0]));
+        is_selected = is_selected && IsKey({key, rest_.begin()}, std::get<std::string>(steps[0]));
         if (!ConsumeToken(':')) return false;
       } else {
         is_selected = is_selected && std::get<int64_t>(steps[0]) == index++;
@@ -108,12 +108,12 @@ class JsonScanner {
 
   bool ScanValue(std::span<const JsonPath::Step> steps, bool is_selected, int depth) {
     SkipWhitespace();
-    const char* begin = rest_.data();
+    const char* begin = rest_.begin();
     const bool is_valid = ConsumeCharacter(rest_, '{')   ? ScanContainer('}', steps, depth)
                           : ConsumeCharacter(rest_, '[') ? ScanContainer(']', steps, depth)
                                                          : ScanScalar();
     if (!is_valid) return false;
-    if (is_selected && steps.empty()) match_ = {begin, rest_.data()};
+    if (is_selected && steps.empty()) match_ = {begin, rest_.begin()};
     last_value_start_ = *begin;
     return true;
   }

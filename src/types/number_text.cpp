@@ -38,7 +38,7 @@ ShortestDecimal FindShortestDecimal(Float value) {
 char* WriteWithPoint(std::string_view digits, int integer_digit_count, char* cursor) {
   const int digit_count = static_cast<int>(digits.size());
   const int leading_count = std::clamp(integer_digit_count, 0, digit_count);
-  cursor = std::copy_n(digits.data(), leading_count, cursor);
+  cursor = std::copy_n(digits.begin(), leading_count, cursor);
   cursor = std::fill_n(cursor, std::max(integer_digit_count, 1) - leading_count, '0');
   *cursor++ = '.';
   cursor = std::fill_n(cursor, leading_count == digit_count ? 1 : -integer_digit_count, '0');

@@ -16,7 +16,8 @@ using enum TypeKind;
 const std::vector<std::string> kStrings = {
     "", " ", "a", "b", ",", "ab", "a,b,,c", "twelve bytes", "twelve bytes!", "twelve bytes?", "Straße", "😀\uFF21é", "\uFF21",
     "12", " -1.5 ", "1e400", "true", "a%", "%b_", "(a|b)+", "\\", "YQ==", "%C3%A9+", "https://u@example.com:80/p?a=1#f",
-    "HOST", "QUERY", "2024-03-10 02:30:00", "2024-02-29", "12:34:56.789", "yyyy-MM-dd", "UTC", "Europe/Berlin", "YEAR", "WEEK",
+    "HOST", "QUERY", "2024-03-10 02:30:00", "2024-02-29", "12:34:56.789", "yyyy-MM-dd", "UTC", "Europe/Berlin",
+    "Asia/Tokyo", "Asia/Kolkata", "America/New_York", "GMT+08:00", "YEAR", "WEEK",
     "HOUR", "BOTH", "$.a", "lax $[1]", R"({"a":"a value longer than 12 bytes"})", "[1,2.50]", "name"};
 // clang-format on
 const std::vector<double> kDoubles = {0.0, -0.0, 0.5, 2, -2.5, 1.005, 1e20, 5e-324, NAN, INFINITY, -INFINITY, 3e9};

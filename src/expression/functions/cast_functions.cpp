@@ -89,9 +89,10 @@ ExpressionPtr BindFromExact(const FunctionCall& call, const DataType& type) {
 
 // `parse` returns std::nullopt for invalid text.
 template <typename Parse>
-ExpressionPtr BindParser(const FunctionCall& call, const DataType& type, Parse parse) {
+ExpressionPtr BindParser(const FunctionCall& call, const DataType& type, const Parse& parse) {
   const bool can_fail = call.name == "CAST";
-  const auto convert = [parse, can_fail, type_name = type.ToString()](std::string_view text) {
+  const auto convert = [parse = std::decay_t<Parse>(parse), can_fail,
+                        type_name = type.ToString()](std::string_view text) {
     const auto value = parse(text);
     if (!value && can_fail) throw JobError("cannot cast '{}' to {}", GetPrefix(text, 200), type_name);
     return value;
@@ -100,7 +101,7 @@ ExpressionPtr BindParser(const FunctionCall& call, const DataType& type, Parse p
 }
 
 ExpressionPtr BindFromString(const FunctionCall& call, const DataType& type) {
-  const auto bind = [&](auto parse) { return BindParser(call, type, parse); };
+  const auto bind = [&](const auto& parse) { return BindParser(call, type, parse); };
   const int precision = type.precision;
   if (type.IsInteger()) {
     return VisitIntegerType(type.kind, [&]<typename Integer>() {
@@ -163,7 +164,9 @@ void AppendCastTimestamp(Timestamp time, int precision, std::string& output) {
 
 ExpressionPtr BindToString(const FunctionCall& call) {
   const DataType& source = call.GetType(0);
-  const auto bind = [&](auto append, bool can_fail = false) { return call.Bind(TypeKind::kString, append, can_fail); };
+  const auto bind = [&](auto append, bool can_fail = false) {
+    return call.Bind(TypeKind::kString, std::move(append), can_fail);
+  };
   const int precision = source.precision;
   if (IsExactNumeric(source)) {
     return bind(

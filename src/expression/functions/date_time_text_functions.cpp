@@ -182,7 +182,9 @@ ExpressionPtr ResolveToTimestampLtz(FunctionCall& call) {
   const int64_t unit = precision == 0 ? kMillisPerSecond : 1;
   if (call.GetType(0).IsFloatingPoint()) {
     return call.Bind(type, [unit](double value, int64_t /*precision*/) -> std::optional<Timestamp> {
-      if (unit != 1 && !(value >= kMinEpochMillis / unit && value <= kMaxEpochMillis / unit)) return std::nullopt;
+      constexpr int64_t kMinSeconds = kMinEpochMillis / kMillisPerSecond;
+      constexpr int64_t kMaxSeconds = kMaxEpochMillis / kMillisPerSecond;
+      if (unit != 1 && !(value >= kMinSeconds && value <= kMaxSeconds)) return std::nullopt;
       return ToBoundedTimestamp(TruncateToInteger<int64_t>(value * static_cast<double>(unit)));
     });
   }
