@@ -96,6 +96,7 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
       arguments.parallelism > 0 ? arguments.parallelism : std::max(GetAvailableCpuCount() / local_node_count, 1);
   engine.memory_limit = arguments.memory_limit > 0 ? arguments.memory_limit
                                                    : GetAvailableMemoryBytes() / kMemoryShareDivisor / local_node_count;
+  ConfigureAllocator(engine.memory_limit);
   engine.spill_directory = arguments.spill_directory.empty() ? std::filesystem::temp_directory_path()
                                                              : std::filesystem::absolute(arguments.spill_directory);
   configuration.node.weight = arguments.weight > 0 ? arguments.weight : engine.parallelism;

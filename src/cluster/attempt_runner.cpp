@@ -122,6 +122,7 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   EngineOptions options = context_.options.engine;
   options.node_index = channel_.node_index();
   options.batch_size = restoration.manifest.spec().batch_size();
+  options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
   options.memory_limit = GetMemoryLimit();
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
   engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state),

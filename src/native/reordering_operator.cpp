@@ -193,7 +193,9 @@ class ReorderingOperator final : public Operator {
       slices.push_back({&run.rows, run.next_row - target_rows.size(), run.next_row});
       all_target_rows.insert(all_target_rows.end(), target_rows.begin(), target_rows.end());
     }
-    Batch rows = ConcatenateSlices(slices, all_target_rows);
+    std::vector<uint32_t> source_rows(all_target_rows.size());
+    for (uint32_t row = 0; row < source_rows.size(); ++row) source_rows[all_target_rows[row]] = row;
+    Batch rows = ConcatenateSlices(slices, source_rows);
     rows.order.sort_keys = nullptr;
     return rows;
   }

@@ -14,11 +14,6 @@ std::vector<DataType> GetColumnTypes(std::span<const ColumnPtr> columns) {
   return types;
 }
 
-template <typename T>
-void GatherElements(const T* __restrict source, std::span<const uint32_t> rows, T* __restrict target) {
-  for (size_t index = 0; index < rows.size(); ++index) target[index] = source[rows[index]];
-}
-
 }  // namespace
 
 std::vector<uint32_t> MakeRowRange(size_t begin, size_t end) {

@@ -8,20 +8,20 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr Duration kBaseEpochInterval = 40ms;
-constexpr Duration kMaxIdleEpochInterval = 160ms;
+constexpr Duration kMinEpochInterval = 10ms;
+constexpr Duration kMaxEpochInterval = 150ms;
+constexpr Duration kEpochIntervalPerPeer = 8ms;
 
 }  // namespace
 
-CutCoordinator::CutCoordinator(size_t pipeline_count, int node_count)
-    : epoch_interval_(GetEpochInterval(node_count)),
+CutCoordinator::CutCoordinator(size_t pipeline_count, int node_count, Duration checkpoint_interval)
+    : epoch_interval_(std::max<Duration>(
+          // Output waits for a checkpoint anyway, and longer epochs cost less CPU per row.
+          std::clamp(checkpoint_interval / 10, kMinEpochInterval, kMaxEpochInterval),
+          // An epoch costs each node a frame for each of its peers.
+          kEpochIntervalPerPeer * std::lround(2 * (std::sqrt(node_count) - 1)))),
       last_pipelines_(pipeline_count),
       current_interval_(epoch_interval_) {}
-
-// An epoch costs each node a number of frames that grows with the square root of the node count.
-Duration CutCoordinator::GetEpochInterval(int node_count) {
-  return std::chrono::duration_cast<Duration>(kBaseEpochInterval * std::max(1.0, std::sqrt(node_count) / 2.5));
-}
 
 void CutCoordinator::RequestCheckpoint(bool rewrites_all_blocks) { checkpoint_request_ = rewrites_all_blocks; }
 
@@ -55,7 +55,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
 
   current_interval_ = has_progress || is_urgent || is_blocked
                           ? epoch_interval_
-                          : std::min(current_interval_ * 2, std::max(kMaxIdleEpochInterval, epoch_interval_));
+                          : std::min(current_interval_ * 2, std::max(kMaxEpochInterval, epoch_interval_));
   next_epoch_time_ = now + current_interval_;
   last_pipelines_ = plan.pipelines;
   checkpoint_request_.reset();

@@ -11,10 +11,10 @@ namespace lockstep {
 // while there is a backlog, and otherwise at an interval. Not thread-safe.
 class CutCoordinator {
  public:
-  CutCoordinator(size_t pipeline_count, int node_count);
+  CutCoordinator(size_t pipeline_count, int node_count, Duration checkpoint_interval);
 
   // The longest that a live record waits for its epoch while cuts advance.
-  static Duration GetEpochInterval(int node_count);
+  Duration epoch_interval() const { return epoch_interval_; }
 
   void RequestCheckpoint(bool rewrites_all_blocks);
 

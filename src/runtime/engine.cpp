@@ -30,7 +30,7 @@ class EpochProtocol {
         // One epoch for each stage to work on, and more for threads that assemble several epochs at once.
         max_epochs_in_flight_(3 + options.parallelism / 2),
         executor_(graph_, topology_, MakeOperatorContext(), options, max_epochs_in_flight_, scheduler, host),
-        coordinator_(graph_.plan().pipelines.size(), topology_.node_count) {}
+        coordinator_(graph_.plan().pipelines.size(), topology_.node_count, options.checkpoint_interval) {}
 
   void Restore(RestoredState restored_state) {
     const auto state = std::make_shared<const RestoredState>(std::move(restored_state));
@@ -159,7 +159,7 @@ class EpochProtocol {
     subtree_report_ = {};
     child_report_count_ = 0;
     has_reported_ = false;
-    report_deadline_ = scheduler_.GetTime() + CutCoordinator::GetEpochInterval(topology_.node_count);
+    report_deadline_ = scheduler_.GetTime() + coordinator_.epoch_interval();
     EpochInput input;
     for (const auto& pipeline : pipelines_) {
       input.watermarks.push_back(pipeline->ApplyPlan(plan, input.tables));

@@ -31,6 +31,7 @@ struct EngineOptions {
   int parallelism = 1;    // The most compute tasks that run at once.
   size_t batch_size = 0;  // The most rows of one table that a node adds to an epoch; 0 for the default.
   size_t memory_limit = size_t{1} << 30;
+  Duration checkpoint_interval = std::chrono::seconds(1);  // It guides how often live input is cut.
   std::filesystem::path spill_directory;
   uint64_t first_checkpoint_id = 1;  // The following ones count up from it.
   int grid_min_node_count = 17;      // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.

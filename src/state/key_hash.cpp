@@ -11,6 +11,7 @@
 namespace lockstep {
 namespace {
 
+constexpr size_t kPrefetchDistance = 32;
 constexpr uint64_t kSeed = 0x243f6a8885a308d3;
 constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
 
@@ -46,7 +47,11 @@ void HashKeys(std::span<const ColumnPtr> key_columns, std::span<uint64_t> hashes
   for (const ColumnPtr& column : key_columns) {
     VisitStorage(column->storage(), [&]<typename T>() {
       const T* elements = column->data<T>();
-      for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = MixElement(hashes[row], elements[row]);
+      for (size_t row = 0; row < hashes.size(); ++row) {
+        if constexpr (std::is_same_v<T, StringRef>)
+          elements[std::min(row + kPrefetchDistance, hashes.size() - 1)].Prefetch();
+        hashes[row] = MixElement(hashes[row], elements[row]);
+      }
     });
   }
 }

@@ -7,39 +7,58 @@
 namespace lockstep {
 namespace {
 
-// Copies `count` elements to the rows of `target` that start at index `first` of `target_rows`.
+constexpr size_t kCacheLineSize = 64;
+constexpr size_t kMaxPrefetchSize = 2048;
+constexpr size_t kPrefetchSliceCount = 2;
+
+// The rows of one slice in one column.
+struct ColumnSlice {
+  const Column* column;  // nullptr only for missing watermarks.
+  size_t begin;
+  size_t count;
+};
+
+// Slices are short and cold, so the hardware would notice each one only as it ends.
 template <typename T>
-void ScatterElements(const T* __restrict source, size_t count, std::span<const uint32_t> target_rows, size_t first,
-                     T* __restrict target) {
-  if (target_rows.empty()) {
-    std::copy_n(source, count, target + first);
-    return;
+void CopySlices(std::span<const ColumnSlice> slices, T* target) {
+  for (size_t index = 0; index < slices.size(); ++index) {
+    if (index + kPrefetchSliceCount < slices.size() && slices[index + kPrefetchSliceCount].column != nullptr) {
+      const ColumnSlice& next = slices[index + kPrefetchSliceCount];
+      const auto* bytes = reinterpret_cast<const char*>(next.column->data<T>() + next.begin);
+      for (size_t offset = 0; offset < std::min(next.count * sizeof(T), kMaxPrefetchSize); offset += kCacheLineSize) {
+        __builtin_prefetch(bytes + offset);
+      }
+    }
+    const ColumnSlice& slice = slices[index];
+    if (slice.column != nullptr) {
+      std::copy_n(slice.column->data<T>() + slice.begin, slice.count, target);
+    } else if constexpr (std::is_same_v<T, int64_t>) {
+      std::fill_n(target, slice.count, kMinWatermark);
+    }
+    target += slice.count;
   }
-  const uint32_t* rows = target_rows.data() + first;
-  for (size_t index = 0; index < count; ++index) target[rows[index]] = source[index];
 }
 
-// `get_column` returns a batch's column. It may be nullptr only for watermarks.
-template <typename GetColumn>
-ColumnPtr ConcatenateColumn(const DataType& type, std::span<const BatchSlice> slices,
-                            std::span<const uint32_t> target_rows, size_t row_count, GetColumn get_column) {
+// `scratch` has room for every row. Permuting through it keeps the random accesses in the cache, and the accesses to
+// main memory sequential.
+ColumnPtr ConcatenateColumn(const DataType& type, std::span<const ColumnSlice> slices, size_t row_count,
+                            std::span<const uint32_t> source_rows, void* scratch) {
   auto target = std::make_shared<Column>(type, row_count);
-  size_t first = 0;
-  for (const BatchSlice& slice : slices) {
-    const size_t count = slice.end - slice.begin;
-    if (const Column* source = get_column(*slice.batch)) {
-      VisitStorage(target->storage(), [&]<typename T>() {
-        ScatterElements(source->data<T>() + slice.begin, count, target_rows, first, target->mutable_data<T>());
-      });
-      if (source->nulls() != nullptr) {
-        ScatterElements(source->nulls() + slice.begin, count, target_rows, first, target->GetMutableNulls());
-      }
-      target->ShareStrings(*source);
-    } else {
-      const std::vector<int64_t> watermarks(count, kMinWatermark);
-      ScatterElements(watermarks.data(), count, target_rows, first, target->mutable_data<int64_t>());
+  VisitStorage(target->storage(), [&]<typename T>() {
+    CopySlices(slices, source_rows.empty() ? target->mutable_data<T>() : static_cast<T*>(scratch));
+    GatherElements(static_cast<const T*>(scratch), source_rows, target->mutable_data<T>());
+  });
+  const auto has_nulls = [](const ColumnSlice& slice) { return slice.column && slice.column->nulls() != nullptr; };
+  if (std::ranges::any_of(slices, has_nulls)) {
+    uint8_t* nulls = source_rows.empty() ? target->GetMutableNulls() : static_cast<uint8_t*>(scratch);
+    for (const ColumnSlice& slice : slices) {
+      nulls = has_nulls(slice) ? std::copy_n(slice.column->nulls() + slice.begin, slice.count, nulls)
+                               : std::fill_n(nulls, slice.count, 0);
     }
-    first += count;
+    GatherElements(static_cast<const uint8_t*>(scratch), source_rows, target->GetMutableNulls());
+  }
+  if (target->storage() == Storage::kString) {
+    for (const ColumnSlice& slice : slices) target->ShareStrings(*slice.column);
   }
   return target;
 }
@@ -80,7 +99,7 @@ Batch TakeRows(const Batch& source, std::span<const uint32_t> rows) {
   return target;
 }
 
-Batch ConcatenateSlices(std::span<const BatchSlice> all_slices, std::span<const uint32_t> target_rows) {
+Batch ConcatenateSlices(std::span<const BatchSlice> all_slices, std::span<const uint32_t> source_rows) {
   Batch target;
   std::vector<BatchSlice> slices;
   slices.reserve(all_slices.size());
@@ -90,21 +109,33 @@ Batch ConcatenateSlices(std::span<const BatchSlice> all_slices, std::span<const 
   }
   if (slices.empty()) return target;
   const Batch& first = *slices.front().batch;
-  if (target_rows.empty() && slices.size() == 1 && target.row_count == first.row_count) return first;
+  if (source_rows.empty() && slices.size() == 1 && target.row_count == first.row_count) return first;
 
+  const auto scratch = std::make_unique_for_overwrite<Int128[]>(source_rows.size());
+  std::vector<ColumnSlice> column_slices(slices.size());
+  // Returns the first of the slices' columns that exists, and how many exist.
+  const auto select_column = [&](auto get_column) {
+    std::pair<const Column*, size_t> found = {nullptr, 0};
+    for (size_t index = slices.size(); index-- > 0;) {
+      const Column* column = get_column(*slices[index].batch);
+      __builtin_prefetch(column);
+      column_slices[index] = {column, slices[index].begin, slices[index].end - slices[index].begin};
+      if (column != nullptr) found = {column, found.second + 1};
+    }
+    return found;
+  };
+  const auto concatenate = [&](const Column& sample) {
+    return ConcatenateColumn(sample.type(), column_slices, target.row_count, source_rows, scratch.get());
+  };
   for (size_t index = 0; index < first.columns.size(); ++index) {
-    target.columns.push_back(ConcatenateColumn(first.columns[index]->type(), slices, target_rows, target.row_count,
-                                               [&](const Batch& batch) { return batch.columns[index].get(); }));
+    const auto [sample, count] = select_column([&](const Batch& batch) { return batch.columns[index].get(); });
+    target.columns.push_back(concatenate(*sample));
   }
   for (const auto member : kOrderColumns) {
-    const auto get_column = [&](const Batch& batch) { return (batch.order.*member).get(); };
-    const auto has_column = [&](const BatchSlice& slice) { return get_column(*slice.batch) != nullptr; };
-    const auto sample = std::ranges::find_if(slices, has_column);
-    if (sample == slices.end() || (member != &RowOrder::watermarks && !std::ranges::all_of(slices, has_column))) {
-      continue;
+    const auto [sample, count] = select_column([&](const Batch& batch) { return (batch.order.*member).get(); });
+    if (count == slices.size() || (count != 0 && member == &RowOrder::watermarks)) {
+      target.order.*member = concatenate(*sample);
     }
-    target.order.*member =
-        ConcatenateColumn(get_column(*sample->batch)->type(), slices, target_rows, target.row_count, get_column);
   }
   return target;
 }

@@ -46,10 +46,10 @@ struct BatchSlice {
   size_t end = 0;
 };
 
-// Concatenates slices with equal column types. If `target_rows` is not empty, row i of the concatenation becomes row
-// target_rows[i] of the result. An order column is kept if every slice has it, except that missing watermarks become
-// kMinWatermark.
-Batch ConcatenateSlices(std::span<const BatchSlice> slices, std::span<const uint32_t> target_rows = {});
+// Concatenates slices with equal column types. If the permutation `source_rows` is not empty, row i of the result is
+// row source_rows[i] of the concatenation. An order column is kept if every slice has it, except that missing
+// watermarks become kMinWatermark.
+Batch ConcatenateSlices(std::span<const BatchSlice> slices, std::span<const uint32_t> source_rows = {});
 Batch ConcatenateBatches(std::span<const Batch> batches);
 
 }  // namespace lockstep

@@ -13,11 +13,6 @@ size_t GetElementSize(Storage storage) {
   return VisitStorage(storage, []<typename T>() { return sizeof(T); });
 }
 
-template <typename T>
-void GatherElements(const T* __restrict source, std::span<const uint32_t> rows, T* __restrict target) {
-  for (size_t index = 0; index < rows.size(); ++index) target[index] = source[rows[index]];
-}
-
 }  // namespace
 
 Storage GetStorage(const DataType& type) {

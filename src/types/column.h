@@ -123,6 +123,11 @@ class Column {
 
 using ColumnPtr = std::shared_ptr<const Column>;
 
+template <typename T>
+void GatherElements(const T* __restrict source, std::span<const uint32_t> rows, T* __restrict target) {
+  for (size_t index = 0; index < rows.size(); ++index) target[index] = source[rows[index]];
+}
+
 // Returns the given rows of `source`, sharing its string bytes.
 ColumnPtr TakeRows(const Column& source, std::span<const uint32_t> rows);
 

@@ -44,6 +44,13 @@ class alignas(8) StringRef {
   size_t size() const { return size_; }
   const char* data() const { return IsInline() ? bytes_ : LoadUnaligned<const char*>(bytes_ + kPrefixSize); }
 
+  // Starts to load the first and the last byte of a long string.
+  void Prefetch() const {
+    if (IsInline()) return;
+    __builtin_prefetch(data());
+    __builtin_prefetch(data() + size_ - 1);
+  }
+
   // The view of an inline string points into this object.
   std::string_view view() const { return {data(), size_}; }
 

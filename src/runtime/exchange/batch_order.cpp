@@ -41,7 +41,7 @@ void MergeRuns(std::vector<Entry>& entries, std::vector<size_t> bounds) {
 
 // `make_entry(slice, row, index)` returns a value that sorts like the row and ends in its index in the concatenation.
 template <typename MakeEntry, typename GetIndex>
-std::vector<uint32_t> RankByMerging(std::span<const BatchSlice> slices, size_t row_count, MakeEntry make_entry,
+std::vector<uint32_t> SortByMerging(std::span<const BatchSlice> slices, size_t row_count, MakeEntry make_entry,
                                     GetIndex get_index) {
   std::vector<decltype(make_entry(Batch{}, 0, 0))> entries(row_count);
   std::vector<size_t> bounds = {0};
@@ -52,9 +52,9 @@ std::vector<uint32_t> RankByMerging(std::span<const BatchSlice> slices, size_t r
     bounds.push_back(index);
   }
   MergeRuns(entries, std::move(bounds));
-  std::vector<uint32_t> ranks(row_count);
-  for (uint32_t rank = 0; rank < row_count; ++rank) ranks[get_index(entries[rank])] = rank;
-  return ranks;
+  std::vector<uint32_t> sorted_rows(row_count);
+  std::ranges::transform(entries, sorted_rows.begin(), get_index);
+  return sorted_rows;
 }
 
 constexpr auto kGetSecond = [](const auto& entry) { return entry.second; };
@@ -80,7 +80,7 @@ struct WatermarkRange {
   }
 };
 
-std::vector<uint32_t> RankByOrderKey(std::span<const BatchSlice> slices, bool may_share_partitions) {
+std::vector<uint32_t> SortByOrderKey(std::span<const BatchSlice> slices, bool may_share_partitions) {
   const WatermarkRange range(slices);
   int64_t max_partition_id = 0;
   for (const BatchSlice& slice : slices) {
@@ -96,37 +96,38 @@ std::vector<uint32_t> RankByOrderKey(std::span<const BatchSlice> slices, bool ma
       const OrderKey key = GetOrderKey(batch, row);
       return (range.GetDistance(key.watermark) << partition_bits | (key.partition_id + 1)) << index_bits | index;
     };
-    return RankByMerging(slices, range.row_count, make_entry,
+    return SortByMerging(slices, range.row_count, make_entry,
                          [&](uint64_t entry) { return entry & ((uint64_t{1} << index_bits) - 1); });
   }
   const auto make_entry = [](const Batch& batch, size_t row, uint32_t index) {
     return std::pair(GetOrderKey(batch, row), index);
   };
-  return RankByMerging(slices, range.row_count, make_entry, kGetSecond);
+  return SortByMerging(slices, range.row_count, make_entry, kGetSecond);
 }
 
 }  // namespace
 
-std::vector<uint32_t> RankByWatermark(std::span<const BatchSlice> slices) {
+std::vector<uint32_t> SortByWatermark(std::span<const BatchSlice> slices) {
   const WatermarkRange range(slices);
   if (range.is_sorted) return {};
   if (range.GetDistance(range.max) > 8 * range.row_count) {
     const auto make_entry = [](const Batch& batch, size_t row, uint32_t index) {
       return std::pair(batch.order.watermarks->data<int64_t>()[row], index);
     };
-    return RankByMerging(slices, range.row_count, make_entry, kGetSecond);
+    return SortByMerging(slices, range.row_count, make_entry, kGetSecond);
   }
   std::vector<uint32_t> next_ranks(range.GetDistance(range.max) + 1);
   for (const BatchSlice& slice : slices) {
     for (const int64_t watermark : GetWatermarks(slice)) ++next_ranks[range.GetDistance(watermark)];
   }
   std::exclusive_scan(next_ranks.begin(), next_ranks.end(), next_ranks.begin(), uint32_t{0});
-  std::vector<uint32_t> ranks(range.row_count);
-  uint32_t* rank = ranks.data();
+  std::vector<uint32_t> sorted_rows(range.row_count);
+  uint32_t row = 0;
   for (const BatchSlice& slice : slices) {
-    for (const int64_t watermark : GetWatermarks(slice)) *rank++ = next_ranks[range.GetDistance(watermark)]++;
+    for (const int64_t watermark : GetWatermarks(slice))
+      sorted_rows[next_ranks[range.GetDistance(watermark)]++] = row++;
   }
-  return ranks;
+  return sorted_rows;
 }
 
 Batch MergeByOrderKey(std::span<const Batch> runs, bool may_share_partitions) {
@@ -135,7 +136,7 @@ Batch MergeByOrderKey(std::span<const Batch> runs, bool may_share_partitions) {
     if (run.row_count != 0) slices.push_back({&run, 0, run.row_count});
   }
   if (slices.size() <= 1) return ConcatenateSlices(slices);
-  return ConcatenateSlices(slices, RankByOrderKey(slices, may_share_partitions));
+  return ConcatenateSlices(slices, SortByOrderKey(slices, may_share_partitions));
 }
 
 }  // namespace lockstep

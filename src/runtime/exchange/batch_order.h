@@ -14,9 +14,9 @@ inline OrderKey GetOrderKey(const Batch& batch, size_t row) {
           batch.order.positions->data<int64_t>()[row]};
 }
 
-// Returns each row's rank in a stable sort of the concatenated `slices` by watermark, or nothing if they are sorted.
+// Returns the rows of the concatenated `slices`, stably sorted by watermark, or nothing if they are sorted already.
 // Each slice must be sorted and not empty.
-std::vector<uint32_t> RankByWatermark(std::span<const BatchSlice> slices);
+std::vector<uint32_t> SortByWatermark(std::span<const BatchSlice> slices);
 
 // Merges batches that are each sorted by order key. Equal keys keep the order of `runs`. It is faster if no partition
 // has rows in two runs.

@@ -12,17 +12,21 @@ Batch AssembleRows(std::span<const ChunkSlice> slices) {
   batch_slices.reserve(slices.size());
   for (const ChunkSlice& slice : slices) batch_slices.push_back({&slice.chunk->rows, slice.begin, slice.end});
   // The slices are in the order of the rest of the order key, so a stable sort by watermark is enough.
-  const std::vector<uint32_t> ranks = RankByWatermark(batch_slices);
-  Batch rows = ConcatenateSlices(batch_slices, ranks);
+  const std::vector<uint32_t> sorted_rows = SortByWatermark(batch_slices);
+  Batch rows = ConcatenateSlices(batch_slices, sorted_rows);
 
   auto partition_ids = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
+  std::vector<int64_t> unsorted_ids;
+  unsorted_ids.reserve(sorted_rows.size());
   int64_t* values = partition_ids->mutable_data<int64_t>();
-  size_t index = 0;
   for (const ChunkSlice& slice : slices) {
-    for (const size_t end = index + slice.end - slice.begin; index < end; ++index) {
-      values[ranks.empty() ? index : ranks[index]] = slice.partition_id;
+    if (sorted_rows.empty()) {
+      values = std::fill_n(values, slice.end - slice.begin, slice.partition_id);
+    } else {
+      unsorted_ids.insert(unsorted_ids.end(), slice.end - slice.begin, slice.partition_id);
     }
   }
+  GatherElements(unsorted_ids.data(), sorted_rows, values);
   rows.order.partition_ids = std::move(partition_ids);
   return rows;
 }

@@ -5,10 +5,11 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kDefaultBatchSize = 32768;
+// Large epochs let a busy key's state stay in the cache for many rows (journal/engine-performance.md).
+constexpr size_t kDefaultBatchSize = 131072;
 constexpr size_t kMinBatchRowsPerPartition = 64;
 constexpr size_t kMinReadSize = 2 << 10;
-constexpr size_t kMaxReadSize = 128 << 10;
+constexpr size_t kMaxReadSize = 256 << 10;
 
 // The least cut that is above every row with this watermark.
 OrderKey MakeCutAfter(int64_t watermark) { return {watermark, kMaxWatermark, 0}; }
