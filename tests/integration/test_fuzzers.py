@@ -20,6 +20,7 @@ def run_fuzzer(link, job_count, worker_count, directory):
 def test_native_operators_match_the_reference(tmp_path):
     counts = run_fuzzer("native", 200, 2, tmp_path)
     assert counts["jobs that emit rows"] >= 0.9 * counts["jobs"]
+    assert counts["jobs that share state"] > 0
     assert counts["native queries"] > counts["reference queries"] > 0
 
 

@@ -19,13 +19,13 @@ EXIT_STATUSES = {0: FINISHED, 2: REFUSED, 3: FAILED}
 
 
 def run_process(case: Path, command: Sequence[str | Path], timeout: float) -> tuple[int | None, str]:
-    """Returns the exit status and the last output. The status is None if the process and its children were killed."""
+    """Returns the exit status and the output. The status is None if the process and its children were killed."""
     with subprocess.Popen(
         command, cwd=case, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, start_new_session=True
     ) as process:
         try:
             output, _ = process.communicate(timeout=timeout)
-            return process.returncode, output.decode(errors="replace")[-1500:].strip()
+            return process.returncode, output.decode(errors="replace").strip()
         except subprocess.TimeoutExpired:
             os.killpg(process.pid, signal.SIGKILL)
             return None, f"no result after {timeout} s"
@@ -36,7 +36,7 @@ def run_lockstep(case: Path, arguments: Sequence[str], output_name: str) -> tupl
     exit_status, output = run_process(case, [BINARY, *arguments, "job.sql", "--report=report.json"], TIMEOUT_SECONDS)
     status = CRASHED if exit_status is None or "internal error" in output else EXIT_STATUSES.get(exit_status, CRASHED)
     if status != FINISHED:
-        return Outcome(status, f"exit status {exit_status}: {output}"), {}
+        return Outcome(status, f"exit status {exit_status}: {output[-1500:]}"), {}
     report = json.loads((case / "report.json").read_text())
     return Outcome(status, rows=read_sink_directories(case / output_name)), report
 

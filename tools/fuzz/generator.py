@@ -10,6 +10,8 @@ from .tables import TableGenerator, generate_timeline
 
 # Of the whole job.
 ROW_COUNTS = (30, 300, 1020, 1020, 1020, 1500, 2500)
+# Spans several chunks and epochs, and the lookahead of the outlier rule.
+LARGE_ROW_COUNT = 40_000
 
 
 def generate_job(seed: int, allows_overrides: bool) -> Job:
@@ -19,13 +21,18 @@ def generate_job(seed: int, allows_overrides: bool) -> Job:
     relations = [Relation(table.name, tuple(table.columns), frozenset({table.name})) for table in table_generators]
     windows = [generate_window(random, timeline.unit) for _ in range(random.randint(1, 4))]
     name_numbers = itertools.count(1)
+    # Many aggregates of one table have common keys, slices and accumulators.
+    is_shared = random.random() < 0.15
     queries = tuple(
-        QueryGenerator(random, timeline, relations, windows, name_numbers).generate_query()
-        for _ in range(random.choice((1, 2, 3, 4, 6)))
+        QueryGenerator(random, timeline, relations, windows, name_numbers).generate_query(is_shared)
+        for _ in range(8 if is_shared else random.choice((1, 2, 3, 4, 6)))
     )
 
     used_names = frozenset().union(*(query.table_names for query in queries))
     row_count = random.choice(ROW_COUNTS) // len(used_names)
+    # A join's output grows with the square of its input.
+    if random.random() < 0.01 and not any("join" in operator for query in queries for operator in query.operators):
+        row_count = LARGE_ROW_COUNT
     has_advances = random.random() < 0.2 and allows_overrides
     tables = tuple(
         table.generate_table(row_count, has_advances) for table in table_generators if table.name in used_names

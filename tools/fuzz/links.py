@@ -83,6 +83,9 @@ class NativeLink:
         reference_fraction = random.choice((0, 0, 0, 0, 0.2, 0.5))
         plan_options = [f"--reference-fraction={reference_fraction}", f"--planner-seed={job.seed}"]
         counts = Counter({"jobs with a mixed plan": int(reference_fraction > 0)})
+        if reference_fraction == 0:
+            explain_status, plan_text = run_process(case, [BINARY, "explain", "job.sql"], TIMEOUT_SECONDS)
+            counts["jobs that share state"] += explain_status == 0 and "Shared state\n  none" not in plan_text
         commands = []
         for _ in range(random.choice((0, 0, 0, 0, 1, 3))):
             commands.append(["run", *plan_options, *generate_run_options(random), "--checkpoint-interval=1ms"])

@@ -363,8 +363,14 @@ class QueryGenerator:
             return Output(name, f"CAST({expression} AS STRING)", "STRING")
         return Output(name, expression, column.sql_type or column.kind.value)
 
-    def generate_query(self) -> Query:
-        root = self.generate_root()
+    def generate_table_aggregate(self) -> Relation:
+        table = self.tables[0]
+        return self.add_aggregate(
+            self.add_calculation(table) if self.draw_flag(0.2) else table, self.choose_window(True)
+        )
+
+    def generate_query(self, is_table_aggregate: bool) -> Query:
+        root = self.generate_table_aggregate() if is_table_aggregate else self.generate_root()
         projections = [(column.name, column) for column in root.columns]
         projections += [self.generate_projection(root.columns) for _ in range(self.random.choice((0, 0, 1)))]
         outputs = [self.describe_output(column.name, expression, column) for expression, column in projections]

@@ -31,7 +31,7 @@ def generate_window(random: Random, unit: int) -> Window:
     offset = offset if abs(offset) < length else 0
     if kind == "TUMBLE":
         return Window(kind, length, offset=offset)
-    return Window(kind, length * random.choice((1, 2, 3, 4)), length, offset)
+    return Window(kind, length * random.choice((1, 2, 2, 3, 4, 4, 9, 20)), length, offset)
 
 
 @dataclass(frozen=True)

@@ -94,16 +94,14 @@ def generate_columns(random: Random, is_flat: bool) -> list[Column]:
     decimal_type = random.choice([sql_type for sql_type in types if TYPE_KINDS[sql_type] == Kind.DECIMAL])
     for index, sql_type in enumerate(("INT", "DOUBLE", decimal_type, *random.choices(types, k=random.randint(0, 5)))):
         has_special_values, may_overflow = random.random() < 0.5, sql_type.startswith("DECIMAL(38")
-        columns.append(
-            Column(f"c{index}", TYPE_KINDS[sql_type], sql_type, False, True, has_special_values, may_overflow)
-        )
+        columns.append(Column(f"c{index}", TYPE_KINDS[sql_type], sql_type, False, has_special_values, may_overflow))
     return columns
 
 
 def generate_fields(random: Random, column: Column, count: int) -> list[str]:
     """Returns `count` JSON values, of which a few are far more frequent than the rest."""
     if column.is_key:
-        pool = generate_key_values(random, column, random.choice((1, 3, 8, 30, 300)))
+        pool = generate_key_values(random, column, random.choice((1, 3, 8, 30, max(300, count // 4))))
     else:
         is_extreme = random.random() < 0.4
         pool = [generate_value(random, column, is_extreme) for _ in range(random.choice((3, 12, 40)))]
