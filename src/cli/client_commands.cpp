@@ -1,4 +1,3 @@
-#include <fstream>
 #include <thread>
 
 #include "cli/cluster_options.h"
@@ -42,10 +41,13 @@ struct ClientArguments {
   }
 };
 
-std::string ReadJobText(const std::string& path) {
-  std::ifstream file(path);
-  if (!file) throw PlanError("cannot read '{}'", path);
-  return {std::istreambuf_iterator<char>(file), {}};
+Json SendSubmission(const ApiClientOptions& options, const proto::JobSpec& spec, const std::string& job_path) {
+  try {
+    return SendApiRequest(options, "/api/v1/jobs", EncodeSubmission(spec));
+  } catch (const PlanError& error) {
+    if (error.location().line == 0) throw;
+    throw QuoteJobFile({job_path, spec.sql()}, error);
+  }
 }
 
 // Polls until the job has ended. With `repeats_stop`, asks again if a new leader has not learned of the request.
@@ -63,10 +65,10 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   const std::string job_path = client.GetJobPath();
   proto::JobSpec spec = job.CreateSpec();
   spec.set_name(client.job_name);
-  spec.set_sql(ReadJobText(job.path));
+  spec.set_sql(ReadSqlFile(job.path));
   spec.set_working_directory(std::filesystem::current_path());
   const ApiClientOptions options = client.CreateOptions();
-  const Json accepted = SendApiRequest(options, "/api/v1/jobs", EncodeSubmission(spec));
+  const Json accepted = SendSubmission(options, spec, job.path);
   if (waits || accepted["state"] != "running") return WaitForEnd(options, job_path, accepted, false);
   fmt::print("Job '{}' is running.\n", client.job_name);
 }

@@ -9,7 +9,6 @@
 #include "sql/plan_limits.h"
 
 namespace lockstep {
-namespace {
 
 // Reads one byte more than the limit at most, which is enough for CompileJob to refuse the text.
 std::string ReadSqlFile(const std::filesystem::path& path) {
@@ -21,8 +20,6 @@ std::string ReadSqlFile(const std::filesystem::path& path) {
   }
   return sql.substr(0, file.gcount());
 }
-
-}  // namespace
 
 PlanError QuoteJobFile(const JobFile& job, const PlanError& error) {
   return {error.location(), "{}", FormatPlanError(error, job.path.string(), job.sql)};

@@ -17,6 +17,9 @@ struct JobFile {
   JobConnectors connectors;
 };
 
+// Throws PlanError if the file cannot be read.
+std::string ReadSqlFile(const std::filesystem::path& path);
+
 // Returns `error` with the file, the line and the column in its text, and the line quoted.
 PlanError QuoteJobFile(const JobFile& job, const PlanError& error);
 

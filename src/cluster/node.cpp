@@ -148,9 +148,9 @@ void Node::HandleTick() {
     if (leader_ == nullptr) store_probe_.HandleTick(election_.log_sequence());
     SendRequests();
     if (++tick_count_ % kMetricsPeriodTicks == 0) SendMetrics();
-  } else if (leader_ == nullptr) {
-    election_.Poll();
   }
+  // Polling while the parent is merely silent lets the lease run out together with the peer timeout, not after it.
+  if (leader_ == nullptr && (channel_ == nullptr || links_.IsSilent(channel_->GetParentId()))) election_.Poll();
 }
 
 // Repeated at every tick, because a request is lost if its view ends.

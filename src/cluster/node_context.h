@@ -18,7 +18,7 @@ inline constexpr Duration kTickInterval = std::chrono::milliseconds(500);
 inline constexpr int kPeerTimeoutTicks = 6;   // Without a response to pings.
 inline constexpr int kLeaseRenewalTicks = 2;  // The leader appends an entry at least this often.
 inline constexpr int kLeaseTimeoutTicks = 6;  // Without a new entry, before a node that has no view starts a term.
-inline constexpr int kStoreTimeoutTicks = 8;  // For an append, before the leader gives up its term.
+inline constexpr int kStoreTimeoutTicks = 6;  // For an append, before the leader gives up its term.
 
 // Compiles a job. Blocks, and may be called from several threads. Throws PlanError.
 using PlanProvider = std::function<std::shared_ptr<const PhysicalPlan>(const proto::JobSpec& spec)>;

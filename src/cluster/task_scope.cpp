@@ -45,9 +45,9 @@ proto::Failure DescribeFailure(const std::exception_ptr& error) {
   } catch (const TransientError& exception) {
     set_failure(proto::Failure::TRANSIENT, exception.what());
   } catch (const PlanError& exception) {
-    const auto [line, column] = exception.location();
-    set_failure(proto::Failure::PLAN_ERROR,
-                line == 0 ? exception.what() : fmt::format("line {}, column {}: {}", line, column, exception.what()));
+    set_failure(proto::Failure::PLAN_ERROR, exception.what());
+    failure.set_sql_line(exception.location().line);
+    failure.set_sql_column(exception.location().column);
   } catch (const std::exception& exception) {
     set_failure(proto::Failure::FATAL, exception.what());
   }

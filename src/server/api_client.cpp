@@ -71,7 +71,7 @@ std::optional<Json> SendRequest(const ApiClientOptions& options, std::string& ur
   }
   const std::string message = response.value("error", "no reason given");
   if (result->status == 503 || (result->status == 504 && !body)) throw TransientError("{}", message);
-  if (result->status < 500) throw PlanError("{}", message);
+  if (result->status < 500) throw PlanError({response.value("line", 0), response.value("column", 0)}, "{}", message);
   throw JobError("{}", message);
 }
 

@@ -28,6 +28,14 @@ using ReplyHandler = std::function<void(Reply reply)>;
 
 Reply MakeErrorReply(int status, const std::string& message) { return {status, {{"error", message}}}; }
 
+Reply MakeFailureReply(const proto::Failure& failure) {
+  if (failure.kind() != proto::Failure::PLAN_ERROR)
+    return MakeErrorReply(IsTransient(failure) ? 503 : 500, failure.message());
+  Reply reply = MakeErrorReply(400, failure.message());
+  if (failure.sql_line() > 0) reply.body.update({{"line", failure.sql_line()}, {"column", failure.sql_column()}});
+  return reply;
+}
+
 void WriteReply(const Reply& reply, const httplib::Request& request, httplib::Response& response) {
   response.status = reply.status;
   if (!reply.leader_url.empty()) response.set_header("Location", reply.leader_url + request.target);
@@ -82,10 +90,7 @@ Reply SubmitJob(Node& node, const std::string& body) {
   return AskLeader(node, [spec](Leader& leader, const ReplyHandler& reply) {
     leader.SubmitJob(
         spec, [reply](const proto::JobRecord& record) { reply({202, FormatJobStatus({.record = record})}); },
-        [reply](const proto::Failure& failure) {
-          const bool is_refused = failure.kind() == proto::Failure::PLAN_ERROR;
-          reply(MakeErrorReply(is_refused ? 400 : IsTransient(failure) ? 503 : 500, failure.message()));
-        });
+        [reply](const proto::Failure& failure) { reply(MakeFailureReply(failure)); });
   });
 }
 

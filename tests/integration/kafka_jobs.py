@@ -1,13 +1,10 @@
 """Builds and runs jobs that read and write Kafka."""
 
 import json
-import signal
-import subprocess
 import uuid
 
 from kafka_driver import Message
-from lockstep_command import BINARY, read_committed_rows, run_lockstep
-from server_process import wait_until
+from lockstep_command import read_committed_rows, run_lockstep
 
 FILE_SINK = {"connector": "filesystem", "path": "output/results", "format": "json"}
 BOUNDED = {"scan.bounded.mode": "latest-offset"}
@@ -64,46 +61,3 @@ def consume_ids(driver, topic, isolation_level="read_committed"):
 
 def run_job(directory, expected_status=0):
     return run_lockstep(directory, "run", "job.sql", "--parallelism", 2, expected_status=expected_status, timeout=120)
-
-
-class RunningJob:
-    """`lockstep run` in the background, as a context manager that kills it at the end."""
-
-    def __init__(self, directory, *arguments):
-        self._log_path = directory / f"run-{uuid.uuid4().hex[:8]}.log"
-        command = [
-            BINARY,
-            "run",
-            "job.sql",
-            "--checkpoint-interval",
-            "100ms",
-            "--parallelism",
-            "2",
-            *map(str, arguments),
-        ]
-        with self._log_path.open("wb") as log:
-            self.process = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.process.kill()
-        self.process.wait()
-        print(self._log_path.read_text())
-
-    def wait_until(self, condition, description):
-        def check_condition():
-            assert self.process.poll() is None, self._log_path.read_text()
-            return condition()
-
-        wait_until(check_condition, description)
-
-    def wait_for_exit(self, expected_status):
-        """Returns the job's log."""
-        assert self.process.wait(timeout=120) == expected_status
-        return self._log_path.read_text()
-
-    def stop(self):
-        self.process.send_signal(signal.SIGTERM)
-        return self.wait_for_exit(0)

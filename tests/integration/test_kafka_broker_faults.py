@@ -5,10 +5,10 @@ import signal
 import time
 
 import pytest
+from background_process import RunningJob
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from kafka_jobs import (
-    RunningJob,
     consume_ids,
     create_topic,
     get_table_options,

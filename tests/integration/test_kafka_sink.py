@@ -8,11 +8,11 @@ import threading
 import time
 
 import pytest
+from background_process import RunningJob
 from fault_proxies import run_kafka_proxy, send_kafka_request
 from kafka_driver import Message
 from kafka_jobs import (
     BOUNDED,
-    RunningJob,
     consume_ids,
     create_topic,
     get_table_options,

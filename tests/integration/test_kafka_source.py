@@ -5,12 +5,12 @@ import subprocess
 import time
 
 import pytest
+from background_process import RunningJob
 from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, create_certificate
 from kafka_driver import Message
 from kafka_jobs import (
     BOUNDED,
     FILE_SINK,
-    RunningJob,
     consume_ids,
     create_topic,
     get_table_options,

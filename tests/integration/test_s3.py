@@ -10,8 +10,9 @@ import uuid
 import xml.etree.ElementTree as ElementTree
 
 import pytest
+from background_process import RunningJob
 from fault_proxies import run_s3_proxy
-from kafka_jobs import RunningJob, write_job
+from kafka_jobs import write_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 

@@ -1,0 +1,74 @@
+"""Runs the lockstep binary in the background."""
+
+import os
+import re
+import signal
+import subprocess
+import uuid
+from pathlib import Path
+
+from lockstep_command import BINARY
+from server_process import wait_until
+
+
+class BackgroundProcess:
+    """A context manager that kills the process at the end. Its children die with it."""
+
+    def __init__(self, directory, *arguments, environment=None):
+        self._log_path = directory / f"{arguments[0]}-{uuid.uuid4().hex[:8]}.log"
+        command = [BINARY, *map(str, arguments)]
+        with self._log_path.open("wb") as log:
+            variables = os.environ | (environment or {})
+            self.process = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log, env=variables)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+        print(self.read_log())
+
+    def read_log(self):
+        return self._log_path.read_text(errors="replace")
+
+    def list_child_ids(self):
+        process_id = self.process.pid
+        return [int(word) for word in Path(f"/proc/{process_id}/task/{process_id}/children").read_text().split()]
+
+    def find_node_process_id(self, node_id):
+        """Needs the log level info."""
+        return int(re.search(rf"node {node_id} \(process (\d+)\)", self.read_log())[1])
+
+    def count_checkpoints(self):
+        """Needs the log level debug."""
+        return self.read_log().count("saved checkpoint")
+
+    def wait_until(self, condition, description):
+        def check_condition():
+            assert self.process.poll() is None, self.read_log()
+            return condition()
+
+        wait_until(check_condition, description)
+
+    def wait_for_exit(self, expected_status):
+        """Returns the log."""
+        assert self.process.wait(timeout=120) == expected_status
+        return self.read_log()
+
+    def stop(self):
+        self.process.send_signal(signal.SIGTERM)
+        return self.wait_for_exit(0)
+
+
+class RunningJob(BackgroundProcess):
+    """`lockstep run job.sql` with frequent checkpoints. `arguments` may set other values for the defaults."""
+
+    def __init__(self, directory, *arguments):
+        defaults = {"--checkpoint-interval": "100ms", "--parallelism": 2, "--log-level": "debug"}
+        options = [word for option in defaults.items() if option[0] not in arguments for word in option]
+        super().__init__(directory, "run", "job.sql", *options, *arguments)
+
+    def wait_for_checkpoints(self, count):
+        expected_count = self.count_checkpoints() + count
+        self.wait_until(lambda: self.count_checkpoints() >= expected_count, f"{count} more checkpoints")

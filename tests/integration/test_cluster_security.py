@@ -1,0 +1,196 @@
+"""Tokens, TLS, secrets, cross-origin requests and malformed frames, against nodes that the tests start on loopback."""
+
+import contextlib
+import http.client
+import json
+import random
+import socket
+import ssl
+import struct
+import subprocess
+from urllib.parse import urlsplit
+
+import pytest
+from cluster_client import get_status, start_cluster, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from live_job import write_live_job
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from server_process import find_free_port
+
+TOKEN = "0123456789abcdef" * 2
+SECRET = "correct-horse-battery"
+JSON_TYPE = {"Content-Type": "application/json"}
+SECRET_JOB = """
+CREATE TABLE events (id INT) WITH (
+  'connector' = 'kafka', 'topic' = 'events', 'format' = 'json', 'scan.startup.mode' = 'earliest-offset',
+  'properties.bootstrap.servers' = '127.0.0.1:{port}', 'properties.security.protocol' = 'SASL_PLAINTEXT',
+  'properties.sasl.mechanism' = 'PLAIN',
+  'properties.sasl.jaas.config' =
+    'org.apache.kafka.common.security.plain.PlainLoginModule required username="user" password="{password}";');
+CREATE TABLE results (id INT) WITH ('connector' = 'blackhole');
+INSERT INTO results SELECT id FROM events;
+"""
+
+
+def send_request(url, method, path, body=None, headers=None):
+    """Returns the status and the body. It does not verify the server, which the test has started."""
+    address = urlsplit(url)
+    if address.scheme == "https":
+        context = ssl.create_default_context()
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_NONE
+        connection = http.client.HTTPSConnection(address.hostname, address.port, timeout=60, context=context)
+    else:
+        connection = http.client.HTTPConnection(address.hostname, address.port, timeout=60)
+    with contextlib.closing(connection):
+        connection.request(method, path, body, headers or {})
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def write_token(path, token=TOKEN):
+    path.write_text(token + "\n")
+    return ["--token-file", path]
+
+
+def encode_chunk(payload, channel=0, message_size=None, chunk_size=None):
+    return struct.pack("<QII", channel, message_size or len(payload), chunk_size or len(payload)) + payload
+
+
+def encode_hello(node_id):
+    return encode_chunk(b"\x08\x01\x11" + struct.pack("<Q", 7) + b"\x21" + struct.pack("<Q", int(node_id, 16)))
+
+
+def is_closed_after(address, payload):
+    host, port = address.split(":")
+    with socket.create_connection((host, int(port)), timeout=5) as connection:
+        try:
+            connection.sendall(payload)
+            while connection.recv(4096):  # A TLS alert may come first.
+                pass
+        except ConnectionError:
+            return True
+        except TimeoutError:
+            return False
+        return True
+
+
+@pytest.mark.parametrize("option", ["--listen", "--api"])
+def test_other_address_than_loopback_needs_a_token(option, tmp_path):
+    error = run_lockstep(tmp_path, "node", option, "0.0.0.0:0", expected_status=REFUSED_STATUS).stderr
+    assert "needs a cluster token" in error
+
+
+def test_short_token_is_refused(tmp_path):
+    options = write_token(tmp_path / "token", "short")
+    assert "at least 32" in run_lockstep(tmp_path, "node", *options, expected_status=REFUSED_STATUS).stderr
+
+
+def test_token_admits_nodes_and_clients(tmp_path):
+    options = write_token(tmp_path / "token")
+    wrong_options = write_token(tmp_path / "wrong-token", TOKEN.upper())
+    write_live_job(tmp_path / "live.sql")
+    with start_cluster(tmp_path, 2, *options) as cluster:
+        leader = wait_for_nodes(tmp_path, 2, *options)[0]
+        submit_job(tmp_path, "live.sql", *options)
+        wait_for_checkpoints(tmp_path, "live", 2, *options)
+
+        url = leader["api_url"]
+        assert url.startswith("https://")
+        assert send_request(url, "GET", "/healthz")[0] == 200
+        for token, expected_status in (("", 401), (TOKEN.upper(), 401), (TOKEN, 200)):
+            headers = {"Authorization": f"Bearer {token}"}
+            assert send_request(url, "GET", "/api/v1/status", headers=headers)[0] == expected_status
+        assert "LOCKSTEP_TOKEN" in run_lockstep(tmp_path, "status", expected_status=REFUSED_STATUS).stderr
+        assert "TLS" in run_lockstep(tmp_path, "status", *wrong_options, expected_status=FAILED_STATUS).stderr
+
+        with start_node(tmp_path, *wrong_options):
+            cluster.wait_until(lambda: "TLS failed" in cluster.read_log(), "the wrong token to be noticed")
+            assert len(get_status(tmp_path, *options)["nodes"]) == 2
+        assert is_closed_after(leader["address"], encode_hello(leader["id"]))
+        assert TOKEN not in cluster.read_log()
+
+
+def test_api_presents_a_given_certificate(tmp_path):
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out certificate.pem"
+    )
+    subject = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run(command.split() + subject, cwd=tmp_path, check=True, capture_output=True)
+    options = write_token(tmp_path / "token")
+    with start_node(tmp_path, *options, "--tls-certificate", "certificate.pem", "--tls-key", "key.pem"):
+        wait_for_nodes(tmp_path, 1, *options, "--tls-ca", "certificate.pem")
+        assert "--tls-ca" in run_lockstep(tmp_path, "status", *options, expected_status=FAILED_STATUS).stderr
+
+
+def test_web_page_cannot_submit_a_job(tmp_path):
+    write_live_job(tmp_path / "live.sql")
+    body = json.dumps({"name": "live", "sql": (tmp_path / "live.sql").read_text()})
+    with start_node(tmp_path):
+        url = wait_for_nodes(tmp_path, 1)[0]["api_url"]
+        for headers, expected_status in [
+            (JSON_TYPE | {"Origin": "https://example.com"}, 403),
+            (JSON_TYPE | {"Origin": "null"}, 403),
+            (JSON_TYPE | {"Origin": "http://127.0.0.1:1"}, 403),
+            (JSON_TYPE | {"Host": "example.com", "Origin": "http://example.com"}, 403),
+            ({"Content-Type": "text/plain"}, 415),
+            (JSON_TYPE | {"Content-Encoding": "gzip"}, 411),
+        ]:
+            assert send_request(url, "POST", "/api/v1/jobs", body, headers)[0] == expected_status
+        assert get_status(tmp_path)["jobs"] == []
+        assert send_request(url, "POST", "/api/v1/jobs", body, JSON_TYPE | {"Origin": url})[0] == 202
+
+
+def test_malformed_api_requests_are_refused(tmp_path):
+    with start_node(tmp_path):
+        url = wait_for_nodes(tmp_path, 1)[0]["api_url"]
+        for body in ["", "[]", "{", "[" * 100_000, '{"name": 1}', '{"name": "a"}', '{"name": "a", "sql": "x", "b": 1}']:
+            assert send_request(url, "POST", "/api/v1/jobs", body, JSON_TYPE)[0] == 400
+        assert send_request(url, "POST", "/api/v1/jobs", " " * (17 << 20), JSON_TYPE)[0] == 413
+        assert send_request(url, "GET", "/api/v1/jobs/%ff")[0] == 404
+        assert get_status(tmp_path)["jobs"] == []
+
+
+def test_malformed_frames_do_not_disturb_a_job(tmp_path):
+    generator = random.Random(1)
+    write_live_job(tmp_path / "live.sql")
+    with start_cluster(tmp_path, 2) as cluster:
+        nodes = wait_for_nodes(tmp_path, 2)
+        submit_job(tmp_path, "live.sql")
+        wait_for_checkpoints(tmp_path, "live", 1)
+        for node in nodes:
+            hello = encode_hello(node["id"])
+            oversized_chunk = encode_chunk(b"x", message_size=0xFFFFFFFF)
+            garbage_messages = b"".join(
+                encode_chunk(generator.randbytes(generator.randrange(1, 40)), channel=generator.randrange(20))
+                for _ in range(300)
+            )
+            for payload in [
+                b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n",
+                encode_chunk(b"x", message_size=2000, chunk_size=2000),
+                encode_chunk(b"\xff\xff\xff"),
+                encode_chunk(b"frame", channel=5),
+                encode_hello("1"),
+                hello + oversized_chunk,
+                hello + encode_chunk(b"x", channel=5, message_size=0xFFFFFFFF, chunk_size=0xFFFFFFFF),
+                hello + encode_chunk(b"xx", message_size=1),
+                hello + garbage_messages + oversized_chunk,
+            ]:
+                assert is_closed_after(node["address"], payload)
+        wait_for_checkpoints(tmp_path, "live", 2)
+        assert "will be replaced" not in cluster.read_log()
+        assert get_status(tmp_path, "live")["state"] == "running"
+
+
+def test_secrets_reach_neither_store_nor_log(tmp_path):
+    port = find_free_port()  # Nothing listens there, so the job keeps failing to start.
+    for name, password in (("literal", SECRET), ("variable", "${env:KAFKA_PASSWORD}")):
+        (tmp_path / f"{name}.sql").write_text(SECRET_JOB.format(port=port, password=password))
+    with start_cluster(tmp_path, 1, "--log-level", "debug", environment={"KAFKA_PASSWORD": SECRET}) as cluster:
+        texts = [submit_job(tmp_path, "literal.sql", expected_status=REFUSED_STATUS).stderr]
+        assert "${env:NAME}" in texts[0]
+        submit_job(tmp_path, "variable.sql")
+        cluster.wait_until(lambda: get_status(tmp_path, "variable")["error"], "a connection error")
+        texts += [json.dumps(get_status(tmp_path)), cluster.read_log()]
+    texts += [path.read_text(errors="replace") for path in (tmp_path / ".lockstep").rglob("*") if path.is_file()]
+    assert any("${env:KAFKA_PASSWORD}" in text for text in texts)
+    assert not any(SECRET in text for text in texts)
