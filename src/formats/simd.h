@@ -15,7 +15,11 @@ namespace lockstep {
 template <int Width>
 class ByteBlock {
  public:
-  LOCKSTEP_INLINE explicit ByteBlock(const char* address) { std::memcpy(&bytes_, address, Width); }
+  LOCKSTEP_INLINE explicit ByteBlock(const char* address) {
+    // Hides the address, or the compiler replaces later scalar loads with slower extractions from this vector.
+    asm("" : "+r"(address));
+    std::memcpy(&bytes_, address, Width);
+  }
 
   LOCKSTEP_INLINE uint64_t FindEqual(char value) const { return ToMask(bytes_ == static_cast<int8_t>(value)); }
   LOCKSTEP_INLINE uint64_t FindNonAscii() const { return ToMask(bytes_ < 0); }
@@ -60,14 +64,15 @@ InstructionSet GetInstructionSet();
 void LimitInstructionSet(InstructionSet limit);
 
 #if defined(__x86_64__)
+// The tuning of x86-64-v2 would split every unaligned 32-byte load.
 template <typename Function>
-__attribute__((target("avx2,bmi,bmi2,lzcnt"))) auto RunWithAvx2(const Function& function) {
+__attribute__((target("avx2,bmi,bmi2,lzcnt,tune=znver3"))) auto RunWithAvx2(const Function& function) {
   return function();
 }
 
 template <typename Function>
-__attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,bmi,bmi2,lzcnt"), min_vector_width(512))) auto RunWithAvx512(
-    const Function& function) {
+__attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,bmi,bmi2,lzcnt,tune=znver3"), min_vector_width(512))) auto
+RunWithAvx512(const Function& function) {
   return function();
 }
 #endif

@@ -15,14 +15,13 @@
 namespace lockstep {
 namespace {
 
+std::atomic<uint64_t> open_file_count = 0;
+
 // Input files may keep half of the process's descriptors open.
-std::atomic<int64_t>& GetSpareDescriptorCount() {
-  static std::atomic<int64_t> count = [] {
-    rlimit limit{};
-    getrlimit(RLIMIT_NOFILE, &limit);
-    return static_cast<int64_t>(limit.rlim_cur / 2);
-  }();
-  return count;
+uint64_t GetMaxOpenFileCount() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 2;
 }
 
 class PlainContent final : public FileContent {
@@ -36,7 +35,7 @@ class PlainContent final : public FileContent {
     if (!descriptor_.is_open()) {
       descriptor_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
       if (!descriptor_.is_open()) throw JobError("cannot open the file: {}", std::system_category().message(errno));
-      may_stay_open_ = --GetSpareDescriptorCount() >= 0;
+      may_stay_open_ = ++open_file_count <= GetMaxOpenFileCount();
     }
     size_t size = 0;
     while (size < output.size()) {
@@ -55,7 +54,7 @@ class PlainContent final : public FileContent {
   void Close() {
     if (!descriptor_.is_open()) return;
     descriptor_ = FileDescriptor();
-    ++GetSpareDescriptorCount();
+    --open_file_count;
   }
 
   std::filesystem::path path_;

@@ -40,7 +40,8 @@ class GeneratorSession final : public SourceSession {
   }
 
   ~GeneratorSession() override {
-    if (record_count_ == 0) return;
+    constexpr int64_t kMinLoggedNanos = 10'000'000;
+    if (cpu_nanos_ < kMinLoggedNanos) return;
     spdlog::info("the generator of table '{}' used {:.3f} CPU-seconds for {} records", table_name_,
                  static_cast<double>(cpu_nanos_) / 1e9, record_count_.load());
   }

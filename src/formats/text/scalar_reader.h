@@ -82,14 +82,15 @@ class ScalarReader {
   }
 
   LOCKSTEP_INLINE static bool HasLeadingZero(const char* digits, size_t count) {
-    return (count > 1) & (*digits == '0');
+    return (count - 1) * (*digits == '0') != 0;
   }
 
   LOCKSTEP_INLINE const char* ReadInteger(const char* text, uint32_t row) {
     const bool is_negative = *text == '-';
     text += is_negative;
     const size_t count = std::countr_one(ByteBlock<32>(text).FindDigits());
-    if (count - 1 >= 19 || HasLeadingZero(text, count)) return nullptr;
+    if (count - 1 >= 19 || HasLeadingZero(text, count)) [[unlikely]]
+      return nullptr;
     if (elements_ == nullptr && count <= safe_digit_count_) return text + count;
     uint64_t value = 0;
     if (count <= kMaxDigitRunSize) {
