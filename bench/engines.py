@@ -9,7 +9,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from workloads import PROJECT_DIRECTORY
+from workload_definitions import PROJECT_DIRECTORY
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from engines import Measurement, check_output, run_lockstep, run_reference, run_tuned_flink
-from workloads import PROJECT_DIRECTORY, WORKLOADS, InputOptions
+from workload_definitions import PROJECT_DIRECTORY, WORKLOADS, InputOptions
 
 ROW_FORMAT = "{:<12}{:>16}{:>14}{:>13}{:>15}{:>13}{:>8}"
 

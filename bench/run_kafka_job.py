@@ -21,7 +21,7 @@ from engines import check_output, run_reference
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 
-from workloads import PROJECT_DIRECTORY
+from workload_definitions import PROJECT_DIRECTORY
 
 SOURCE_TOPIC = "bid"
 PARTITION_COUNT = 256

@@ -9,6 +9,8 @@
 #include "formats/json/json_fast_path.h"
 #include "formats/random_input.h"
 #include "formats/simd.h"
+#include "formats/text/number_writer.h"
+#include "types/decimal.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -133,6 +135,36 @@ TEST_F(DecoderFuzzTest, CsvFastPathEqualsParser) {
     if (input.DrawChance(0.3)) options["null-literal"] = input.Choose({"", "N/A", "1", "true"});
     CompareModes(input, *MakeFormat("csv", schema, options), schema,
                  [&] { return input.DrawCsvRecord(schema, delimiter); });
+  }
+}
+
+TEST_F(DecoderFuzzTest, AvroFastPathEqualsParser) {
+  for (uint64_t seed = 0; seed < GetSeedCount() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomInput input = StartSeed(seed);
+    const Schema schema = input.DrawSchema(2, true);
+    const auto json_decoder = MakeFormat("json", schema)->CreateDecoder(ListColumns(schema), DecodeMode::kPlain);
+    const auto format = MakeFormat("avro", schema, {{"timestamp_mapping.legacy", "false"}});
+    const auto encoder = format->CreateEncoder();
+    CompareModes(input, *format, schema, [&] {
+      const Batch rows = json_decoder->Decode(PaddedRecords({input.DrawJsonObject(schema)}).get()).rows;
+      return rows.row_count == 0 ? std::string(schema.size(), '\0') : EncodePayloads(*encoder, rows)[0];
+    });
+  }
+}
+
+TEST(NumberWriterTest, EqualsTheGeneralConversions) {
+  std::mt19937_64 engine(1);
+  for (int iteration = 0; iteration < 200'000; ++iteration) {
+    int64_t value = static_cast<int64_t>(engine()) >> engine() % 64;
+    if (iteration % 2 == 0) value -= value % static_cast<int64_t>(GetPowerOfTen(static_cast<int>(engine() % 9)));
+    const int scale = static_cast<int>(engine() % 9);
+    const bool is_plain = engine() % 2 == 0;
+    std::string expected;
+    is_plain ? AppendPlainDecimal(value, scale, expected) : AppendStrippedDecimal(value, scale, expected);
+    char text[kMaxNumberTextSize];
+    ASSERT_EQ(std::string(text, WriteDecimal(value, scale, is_plain, text)), expected);
+    ASSERT_EQ(std::string(text, WriteInteger(value, text)), std::to_string(value));
   }
 }
 

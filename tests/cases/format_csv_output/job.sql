@@ -1,0 +1,8 @@
+-- Quoting and number text in CSV output.
+CREATE TABLE events (id INT, word STRING, l ARRAY<STRING>, m DECIMAL(7, 2), d DOUBLE, ts TIMESTAMP(3), flag BOOLEAN)
+WITH ('connector'='filesystem', 'path'='input/events', 'format'='json');
+
+CREATE TABLE results (id INT, word STRING, l ARRAY<STRING>, m DECIMAL(7, 2), d DOUBLE, ts TIMESTAMP(3), flag BOOLEAN)
+WITH ('connector'='filesystem', 'path'='output/results', 'format'='csv');
+
+INSERT INTO results SELECT * FROM events;

@@ -1,0 +1,1 @@
+id BIGINT NOT NULL, tiny TINYINT, qty INT, ratio FLOAT, score DOUBLE, flag BOOLEAN, word STRING, blob_value BYTES, price DECIMAL(12, 4), total DECIMAL(38, 2), birth DATE, opens TIME(0), seen TIMESTAMP(3), sizes ARRAY<INT NOT NULL>, tags MAP<STRING, STRING>, detail ROW<code INT, notes ARRAY<ROW<note STRING>>>

@@ -1,0 +1,142 @@
+#include <absl/strings/str_join.h>
+#include <sys/resource.h>
+#include <zlib.h>
+
+#include "connectors/generator/vireo_producer.h"
+#include "formats/compression.h"
+#include "formats/source_fixture.h"
+
+namespace lockstep {
+namespace {
+
+using testing::ElementsAre;
+
+class FileSourceTest : public SourceTest {
+ protected:
+  FileSourceTest() {
+    for (int id = 100; id < 200; ++id) lines_.push_back(fmt::format(R"({{"id":{}}})", id));
+  }
+  void SetUp() override {
+    SourceTest::SetUp();
+    CreateFileTable("id INT", "json");
+  }
+  void WriteLines(const std::vector<std::string>& lines) { WriteInput("a", absl::StrJoin(lines, "\n") + "\n"); }
+
+  std::vector<std::string> lines_;
+};
+
+TEST_F(FileSourceTest, ResumesAfterEveryRecordOfFilesAsEditorsSaveThem) {
+  for (const char* separator : {"\n", "\r\n", "\n\r\n\n"}) {
+    WriteInput("a", "\xEF\xBB\xBF" + absl::StrJoin(lines_, separator));
+    for (const size_t read_size : {1, 300, 1 << 20}) ExpectResumableRows(lines_, read_size);
+  }
+}
+
+TEST_F(FileSourceTest, ReadsConcatenatedZstdFramesAndReportsTruncation) {
+  const std::string text = absl::StrJoin(lines_, "\n");
+  const std::string frames = Compress(Codec::kZstd, text.substr(0, 555)) + Compress(Codec::kZstd, text.substr(555));
+  WriteInput("a.zst", frames);
+  ExpectResumableRows(lines_, 300);
+  WriteInput("a.zst", frames.substr(0, frames.size() - 1));
+  EXPECT_ERROR(ReadRows(), JobError, "truncated");
+}
+
+TEST_F(FileSourceTest, ReadsConcatenatedGzipMembersAndReportsTruncation) {
+  const std::filesystem::path path = directory_ / "input/a.gz";
+  for (const std::string& line : lines_) {
+    gzFile file = gzopen(path.c_str(), "ab");
+    gzputs(file, (line + "\n").c_str());
+    gzclose(file);
+  }
+  ExpectResumableRows(lines_, 300);
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_ERROR(ReadRows(), JobError, "truncated");
+}
+
+TEST_F(FileSourceTest, RefusesRemovedOrInsertedLinesOnlyBeforeTheCheckpoint) {
+  WriteLines(lines_);
+  ReadRows({}, 300);
+  const ReadPosition position = positions_[59];
+  for (int index = 0; index < 100; ++index) {
+    for (const bool is_removal : {true, false}) {
+      std::vector<std::string> changed = lines_;
+      is_removal ? changed.erase(changed.begin() + index) : changed.insert(changed.begin() + index, R"({"id":999})");
+      WriteLines(changed);
+      if (index < position.offset) {
+        EXPECT_ERROR(ReadRows(position), JobError, "was changed");
+      } else {
+        EXPECT_EQ(ReadRows(position), std::vector(changed.begin() + position.offset, changed.end()));
+      }
+    }
+  }
+  for (const int kept_count : {1, 30, 59}) {
+    WriteLines({lines_.begin(), lines_.begin() + kept_count});
+    EXPECT_ERROR(ReadRows(position), JobError, "was changed");
+  }
+}
+
+TEST_F(FileSourceTest, NamesTheMalformedRecordAndResumesOnceItIsCorrected) {
+  std::vector<std::string> lines = lines_;
+  lines[70] = "\n{\"id\":\"x\"}";
+  WriteLines(lines);
+  EXPECT_ERROR(ReadRows(), JobError, "table 'events', partition 0, offset 70");
+  EXPECT_ERROR(ReadRows(), JobError, "input/a, line 72): field 'id': 'x' is not a valid INT");
+  const ReadPosition position = positions_.back();
+  WriteLines(lines_);
+  EXPECT_EQ(ReadRows(position), std::vector(lines_.begin() + position.offset, lines_.end()));
+}
+
+TEST_F(FileSourceTest, RefusesRecordsBeyondTheLimits) {
+  WriteInput("a", std::string(kMaxRecordSize + 10, 'x'));
+  EXPECT_ERROR(ReadRows(), JobError, "larger than the limit of 64 MiB");
+  WriteInput("a", "{\"other\":" + std::string(100'000, '['));
+  EXPECT_ERROR(ReadRows(), JobError, "deeper than 1000");
+}
+
+TEST_F(FileSourceTest, ListsVisibleFilesByNameWithMetadata) {
+  for (const char* name : {"b", "a/z", "_SUCCESS", ".hidden", "_temporary/c", "B"}) WriteInput(name, "{}");
+  CreateFileTable("id INT, name STRING METADATA FROM 'file.name', `file.size` BIGINT METADATA", "json");
+  const std::vector<PartitionInfo> partitions = source_->ListPartitions({});
+  ASSERT_EQ(partitions.size(), 3);
+  EXPECT_THAT(ReadRows({}, 100, 1), ElementsAre(R"({"id":null,"name":"z","file.size":2})"));
+  std::filesystem::remove(directory_ / "input/b");
+  EXPECT_ERROR(source_->ListPartitions(partitions), JobError, "has disappeared");
+}
+
+TEST_F(FileSourceTest, ReadsMoreFilesAtOnceThanThereAreDescriptors) {
+  rlimit original_limit{};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit limit{128, original_limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &limit);
+  for (int index = 0; index < 1000; ++index) WriteInput(std::to_string(index), absl::StrJoin(lines_, "\n"));
+  const std::unique_ptr<SourceSession> session = source_->OpenSession(0);
+  std::vector<std::unique_ptr<PartitionReader>> readers;
+  for (const PartitionInfo& partition : source_->ListPartitions({})) {
+    EXPECT_NO_THROW(readers.emplace_back(session->OpenPartition(0, partition, {}, [] {}))->Read(100));
+  }
+  for (const auto& reader : readers) EXPECT_EQ(reader->Read(1 << 16).chunk->next_offset, 100);
+  setrlimit(RLIMIT_NOFILE, &original_limit);
+}
+
+TEST_F(FileSourceTest, ResumesCsvWithLineBreaksInQuotes) {
+  WriteInput("a", "1,\"x\r\ny\"\r\n\r\n2,\"\"\"\n\"\r3,z");
+  CreateFileTable("id INT, word STRING", "csv");
+  ExpectResumableRows({R"({"id":1,"word":"x\r\ny"})", R"({"id":2,"word":"\"\n"})", R"({"id":3,"word":"z"})"}, 1);
+}
+
+TEST_F(FileSourceTest, GeneratorSourceReplaysTheGeneratedFiles) {
+  const int64_t start_ms = VireoParameters::GetDefaultStartMs(2000);
+  WriteVireoFiles({.scale = 0.0002, .seed = 7, .partition_count = 2, .start_ms = start_ms, .end_ms = start_ms + 2000},
+                  directory_ / "input", 2);
+  const std::string columns = "bid_id BIGINT, user_id STRING, fraud_score DOUBLE, event_time TIMESTAMP(3)";
+  CreateFileTable(columns, "json");
+  const std::vector<std::string> expected_rows = ReadRows();
+  ASSERT_NE(std::ranges::adjacent_find(expected_rows), expected_rows.end()) << "no bid is a retry";
+  CreateTable(
+      columns,
+      "'connector' = 'vireo-generator', 'scale' = '0.0002', 'seed' = '7', 'partitions' = '2', 'duration' = '2 s'");
+  ExpectResumableRows(expected_rows, 1000);
+}
+
+}  // namespace
+}  // namespace lockstep
