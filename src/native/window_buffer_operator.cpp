@@ -29,7 +29,7 @@ class WindowBufferOperator final : public Operator {
       const RowsByWindow groups = GroupRowsByWindow(input, inputs_[index].window());
       if (!groups.late_rows.empty()) output.ReportLateRows(0, input, groups.late_rows);
       const std::vector<ColumnPtr> columns = inputs_[index].GetStoredColumns(input);
-      const HashedKeys keys = HashKeyColumns(columns, input.row_count);
+      const KeyColumns keys = SelectKeyColumns(columns, input.row_count);
       for (const WindowRows& group : groups.windows) {
         UpdateBuffer(group.bounds, [&](WindowBuffer& buffer) { buffer.AddRows(index, columns, keys, group.rows); });
       }
@@ -74,7 +74,7 @@ class WindowBufferOperator final : public Operator {
     ByteReader reader(block.header);
     const auto bounds = reader.Read<WindowBounds>();
     const size_t input_index = reader.Read<uint8_t>();
-    const HashedKeys keys = HashKeyColumns(rows.columns, rows.row_count);
+    const KeyColumns keys = SelectKeyColumns(rows.columns, rows.row_count);
     UpdateBuffer(bounds, [&](WindowBuffer& buffer) {
       if (input_index < inputs_.size()) {
         buffer.AddRows(input_index, rows.columns, keys, MakeRowRange(0, rows.row_count));
@@ -94,7 +94,7 @@ class WindowBufferOperator final : public Operator {
     bool is_firing = false;
   };
 
-  HashedKeys HashKeyColumns(const std::vector<ColumnPtr>& columns, size_t row_count) const {
+  KeyColumns SelectKeyColumns(const std::vector<ColumnPtr>& columns, size_t row_count) const {
     return {{columns.begin(), columns.begin() + static_cast<ptrdiff_t>(inputs_.front().key_column_count())}, row_count};
   }
 

@@ -28,7 +28,7 @@ class WindowBuffer {
   virtual ~WindowBuffer() = default;
 
   // `columns` are in the stored form of WindowedInput.
-  virtual void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const HashedKeys& keys,
+  virtual void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const KeyColumns& keys,
                        std::span<const uint32_t> rows) = 0;
 
   // Makes room for about the given total of keys, and for rows in proportion to those that it has.
@@ -42,7 +42,7 @@ class WindowBuffer {
   // The header of each block is `header_prefix` and one byte. A byte below the number of inputs is an input index, and
   // the block is restored through AddRows. Any other block is restored through RestoreProgress.
   virtual void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) = 0;
-  virtual void RestoreProgress(const Batch& /*rows*/, const HashedKeys& /*keys*/) {}
+  virtual void RestoreProgress(const Batch& /*rows*/, const KeyColumns& /*keys*/) {}
 
   virtual OperatorMetrics GetMetrics() const = 0;
 };

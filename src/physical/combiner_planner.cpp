@@ -15,6 +15,8 @@ constexpr size_t kMaxAccumulatorCount = 32;
 // A further level pays only if it is this much coarser than its parent and has this many aggregates below it.
 constexpr int64_t kMinLevelRatio = 4;
 constexpr int64_t kMinLevelAggregateCount = 3;
+// Every checkpoint empties the combiner, so a longer slice would hold memory and reduce nothing.
+constexpr int64_t kMaxLevelSliceLength = kMillisPerMinute;
 
 int64_t GetSliceLength(const BoundAggregate* aggregate) {
   return WindowAssigner(aggregate->definition.window()).slice_length();
@@ -77,7 +79,7 @@ void AddCoarserLevels(std::vector<CombinerOutput> outputs, CombinerPlan& plan) {
     const int parent_level = FindSourceLevel(plan, slices);
     const int64_t aggregate_count =
         std::ranges::count_if(outputs, [&](const CombinerOutput& output) { return CanRollUp(slices, output.windows); });
-    if (aggregate_count >= kMinLevelAggregateCount &&
+    if (aggregate_count >= kMinLevelAggregateCount && slices.slice_length() <= kMaxLevelSliceLength &&
         slices.slice_length() / plan.levels[parent_level].slices.slice_length() >= kMinLevelRatio) {
       plan.levels.push_back({.slices = slices, .parent_level = parent_level});
     }

@@ -9,7 +9,8 @@
 #include <emmintrin.h>
 #endif
 
-#include "state/key_hash.h"
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 namespace lockstep {
 namespace {
@@ -31,10 +32,62 @@ struct AllRows {
   Suffix operator+(size_t begin) const { return {begin}; }
 };
 
-size_t GetHomePosition(uint64_t hash, uint32_t mask) { return hash & mask & ~(kBucketSize - 1); }
+// One multiplication for each column. Unlike HashKeys, this hash is in no stored format and needs only 32 good bits.
+constexpr uint64_t kHashSeed = 0x243f6a8885a308d3;
+constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 
-// Returns the slot of the first entry of `bucket` with the hash bits `tag`, or 0, which the key comparison refutes.
-uint32_t FindCandidateSlot(const uint32_t* bucket, uint32_t tag, uint32_t mask) {
+uint64_t FoldProduct(uint64_t left, uint64_t right) {
+  const UInt128 product = UInt128{left} * right;
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
+
+template <typename T>
+uint64_t HashElement(uint64_t hash, const T& element) {
+  if constexpr (std::is_same_v<T, StringRef>) {
+    if (!element.IsInline()) return FoldProduct(hash ^ XXH3_64bits(element.data(), element.size()), kHashMultiplier);
+    return FoldProduct(hash ^ element.head(), kHashMultiplier ^ element.tail());
+  } else if constexpr (std::is_same_v<T, double>) {
+    return FoldProduct(hash ^ (std::isnan(element) ? 1 : std::bit_cast<uint64_t>(element)), kHashMultiplier);
+  } else if constexpr (sizeof(T) == sizeof(UInt128)) {
+    const auto words = std::bit_cast<std::array<uint64_t, 2>>(element);
+    return FoldProduct(hash ^ words[0], kHashMultiplier ^ words[1]);
+  } else {
+    return FoldProduct(hash ^ element, kHashMultiplier);
+  }
+}
+
+template <typename Rows>
+void PrefetchStrings(const StringRef* strings, Rows rows, size_t count) {
+  for (size_t index = 0; index < count; ++index) {
+    const StringRef& text = strings[rows[index]];
+    if (text.IsInline()) continue;
+    __builtin_prefetch(text.data());
+    __builtin_prefetch(text.data() + text.size() - 1);
+  }
+}
+
+// Sets hashes[i] for the key in row rows[i]. NULL hashes like its zero element.
+template <typename Columns, typename Rows>
+void HashRows(const Columns& columns, Rows rows, size_t count, uint64_t* __restrict hashes) {
+  std::fill_n(hashes, count, kHashSeed);
+  for (const auto& column : columns) {
+    VisitStorage(column->storage(), [&]<typename T>() {
+      const T* elements = column->template data<T>();
+      if constexpr (std::is_same_v<T, StringRef>) {
+        if (!elements[rows[0]].IsInline()) PrefetchStrings(elements, rows, count);
+      }
+      for (size_t index = 0; index < count; ++index) hashes[index] = HashElement(hashes[index], elements[rows[index]]);
+    });
+  }
+}
+
+size_t GetHomePosition(uint32_t hash, uint32_t mask) { return hash & mask & ~(kBucketSize - 1); }
+
+// Returns the slot of the first entry of the home bucket with the bits of `hash`, or 0 for the key comparison to
+// refute.
+uint32_t FindCandidateSlot(const uint32_t* entries, uint32_t hash, uint32_t mask) {
+  const uint32_t* bucket = entries + GetHomePosition(hash, mask);
+  const uint32_t tag = hash & ~mask;
 #ifdef __SSE2__
   const __m128i tags = _mm_andnot_si128(_mm_set1_epi32(mask), LoadUnaligned<__m128i>(bucket));
   const unsigned matches = _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(tags, _mm_set1_epi32(tag))));
@@ -77,11 +130,7 @@ void CompareColumn(const Column& stored, const Column& input, Rows rows, const u
     const T* stored_elements = stored.data<T>();
     const T* input_elements = input.data<T>();
     if constexpr (std::is_same_v<T, StringRef>) {
-      for (size_t index = 0; should_prefetch && index < count; ++index) {
-        const StringRef& text = stored_elements[slots[index]];
-        __builtin_prefetch(text.data());
-        __builtin_prefetch(text.data() + text.size());
-      }
+      if (should_prefetch && !input_elements[rows[0]].IsInline()) PrefetchStrings(stored_elements, slots, count);
     }
     for (size_t index = 0; index < count; ++index) {
       matches[index] &= IsEqualElement(stored_elements[slots[index]], input_elements[rows[index]]);
@@ -91,6 +140,65 @@ void CompareColumn(const Column& stored, const Column& input, Rows rows, const u
   for (size_t index = 0; index < count; ++index) {
     matches[index] &= stored.IsNull(slots[index]) == input.IsNull(rows[index]);
   }
+}
+
+template <typename Rows>
+struct ProbeChunk {
+  Rows rows;
+  size_t count;
+  std::span<const uint32_t> index;
+  // The outputs: each row's hash and candidate slot, and the indexes of the rows whose candidate has another key.
+  uint64_t* hashes;
+  uint32_t* slots;
+  uint32_t* misses;
+};
+
+// The two probe functions have no branch that depends on a key, and return the number of misses.
+template <typename Rows>
+size_t ProbeIntegers(const ProbeChunk<Rows> chunk, const int64_t* input, const int64_t* stored) {
+  const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
+  for (size_t index = 0; index < chunk.count; ++index) {
+    chunk.hashes[index] = HashElement(kHashSeed, input[chunk.rows[index]]);
+    __builtin_prefetch(&chunk.index[GetHomePosition(chunk.hashes[index], mask)]);
+  }
+  for (size_t index = 0; index < chunk.count; ++index) {
+    const uint32_t slot = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask);
+    chunk.slots[index] = slot;
+    __builtin_prefetch(stored + slot);
+  }
+  size_t miss_count = 0;
+  for (size_t index = 0; index < chunk.count; ++index) {
+    const bool is_miss = stored[chunk.slots[index]] != input[chunk.rows[index]];
+    chunk.misses[miss_count] = index;
+    miss_count += is_miss;
+  }
+  return miss_count;
+}
+
+template <typename Rows>
+size_t ProbeColumns(const ProbeChunk<Rows> chunk, std::span<const ColumnPtr> input,
+                    std::span<const std::shared_ptr<Column>> stored) {
+  const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
+  const bool should_prefetch = chunk.index.size() >= kMinPrefetchIndexSize;
+  HashRows(input, chunk.rows, chunk.count, chunk.hashes);
+  for (size_t index = 0; should_prefetch && index < chunk.count; ++index) {
+    __builtin_prefetch(&chunk.index[GetHomePosition(chunk.hashes[index], mask)]);
+  }
+  for (size_t index = 0; index < chunk.count; ++index) {
+    chunk.slots[index] = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask);
+  }
+  std::array<uint8_t, kProbeChunkSize> matches;
+  matches.fill(1);
+  for (size_t column = 0; column < stored.size(); ++column) {
+    CompareColumn(*stored[column], *input[column], chunk.rows, chunk.slots, chunk.count, should_prefetch,
+                  matches.data());
+  }
+  size_t miss_count = 0;
+  for (size_t index = 0; index < chunk.count; ++index) {
+    chunk.misses[miss_count] = index;
+    miss_count += matches[index] ^ 1;
+  }
+  return miss_count;
 }
 
 // Returns a column of `size` rows that starts with the rows from `begin` to `end` of `source`.
@@ -105,48 +213,27 @@ std::shared_ptr<Column> CopyRows(const Column& source, size_t begin, size_t end,
 
 }  // namespace
 
-HashedKeys::HashedKeys(std::vector<ColumnPtr> columns, size_t row_count)
-    : columns_(std::move(columns)),
-      hashes_(std::make_unique_for_overwrite<uint64_t[]>(row_count)),
-      row_count_(row_count) {
-  if (row_count > 0) HashKeys(columns_, {hashes_.get(), row_count});
-}
-
 template <typename Rows, typename ResolveMiss>
-void KeyTable::Probe(const HashedKeys& keys, Rows all_rows, size_t row_count, uint32_t* all_slots,
+void KeyTable::Probe(const KeyColumns& keys, Rows all_rows, size_t row_count, uint32_t* all_slots,
                      ResolveMiss resolve_miss) const {
-  const uint64_t* hashes = keys.hashes();
-  std::array<uint8_t, kProbeChunkSize> matches;
+  std::array<uint64_t, kProbeChunkSize> hashes;
   std::array<uint32_t, kProbeChunkSize> misses;
+  const bool has_plain_integer_key = HasPlainIntegerKey(keys);
   for (size_t begin = 0; begin < row_count; begin += kProbeChunkSize) {
-    const size_t count = std::min(kProbeChunkSize, row_count - begin);
-    const auto rows = all_rows + begin;
-    uint32_t* slots = all_slots + begin;
-    const uint32_t* entries = index_.data();
-    const auto mask = static_cast<uint32_t>(index_.size() - 1);
-    const bool should_prefetch = index_.size() >= kMinPrefetchIndexSize;
-    for (size_t index = 0; should_prefetch && index < count; ++index) {
-      __builtin_prefetch(entries + GetHomePosition(hashes[rows[index]], mask));
+    const ProbeChunk<decltype(all_rows + begin)> chunk{
+        all_rows + begin, std::min(kProbeChunkSize, row_count - begin), index_, hashes.data(), all_slots + begin,
+        misses.data()};
+    const size_t miss_count = has_plain_integer_key
+                                  ? ProbeIntegers(chunk, keys.columns[0]->data<int64_t>(), columns_[0]->data<int64_t>())
+                                  : ProbeColumns(chunk, keys.columns, columns_);
+    for (const uint32_t index : std::span(misses.data(), miss_count)) {
+      chunk.slots[index] = resolve_miss(chunk.rows[index], hashes[index]);
     }
-    for (size_t index = 0; index < count; ++index) {
-      const uint64_t hash = hashes[rows[index]];
-      slots[index] = FindCandidateSlot(entries + GetHomePosition(hash, mask), hash & ~mask, mask);
-    }
-    matches.fill(1);
-    for (size_t column = 0; column < columns_.size(); ++column) {
-      CompareColumn(*columns_[column], *keys.columns()[column], rows, slots, count, should_prefetch, matches.data());
-    }
-    size_t miss_count = 0;
-    for (size_t index = 0; index < count; ++index) {
-      misses[miss_count] = index;
-      miss_count += matches[index] ^ 1;
-    }
-    for (const uint32_t index : std::span(misses.data(), miss_count)) slots[index] = resolve_miss(rows[index]);
   }
 }
 
 template <typename IsEqual>
-size_t KeyTable::FindPosition(uint64_t hash, IsEqual is_equal) const {
+size_t KeyTable::FindPosition(uint32_t hash, IsEqual is_equal) const {
   const auto mask = static_cast<uint32_t>(index_.size() - 1);
   for (size_t position = GetHomePosition(hash, mask);; position = (position + 1) & mask) {
     const uint32_t entry = index_[position];
@@ -155,18 +242,17 @@ size_t KeyTable::FindPosition(uint64_t hash, IsEqual is_equal) const {
 }
 
 template <typename Rows>
-void KeyTable::FindOrInsertRows(const HashedKeys& keys, Rows rows, size_t row_count, uint32_t* slots) {
+void KeyTable::FindOrInsertRows(const KeyColumns& keys, Rows rows, size_t row_count, uint32_t* slots) {
   if (row_count == 0) return;
-  if (keys.columns().empty()) {
+  if (keys.columns.empty()) {
     size_ = 1;
     std::fill_n(slots, row_count, 0);
     return;
   }
-  const auto find_or_insert = [&](size_t row, auto is_equal, auto store_key) -> uint32_t {
+  const auto find_or_insert = [&](uint32_t hash, auto is_equal, auto store_key) -> uint32_t {
     if (size_ >= index_key_limit_) [[unlikely]] {
       RebuildIndex(size_ + 1);
     }
-    const uint64_t hash = keys.hashes()[row];
     const auto mask = static_cast<uint32_t>(index_.size() - 1);
     uint32_t& entry = index_[FindPosition(hash, is_equal)];
     if (entry != 0) return (entry & mask) - 1;
@@ -177,58 +263,59 @@ void KeyTable::FindOrInsertRows(const HashedKeys& keys, Rows rows, size_t row_co
     entry = (hash & ~mask) | (size_ + 1);
     return size_++;
   };
-  const auto resolve_any_key = [&](size_t row) {
+  const auto resolve_any_key = [&](size_t row, uint32_t hash) {
     return find_or_insert(
-        row, [&](uint32_t slot) { return IsEqualKey(keys, row, slot); }, [&] { StoreKey(keys, row); });
+        hash, [&](uint32_t slot) { return IsEqualKey(keys, row, slot); }, [&] { StoreKey(keys, row); });
   };
-  if (size_ == 0) resolve_any_key(rows[0]);  // Probe needs a key in slot 0.
+  if (size_ == 0) {  // Probe needs a key in slot 0.
+    uint64_t hash = 0;
+    HashRows(keys.columns, rows, 1, &hash);
+    resolve_any_key(rows[0], hash);
+  }
   if (!HasPlainIntegerKey(keys)) return Probe(keys, rows, row_count, slots, resolve_any_key);
-  const auto* integers = keys.columns()[0]->data<int64_t>();
-  Probe(keys, rows, row_count, slots, [&](size_t row) {
+  const auto* integers = keys.columns[0]->data<int64_t>();
+  Probe(keys, rows, row_count, slots, [&](size_t row, uint32_t hash) {
     return find_or_insert(
-        row, [&](uint32_t slot) { return columns_[0]->data<int64_t>()[slot] == integers[row]; },
+        hash, [&](uint32_t slot) { return columns_[0]->data<int64_t>()[slot] == integers[row]; },
         [&] { columns_[0]->mutable_data<int64_t>()[size_] = integers[row]; });
   });
 }
 
 template <typename Rows>
-void KeyTable::FindRows(const HashedKeys& keys, Rows rows, size_t row_count, uint32_t* slots) const {
+void KeyTable::FindRows(const KeyColumns& keys, Rows rows, size_t row_count, uint32_t* slots) const {
   if (size_ == 0 || columns_.empty()) {
     std::fill_n(slots, row_count, size_ == 0 ? kNoSlot : 0);
     return;
   }
-  Probe(keys, rows, row_count, slots, [&](size_t row) -> uint32_t {
-    const size_t position =
-        FindPosition(keys.hashes()[row], [&](uint32_t slot) { return IsEqualKey(keys, row, slot); });
+  Probe(keys, rows, row_count, slots, [&](size_t row, uint32_t hash) -> uint32_t {
+    const size_t position = FindPosition(hash, [&](uint32_t slot) { return IsEqualKey(keys, row, slot); });
     return (index_[position] & (index_.size() - 1)) - 1;  // An empty entry gives kNoSlot.
   });
 }
 
-void KeyTable::FindOrInsert(const HashedKeys& keys, std::span<const uint32_t> rows, uint32_t* slots) {
+void KeyTable::FindOrInsert(const KeyColumns& keys, std::span<const uint32_t> rows, uint32_t* slots) {
   FindOrInsertRows(keys, rows.data(), rows.size(), slots);
 }
 
-void KeyTable::FindOrInsert(const HashedKeys& keys, uint32_t* slots) {
-  FindOrInsertRows(keys, AllRows{}, keys.row_count(), slots);
+void KeyTable::FindOrInsert(const KeyColumns& keys, uint32_t* slots) {
+  FindOrInsertRows(keys, AllRows{}, keys.row_count, slots);
 }
 
-void KeyTable::Find(const HashedKeys& keys, std::span<const uint32_t> rows, uint32_t* slots) const {
+void KeyTable::Find(const KeyColumns& keys, std::span<const uint32_t> rows, uint32_t* slots) const {
   FindRows(keys, rows.data(), rows.size(), slots);
 }
 
-void KeyTable::Find(const HashedKeys& keys, uint32_t* slots) const {
-  FindRows(keys, AllRows{}, keys.row_count(), slots);
-}
+void KeyTable::Find(const KeyColumns& keys, uint32_t* slots) const { FindRows(keys, AllRows{}, keys.row_count, slots); }
 
-bool KeyTable::HasPlainIntegerKey(const HashedKeys& keys) const {
+bool KeyTable::HasPlainIntegerKey(const KeyColumns& keys) const {
   return columns_.size() == 1 && columns_[0]->storage() == Storage::kInt64 && columns_[0]->nulls() == nullptr &&
-         keys.columns()[0]->nulls() == nullptr;
+         keys.columns[0]->nulls() == nullptr;
 }
 
-bool KeyTable::IsEqualKey(const HashedKeys& keys, size_t row, uint32_t slot) const {
+bool KeyTable::IsEqualKey(const KeyColumns& keys, size_t row, uint32_t slot) const {
   for (size_t column = 0; column < columns_.size(); ++column) {
     const Column& stored = *columns_[column];
-    const Column& input = *keys.columns()[column];
+    const Column& input = *keys.columns[column];
     const bool is_equal = VisitStorage(
         stored.storage(), [&]<typename T>() { return IsEqualElement(stored.data<T>()[slot], input.data<T>()[row]); });
     if (!is_equal || stored.IsNull(slot) != input.IsNull(row)) return false;
@@ -236,10 +323,10 @@ bool KeyTable::IsEqualKey(const HashedKeys& keys, size_t row, uint32_t slot) con
   return true;
 }
 
-void KeyTable::StoreKey(const HashedKeys& keys, size_t row) {
+void KeyTable::StoreKey(const KeyColumns& keys, size_t row) {
   for (size_t column = 0; column < columns_.size(); ++column) {
     Column& stored = *columns_[column];
-    const Column& input = *keys.columns()[column];
+    const Column& input = *keys.columns[column];
     VisitStorage(stored.storage(), [&]<typename T>() {
       if constexpr (std::is_same_v<T, StringRef>) {
         stored.mutable_data<T>()[size_] = CopyString(input.data<T>()[row]);
@@ -260,11 +347,11 @@ StringRef KeyTable::CopyString(const StringRef& text) {
   return StringRef({bytes, text.size()});
 }
 
-void KeyTable::GrowColumns(const HashedKeys& keys) {
+void KeyTable::GrowColumns(const KeyColumns& keys) {
   capacity_ = GetGrownCapacity(size_ + 1);
   for (std::shared_ptr<Column>& column : columns_) column = CopyRows(*column, 0, size_, capacity_);
   if (!columns_.empty()) return;
-  for (const ColumnPtr& input : keys.columns()) {
+  for (const ColumnPtr& input : keys.columns) {
     columns_.push_back(std::make_shared<Column>(input->type(), capacity_));
     key_byte_size_ += VisitStorage(input->storage(), []<typename T>() { return sizeof(T); });
   }
@@ -284,13 +371,15 @@ void KeyTable::RebuildIndex(size_t key_count) {
   index_key_limit_ = index_size / 8 * 5;
   if (columns_.empty()) return;
   const auto mask = static_cast<uint32_t>(index_size - 1);
-  const HashedKeys keys({columns_.begin(), columns_.end()}, size_);
-  constexpr size_t kPrefetchDistance = 16;
-  for (size_t slot = 0; slot < size_; ++slot) {
-    const uint64_t upcoming_hash = keys.hashes()[std::min(slot + kPrefetchDistance, size_ - 1)];
-    __builtin_prefetch(&index_[GetHomePosition(upcoming_hash, mask)]);
-    const uint64_t hash = keys.hashes()[slot];
-    index_[FindPosition(hash, [](uint32_t) { return false; })] = (hash & ~mask) | (slot + 1);
+  std::array<uint64_t, kProbeChunkSize> hashes;
+  for (size_t begin = 0; begin < size_; begin += kProbeChunkSize) {
+    const size_t count = std::min(kProbeChunkSize, size_ - begin);
+    HashRows(columns_, AllRows{} + begin, count, hashes.data());
+    for (size_t index = 0; index < count; ++index) __builtin_prefetch(&index_[GetHomePosition(hashes[index], mask)]);
+    for (size_t index = 0; index < count; ++index) {
+      index_[FindPosition(hashes[index], [](uint32_t) { return false; })] =
+          (hashes[index] & ~mask) | (begin + index + 1);
+    }
   }
 }
 

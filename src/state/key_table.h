@@ -13,19 +13,12 @@ namespace lockstep {
 // The capacity of an array indexed by slot that has to hold `size` elements. A large array leaves at most 20% unused.
 constexpr size_t GetGrownCapacity(size_t size) { return size + (size < 4096 ? size + 2 : size / 4); }
 
-// The key columns of a batch with their hashes, so that rows which go to different tables are hashed once.
-class HashedKeys {
- public:
-  HashedKeys(std::vector<ColumnPtr> columns, size_t row_count);
+// The key columns of a batch.
+struct KeyColumns {
+  KeyColumns(std::vector<ColumnPtr> columns, size_t row_count) : columns(std::move(columns)), row_count(row_count) {}
 
-  const std::vector<ColumnPtr>& columns() const { return columns_; }
-  const uint64_t* hashes() const { return hashes_.get(); }
-  size_t row_count() const { return row_count_; }
-
- private:
-  std::vector<ColumnPtr> columns_;
-  std::unique_ptr<uint64_t[]> hashes_;
-  size_t row_count_;
+  std::vector<ColumnPtr> columns;
+  size_t row_count;
 };
 
 // Maps keys to the dense slots 0 to size() - 1, in order of first insertion. A key has any number of columns, also
@@ -36,13 +29,13 @@ class KeyTable {
   static constexpr uint32_t kNoSlot = std::numeric_limits<uint32_t>::max();
 
   // Sets slots[i] to the slot of the key in row rows[i]. A new key gets the slot size().
-  void FindOrInsert(const HashedKeys& keys, std::span<const uint32_t> rows, uint32_t* slots);
+  void FindOrInsert(const KeyColumns& keys, std::span<const uint32_t> rows, uint32_t* slots);
   // Sets slots[row] for every row.
-  void FindOrInsert(const HashedKeys& keys, uint32_t* slots);
+  void FindOrInsert(const KeyColumns& keys, uint32_t* slots);
 
   // Like FindOrInsert, but an absent key gets kNoSlot.
-  void Find(const HashedKeys& keys, std::span<const uint32_t> rows, uint32_t* slots) const;
-  void Find(const HashedKeys& keys, uint32_t* slots) const;
+  void Find(const KeyColumns& keys, std::span<const uint32_t> rows, uint32_t* slots) const;
+  void Find(const KeyColumns& keys, uint32_t* slots) const;
 
   // Return keys as columns that stay valid and unchanged whatever happens to the table. An empty table has no columns.
   std::vector<ColumnPtr> ExportKeys(std::span<const uint32_t> slots) const;
@@ -62,21 +55,21 @@ class KeyTable {
   }
 
  private:
-  // Calls `resolve_miss(row)` for the slot of each row whose key is not the first candidate in its home bucket.
+  // Calls `resolve_miss(row, hash)` for the slot of each row whose key is not the first candidate in its home bucket.
   template <typename Rows, typename ResolveMiss>
-  void Probe(const HashedKeys& keys, Rows rows, size_t row_count, uint32_t* slots, ResolveMiss resolve_miss) const;
+  void Probe(const KeyColumns& keys, Rows rows, size_t row_count, uint32_t* slots, ResolveMiss resolve_miss) const;
   template <typename Rows>
-  void FindOrInsertRows(const HashedKeys& keys, Rows rows, size_t row_count, uint32_t* slots);
+  void FindOrInsertRows(const KeyColumns& keys, Rows rows, size_t row_count, uint32_t* slots);
   template <typename Rows>
-  void FindRows(const HashedKeys& keys, Rows rows, size_t row_count, uint32_t* slots) const;
+  void FindRows(const KeyColumns& keys, Rows rows, size_t row_count, uint32_t* slots) const;
   // Returns the position in `index_` of the entry whose slot satisfies `is_equal`, or of the empty entry for `hash`.
   template <typename IsEqual>
-  size_t FindPosition(uint64_t hash, IsEqual is_equal) const;
+  size_t FindPosition(uint32_t hash, IsEqual is_equal) const;
 
-  bool HasPlainIntegerKey(const HashedKeys& keys) const;
-  bool IsEqualKey(const HashedKeys& keys, size_t row, uint32_t slot) const;
-  void StoreKey(const HashedKeys& keys, size_t row);
-  void GrowColumns(const HashedKeys& keys);
+  bool HasPlainIntegerKey(const KeyColumns& keys) const;
+  bool IsEqualKey(const KeyColumns& keys, size_t row, uint32_t slot) const;
+  void StoreKey(const KeyColumns& keys, size_t row);
+  void GrowColumns(const KeyColumns& keys);
   void RebuildIndex(size_t key_count);
   StringRef CopyString(const StringRef& text);
 

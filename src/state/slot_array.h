@@ -25,11 +25,17 @@ class SlotArray {
   void VisitRecords(std::span<const uint32_t> slots, Function function) const {
     const std::unique_ptr<char[]>* pages = pages_.data();
     const size_t record_size = initial_record_.size();
-    const size_t prefetch_size = GetByteSize() >= kMinPrefetchByteSize ? record_size : 0;
+    const bool should_prefetch = GetByteSize() >= kMinPrefetchByteSize;
     for (size_t index = 0; index < slots.size(); ++index) {
       char* record = pages[slots[index] / kPageSlotCount].get() + slots[index] % kPageSlotCount * record_size;
-      for (size_t offset = 0; offset < prefetch_size; offset += kCacheLineSize) __builtin_prefetch(record + offset, 1);
       function(index, record);
+      if (!should_prefetch) continue;
+      __builtin_prefetch(record, 1);
+      __builtin_prefetch(record + record_size - 1, 1);
+#pragma clang loop unroll(disable)
+      for (size_t offset = kCacheLineSize; offset < record_size; offset += kCacheLineSize) {
+        __builtin_prefetch(record + offset, 1);
+      }
     }
   }
 

@@ -31,7 +31,7 @@ class TimerWheel {
   size_t GetByteSize() const { return capacity_ * sizeof(Entry) + buckets_.size() * sizeof(Bucket); }
 
  private:
-  static constexpr int64_t kBucketLength = 64;
+  static constexpr int64_t kBucketLength = 256;
 
   struct Entry {
     uint32_t slot;

@@ -47,7 +47,7 @@ TEST(KeyTableTest, MatchesOrderedMapThroughGrowthAndCompaction) {
       for (Row& row : rows) {
         for (const DataType& type : types) row.push_back(DrawValue(type, cardinality, round % 4 == 2, random));
       }
-      const HashedKeys keys(MakeBatch(types, rows).columns, rows.size());
+      const KeyColumns keys(MakeBatch(types, rows).columns, rows.size());
       std::vector<uint32_t> slots(rows.size());
       table.Find(keys, slots.data());
       std::vector<uint32_t> selected_rows;

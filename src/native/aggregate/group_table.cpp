@@ -15,7 +15,7 @@ GroupTable::~GroupTable() {
   context_.metrics.state_bytes -= reported_metrics_.state_bytes;
 }
 
-void GroupTable::FindOrCreateRecords(const HashedKeys& keys, std::span<const uint32_t> rows, size_t first_row,
+void GroupTable::FindOrCreateRecords(const KeyColumns& keys, std::span<const uint32_t> rows, size_t first_row,
                                      char** records) {
   std::array<uint32_t, kChunkRowCount> slots;
   keys_.FindOrInsert(keys, rows, slots.data());
@@ -28,13 +28,13 @@ void GroupTable::FindOrCreateRecords(const HashedKeys& keys, std::span<const uin
                         [=](size_t index, char* record) { records[rows[index] - first_row] = record; });
 }
 
-HashedKeys GroupTable::HashGroupKeys(const Batch& groups) const {
+KeyColumns GroupTable::GetKeyColumns(const Batch& groups) const {
   return {{groups.columns.begin(), groups.columns.begin() + context_.key_count}, groups.row_count};
 }
 
 void GroupTable::Load(const Batch& groups, bool should_replace) {
   if (groups.row_count == 0) return;
-  const HashedKeys keys = HashGroupKeys(groups);
+  const KeyColumns keys = GetKeyColumns(groups);
   std::array<uint32_t, kChunkRowCount> rows;
   std::array<char*, kChunkRowCount> all_records;
   for (size_t begin = 0; begin < groups.row_count; begin += kChunkRowCount) {
@@ -67,7 +67,7 @@ Batch GroupTable::ExportNext(size_t& next_slot, size_t end_slot, size_t& row_bud
 
 Batch GroupTable::ExportMatches(const Batch& groups) const {
   std::vector<uint32_t> slots(groups.row_count);
-  keys_.Find(HashGroupKeys(groups), slots.data());
+  keys_.Find(GetKeyColumns(groups), slots.data());
   std::erase(slots, KeyTable::kNoSlot);
   return Export(slots);
 }

@@ -32,7 +32,7 @@ class GroupTable {
 
   // For up to kChunkRowCount `rows`, sets records[row - first_row] to the record of the row's key, for the caller to
   // change. The addresses are valid until the next call that adds groups.
-  void FindOrCreateRecords(const HashedKeys& keys, std::span<const uint32_t> rows, size_t first_row, char** records);
+  void FindOrCreateRecords(const KeyColumns& keys, std::span<const uint32_t> rows, size_t first_row, char** records);
 
   void Merge(const Batch& groups) { Load(groups, false); }
 
@@ -56,7 +56,7 @@ class GroupTable {
 
  private:
   void Load(const Batch& groups, bool should_replace);
-  HashedKeys HashGroupKeys(const Batch& groups) const;
+  KeyColumns GetKeyColumns(const Batch& groups) const;
   void UpdateMetrics();
 
   GroupContext context_;

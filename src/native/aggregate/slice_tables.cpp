@@ -147,7 +147,7 @@ GroupTable& SliceTables::FindOrCreateTable(int64_t slice_end) {
 
 std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int filter_column) {
   if (input.row_count == 0) return {};
-  const HashedKeys keys({input.columns.begin(), input.columns.begin() + context_.key_count}, input.row_count);
+  const KeyColumns keys({input.columns.begin(), input.columns.begin() + context_.key_count}, input.row_count);
   const Column* filter = filter_column >= 0 ? input.columns[filter_column].get() : nullptr;
   SliceSplitter splitter(input, assigner_);
   std::array<uint32_t, kChunkRowCount> rows;

@@ -57,7 +57,7 @@ class JoinBuffer final : public WindowBuffer {
         sides_{KeyedRows(program.inputs[kLeftSide].stored_types()),
                KeyedRows(program.inputs[kRightSide].stored_types())} {}
 
-  void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const HashedKeys& keys,
+  void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const KeyColumns& keys,
                std::span<const uint32_t> rows) override {
     std::vector<uint32_t> slots(rows.size());
     keys_.FindOrInsert(keys, rows, slots.data());
@@ -101,7 +101,7 @@ class JoinBuffer final : public WindowBuffer {
   }
 
   // This block is the window's first, so its key gets slot 0.
-  void RestoreProgress(const Batch& rows, const HashedKeys& keys) override {
+  void RestoreProgress(const Batch& rows, const KeyColumns& keys) override {
     uint32_t slot = 0;
     keys_.FindOrInsert(keys, &slot);
     LOCKSTEP_CHECK(slot == 0, "the partly emitted key of a window join was restored to slot {}", slot);

@@ -54,7 +54,7 @@ class RankFilter final : public Transform {
     RowsByWindow groups = GroupRowsByWindow(input, ranking_.window);
     std::vector<ColumnPtr> columns = input.columns;
     columns.push_back(input.order.sort_keys);
-    const HashedKeys keys(SelectElements(input.columns, ranking_.key_columns), input.row_count);
+    const KeyColumns keys(SelectElements(input.columns, ranking_.key_columns), input.row_count);
     const std::vector<int64_t> prefixes = comparator_.ComputePrefixes(columns, input.row_count);
     std::vector<uint32_t> kept_rows = std::move(groups.late_rows);
     for (const WindowRows& window : groups.windows) SelectWindowRows(columns, keys, prefixes, window.rows, kept_rows);
@@ -62,7 +62,7 @@ class RankFilter final : public Transform {
     return kept_rows;
   }
 
-  void SelectWindowRows(std::span<const ColumnPtr> columns, const HashedKeys& keys, std::span<const int64_t> prefixes,
+  void SelectWindowRows(std::span<const ColumnPtr> columns, const KeyColumns& keys, std::span<const int64_t> prefixes,
                         std::span<const uint32_t> rows, std::vector<uint32_t>& kept_rows) const {
     std::vector<uint32_t> slots(rows.size());
     KeyTable key_table;

@@ -42,7 +42,7 @@ class RankBuffer final : public WindowBuffer {
   RankBuffer(const RankProgram& program, const FiringWindow& window)
       : program_(program), window_(window), store_(program.input.stored_types()) {}
 
-  void AddRows(size_t /*input_index*/, std::span<const ColumnPtr> columns, const HashedKeys& keys,
+  void AddRows(size_t /*input_index*/, std::span<const ColumnPtr> columns, const KeyColumns& keys,
                std::span<const uint32_t> rows) override {
     if (program_.limit == 0) return;
     std::vector<uint32_t> slots(rows.size());
