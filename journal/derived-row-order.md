@@ -44,13 +44,22 @@ whole, from their scans, on reference operators in one instance:
 |---|---|
 | SESSION over timer rows | Whether a session has fired when a touching row arrives |
 | Keep-first after a window in a local time zone | A repeated hour fires after its `window_time`, so rows can be late |
-| An order-sensitive operator, or one that can see late rows, over a union with a derived input | How the inputs interleave |
+| Over a union with a derived input: an order-sensitive operator, or HOP or CUMULATE that can see late rows | How the inputs interleave |
 | An interval join over derived rows | Which rows are still cached |
 | A window join with a serial operator upstream and an input that can be late | The lagging input sets the watermark for both |
-| A window or time column from the padded side of an outer window join | NULL reads as 0, which is late once any watermark has passed it |
+| A derived time or window column that does not trace back to its timer | Whether it is late. The binder refuses the one known source, the padded side of an outer join |
+
+## Checks
+
+`tests/integration/test_derived_order.py` runs one query for each rule against the reference. Ten faults were planted, five
+in these rules and five in the operators. Eight were caught, two of them first by the assertion on which queries are native. The
+tests missed an unordered join input, because the join had the key of its upstream aggregate, and an `expiration` that was
+not restored, which only a late row directly after the restore can observe. Each now has a test aimed at it.
 
 ## Wrong guesses
 
+- At first every union with a derived input was serial once rows could be late. TUMBLE and window joins only judge a row by
+  its own watermark, so they stay native.
 - The first list of fallbacks lacked the last two rows. Both came from checking "timer rows are never late" and "a row's
   own watermark is the operator's" against each operator.
 - Stamping keep-first rows is not enough for HOP and CUMULATE. A late row makes the aggregate fire that key's due

@@ -55,6 +55,7 @@ VIEWS = {
     "sums": f"SELECT {WINDOW}, window_time, k, SUM(x) AS x, COUNT(*) AS c FROM {format_window('a', seconds=(2,))} "
     f"GROUP BY {WINDOW}, window_time, k",
     "derived": "SELECT k, x, c, window_time AS ts FROM sums",
+    "rekeyed": "SELECT c AS k, x, ts FROM derived",
     "first_rows": format_first_rows("a", "id"),
     "first_derived": format_first_rows("derived", "k, c"),
     "paired": format_interval_join("a"),
@@ -72,7 +73,7 @@ NATIVE_QUERIES = {
     "first_then_top_n": format_top_n(format_window("first_rows"), "k"),
     "first_of_derived": format_sum(format_window("first_derived")),
     "join_then_sum": format_sum(format_join(format_window("a"), format_window("b"))),
-    "join_with_derived": format_sum(format_join(format_window("b"), format_window("derived"), "LEFT")),
+    "join_with_derived": format_sum(format_join(format_window("b"), format_window("rekeyed"), "LEFT")),
     "join_with_first": format_count(format_join(format_window("b"), format_window("first_rows"))),
     "interval_then_hop": format_sum(format_window("paired", "HOP", (1, 4))),
     "interval_then_session": format_sum(format_window("paired", "SESSION", (1,), " PARTITION BY k")) + ", k",

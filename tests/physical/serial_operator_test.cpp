@@ -156,6 +156,32 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {
   EXPECT_EQ(RunSerialOperator(node, true, events, 20000, random), RunOperatorTree(node, events));
 }
 
+// The timer of key 2 raises `expiration` beyond a row of key 1 that is still cached, so the late row must not match it.
+TEST(SerialOperatorTest, IntervalJoinRestoresExpiration) {
+  RandomSource random(1);
+  const auto make_event = [row = GenerateRows(1, random).front().values](OrderKey order_key, size_t side, int64_t key,
+                                                                         int64_t time) {
+    SourceEvent event{order_key, side, row};
+    event.values[kInteger] = {key};
+    event.values[kTime] = {Timestamp{time}};
+    return event;
+  };
+  std::vector<SourceEvent> events = {make_event({kMinWatermark, 0, 0}, 0, 1, 100),
+                                     make_event({kMinWatermark, 0, 1}, 0, 1, 50),
+                                     make_event({kMinWatermark, 0, 2}, 0, 2, 60)};
+  const auto raise_watermarks = [&](int64_t watermark) {
+    const OrderKey order_key = events.back().order_key;
+    for (int64_t partition = 0; partition < kPartitionCount; ++partition) {
+      events.push_back({order_key, kWatermarkInput, {{partition}, {watermark}}});
+    }
+  };
+  raise_watermarks(70);
+  events.push_back(make_event({70, 0, 3}, 1, 1, 50));
+  raise_watermarks(kMaxWatermark);
+  const LogicalNodePtr node = CreateJoinNode({JoinType::kInner, {{kInteger, kInteger}}}, 0, 0);
+  for (int run = 0; run < 200; ++run) ASSERT_TRUE(RunSerialOperator(node, true, events, 1, random).empty());
+}
+
 TEST(SerialOperatorTest, TableWithoutPartitionsHasEnded) {
   RandomSource random(1);
   const LogicalNodePtr node = CreateJoinNode({}, 0, 0);
