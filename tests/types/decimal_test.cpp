@@ -1,8 +1,8 @@
 #include "types/decimal.h"
 
+#include <boost/multiprecision/cpp_int.hpp>
 #include <gtest/gtest.h>
 
-#include <boost/multiprecision/cpp_int.hpp>
 #include <random>
 
 #include "common/error.h"
@@ -10,28 +10,32 @@
 namespace lockstep {
 namespace {
 
-using boost::multiprecision::cpp_int;
-using boost::multiprecision::cpp_rational;
+// Without expression templates, which hold references to temporaries.
+template <typename Backend>
+using Number = boost::multiprecision::number<Backend, boost::multiprecision::et_off>;
+using BigInteger = Number<boost::multiprecision::cpp_int_backend<>>;
+using Rational = Number<boost::multiprecision::cpp_rational_backend>;
 
-cpp_rational GetScaleFactor(int exponent) {
-  const cpp_int power = boost::multiprecision::pow(cpp_int(10), std::abs(exponent));
-  return exponent >= 0 ? cpp_rational(power) : cpp_rational(1, power);
+Rational GetScaleFactor(int exponent) {
+  const BigInteger power = boost::multiprecision::pow(BigInteger(10), std::abs(exponent));
+  return exponent >= 0 ? Rational(power) : Rational(1, power);
 }
 
-cpp_int RoundHalfUp(const cpp_rational& value) {
-  const cpp_rational shifted = value + cpp_rational(value < 0 ? -1 : 1, 2);
+BigInteger RoundHalfUp(const Rational& value) {
+  const Rational shifted = value + Rational(value < 0 ? -1 : 1, 2);
   return numerator(shifted) / denominator(shifted);
 }
 
-std::optional<Int128> RoundToType(const cpp_rational& value, int precision, int scale) {
-  const cpp_int unscaled = RoundHalfUp(value * GetScaleFactor(scale));
+std::optional<Int128> RoundToType(const Rational& value, int precision, int scale) {
+  const BigInteger unscaled = RoundHalfUp(value * GetScaleFactor(scale));
   if (abs(unscaled) >= GetPowerOfTen(precision)) return std::nullopt;
   return static_cast<Int128>(unscaled);
 }
 
-cpp_rational RoundToMaxPrecision(const cpp_rational& value) {
+Rational RoundToMaxPrecision(const Rational& value) {
   if (value == 0) return value;
-  int scale = kMaxDecimalPrecision + static_cast<int>(denominator(value).str().size() - numerator(value).str().size()) + 2;
+  int scale =
+      kMaxDecimalPrecision + static_cast<int>(denominator(value).str().size() - numerator(value).str().size()) + 2;
   while (abs(value) * GetScaleFactor(scale) >= GetScaleFactor(kMaxDecimalPrecision)) --scale;
   return RoundHalfUp(value * GetScaleFactor(scale)) * GetScaleFactor(-scale);
 }
@@ -41,7 +45,8 @@ TEST(DecimalTest, EqualsRationalArithmetic) {
   const auto pick_digit_count = [&] { return static_cast<int>(random() % (kMaxDecimalPrecision + 1)); };
   const auto generate_value = [&] {
     const Int128 limit = GetPowerOfTen(pick_digit_count());
-    const std::array<Int128, 3> candidates = {limit - 1, limit / 2, static_cast<Int128>((UInt128{random()} << 64 | random()) % limit)};
+    const std::array<Int128, 3> candidates = {limit - 1, limit / 2,
+                                              static_cast<Int128>((UInt128{random()} << 64 | random()) % limit)};
     return candidates[random() % candidates.size()] * (random() % 2 == 0 ? 1 : -1);
   };
   for (int iteration = 0; iteration < 10'000; ++iteration) {
@@ -52,13 +57,16 @@ TEST(DecimalTest, EqualsRationalArithmetic) {
     const int precision = random() % 2 == 0 ? kMaxDecimalPrecision : std::max(pick_digit_count(), 1);
     const int scale = pick_digit_count() % (precision + 1);
     SCOPED_TRACE(fmt::format("{}e-{}, {}e-{} to ({}, {})", left, left_scale, right, right_scale, precision, scale));
-    const cpp_rational exact_left = cpp_int(left) * GetScaleFactor(-left_scale);
-    const cpp_rational exact_right = cpp_int(right) * GetScaleFactor(-right_scale);
+    const Rational exact_left = BigInteger(left) * GetScaleFactor(-left_scale);
+    const Rational exact_right = BigInteger(right) * GetScaleFactor(-right_scale);
 
-    ASSERT_EQ(CompareDecimals(left, left_scale, right, right_scale), (exact_left > exact_right) - (exact_left < exact_right));
+    ASSERT_EQ(CompareDecimals(left, left_scale, right, right_scale),
+              (exact_left > exact_right) - (exact_left < exact_right));
     ASSERT_EQ(RescaleDecimal(left, left_scale, precision, scale), RoundToType(exact_left, precision, scale));
-    ASSERT_EQ(AddDecimals(left, left_scale, right, right_scale, precision, scale), RoundToType(exact_left + exact_right, precision, scale));
-    ASSERT_EQ(MultiplyDecimals(left, left_scale, right, right_scale, precision, scale), RoundToType(exact_left * exact_right, precision, scale));
+    ASSERT_EQ(AddDecimals(left, left_scale, right, right_scale, precision, scale),
+              RoundToType(exact_left + exact_right, precision, scale));
+    ASSERT_EQ(MultiplyDecimals(left, left_scale, right, right_scale, precision, scale),
+              RoundToType(exact_left * exact_right, precision, scale));
     if (right != 0) {
       ASSERT_EQ(DivideDecimals(left, left_scale, right, right_scale, precision, scale),
                 RoundToType(RoundToMaxPrecision(exact_left / exact_right), precision, scale));
