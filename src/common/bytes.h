@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little, "stored and transmitte
 template <typename T>
 T LoadUnaligned(const void* address) {
   T value;
-  std::memcpy(&value, address, sizeof(T));
+  std::memcpy(static_cast<void*>(&value), address, sizeof(T));
   return value;
 }
 
