@@ -125,8 +125,8 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
   options.memory_limit = GetMemoryLimit();
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
-  engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state),
-                        std::move(options), context_.environment, *this);
+  engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state), options,
+                        context_.environment, *this);
   for (auto& [node_index, frame] : std::exchange(early_frames_, {}))
     engine_->ReceiveFrame(node_index, std::move(frame));
   if (early_request_) engine_->RequestCheckpoint(early_request_->rewrites_all_blocks());

@@ -6,11 +6,11 @@
 namespace lockstep {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using std::chrono::milliseconds;
 
-constexpr Duration kMinEpochInterval = 10ms;
-constexpr Duration kMaxEpochInterval = 150ms;
-constexpr Duration kEpochIntervalPerPeer = 8ms;
+constexpr Duration kMinEpochInterval = milliseconds(10);
+constexpr Duration kMaxEpochInterval = milliseconds(150);
+constexpr Duration kEpochIntervalPerPeer = milliseconds(8);
 
 }  // namespace
 

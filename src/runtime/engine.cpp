@@ -241,7 +241,7 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
 }  // namespace
 
 std::shared_ptr<Engine> StartEngine(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment,
-                                    RestoredState state, EngineOptions options, Environment& environment,
+                                    RestoredState state, const EngineOptions& options, Environment& environment,
                                     EngineHost& host) {
   auto engine = std::make_shared<ThreadSafeEngine>();
   engine->Start(std::move(plan), std::move(assignment), std::move(state), options, environment, host);

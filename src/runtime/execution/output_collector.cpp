@@ -65,6 +65,7 @@ void OutputCollector::AddLateRows(const LateRows& rows) {
 // A row that several operators drop gets one line if they report it at about the same time, on one node.
 void OutputCollector::FlushLateRecords() {
   std::vector<std::string> sink_names;
+  sink_names.reserve(plan_.logical_plan.queries.size());
   for (const Query& query : plan_.logical_plan.queries) sink_names.push_back(QuoteJson(query.sink->name));
   std::ranges::sort(late_records_, {}, [](const auto& entry) { return entry.first; });
   std::vector<int> query_indexes;

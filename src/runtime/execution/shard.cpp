@@ -94,6 +94,7 @@ void Shard::Process(std::span<const Batch> inputs, OperatorOutput& output) {
   std::vector<KeyGroupRange> ranges(fragments_.size());
   std::ranges::transform(fragments_, ranges.begin(), &Fragment::key_groups);
   std::vector<std::vector<Batch>> parts;
+  parts.reserve(inputs.size());
   for (size_t index = 0; index < inputs.size(); ++index) {
     parts.push_back(SplitByKeyGroup(inputs[index], context_.step.inputs[index].key_columns, ranges));
   }

@@ -11,8 +11,8 @@ constexpr size_t kLookaheadReadSize = 128 << 10;
 
 }  // namespace
 
-PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
-                               Environment& environment, Task on_change)
+PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, const PartitionState& state,
+                               TaskScheduler& scheduler, Environment& environment, Task on_change)
     : table_(table),
       info_(std::move(info)),
       start_{state.resume_token, GetOffset(state.position)},

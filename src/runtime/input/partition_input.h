@@ -27,7 +27,7 @@ struct TableReading {
 class PartitionInput {
  public:
   // `on_change` runs after a task or the connector has changed what the methods return.
-  PartitionInput(TableReading& table, PartitionInfo info, PartitionState state, TaskScheduler& scheduler,
+  PartitionInput(TableReading& table, PartitionInfo info, const PartitionState& state, TaskScheduler& scheduler,
                  Environment& environment, Task on_change);
 
   const TableReading& table() const { return table_; }
