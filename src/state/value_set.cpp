@@ -1,6 +1,7 @@
 #include "state/value_set.h"
 
 #include <bit>
+#include <limits>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -18,31 +19,35 @@ bool IsEqualValue(std::string_view left, std::string_view right) {
 
 }  // namespace
 
-void ValueSet::Insert(std::string_view value) {
+uint32_t ValueSet::HashValue(std::string_view value) { return XXH3_64bits(value.data(), value.size()); }
+
+void ValueSet::Insert(std::string_view value, uint32_t hash) {
   if (index_) {
-    uint32_t& entry = FindEntry(value);
+    uint32_t& entry = FindEntry(value, hash);
     if (entry != 0) return;
-    entry = bytes_.size() + 1;
+    entry = (hash & ~offset_mask_) | (bytes_.size() + 1);
   } else {
     for (ByteReader reader(bytes_); !reader.remaining().empty();) {
       if (IsEqualValue(reader.ReadString(), value)) return;
     }
   }
   Append(value);
-  if (size_ > std::max(kMaxUnindexedSize, index_size_ / 2)) GrowIndex();
+  if (size_ > kMaxUnindexedSize && (size_ > index_size_ / 4 * 3 || bytes_.size() >= offset_mask_)) RebuildIndex();
 }
 
 void ValueSet::InsertAll(std::string_view serialized_set) {
-  if (size_ != 0) return ForEachValue(serialized_set, [&](std::string_view value) { Insert(value); });
+  if (size_ != 0) return ForEachValue(serialized_set, [&](std::string_view value) { Insert(value, HashValue(value)); });
   bytes_ = serialized_set;
   ForEachValue(serialized_set, [&](std::string_view) { ++size_; });
-  if (size_ > kMaxUnindexedSize) GrowIndex();
+  if (size_ > kMaxUnindexedSize) RebuildIndex();
 }
 
-uint32_t& ValueSet::FindEntry(std::string_view value) {
-  for (uint64_t position = XXH3_64bits(value.data(), value.size());; ++position) {
+uint32_t& ValueSet::FindEntry(std::string_view value, uint32_t hash) {
+  for (uint32_t position = hash;; ++position) {
     uint32_t& entry = index_[position & (index_size_ - 1)];
-    if (entry == 0 || IsEqualValue(GetValue(entry - 1), value)) return entry;
+    if (entry == 0) return entry;
+    if (((entry ^ hash) & ~offset_mask_) == 0 && IsEqualValue(GetValue((entry & offset_mask_) - 1), value))
+      return entry;
   }
 }
 
@@ -54,15 +59,16 @@ void ValueSet::Append(std::string_view value) {
   ++size_;
 }
 
-void ValueSet::GrowIndex() {
-  index_size_ = std::bit_ceil(size_ * 2 + 1);
+void ValueSet::RebuildIndex() {
+  index_size_ = std::bit_ceil(size_ + size_ / 2);
+  offset_mask_ = std::min<uint64_t>(std::bit_ceil(bytes_.size()) * 4 - 1, std::numeric_limits<uint32_t>::max());
   index_ = std::make_unique<uint32_t[]>(index_size_);
   for (ByteReader reader(bytes_); !reader.remaining().empty();) {
     const size_t offset = bytes_.size() - reader.remaining().size();
-    const std::string_view value = reader.ReadString();
-    uint64_t position = XXH3_64bits(value.data(), value.size());
+    const uint32_t hash = HashValue(reader.ReadString());
+    uint32_t position = hash;
     while (index_[position & (index_size_ - 1)] != 0) ++position;
-    index_[position & (index_size_ - 1)] = offset + 1;
+    index_[position & (index_size_ - 1)] = (hash & ~offset_mask_) | (offset + 1);
   }
 }
 

@@ -102,22 +102,30 @@ class DistinctAccumulator final : public HeapAccumulator<ValueSet> {
     arguments.ForEachRow([](const char* state, size_t) { __builtin_prefetch(GetObject(state)); });
     VisitStorage(arguments.column->storage(), [&]<typename T>() {
       const T* elements = arguments.column->data<T>();
+      std::array<uint32_t, kChunkRowCount> hashes;
+      arguments.ForEachRow([&](const char* state, size_t row) {
+        const uint32_t hash = ValueSet::HashValue(GetElementBytes(elements[row]));
+        hashes[row - arguments.first_row] = hash;
+        if (const ValueSet* values = GetObject(state)) values->Prefetch(hash);
+      });
       arguments.ForEachRow([&](char* state, size_t row) {
-        ModifyObject(state, heap_bytes, [&](ValueSet& values, bool) { InsertElement(elements[row], values); });
+        ModifyObject(state, heap_bytes, [&](ValueSet& values, bool) {
+          values.Insert(GetElementBytes(elements[row]), hashes[row - arguments.first_row]);
+        });
       });
     });
   }
 
  private:
   template <typename T>
-  static void InsertElement(T element, ValueSet& values) {
-    if constexpr (std::is_same_v<T, double>) {
-      if (std::isnan(element)) element = std::numeric_limits<double>::quiet_NaN();
-    }
+  static std::string_view GetElementBytes(const T& element) {
     if constexpr (std::is_same_v<T, StringRef>) {
-      values.Insert(element.view());
+      return element.view();
+    } else if constexpr (std::is_same_v<T, double>) {
+      static constexpr double kCanonicalNan = std::numeric_limits<double>::quiet_NaN();
+      return {reinterpret_cast<const char*>(std::isnan(element) ? &kCanonicalNan : &element), sizeof(T)};
     } else {
-      values.Insert({reinterpret_cast<const char*>(&element), sizeof(T)});
+      return {reinterpret_cast<const char*>(&element), sizeof(T)};
     }
   }
 

@@ -1,0 +1,6 @@
+add_executable(snapshot_benchmark EXCLUDE_FROM_ALL snapshot_benchmark.cpp)
+target_link_libraries(snapshot_benchmark PRIVATE lockstep_native)
+if(NOT LOCKSTEP_SANITIZER)
+  find_library(mimalloc_library mimalloc REQUIRED)
+  target_link_libraries(snapshot_benchmark PRIVATE ${mimalloc_library})
+endif()
