@@ -4,6 +4,7 @@
 
 #include "native/aggregate/time_transform.h"
 #include "native/expression/column_evaluator.h"
+#include "native/fire_time_order.h"
 #include "native/row_store.h"
 #include "native/timestamp_truncation.h"
 
@@ -57,6 +58,12 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
                                                 aggregate.definition.window().time_zone.name());
       const int index = FindOrAppend(time_signatures, signature);
       if (index == std::ssize(time_columns)) time_columns.push_back(column);
+      // The changes of shorter windows include those of hourly ones.
+      std::vector<int64_t> changes = ListUnorderedClockChanges(aggregate.definition.aggregate().window.spec);
+      if (column.kind != TimeColumn::Kind::kWindowStart &&
+          changes.size() > time_columns[index].unordered_clock_changes.size()) {
+        time_columns[index].unordered_clock_changes = std::move(changes);
+      }
       if (aggregate.time) aggregate.keys.push_back(aggregate.time);
       aggregate.time = MakeColumnReference(index, {TypeKind::kBigInt});
       aggregate.grouping_signature += signature;

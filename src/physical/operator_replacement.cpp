@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "native/fire_time_order.h"
 #include "physical/node_properties.h"
 
 namespace lockstep {
@@ -17,11 +18,23 @@ bool IsChosenForReference(const ReplacedNode& node, const PlannerOptions& option
   return std::ldexp(static_cast<double>(hash >> 11), -53) < options.reference_fraction;
 }
 
+bool HasUnorderedFireTimes(const LogicalNode& node) {
+  return std::visit(
+      [](const auto& operation) {
+        if constexpr (requires { operation.window.spec; }) return FiresOutOfOrderEveryYear(operation.window.spec);
+        if constexpr (requires { operation.left_window; }) return FiresOutOfOrderEveryYear(operation.left_window.spec);
+        return false;
+      },
+      node.operation);
+}
+
 // Returns why the node has no native operator, or an empty string.
 std::string FindMissingNativeReason(const LogicalNode& node) {
   if (HasOperation<WindowAssignNode>(node) && IsSessionNode(node)) {
     return "SESSION has a native operator only together with an aggregate";
   }
+  if (HasUnorderedFireTimes(node))
+    return "at the clock changes of this time zone, windows do not fire by ascending end";
   const auto* join = std::get_if<WindowJoinNode>(&node.operation);
   if (join != nullptr && (join->condition.type == JoinType::kSemi || join->condition.type == JoinType::kAnti) &&
       join->condition.residual && CanFail(*join->condition.residual)) {

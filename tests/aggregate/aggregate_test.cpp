@@ -4,6 +4,7 @@
 
 #include "aggregate/plan_simulator.h"
 #include "aggregate/random_workload.h"
+#include "native/fire_time_order.h"
 #include "reference/row_operator.h"
 
 namespace lockstep {
@@ -209,6 +210,31 @@ TEST(AggregateTest, KeepsStateWhenOtherQueriesChange) {
       new_run.ExpectReferenceResult(0, stream);
     }
   }
+}
+
+WindowSpec MakeZonedWindow(const std::string& zone_name, int64_t size) {
+  return {.size = size, .step = size, .time_zone = TimeZone::Load(zone_name)};
+}
+
+TEST(AggregateTest, FindsZonesWhoseWindowsFireOutOfOrder) {
+  for (const char* zone_name : {"Australia/Adelaide", "Australia/Lord_Howe", "America/St_Johns"}) {
+    EXPECT_TRUE(FiresOutOfOrderEveryYear(MakeZonedWindow(zone_name, kMillisPerMinute))) << zone_name;
+  }
+  for (const char* zone_name : {"UTC", "America/New_York", "Europe/Berlin", "Asia/Kolkata", "America/Sao_Paulo"}) {
+    EXPECT_FALSE(FiresOutOfOrderEveryYear(MakeZonedWindow(zone_name, kMillisPerMinute))) << zone_name;
+  }
+}
+
+TEST(AggregateTest, FailsNearPastClockChangeThatReordersWindows) {
+  constexpr int64_t kLastSaoPauloSpringTransition = 1541300400000;
+  const auto run_row = [](int64_t time, int64_t window_size) {
+    std::mt19937_64 random(5);
+    NativeRun({MakeSumRequest(MakeZonedWindow("America/Sao_Paulo", window_size), kIntColumn, 0)}, 0)
+        .RunEpoch(DrawStream({.row_count = 1, .start_time = time}, random).MakeRowBatch(0, 1), 0, 1);
+  };
+  EXPECT_THROW(run_row(kLastSaoPauloSpringTransition, kMillisPerMinute), JobError);
+  EXPECT_NO_THROW(run_row(kLastSaoPauloSpringTransition, kMillisPerHour));
+  EXPECT_NO_THROW(run_row(kLastSaoPauloSpringTransition + kMillisPerDay, kMillisPerMinute));
 }
 
 TEST(AggregateTest, NullEventTimeFailsOnlyIfTheRowIsSelected) {

@@ -3,15 +3,32 @@
 #include <algorithm>
 
 #include "native/expression/column_evaluator.h"
+#include "native/fire_time_order.h"
 #include "native/window_assigner.h"
 
 namespace lockstep {
 namespace {
 
+void CheckFiringOrder(const Column& timestamps, std::span<const int64_t> times, const std::vector<int64_t>& changes) {
+  const auto is_near_change = [&](int64_t min_time, int64_t max_time) {
+    const auto change = std::ranges::lower_bound(changes, min_time - kUnorderedFiringRadius);
+    return change != changes.end() && *change <= max_time + kUnorderedFiringRadius;
+  };
+  if (changes.empty() || !is_near_change(std::ranges::min(times), std::ranges::max(times))) return;
+  for (size_t row = 0; row < times.size(); ++row) {
+    if (timestamps.IsNull(row) || !is_near_change(times[row], times[row])) continue;
+    throw JobError(
+        "the local time {} ms is near a past clock change at which Flink fires windows out of order, which native "
+        "aggregates do not reproduce; run the job with --operators reference",
+        times[row]);
+  }
+}
+
 ColumnPtr ConvertTimestamps(const Column& timestamps, const TimeColumn& conversion) {
   auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, timestamps.size());
   const std::span times(column->mutable_data<int64_t>(), timestamps.size());
   ComputeLocalTimes(timestamps, conversion.time_zone, times);
+  CheckFiringOrder(timestamps, times, conversion.unordered_clock_changes);
   if (conversion.kind == TimeColumn::Kind::kWindowEnd) {
     for (int64_t& time : times) --time;
   } else if (conversion.kind == TimeColumn::Kind::kEventTime && timestamps.nulls() != nullptr) {

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plan/window.h"
+
+// Native operators fire windows by ascending end. Flink's fire times follow that order except around a clock change
+// that is not one whole hour at a whole UTC hour, or in a zone that has since abolished daylight-saving time.
+namespace lockstep {
+
+// A window whose end is further than this from every such change fires in order.
+inline constexpr int64_t kUnorderedFiringRadius = 4 * kMillisPerHour;
+
+// Returns the ascending local times, to within an hour, of the changes from 1970 to 2037 around which `window` can fire
+// out of order.
+std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window);
+
+// Whether the zone's current rules repeat such a change every year.
+bool FiresOutOfOrderEveryYear(const WindowSpec& window);
+
+}  // namespace lockstep
