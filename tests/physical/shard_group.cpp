@@ -53,6 +53,7 @@ ShardGroup::ShardGroup(OperatorFactory create_operator, std::vector<std::vector<
 void ShardGroup::RunEpoch(std::span<const Batch> inputs, int64_t watermark) {
   for (Shard& shard : shards_) {
     std::vector<Batch> shard_inputs;
+    shard_inputs.reserve(inputs.size());
     for (size_t index = 0; index < inputs.size(); ++index) {
       shard_inputs.push_back(SelectKeyGroups(inputs[index], key_columns_[index], shard.key_groups));
     }
