@@ -15,6 +15,8 @@ using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
 constexpr Duration kObservationInterval = 250ms;
 constexpr Duration kCompletionTimeout = 10min;
+// A large input in tiny batches takes longer than that, because each epoch takes network round trips.
+constexpr Duration kEpochTimeout = 100ms;
 constexpr Duration kMaxRecoveryTime = 10s;
 
 const Scheduler* current_scheduler = nullptr;
@@ -188,7 +190,9 @@ class Schedule {
   }
 
   void RunUntil(std::string_view description, const std::function<bool()>& condition) {
-    const Duration deadline = scheduler_.now() + kCompletionTimeout;
+    Duration timeout = kCompletionTimeout;
+    for (const auto& job : jobs_) timeout = std::max<Duration>(timeout, job->CountMinEpochs() * kEpochTimeout);
+    const Duration deadline = scheduler_.now() + timeout;
     while (!condition()) {
       if (scheduler_.now() > deadline) throw PromiseViolation(fmt::format("timed out waiting for {}", description));
       RunFor(kObservationInterval / 5);

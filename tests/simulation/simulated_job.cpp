@@ -119,6 +119,14 @@ void SimulatedJob::SubmitIfIdle() {
   });
 }
 
+int64_t SimulatedJob::CountMinEpochs() const {
+  int64_t record_count = 0;
+  for (const auto& [table_index, table] : workload_.tables) {
+    for (const int64_t end_offset : table.end_offsets) record_count += end_offset;
+  }
+  return spec_.batch_size() == 0 ? 0 : record_count / static_cast<int64_t>(spec_.batch_size());
+}
+
 bool SimulatedJob::HasEnded() const {
   return record_.state() == proto::JobRecord::FINISHED || record_.state() == proto::JobRecord::FAILED;
 }

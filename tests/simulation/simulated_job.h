@@ -34,6 +34,9 @@ class SimulatedJob {
   const proto::JobRecord& record() const { return record_; }
   bool HasEnded() const;
 
+  // The number of epochs that the batch size forces on one node; 0 for the default size.
+  int64_t CountMinEpochs() const;
+
   // Compares the output with the reference's (P1).
   void CheckOutcome();
 

@@ -84,6 +84,10 @@ TEST(Refusals, UpdatingOrUnboundedQueries) {
        "would update"},
       {"SELECT b.id FROM bids b ^JOIN asks a ON a.id = b.id AND a.ts > b.ts", "keep every row forever"},
       {"SELECT b.id FROM tumbled b ^JOIN hopped a USING (window_start, window_end)", "same window function"},
+      {"WITH timed AS (SELECT id, window_time AS ts FROM tumbled) SELECT b.id FROM TUMBLE(TABLE timed, DESCRIPTOR(ts), "
+       "INTERVAL '1' SECOND) b ^JOIN TUMBLE(TABLE asks, DESCRIPTOR(ts), INTERVAL '1' SECOND) a USING (window_start, "
+       "window_end)",
+       "only one side of this window join is NOT NULL"},
       {"SELECT id FROM bids QUALIFY ^ROW_NUMBER() OVER (ORDER BY qty) < 3", "would update"},
       {"SELECT ^ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY qty) FROM tumbled", "upper bound"},
       {"SELECT ^SUM(qty) OVER (ORDER BY ts) FROM bids", "only OVER function"},

@@ -13,7 +13,6 @@ from .job import Job
 from .outcome import CRASHED, REFUSED, Difference, Outcome, compare_outcomes
 from .queries import DERIVED_STREAM
 
-
 # Only queries with one of these may need a reference operator.
 FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, "SESSION table function", "ROLLUP or CUBE"})
 
@@ -49,7 +48,7 @@ class FlinkLink:
         counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
         expected = self.oracle.run_case(case)
         if expected.status == REFUSED and outcome.status != CRASHED:
-            # Flink's planner loses track of windows in some nested queries. There is then no result to compare.
+            # Flink refuses a few nested queries that Lockstep accepts. There is then no result to compare.
             return CaseResult(None, expected, {})
         return CaseResult(compare_outcomes(expected, outcome), outcome, report, counts)
 

@@ -179,16 +179,18 @@ class QueryGenerator:
 
     def convert_to_stream(self, source: Relation) -> Relation:
         """Makes window_time the time attribute, for a second window."""
-        self.operators.add("cascade")
+        self.operators.update(("cascade", DERIVED_STREAM))
         start = Column(self.create_name("w"), Kind.TIMESTAMP, "TIMESTAMP(3)")
         select_list = join_names(source.columns, f"window_start AS {start.name}", "window_time AS ts")
         result = replace(source, columns=(*source.columns, start), window=None)
         return self.add_step(f"SELECT {select_list} FROM {source.name}", result)
 
-    def generate_stream(self, depth: int, other: Relation | None = None) -> Relation:
+    def generate_stream(self, depth: int, other: Relation | None = None, allows_cascade: bool = True) -> Relation:
         """Prefers tables that `other` does not read."""
         unread_tables = [table for table in self.tables if other is None or table.name not in other.table_names]
         choice = self.random.random() if depth > 0 else 1
+        if 0.15 <= choice < 0.27 and not allows_cascade:
+            choice = 1
         if choice < 0.08:
             left = self.generate_stream(depth - 1, other)
             stream = self.add_union(left, self.generate_stream(depth - 1, left))
@@ -201,7 +203,7 @@ class QueryGenerator:
             stream = self.convert_to_stream(self.generate_windowed(depth - 1))
         else:
             stream = self.random.choice(unread_tables if unread_tables and self.draw_flag(0.9) else self.tables)
-        if 0.08 <= choice < 0.27:
+        if 0.08 <= choice < 0.15:
             self.operators.add(DERIVED_STREAM)
         return self.add_calculation(stream) if self.draw_flag(0.3) else stream
 
@@ -290,15 +292,20 @@ class QueryGenerator:
             source, join_names(columns, source.format_time_columns()), over, "row_rank <= 1", result
         )
 
-    def generate_join_input(self, window: Window, depth: int, other: Relation | None) -> Relation:
-        stream = self.generate_stream(depth, other)
+    def generate_join_input(self, window: Window, is_cascade: bool, other: Relation | None) -> Relation:
+        if is_cascade:
+            stream = self.convert_to_stream(self.generate_windowed(0))
+        else:
+            stream = self.generate_stream(1, other, allows_cascade=False)
         if self.draw_flag(0.4):
             return self.add_aggregate(stream, window)
         return self.add_window_assignment(self.add_sample(stream), window)
 
     def add_window_join(self, window: Window, depth: int, is_final: bool) -> Relation:
-        left = self.generate_join_input(window, depth if self.draw_flag(0.2) else 0, None)
-        right = self.generate_join_input(window, 0, left)
+        # Both event times must be NOT NULL, as window_time is, or neither.
+        is_cascade = depth > 0 and self.draw_flag(0.1)
+        left = self.generate_join_input(window, is_cascade, None)
+        right = self.generate_join_input(window, is_cascade, left)
         join_type = self.random.choice((*(JOIN_TYPES if is_final else JOIN_TYPES[:-1]), "SEMI", "ANTI"))
         self.operators.add(f"window join {join_type}")
         conditions, select_list, columns = self.generate_join_parts(left, right, join_type)

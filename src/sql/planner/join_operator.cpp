@@ -90,6 +90,11 @@ class JoinBuilder {
       throw PlanError(location_,
                       "both sides of a window join need the same window function, intervals and type of event time");
     }
+    if (left_.window->is_time_not_null != right_.window->is_time_not_null) {
+      throw PlanError(location_,
+                      "the event time of only one side of this window join is NOT NULL, as window_time always is, so "
+                      "Flink would keep every row forever; declare the other side's event time NOT NULL");
+    }
     conjuncts_ = std::move(others);
     return node;
   }

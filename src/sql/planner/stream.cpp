@@ -69,7 +69,8 @@ class StreamBuilder {
     }
     std::ranges::copy(MakeWindowTraits(), std::back_inserter(traits));
     return {MakeNode(std::move(node)), std::move(traits),
-            StreamWindow{window.window, window.time->type.kind, static_cast<int>(window.keys.size())}};
+            StreamWindow{window.window, window.time->type.kind, static_cast<int>(window.keys.size()),
+                         relation_.inputs[0]->columns[window.time->column_index].is_not_null}};
   }
 
   PlannedStream operator()(const AggregateRelation& aggregate) const {

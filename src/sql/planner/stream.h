@@ -23,6 +23,7 @@ struct StreamWindow {
   WindowSpec spec;
   TypeKind time_kind = TypeKind::kTimestamp;
   int session_key_count = 0;
+  bool is_time_not_null = false;
 
   bool operator==(const StreamWindow& other) const {
     return IsSameWindow(spec, other.spec) && time_kind == other.time_kind &&

@@ -1,0 +1,66 @@
+# Checking equality with one generator and three comparisons
+
+## The problem
+
+The recorded cases cover the rules that someone thought of. Equality has to hold for queries that nobody has written yet,
+on two links: the reference against Flink, and the native engine against the reference.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Generate logical plans in C++ | Fast, but it skips the SQL planner, and Flink cannot run the result. Not built. |
+| Generate SQL and files as a case directory | Chosen. Every engine and the simulator read that format, and a shrunk failure is a test as it stands. Generation takes 10 ms per job in Python. |
+| One JVM per job | 15 s for the first two jobs. Replaced by a JVM per worker that reads case paths from standard input. |
+| Kill real processes at random times | Kept, because it runs the real store and sinks. It cannot repeat a failure or spill 1,000 rows. |
+| One simulator schedule per job | Added. It repeats exactly, and uses memory limits down to 1 KiB. |
+
+The generator tracks only a family of types for each column, and writes DECIMAL results as text, so that the inferred scale is
+compared too. It marks a query that depends on an order that Flink leaves open instead of avoiding it: the native link needs
+those queries most. The Flink link drops about 11% of queries for that reason.
+
+The reference finds timestamp outliers in a pass of its own and turns them into overrides. That costs one more decoding of
+the input, and keeps lookahead out of the merge. The same list drives the Flink oracle.
+
+## What the comparison with Flink found
+
+No difference was in the reference's window, lateness or merge logic. The wrong guess was that those are the risk: every
+difference came from Flink's planner or type system.
+
+| Difference | Resolution |
+|---|---|
+| FLOAT with DOUBLE takes the first operand's type | Reproduced (`expr_float_with_double`) |
+| A shuffle or UNION ALL drops sub-millisecond digits, after projections have moved below it | Reproduced |
+| An unused aggregate can turn slicing off, and VAR_SAMP of a NOT NULL value is -1 | Reproduced ([planner-model.md](planner-model.md)) |
+| EXISTS with IS NOT DISTINCT FROM never matches NULL | Refused |
+| A window join of a NOT NULL and a nullable event time is an unbounded join | Refused |
+| A legacy HOP in a skipped hour, and a Top-N by signed zeros, lose rows | Added to section 14 of the specification |
+| A join with a contradictory condition, and an aggregate over the keys of a ROLLUP, are removed | Listed in docs/equality.md; no longer generated |
+| A tie in Flink's cost model rewrote one SUM | Open: 1 of about 3,000 jobs |
+
+The oracle itself hung when Flink replaced a scan with an empty constant source, for which it waited like for a reader.
+
+## What the native comparisons found
+
+Legacy windows failed on a NULL event time, which Flink reads as 0. Seven of about 4,300 simulated jobs showed that a checkpoint
+could save a new partition before its first override.
+
+## Planted faults
+
+Each fault was compiled in by itself, and `python3 -m tools.fuzz simulation --first-seed 0` ran until it reported a difference.
+Each failing seed passes without the fault.
+
+| Fault | Detected at seed |
+|---|---|
+| Native HOP merges slices from oldest to newest | 30 |
+| The two-stack HOP merger ignores late rows | 5 |
+| Native windows fire 1 ms late | 4 |
+| Keep-first deduplication drops a row at the watermark | 2 |
+| The interval join's restore loses the watermark | 218 |
+| The interval join's restore loses `expiration` | 127 |
+| An incremental snapshot misses changed sessions | 76 |
+| A partition's watermark is missing from the checkpoint | 2 |
+| IS NOT DISTINCT FROM does not match NULL | 5 |
+| The reference always merges into the earlier session | 108 |
+| The reference's CUMULATE folds a late row into its fired step | 1, as a crash |
+| The reference's snapshot omits some slices | 18 |
