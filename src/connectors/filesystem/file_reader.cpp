@@ -22,7 +22,9 @@ struct Fingerprint {
   }
 };
 
-Fingerprint ComputeFingerprint(std::string_view bytes) { return {bytes.size(), XXH3_64bits(bytes.data(), bytes.size())}; }
+Fingerprint ComputeFingerprint(std::string_view bytes) {
+  return {bytes.size(), XXH3_64bits(bytes.data(), bytes.size())};
+}
 
 // The start of a chunk. A resume token is this, followed by a check value for each record of the chunk: a checkpoint
 // can fall between any two of them, and only those before it must stay unchanged.
@@ -83,8 +85,9 @@ class FileReader final : public PartitionReader {
 
  private:
   [[noreturn]] static void ThrowChanged() {
-    throw JobError("the file was changed, truncated or replaced before this offset, so rows would be skipped or "
-                   "repeated; restore the file or start a new job");
+    throw JobError(
+        "the file was changed, truncated or replaced before this offset, so rows would be skipped or "
+        "repeated; restore the file or start a new job");
   }
 
   static size_t DoubleReadSize(size_t size) {
@@ -132,7 +135,8 @@ class FileReader final : public PartitionReader {
       const size_t record_count = chunk->records.size();
       expected_record_count_ = record_count + record_count / 8;
       CompleteChunk(*chunk);
-      AdvanceCursor(bytes.substr(0, tail_size + split.byte_count), static_cast<int64_t>(record_count), split.line_count);
+      AdvanceCursor(bytes.substr(0, tail_size + split.byte_count), static_cast<int64_t>(record_count),
+                    split.line_count);
       if (is_file_end && split.byte_count == chunk->bytes.size()) content_.reset();
       return chunk;
     }
@@ -144,7 +148,8 @@ class FileReader final : public PartitionReader {
     chunk.file_header = header_;
     chunk.preceding_line_count = cursor_.line_count;
     chunk.resume_token.resize(sizeof(cursor_) + chunk.records.size() * sizeof(uint16_t));
-    char* check_value = std::copy_n(reinterpret_cast<const char*>(&cursor_), sizeof(cursor_), chunk.resume_token.data());
+    char* check_value =
+        std::copy_n(reinterpret_cast<const char*>(&cursor_), sizeof(cursor_), chunk.resume_token.data());
     int64_t offset = cursor_.offset;
     for (Record& record : chunk.records) {
       record.offset = offset++;
@@ -186,7 +191,7 @@ class FileReader final : public PartitionReader {
 int64_t FileChunk::FindLine(int64_t offset) const {
   if (!storage.empty()) return 0;
   const char* payload = records[offset - records.front().offset].payload.data();
-  return preceding_line_count + 1 + std::count(bytes.data(), payload, '\n');
+  return preceding_line_count + 1 + std::ranges::count(bytes.substr(0, payload - bytes.data()), '\n');
 }
 
 std::unique_ptr<PartitionReader> CreateFileReader(std::string table_name, int partition_index, InputFile file,

@@ -109,6 +109,7 @@ class FileSource final : public Source {
     std::set<std::string> names = ListFileNames();
     if (known.empty()) {
       std::vector<PartitionInfo> partitions;
+      partitions.reserve(names.size());
       for (const std::string& name : names) partitions.push_back(DescribeFile(name));
       return partitions;
     }

@@ -39,7 +39,7 @@ void WarnOfDifferentUnit(const AvroType& writer, const Field& field) {
 
 Value ConvertDecimal(std::string_view bytes, const DataType& type) {
   if (bytes.empty()) throw MalformedError("an Avro decimal has no bytes");
-  Int128 value = static_cast<int8_t>(bytes[0]);
+  Int128 value = (static_cast<uint8_t>(bytes[0]) ^ 0x80) - 0x80;  // Extends the sign.
   for (const char byte : bytes.substr(1)) {
     if (__builtin_mul_overflow(value, 256, &value)) return {};
     value |= static_cast<uint8_t>(byte);

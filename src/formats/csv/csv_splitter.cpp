@@ -28,7 +28,7 @@ class CsvSplitter final : public LineSplitter {
         // A final CR may be half of a CRLF.
         if (!is_file_end && (input.empty() || input == "\r")) break;
 
-        const std::string_view payload(record_start, input.data());
+        const std::string_view payload(record_start, input.data() - record_start);
         const bool is_blank = payload.empty() || (payload[0] == ' ' && options_.delimiter != ' ' &&
                                                   payload.find_first_not_of(' ') == std::string_view::npos);
         if (!is_blank || (keeps_blank_lines_ && !options_.allows_comments)) records.push_back({.payload = payload});

@@ -47,7 +47,7 @@ void FindJsonField(JsonValueReader& reader, JsonField& field, std::span<const Re
                    std::span<const uint32_t> rows, std::vector<uint32_t>& failed_rows) {
   char pattern_text[32] = {};
   const size_t name_size = field.name.copy(pattern_text, kMaxNameSize);
-  std::memcpy(pattern_text + name_size, "\":", 2);
+  std::string_view("\":").copy(pattern_text + name_size, 2);
   const size_t field_count = reader.root().children.size();
   RecordTile tile;
   tile.Reset(records, rows);
