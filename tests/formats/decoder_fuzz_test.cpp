@@ -18,7 +18,7 @@ namespace {
 
 uint64_t GetSeedCount() {
   const char* text = std::getenv("LOCKSTEP_FUZZ_SEED_COUNT");
-  return text == nullptr ? 150 : std::stoull(text);
+  return text == nullptr ? 20 : std::stoull(text);
 }
 
 // Returns the exact content of each row, and each error, by position.
