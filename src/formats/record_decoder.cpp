@@ -106,7 +106,7 @@ void RecordDecoder::RunFastPath(std::span<const Record> records, std::span<Colum
   // Every fast path declines an empty payload.
   static constexpr char kPadding[Record::kPadding] = {};
   std::vector<Record> readable_records(records.begin(), records.end());
-  std::ranges::replace_if(readable_records, is_tombstone, Record{.payload = {kPadding, 0}});
+  std::ranges::replace_if(readable_records, is_tombstone, Record{.payload = {kPadding, kPadding}});
   fast_path_->Decode(readable_records, columns, declined_indexes_);
 }
 

@@ -22,7 +22,7 @@ std::vector<std::string> ReadLines(const std::string& name) {
 
 std::vector<std::string> ReadMessages(const std::string& prefix) {
   std::vector<std::string> messages = ReadLines("messages.hex");
-  for (std::string& message : messages) message = prefix + absl::HexStringToBytes(message);
+  for (std::string& message : messages) message = absl::HexStringToBytes(message).insert(0, prefix);
   return messages;
 }
 

@@ -116,7 +116,7 @@ TEST_F(DecoderFuzzTest, JsonFastPathsEqualParser) {
     CompareModes(input, *MakeFormat("json", schema, options), schema, [&] {
       std::string object = input.DrawJsonObject(schema);
       if (!input.DrawChance(input.layout_change_rate / 4)) return object;
-      return input.Choose({"[" + object + "," + object + "]", object + object, " " + object + " x", "", "[]"});
+      return input.Choose({fmt::format("[{0},{0}]", object), object + object, " " + object + " x", "", "[]"});
     });
   }
 }

@@ -62,7 +62,7 @@ void JsonValueReader::Bind(std::span<Column> columns) {
 
 bool JsonValueReader::ReadRecord(std::string_view payload, uint32_t row, std::vector<JsonLeaf>* leaves) {
   const char* end = payload.data() + payload.size();
-  const char* text = SkipWhitespace(payload.data(), end);
+  const char* text = SkipWhitespace(end - payload.size(), end);
   leaves_ = leaves;
   const bool is_read = text < end && *text == '{' && ReadObject(root_, text, end, row) != nullptr;
   leaves_ = nullptr;
@@ -92,7 +92,8 @@ const char* JsonValueReader::ReadObject(JsonField& field, const char* text, cons
       if (position >= end) return nullptr;
       size_t name_size = position - name;
       if (*position++ != '"') [[unlikely]] {
-        if ((position = DecodeJsonString(name, end, text_)) == nullptr) return nullptr;
+        position = DecodeJsonString(name, end, text_);
+        if (position == nullptr) return nullptr;
         name_size = text_.size();
         name = text_.Reserve(Record::kPadding) - name_size;
       }
