@@ -10,7 +10,7 @@ CXX_FILES = $(call list_files,'*.cpp' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
 SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run)
 
-.PHONY: all configure test bench bench-kafka fuzz-formats fuzz-sql lint format clean
+.PHONY: demo simulate all configure test bench bench-kafka fuzz-formats fuzz-sql lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
@@ -45,6 +45,17 @@ fuzz-formats:
 	$(MAKE) configure BUILD_DIRECTORY=build-address CMAKE_OPTIONS=-DLOCKSTEP_SANITIZER=address,undefined
 	cmake --build build-address --parallel $(JOBS) --target formats_test
 	LOCKSTEP_FUZZ_SEED_COUNT=$(SEED_COUNT) build-address/formats_test
+
+demo: all
+	@python3 tools/demo.py $(BUILD_DIRECTORY)/lockstep
+
+# Seeded fault schedules of whole clusters; see tests/simulation/README.md.
+SCHEDULES ?= 100000
+FIRST_SEED ?= 1
+simulate: configure
+	@tools/install_packages.sh test
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target simulate
+	$(BUILD_DIRECTORY)/simulate --seed $(FIRST_SEED) --count $(SCHEDULES) --workers $(JOBS)
 
 # A longer run of the SQL fuzzer under AddressSanitizer, on a new seed unless SEED is given.
 SEED ?= $(shell date +%s)

@@ -14,7 +14,8 @@ from lockstep_command import BINARY, FAILED_STATUS, read_committed_rows, run_loc
 COUNTING_JOB = """
 CREATE TABLE events (ts TIMESTAMP(3), id INT, WATERMARK FOR ts AS ts)
 WITH ('connector' = 'filesystem', 'path' = 'input', 'format' = 'json');
-CREATE TABLE counts (id INT, row_count BIGINT) WITH ('connector' = 'filesystem', 'path' = 'output/counts', 'format' = 'csv');
+CREATE TABLE counts (id INT, row_count BIGINT)
+WITH ('connector' = 'filesystem', 'path' = 'output/counts', 'format' = 'csv');
 INSERT INTO counts SELECT id, COUNT(*) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
 GROUP BY window_start, window_end, id;
 """

@@ -137,6 +137,8 @@ const std::vector<FaultKind>& GetFaultKinds() {
       {"cut-link", CutLink, true},
       {"reset-connections", ResetConnections, true},
       {"cut-off-from-store", CutOffFromStore, true},
+      // It outlasts the retention of the log entry that the paused node would write next.
+      {"long-pause", PauseNode, false, std::chrono::seconds(40)},
       {"split-network", SplitNetwork},
       {"power-loss", CutPower},
       {"store-outage", StopStore},

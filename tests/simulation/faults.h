@@ -15,6 +15,7 @@ struct FaultKind {
   FaultInjector inject;
   // The failure of one node or link, after which commits must resume within 10 s although it lasts.
   bool is_single_failure = false;
+  Duration min_duration{};
 };
 
 const std::vector<FaultKind>& GetFaultKinds();

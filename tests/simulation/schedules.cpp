@@ -67,9 +67,10 @@ class Schedule {
     Duration time = scheduler_.DrawDuration(1s, 4s);
     Duration last_end_time{};
     for (uint64_t count = scheduler_.DrawInteger(3, 7); count > 0; --count) {
-      // A long pause outlasts the retention of the log entry that the paused node would write next.
-      const Duration duration = scheduler_.DrawDuration(0s, scheduler_.DrawChoice<Duration>({1s, 5s, 5s, 10s, 30s}));
-      ScheduleFault(scheduler_.DrawChoice(GetFaultKinds()), time, duration);
+      const FaultKind kind = scheduler_.DrawChoice(GetFaultKinds());
+      const Duration duration =
+          kind.min_duration + scheduler_.DrawDuration(0s, scheduler_.DrawChoice<Duration>({1s, 5s, 5s, 10s, 15s}));
+      ScheduleFault(kind, time, duration);
       ++result_.fault_count;
       last_end_time = std::max(last_end_time, time + duration);
       time += scheduler_.DrawDuration(0s, scheduler_.DrawChoice<Duration>({50ms, 2s, 6s}));

@@ -1,0 +1,1 @@
+lockstep_add_test(cluster lockstep_cluster)
