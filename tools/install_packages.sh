@@ -11,13 +11,13 @@ packages=(
   libabsl-dev libasio-dev libboost-context-dev libboost-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev
   libfast-float-dev libfmt-dev libgmock-dev libgtest-dev libicu-dev libisal-dev liblz4-dev libmimalloc-dev libpcre2-dev
   libpugixml-dev librdkafka-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
-  libzstd-dev nlohmann-json3-dev zlib1g-dev
+  libprotobuf-dev libzstd-dev nlohmann-json3-dev protobuf-compiler zlib1g-dev
 )
 needs_python_tools=false
 for group in "$@"; do
   case $group in
     build) ;;
-    test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl python3-venv time) needs_python_tools=true ;;
+    test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
     lint) packages+=(clang-format-19 clang-tidy-19 git python3-venv shellcheck) needs_python_tools=true ;;
     *) echo "error: unknown group '$group'; expected build, test or lint" >&2 && exit 2 ;;
   esac
