@@ -111,10 +111,8 @@ def test_token_admits_nodes_and_clients(tmp_path):
 
 
 def test_api_presents_a_given_certificate(tmp_path):
-    command = (
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem"
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem"
     command += " -out certificate.pem"
-    )
     subject = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
     subprocess.run(command.split() + subject, cwd=tmp_path, check=True, capture_output=True)
     options = write_token(tmp_path / "token")
