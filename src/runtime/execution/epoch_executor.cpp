@@ -288,27 +288,36 @@ void EpochExecutor::StartShard(Epoch& epoch, int shard_index) {
     return FinishShard(epoch, slot, has_due_work);
   }
   slot.is_running = true;
-  ScheduleRouting(
-      epoch, epoch.stage, [this, &epoch, &slot, deliveries = std::move(deliveries)](Router& router) mutable -> Task {
-        const Duration start_time = scheduler_.GetTime();
-        RoutingOutput output(router, slot.operator_index);
-        slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)),
-                        epoch.plan, row_budget_, epoch.start_time, output);
-        std::vector<ShardState<SnapshotBlock>> states;
-        if (epoch.plan.is_checkpoint) states = slot.shard->Snapshot(epoch.plan.rewrites_all_blocks);
-        return
-            [this, &epoch, &slot, states = std::move(states), busy_time = scheduler_.GetTime() - start_time]() mutable {
-              std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
-              slot.is_running = false;
-              slot.busy_time += busy_time;
-              const OperatorMetrics previous = std::exchange(slot.metrics, slot.shard->metrics());
-              metrics_.open_group_count += slot.metrics.open_group_count - previous.open_group_count;
-              metrics_.state_bytes += slot.metrics.state_bytes - previous.state_bytes;
-              metrics_.peak_open_group_count = std::max(metrics_.peak_open_group_count, metrics_.open_group_count);
-              metrics_.peak_state_bytes = std::max(metrics_.peak_state_bytes, metrics_.state_bytes);
-              FinishShard(epoch, slot, slot.shard->HasDueWork(epoch.start_time));
-            };
-      });
+  auto run = [this, &epoch, &slot, deliveries = std::move(deliveries)](Router& router) mutable {
+    return RunShard(epoch, slot, std::move(deliveries), router);
+  };
+  ScheduleRouting(epoch, epoch.stage, std::move(run));
+}
+
+// Runs without the mutex, and returns what remains to do with it.
+Task EpochExecutor::RunShard(Epoch& epoch, ShardSlot& slot, std::vector<Delivery> deliveries, Router& router) {
+  const Duration start_time = scheduler_.GetTime();
+  RoutingOutput output(router, slot.operator_index);
+  slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)), epoch.plan,
+                  row_budget_, epoch.start_time, output);
+  std::vector<ShardState<SnapshotBlock>> states;
+  if (epoch.plan.is_checkpoint) states = slot.shard->Snapshot(epoch.plan.rewrites_all_blocks);
+  return [this, &epoch, &slot, states = std::move(states), busy_time = scheduler_.GetTime() - start_time]() mutable {
+    std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
+    slot.is_running = false;
+    slot.busy_time += busy_time;
+    RecordShardMetrics(slot, slot.shard->metrics_before_firing());
+    RecordShardMetrics(slot, slot.shard->metrics());
+    FinishShard(epoch, slot, slot.shard->HasDueWork(epoch.start_time));
+  };
+}
+
+void EpochExecutor::RecordShardMetrics(ShardSlot& slot, const OperatorMetrics& metrics) {
+  const OperatorMetrics previous = std::exchange(slot.metrics, metrics);
+  metrics_.open_group_count += metrics.open_group_count - previous.open_group_count;
+  metrics_.state_bytes += metrics.state_bytes - previous.state_bytes;
+  metrics_.peak_open_group_count = std::max(metrics_.peak_open_group_count, metrics_.open_group_count);
+  metrics_.peak_state_bytes = std::max(metrics_.peak_state_bytes, metrics_.state_bytes);
 }
 
 void EpochExecutor::FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work) {

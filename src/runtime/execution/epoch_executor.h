@@ -90,6 +90,8 @@ class EpochExecutor {
   bool AdvanceExchange(Epoch& epoch);
   void SendFrames(Epoch& epoch, HopId hop);
   void StartShard(Epoch& epoch, int shard_index);
+  Task RunShard(Epoch& epoch, ShardSlot& slot, std::vector<Delivery> deliveries, Router& router);
+  void RecordShardMetrics(ShardSlot& slot, const OperatorMetrics& metrics);
   void FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work);
   void FinishEpoch(Epoch& epoch);
 

@@ -74,6 +74,8 @@ bool Shard::NeedsMemoryReleased() const {
 void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row_budget, Duration now,
                 OperatorOutput& output) {
   Process(inputs, output);
+  UpdateMetrics();
+  metrics_before_firing_ = metrics_;
   if (plan.fires_windows) Advance(row_budget, now, output);
   if (plan.is_checkpoint && context_.step.distribution == Distribution::kLocal) fragments_.front().Flush(output);
   UpdateMetrics();

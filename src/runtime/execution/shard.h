@@ -35,6 +35,7 @@ class Shard {
 
   int64_t GetOutputWatermark() const;
   const OperatorMetrics& metrics() const { return metrics_; }
+  const OperatorMetrics& metrics_before_firing() const { return metrics_before_firing_; }
 
   // Whether so many rows have arrived while results were due that input must wait for emission.
   bool IsOverloaded() const { return overdue_row_count_ > max_overdue_row_count_; }
@@ -53,6 +54,7 @@ class Shard {
   std::optional<uint32_t> loaded_key_group_;  // The first of the fragment that was loaded and has due work.
   size_t next_fragment_index_ = 0;
   OperatorMetrics metrics_;
+  OperatorMetrics metrics_before_firing_;
   size_t resident_bytes_ = 0;
   size_t released_resident_bytes_ = 0;  // What remained after the last release.
   size_t overdue_row_count_ = 0;
