@@ -20,6 +20,7 @@ from .links import CaseResult, FlinkLink, Link, NativeLink, SimulationLink
 from .shrink import Shrinker
 
 LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink, "simulation": SimulationLink}
+PROGRESS_INTERVAL_SECONDS = 60.0
 CASE_ENTRIES = ("job.sql", "input", "expected", "overrides.jsonl", "outliers.jsonl")
 
 
@@ -109,6 +110,7 @@ def main() -> int:
     counts: Counter[str] = Counter()
     input_row_counts = []
     difference_count = 0
+    next_progress_seconds = PROGRESS_INTERVAL_SECONDS
     with tempfile.TemporaryDirectory(prefix="lockstep-fuzz-", dir=arguments.scratch_directory) as scratch_directory:
         arguments.scratch_directory = scratch_directory
         with multiprocessing.Pool(arguments.workers) as pool:
@@ -120,6 +122,9 @@ def main() -> int:
                     difference_count += 1
                     print(result.failure, flush=True)
                 elapsed_seconds = time.monotonic() - start_time
+                if elapsed_seconds >= next_progress_seconds:
+                    next_progress_seconds = elapsed_seconds + PROGRESS_INTERVAL_SECONDS
+                    print(f"{counts['jobs']} jobs after {elapsed_seconds:.0f} s", flush=True)
                 if difference_count >= arguments.max_differences or elapsed_seconds > arguments.max_seconds:
                     break
 
