@@ -15,7 +15,9 @@ namespace {
 // The slices of one key, by their start.
 using Slices = std::map<int64_t, Accumulators>;
 
-// Every slice has a timer for the first unfired window that contains it.
+// A row sets a timer for the first unfired window that contains it, and a timer sets the one for the next window.
+// Around an irregular clock change, fire times are not in the order of the windows (docs/equality.md). A window can
+// then fire without slices, or twice, as in Flink.
 class SlicedAggregate : public StatefulOperator {
  public:
   explicit SlicedAggregate(const LogicalNodePtr& node)
@@ -23,26 +25,31 @@ class SlicedAggregate : public StatefulOperator {
 
   int64_t GetNextFireTime() const final { return timers_.empty() ? kMaxWatermark : timers_.begin()->first.fire_time; }
 
+  // A slice is (start, accumulators), and a timer is (start, end).
   void ExportState(const StateConsumer& consume) const final {
     for (const auto& [key, slices] : slices_by_key_) {
       for (const auto& [start, accumulators] : slices) consume(key, {Row{{start}, EncodeAccumulators(accumulators)}});
+    }
+    for (const auto& [window, keys] : timers_) {
+      for (const Row& key : keys) consume(key, {Row{{window.start}, {window.end}}});
     }
   }
 
   void ImportState(const Row& key, const Value& value) final {
     const Row& fields = value.Get<Row>();
-    FindOrCreateSlice(key, fields[0].Get<int64_t>()) = DecodeAccumulators(fields[1]);
+    if (const auto* end = std::get_if<int64_t>(&fields[1].data)) {
+      SetTimer(MakeWindow(spec(), fields[0].Get<int64_t>(), *end), key);
+    } else {
+      slices_by_key_[key][fields[0].Get<int64_t>()] = DecodeAccumulators(fields[1]);
+    }
   }
 
  protected:
   // Returns the start of the slice into which a row with `local_time` is folded.
   virtual int64_t GetSliceStart(int64_t local_time) const = 0;
 
-  // Returns the last window that contains `local_time`. It ends at or before that time if there is none.
-  virtual Window GetLastWindow(int64_t local_time) const = 0;
-
-  // Returns the result of `window`, removes the slices that no later window needs, and sets the next window's timer.
-  virtual Row FireWindow(const Window& window, const Row& key, Slices& slices) = 0;
+  // Returns the result of `window`, if any, removes the slices whose last window it is, and sets the next timer.
+  virtual std::vector<Row> FireWindow(const Window& window, const Row& key, Slices& slices) = 0;
 
   void SetTimer(const Window& window, const Row& key) { timers_[window].insert(key); }
   const WindowSpec& spec() const { return aggregate_.window.spec; }
@@ -51,31 +58,21 @@ class SlicedAggregate : public StatefulOperator {
  private:
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) final {
     const int64_t local_time = GetLocalTime(spec(), row[aggregate_.time_column]);
-    const Window last_window = GetLastWindow(local_time);
-    if (last_window.end <= local_time) return;  // Between two windows of a HOP whose slide exceeds its size.
-    if (last_window.HasFired(watermark())) return collector.ReportLateRow();
-    aggregator_.Fold(row, FindOrCreateSlice(SelectColumns(row, aggregate_.key_columns), GetSliceStart(local_time)));
-  }
-
-  Accumulators& FindOrCreateSlice(const Row& key, int64_t start) {
-    const auto [slice, is_new] = slices_by_key_[key].try_emplace(start);
-    if (is_new) {
-      const std::vector<Window> windows = AssignWindows(spec(), start);
-      const auto unfired =
-          std::ranges::find_if(windows, [&](const Window& window) { return !window.HasFired(watermark()); });
-      LOCKSTEP_CHECK(unfired != windows.end(), "every window of the slice at {} has fired", start);
-      SetTimer(*unfired, key);
-    }
-    return slice->second;
+    const std::vector<Window> windows = AssignWindows(spec(), local_time);
+    if (windows.empty()) return;  // Between two windows of a HOP whose slide exceeds its size.
+    const auto has_fired = [&](const Window& window) { return window.HasFired(watermark()); };
+    if (has_fired(windows.front()) && has_fired(windows.back())) return collector.ReportLateRow();
+    const Row key = SelectColumns(row, aggregate_.key_columns);
+    aggregator_.Fold(row, slices_by_key_[key][GetSliceStart(local_time)]);
+    SetTimer(*std::ranges::find_if_not(windows, has_fired), key);
   }
 
   void FireTimers(RowCollector& collector) final {
     while (!timers_.empty() && timers_.begin()->first.HasFired(watermark())) {
       const auto timer = timers_.extract(timers_.begin());
       for (const Row& key : timer.mapped()) {
-        const auto entry = slices_by_key_.find(key);
-        LOCKSTEP_CHECK(entry != slices_by_key_.end(), "the window that ends at {} has no slice", timer.key().end);
-        EmitResults(timer.key(), key, {FireWindow(timer.key(), key, entry->second)}, collector);
+        const auto entry = slices_by_key_.try_emplace(key).first;
+        EmitResults(timer.key(), key, FireWindow(timer.key(), key, entry->second), collector);
         if (entry->second.empty()) slices_by_key_.erase(entry);
       }
     }
@@ -96,25 +93,21 @@ class HopAggregate final : public SlicedAggregate {
     return AlignDown(local_time, std::gcd(spec().size, spec().step), spec().offset);
   }
 
-  Window GetLastWindow(int64_t local_time) const override {
-    const int64_t start = AlignDown(local_time, spec().step, spec().offset);
-    return MakeWindow(spec(), start, start + spec().size);
-  }
-
-  Row FireWindow(const Window& window, const Row& key, Slices& slices) override {
+  std::vector<Row> FireWindow(const Window& window, const Row& key, Slices& slices) override {
     std::vector<const Accumulators*> merge_order;
     for (auto slice = slices.lower_bound(window.start); slice != slices.end() && slice->first < window.end; ++slice) {
       merge_order.push_back(&slice->second);
     }
+    if (merge_order.empty()) return {};
     // The table function merges from newest to oldest, and the legacy syntax from oldest to newest.
     if (!spec().is_legacy) std::ranges::reverse(merge_order);
     Accumulators merged;
     for (const Accumulators* slice : merge_order) aggregator().Merge(*slice, merged);
 
     const Window next_window = MakeWindow(spec(), window.start + spec().step, window.end + spec().step);
-    slices.erase(slices.begin(), slices.lower_bound(next_window.start));
-    if (!slices.empty() && slices.begin()->first < next_window.end) SetTimer(next_window, key);
-    return aggregator().ComputeResult(window, key, merged);
+    slices.erase(slices.lower_bound(window.start), slices.lower_bound(next_window.start));
+    if (!slices.empty()) SetTimer(next_window, key);
+    return {aggregator().ComputeResult(window, key, merged)};
   }
 };
 
@@ -131,25 +124,18 @@ class CumulateAggregate final : public SlicedAggregate {
     return has_step_fired ? period_start : step_start;
   }
 
-  Window GetLastWindow(int64_t local_time) const override {
-    const int64_t start = AlignDown(local_time, spec().size, spec().offset);
-    return MakeWindow(spec(), start, start + spec().size);
-  }
-
-  Row FireWindow(const Window& window, const Row& key, Slices& slices) override {
+  std::vector<Row> FireWindow(const Window& window, const Row& key, Slices& slices) override {
+    const int64_t step_start = window.end - spec().step;
+    const auto step = step_start == window.start ? Slices::node_type() : slices.extract(step_start);
     Accumulators& running = slices[window.start];
-    const auto step = slices.find(window.end - spec().step);
-    if (step != slices.end() && step->first != window.start) {
-      aggregator().Merge(step->second, running);
-      slices.erase(step);
-    }
+    aggregator().Merge(step ? step.mapped() : Accumulators(), running);
     Row result = aggregator().ComputeResult(window, key, running);
     if (window.end < window.start + spec().size) {
       SetTimer(MakeWindow(spec(), window.start, window.end + spec().step), key);
     } else {
       slices.erase(window.start);
     }
-    return result;
+    return {std::move(result)};
   }
 };
 
