@@ -89,21 +89,19 @@ void JobCoordinator::PrepareAttempt() {
       CreateFailureHandler());
 }
 
+// A claim that has succeeded is not repeated, or a job with many unreliable sinks would never start.
 void JobCoordinator::ClaimSinks() {
-  if (has_claimed_sinks_) return RecordAttempt();
   std::vector<Task> claims;
   for (const auto& [table_index, sink] : job_.plan->connectors.sinks) {
-    claims.emplace_back([sink, job_id = GetRecord().job_id(), checkpoint_id = job_.manifest->checkpoint_id()] {
+    if (claimed_table_indexes_.contains(table_index)) continue;
+    const Task record_claim = job_scope_.Guard([this, table_index] { claimed_table_indexes_.insert(table_index); });
+    claims.emplace_back([sink, job_id = GetRecord().job_id(), checkpoint_id = job_.manifest->checkpoint_id(),
+                         executor = context_.executor, record_claim] {
       sink->Claim(job_id, checkpoint_id);
+      executor->Post(record_claim);
     });
   }
-  attempt_scope_.RunAllBlocking(
-      std::move(claims),
-      [this] {
-        has_claimed_sinks_ = true;
-        RecordAttempt();
-      },
-      CreateFailureHandler());
+  attempt_scope_.RunAllBlocking(std::move(claims), [this] { RecordAttempt(); }, CreateFailureHandler());
 }
 
 void JobCoordinator::RecordAttempt() {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/attempt_coordinator.h"
@@ -67,7 +68,7 @@ class JobCoordinator {
   std::unique_ptr<AttemptCoordinator> attempt_;
   Duration creation_time_;
   bool needs_listing_ = true;
-  bool has_claimed_sinks_ = false;
+  std::set<int> claimed_table_indexes_;
   bool is_ending_ = false;
   bool has_ended_ = false;
   int failure_count_ = 0;  // Since the last checkpoint.
