@@ -33,7 +33,8 @@ Its profile, plain: the kernel's copy from the socket 23%, wake-ups 16%, CRC-32C
   second connection for backlogs, and closing the connection to interrupt a poll. But at full rate a long poll returns at once
   with a few records, so fetches had to be paced anyway. With a wait of 0 and a pause on our side, which a backlog interrupts,
   the problem disappears, and every answer is a fresh confirmation for the idle timeout. The cost is up to 50 ms of latency,
-  and 250 ms after a silence.
+  and 200 ms after a silence. A broker that hangs sends no error, so a timer withdraws a confirmation after 500 ms; the
+  first version only did so at the reader's next call, which the engine does not make for a caught-up partition.
 - **Prefetch memory is lent.** With equal shares, a partition that carries several percent of the stream gets a few hundred KB
   per round trip. Half of the budget now goes to partitions that run empty. This gained nothing in the benchmark above (213 to
   244 ns plain, 207 to 234 ns lz4), which drains all partitions at once; it has not been measured by itself at full rate.

@@ -10,6 +10,9 @@ import threading
 
 from server_process import LOOPBACK_HOST
 
+# Kafka's API keys.
+PRODUCE, FETCH, INIT_PRODUCER_ID, ADD_PARTITIONS, END_TRANSACTION = 0, 1, 22, 24, 26
+
 
 @contextlib.contextmanager
 def serve_in_background(server):
@@ -88,9 +91,10 @@ def send_kafka_request(port, frame):
         return read_kafka_frame(connection.makefile("rb"))
 
 
-def run_kafka_proxy(port, target_port, handle_request):
-    """Returns a context manager. `handle_request(api_key, frame, forward)` returns the response, which `forward()`
-    gets from the broker, or None to close the connection."""
+def run_kafka_proxy(cluster, handle_request):
+    """Returns a context manager of a proxy for the first broker's listener PROXIED. `handle_request(api_key, frame,
+    forward)` returns the response, which `forward()` gets from the broker, or None to close the connection."""
+    port, target_port = cluster.ports[0]["PROXY"], cluster.ports[0]["PROXIED"]
 
     class Handler(socketserver.StreamRequestHandler):
         disable_nagle_algorithm = True

@@ -9,7 +9,14 @@ import time
 
 import pytest
 from background_process import RunningJob
-from fault_proxies import run_kafka_proxy, send_kafka_request
+from fault_proxies import (
+    ADD_PARTITIONS,
+    END_TRANSACTION,
+    INIT_PRODUCER_ID,
+    PRODUCE,
+    run_kafka_proxy,
+    send_kafka_request,
+)
 from kafka_driver import Message
 from kafka_jobs import (
     BOUNDED,
@@ -25,7 +32,6 @@ from server_process import wait_until
 
 pytestmark = pytest.mark.xdist_group("kafka")
 
-PRODUCE, INIT_PRODUCER_ID, ADD_PARTITIONS, END_TRANSACTION = 0, 22, 24, 26
 PRODUCER_FENCED = 90
 
 
@@ -44,10 +50,6 @@ def copy_ids(driver, directory, topic, output_topic, ids):
         job.wait_until(lambda: len(consume_ids(driver, output_topic)) >= ids.stop, "the output")
         job.stop()
     assert consume_ids(driver, output_topic) == list(range(ids.stop))
-
-
-def run_proxy(kafka, handle_request):
-    return run_kafka_proxy(kafka.ports[0]["PROXY"], kafka.ports[0]["PROXIED"], handle_request)
 
 
 @pytest.mark.parametrize("codec", ["none", "gzip", "snappy", "lz4", "zstd"])
@@ -123,7 +125,7 @@ def test_kill_at_the_commit_and_restart_after_the_transaction_timeout(kafka, dri
 
     topics = write_copy_job(kafka, driver, tmp_path, "PROXIED", {"properties.transaction.timeout.ms": 1000})
     driver.produce(topics[0], make_messages(range(100)))
-    with run_proxy(kafka, handle_request):
+    with run_kafka_proxy(kafka, handle_request):
         with RunningJob(tmp_path) as job:
             job.wait_until(commit_seen.is_set, "the commit request")
         time.sleep(2)
@@ -151,7 +153,7 @@ def test_delayed_commit_does_not_apply_to_the_next_transaction(kafka, driver, tm
         return response
 
     topic, output_topic = write_copy_job(kafka, driver, tmp_path, "PROXIED", {"properties.max.request.size": 1000})
-    with run_proxy(kafka, handle_request), RunningJob(tmp_path) as job:
+    with run_kafka_proxy(kafka, handle_request), RunningJob(tmp_path) as job:
         for ids in (range(10), range(10, 1000)):
             driver.produce(topic, make_messages(ids))
             job.wait_until(lambda ids=ids: len(consume_ids(driver, output_topic)) >= ids.stop, "the output")
@@ -177,7 +179,7 @@ def test_lost_repeated_and_slow_requests(kafka, driver, tmp_path):
     topic, output_topic = write_copy_job(
         kafka, driver, tmp_path, "PROXIED", {"properties.transaction.timeout.ms": 1000}
     )
-    with run_proxy(kafka, handle_request), RunningJob(tmp_path) as job:
+    with run_kafka_proxy(kafka, handle_request), RunningJob(tmp_path) as job:
         for start in range(0, 3000, 100):
             driver.produce(topic, make_messages(range(start, start + 100)))
             time.sleep(0.1)

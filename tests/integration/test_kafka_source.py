@@ -2,10 +2,12 @@
 
 import json
 import subprocess
+import threading
 import time
 
 import pytest
 from background_process import RunningJob
+from fault_proxies import FETCH, run_kafka_proxy
 from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, create_certificate
 from kafka_driver import Message
 from kafka_jobs import (
@@ -140,26 +142,55 @@ def test_malformed_record_is_located(kafka, driver, tmp_path):
     assert f"table 'events', partition 1, offset 3 ({topic}-1)" in error
 
 
-def test_open_transaction_prevents_idleness(kafka, driver, tmp_path):
-    topic = create_topic(driver, 2)
+def make_event(partition, second):
+    return Message(json.dumps({"event_time": f"2020-01-01 00:00:{second:02}"}), partition)
 
-    def make_event(partition, second):
-        return Message(json.dumps({"event_time": f"2020-01-01 00:00:{second:02}"}), partition)
 
-    transaction = {"transactional.id": topic}
-    driver.produce(topic, [make_event(0, 0)], transaction)
-    driver.produce(topic, [make_event(1, second) for second in range(6)])
-    source = get_table_options(kafka, topic) | {"scan.watermark.idle-timeout": "200 ms"}
+def write_count_job(directory, source):
+    """Counts the events of 4-second windows, with an idle timeout."""
     columns = "event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time"
     query = """SELECT CAST(COUNT(*) AS INT)
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '4' SECOND))
         GROUP BY window_start, window_end"""
-    with RunningJob(write_job(tmp_path, source, FILE_SINK, columns, query=query)) as job:
-        time.sleep(2)
+    return write_job(directory, source | {"scan.watermark.idle-timeout": "2 s"}, FILE_SINK, columns, query=query)
+
+
+def test_open_transaction_prevents_idleness(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+    transaction = {"transactional.id": topic}
+    driver.produce(topic, [make_event(0, 0)], transaction)
+    driver.produce(topic, [make_event(1, second) for second in range(6)])
+    with RunningJob(write_count_job(tmp_path, get_table_options(kafka, topic))) as job:
+        time.sleep(4)
         assert read_file_ids(tmp_path) == []
         driver.produce(topic, [], transaction, "commit")
         job.wait_until(lambda: read_file_ids(tmp_path), "the idle timeout")
         assert read_file_ids(tmp_path) == [5]
+
+
+def test_hanging_broker_prevents_idleness(kafka, driver, tmp_path):
+    """Scenario S6: the broker stops answering just after it has confirmed that the partitions are caught up."""
+    topic = create_topic(driver, 2)
+    driver.produce(topic, [make_event(0, 0), *(make_event(1, second) for second in range(6))])
+    fetch_times = []
+    is_hanging, is_released = threading.Event(), threading.Event()
+
+    def handle_request(api_key, _, forward):
+        if api_key == FETCH:
+            fetch_times.append(time.monotonic())
+        if fetch_times and time.monotonic() > fetch_times[0] + 0.5:
+            is_hanging.set()
+            is_released.wait()
+        return forward()
+
+    write_count_job(tmp_path, get_table_options(kafka, topic, "PROXIED"))
+    with run_kafka_proxy(kafka, handle_request), RunningJob(tmp_path) as job:
+        job.wait_until(is_hanging.is_set, "the first fetches")
+        driver.produce(topic, [make_event(0, 1)])
+        time.sleep(4)
+        is_released.set()
+        job.wait_until(lambda: read_file_ids(tmp_path), "the idle timeout")
+        assert read_file_ids(tmp_path) == [6]
 
 
 def test_expired_offset_fails_the_job(kafka, driver, tmp_path):

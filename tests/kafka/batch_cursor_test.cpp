@@ -70,8 +70,8 @@ class PrefetchStateTest : public testing::Test {
 TEST_F(PrefetchStateTest, IsCaughtUpOnlyAfterARecentAnswerAtTheHighWatermark) {
   EXPECT_EQ(state_.GetStatus(now_), ReadStatus::kPending);
   state_.AcceptResponse(MakeFetched("", 0), now_);
-  EXPECT_EQ(state_.GetStatus(now_ + 900ms), ReadStatus::kCaughtUp);
-  EXPECT_EQ(state_.GetStatus(now_ + 1100ms), ReadStatus::kPending);
+  EXPECT_EQ(state_.GetStatus(now_ + 400ms), ReadStatus::kCaughtUp);
+  EXPECT_EQ(state_.GetStatus(now_ + 600ms), ReadStatus::kPending);
   EXPECT_THROW(state_.AcceptResponse({.error = KafkaError{6}}, now_), TransientError);
   EXPECT_EQ(state_.GetStatus(now_), ReadStatus::kPending);
   state_.AcceptResponse({.high_watermark = 1, .last_stable_offset = 0}, now_);

@@ -80,6 +80,7 @@ class KafkaDriver:
     def consume(self, topic: str, isolation_level: str = "read_committed", path: Path | None = None) -> list[Message]:
         """Returns the messages that are visible now, or writes their values to `path` as lines."""
         settings = {"isolation.level": isolation_level, "fetch.max.wait.ms": 20, "allow.auto.create.topics": False}
+        settings["request.timeout.ms"] = 3000  # So that a paused broker is soon replaced by another.
         return [
             Message(**fields) for fields in self._call("consume", topic, settings=settings, path=path and str(path))
         ]

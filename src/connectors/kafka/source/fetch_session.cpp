@@ -21,8 +21,9 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kMaxIdleFetchInterval = 250ms;  // Well below the lifetime of a confirmation.
+constexpr auto kMaxIdleFetchInterval = 200ms;  // Well below the lifetime of a confirmation.
 constexpr auto kSlowFetchDuration = 1s;        // After it, the leader may have changed without a word from the old one.
+constexpr auto kExpiryCheckInterval = 100ms;
 constexpr auto kWarningInterval = 10s;
 
 struct Subscription;
@@ -66,6 +67,7 @@ class FetchSession final : public SourceSession {
         budget_(max_buffered_bytes) {
     if (!cancellation_.is_open()) throw TransientError("cannot create an event descriptor: errno {}", errno);
     metadata_thread_ = std::jthread([this] { RunMetadataLoop(); });
+    expiry_thread_ = std::jthread([this] { RunExpiryLoop(); });
   }
 
   ~FetchSession() override {
@@ -75,7 +77,9 @@ class FetchSession final : public SourceSession {
     }
     ::eventfd_write(cancellation_.get(), 1);
     metadata_wakeup_.notify_one();
+    expiry_wakeup_.notify_one();
     metadata_thread_.join();
+    expiry_thread_.join();
     for (auto& [address, broker] : brokers_) broker.wakeup.notify_one();
     for (auto& [address, broker] : brokers_) broker.thread.join();
   }
@@ -156,7 +160,7 @@ class FetchSession final : public SourceSession {
     BatchCursor cursor_;
   };
 
-  // The methods below require the mutex, except the two loops, which take it.
+  // The methods below require the mutex, except the three loops, which take it.
 
   bool CanFetch(const SubscriptionPtr& subscription) const {
     return subscription->state.CanFetch(budget_.GetReaderBudget(subscription->loan));
@@ -315,6 +319,14 @@ class FetchSession final : public SourceSession {
     return has_progress;
   }
 
+  // Tells readers when their confirmation has expired. The other threads may be waiting for the broker that hangs.
+  void RunExpiryLoop() {
+    std::unique_lock lock(mutex_);
+    while (!expiry_wakeup_.wait_for(lock, kExpiryCheckInterval, [&] { return is_stopped_; })) {
+      SignalReaders(subscriptions_, lock);
+    }
+  }
+
   bool NeedsMetadata() const {
     const Clock::time_point slow_start_time = Clock::now() - kSlowFetchDuration;
     return std::ranges::any_of(subscriptions_, [&](const SubscriptionPtr& subscription) {
@@ -380,7 +392,9 @@ class FetchSession final : public SourceSession {
   std::map<std::string, TopicMetadata> topics_;
   Clock::time_point next_warning_time_;
   std::condition_variable metadata_wakeup_;
+  std::condition_variable expiry_wakeup_;
   std::jthread metadata_thread_;
+  std::jthread expiry_thread_;
 };
 
 }  // namespace

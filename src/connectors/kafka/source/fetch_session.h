@@ -7,7 +7,7 @@
 
 namespace lockstep {
 
-// Returns a session with one thread and one Fetch in flight for each broker, and one thread that looks up leaders.
+// Returns a session with one thread and one Fetch in flight for each broker, and two for leaders and timeouts.
 // Those threads only copy bytes from sockets; checksums, decompression and parsing run in PartitionReader::Read.
 // It never long-polls: a broker answers at once, and the session paces its requests itself, so that a partition with
 // a backlog never waits for one without (journal/kafka-consumption.md).

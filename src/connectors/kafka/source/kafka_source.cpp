@@ -14,7 +14,7 @@ ConsumeOptions ReadConsumeOptions(OptionReader& options, const MessageLayout& la
       options.GetChoice("properties.isolation.level", {"read_committed", "read_uncommitted"}) == "read_committed";
   result.keeps_details = layout.key.format || !options.table().metadata_columns.empty();
   const int64_t interval_ms = options.GetDurationMs("scan.fetch-interval", result.fetch_interval.count());
-  if (interval_ms < 1 || interval_ms > 500) options.RefuseOption("scan.fetch-interval", "it must be 1 to 500 ms");
+  if (interval_ms < 1 || interval_ms > 200) options.RefuseOption("scan.fetch-interval", "it must be 1 to 200 ms");
   result.fetch_interval = std::chrono::milliseconds(interval_ms);
   return result;
 }

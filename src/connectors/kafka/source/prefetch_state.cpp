@@ -8,7 +8,8 @@
 namespace lockstep {
 namespace {
 
-constexpr std::chrono::seconds kConfirmationLifetime{1};
+// Shorter than the usual idle timeout of 1 s, so that a broker that hangs cannot make a partition idle.
+constexpr std::chrono::milliseconds kConfirmationLifetime{500};
 
 }  // namespace
 
