@@ -46,4 +46,6 @@ Its profile, plain: the kernel's copy from the socket 23%, wake-ups 16%, CRC-32C
 Both clients read 3,999,141 records where 3,999,142 were generated, and we suspected the end of a bounded read. The broker
 did not have the record: it was the first of a sparse partition in a new topic. The generator's idempotent producer had
 several requests in flight, and a partition without producer state accepts any first sequence number, so we infer that the
-second batch overtook a retried first one. The generator now keeps one request in flight. The sink always has.
+second batch overtook a retried first one. Keeping one request in flight was a bad fix: librdkafka sends one partition per
+request, and some partitions then got no record for over 10 s, which held every watermark back and looked like a stall in the
+engine. The generator now waits until every leader answers. The sink has one batch per partition in flight, so it cannot lose one.

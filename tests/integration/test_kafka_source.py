@@ -152,7 +152,8 @@ def write_count_job(directory, source):
     query = """SELECT CAST(COUNT(*) AS INT)
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '4' SECOND))
         GROUP BY window_start, window_end"""
-    return write_job(directory, source | {"scan.watermark.idle-timeout": "2 s"}, FILE_SINK, columns, query=query)
+    options = {"scan.watermark.idle-timeout": "2 s", "scan.watermark.outlier-threshold": "0 s"}
+    return write_job(directory, source | options, FILE_SINK, columns, query=query)
 
 
 def test_open_transaction_prevents_idleness(kafka, driver, tmp_path):
@@ -172,13 +173,13 @@ def test_hanging_broker_prevents_idleness(kafka, driver, tmp_path):
     """Scenario S6: the broker stops answering just after it has confirmed that the partitions are caught up."""
     topic = create_topic(driver, 2)
     driver.produce(topic, [make_event(0, 0), *(make_event(1, second) for second in range(6))])
-    fetch_times = []
+    fetch_count = 0
     is_hanging, is_released = threading.Event(), threading.Event()
 
     def handle_request(api_key, _, forward):
-        if api_key == FETCH:
-            fetch_times.append(time.monotonic())
-        if fetch_times and time.monotonic() > fetch_times[0] + 0.5:
+        nonlocal fetch_count
+        fetch_count += api_key == FETCH
+        if fetch_count > 7:
             is_hanging.set()
             is_released.wait()
         return forward()

@@ -62,15 +62,12 @@ class TopicProducer {
  public:
   explicit TopicProducer(const VireoTopic& topic) : topic_name_(topic.name) {
     std::map<std::string, std::string> properties = topic.properties;
-    properties.insert(
-        {{"enable.idempotence", "true"},
-         {"linger.ms", "20"},
-         // A new partition accepts any first sequence number, so a retried first batch would be lost behind a second.
-         {"max.in.flight", "1"},
-         {"allow.auto.create.topics", "false"},  // The broker would choose the partition count.
-         {"delivery.report.only.error", "true"},
-         {"queue.buffering.max.messages", "500000"},
-         {"client.id", "lockstep-generate"}});
+    properties.insert({{"enable.idempotence", "true"},
+                       {"linger.ms", "20"},
+                       {"allow.auto.create.topics", "false"},  // The broker would choose the partition count.
+                       {"delivery.report.only.error", "true"},
+                       {"queue.buffering.max.messages", "500000"},
+                       {"client.id", "lockstep-generate"}});
     std::unique_ptr<rd_kafka_conf_t, decltype(&rd_kafka_conf_destroy)> config(rd_kafka_conf_new(),
                                                                               &rd_kafka_conf_destroy);
     char error[512];
@@ -107,6 +104,18 @@ class TopicProducer {
     rd_kafka_queue_destroy(queue);
     rd_kafka_NewTopic_destroy(request);
     if (status != RD_KAFKA_RESP_ERR_TOPIC_ALREADY_EXISTS) Check(status);
+    for (int index = 0; index < partition_count; ++index) WaitForLeader(index);
+  }
+
+  // A new partition accepts any first sequence number. If its leader refused the first batch because it was not ready,
+  // and accepted the second, the retry of the first would be dropped as a duplicate.
+  void WaitForLeader(int partition_index) {
+    const absl::Time deadline = absl::Now() + absl::Milliseconds(kRequestTimeoutMs);
+    for (int64_t low = 0, high = 0;; absl::SleepFor(absl::Milliseconds(20))) {
+      const rd_kafka_resp_err_t status = rd_kafka_query_watermark_offsets(
+          client_.get(), topic_name_.c_str(), partition_index, &low, &high, kRequestTimeoutMs);
+      if (status == RD_KAFKA_RESP_ERR_NO_ERROR || absl::Now() > deadline) return Check(status);
+    }
   }
 
   void Send(int partition_index, std::span<char> payload) {

@@ -127,7 +127,7 @@ class WireReader {
     if (buffered_.size() < sizeof(T)) {
       ReadBytes(bytes, sizeof(T));
     } else {
-      std::memcpy(bytes, buffered_.data(), sizeof(T));
+      std::copy_n(buffered_.begin(), sizeof(T), bytes);
       buffered_.remove_prefix(sizeof(T));
     }
     return LoadBigEndian<T>(bytes);
