@@ -24,7 +24,7 @@ the input, and keeps lookahead out of the merge. The same list drives the Flink 
 
 ## What the comparison with Flink found
 
-No difference was in the reference's window, lateness or merge logic. The wrong guess was that those are the risk: every
+Outside irregular clock changes, no difference was in the reference's window, lateness or merge logic. The wrong guess was that those are the risk: every
 difference came from Flink's planner or type system.
 
 | Difference | Resolution |
@@ -44,6 +44,10 @@ The oracle itself hung when Flink replaced a scan with an empty constant source,
 
 Legacy windows failed on a NULL event time, which Flink reads as 0. Seven of about 4,300 simulated jobs showed that a checkpoint
 could save a new partition before its first override.
+
+A run restricted to Australia/Adelaide and Australia/Lord_Howe, whose clock changes make fire times non-monotonic, crashed the
+reference's HOP and CUMULATE: they had derived their timers from their slices. It also showed that a window over such a window
+needs the exact sequence of watermarks, so it now runs serially.
 
 ## Planted faults
 

@@ -28,6 +28,11 @@ bool HasUnorderedFireTimes(const LogicalNode& node) {
       node.operation);
 }
 
+bool ContainsUnorderedFireTimes(const LogicalNode& node) {
+  return HasUnorderedFireTimes(node) ||
+         std::ranges::any_of(node.inputs, [](const auto& input) { return ContainsUnorderedFireTimes(*input); });
+}
+
 // Returns why the node has no native operator, or an empty string.
 std::string FindMissingNativeReason(const LogicalNode& node) {
   if (HasOperation<WindowAssignNode>(node) && IsSessionNode(node)) {
@@ -72,6 +77,9 @@ std::string FindInputSerialReason(const ReplacedNode& node, size_t input_index) 
   const bool has_inexact_lateness = input.can_be_late && (input.has_serial_input || NeedsAscendingWatermarks(node));
   if (input.origin == RowOrigin::kMixed && (node.needs_ordered_input || has_inexact_lateness)) {
     return "the rows of a UNION ALL with a derived input interleave by the exact sequence of watermarks";
+  }
+  if (ContainsUnorderedFireTimes(logical)) {
+    return "at the clock changes of this time zone, a derived row is late by the exact sequence of watermarks";
   }
   if (IsSessionNode(logical)) return "SESSION over derived rows depends on the exact sequence of watermarks";
   if (HasOperation<DeduplicateNode>(logical) && HasLocalWindow(logical)) {

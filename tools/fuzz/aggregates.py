@@ -42,6 +42,9 @@ def generate_aggregate(random: Random, columns: Sequence[Column], name: str, mer
     """`merges` tells whether the window merges accumulators, which Flink refuses for some functions."""
     (function,) = random.choices(list(FUNCTIONS), [weight for weight, _ in FUNCTIONS.values()])
     arguments = [column for column in columns if column.kind in FUNCTIONS[function][1]]
+    if function.endswith("_SAMP"):
+        # Lockstep refuses to compute with the sample variance of a NOT NULL argument.
+        arguments = [column for column in arguments if column.is_stored]
     suffix = f" FILTER (WHERE {generate_condition(random, columns)})" if random.random() < 0.2 else ""
     count_column = Column(name, Kind.INTEGER, "BIGINT")
     if not arguments or (merges and function in FIRST_AND_LAST) or (function == "COUNT" and random.random() < 0.4):

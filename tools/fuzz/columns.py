@@ -32,6 +32,7 @@ class Column:
     kind: Kind
     sql_type: str = ""  # Empty if only the kind is known.
     is_key: bool = False  # It has few distinct values.
+    is_stored: bool = False  # It comes from a table, so its type is nullable.
     has_special_values: bool = True  # It can be NaN or -0.0.
     may_overflow: bool = True  # A DECIMAL sum of it can overflow.
 

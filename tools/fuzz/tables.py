@@ -94,7 +94,9 @@ def generate_columns(random: Random, is_flat: bool) -> list[Column]:
     decimal_type = random.choice([sql_type for sql_type in types if TYPE_KINDS[sql_type] == Kind.DECIMAL])
     for index, sql_type in enumerate(("INT", "DOUBLE", decimal_type, *random.choices(types, k=random.randint(0, 5)))):
         has_special_values, may_overflow = random.random() < 0.5, sql_type.startswith("DECIMAL(38")
-        columns.append(Column(f"c{index}", TYPE_KINDS[sql_type], sql_type, False, has_special_values, may_overflow))
+        columns.append(
+            Column(f"c{index}", TYPE_KINDS[sql_type], sql_type, False, True, has_special_values, may_overflow)
+        )
     return columns
 
 

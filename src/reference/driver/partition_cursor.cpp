@@ -62,6 +62,7 @@ TableInput ListTableInput(const Source& source) {
   const std::unique_ptr<SourceSession> session = source.OpenSession(kSessionBufferBytes);
   // All readers are open at once, so that their first fetches overlap.
   std::vector<std::unique_ptr<BlockingReader>> readers;
+  readers.reserve(input.partitions.size());
   for (const PartitionInfo& partition : input.partitions) {
     readers.push_back(std::make_unique<BlockingReader>(*session, readers.size(), partition));
   }
