@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "checkpoint/manifest.h"
@@ -42,8 +43,10 @@ Json FormatQuery(const JobStatus& status, int index) {
                 {"late_rows", GetCount(statistics.late_row_counts(), index)}};
   if (index < status.metrics.queries_size()) {
     const proto::AttemptMetrics::Query& metrics = status.metrics.queries(index);
-    query["watermark"] = FormatWatermark(metrics.watermark());
-    query["complete_watermark"] = FormatWatermark(status.complete_watermarks.at(sink.table_index));
+    const int64_t complete_watermark = status.complete_watermarks.at(sink.table_index);
+    // The metrics can be older than the last checkpoint.
+    query["watermark"] = FormatWatermark(std::max(metrics.watermark(), complete_watermark));
+    query["complete_watermark"] = FormatWatermark(complete_watermark);
     query["state_bytes"] = metrics.state_bytes();
     query["busy_seconds"] = ToSeconds(metrics.busy_time_ns());
   }
