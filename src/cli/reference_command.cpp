@@ -101,7 +101,8 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
   const nlohmann::json report = MakeReport(job.plan, result);
   spdlog::info("finished: {} input events, {} output rows, {} late rows, {} timestamp outliers", result.input_row_count,
                report["output_rows"].get<int64_t>(), report["late_rows"].get<int64_t>(), result.outliers.size());
-  if (!arguments.report_path.empty() && !(std::ofstream(arguments.report_path) << report.dump(2) << std::endl)) {
+  if (!arguments.report_path.empty() && !(std::ofstream(arguments.report_path) << report.dump(2) << '\n'
+                                                                               << std::flush)) {
     throw JobError("cannot write the report to '{}'", arguments.report_path.string());
   }
 }

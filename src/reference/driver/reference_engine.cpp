@@ -25,6 +25,7 @@ auto RunOnThreads(int thread_count, const Function& function) {
     }
   };
   std::vector<std::future<decltype(run_thread(0))>> futures;
+  futures.reserve(thread_count);
   for (int index = 0; index < thread_count; ++index) {
     futures.push_back(std::async(index == 0 ? std::launch::deferred : std::launch::async, run_thread, index));
   }
