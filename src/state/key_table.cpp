@@ -12,6 +12,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "state/prefetch.h"
+
 namespace lockstep {
 namespace {
 
@@ -76,7 +78,10 @@ void HashRows(const Columns& columns, Rows rows, size_t count, uint64_t* __restr
       if constexpr (std::is_same_v<T, StringRef>) {
         if (!elements[rows[0]].IsInline()) PrefetchStrings(elements, rows, count);
       }
-      for (size_t index = 0; index < count; ++index) hashes[index] = HashElement(hashes[index], elements[rows[index]]);
+      for (size_t index = 0; index < count; ++index) {
+        PrefetchAhead(elements[rows[index]], 2 * kProbeChunkSize);
+        hashes[index] = HashElement(hashes[index], elements[rows[index]]);
+      }
     });
   }
 }
@@ -158,6 +163,7 @@ template <typename Rows>
 size_t ProbeIntegers(const ProbeChunk<Rows> chunk, const int64_t* input, const int64_t* stored) {
   const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
   for (size_t index = 0; index < chunk.count; ++index) {
+    PrefetchAhead(input[chunk.rows[index]], 2 * kProbeChunkSize);
     chunk.hashes[index] = HashElement(kHashSeed, input[chunk.rows[index]]);
     __builtin_prefetch(&chunk.index[GetHomePosition(chunk.hashes[index], mask)]);
   }

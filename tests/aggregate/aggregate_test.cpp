@@ -54,6 +54,7 @@ class NativeRun {
   // Also checks that each result follows the watermark that fires it, and precedes that of its own stream.
   void RunEpoch(const Batch& rows, int64_t watermark, size_t row_budget, Checkpoint checkpoint = Checkpoint::kNone) {
     std::vector<int64_t> previous_watermarks;
+    previous_watermarks.reserve(outputs_.size());
     for (const StreamId output : outputs_) previous_watermarks.push_back(simulator_.GetWatermark(output));
     simulator_.RunEpoch(rows, watermark, row_budget, checkpoint);
     for (size_t index = 0; index < outputs_.size(); ++index) {

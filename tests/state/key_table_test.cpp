@@ -67,6 +67,7 @@ TEST(KeyTableTest, MatchesOrderedMapThroughGrowthAndCompaction) {
       if (round == 5) {
         std::erase_if(expected_slots, [&](const auto&) { return random() % 2 == 0; });
         std::vector<uint32_t> kept_slots;
+        kept_slots.reserve(expected_slots.size());
         for (auto& [key, slot] : expected_slots) kept_slots.push_back(std::exchange(slot, kept_slots.size()));
         table.Compact(kept_slots);
       }

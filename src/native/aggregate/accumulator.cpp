@@ -3,6 +3,7 @@
 #include <functional>
 #include <limits>
 
+#include "state/prefetch.h"
 #include "types/decimal.h"
 
 namespace lockstep {
@@ -170,7 +171,10 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
   template <typename T>
   static void AddColumn(const AccumulatorInput& input) {
     const T* elements = input.column->data<T>();
-    input.ForEachRow([elements](char* state, size_t row) { Add(state, elements[row]); });
+    input.ForEachRow([elements](char* state, size_t row) {
+      PrefetchAhead(elements[row], kChunkRowCount);
+      Add(state, elements[row]);
+    });
   }
 
   DataType partial_type_;

@@ -17,7 +17,7 @@ std::string_view GetPartial(const ValueSet& values) { return values.bytes(); }
 template <typename Object>
 class HeapAccumulator : public ColumnAccumulator {
  public:
-  std::string GetInitialState() const final { return std::string(sizeof(Object*), '\0'); }
+  std::string GetInitialState() const final { return std::string(sizeof(void*), '\0'); }
 
   void Merge(const AccumulatorInput& partials, uint64_t& heap_bytes) const final {
     const auto* elements = partials.column->data<StringRef>();
@@ -48,7 +48,7 @@ class HeapAccumulator : public ColumnAccumulator {
  protected:
   virtual void MergePartial(std::string_view partial, char* state, uint64_t& heap_bytes) const = 0;
 
-  static Object* GetObject(const char* state) { return LoadUnaligned<Object*>(state); }
+  static Object* GetObject(const char* state) { return static_cast<Object*>(LoadUnaligned<void*>(state)); }
 
   // Calls `modify(object, is_new)` with the object of `state`, which it creates if necessary.
   template <typename Modify>
@@ -57,7 +57,7 @@ class HeapAccumulator : public ColumnAccumulator {
     const bool is_new = object == nullptr;
     if (is_new) {
       object = new Object();
-      std::memcpy(state, static_cast<const void*>(&object), sizeof(Object*));
+      std::memcpy(state, static_cast<const void*>(&object), sizeof(void*));
     } else {
       heap_bytes -= GetHeapByteSize(*object);
     }

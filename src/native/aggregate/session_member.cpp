@@ -102,7 +102,7 @@ SessionMember::Session* SessionMember::AssignSession(size_t index, PendingUpdate
   const auto first_entry = older_sessions_.lower_bound({slot, min_touching_end});
   Session* first = get_session(first_entry);
   if (first->start > end) return CreateSession(index, pending);
-  first->start = std::min(int64_t{first->start}, time);
+  if (time < first->start) first->start = time;
   if (first->end >= end) return first;
   if (first == &newest) {
     newest.end = end;
@@ -195,8 +195,10 @@ Batch SessionMember::Fire(int64_t min_open_end, size_t row_budget) {
   std::vector<char*> accumulators;
   const auto add_result = [&](uint32_t slot, Session& session) {
     slots.push_back(slot);
-    starts.push_back(int64_t{session.start});
-    ends.push_back(int64_t{session.end});
+    const int64_t start = session.start;  // A reference must not bind to a packed field.
+    const int64_t end = session.end;
+    starts.push_back(start);
+    ends.push_back(end);
     accumulators.push_back(session.GetAccumulators());
   };
 

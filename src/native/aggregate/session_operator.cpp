@@ -5,6 +5,7 @@
 
 #include "native/aggregate/session_member.h"
 #include "native/aggregate/slice_tables.h"
+#include "state/prefetch.h"
 
 namespace lockstep {
 namespace {
@@ -60,7 +61,10 @@ class SessionOperator final : public Operator {
     std::array<char*, kSessionChunkRowCount> records;
     for (size_t begin = 0; begin < input.row_count; begin += kSessionChunkRowCount) {
       const size_t count = std::min(kSessionChunkRowCount, input.row_count - begin);
-      keys_.records.VisitRecords({&slots[begin], count}, [&](size_t index, char* record) { records[index] = record; });
+      keys_.records.VisitRecords({&slots[begin], count}, [&](size_t index, char* record) {
+        records[index] = record;
+        PrefetchAhead(times[begin + index], kSessionChunkRowCount);
+      });
       ComputeMinOpenEnds(input, begin, {min_open_ends.data(), count});
       const SessionChunk chunk{input, begin, count, times + begin, min_open_ends.data(), &slots[begin], records.data()};
       for (size_t index = 0; index < members_.size(); ++index) members_[index]->Fold(chunk, late_rows[index]);
@@ -137,6 +141,7 @@ class SessionOperator final : public Operator {
     }
     const int64_t* watermarks = input.order.watermarks->data<int64_t>() + first_row;
     for (size_t index = 0; index < min_open_ends.size(); ++index) {
+      PrefetchAhead(watermarks[index], kSessionChunkRowCount);
       if (watermarks[index] != last_watermark_) {
         last_watermark_ = watermarks[index];
         last_min_open_end_ = ends_.GetFirstUnfiredEnd(last_watermark_);

@@ -4,6 +4,8 @@
 #include <array>
 #include <numeric>
 
+#include "state/prefetch.h"
+
 namespace lockstep {
 namespace {
 
@@ -33,7 +35,12 @@ class SliceSplitter {
   template <typename Consume>
   void Split(std::span<uint32_t> rows, Consume consume) {
     constexpr size_t kMaxPassCount = 32;
+    constexpr size_t kTimesPerCacheLine = 8;
     if (rows.empty()) return;
+    for (size_t row = rows.front(); row <= rows.back(); row += kTimesPerCacheLine) {
+      PrefetchAhead(times_[row], kChunkRowCount);
+      if (watermarks_ != nullptr) PrefetchAhead(watermarks_[row], kChunkRowCount);
+    }
     if (watermarks_ != nullptr) {
       max_watermark_ = watermarks_[rows.back()];
       for (size_t row = rows.front(); row < rows.back(); ++row) {
