@@ -120,7 +120,8 @@ void RunWorkers(const Arguments& arguments, const std::vector<Workload>& workloa
       continue;
     }
     int status = 0;
-    for (Outcome& outcome : workers.extract(wait(&status)).mapped()) {
+    const std::span<Outcome> ended_batch = workers.extract(wait(&status)).mapped();
+    for (Outcome& outcome : ended_batch) {
       if (outcome.state != Outcome::State::kRunning) continue;
       fmt::print("seed {} FAILED: the worker ended with wait status {}\n", get_seed(outcome), status);
       outcome.state = Outcome::State::kFailed;
