@@ -54,17 +54,17 @@ def count_lines(path: Path) -> int:
         return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 20), b""))
 
 
-def write_kafka_job(directory: Path, servers: str) -> None:
+def write_kafka_job(directory: Path, servers: str, topic_prefix: str = "", source_options: str = "") -> None:
     """Writes kafka.sql, which ends after as many records of each partition as the input files have lines."""
     line_counts = [count_lines(path) for path in sorted((directory / "input/bid").iterdir())]
     stop_offsets = ";".join(f"partition:{index},offset:{count}" for index, count in enumerate(line_counts))
     connector = f"'connector' = 'kafka', 'properties.bootstrap.servers' = '{servers}'"
     source = (
-        f"{connector}, 'topic' = '{SOURCE_TOPIC}', 'scan.startup.mode' = 'earliest-offset', "
-        f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{stop_offsets}'"
+        f"{connector}, 'topic' = '{topic_prefix}{SOURCE_TOPIC}', 'scan.startup.mode' = 'earliest-offset', "
+        f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{stop_offsets}'{source_options}"
     )
     sql = VIREO_JOB.replace("'connector' = 'filesystem', 'path' = 'input/bid'", source)
-    sql = sql.replace("'connector' = 'filesystem', 'path' = 'output/", f"{connector}, 'topic' = '")
+    sql = sql.replace("'connector' = 'filesystem', 'path' = 'output/", f"{connector}, 'topic' = '{topic_prefix}")
     (directory / "kafka.sql").write_text(sql)
 
 

@@ -47,7 +47,9 @@ class KafkaCluster:
         first_port: int | None = None,
         settings: Mapping[str, object] | None = None,
         java_options: tuple[str, ...] = ("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"),
+        host: str = LOOPBACK_HOST,
     ) -> None:
+        self._host = host
         self.directory = directory
         self._is_secured = is_secured
         self._java_options = java_options
@@ -93,7 +95,7 @@ class KafkaCluster:
             server.wait_until_ready()
 
     def get_bootstrap_servers(self, listener: str = "PLAINTEXT") -> str:
-        return ",".join(f"{LOOPBACK_HOST}:{ports[listener]}" for ports in self.ports)
+        return ",".join(f"{self._host}:{ports[listener]}" for ports in self.ports)
 
     def _get_common_settings(self) -> dict[str, object]:
         replica_count = min(len(self.ports), 3)
@@ -117,7 +119,7 @@ class KafkaCluster:
         ports = self.ports[node_id]
         advertised_ports = ports | {"PROXIED": ports["PROXY"]}
         settings: dict[str, object] = {
-            key: ",".join(f"{name}://{LOOPBACK_HOST}:{key_ports[name]}" for name in self._listeners)
+            key: ",".join(f"{name}://{self._host}:{key_ports[name]}" for name in self._listeners)
             for key, key_ports in (("listeners", ports), ("advertised.listeners", advertised_ports))
         }
         return settings | self._get_security_settings() if self._is_secured else settings
@@ -171,12 +173,21 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--brokers", type=int, default=1, help="the number of brokers")
     parser.add_argument("--port", type=int, default=9092, help="the first broker's plaintext port")
+    parser.add_argument("--host", default=LOOPBACK_HOST, help="the brokers' address; use only a trusted network")
+    parser.add_argument("--heap", default="512m", help="the heap size of each Java process")
     parser.add_argument("--secured", action="store_true", help="add TLS and SASL listeners")
     parser.add_argument("--directory", type=Path, help="keep the data here instead of deleting it at the end")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="lockstep-kafka-") as temporary_directory:
         directory = (arguments.directory or Path(temporary_directory)).resolve()
-        with KafkaCluster(directory, arguments.brokers, arguments.secured, arguments.port) as cluster:
+        with KafkaCluster(
+            directory,
+            arguments.brokers,
+            arguments.secured,
+            arguments.port,
+            java_options=(f"-Xmx{arguments.heap}",),
+            host=arguments.host,
+        ) as cluster:
             for listener in ["PLAINTEXT", *(["SSL", "SASL_PLAINTEXT", "SASL_SSL"] if arguments.secured else [])]:
                 print(f"{listener}: {cluster.get_bootstrap_servers(listener)}")
             print(f"Logs and certificates are in {directory}. Press Ctrl-C to stop.", flush=True)

@@ -18,7 +18,8 @@ SECRET_ACCESS_KEY = "test-only-secret-key"
 class MinioServer:
     """A context manager."""
 
-    def __init__(self, directory: Path, port: int | None = None) -> None:
+    def __init__(self, directory: Path, port: int | None = None, host: str = LOOPBACK_HOST) -> None:
+        self._host = host
         self.port = port or find_free_port()
         (directory / "data" / BUCKET).mkdir(parents=True, exist_ok=True)
         environment = {
@@ -30,7 +31,7 @@ class MinioServer:
             "MINIO_UPDATE": "off",
             "MINIO_CI_CD": "on",  # Allows the root file system and does not preallocate memory.
         }
-        address = f"{LOOPBACK_HOST}:{self.port}"
+        address = f"{self._host}:{self.port}"
         command = [str(run_installer("install_minio.sh")), "server", "--address", address, str(directory / "data")]
         self.process = ServerProcess(command, directory / "minio.log", "API:", environment)
 
@@ -50,7 +51,7 @@ class MinioServer:
     def get_environment(self, port: int | None = None) -> dict[str, str]:
         """Returns the variables that direct s3:// locations to this server, or to a proxy of it on `port`."""
         return {
-            "AWS_ENDPOINT_URL_S3": f"http://{LOOPBACK_HOST}:{port or self.port}",
+            "AWS_ENDPOINT_URL_S3": f"http://{self._host}:{port or self.port}",
             "AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
             "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
             "AWS_SESSION_TOKEN": "",
@@ -60,7 +61,7 @@ class MinioServer:
     def _is_serving(self) -> bool:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            opener.open(f"http://{LOOPBACK_HOST}:{self.port}/minio/health/cluster", timeout=5).close()
+            opener.open(f"http://{self._host}:{self.port}/minio/health/cluster", timeout=5).close()
         except OSError:
             return False
         return True
@@ -69,11 +70,12 @@ class MinioServer:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--port", type=int, default=9000)
+    parser.add_argument("--host", default=LOOPBACK_HOST, help="the server's address; use only a trusted network")
     parser.add_argument("--directory", type=Path, help="keep the data here instead of deleting it at the end")
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(prefix="lockstep-minio-") as temporary_directory,
-        MinioServer(arguments.directory or Path(temporary_directory), arguments.port) as server,
+        MinioServer(arguments.directory or Path(temporary_directory), arguments.port, arguments.host) as server,
     ):
         for name, value in server.get_environment().items():
             print(f"export {name}={value}")

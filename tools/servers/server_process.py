@@ -1,4 +1,4 @@
-"""Starts and stops the servers that tests, benchmarks and examples use. All of them listen on loopback only."""
+"""Starts and stops the servers that tests, benchmarks and examples use. They listen on loopback by default."""
 
 import functools
 import random

@@ -1,0 +1,133 @@
+import java.io.*;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.*;
+import java.time.*;
+import java.util.*;
+import java.util.zip.CRC32;
+import org.apache.kafka.clients.consumer.*;
+import org.apache.kafka.common.*;
+import org.apache.kafka.common.serialization.*;
+
+/**
+ * Writes what Kafka's own read_committed consumer receives. record.py describes the files. It prints a line once it is
+ * ready, and stops at the topics' end offsets after its standard input closes.
+ *
+ * <p>Arguments: input|output SERVERS DIRECTORY TOPIC_PREFIX NAME...
+ */
+public class Recorder {
+  private static final String MARKER_PREFIX = "_lockstep.";
+  private static final String EVENT_TIME_FIELD = "\"event_time\":\"";
+  private static final long STEP_MS = 100;
+  private static final long MIN_GAP_MS = 200;
+
+  private static class InputPartition {
+    final CRC32 checksum = new CRC32();
+    long recordCount = 0;
+    long lastSendTime = 0;
+    long lastStep = 0;
+  }
+
+  private final String servers;
+  private final Path directory;
+  private final String topicPrefix;
+  private final Map<String, Writer> files = new HashMap<>();
+  private final Map<Integer, InputPartition> inputPartitions = new TreeMap<>();
+  private final Consumer<String, String> offsetReader;
+
+  Recorder(String servers, Path directory, String topicPrefix) throws IOException {
+    this.servers = servers;
+    this.directory = Files.createDirectories(directory);
+    this.topicPrefix = topicPrefix;
+    offsetReader = createConsumer("read_uncommitted");
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Recorder recorder = new Recorder(arguments[1], Path.of(arguments[2]), arguments[3]);
+    recorder.consume(arguments[0].equals("input"), List.of(arguments).subList(4, arguments.length));
+    Runtime.getRuntime().halt(0);
+  }
+
+  private Consumer<String, String> createConsumer(String isolationLevel) {
+    Map<String, Object> settings = Map.of("bootstrap.servers", servers, "isolation.level", isolationLevel,
+        "fetch.max.wait.ms", 10, "max.poll.records", 10000, "allow.auto.create.topics", false, "auto.offset.reset", "none");
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private List<TopicPartition> listPartitions(String topic) {
+    return offsetReader.partitionsFor(topic).stream().map(info -> new TopicPartition(topic, info.partition())).toList();
+  }
+
+  private void consume(boolean isInput, List<String> names) throws Exception {
+    List<TopicPartition> partitions = new ArrayList<>();
+    for (String name : names) {
+      partitions.addAll(listPartitions(topicPrefix + name));
+      if (!isInput) partitions.addAll(listPartitions(MARKER_PREFIX + topicPrefix + name));
+    }
+    Consumer<String, String> consumer = createConsumer("read_committed");
+    consumer.assign(partitions);
+    for (TopicPartition partition : partitions) consumer.seek(partition, 0);
+    Thread inputWaiter = new Thread(() -> new Scanner(System.in).hasNext());
+    inputWaiter.start();
+    System.out.println("ready");
+    while (inputWaiter.isAlive()) poll(consumer, isInput);
+    // These are high watermarks, so an open transaction keeps the recorder running instead of hiding rows from it.
+    for (var end : offsetReader.endOffsets(partitions).entrySet()) {
+      while (consumer.position(end.getKey()) < end.getValue()) poll(consumer, isInput);
+    }
+    for (var entry : inputPartitions.entrySet()) {
+      InputPartition partition = entry.getValue();
+      writeLine("ends", entry.getKey(), partition.recordCount, partition.lastSendTime, partition.checksum.getValue());
+    }
+    for (Writer file : files.values()) file.close();
+  }
+
+  private void poll(Consumer<String, String> consumer, boolean isInput) throws IOException {
+    ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(20));
+    long receiveTime = System.currentTimeMillis();
+    for (ConsumerRecord<String, String> record : records) {
+      if (isInput) {
+        recordInput(record);
+      } else if (!record.topic().startsWith(MARKER_PREFIX)) {
+        String sink = record.topic().substring(topicPrefix.length());
+        writeLine(sink + ".rows", receiveTime, record.partition(), record.offset(), record.value());
+      } else if (record.key().startsWith("complete/")) {
+        recordCompleteness(record, receiveTime);
+      }
+    }
+  }
+
+  /** The timestamp of a record is the time at which the producer was given it. */
+  private void recordInput(ConsumerRecord<String, String> record) throws IOException {
+    InputPartition partition = inputPartitions.computeIfAbsent(record.partition(), index -> new InputPartition());
+    String bid = record.value();
+    partition.checksum.update(bid.getBytes(StandardCharsets.UTF_8));
+    partition.checksum.update('\n');
+    int start = bid.indexOf(EVENT_TIME_FIELD) + EVENT_TIME_FIELD.length();
+    LocalDateTime eventTime = LocalDateTime.parse(bid.substring(start, bid.indexOf('"', start)).replace(' ', 'T'));
+    long step = eventTime.toInstant(ZoneOffset.UTC).toEpochMilli() / STEP_MS;
+    if (step > partition.lastStep) {
+      partition.lastStep = step;
+      writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1);
+    }
+    if (record.timestamp() - partition.lastSendTime >= MIN_GAP_MS) {
+      writeLine("gaps", record.partition(), record.offset(), partition.lastSendTime, record.timestamp());
+    }
+    partition.lastSendTime = record.timestamp();
+    ++partition.recordCount;
+  }
+
+  private void recordCompleteness(ConsumerRecord<String, String> record, long receiveTime) throws IOException {
+    String topic = record.topic().substring(MARKER_PREFIX.length());
+    Map<Integer, String> endOffsets = new TreeMap<>();
+    offsetReader.endOffsets(listPartitions(topic)).forEach((key, end) -> endOffsets.put(key.partition(), end.toString()));
+    String sink = topic.substring(topicPrefix.length());
+    writeLine(sink + ".markers", receiveTime, String.join(",", endOffsets.values()), record.value());
+  }
+
+  private void writeLine(String fileName, Object... fields) throws IOException {
+    if (!files.containsKey(fileName)) files.put(fileName, Files.newBufferedWriter(directory.resolve(fileName)));
+    StringJoiner line = new StringJoiner(" ", "", "\n");
+    for (Object field : fields) line.add(field.toString());
+    files.get(fileName).write(line.toString());
+  }
+}

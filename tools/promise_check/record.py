@@ -1,0 +1,184 @@
+"""The record of one run, and its files. All times are milliseconds since 1970 on the recording machine's clock."""
+
+import dataclasses
+import functools
+import json
+from collections import Counter
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+
+class Row(NamedTuple):
+    receive_time: int
+    partition: int
+    offset: int
+    due_time: int  # The least watermark that fires the row's window.
+    text: str
+
+
+class Marker(NamedTuple):
+    """A completeness marker, with the high watermarks that its topic's partitions had just after it was received."""
+
+    receive_time: int
+    end_offsets: list[int]
+    watermark: int
+
+
+@dataclasses.dataclass
+class SinkRecord:
+    name: str
+    rows: list[Row]  # Received while the job ran, in that order.
+    reread_rows: list[Row]  # Received by a new consumer after the job had ended.
+    markers: list[Marker]
+    expected_rows: Counter[str]
+
+
+@dataclasses.dataclass
+class InputPartition:
+    # (send time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
+    steps: list[tuple[int, int]] = dataclasses.field(default_factory=list)
+    # By offset, the send times of the previous record and of this one, if they are at least 200 ms apart.
+    gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
+    record_count: int = 0
+    last_send_time: int = 0
+    checksum: int = 0
+    expected_checksum: int = 0
+
+
+@dataclasses.dataclass
+class Checkpoint:
+    checkpoint_id: int
+    watermark: int  # The least of its partitions' watermarks.
+    row_counts: dict[str, int]  # By sink, since the job began.
+
+
+@dataclasses.dataclass
+class LogEntry:
+    """An entry of the store's log, which was created between `absent_time` and `seen_time`."""
+
+    absent_time: int
+    seen_time: int
+    leader_address: str
+    state: str
+    attempt_id: int
+    error: str = ""
+    checkpoint: Checkpoint | None = None  # The one that this entry saves.
+
+
+@dataclasses.dataclass
+class Listing:
+    time: int
+    sizes: dict[str, int]
+
+
+@dataclasses.dataclass
+class Override:
+    partition: int
+    offset: int
+    watermark: int
+    is_outlier: bool = False
+
+
+@dataclasses.dataclass
+class Fault:
+    time: int
+    kind: str
+    node: str = ""  # The node's advertised address or host.
+    is_outage: bool = True  # False for a fault that should not interrupt the job, such as a clock change.
+
+
+@dataclasses.dataclass
+class Settings:
+    seed: int
+    rate: int
+    seconds: int
+    start_time: int
+    checkpoint_interval_ms: int
+    idle_timeout_ms: int  # 0 if there is none.
+
+
+@dataclasses.dataclass
+class RunRecord:
+    """Everything but the sinks' rows, which are loaded one sink at a time."""
+
+    settings: Settings
+    partitions: list[InputPartition]
+    log: list[LogEntry]
+    listings: list[Listing]
+    overrides: list[Override]
+    faults: list[Fault]
+
+    def get_saves(self) -> list[tuple[LogEntry, Checkpoint]]:
+        return [(entry, entry.checkpoint) for entry in self.log if entry.checkpoint]
+
+
+def write_json_lines(path: Path, items: Iterable[Any]) -> None:
+    path.write_text("".join(json.dumps(dataclasses.asdict(item)) + "\n" for item in items))
+
+
+def read_lines(path: Path) -> list[str]:
+    """The recorder creates a file at its first line, so a missing file is an empty one."""
+    return path.read_text().splitlines() if path.exists() else []
+
+
+def read_json_lines(path: Path) -> list[Any]:
+    return [json.loads(line) for line in read_lines(path)]
+
+
+@functools.cache
+def parse_timestamp(text: str) -> int:
+    return round(datetime.fromisoformat(text).replace(tzinfo=UTC).timestamp() * 1000)
+
+
+def parse_row(line: str) -> Row:
+    receive_time, partition, offset, text = line.split(" ", 3)
+    window_end = parse_timestamp(text.partition('"window_end":"')[2].partition('"')[0])
+    return Row(int(receive_time), int(partition), int(offset), window_end - 1, text)
+
+
+def parse_marker(line: str) -> Marker:
+    receive_time, end_offsets, value = line.split(" ", 2)
+    return Marker(int(receive_time), [int(end) for end in end_offsets.split(",")], json.loads(value)["watermark"])
+
+
+def load_sink(directory: Path, name: str) -> SinkRecord:
+    expected_paths = (directory / "expected" / name).rglob("[!._]*")
+    return SinkRecord(
+        name,
+        rows=[parse_row(line) for line in read_lines(directory / f"received/{name}.rows")],
+        reread_rows=[parse_row(line) for line in read_lines(directory / f"reread/{name}.rows")],
+        markers=[parse_marker(line) for line in read_lines(directory / f"received/{name}.markers")],
+        expected_rows=Counter(line for path in expected_paths for line in read_lines(path)),
+    )
+
+
+def load_partitions(directory: Path) -> list[InputPartition]:
+    def read_numbers(name: str) -> list[list[int]]:
+        return [[int(field) for field in line.split()] for line in read_lines(directory / "sent" / name)]
+
+    checksums = json.loads((directory / "input_checksums.json").read_text())
+    partitions = [InputPartition(expected_checksum=checksum) for checksum in checksums]
+    for index, send_time, event_time in read_numbers("steps"):
+        partitions[index].steps.append((send_time, event_time))
+    for index, offset, previous_send_time, send_time in read_numbers("gaps"):
+        partitions[index].gaps[offset] = (previous_send_time, send_time)
+    for index, *totals in read_numbers("ends"):
+        partition = partitions[index]
+        partition.record_count, partition.last_send_time, partition.checksum = totals
+    return partitions
+
+
+def load_run(directory: Path) -> RunRecord:
+    return RunRecord(
+        Settings(**json.loads((directory / "settings.json").read_text())),
+        load_partitions(directory),
+        log=[
+            LogEntry(**fields | {"checkpoint": fields["checkpoint"] and Checkpoint(**fields["checkpoint"])})
+            for fields in read_json_lines(directory / "log.jsonl")
+        ],
+        listings=[Listing(**fields) for fields in read_json_lines(directory / "listings.jsonl")],
+        overrides=[Override(**fields) for fields in read_json_lines(directory / "overrides.jsonl")],
+        faults=[Fault(**fields) for fields in read_json_lines(directory / "faults.jsonl")],
+    )

@@ -1,0 +1,110 @@
+"""Runs the Vireo job on a cluster with a live producer, and writes the record. It causes no faults itself."""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import time
+import zlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+
+from kafka_cluster import build_java_command
+from kafka_driver import KafkaDriver
+from run_kafka_job import PARTITION_COUNT, SINK_NAMES, SINK_PARTITION_COUNT, SOURCE_TOPIC, write_kafka_job
+
+from .record import Settings, write_json_lines
+from .store_observer import StoreObserver, get_time_ms
+
+CLEANUP_SECONDS = 3  # The time that a finished job gets to delete its objects.
+DRAIN_TIMEOUT_SECONDS = 120
+
+
+def create_topics(servers: str, topic_prefix: str) -> None:
+    """The marker topics are created too, so that the consumer can read them from the start."""
+    with KafkaDriver(servers) as driver:
+        driver.create_topic(topic_prefix + SOURCE_TOPIC, PARTITION_COUNT)
+        for sink in SINK_NAMES:
+            driver.create_topic(topic_prefix + sink, SINK_PARTITION_COUNT)
+            driver.create_topic(f"_lockstep.{topic_prefix}{sink}", settings={"cleanup.policy": "compact"})
+
+
+@contextlib.contextmanager
+def run_recorder(arguments: argparse.Namespace, mode: str, directory_name: str) -> Iterator[None]:
+    """Records until the block has ended and the topics have been read to their ends."""
+    options = ["-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off", str(Path(__file__).with_name("Recorder.java"))]
+    options += [mode, arguments.kafka, str(arguments.directory / directory_name), arguments.topic_prefix]
+    command = build_java_command(*options, *([SOURCE_TOPIC] if mode == "input" else SINK_NAMES))
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout is not None
+            if process.stdout.readline():
+                yield
+            process.communicate(timeout=DRAIN_TIMEOUT_SECONDS)
+        finally:
+            process.kill()
+    if process.returncode != 0:
+        raise RuntimeError(f"the recorder of {directory_name} exited with status {process.returncode}")
+
+
+def build_generate_command(binary: Path, settings: Settings) -> list[str]:
+    start_time = datetime.fromtimestamp(settings.start_time // 1000, UTC)
+    options = f"--rate={settings.rate} --seconds={settings.seconds} --seed={settings.seed}"
+    return [str(binary), "generate", *options.split(), f"--start-time={start_time:%Y-%m-%d %H:%M:%S}"]
+
+
+def prepare_input(arguments: argparse.Namespace, settings: Settings) -> None:
+    """Writes the input to files, which give the job its end offsets and are the reference's input."""
+    directory = arguments.directory
+    subprocess.run([*build_generate_command(arguments.binary, settings), f"--directory={directory}"], check=True)
+    checksums = [zlib.crc32(path.read_bytes()) for path in sorted((directory / "input/bid").iterdir())]
+    (directory / "input_checksums.json").write_text(json.dumps(checksums))
+    idle_option = f", 'scan.watermark.idle-timeout' = '{settings.idle_timeout_ms}ms'"
+    write_kafka_job(directory, arguments.kafka, arguments.topic_prefix, idle_option if settings.idle_timeout_ms else "")
+
+
+def run_job(arguments: argparse.Namespace, settings: Settings) -> None:
+    directory = arguments.directory
+    time.sleep(max(0, settings.start_time - 2000 - get_time_ms()) / 1000)
+    observer = StoreObserver(arguments.store)
+    produce = [*build_generate_command(arguments.binary, settings), "--live", "--property=compression.type=lz4"]
+    produce += [f"--kafka={arguments.kafka}", f"--topic={arguments.topic_prefix}{SOURCE_TOPIC}"]
+    submit = [arguments.binary, "submit", directory / "kafka.sql", f"--store={arguments.store}"]
+    submit.append(f"--checkpoint-interval={settings.checkpoint_interval_ms}ms")
+    with subprocess.Popen(produce) as producer, subprocess.Popen(submit) as submitter:
+        try:
+            input_end_time = max(settings.start_time + settings.seconds * 1000, get_time_ms())
+            observer.observe_job(deadline=input_end_time + DRAIN_TIMEOUT_SECONDS * 1000)
+            time.sleep(CLEANUP_SECONDS)
+        finally:
+            producer.kill()
+            submitter.kill()
+    observer.record_listing()
+    write_json_lines(directory / "log.jsonl", observer.log)
+    write_json_lines(directory / "listings.jsonl", observer.listings)
+    write_json_lines(directory / "overrides.jsonl", observer.read_overrides())
+
+
+def record_run(arguments: argparse.Namespace) -> None:
+    arguments.directory.mkdir(parents=True)
+    settings = Settings(
+        arguments.seed,
+        arguments.rate,
+        arguments.seconds,
+        (int(time.time()) + arguments.preparation_seconds) * 1000,
+        arguments.checkpoint_interval_ms,
+        arguments.idle_timeout_ms,
+    )
+    write_json_lines(arguments.directory / "settings.json", [settings])
+    with contextlib.ExitStack() as recorders, ThreadPoolExecutor() as executor:
+        preparation = executor.submit(prepare_input, arguments, settings)
+        create_topics(arguments.kafka, arguments.topic_prefix)
+        recorders.enter_context(run_recorder(arguments, "input", "sent"))
+        recorders.enter_context(run_recorder(arguments, "output", "received"))
+        preparation.result()
+        print(f"ready {(settings.start_time - get_time_ms()) / 1000:.1f} s before the first bid", flush=True)
+        run_job(arguments, settings)
+    with run_recorder(arguments, "output", "reread"):
+        pass

@@ -1,0 +1,85 @@
+"""Applies every check to a record."""
+
+import dataclasses
+import json
+import os
+import subprocess
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+from run_kafka_job import VIREO_JOB
+
+from . import safety
+from .input_timeline import InputTimeline
+from .record import RunRecord, SinkRecord
+from .recovery import CommitTimes, Recovery
+
+MAX_EXAMPLE_COUNT = 3
+
+
+@dataclasses.dataclass
+class Report:
+    event_count: int
+    override_count: int
+    checkpoint_count: int
+    peak_store_bytes: int
+    row_count: int = 0
+    marker_count: int = 0
+    violation_counts: dict[str, int] = dataclasses.field(default_factory=dict)  # By check.
+    examples: list[str] = dataclasses.field(default_factory=list)
+    recoveries: list[Recovery] = dataclasses.field(default_factory=list)
+
+    def add_violations(self, check_name: str, violations: Iterable[str], subject: str = "job") -> None:
+        count = self.violation_counts.get(check_name, 0)
+        for violation in violations:
+            count += 1
+            if count <= MAX_EXAMPLE_COUNT:
+                self.examples.append(f"{check_name}: {subject}: {violation}")
+        self.violation_counts[check_name] = count
+
+    def get_failed_checks(self) -> set[str]:
+        return set(+Counter(self.violation_counts))
+
+
+def run_reference(binary: Path, directory: Path, run: RunRecord) -> None:
+    """Writes directory/expected, unless an earlier check has."""
+    if (directory / "reference.json").exists():
+        return
+    (directory / "job.sql").write_text(VIREO_JOB)
+    overrides = [
+        {"kind": "advance", "table": "bid", **dataclasses.asdict(override)}
+        for override in run.overrides
+        if not override.is_outlier
+    ]
+    (directory / "replay.jsonl").write_text("".join(json.dumps(override) + "\n" for override in overrides))
+    options = "--overrides=replay.jsonl --output-directory=expected --report=reference.json"
+    command = [str(binary), "reference", "job.sql", *options.split(), f"--parallelism={len(os.sched_getaffinity(0))}"]
+    subprocess.run(command, cwd=directory, check=True)
+
+
+def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
+    report = Report(
+        event_count=sum(partition.record_count for partition in run.partitions),
+        override_count=len(run.overrides),
+        checkpoint_count=len(run.get_saves()),
+        peak_store_bytes=max(sum(listing.sizes.values()) for listing in run.listings),
+    )
+    report.add_violations("finished", safety.check_job_finished(run))
+    report.add_violations("input", safety.check_input(run))
+    report.add_violations("overrides", safety.check_overrides(run))
+    report.add_violations("store_size", safety.check_store_size(run))
+    timeline, commit_times = InputTimeline(run), CommitTimes(run)
+    for sink in sinks:
+        report.row_count += len(sink.rows)
+        report.marker_count += len(sink.markers)
+        report.add_violations("equality", safety.check_equality(sink), sink.name)
+        report.add_violations("no_duplicates", safety.check_no_duplicates(sink), sink.name)
+        report.add_violations("no_retraction", safety.check_no_retraction(sink), sink.name)
+        report.add_violations("after_watermark", safety.check_after_watermark(sink, timeline), sink.name)
+        report.add_violations("after_checkpoint", safety.check_after_checkpoint(sink, run), sink.name)
+        report.add_violations("completeness", safety.check_completeness(sink), sink.name)
+        commit_times.add_sink(sink)
+    report.add_violations("recovery_time", commit_times.check_recoveries())
+    report.recoveries = [commit_times.measure_recovery(fault) for fault in run.faults]
+    return report

@@ -1,0 +1,100 @@
+"""The promises that hold however slow the machines are. Each function yields one text per violation."""
+
+import bisect
+from collections import Counter
+from collections.abc import Iterator
+
+from .input_timeline import InputTimeline, find_idle_period
+from .record import RunRecord, SinkRecord
+from .store_observer import MAX_WATERMARK
+
+MAX_LOG_ENTRY_COUNT = 48
+MAX_MANIFEST_COUNT = 4
+MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
+
+
+def check_job_finished(run: RunRecord) -> Iterator[str]:
+    if not run.log:
+        yield "the job was never submitted"
+    elif run.log[-1].state != "finished":
+        yield f"the job's last state is '{run.log[-1].state}': {run.log[-1].error}"
+
+
+def check_input(run: RunRecord) -> Iterator[str]:
+    for index, partition in enumerate(run.partitions):
+        if partition.checksum != partition.expected_checksum:
+            yield f"the {partition.record_count} records of partition {index} differ from the reference's input"
+
+
+def check_overrides(run: RunRecord) -> Iterator[str]:
+    """The reference replays overrides, so a wrong one would drop records as late without any difference in rows."""
+    for override in run.overrides:
+        period = find_idle_period(run.partitions[override.partition], override)
+        if override.is_outlier or not run.settings.idle_timeout_ms:
+            yield f"the job has no reason for {override}"
+        # A record reaches the broker some time after it is sent, so the broker can see a longer pause.
+        elif period is None or period[1] - period[0] < run.settings.idle_timeout_ms / 2:
+            yield f"the partition was not idle at {override}"
+
+
+def check_store_size(run: RunRecord) -> Iterator[str]:
+    saves = [entry for entry, _ in run.get_saves()]
+    first_listing_times: dict[str, int] = {}
+    for listing in run.listings:
+        counts = Counter(key.partition("/")[0] for key in listing.sizes)
+        if counts["log"] > MAX_LOG_ENTRY_COUNT or counts["manifests"] > MAX_MANIFEST_COUNT:
+            yield f"at {listing.time} the store has {counts['log']} log entries and {counts['manifests']} manifests"
+        for key in (key for key in listing.sizes if key.startswith("parts/")):
+            start_time = first_listing_times.setdefault(key, listing.time)
+            attempt_id = int(key.rpartition("/")[2].partition("-")[0])
+            count = sum(save.attempt_id > attempt_id and start_time < save.seen_time < listing.time for save in saves)
+            if count > MAX_OBSOLETE_CHECKPOINT_COUNT:
+                yield f"{key} has outlived {count} checkpoints of later attempts"
+    yield from (f"{key} remains after the job" for key in run.listings[-1].sizes if key.startswith("parts/"))
+
+
+def check_equality(sink: SinkRecord) -> Iterator[str]:
+    received_rows = Counter(row.text for row in sink.rows)
+    yield from (f"missing: {text}" for text in sink.expected_rows - received_rows)
+    yield from (f"not in the reference: {text}" for text in received_rows if text not in sink.expected_rows)
+
+
+def check_no_duplicates(sink: SinkRecord) -> Iterator[str]:
+    for text, count in Counter(row.text for row in sink.rows).items():
+        if count > max(sink.expected_rows[text], 1):
+            yield f"received {count} times: {text}"
+
+
+def check_no_retraction(sink: SinkRecord) -> Iterator[str]:
+    received, reread = (
+        {(row.partition, row.offset, row.text) for row in rows} for rows in (sink.rows, sink.reread_rows)
+    )
+    yield from (f"no longer readable: {row}" for row in received - reread)
+    yield from (f"readable only afterwards: {row}" for row in reread - received)
+
+
+def check_after_watermark(sink: SinkRecord, timeline: InputTimeline) -> Iterator[str]:
+    for row in sink.rows:
+        if (margin := row.receive_time - timeline.get_closing_time(row.due_time)) < 0:
+            yield f"received {-margin} ms before the input closed its window: {row.text}"
+
+
+def check_after_checkpoint(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
+    """A row must be covered by the last checkpoint that may have been saved when it was received."""
+    saves = run.get_saves()
+    absent_times = [entry.absent_time for entry, _ in saves]
+    for row_count, row in enumerate(sink.rows, start=1):
+        save_count = bisect.bisect_right(absent_times, row.receive_time)
+        checkpoint = saves[save_count - 1][1] if save_count else None
+        if not checkpoint or row_count > checkpoint.row_counts[sink.name] or row.due_time > checkpoint.watermark:
+            yield f"row {row_count}, received at {row.receive_time}, is in no checkpoint saved by then: {row.text}"
+
+
+def check_completeness(sink: SinkRecord) -> Iterator[str]:
+    """With check_equality, this shows that every due row of the reference lay below a marker's end offsets."""
+    if max((marker.watermark for marker in sink.markers), default=None) != MAX_WATERMARK:
+        yield "no marker says that the sink is complete"
+    for marker in sink.markers:
+        for row in sink.rows:
+            if row.due_time <= marker.watermark and row.offset >= marker.end_offsets[row.partition]:
+                yield f"written after the marker with watermark {marker.watermark}: {row.text}"

@@ -1,0 +1,97 @@
+"""Follows the log of a store that has one job. The field numbers are those of src/checkpoint/checkpoint.proto."""
+
+import time
+
+from .record import Checkpoint, Listing, LogEntry, Override
+from .store_reader import (
+    Fields,
+    StoreReader,
+    get_bytes,
+    get_number,
+    get_packed_numbers,
+    get_signed_number,
+    parse_fields,
+)
+
+JOB_STATES = ["running", "stopping", "stopped", "finished", "failed"]
+MAX_WATERMARK = 2**63 - 1
+POLL_INTERVAL_SECONDS = 0.01
+LISTING_INTERVAL_MS = 2000
+
+
+def get_time_ms() -> int:
+    return time.time_ns() // 10**6
+
+
+def parse_checkpoint(manifest: Fields) -> Checkpoint:
+    sinks = [get_bytes(parse_fields(query), 1).decode() for query in parse_fields(get_bytes(manifest, 2))[1]]
+    row_counts = get_packed_numbers(parse_fields(get_bytes(manifest, 9)), 1)
+    watermarks = [
+        MAX_WATERMARK if get_number(progress, 7) else get_signed_number(progress, 6)
+        for progress in map(parse_fields, manifest[6])
+    ]
+    return Checkpoint(get_number(manifest, 4), min(watermarks), dict(zip(sinks, row_counts, strict=True)))
+
+
+class StoreObserver:
+    """Must be created before the job is submitted. Not thread-safe."""
+
+    def __init__(self, location: str) -> None:
+        self.log: list[LogEntry] = []
+        self.listings: list[Listing] = []
+        self._store = StoreReader(location)
+        self._absent_time = 0
+        self._manifest_key = ""
+        self._sequence = max((int(key.removeprefix("log/")) for key in self._store.list_objects("log/")), default=1)
+
+    def observe_job(self, deadline: int) -> None:
+        """Returns when the job has ended or at `deadline`."""
+        while get_time_ms() < deadline and (not self.log or self.log[-1].state == "running"):
+            if not self.listings or get_time_ms() > self.listings[-1].time + LISTING_INTERVAL_MS:
+                self.record_listing()
+            if not self._read_next_entry():
+                time.sleep(POLL_INTERVAL_SECONDS)
+
+    def record_listing(self) -> None:
+        self.listings.append(Listing(get_time_ms(), self._store.list_objects()))
+
+    def read_overrides(self) -> list[Override]:
+        overrides = []
+        # A partition moves between nodes, so the order is that of the checkpoints.
+        for key in sorted(self._store.list_objects("overrides/"), key=lambda key: key.rpartition("/")[2]):
+            segment = self._store.read_message(key)
+            assert segment is not None, f"{key} was deleted"
+            for fields in map(parse_fields, parse_fields(get_bytes(segment, 2))[1]):
+                partition, offset = get_number(fields, 2), get_number(fields, 3)
+                overrides.append(Override(partition, offset, get_signed_number(fields, 4), bool(get_number(fields, 1))))
+        return overrides
+
+    def _read_next_entry(self) -> bool:
+        request_time = get_time_ms()
+        fields = self._store.read_message(f"log/{self._sequence:020}")
+        if fields is None:
+            self._absent_time = request_time
+            return False
+        self._sequence += 1
+        for job in map(parse_fields, fields[6]):
+            self.log.append(
+                LogEntry(
+                    self._absent_time,
+                    get_time_ms(),
+                    leader_address=get_bytes(parse_fields(get_bytes(fields, 3)), 2).decode(),
+                    state=JOB_STATES[get_number(job, 3)],
+                    attempt_id=get_number(job, 5),
+                    error=get_bytes(job, 9).decode(errors="replace"),
+                    checkpoint=self._read_new_checkpoint(get_bytes(job, 4).decode()),
+                )
+            )
+        return True
+
+    def _read_new_checkpoint(self, manifest_key: str) -> Checkpoint | None:
+        if manifest_key == self._manifest_key:
+            return None
+        self._manifest_key = manifest_key
+        manifest = self._store.read_message(manifest_key)
+        if manifest is None:
+            raise RuntimeError(f"{manifest_key} was deleted before it was read, so the record would be incomplete")
+        return parse_checkpoint(manifest) if get_number(manifest, 4) > 0 else None
