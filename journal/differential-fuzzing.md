@@ -33,6 +33,7 @@ difference came from Flink's planner or type system.
 | A shuffle or UNION ALL drops sub-millisecond digits, after projections have moved below it | Reproduced |
 | An unused aggregate can turn slicing off, and VAR_SAMP of a NOT NULL value is -1 | Reproduced ([planner-model.md](planner-model.md)) |
 | EXISTS with IS NOT DISTINCT FROM never matches NULL | Refused |
+| LISTAGG with FILTER of a NOT NULL argument gives an empty string instead of NULL | Refused |
 | A window join of a NOT NULL and a nullable event time is an unbounded join | Refused |
 | A legacy HOP in a skipped hour, and a Top-N by signed zeros, lose rows | Added to section 14 of the specification |
 | A join with a contradictory condition, and an aggregate over the keys of a ROLLUP, are removed | Listed in docs/equality.md; no longer generated |

@@ -67,6 +67,8 @@ TEST(Refusals, NamesAndTypes) {
       {"SELECT id FROM bids UNION ALL ^SELECT id, id FROM bids", "has 2 columns"},
       {"SELECT ^qty FROM tumbled GROUP BY window_start, window_end", "'qty' must be in GROUP BY"},
       {"SELECT SUM(^MAX(qty)) FROM tumbled GROUP BY window_start, window_end", "outside other aggregates"},
+      {"SELECT ^LISTAGG(IFNULL(tag, '')) FILTER (WHERE qty > 0) FROM tumbled GROUP BY window_start, window_end",
+       "FILTER rejects every row"},
       {"SELECT ^SUM(tag) FROM tumbled GROUP BY window_start, window_end", "does not accept STRING"},
       {"SELECT ^TUMBLE_END(ts, INTERVAL '2' SECOND) FROM bids GROUP BY TUMBLE(ts, INTERVAL '1' SECOND)",
        "same arguments"},

@@ -51,6 +51,8 @@ def generate_aggregate(random: Random, columns: Sequence[Column], name: str, mer
         return AggregateCall("COUNT(*)" + suffix, "COUNT", count_column)
 
     argument = random.choice(arguments)
+    if function == "LISTAGG" and not (argument.is_stored or argument.is_key):
+        suffix = ""  # Lockstep refuses a FILTER on the LISTAGG of a NOT NULL argument.
     distinct_fraction = {"COUNT": 0.7, **({} if merges else {"LISTAGG": 0.3, "SUM": 0.15, "AVG": 0.1})}
     is_distinct = random.random() < distinct_fraction.get(function, 0)
     delimiter = ", '; '" if function == "LISTAGG" and not is_distinct and random.random() < 0.4 else ""

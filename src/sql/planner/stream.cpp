@@ -74,6 +74,15 @@ class StreamBuilder {
   }
 
   PlannedStream operator()(const AggregateRelation& aggregate) const {
+    for (const AggregateTerm& term : aggregate.terms) {
+      if (term.function == AggregateFunction::kListAgg && term.filter &&
+          IsNotNull(*term.argument, relation_.inputs[0]->columns)) {
+        throw PlanError(
+            term.location,
+            "with a NOT NULL argument, Flink's LISTAGG gives '' instead of NULL if its FILTER rejects every "
+            "row; write LISTAGG(CASE WHEN condition THEN argument END)");
+      }
+    }
     return CreateAggregate(aggregate, inputs_[0], relation_.location);
   }
 
