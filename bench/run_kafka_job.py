@@ -20,7 +20,6 @@ from pathlib import Path
 from engines import check_output, run_reference
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
-
 from workload_definitions import PROJECT_DIRECTORY
 
 SOURCE_TOPIC = "bid"

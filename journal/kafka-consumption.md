@@ -41,6 +41,12 @@ Its profile, plain: the kernel's copy from the socket 23%, wake-ups 16%, CRC-32C
 - **A two-byte fast path for varints** took framing from 12.6% to 9.1% of the profile. Most of the rest was one
   store-forwarding stall in `push_back` of a temporary, which is gone now; that gain is below the noise.
 
+## In the main job
+
+A profile of 4 million events at 200,000 per second on three nodes cost 3.7 CPU-seconds per million events on the same loaded
+machine, 46% of it in the kernel, where page faults lead. The Kafka connector's own functions with CRC-32C were 3.5% of the
+samples and the kernel's copy to user space 2.6%, so the next gains for such short runs lie outside the connector.
+
 ## A wrong guess
 
 Both clients read 3,999,141 records where 3,999,142 were generated, and we suspected the end of a bounded read. The broker
