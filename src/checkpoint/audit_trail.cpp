@@ -45,9 +45,13 @@ std::map<std::string, proto::Extent> FindStagedSegments(ObjectStore& store, cons
   std::map<std::string, proto::Extent> segments;
   for (const proto::PendingCheckpoint& pending : manifest.pending()) {
     for (const proto::PartReference& part : pending.parts()) {
-      // A part is deleted only after it is published.
-      if (!store.ReadRange(part.index().key(), 0, 1)) continue;
-      const proto::PartIndex index = ReadPartIndex(store, part);
+      proto::PartIndex index;
+      try {
+        index = ReadPartIndex(store, part);
+      } catch (const JobError&) {
+        // A part is deleted only after it is published.
+        if (store.ReadRange(part.index().key(), 0, 1)) throw;
+      }
       for (const proto::StagedOutput& output : index.outputs()) {
         if (output.destination() != destination) continue;
         for (int segment = 0; segment < output.segments_size(); ++segment) {
@@ -61,6 +65,17 @@ std::map<std::string, proto::Extent> FindStagedSegments(ObjectStore& store, cons
   return segments;
 }
 
+// A running job may publish the segment under `key` and delete `extent` at any moment.
+std::string ReadStagedSegment(ObjectStore& store, const std::string& key, const proto::Extent& extent) {
+  try {
+    return ReadExtent(store, extent);
+  } catch (const JobError&) {
+    proto::TrailSegment segment;
+    if (!ReadStoredMessage(store, key, segment)) throw;
+    return segment.content();
+  }
+}
+
 void ReadTrail(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest, int destination,
                const std::function<void(std::string_view content)>& consume) {
   std::map<std::string, proto::Extent> staged = FindStagedSegments(store, job_id, manifest, destination);
@@ -71,7 +86,7 @@ void ReadTrail(ObjectStore& store, const std::string& job_id, const proto::Manif
     staged.erase(object.key);
     consume(segment.content());
   }
-  for (const auto& [key, extent] : staged) consume(ReadExtent(store, extent));
+  for (const auto& [key, extent] : staged) consume(ReadStagedSegment(store, key, extent));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 // CLI::RuntimeError for any other status.
 namespace lockstep {
 
+void AddAuditCommand(CLI::App& app);
 void AddClusterCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);
@@ -16,5 +17,6 @@ void AddRunCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);
 void AddStopCommand(CLI::App& app);
 void AddSubmitCommand(CLI::App& app);
+void AddVerifyCommand(CLI::App& app);
 
 }  // namespace lockstep

@@ -5,13 +5,12 @@
 #include <vector>
 
 #include "cli/commands.h"
+#include "cli/exit_status.h"
 #include "common/error.h"
 #include "reference/driver/row_comparison.h"
 
 namespace lockstep {
 namespace {
-
-constexpr int kDifferentStatus = 1;
 
 struct DiffArguments {
   std::array<std::filesystem::path, 2> directories;

@@ -6,6 +6,7 @@
 
 namespace lockstep {
 
+inline constexpr int kDifferentStatus = 1;
 inline constexpr int kRefusedStatus = 2;
 inline constexpr int kFailedStatus = 3;
 

@@ -21,6 +21,8 @@ int RunCommand(int argc, char** argv) {
   lockstep::AddSubmitCommand(app);
   lockstep::AddStatusCommand(app);
   lockstep::AddStopCommand(app);
+  lockstep::AddVerifyCommand(app);
+  lockstep::AddAuditCommand(app);
   lockstep::AddDiffCommand(app);
   lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);

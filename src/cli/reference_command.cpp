@@ -4,10 +4,10 @@
 #include <algorithm>
 #include <fstream>
 #include <memory>
-#include <thread>
 
 #include "cli/commands.h"
 #include "cli/job_file.h"
+#include "cli/query_selection.h"
 #include "reference/driver/output_writer.h"
 #include "reference/driver/override_text.h"
 #include "reference/driver/reference_engine.h"
@@ -15,33 +15,14 @@
 namespace lockstep {
 namespace {
 
-// Every thread decodes the whole input, so more threads cost more CPU time.
-constexpr int kMaxDefaultThreadCount = 8;
-
 struct ReferenceArguments {
   std::filesystem::path job_path;
   std::filesystem::path report_path;
   std::filesystem::path override_path;
   std::filesystem::path output_directory;
-  std::vector<std::string> sink_names;
-  int thread_count = std::clamp<int>(std::thread::hardware_concurrency(), 1, kMaxDefaultThreadCount);
+  QuerySelection queries;
   bool ends_at_stop = false;
 };
-
-std::vector<int> SelectQueries(const LogicalPlan& plan, const std::vector<std::string>& sink_names) {
-  for (const std::string& name : sink_names) {
-    if (std::ranges::none_of(plan.queries, [&](const Query& query) { return query.sink->name == name; })) {
-      throw PlanError("--sink: no query of the job writes to `{}`", name);
-    }
-  }
-  std::vector<int> query_indexes;
-  for (int index = 0; index < std::ssize(plan.queries); ++index) {
-    if (sink_names.empty() || std::ranges::count(sink_names, plan.queries[index].sink->name) > 0) {
-      query_indexes.push_back(index);
-    }
-  }
-  return query_indexes;
-}
 
 std::unique_ptr<OutputWriter> CreateWriter(const JobFile& job, const TableDefinition& table,
                                            const std::filesystem::path& output_directory) {
@@ -75,9 +56,9 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
 
 void RunReferenceCommand(const ReferenceArguments& arguments) {
   const JobFile job = LoadJobFile(arguments.job_path);
-  ReferenceOptions options{.query_indexes = SelectQueries(job.plan, arguments.sink_names),
+  ReferenceOptions options{.query_indexes = arguments.queries.SelectFrom(job.plan),
                            .ends_at_stop = arguments.ends_at_stop,
-                           .thread_count = arguments.thread_count};
+                           .thread_count = arguments.queries.thread_count};
   if (!arguments.override_path.empty()) options.overrides = ReadOverrideFile(job.plan, arguments.override_path);
 
   const auto get_sink = [&](int query_index) { return job.plan.queries[query_index].sink; };
@@ -113,17 +94,13 @@ void AddReferenceCommand(CLI::App& app) {
   auto arguments = std::make_shared<ReferenceArguments>();
   CLI::App* command = app.add_subcommand("reference", "Run a job on the reference engine, without checkpoints");
   command->add_option("job", arguments->job_path, "The job's SQL file")->required();
-  command->add_option("--sink", arguments->sink_names, "Run only the queries that write to this sink; repeatable")
-      ->allow_extra_args(false);
+  arguments->queries.AddTo(*command);
   command->add_option("--output-directory", arguments->output_directory,
                       "Write each sink's rows as lines under DIRECTORY/SINK instead of to the sink");
   command->add_option("--overrides", arguments->override_path,
                       "Replay the watermark overrides in this JSON lines file");
   command->add_flag("--end-input", arguments->ends_at_stop,
                     "Fire every window once an unbounded table has been read up to its current end");
-  command->add_option("--parallelism", arguments->thread_count, "Threads among which the queries are divided")
-      ->check(CLI::PositiveNumber)
-      ->capture_default_str();
   command->add_option("--report", arguments->report_path, "Write row counts and timestamp outliers to this JSON file");
   command->callback([arguments] { RunReferenceCommand(*arguments); });
 }

@@ -1,26 +1,19 @@
 #include "cli/status_text.h"
 
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <vector>
 
-#include "types/order_key.h"
+#include "cli/text_table.h"
 
 namespace lockstep {
 namespace {
 
 using Json = nlohmann::json;
-using TextRow = std::vector<std::string>;
 
-// Names and error messages come from users' SQL and data, and must not control the terminal.
-std::string FormatText(const Json& value) {
-  std::string text = value.get<std::string>();
-  std::ranges::replace_if(text, [](unsigned char byte) { return (byte < ' ' && byte != '\n') || byte == 0x7f; }, '?');
-  return text;
-}
+std::string FormatText(const Json& value) { return MakePrintable(value); }
 
 std::string FormatBytes(const Json& value) {
   if (value.is_null()) return "-";
@@ -31,27 +24,7 @@ std::string FormatBytes(const Json& value) {
   return fmt::format("{:.{}f} {}", size, unit == 0 ? 0 : 1, kUnits[unit]);
 }
 
-std::string FormatTime(const Json& value) {
-  if (value.is_null()) return "-";
-  if (value == kMaxWatermark) return "end of input";
-  return absl::FormatTime("%Y-%m-%d %H:%M:%E3S", absl::FromUnixMillis(value.get<int64_t>()), absl::UTCTimeZone());
-}
-
-std::string FormatTable(const std::vector<TextRow>& rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (const TextRow& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].size());
-  }
-  std::string text;
-  for (const TextRow& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("  {:<{}}", row[column], column + 1 < row.size() ? widths[column] : 1);
-    }
-    text += '\n';
-  }
-  return text;
-}
+std::string FormatTime(const Json& value) { return value.is_null() ? "-" : FormatWatermark(value); }
 
 std::string FormatAttemptText(const Json& attempt) {
   std::string text =

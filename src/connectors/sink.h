@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -61,6 +62,10 @@ class Sink {
 
   // Tells consumers that every row due at or before `watermark` is visible, as of `checkpoint_id`. Blocks.
   virtual void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const = 0;
+
+  // Returns the watermark of the last PublishCompleteness of `job_id`, which is kMinWatermark before the first, or
+  // nothing if the sink keeps no rows. Blocks.
+  virtual std::optional<int64_t> ReadCompleteness(const std::string& /*job_id*/) const { return std::nullopt; }
 
   // Calls `consume` with the payload of each visible row, as a consumer would read it. Blocks.
   virtual void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const = 0;

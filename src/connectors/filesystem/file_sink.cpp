@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "connectors/line_staging.h"
+#include "types/order_key.h"
 
 namespace lockstep {
 namespace {
@@ -106,6 +107,17 @@ class FileSink final : public Sink {
     CreateObject(*store_, fmt::format("{}{:012}.json", kCompletenessPrefix, checkpoint_id), marker.dump() + '\n');
     const std::vector<ObjectInfo> markers = store_->List(kCompletenessPrefix, "");
     for (size_t index = 0; index + 1 < markers.size(); ++index) store_->Delete(markers[index].key);
+  }
+
+  std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
+    while (true) {
+      const std::vector<ObjectInfo> markers = store_->List(kCompletenessPrefix, "");
+      if (markers.empty()) return kMinWatermark;
+      const std::optional<std::string> text = store_->Read(markers.back().key);
+      if (!text) continue;  // A later marker has replaced it.
+      const nlohmann::json marker = nlohmann::json::parse(*text);
+      return marker.at("job_id") == job_id ? marker.at("watermark").get<int64_t>() : kMinWatermark;
+    }
   }
 
   void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {

@@ -45,7 +45,8 @@ bool IsOutlier(int64_t watermark, int64_t raised_watermark, int64_t threshold_ms
 }  // namespace
 
 std::vector<WatermarkOverride> FindOutliers(TableReader& table, PartitionCursor& cursor, int64_t partition_id,
-                                            int64_t threshold_ms, const std::vector<WatermarkOverride>& overrides) {
+                                            int64_t stop_position, int64_t threshold_ms,
+                                            const std::vector<WatermarkOverride>& overrides) {
   std::vector<WatermarkOverride> outliers;
   std::deque<Proposal> rows;
   auto next_override = overrides.begin();
@@ -55,7 +56,7 @@ std::vector<WatermarkOverride> FindOutliers(TableReader& table, PartitionCursor&
       const int64_t position = *cursor.PeekPosition();
       rows.push_back({position, table.ComputeWatermark(cursor.TakeRow())});
     }
-    if (rows.empty()) return outliers;
+    if (rows.empty() || rows.front().position >= stop_position) return outliers;
     Proposal row = rows.front();
     rows.pop_front();
 

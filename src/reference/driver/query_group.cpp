@@ -20,6 +20,8 @@ class QueryRunner final : public RowCollector {
         tree_(job.plan.queries[query_index].root),
         encoder_(job.connectors.sinks.at(job.plan.queries[query_index].sink->table_index)->CreateEncoder()) {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
+    const auto watermark = job.options.complete_watermarks.find(query_index);
+    if (watermark != job.options.complete_watermarks.end()) complete_watermark_ = watermark->second;
   }
 
   void Emit(Row row, const Firing* /*firing*/) override {
@@ -30,9 +32,19 @@ class QueryRunner final : public RowCollector {
 
   void ReportLateRow() override { ++result_.late_row_count; }
 
+  void ProcessWatermark(int leaf_index, int64_t watermark) {
+    const bool is_below = tree_.GetOutputWatermark() < complete_watermark_;
+    if (is_below) result_.complete_row_count = result_.output_row_count;
+    tree_.ProcessWatermark(leaf_index, watermark, *this);
+    if (is_below && tree_.GetOutputWatermark() <= complete_watermark_) {
+      result_.complete_row_count = result_.output_row_count;
+    }
+  }
+
   ReferenceQueryResult Finish() {
     FlushOutput();
     result_.watermark = tree_.GetOutputWatermark();
+    if (complete_watermark_ == kMaxWatermark) result_.complete_row_count = result_.output_row_count;
     return result_;
   }
 
@@ -54,6 +66,7 @@ class QueryRunner final : public RowCollector {
   std::unique_ptr<SinkEncoder> encoder_;
   std::vector<DataType> output_types_;
   std::vector<Row> output_rows_;
+  int64_t complete_watermark_ = kMinWatermark;
   ReferenceQueryResult result_;
 };
 
@@ -78,7 +91,7 @@ class TableFeed final : public TableMerger::Consumer {
   }
 
   void ConsumeWatermark(int64_t watermark) override {
-    for (const Scan& scan : scans_) scan.query->tree().ProcessWatermark(scan.leaf_index, watermark, *scan.query);
+    for (const Scan& scan : scans_) scan.query->ProcessWatermark(scan.leaf_index, watermark);
   }
 
   TableMerger& merger() { return *merger_; }

@@ -56,15 +56,17 @@ void AppendTableOutliers(const ReferenceJob& job, int table_index, std::vector<W
   const auto partition_count = static_cast<int>(input.partitions.size());
   if (!table.watermark || !source.HasDeterministicOutliers() || threshold_ms == 0 || partition_count < 2) return;
 
+  const TableInput whole_input{.partitions = input.partitions};  // The rule looks past a stop position.
   const int thread_count = std::min(job.options.thread_count, partition_count);
   const auto find_outliers = [&](int thread_index, const std::stop_token& stop_token) {
     TableReader reader(table, source, {});
     std::vector<WatermarkOverride> found;
     for (int index = thread_index; index < partition_count && !stop_token.stop_requested(); index += thread_count) {
       const int64_t id = MakePartitionId(table_index, index);
-      PartitionCursor cursor(reader, input, index);
+      PartitionCursor cursor(reader, whole_input, index);
       const auto given = job.overrides.contains(id) ? job.overrides.at(id) : std::vector<WatermarkOverride>();
-      std::ranges::copy(FindOutliers(reader, cursor, id, threshold_ms, given), std::back_inserter(found));
+      std::ranges::copy(FindOutliers(reader, cursor, id, input.GetStopPosition(index), threshold_ms, given),
+                        std::back_inserter(found));
     }
     return found;
   };

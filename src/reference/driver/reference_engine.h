@@ -19,12 +19,16 @@ struct ReferenceOptions {
   std::map<int, TableInput> inputs;  // By table index. ListTableInput supplies the missing ones.
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
+  std::map<int, int64_t> complete_watermarks;  // By query index, for `complete_row_count`.
   // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
   int thread_count = 1;
 };
 
 struct ReferenceQueryResult {
   int64_t output_row_count = 0;
+  // The first so many output rows are due at or before the query's entry in `complete_watermarks`. It excludes the rows
+  // of a watermark that passes that entry.
+  int64_t complete_row_count = 0;
   int64_t late_row_count = 0;
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };

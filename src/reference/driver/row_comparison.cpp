@@ -39,10 +39,8 @@ int64_t SumHashes(const RowScanner& scan, int sign, std::vector<Bucket>& buckets
   return row_count;
 }
 
-}  // namespace
-
-RowComparison CompareRows(const RowScanner& scan_left, const RowScanner& scan_right, size_t max_example_count,
-                          size_t memory_limit) {
+RowComparison Compare(const RowScanner& scan_left, const RowScanner& scan_right, size_t max_example_count,
+                      size_t memory_limit, bool has_right_examples) {
   std::vector<Bucket> buckets(kBucketCount);
   RowComparison comparison{.left_row_count = SumHashes(scan_left, 1, buckets),
                            .right_row_count = SumHashes(scan_right, -1, buckets)};
@@ -65,12 +63,23 @@ RowComparison CompareRows(const RowScanner& scan_left, const RowScanner& scan_ri
     for (const auto& [row, excess_count] : excess_counts) {
       if (excess_count == 0) continue;
       (excess_count > 0 ? comparison.left_only_count : comparison.right_only_count) += std::abs(excess_count);
-      examples.emplace(row, excess_count);
+      if (excess_count > 0 || has_right_examples) examples.emplace(row, excess_count);
       if (examples.size() > max_example_count) examples.erase(std::prev(examples.end()));
     }
   }
   for (const auto& [row, excess_count] : examples) comparison.examples.push_back({row, excess_count});
   return comparison;
+}
+
+}  // namespace
+
+RowComparison CompareRows(const RowScanner& scan_left, const RowScanner& scan_right, size_t max_example_count,
+                          size_t memory_limit) {
+  return Compare(scan_left, scan_right, max_example_count, memory_limit, true);
+}
+
+RowComparison FindExcessRows(const RowScanner& scan_left, const RowScanner& scan_right, size_t max_example_count) {
+  return Compare(scan_left, scan_right, max_example_count, kDefaultComparisonBytes, false);
 }
 
 }  // namespace lockstep

@@ -9,6 +9,8 @@
 
 namespace lockstep {
 
+inline constexpr size_t kDefaultComparisonBytes = size_t{256} << 20;
+
 // Calls `consume` with each row of a multiset. It may be called several times, and must give the same rows each time.
 using RowScanner = std::function<void(const std::function<void(std::string_view row)>& consume)>;
 
@@ -30,6 +32,9 @@ struct RowComparison {
 // Compares two multisets of rows. One scan sums 128-bit row hashes into buckets. Only the rows of buckets whose sums
 // differ are then loaded, in as many scans as it takes to stay near `memory_limit` bytes.
 RowComparison CompareRows(const RowScanner& scan_left, const RowScanner& scan_right, size_t max_example_count,
-                          size_t memory_limit = size_t{256} << 20);
+                          size_t memory_limit = kDefaultComparisonBytes);
+
+// Like CompareRows, but the examples are only rows that the left has more often.
+RowComparison FindExcessRows(const RowScanner& scan_left, const RowScanner& scan_right, size_t max_example_count);
 
 }  // namespace lockstep

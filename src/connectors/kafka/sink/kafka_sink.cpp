@@ -94,6 +94,10 @@ class KafkaSink final : public Sink {
     ledger_->WriteCompleteness(checkpoint_id, watermark);
   }
 
+  std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
+    return SinkLedger(options_, job_id).ReadCompleteness();
+  }
+
   void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
     KafkaClient client(options_->connection_context);
     const std::optional<TopicMetadata> topic = client.FindTopic(options_->topic);

@@ -1,5 +1,7 @@
 #include "connectors/kafka/sink/sink_ledger.h"
 
+#include "types/order_key.h"
+
 namespace lockstep {
 namespace {
 
@@ -47,8 +49,14 @@ void SinkLedger::Claim(uint64_t checkpoint_id) {
 }
 
 void SinkLedger::WriteCompleteness(uint64_t checkpoint_id, int64_t watermark) {
-  log_.Write(fmt::format("complete/{}/{}", options_->topic, options_->table_name),
-             {{"job_id", job_id_}, {"checkpoint_id", checkpoint_id}, {"watermark", watermark}});
+  log_.Write(GetCompletenessKey(), {{"job_id", job_id_}, {"checkpoint_id", checkpoint_id}, {"watermark", watermark}});
+}
+
+int64_t SinkLedger::ReadCompleteness() {
+  const Markers markers = log_.ReadCommitted();
+  const auto marker = markers.find(GetCompletenessKey());
+  if (marker == markers.end() || marker->second.value.at("job_id") != job_id_) return kMinWatermark;
+  return marker->second.value.at("watermark");
 }
 
 PublishProgress SinkLedger::ReadProgress(int shard_index) {
@@ -66,6 +74,10 @@ OutgoingBatch SinkLedger::MakeProgressBatch(int shard_index, PublishProgress pro
 
 // With the topic's id in the key, a recreated topic is unclaimed.
 std::string SinkLedger::GetClaimPrefix() const { return fmt::format("claim/{}/", FormatTopicId(output_topic_.id)); }
+
+std::string SinkLedger::GetCompletenessKey() const {
+  return fmt::format("complete/{}/{}", options_->topic, options_->table_name);
+}
 
 std::string SinkLedger::GetProgressPrefix() const {
   return fmt::format("progress/{}/{}/", job_id_, options_->table_name);

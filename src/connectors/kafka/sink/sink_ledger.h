@@ -44,9 +44,10 @@ class SinkLedger {
   TopicMetadata& output_topic() { return output_topic_; }
   const std::string& job_id() const { return job_id_; }
 
-  // As Sink::Claim and Sink::PublishCompleteness.
+  // As Sink::Claim, Sink::PublishCompleteness and Sink::ReadCompleteness.
   void Claim(uint64_t checkpoint_id);
   void WriteCompleteness(uint64_t checkpoint_id, int64_t watermark);
+  int64_t ReadCompleteness();
 
   // The result is final only while the caller's producer epoch for the shard is the current one.
   PublishProgress ReadProgress(int shard_index);
@@ -56,6 +57,7 @@ class SinkLedger {
   using Markers = std::map<std::string, Marker>;
 
   std::string GetClaimPrefix() const;
+  std::string GetCompletenessKey() const;
   std::string GetProgressPrefix() const;
   // Returns the job that claimed the output topic first, or an empty string.
   std::string FindOwner(const Markers& markers) const;

@@ -1,0 +1,110 @@
+#include "audit/audit_report.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "audit/record_spool.h"
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/manifest.h"
+#include "connectors/line_staging.h"
+
+namespace lockstep {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Two hexadecimal 64-bit numbers and the first letter of the kind.
+constexpr size_t kSortKeySize = 33;
+
+int64_t GetPartitionId(const LogicalPlan& plan, const Json& record) {
+  const auto table = std::ranges::find(plan.tables, record.at("table").get<std::string>(), &TableDefinition::name);
+  // The job may have stopped reading a table.
+  return table == plan.tables.end() ? -1 : MakePartitionId((*table)->table_index, record.at("partition"));
+}
+
+std::map<int64_t, PartitionTotals> CountPartitionRecords(const proto::Manifest& manifest, const LogicalPlan& plan) {
+  std::map<int64_t, PartitionTotals> totals;
+  for (const proto::TablePartitions& table : manifest.tables()) {
+    for (int index = 0; index < table.partitions_size(); ++index) {
+      totals[MakePartitionId(table.table_index(), index)] = {plan.tables.at(table.table_index())->name, index,
+                                                             table.partitions(index).name()};
+    }
+  }
+  // Of two pipelines that read a partition, the one that is ahead counts.
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    PartitionTotals& partition = totals.at(MakePartitionId(progress.table_index(), progress.partition_index()));
+    partition.read_count = std::max(partition.read_count, progress.row_count() + progress.malformed_record_count());
+    partition.malformed_count = std::max(partition.malformed_count, progress.malformed_record_count());
+  }
+  return totals;
+}
+
+std::map<std::string, std::set<std::string>> FindSinksByTable(const PhysicalPlan& plan) {
+  std::map<std::string, std::set<std::string>> sink_names;
+  const std::vector<Query>& queries = plan.logical_plan.queries;
+  for (int index = 0; index < std::ssize(queries); ++index) {
+    for (const SourceStep* source : FindQuerySources(plan, index)) {
+      sink_names[source->table->name].insert(queries[index].sink->name);
+    }
+  }
+  return sink_names;
+}
+
+// Operators, nodes and pipelines report a record independently, so the trail can have several lines for it.
+void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& record)>& consume) {
+  std::string key;
+  Json record;
+  std::set<std::string> sink_names;
+  const auto finish_record = [&] {
+    if (key.empty()) return;
+    record["sinks"] = std::exchange(sink_names, {});
+    consume(record);
+  };
+  std::move(sorter).Finish([&](std::string_view entry) {
+    if (entry.substr(0, kSortKeySize) != key) {
+      finish_record();
+      key = entry.substr(0, kSortKeySize);
+    }
+    record = Json::parse(entry.substr(kSortKeySize));
+    sink_names.merge(record.value("sinks", std::set<std::string>()));
+  });
+  finish_record();
+}
+
+}  // namespace
+
+std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
+                                              const std::function<void(const Json& record)>& consume,
+                                              size_t memory_limit) {
+  RecordSorter sorter(memory_limit);
+  ReadAuditTrail(store, job.record.job_id(), job.manifest, [&](std::string_view lines) {
+    ForEachStagedLine(lines, [&](std::string_view line) {
+      const Json record = Json::parse(line);
+      sorter.Add(fmt::format("{:016x}{:016x}{:.1}{}", static_cast<uint64_t>(GetPartitionId(plan.logical_plan, record)),
+                             MakePosition(record.at("offset"), record.at("row")), record.at("kind").get<std::string>(),
+                             line));
+    });
+  });
+
+  std::map<int64_t, PartitionTotals> totals = CountPartitionRecords(job.manifest, plan.logical_plan);
+  std::map<std::string, std::set<std::string>> sinks_by_table = FindSinksByTable(plan);
+  ForEachMergedRecord(std::move(sorter), [&](Json& record) {
+    const bool is_late = record["kind"] == "late";
+    if (!is_late) record["sinks"] = sinks_by_table[record["table"]];
+    if (const auto partition = totals.find(GetPartitionId(plan.logical_plan, record)); partition != totals.end()) {
+      partition->second.late_count += is_late ? 1 : 0;
+      partition->second.outlier_count += record["kind"] == "outlier" ? 1 : 0;
+    }
+    consume(record);
+  });
+
+  std::vector<PartitionTotals> result;
+  result.reserve(totals.size());
+  for (auto& [partition_id, partition] : totals) result.push_back(std::move(partition));
+  return result;
+}
+
+}  // namespace lockstep

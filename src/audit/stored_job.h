@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+
+// A job at its last saved checkpoint.
+struct StoredJob {
+  proto::JobRecord record;
+  proto::Manifest manifest;
+};
+
+// Reads the job named `name`, or the store's only job if `name` is empty. The job may be running. Blocks.
+// Throws PlanError if there is no such job.
+StoredJob ReadStoredJob(ObjectStore& store, const std::string& name);
+
+// Returns the source steps that the query with `query_index` reads.
+std::vector<const SourceStep*> FindQuerySources(const PhysicalPlan& plan, int query_index);
+
+}  // namespace lockstep

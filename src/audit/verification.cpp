@@ -1,0 +1,146 @@
+#include "audit/verification.h"
+
+#include <algorithm>
+#include <map>
+
+#include "audit/record_spool.h"
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/manifest.h"
+#include "reference/driver/reference_engine.h"
+
+namespace lockstep {
+namespace {
+
+struct ExpectedRows {
+  RecordSpool rows;
+  int64_t required_row_count = 0;  // The first so many.
+};
+
+struct SinkRows {
+  SinkVerification result;
+  RecordSpool committed_rows;
+  std::vector<int> query_indexes;
+};
+
+// A job stops or finishes only after it has published its last checkpoint.
+bool IsFullyPublished(const StoredJob& job) {
+  return job.record.state() == proto::JobRecord::STOPPED || job.record.state() == proto::JobRecord::FINISHED;
+}
+
+// The marker is read before the rows, so it promises none that became visible after them.
+std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job, const std::vector<int>& queries) {
+  std::map<int, SinkRows> sinks;
+  for (const int query_index : queries) {
+    sinks[plan.logical_plan.queries[query_index].sink->table_index].query_indexes.push_back(query_index);
+  }
+  for (auto& [table_index, sink] : sinks) {
+    const Sink& connector = *plan.connectors.sinks.at(table_index);
+    const std::optional<int64_t> watermark = connector.ReadCompleteness(job.record.job_id());
+    sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name, .is_readable = watermark.has_value()};
+    if (!watermark) continue;
+    sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
+    connector.ReadCommitted([&](std::string_view row) { sink.committed_rows.Append(row); });
+  }
+  return sinks;
+}
+
+// Stateless queries over unbounded tables have no watermark, and read ahead of the others.
+bool IsUnordered(const PhysicalPlan& plan, int query_index) {
+  return std::ranges::none_of(FindQuerySources(plan, query_index), [&](const SourceStep* source) {
+    return plan.pipelines[source->pipeline_index].is_ordered;
+  });
+}
+
+// Input beyond a query's cut only adds rows, so queries that are not unordered read as far as any pipeline has.
+void SetInputs(const proto::Manifest& manifest, bool is_unordered, ReferenceOptions& options) {
+  std::map<int64_t, int64_t> stop_positions;
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (is_unordered && progress.is_ordered()) continue;
+    int64_t& position = stop_positions[MakePartitionId(progress.table_index(), progress.partition_index())];
+    position = std::max(position, progress.is_finished() ? kNoStopPosition : progress.position());
+  }
+  for (const proto::TablePartitions& table : manifest.tables()) {
+    TableInput& input = options.inputs[table.table_index()];
+    input.partitions = GetPartitions(manifest, table.table_index());
+    for (int index = 0; index < table.partitions_size(); ++index) {
+      const int64_t id = MakePartitionId(table.table_index(), index);
+      input.stop_positions.push_back(stop_positions[id]);
+      const bool has_joined = std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {
+        return progress.is_ordered() && MakePartitionId(progress.table_index(), progress.partition_index()) == id;
+      });
+      // A partition that was discovered after the checkpoint's cut has not held the watermark.
+      if (!has_joined && !is_unordered) options.overrides.push_back({.partition_id = id, .watermark = kMaxWatermark});
+    }
+  }
+}
+
+void RunReferenceQueries(const PhysicalPlan& plan, ReferenceOptions options, std::map<int, ExpectedRows>& expected) {
+  if (options.query_indexes.empty()) return;
+  const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
+    plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
+        ->ReadStaged(staged_bytes, [&](std::string_view row) { expected.at(query_index).rows.Append(row); });
+  };
+  const ReferenceResult result = RunReference(plan.logical_plan, plan.connectors, std::move(options), append_rows);
+  for (const auto& [query_index, query] : result.queries) {
+    expected.at(query_index).required_row_count = query.complete_row_count;
+  }
+}
+
+void CompareSink(SinkRows& sink, std::map<int, ExpectedRows>& expected, size_t max_example_count) {
+  const auto scan_expected = [&](bool is_required_only) -> RowScanner {
+    return [&, is_required_only](const RecordConsumer& consume) {
+      for (const int query_index : sink.query_indexes) {
+        ExpectedRows& query = expected.at(query_index);
+        query.rows.Scan(consume, is_required_only ? query.required_row_count : INT64_MAX);
+      }
+    };
+  };
+  const RowScanner scan_committed = [&](const RecordConsumer& consume) { sink.committed_rows.Scan(consume); };
+  RowComparison missing = FindExcessRows(scan_expected(true), scan_committed, max_example_count);
+  RowComparison unexpected = FindExcessRows(scan_committed, scan_expected(false), max_example_count);
+  sink.result.required_row_count = missing.left_row_count;
+  sink.result.committed_row_count = missing.right_row_count;
+  sink.result.missing_row_count = missing.left_only_count;
+  sink.result.unexpected_row_count = unexpected.left_only_count;
+  sink.result.missing_examples = std::move(missing.examples);
+  sink.result.unexpected_examples = std::move(unexpected.examples);
+}
+
+}  // namespace
+
+Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
+  const StoredJob earlier_job = ReadStoredJob(store, options.job_name);
+  std::map<int, SinkRows> sinks = ReadSinks(plan, earlier_job, options.query_indexes);
+  // Output follows its checkpoint, so this one covers every row that was read.
+  const StoredJob job = ReadStoredJob(store, options.job_name);
+  const std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
+  const bool is_published =
+      IsFullyPublished(earlier_job) && earlier_job.manifest.checkpoint_id() == job.manifest.checkpoint_id();
+
+  std::map<int, ExpectedRows> expected;
+  for (const bool is_unordered : {false, true}) {
+    ReferenceOptions reference{.overrides = is_unordered ? std::vector<WatermarkOverride>() : overrides,
+                               .thread_count = options.thread_count};
+    for (const auto& [table_index, sink] : sinks) {
+      for (const int query_index : sink.query_indexes) {
+        if (!sink.result.is_readable || IsUnordered(plan, query_index) != is_unordered) continue;
+        expected[query_index];
+        if (job.manifest.checkpoint_id() == 0) continue;
+        reference.query_indexes.push_back(query_index);
+        reference.complete_watermarks[query_index] =
+            is_unordered && is_published ? kMaxWatermark : sink.result.complete_watermark;
+      }
+    }
+    SetInputs(job.manifest, is_unordered, reference);
+    RunReferenceQueries(plan, std::move(reference), expected);
+  }
+
+  Verification verification{.checkpoint_id = job.manifest.checkpoint_id(), .override_count = overrides.size()};
+  for (auto& [table_index, sink] : sinks) {
+    if (sink.result.is_readable) CompareSink(sink, expected, options.max_example_count);
+    verification.sinks.push_back(std::move(sink.result));
+  }
+  return verification;
+}
+
+}  // namespace lockstep

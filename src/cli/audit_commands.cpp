@@ -1,0 +1,153 @@
+#include <nlohmann/json.hpp>
+
+#include <memory>
+
+#include "audit/audit_report.h"
+#include "audit/verification.h"
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/plan_identity.h"
+#include "cli/cluster_options.h"
+#include "cli/commands.h"
+#include "cli/exit_status.h"
+#include "cli/job_file.h"
+#include "cli/machine_resources.h"
+#include "cli/query_selection.h"
+#include "cli/text_table.h"
+#include "reference/driver/override_text.h"
+
+namespace lockstep {
+namespace {
+
+struct StoredJobArguments {
+  std::filesystem::path job_path;
+  std::string store = kDefaultStore;
+  std::string job_name;
+
+  void AddTo(CLI::App& command) {
+    command.add_option("job", job_path, "The job's SQL file")->required()->type_name("JOB.sql");
+    AddStoreOption(command, store);
+    command.add_option("--name", job_name, "The job's name, if the store has several");
+  }
+};
+
+struct VerifyArguments : StoredJobArguments {
+  QuerySelection queries;
+  size_t max_row_count = 10;
+};
+
+struct AuditArguments : StoredJobArguments {
+  bool lists_records = false;
+  bool lists_overrides = false;
+  bool prints_json = false;
+};
+
+PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job) {
+  const proto::JobSpec& spec = job.manifest.spec();
+  PhysicalPlan plan = PlanJobFile(LoadJobFile(job_path), {spec.reference_fraction(), spec.planner_seed()});
+  CheckPlanMatchesManifest(plan, job.manifest);
+  return plan;
+}
+
+void PrintDifferingRows(const SinkVerification& sink) {
+  fmt::print("{}: {} of {} due rows are missing, and {} of {} committed rows are unexpected\n", sink.sink_name,
+             sink.missing_row_count, sink.required_row_count, sink.unexpected_row_count, sink.committed_row_count);
+  for (const DifferingRow& example : sink.missing_examples) fmt::print("  missing    {}\n", example.row);
+  for (const DifferingRow& example : sink.unexpected_examples) fmt::print("  unexpected {}\n", example.row);
+}
+
+void RunVerifyCommand(const VerifyArguments& arguments) {
+  RaiseOpenFileLimit();
+  const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
+  const PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
+  const Verification verification = VerifyJob(*store, plan,
+                                              {arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
+                                               arguments.queries.thread_count, arguments.max_row_count});
+  if (std::ranges::none_of(verification.sinks, &SinkVerification::is_readable)) {
+    throw PlanError("nothing can be verified, because no selected sink keeps its rows");
+  }
+  std::vector<TextRow> rows = {{"SINK", "RESULT", "COMMITTED", "DUE", "COMPLETE THROUGH"}};
+  int64_t row_count = 0;
+  for (const SinkVerification& sink : verification.sinks) {
+    const char* result = sink.IsCorrect() ? "equal" : "DIFFERENT";
+    rows.push_back({sink.sink_name, sink.is_readable ? result : "keeps no rows",
+                    std::to_string(sink.committed_row_count), std::to_string(sink.required_row_count),
+                    FormatWatermark(sink.complete_watermark)});
+    row_count += sink.committed_row_count;
+    if (!sink.IsCorrect()) PrintDifferingRows(sink);
+  }
+  const bool is_correct = std::ranges::all_of(verification.sinks, &SinkVerification::IsCorrect);
+  fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides\n", FormatTable(rows),
+             is_correct ? "verified" : "different", row_count, verification.checkpoint_id, verification.override_count);
+  if (!is_correct) throw CLI::RuntimeError(kDifferentStatus);
+}
+
+void PrintJsonLine(const nlohmann::ordered_json& object) {
+  fmt::print("{}\n", object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint_id, bool prints_json) {
+  std::vector<TextRow> rows = {{"TABLE", "PARTITION", "NAME", "READ", "ACCEPTED", "LATE", "MALFORMED", "OUTLIERS"}};
+  for (const PartitionTotals& partition : totals) {
+    const nlohmann::ordered_json object = {{"table", partition.table_name},
+                                           {"partition", partition.partition_index},
+                                           {"partition_name", partition.partition_name},
+                                           {"read", partition.read_count},
+                                           {"accepted", partition.GetAcceptedCount()},
+                                           {"late", partition.late_count},
+                                           {"malformed", partition.malformed_count},
+                                           {"outliers", partition.outlier_count}};
+    if (prints_json) PrintJsonLine(object);
+    TextRow& row = rows.emplace_back();
+    for (const auto& value : object) row.push_back(value.is_string() ? MakePrintable(value) : value.dump());
+  }
+  if (prints_json) return;
+  fmt::print("{}At checkpoint {}. Late and outlier records are counted for the {} days that they are kept.\n",
+             FormatTable(rows), checkpoint_id, kAuditRetention.count());
+}
+
+void RunAuditCommand(const AuditArguments& arguments) {
+  RaiseOpenFileLimit();
+  const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
+  const StoredJob job = ReadStoredJob(*store, arguments.job_name);
+  const PhysicalPlan plan = PlanStoredJob(arguments.job_path, job);
+  if (arguments.lists_overrides) {
+    for (const WatermarkOverride& entry : ReadOverrides(*store, job.record.job_id(), job.manifest)) {
+      PrintJsonLine(EncodeOverride(plan.logical_plan, entry));
+    }
+    return;
+  }
+  const std::vector<PartitionTotals> totals =
+      ReadAuditRecords(*store, job, plan, [&](const nlohmann::ordered_json& record) {
+        if (arguments.lists_records) PrintJsonLine(record);
+      });
+  if (!arguments.lists_records) PrintTotals(totals, job.manifest.checkpoint_id(), arguments.prints_json);
+}
+
+}  // namespace
+
+void AddVerifyCommand(CLI::App& app) {
+  auto arguments = std::make_shared<VerifyArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "verify", "Recompute a job's committed rows with the reference engine; exit status 1 if they differ");
+  arguments->AddTo(command);
+  arguments->queries.AddTo(command);
+  command.add_option("--max-rows", arguments->max_row_count, "Differing rows to show per sink")->capture_default_str();
+  command.footer("The job may be running. Run this in its working directory.\n\nExample:\n  lockstep verify job.sql");
+  command.callback([arguments] { RunVerifyCommand(*arguments); });
+}
+
+void AddAuditCommand(CLI::App& app) {
+  auto arguments = std::make_shared<AuditArguments>();
+  CLI::App& command = *app.add_subcommand("audit", "Show which records of a job were late, malformed or outliers");
+  arguments->AddTo(command);
+  command.add_flag("--json", arguments->prints_json, "Print each partition's totals as a JSON line");
+  auto* records = command.add_flag("--records", arguments->lists_records, "Print each record as a JSON line instead");
+  command
+      .add_flag("--overrides", arguments->lists_overrides,
+                "Print the watermark overrides instead, as 'lockstep reference --overrides' reads them")
+      ->excludes(records);
+  command.footer("Examples:\n  lockstep audit job.sql\n  lockstep audit job.sql --records | grep invoices");
+  command.callback([arguments] { RunAuditCommand(*arguments); });
+}
+
+}  // namespace lockstep
