@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "cli/exit_status.h"
+#include "cli/resident_memory.h"
 
 namespace lockstep {
 namespace {
@@ -36,6 +37,7 @@ ResourceUsage GetOwnResourceUsage() {
   getrusage(RUSAGE_SELF, &usage);
   ResourceUsage total;
   AddUsage(usage, total);
+  total.peak_rss_bytes = ReadPeakResidentBytes();
   return total;
 }
 

@@ -1,6 +1,5 @@
 #include "cli/machine_resources.h"
 
-#include <mimalloc.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -61,15 +60,6 @@ void RaiseOpenFileLimit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-// Huge pages save TLB misses and page faults, which are half the CPU of a join with large state, but they keep about
-// 100 MB more resident.
-void ConfigureAllocator([[maybe_unused]] size_t memory_limit) {
-#ifdef LOCKSTEP_USES_MIMALLOC
-  constexpr size_t kMinHugePageLimit = size_t{2} << 30;
-  mi_option_set_enabled(mi_option_large_os_pages, memory_limit >= kMinHugePageLimit);
-#endif
 }
 
 uint64_t CreateRandomSeed() {

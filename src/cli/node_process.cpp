@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/machine_resources.h"
+#include "cli/resident_memory.h"
 #include "cluster/node.h"
 
 namespace lockstep {
@@ -117,6 +118,7 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
+  StartResidentMemoryControl(configuration.node.engine.memory_limit);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;
