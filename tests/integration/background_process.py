@@ -14,12 +14,12 @@ from server_process import wait_until
 class BackgroundProcess:
     """A context manager that kills the process at the end. Its children die with it."""
 
-    def __init__(self, directory, *arguments, environment=None):
+    def __init__(self, directory, *arguments, environment=None, stdout=None):
         self._log_path = directory / f"{arguments[0]}-{uuid.uuid4().hex[:8]}.log"
         command = [BINARY, *map(str, arguments)]
         with self._log_path.open("wb") as log:
             variables = os.environ | (environment or {})
-            self.process = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log, env=variables)
+            self.process = subprocess.Popen(command, cwd=directory, stdout=stdout or log, stderr=log, env=variables)
 
     def __enter__(self):
         return self
@@ -64,10 +64,10 @@ class BackgroundProcess:
 class RunningJob(BackgroundProcess):
     """`lockstep run job.sql` with frequent checkpoints. `arguments` may set other values for the defaults."""
 
-    def __init__(self, directory, *arguments):
+    def __init__(self, directory, *arguments, stdout=None):
         defaults = {"--checkpoint-interval": "100ms", "--parallelism": 2, "--log-level": "debug"}
         options = [word for option in defaults.items() if option[0] not in arguments for word in option]
-        super().__init__(directory, "run", "job.sql", *options, *arguments)
+        super().__init__(directory, "run", "job.sql", *options, *arguments, stdout=stdout)
 
     def wait_for_checkpoints(self, count):
         expected_count = self.count_checkpoints() + count

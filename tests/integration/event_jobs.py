@@ -1,0 +1,105 @@
+"""A job that counts events per window and key, for the tests of watermarks and of the audit trail."""
+
+import datetime
+import json
+
+from background_process import RunningJob
+from cluster_client import get_status
+from kafka_jobs import FILE_SINK, format_options, read_file_rows
+from lockstep_command import run_lockstep
+
+START_TIME = datetime.datetime(2024, 1, 1, tzinfo=datetime.UTC)
+YEAR_9999_SECONDS = (datetime.datetime(9999, 1, 1, tzinfo=datetime.UTC) - START_TIME).total_seconds()
+FILE_SOURCE = {"connector": "filesystem", "path": "input", "format": "json"}
+EVENT_COLUMNS = "k BIGINT, score DOUBLE, t TIMESTAMP(3), WATERMARK FOR t AS t - INTERVAL '1' SECOND"
+RESULT_COLUMNS = "window_end TIMESTAMP(3), k BIGINT, event_count BIGINT, total_score DOUBLE"
+
+
+def format_event(seconds, key=0):
+    """`seconds` counts from START_TIME."""
+    time = START_TIME + datetime.timedelta(seconds=seconds)
+    return f'{{"k":{key},"score":{seconds % 7 / 3},"t":"{time.isoformat(" ", "milliseconds")[:23]}"}}'
+
+
+def get_watermark(seconds):
+    """Returns the watermark after an event at `seconds`."""
+    return round((START_TIME.timestamp() + seconds - 1) * 1000)
+
+
+def format_count_query(window_seconds=10):
+    return (
+        "SELECT window_end, k, COUNT(*), SUM(score) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), "
+        f"INTERVAL '{window_seconds}' SECOND(5))) GROUP BY window_start, window_end, k"
+    )
+
+
+def write_event_job(directory, source=FILE_SOURCE, query=None, sink=FILE_SINK, other_queries=()):
+    """Each of `other_queries` is the name, columns, options and query of a further sink."""
+    queries = [("results", RESULT_COLUMNS, sink, query or format_count_query()), *other_queries]
+    statements = [f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(source)})"]
+    for name, columns, options, _ in queries:
+        statements.append(f"CREATE TABLE {name} ({columns}) WITH ({format_options(options)})")
+    statements.append("BEGIN STATEMENT SET")
+    statements += [f"INSERT INTO {name} {text}" for name, _, _, text in queries]
+    directory.mkdir(exist_ok=True)
+    (directory / "job.sql").write_text(";\n".join([*statements, "END;\n"]))
+    return directory
+
+
+def write_partitions(directory, partitions):
+    """Writes one file for each list of lines."""
+    directory.mkdir(parents=True)
+    for index, lines in enumerate(partitions):
+        (directory / f"part-{index:04}").write_text("".join(line + "\n" for line in lines))
+
+
+def count_committed_events(directory):
+    return sum(row["event_count"] for row in read_file_rows(directory))
+
+
+def read_audit(directory, option):
+    """`option` is --json for the totals, --records or --overrides."""
+    return [json.loads(line) for line in run_lockstep(directory, "audit", "job.sql", option).stdout.splitlines()]
+
+
+def list_audit_records(directory):
+    return [(record["kind"], record["partition"], record["offset"]) for record in read_audit(directory, "--records")]
+
+
+def verify_job(directory, *options, expected_status=0):
+    arguments = ["verify", "job.sql", "--parallelism", 2, *options]
+    return run_lockstep(directory, *arguments, expected_status=expected_status).stdout
+
+
+class ObservedJob(RunningJob):
+    """A RunningJob with an API."""
+
+    def __init__(self, directory, *arguments, stdout=None):
+        super().__init__(directory, "--api", "127.0.0.1:0", *arguments, stdout=stdout)
+        self._directory = directory
+
+    def __enter__(self):
+        try:
+            self.wait_for_checkpoints(1)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def wait_for_status(self, condition, description):
+        """Calls `condition` with the job's status while it has an attempt, and returns the status that met it."""
+        status = {}
+
+        def check_status():
+            status.update(get_status(self._directory, "job"))
+            return status["attempt"] and condition(status)
+
+        self.wait_until(check_status, description)
+        return status
+
+    def wait_for_input(self, event_count):
+        return self.wait_for_status(lambda status: status["input_events"] >= event_count, f"{event_count} input events")
+
+    def wait_for_committed_events(self, event_count):
+        self.wait_until(lambda: count_committed_events(self._directory) >= event_count, f"{event_count} counted events")
+        assert count_committed_events(self._directory) == event_count
