@@ -1,55 +1,75 @@
-"""Runs a prepared workload on Lockstep, on the reference engine and on Flink, and measures the processes."""
+"""Runs a prepared workload on Lockstep, the reference engine, Flink and DuckDB, and measures the processes."""
 
 import json
 import os
 import re
 import shutil
 import subprocess
+import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from workload_definitions import PROJECT_DIRECTORY
 
+TOOLS_DIRECTORY = PROJECT_DIRECTORY / "tools"
+FLINK_AVRO_ARTIFACT = "org.apache.flink:flink-sql-avro:2.2.0"
+
 
 @dataclass(frozen=True)
 class Measurement:
-    """The cost of one run. CPU time is user plus system time of the whole process."""
+    """The cost of one run. cpu_seconds is user plus system time of the whole process, less excluded_cpu_seconds."""
 
-    cpu_seconds_per_million_events: float
+    cpu_seconds: float
     peak_rss_bytes: int
     wall_seconds: float
-    peak_state_bytes: int | None = None
-    peak_open_groups: int | None = None
+    # Flink's start-up, or the generator source.
+    excluded_cpu_seconds: float = 0
+    event_count: int = 0
+    sink_row_counts: dict[str, int] | None = None
+    peak_state_bytes: int = 0
+    peak_open_groups: int = 0
 
 
-def run_lockstep(binary: Path, directory: Path, run_arguments: list[str]) -> Measurement:
+def measure_process(command: list[str], directory: Path) -> tuple[Measurement, str]:
+    """Runs command in directory, and returns its cost and its standard error output."""
+    start_time = time.monotonic()
+    with subprocess.Popen(command, cwd=directory, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr is not None
+        log = process.stderr.read()
+        _, status, usage = os.wait4(process.pid, 0)
+        process.returncode = os.waitstatus_to_exitcode(status)
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command, stderr=log)
+    return Measurement(usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024, time.monotonic() - start_time), log
+
+
+def run_lockstep(binary: Path, directory: Path, thread_count: int) -> Measurement:
     """Runs directory/job.sql from an empty store, and leaves its rows in directory/output."""
     for name in ("output", ".lockstep"):
         shutil.rmtree(directory / name, ignore_errors=True)
-    command = [str(binary), "run", "job.sql", "--report=report.json", *run_arguments]
-    start_time = time.monotonic()
-    with subprocess.Popen(command, cwd=directory) as process:
-        _, status, usage = os.wait4(process.pid, 0)
-        process.returncode = os.waitstatus_to_exitcode(status)
-    wall_seconds = time.monotonic() - start_time
-    if process.returncode != 0:
-        raise subprocess.CalledProcessError(process.returncode, command)
+    options = ["--report=report.json", "--checkpoint-interval=10s", "--log-level=info", f"--parallelism={thread_count}"]
+    measurement, log = measure_process([str(binary), "run", "job.sql", *options], directory)
     report = json.loads((directory / "report.json").read_text())
-    return Measurement(
-        cpu_seconds_per_million_events=(usage.ru_utime + usage.ru_stime) * 1e6 / report["input_events"],
-        peak_rss_bytes=usage.ru_maxrss * 1024,
-        wall_seconds=wall_seconds,
+    generator_seconds = sum(map(float, re.findall(r"the generator of table \S+ used ([\d.]+) CPU-seconds", log)))
+    return replace(
+        measurement,
+        cpu_seconds=measurement.cpu_seconds - generator_seconds,
+        excluded_cpu_seconds=generator_seconds,
+        event_count=report["input_events"],
         peak_state_bytes=report["peak_state_bytes"],
         peak_open_groups=report["peak_open_groups"],
     )
 
 
-def run_reference(binary: Path, directory: Path) -> None:
+def run_reference(binary: Path, directory: Path) -> Measurement:
     """Writes the reference engine's rows for directory/job.sql to directory/expected."""
-    parallelism = f"--parallelism={len(os.sched_getaffinity(0))}"
-    command = [str(binary), "reference", "job.sql", "--output-directory=expected", parallelism]
-    subprocess.run(command, cwd=directory, check=True)
+    options = ["--output-directory=expected", "--report=reference.json"]
+    command = [str(binary), "reference", "job.sql", f"--parallelism={len(os.sched_getaffinity(0))}", *options]
+    measurement, _ = measure_process(command, directory)
+    report = json.loads((directory / "reference.json").read_text())
+    row_counts = {query["sink"]: query["output_rows"] for query in report["queries"]}
+    return replace(measurement, event_count=report["input_events"], sink_row_counts=row_counts)
 
 
 def check_output(binary: Path, directory: Path) -> None:
@@ -57,20 +77,43 @@ def check_output(binary: Path, directory: Path) -> None:
     subprocess.run([binary, "diff", "expected", "output"], cwd=directory, check=True)
 
 
-def run_tuned_flink(directory: Path) -> Measurement:
-    """Runs directory/job.sql on Flink 2.2.0, which is installed on first use. Its start-up cost is subtracted."""
-    tools_directory = PROJECT_DIRECTORY / "tools"
-    java_home = subprocess.check_output([tools_directory / "install_jdk.sh"], text=True).strip()
-    flink_directory = subprocess.check_output([tools_directory / "install_flink.sh"], text=True).strip()
-    environment = os.environ | {
-        "FLINK_LIB": f"{flink_directory}/stock",
-        "PATH": f"{java_home}/bin:{os.environ['PATH']}",
-    }
-    command = [str(tools_directory / "flink-baseline/run"), str(directory), "tuned"]
-    output = subprocess.check_output(command, env=environment, text=True)
-    figures = dict(re.findall(r"(\w+)=([\d.]+)", output))
+def count_lines(path: Path) -> int:
+    with path.open("rb") as file:
+        return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 20), b""))
+
+
+def run_duckdb(directory: Path, thread_count: int) -> Measurement:
+    """Runs the queries of directory/job.sql that run_duckdb.py can rewrite. This interpreter must have DuckDB."""
+    command = [sys.executable, str(PROJECT_DIRECTORY / "bench/run_duckdb.py"), str(thread_count)]
+    measurement, _ = measure_process(command, directory)
+    row_counts = {path.name: count_lines(path) for path in (directory / "duckdb-output").iterdir()}
+    shutil.rmtree(directory / "duckdb-output")
+    return replace(measurement, sink_row_counts=row_counts)
+
+
+def install_flink(needs_avro: bool) -> dict[str, str]:
+    """Installs Flink 2.2.0 unless it is installed, and returns the environment of tools/flink-baseline/run."""
+    java_home = subprocess.check_output([TOOLS_DIRECTORY / "install_jdk.sh"], text=True).strip()
+    prefix = Path(subprocess.check_output([TOOLS_DIRECTORY / "install_flink.sh"], text=True).strip())
+    environment = os.environ | {"FLINK_LIB": f"{prefix}/stock", "PATH": f"{java_home}/bin:{os.environ['PATH']}"}
+    if needs_avro:
+        options = [f"-Dartifact={FLINK_AVRO_ARTIFACT}", f"-DoutputDirectory={prefix}/avro"]
+        subprocess.run(["mvn", "--quiet", "--batch-mode", "dependency:copy", *options], check=True)
+        environment["EXTRA_CLASSPATH"] = f"{prefix}/avro/*"
+    return environment
+
+
+def run_tuned_flink(directory: Path, heap_gib: int) -> Measurement:
+    """Runs directory/job.sql on Flink, and subtracts its start-up cost."""
+    environment = install_flink(needs_avro="'format' = 'avro'" in (directory / "job.sql").read_text())
+    command = [str(TOOLS_DIRECTORY / "flink-baseline/run"), str(directory), "tuned"]
+    output = subprocess.check_output(command, env=environment | {"HEAP_GIB": str(heap_gib)}, text=True)
+    figures = {name: float(value) for name, value in re.findall(r"(\w+)=([\d.]+)", output)}
     return Measurement(
-        cpu_seconds_per_million_events=float(figures["cpu_s_per_million_events"]),
-        peak_rss_bytes=int(figures["peak_rss_mb"]) * 10**6,
-        wall_seconds=float(figures["wall_s"]),
+        cpu_seconds=figures["user_s"] + figures["system_s"] - figures["startup_cpu_s"],
+        peak_rss_bytes=int(figures["peak_rss_mb"] * 1e6),
+        wall_seconds=figures["wall_s"],
+        excluded_cpu_seconds=figures["startup_cpu_s"],
+        event_count=int(figures["event_count"]),
+        sink_row_counts={sink: int(count) for sink, count in re.findall(r"sink=(\w+) row_count=(\d+)", output)},
     )

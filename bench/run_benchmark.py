@@ -1,105 +1,147 @@
 #!/usr/bin/env python3
-"""Measures Lockstep's CPU time and memory on a freshly generated workload, and checks every output row."""
+"""Measures Lockstep's CPU time and memory on freshly generated workloads, and checks every output row."""
 
 import argparse
 import os
 import re
 import secrets
-import statistics
+import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from engines import Measurement, check_output, run_lockstep, run_reference, run_tuned_flink
-from workload_definitions import PROJECT_DIRECTORY, WORKLOADS, InputOptions
+from engines import Measurement, check_output, run_duckdb, run_lockstep, run_reference, run_tuned_flink
+from result_chart import COLORS, draw_chart
+from result_table import BASELINE, DUCKDB, FLINK, LOCKSTEP, REFERENCE, WorkloadResult, format_results
+from workload_definitions import PROJECT_DIRECTORY, WORKLOADS, InputOptions, InputWriter
 
-ROW_FORMAT = "{:<12}{:>16}{:>14}{:>13}{:>15}{:>13}{:>8}"
+# The parallelism of tuned Flink and DuckDB, and of the runs in the chart.
+COMPARISON_THREAD_COUNT = 4
 
 
 def parse_arguments() -> argparse.Namespace:
-    """Returns the command-line options."""
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--workload", choices=WORKLOADS, default="vireo", help="queries and input")
-    parser.add_argument("--scale", type=float, default=0.1, help="1 is 2 million events per second")
-    parser.add_argument("--seconds", type=int, default=90, help="length of the input in event time")
-    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6) + 2, help="new for each invocation")
-    parser.add_argument("--parallelism", type=int, default=4, help="threads of Lockstep")
-    parser.add_argument("--repeats", type=int, choices=range(1, 11), default=3, help="timed runs of each binary")
-    parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="binary to measure")
-    parser.add_argument("--baseline-binary", type=Path, help="another build of Lockstep to run alternately")
-    parser.add_argument("--flink", action="store_true", help="also run tuned Flink once; needs 26 GB of memory")
-    parser.add_argument("--no-check", action="store_true", help="skip the reference engine, which takes the longest")
-    parser.add_argument("--scratch-directory", type=Path, help="needs 10 GB at scale 0.1; default: the temporary one")
-    return parser.parse_args()
+    add = parser.add_argument
+    add("--workload", nargs="+", choices=[*WORKLOADS, "all"], default=["vireo"], help="queries and input")
+    add("--scale", type=float, default=0.1, help="for Vireo, 1 is 2 million events per second")
+    add("--seconds", type=int, default=90, help="length of the input in event time")
+    add("--seed", type=int, default=secrets.randbelow(10**6) + 2, help="new for each invocation")
+    add("--generator-source", action="store_true", help="run Vireo without files, and subtract the generator's CPU")
+    add("--parallelism", nargs="+", type=int, default=[COMPARISON_THREAD_COUNT], help="thread counts of Lockstep")
+    add("--repeats", type=int, choices=range(1, 11), default=3, help="timed runs of each binary")
+    add("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="binary to measure")
+    add("--baseline-binary", type=Path, help="another build of Lockstep to run alternately")
+    add("--flink", action="store_true", help="also run tuned Flink once; needs 26 GB of memory")
+    add("--duckdb", action="store_true", help="also run DuckDB once; needs the packages of bench/requirements.txt")
+    add("--jobs", type=int, default=1, help="concurrent runs of the other engines; Lockstep always runs alone")
+    add("--no-check", action="store_true", help="skip the reference engine, which takes the longest")
+    add("--chart", type=Path, help="write an SVG chart to this file")
+    add("--scratch-directory", type=Path, help="needs 10 GB for Vireo and 30 GB for all; default: the temporary one")
+    arguments = parser.parse_args()
+    if "all" in arguments.workload:
+        arguments.workload = list(WORKLOADS)
+    if arguments.generator_source and (arguments.workload != ["vireo"] or arguments.flink or arguments.duckdb):
+        parser.error("--generator-source needs --workload vireo, without --flink and --duckdb")
+    arguments.binary = arguments.binary.resolve()
+    return arguments
 
 
-def format_measurement(name: str, measurement: Measurement) -> str:
-    """Returns one row of the result table. A figure that the engine does not report is a dash."""
-    group_count = measurement.peak_open_groups
-    return ROW_FORMAT.format(
-        name,
-        f"{measurement.cpu_seconds_per_million_events:.3f}",
-        f"{measurement.peak_rss_bytes / 1e6:.0f}",
-        group_count or "-",
-        f"{(measurement.peak_state_bytes or 0) / group_count:.1f}" if group_count else "-",
-        f"{measurement.peak_rss_bytes / group_count:.1f}" if group_count else "-",
-        f"{measurement.wall_seconds:.1f}",
-    )
+def prepare_workloads(root: Path, arguments: argparse.Namespace) -> None:
+    """Writes job.sql and input/ to root/WORKLOAD, and to root/WORKLOAD/flink if Flink is to run."""
+    options = InputOptions(arguments.binary, arguments.scale, arguments.seconds, arguments.seed)
+    input_directories: dict[InputWriter, Path] = {}
+
+    def prepare_job(directory: Path, job_sql: str, write_input: InputWriter) -> None:
+        directory.mkdir()
+        if arguments.generator_source:
+            source = f"'scale' = '{options.scale}', 'seed' = '{options.seed}', 'duration' = '{options.seconds} s'"
+            file_source = "'filesystem', 'path' = 'input/bid', 'format' = 'json'"
+            job_sql = job_sql.replace(file_source, f"'vireo-generator', {source}")
+        elif write_input in input_directories:
+            (directory / "input").symlink_to(input_directories[write_input])
+        else:
+            write_input(directory, options)
+            input_directories[write_input] = directory / "input"
+        (directory / "job.sql").write_text(job_sql)
+
+    for name in arguments.workload:
+        workload = WORKLOADS[name]
+        prepare_job(root / name, workload.job_sql, workload.write_input)
+        if arguments.flink:
+            prepare_job(root / name / "flink", workload.job_sql, workload.write_flink_input or workload.write_input)
 
 
-def print_results(results: dict[str, list[Measurement]], arguments: argparse.Namespace) -> None:
-    """Prints every run, and each other engine's median CPU time as a multiple of Lockstep's."""
-    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
-    print(f"\n{arguments.workload}: scale {arguments.scale}, {arguments.seconds} s, seed {arguments.seed}")
-    print(f"{arguments.parallelism} threads on {model[1] if model else 'an unknown CPU'} with {os.cpu_count()} cores")
-    print(
-        ROW_FORMAT.format("", "CPU-s/M events", "peak RSS, MB", "open groups", "state B/group", "RSS B/group", "wall s")
-    )
-    medians = {}
-    for name, measurements in results.items():
-        medians[name] = statistics.median(run.cpu_seconds_per_million_events for run in measurements)
-        for measurement in measurements:
-            print(format_measurement(name, measurement))
-    for name in sorted(medians.keys() - {"lockstep"}):
-        print(f"{name} uses {medians[name] / medians['lockstep']:.2f} times the median CPU time of lockstep")
-    print(
-        "The output was not checked." if arguments.no_check else "Every Lockstep run equals the reference row for row."
-    )
+def run_other_engines(root: Path, arguments: argparse.Namespace, results: dict[str, WorkloadResult]) -> None:
+    """Runs the reference, Flink and DuckDB once on each workload. A failure of the last two is only reported."""
+    tasks: dict[tuple[str, str], Callable[[], Measurement]] = {}
+    for name in arguments.workload:
+        workload = WORKLOADS[name]
+        if not arguments.no_check:
+            tasks[name, REFERENCE] = partial(run_reference, arguments.binary, root / name)
+        if arguments.flink:
+            tasks[name, FLINK] = partial(run_tuned_flink, root / name / "flink", workload.flink_heap_gib)
+        if arguments.duckdb and workload.supports_duckdb:
+            tasks[name, DUCKDB] = partial(run_duckdb, root / name, COMPARISON_THREAD_COUNT)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for (name, engine), future in {key: executor.submit(task) for key, task in tasks.items()}.items():
+            try:
+                results[name].add_run(engine, 0 if engine == REFERENCE else COMPARISON_THREAD_COUNT, future.result())
+                print(f"{engine} has run {name} in {future.result().wall_seconds:.0f} s", flush=True)
+            except subprocess.CalledProcessError as error:
+                if engine == REFERENCE:
+                    raise
+                print(f"{engine} failed on {name}: {error}\n{error.stderr or ''}", file=sys.stderr)
 
 
-def measure_workload(directory: Path, arguments: argparse.Namespace) -> dict[str, list[Measurement]]:
-    """Prepares the workload in directory and returns the runs of each engine."""
-    binary = arguments.binary.resolve()
-    WORKLOADS[arguments.workload](directory, InputOptions(binary, arguments.scale, arguments.seconds, arguments.seed))
-    if not arguments.no_check:
-        print("Running the reference engine", flush=True)
-        run_reference(binary, directory)
-    binaries = {"lockstep": binary}
+def measure_lockstep(directory: Path, arguments: argparse.Namespace, result: WorkloadResult) -> None:
+    """Alternates between the binaries and the thread counts, and checks the output of every run."""
+    binaries = {LOCKSTEP: arguments.binary}
     if arguments.baseline_binary:
-        binaries["baseline"] = arguments.baseline_binary.resolve()
-    run_arguments = [f"--parallelism={arguments.parallelism}", "--checkpoint-interval=10s"]
-    results: dict[str, list[Measurement]] = {name: [] for name in binaries}
+        binaries[BASELINE] = arguments.baseline_binary.resolve()
     for _ in range(arguments.repeats):
-        for name, measured_binary in binaries.items():
-            results[name].append(run_lockstep(measured_binary, directory, run_arguments))
-            if not arguments.no_check:
-                check_output(binary, directory)
-    if arguments.flink:
-        print("Running Flink", flush=True)
-        results["tuned Flink"] = [run_tuned_flink(directory)]
-    return results
+        for thread_count in arguments.parallelism:
+            for engine, binary in binaries.items():
+                measurement = run_lockstep(binary, directory, thread_count)
+                if not arguments.no_check:
+                    check_output(arguments.binary, directory)
+                result.add_run(engine, thread_count, measurement)
+    for name in ("output", "expected", ".lockstep"):
+        shutil.rmtree(directory / name, ignore_errors=True)
+
+
+def report_results(results: dict[str, WorkloadResult], arguments: argparse.Namespace) -> None:
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    print(f"\nScale {arguments.scale}, {arguments.seconds} s, seed {arguments.seed}", end=", ")
+    print(f"{len(os.sched_getaffinity(0))} cores of {model[1] if model else 'an unknown CPU'}")
+    print(format_results(results))
+    print("The output was not checked." if arguments.no_check else "Every listed Lockstep run equals the reference.")
+    if arguments.chart:
+        costs = {
+            name: {engine: result.compute_costs(engine, COMPARISON_THREAD_COUNT) for engine in COLORS}
+            for name, result in results.items()
+        }
+        arguments.chart.write_text(draw_chart(costs))
 
 
 def main() -> None:
-    """Runs the benchmark in a temporary directory."""
+    """Runs the benchmark in a temporary directory. After a failure, it still reports the completed runs."""
     arguments = parse_arguments()
+    results = {name: WorkloadResult() for name in arguments.workload}
     with tempfile.TemporaryDirectory(prefix="lockstep-bench-", dir=arguments.scratch_directory) as directory:
+        root = Path(directory).resolve()
         try:
-            results = measure_workload(Path(directory), arguments)
+            prepare_workloads(root, arguments)
+            run_other_engines(root, arguments, results)
+            for name, result in results.items():
+                measure_lockstep(root / name, arguments, result)
         except subprocess.CalledProcessError as error:
-            sys.exit(f"The benchmark failed with seed {arguments.seed}: {error}")
-    print_results(results, arguments)
+            sys.exit(f"The benchmark failed with seed {arguments.seed}: {error}\n{error.stderr or ''}")
+        finally:
+            report_results({name: result for name, result in results.items() if result.runs}, arguments)
 
 
 if __name__ == "__main__":

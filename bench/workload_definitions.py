@@ -1,12 +1,20 @@
-"""The benchmark's workloads. To add one, write a function that fills a directory and list it in WORKLOADS."""
+"""The benchmark's workloads. To add one, list its job and its input in WORKLOADS."""
 
-import shutil
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from random import Random
+
+import avro_trades
+import event_generators
+from event_generators import PARTITION_COUNT, START_TIME_MS, UNSHARED_KEY_COUNT, EventGenerator
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent
+# Half of the synthetic tables' watermark delay.
+MAX_DISORDER_MS = 2000
 
 
 @dataclass(frozen=True)
@@ -19,12 +27,106 @@ class InputOptions:
     seed: int
 
 
-def prepare_vireo(directory: Path, options: InputOptions) -> None:
-    """Writes Vireo's 40 queries to directory/job.sql and its bids to directory/input."""
-    shutil.copy(PROJECT_DIRECTORY / "workloads/vireo/job.sql", directory)
+# Writes DIRECTORY/input/TABLE.
+InputWriter = Callable[[Path, InputOptions], None]
+
+
+def write_vireo_input(directory: Path, options: InputOptions) -> None:
     arguments = [f"--scale={options.scale}", f"--seconds={options.seconds}", f"--seed={options.seed}"]
     subprocess.run([options.binary, "generate", f"--directory={directory}", *arguments], check=True)
 
 
-# Each function writes job.sql, which reads input/TABLE and writes output/SINK, and that input.
-WORKLOADS: dict[str, Callable[[Path, InputOptions], None]] = {"vireo": prepare_vireo}
+@dataclass(frozen=True)
+class SyntheticInput:
+    """Writes the table `events`. At scale 1 it has events_per_second * seconds records."""
+
+    generate_events: EventGenerator
+    events_per_second: int
+    # Spreads the same records over this many times the event time.
+    duration_factor: int = 1
+
+    def __call__(self, directory: Path, options: InputOptions) -> None:
+        table_directory = directory / "input/events"
+        table_directory.mkdir(parents=True)
+        with ProcessPoolExecutor() as executor:
+            list(executor.map(partial(self.write_partition, table_directory, options), range(PARTITION_COUNT)))
+
+    def write_partition(self, directory: Path, options: InputOptions, partition_index: int) -> None:
+        random = Random(options.seed * PARTITION_COUNT + partition_index)
+        event_count = max(1, round(self.events_per_second * options.scale * options.seconds / PARTITION_COUNT))
+        step_ms = options.seconds * self.duration_factor * 1000 / event_count
+        times_ms = (
+            START_TIME_MS + int(index * step_ms + random.random() * MAX_DISORDER_MS) for index in range(event_count)
+        )
+        with (directory / f"part-{partition_index:04}").open("wb", buffering=1 << 20) as file:
+            file.writelines(self.generate_events(random, partition_index, times_ms))
+
+
+@dataclass(frozen=True)
+class Workload:
+    """A job that reads input/TABLE and writes output/SINK. Workloads with equal writers share their input."""
+
+    job_sql: str
+    write_input: InputWriter
+    # Set if Flink's connector needs the same records in another framing.
+    write_flink_input: InputWriter | None = None
+    flink_heap_gib: int = 10
+    supports_duckdb: bool = True
+
+
+def read_sql(*relative_paths: str) -> str:
+    return "\n".join((PROJECT_DIRECTORY / "workloads" / path).read_text() for path in relative_paths)
+
+
+def create_unshared_sql() -> str:
+    """Returns 30 HOP queries of 60 slices, no two of which have the same key, filter, slide or size."""
+    key_types = ["STRING" if index % 2 else "BIGINT" for index in range(UNSHARED_KEY_COUNT)]
+    key_columns = ", ".join(f"key_{index} {key_type}" for index, key_type in enumerate(key_types))
+    aggregates = [("SUM(amount)", "BIGINT"), ("MAX(amount)", "BIGINT"), ("AVG(score)", "DOUBLE")]
+    sql = f"""CREATE TABLE events (
+  {key_columns}, amount BIGINT, score DOUBLE, event_time TIMESTAMP(3),
+  WATERMARK FOR event_time AS event_time - INTERVAL '4' SECOND
+) WITH ('connector' = 'filesystem', 'path' = 'input/events', 'format' = 'json');
+"""
+    for index, key_type in enumerate(key_types):
+        aggregate, aggregate_type = aggregates[index % len(aggregates)]
+        slide = 11 + index
+        sql += f"""
+CREATE VIEW filtered_{index} AS SELECT * FROM events WHERE MOD(amount, {index + 3}) < {index // 2 + 2};
+CREATE TABLE hop_{index} (window_end TIMESTAMP(3), group_key {key_type}, row_count BIGINT, metric {aggregate_type})
+WITH ('connector' = 'filesystem', 'path' = 'output/hop_{index}', 'format' = 'json');
+INSERT INTO hop_{index}
+SELECT window_end, key_{index}, COUNT(*), {aggregate}
+FROM TABLE(HOP(TABLE filtered_{index}, DESCRIPTOR(event_time), INTERVAL '{slide}' SECOND, INTERVAL '{slide}' MINUTE))
+GROUP BY window_start, window_end, key_{index};
+"""
+    return sql
+
+
+NEXMARK_INPUT = SyntheticInput(event_generators.generate_nexmark_events, 1_000_000)
+ORDER_INPUT = SyntheticInput(event_generators.generate_order_events, 600_000)
+
+WORKLOADS = {
+    "vireo": Workload(read_sql("vireo/job.sql"), write_vireo_input, flink_heap_gib=20),
+    "unshared": Workload(
+        create_unshared_sql(),
+        SyntheticInput(event_generators.generate_unshared_events, 600_000, duration_factor=40),
+        flink_heap_gib=20,
+        supports_duckdb=False,
+    ),
+    **{
+        f"nexmark-{query}": Workload(read_sql("nexmark/tables.sql", f"nexmark/{query}.sql"), NEXMARK_INPUT)
+        for query in ("q5", "q7", "q8", "q11")
+    },
+    "nested": Workload(read_sql("nested/job.sql"), SyntheticInput(event_generators.generate_nested_events, 400_000)),
+    "window-join": Workload(read_sql("joins/tables.sql", "joins/window.sql"), ORDER_INPUT),
+    "interval-join": Workload(read_sql("joins/tables.sql", "joins/interval.sql"), ORDER_INPUT),
+    "sessions": Workload(read_sql("sessions/job.sql"), SyntheticInput(event_generators.generate_page_views, 600_000)),
+    "csv": Workload(read_sql("trades/job.sql"), SyntheticInput(event_generators.generate_csv_trades, 1_000_000)),
+    "avro": Workload(
+        read_sql("trades/job.sql").replace("'format' = 'csv'", "'format' = 'avro'"),
+        SyntheticInput(avro_trades.generate_avro_container, 1_000_000),
+        SyntheticInput(avro_trades.generate_avro_messages, 1_000_000),
+        supports_duckdb=False,
+    ),
+}
