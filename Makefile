@@ -31,7 +31,8 @@ test: configure
 # Prints CPU time per million events and memory on a new seed. BENCH_OPTIONS=--flink adds tuned Flink; see --help.
 BENCH_OPTIONS ?=
 bench: all
-	python3 bench/run_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+	@tools/install_packages.sh test
+	.venv/bin/python bench/run_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
 # The main job, from Kafka to Kafka. It needs micromamba and about 10 GB of disk.
 bench-kafka: all

@@ -38,14 +38,16 @@ def encode_value(value: int | str) -> bytes:
 
 def generate_avro_values(random: Random, times_ms: Iterator[int]) -> Iterator[bytes]:
     for time_ms in times_ms:
-        yield NOT_NULL_BRANCH + NOT_NULL_BRANCH.join(map(encode_value, (*draw_trade(random), time_ms)))
+        fields: list[int | str] = [*draw_trade(random), time_ms]
+        yield NOT_NULL_BRANCH + NOT_NULL_BRANCH.join(map(encode_value, fields))
 
 
 def generate_avro_container(random: Random, _partition_index: int, times_ms: Iterator[int]) -> Iterator[bytes]:
     """Yields the header and the uncompressed blocks of a container file."""
     fields = [{"name": name, "type": ["null", field_type]} for name, field_type in FIELD_TYPES.items()]
     schema = json.dumps({"type": "record", "name": "record", "fields": fields})
-    yield b"Obj\x01" + b"".join(map(encode_value, (1, "avro.schema", schema, 0))) + SYNC_MARKER
+    metadata: list[int | str] = [1, "avro.schema", schema, 0]
+    yield b"Obj\x01" + b"".join(map(encode_value, metadata)) + SYNC_MARKER
     values = generate_avro_values(random, times_ms)
     while block := list(islice(values, BLOCK_RECORD_COUNT)):
         content = b"".join(block)

@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="binary to measure")
     add("--baseline-binary", type=Path, help="another build of Lockstep to run alternately")
     add("--flink", action="store_true", help="also run tuned Flink once; needs 26 GB of memory")
-    add("--duckdb", action="store_true", help="also run DuckDB once; needs the packages of bench/requirements.txt")
+    add("--duckdb", action="store_true", help="also run DuckDB once; needs the interpreter in .venv")
     add("--jobs", type=int, default=1, help="concurrent runs of the other engines; Lockstep always runs alone")
     add("--no-check", action="store_true", help="skip the reference engine, which takes the longest")
     add("--chart", type=Path, help="write an SVG chart to this file")

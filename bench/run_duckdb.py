@@ -27,7 +27,8 @@ def rewrite_window_function(match: re.Match[str]) -> str:
     if function == "SESSION":
         by_time, by_session = f"(PARTITION BY {key} ORDER BY {time})", f"(PARTITION BY {key}, session_index)"
         return f"""(
-            SELECT *, MIN({time}) OVER {by_session} AS window_start, MAX({time}) OVER {by_session} + {size} AS window_end
+            SELECT *, MIN({time}) OVER {by_session} AS window_start,
+              MAX({time}) OVER {by_session} + {size} AS window_end
             FROM (SELECT *, COUNT(*) FILTER (is_first) OVER {by_time} AS session_index
                   FROM (SELECT *, {time} > LAG({time}) OVER {by_time} + {size} AS is_first FROM {table})))"""
     if overlap > MAX_WINDOW_OVERLAP or (function == "TUMBLE" and len(lengths) > 1):

@@ -17,7 +17,7 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-from engines import check_output, run_reference
+from engines import check_output, count_lines, run_reference
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from workload_definitions import PROJECT_DIRECTORY
@@ -46,11 +46,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--checkpoint-interval", default="10s", help="the time between checkpoints")
     parser.add_argument("--directory", type=Path, help="the parent of the temporary directory")
     return parser.parse_args()
-
-
-def count_lines(path: Path) -> int:
-    with path.open("rb") as file:
-        return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 20), b""))
 
 
 def write_kafka_job(directory: Path, servers: str, topic_prefix: str = "", source_options: str = "") -> None:
