@@ -1,12 +1,10 @@
 #pragma once
 
+#include <asio/io_context.hpp>
+
 #include <memory>
 
 #include "common/environment.h"
-
-namespace asio {
-class io_context;
-}
 
 namespace lockstep {
 
