@@ -86,7 +86,7 @@ def test_dropped_records_are_listed_once_after_a_node_is_killed(operators, tmp_p
         for offset in range(1000 + partition, len(lines), 500):
             # One second into the current minute, which only the window of 10 s has closed; or before any window.
             minute_start = (100 + offset / 10) // 60 * 60
-            is_minute_open = 15 < 100 + offset / 10 - minute_start
+            is_minute_open = 100 + offset / 10 - minute_start > 15
             lines[offset] = format_event(minute_start + 1 if is_minute_open else 0, offset)
             lines[offset + 7] = '{"k": 1, "t": '
             expected_records += [
