@@ -63,7 +63,8 @@ class FlinkOracle:
 
     def start_process(self) -> subprocess.Popen[str]:
         # Most generated code runs too briefly to repay the optimizing compiler.
-        options = f"-Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Doracle.timeoutSeconds={TIMEOUT_SECONDS}"
+        options = "-Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:ActiveProcessorCount=2"
+        options += f" -Doracle.timeoutSeconds={TIMEOUT_SECONDS}"
         return subprocess.Popen(
             [PROJECT_ROOT / "tools" / "flink-oracle" / "run", "--stdin", "--repeat", "1"],
             stdin=subprocess.PIPE,
