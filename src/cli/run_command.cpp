@@ -82,7 +82,7 @@ void RunJob(const RunArguments& arguments) {
   spec.set_name(kRunJobName);
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
-  const auto plan = std::make_shared<const PhysicalPlan>(
+  auto plan = std::make_shared<const PhysicalPlan>(
       PlanJobFile(LoadJobFile(arguments.job.path), {spec.reference_fraction(), spec.planner_seed()}));
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);

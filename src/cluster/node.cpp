@@ -25,8 +25,8 @@ proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoin
 
 }  // namespace
 
-Node::Node(NodeOptions options, Environment& environment, Transport& transport, std::shared_ptr<ObjectStore> store,
-           PlanProvider plan_provider, uint64_t seed, ExitHandler on_exit)
+Node::Node(const NodeOptions& options, Environment& environment, Transport& transport,
+           std::shared_ptr<ObjectStore> store, PlanProvider plan_provider, uint64_t seed, ExitHandler on_exit)
     : context_{options,
                DescribeMember(options, transport.GetLocalEndpoint()),
                environment,

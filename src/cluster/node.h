@@ -28,7 +28,7 @@ class Node final : private TransportListener, private LeaderHost {
   using LeaderTask = std::function<void(Leader* leader, const std::string& leader_url)>;
 
   // `environment` and `transport` must outlive the node. `seed` must differ between nodes.
-  Node(NodeOptions options, Environment& environment, Transport& transport, std::shared_ptr<ObjectStore> store,
+  Node(const NodeOptions& options, Environment& environment, Transport& transport, std::shared_ptr<ObjectStore> store,
        PlanProvider plan_provider, uint64_t seed, ExitHandler on_exit);
 
   // Leaves the cluster after a checkpoint of every job.

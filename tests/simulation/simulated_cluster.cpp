@@ -63,11 +63,11 @@ void SimulatedCluster::StartNode(int machine_index) {
       if (process.is_alive()) KillNode(machine_index, false);
     });
   };
-  NodeOptions options = DrawNodeOptions(machine_index);
+  const NodeOptions options = DrawNodeOptions(machine_index);
   Transport& transport = network_.CreateTransport(process, machine_index);
   machine.process = &process;
-  machine.node = std::make_unique<Node>(std::move(options), process, transport, storage_->OpenStore(kStoreName),
-                                        plan_provider_, scheduler_.DrawSeed(), on_exit);
+  machine.node = std::make_unique<Node>(options, process, transport, storage_->OpenStore(kStoreName), plan_provider_,
+                                        scheduler_.DrawSeed(), on_exit);
 }
 
 void SimulatedCluster::KillNode(int machine_index, bool is_silent) {
