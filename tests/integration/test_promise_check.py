@@ -1,0 +1,111 @@
+"""Shows that each check of tools/promise_check fails on a record that was altered to break its promise."""
+
+from collections import Counter
+
+import pytest
+
+from tools.promise_check.record import (
+    Checkpoint,
+    Fault,
+    InputPartition,
+    Listing,
+    LogEntry,
+    Marker,
+    Override,
+    Row,
+    RunRecord,
+    Settings,
+    SinkRecord,
+)
+from tools.promise_check.report import check_record
+from tools.promise_check.store_observer import MAX_WATERMARK
+
+
+def make_save(time, attempt_id, watermark, row_count, state="running"):
+    checkpoint = Checkpoint(time, watermark, {"counts": row_count})
+    return LogEntry(time - 20, time, "first:7470", state, attempt_id, checkpoint=checkpoint)
+
+
+def make_partition(seconds):
+    """Sends a record with the current time at each of `seconds`."""
+    steps = [(second * 1000, second * 1000 + 99) for second in seconds]
+    return InputPartition(steps, record_count=len(steps), last_send_time=steps[-1][0], checksum=5, expected_checksum=5)
+
+
+def make_record():
+    """Windows end at 10, 20 and 30 s. The leader fails at 22 s, and partition 1 is idle from 12 to 28 s."""
+    partitions = [make_partition(range(31)), make_partition([*range(13), 28, 29, 30])]
+    partitions[1].gaps[13] = (12_000, 28_000)
+    run = RunRecord(
+        Settings(seed=1, rate=2, seconds=30, start_time=0, checkpoint_interval_ms=10_000, idle_timeout_ms=1000),
+        partitions,
+        log=[make_save(15_000, 1, 11_000, 1), make_save(27_000, 2, 23_000, 2)]
+        + [make_save(31_000, 2, MAX_WATERMARK, 3, "finished")],
+        listings=[Listing(16_000, {"log/1": 90, "parts/job-0/01-01-0": 500}), Listing(34_000, {"log/1": 90})],
+        overrides=[Override(1, 13, 11_000), Override(1, 13, 23_000)],
+        faults=[Fault(22_000, "power loss", "first")],
+    )
+    rows = [Row(15_100, 0, 0, 9_999, "first"), Row(27_100, 0, 2, 19_999, "second"), Row(31_100, 0, 4, 29_999, "third")]
+    markers = [Marker(15_200, [2], 11_000), Marker(31_200, [6], MAX_WATERMARK)]
+    return run, SinkRecord("counts", rows, list(rows), markers, Counter(row.text for row in rows))
+
+
+def change_row(sink, index, **fields):
+    sink.rows[index] = sink.reread_rows[index] = sink.rows[index]._replace(**fields)
+
+
+def repeat_last_row(run, sink):
+    for rows in (sink.rows, sink.reread_rows):
+        rows.append(rows[-1]._replace(offset=5))
+    run.log[-1].checkpoint.row_counts["counts"] += 1
+
+
+def delay_input(run, _):
+    run.partitions[0].steps = [(send_time + 2000, event_time) for send_time, event_time in run.partitions[0].steps]
+    run.partitions[0].last_send_time = 30_500
+
+
+def keep_obsolete_part(run, _):
+    run.log[2:2] = [make_save(time, 2, 23_000, 2) for time in (28_000, 29_000, 30_000)]
+    run.listings.insert(1, Listing(30_500, run.listings[0].sizes))
+
+
+ALTERATIONS = {
+    "changed_row": ("equality", lambda _, sink: change_row(sink, 1, text="other")),
+    "lost_row": ("equality", lambda _, sink: sink.expected_rows.update(["fourth"])),
+    "repeated_row": ("no_duplicates", repeat_last_row),
+    "retracted_row": ("no_retraction", lambda _, sink: sink.reread_rows.pop(0)),
+    "later_row": ("no_retraction", lambda _, sink: sink.reread_rows.append(Row(40_000, 0, 6, 29_999, "third"))),
+    "late_input": ("after_watermark", delay_input),
+    "missing_override": ("after_watermark", lambda run, _: run.overrides.pop()),
+    "early_row": ("after_checkpoint", lambda _, sink: change_row(sink, 1, receive_time=26_900)),
+    "early_first_row": ("after_checkpoint", lambda _, sink: change_row(sink, 0, receive_time=14_900)),
+    "open_window": ("after_checkpoint", lambda run, _: setattr(run.log[1].checkpoint, "watermark", 19_000)),
+    "early_marker": ("completeness", lambda _, sink: sink.markers.insert(1, Marker(27_050, [2], 23_000))),
+    "missing_marker": ("completeness", lambda _, sink: sink.markers.pop()),
+    "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, 17_000))),
+    "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
+    "failed_job": ("finished", lambda run, _: setattr(run.log[-1], "state", "failed")),
+    "slow_recovery": ("recovery_time", lambda run, _: setattr(run.faults[0], "time", 17_050)),
+    "no_new_attempt": ("recovery_time", lambda run, _: setattr(run.log[0], "attempt_id", 2)),
+    "stalled_commit": ("recovery_time", lambda _, sink: change_row(sink, 2, receive_time=48_000)),
+    "long_log": ("store_size", lambda run, _: run.listings[0].sizes.update({f"log/{n}": 90 for n in range(99)})),
+    "obsolete_part": ("store_size", keep_obsolete_part),
+    "remaining_part": ("store_size", lambda run, _: run.listings[-1].sizes.update(run.listings[0].sizes)),
+}
+
+
+def test_correct_record_passes():
+    run, sink = make_record()
+    report = check_record(run, [sink])
+    assert report.examples == []
+    assert [(recovery.was_leader, recovery.commit_ms) for recovery in report.recoveries] == [(True, 5100)]
+    assert set(report.violation_counts) == {check_name for check_name, _ in ALTERATIONS.values()}
+
+
+@pytest.mark.parametrize("name", ALTERATIONS)
+def test_altered_record_fails_only_its_check(name):
+    check_name, alter_record = ALTERATIONS[name]
+    run, sink = make_record()
+    alter_record(run, sink)
+    assert check_record(run, [sink]).get_failed_checks() == {check_name}
