@@ -20,6 +20,7 @@ class Recovery:
     restart_ms: float  # Until the log named a new attempt.
     save_ms: float  # Until such an attempt saved a checkpoint.
     commit_ms: float  # Until the consumer had every row of that checkpoint.
+    output_ms: float  # The same for the first such checkpoint that has new rows.
 
 
 class CommitTimes:
@@ -40,12 +41,18 @@ class CommitTimes:
         """After an outage, a checkpoint of the interrupted attempt does not count, even if it is saved later."""
         previous = next(entry for entry in reversed(self._run.log) if entry.seen_time <= fault.time)
         restart_times = (entry.seen_time for entry in self._run.log if entry.attempt_id > previous.attempt_id)
-        commits = (
-            (entry.seen_time, commit_time)
-            for (entry, _), commit_time in zip(self._saves, self._times, strict=True)
+        indexes = [
+            index
+            for index, (entry, _) in enumerate(self._saves)
             if entry.seen_time > fault.time and (entry.attempt_id > previous.attempt_id or not fault.is_outage)
+        ]
+        row_counts = [0, *(sum(checkpoint.row_counts.values()) for _, checkpoint in self._saves)]
+        times = (
+            next(restart_times, math.inf),
+            next((self._saves[index][0].seen_time for index in indexes), math.inf),
+            next((self._times[index] for index in indexes), math.inf),
+            next((self._times[index] for index in indexes if row_counts[index + 1] > row_counts[index]), math.inf),
         )
-        times = (next(restart_times, math.inf), *next(commits, (math.inf, math.inf)))
         was_leader = fault.node in (previous.leader_address, previous.leader_address.rpartition(":")[0])
         return Recovery(fault, was_leader, *(time - fault.time for time in times))
 
