@@ -8,9 +8,9 @@ PYTEST_OPTIONS ?=
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
-SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run)
+SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run 'deploy/debian/*')
 
-.PHONY: demo simulate all configure test bench bench-kafka fuzz-formats fuzz-sql lint format clean
+.PHONY: demo simulate all configure test bench bench-kafka fuzz-formats fuzz-sql install package lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
@@ -66,6 +66,16 @@ fuzz-sql:
 	$(MAKE) configure BUILD_DIRECTORY=build-address CMAKE_OPTIONS=-DLOCKSTEP_SANITIZER=address,undefined
 	cmake --build build-address --parallel $(JOBS) --target sql_test
 	LOCKSTEP_FUZZ_SEED=$(SEED) LOCKSTEP_FUZZ_ITERATIONS=$(ITERATIONS) build-address/sql_test --gtest_filter='SqlFuzz*'
+
+# Also honours DESTDIR.
+PREFIX ?= /usr/local
+install: all
+	cmake --install $(BUILD_DIRECTORY) --prefix $(abspath $(PREFIX))
+
+# Writes build/lockstep_VERSION_ARCHITECTURE.deb, for the release of Debian or Ubuntu that builds it.
+package: all
+	@tools/install_packages.sh package
+	cd $(BUILD_DIRECTORY) && cpack
 
 lint: configure
 	@tools/install_packages.sh lint

@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # Installs what this machine lacks, and does nothing if it lacks nothing. Usage: install_packages.sh GROUP...
-#   build  the compiler and the libraries
-#   test   also the sanitizer runtimes, and the Python tools in .venv
-#   lint   also clang-format, clang-tidy and ShellCheck, and the Python tools in .venv
+#   build    the compiler and the libraries
+#   test     also the sanitizer runtimes, and the Python tools in .venv
+#   lint     also clang-format, clang-tidy and ShellCheck, and the Python tools in .venv
+#   package  also the tools that make a Debian package
+#   deploy   also Chromium, Prometheus and systemd, for the tests of the status page and of deploy/
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,7 +13,7 @@ packages=(
   libabsl-dev libasio-dev libboost-context-dev libboost-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev
   libfast-float-dev libfmt-dev libgmock-dev libgtest-dev libicu-dev libisal-dev liblz4-dev libmimalloc-dev libpcre2-dev
   libpugixml-dev librdkafka-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
-  libprotobuf-dev libzstd-dev nlohmann-json3-dev protobuf-compiler zlib1g-dev
+  libprotobuf-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler zlib1g-dev
 )
 needs_python_tools=false
 for group in "$@"; do
@@ -19,7 +21,9 @@ for group in "$@"; do
     build) ;;
     test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
     lint) packages+=(clang-format-19 clang-tidy-19 git python3-venv shellcheck) needs_python_tools=true ;;
-    *) echo "error: unknown group '$group'; expected build, test or lint" >&2 && exit 2 ;;
+    package) packages+=(dpkg-dev file) ;;
+    deploy) packages+=(chromium prometheus systemd) ;;
+    *) echo "error: unknown group '$group'; expected build, test, lint, package or deploy" >&2 && exit 2 ;;
   esac
 done
 

@@ -98,6 +98,7 @@ void AddStatusCommand(CLI::App& app) {
   auto prints_json = std::make_shared<bool>(false);
   command.add_flag("--json", *prints_json, "Print the API's JSON document");
   client->AddTo(command);
+  command.footer("Examples:\n  lockstep status\n  lockstep status invoices --json --url http://127.0.0.1:7471");
   command.callback([client, prints_json] {
     const bool is_cluster = client->job_name.empty();
     const Json status = SendApiRequest(client->CreateOptions(), is_cluster ? "/api/v1/status" : client->GetJobPath());
@@ -112,6 +113,7 @@ void AddStopCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("stop", "Stop a job after a checkpoint; submit resumes it");
   command.add_option("name", client->job_name, "The job")->required();
   client->AddTo(command);
+  command.footer("Example:\n  lockstep stop invoices --store s3://bucket/cluster");
   command.callback([client] {
     const ApiClientOptions options = client->CreateOptions();
     const std::string job_path = client->GetJobPath();

@@ -53,7 +53,8 @@ void NodeArguments::AddTo(CLI::App& command) {
       ->type_name("SIZE");
   command.add_option("--spill-directory", spill_directory, "Where state spills (default: the temporary directory)")
       ->type_name("DIRECTORY");
-  command.add_option("--api", api_address, "Address of the HTTP API; port 0 chooses a free one")
+  command
+      .add_option("--api", api_address, "Address of the HTTP API, metrics and status page; port 0 chooses a free one")
       ->type_name("HOST:PORT")
       ->capture_default_str();
   AddTokenOption(command, token_path);
@@ -64,6 +65,9 @@ void NodeArguments::AddTo(CLI::App& command) {
   key->type_name("FILE")->needs(certificate);
   command.add_option("--log-level", log_level, "The least severe messages to log")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+  command.add_option("--log-format", log_format, "With json, each line of the standard error is one JSON object")
+      ->check(CLI::IsMember({"text", "json"}))
       ->capture_default_str();
 }
 

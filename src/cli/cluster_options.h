@@ -37,6 +37,7 @@ struct NodeArguments {
   std::string certificate_path;
   std::string private_key_path;
   std::string log_level = "info";
+  std::string log_format = "text";
   // Only `node` sets these.
   std::string listen_address = "127.0.0.1:0";
   std::string advertised_host;

@@ -81,6 +81,7 @@ void AddDiffCommand(CLI::App& app) {
   command->add_option("first", arguments->directories[0])->required()->check(CLI::ExistingDirectory);
   command->add_option("second", arguments->directories[1])->required()->check(CLI::ExistingDirectory);
   command->add_option("--max-rows", arguments->max_row_count, "Differing rows to show per sink")->capture_default_str();
+  command->footer("Example:\n  lockstep diff expected output");
   command->callback([arguments] { RunDiffCommand(*arguments); });
 }
 

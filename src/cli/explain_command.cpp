@@ -16,6 +16,7 @@ void AddExplainCommand(CLI::App& app) {
   command->add_option("--operators", arguments->operators, "Which operators to plan")
       ->check(CLI::IsMember({"native", "reference"}))
       ->capture_default_str();
+  command->footer("Example:\n  lockstep explain job.sql");
   command->callback([arguments] {
     const PlannerOptions options{.reference_fraction = arguments->operators == "reference" ? 1.0 : 0.0};
     fmt::print("{}", ExplainPlan(PlanJobFile(LoadJobFile(arguments->job_path), options)));

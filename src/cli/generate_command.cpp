@@ -95,6 +95,9 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_flag("--live", arguments->topic.is_live, "Send each bid at its arrival time")->needs(kafka);
   command->add_option("--property", arguments->properties, "A librdkafka property, such as compression.type=lz4")
       ->needs(kafka);
+  command->footer(
+      "Examples:\n  lockstep generate --directory data --scale 0.01 --seconds 90 --seed 7\n  lockstep generate --kafka "
+      "127.0.0.1:9092 --topic bid --rate 5000 --live");
   command->callback([arguments] { RunGenerate(*arguments); });
 }
 

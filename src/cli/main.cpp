@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/exit_status.h"
+#include "cli/logging.h"
 
 namespace {
 
@@ -27,6 +28,8 @@ int RunCommand(int argc, char** argv) {
   lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);
   lockstep::AddGenerateCommand(app);
+  // Set last, because a command would inherit it.
+  app.footer("Examples:\n  lockstep explain job.sql\n  lockstep run job.sql\n  lockstep run --help");
 
   try {
     app.parse(argc, argv);
@@ -35,7 +38,7 @@ int RunCommand(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : lockstep::kRefusedStatus;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    lockstep::PrintOutcome(spdlog::level::err, error.what());
     return lockstep::GetExitStatus(error);
   }
   return 0;

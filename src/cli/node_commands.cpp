@@ -72,6 +72,7 @@ void AddClusterCommand(CLI::App& app) {
       ->capture_default_str();
   arguments->AddTo(command);
   command.footer("Example:\n  lockstep cluster start --nodes 3 &\n  lockstep submit job.sql\n  lockstep status");
+  cluster.footer(command.get_footer());
   command.callback([arguments, node_count] { RunLocalCluster(*arguments, *node_count); });
 }
 

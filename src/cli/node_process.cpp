@@ -5,7 +5,9 @@
 
 #include <csignal>
 
+#include "cli/logging.h"
 #include "cli/machine_resources.h"
+#include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/node.h"
 
@@ -47,6 +49,7 @@ class NodeProcess {
                     environment_.StopEventLoop();
                   });
     if (api_server_) api_server_->Start(*node_);
+    if (configuration.shows_progress) StartProgressLine(*node_);
     HandleSignals();
   }
 
@@ -90,6 +93,7 @@ class NodeProcess {
 }  // namespace
 
 NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_count) {
+  if (arguments.log_format == "json") EnableJsonLogs();
   spdlog::set_level(spdlog::level::from_str(arguments.log_level));
   NodeConfiguration configuration{.store_location = arguments.store};
   EngineOptions& engine = configuration.node.engine;

@@ -18,6 +18,7 @@ struct NodeConfiguration {
   PlanProvider plan_provider;
   // Otherwise SIGTERM makes the node leave, and SIGUSR1 stops the jobs.
   bool stops_jobs_on_signal = false;
+  bool shows_progress = false;
 };
 
 // Validates the arguments, and divides the machine among `local_node_count` nodes. Also sets the log level.

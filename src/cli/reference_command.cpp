@@ -102,6 +102,8 @@ void AddReferenceCommand(CLI::App& app) {
   command->add_flag("--end-input", arguments->ends_at_stop,
                     "Fire every window once an unbounded table has been read up to its current end");
   command->add_option("--report", arguments->report_path, "Write row counts and timestamp outliers to this JSON file");
+  command->footer(
+      "Example:\n  lockstep reference job.sql --output-directory expected\n  lockstep diff expected output");
   command->callback([arguments] { RunReferenceCommand(*arguments); });
 }
 

@@ -9,6 +9,8 @@
 #include <string>
 #include <thread>
 
+#include "common/resident_bytes.h"
+
 namespace lockstep {
 
 size_t ReadPeakResidentBytes() {
@@ -31,13 +33,6 @@ constexpr size_t kMinHugePageLimit = size_t{2} << 30;
 constexpr size_t kMaxGrowthBytesPerMs = size_t{8} << 20;
 constexpr size_t kMinSampleIntervalMs = 4;
 constexpr size_t kMaxSampleIntervalMs = 500;
-
-size_t ReadResidentBytes() {
-  size_t virtual_page_count = 0;
-  size_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGE_SIZE);
-}
 
 // mimalloc postpones the return of a segment's free pages with every further free, so a spilling node keeps up to half
 // its limit in them. Always returning them at once costs half as much CPU again (journal/spilling.md).

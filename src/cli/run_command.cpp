@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -8,7 +9,9 @@
 #include "cli/child_nodes.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
+#include "cli/logging.h"
 #include "cli/machine_resources.h"
+#include "cli/progress_line.h"
 #include "cluster/job_admission.h"
 #include "server/status_json.h"
 
@@ -69,10 +72,11 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
   if (!arguments.report_path.empty()) WriteReport(arguments.report_path, report);
   if (status.record.state() == proto::JobRecord::FAILED) throw JobError("{}", status.record.error());
   const auto get_count = [&](const char* key) { return report[key].get<uint64_t>(); };
-  fmt::print(stderr, "{} at checkpoint {}: {} input events, {} output rows, {} late rows; {:.2f} s, {:.2f} CPU-s\n",
-             status.record.state() == proto::JobRecord::FINISHED ? "Finished" : "Stopped",
-             get_count("checkpoint_count"), get_count("input_events"), get_count("output_rows"), get_count("late_rows"),
-             elapsed_time.count(), report["cpu_seconds"].get<double>());
+  PrintOutcome(spdlog::level::info,
+               fmt::format("{} at checkpoint {}: {} input events, {} output rows, {} late rows; {:.2f} s, {:.2f} CPU-s",
+                           status.record.state() == proto::JobRecord::FINISHED ? "Finished" : "Stopped",
+                           get_count("checkpoint_count"), get_count("input_events"), get_count("output_rows"),
+                           get_count("late_rows"), elapsed_time.count(), report["cpu_seconds"].get<double>()));
 }
 
 void RunJob(const RunArguments& arguments) {
@@ -98,14 +102,19 @@ void RunJob(const RunArguments& arguments) {
     configuration.node.initial_node_count = arguments.node_count;
     configuration.stops_jobs_on_signal = arguments.node_count == 1;
     if (configuration.api) configuration.api->accepts_jobs = false;
+    configuration.shows_progress = CanShowProgress(*plan);
+    const absl::Cleanup clear_progress = [shows_progress = configuration.shows_progress] {
+      if (shows_progress) ClearProgressLine();
+    };
     if (arguments.node_count == 1) {
       RunNode(std::move(configuration));
     } else {
       child_usage = RunChildNodes(configuration, arguments.node_count, *store);
     }
   } else {
-    fmt::print(stderr, "The job has already finished. To run it anew, remove '{}' and its output.\n",
-               arguments.node.store);
+    PrintOutcome(
+        spdlog::level::info,
+        fmt::format("The job has already finished. To run it anew, remove '{}' and its output.", arguments.node.store));
   }
   JobStatus status{.record = ReadOwnJob(*store, entry.run_id()), .plan = plan};
   status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, status.record.manifest_key()));

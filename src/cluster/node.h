@@ -40,6 +40,9 @@ class Node final : private TransportListener, private LeaderHost {
   // Runs `task` on the executor.
   void CallLeader(LeaderTask task);
 
+  // Call it on the executor only, as in a LeaderTask.
+  bool HasView() const { return channel_ != nullptr; }
+
  private:
   void OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) override;
   void OnLinkFailure(uint64_t node_id) override;

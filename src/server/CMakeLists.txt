@@ -1,2 +1,6 @@
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-lockstep_add_library(server LAYERS cluster sql LIBRARIES PkgConfig::httplib)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+pkg_check_modules(re2 REQUIRED IMPORTED_TARGET re2)
+lockstep_add_library(server LAYERS cluster sql LIBRARIES PkgConfig::httplib PkgConfig::prometheus PkgConfig::re2)
+target_compile_definitions(lockstep_server PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")
+lockstep_embed_status_page(lockstep_server ${CMAKE_CURRENT_SOURCE_DIR}/status_page)

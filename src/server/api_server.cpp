@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "server/job_submission.h"
+#include "server/monitoring/monitoring_endpoints.h"
 #include "server/status_json.h"
 
 namespace lockstep {
@@ -42,6 +43,21 @@ void WriteReply(const Reply& reply, const httplib::Request& request, httplib::Re
   response.set_header("X-Content-Type-Options", "nosniff");
   // Error messages can quote input that is not UTF-8.
   response.set_content(reply.body.dump(2, ' ', false, Json::error_handler_t::replace) + "\n", "application/json");
+}
+
+// Returns false if the request is for another endpoint.
+bool ServeMonitoring(const MonitoringEndpoints& endpoints, const httplib::Request& request,
+                     httplib::Response& response) {
+  const std::optional<MonitoringResponse> result =
+      request.method == "POST" ? std::nullopt : endpoints.HandleGet(request.path);
+  if (!result) return false;
+  response.status = result->status;
+  if (!result->leader_url.empty()) response.set_header("Location", result->leader_url + request.target);
+  response.set_header("X-Content-Type-Options", "nosniff");
+  response.set_header("Content-Security-Policy", MonitoringEndpoints::kContentSecurityPolicy);
+  response.set_header("Cache-Control", "no-store");
+  response.set_content(result->body, result->content_type);
+  return true;
 }
 
 // Runs `handle` on the node's executor if the node leads, and waits for its reply.
@@ -122,7 +138,7 @@ std::optional<Reply> FindRefusal(const httplib::Request& request, const ClusterT
   }
   constexpr std::string_view kScheme = "Bearer ";
   const std::string authorization = request.get_header_value("Authorization");
-  if (token != nullptr && request.path != "/healthz" &&
+  if (token != nullptr && !MonitoringEndpoints::IsPublicPath(request.path) &&
       !(authorization.starts_with(kScheme) && token->Matches(authorization.substr(kScheme.size())))) {
     return MakeErrorReply(401, "the request needs the header 'Authorization: Bearer TOKEN' with the cluster token");
   }
@@ -190,10 +206,12 @@ ApiServer::~ApiServer() = default;
 
 void ApiServer::Start(Node& node) {
   using Request = httplib::Request;
-  server_->set_pre_routing_handler([this](const Request& request, httplib::Response& response) {
+  const auto monitoring = std::make_shared<MonitoringEndpoints>(node);
+  server_->set_pre_routing_handler([this, monitoring](const Request& request, httplib::Response& response) {
     const std::optional<Reply> refusal = FindRefusal(request, options_.token.get());
     if (refusal) WriteReply(*refusal, request, response);
-    return refusal ? httplib::Server::HandlerResponse::Handled : httplib::Server::HandlerResponse::Unhandled;
+    const bool is_handled = refusal || ServeMonitoring(*monitoring, request, response);
+    return is_handled ? httplib::Server::HandlerResponse::Handled : httplib::Server::HandlerResponse::Unhandled;
   });
   server_->Get("/healthz", CreateHandler([&node](const Request&) {
                  const Reply reply = AskLeader(node, [](Leader&, const ReplyHandler& send_reply) { send_reply({}); });

@@ -80,7 +80,13 @@ class GeneratorSession final : public SourceSession {
       if (partition_.IsFinished()) return {ReadStatus::kFinished, nullptr, 0, 0};
       int64_t end_ms = session_.parameters_.end_ms;
       if (session_.waker_.joinable()) end_ms = std::min(end_ms, GetWallTimeMs() + clock_offset_ms_);
-      if (partition_.GetNextArrivalMs() < end_ms) return {ReadStatus::kData, GenerateChunk(max_bytes, end_ms)};
+      if (partition_.GetNextArrivalMs() < end_ms) {
+        std::unique_ptr<RecordChunk> chunk = GenerateChunk(max_bytes, end_ms);
+        const double unread_seconds =
+            static_cast<double>(std::max<int64_t>(end_ms - partition_.GetNextArrivalMs(), 0)) / 1e3;
+        return {ReadStatus::kData, std::move(chunk), -1,
+                static_cast<int64_t>(unread_seconds * session_.rates_[partition_index_])};
+      }
       const std::lock_guard lock(session_.mutex_);
       session_.waiting_callbacks_.insert(&on_readable_);
       return {ReadStatus::kCaughtUp, nullptr, 0, 0};

@@ -1,0 +1,124 @@
+#include "server/monitoring/monitoring_endpoints.h"
+
+#include <absl/time/clock.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "server/monitoring/page_assets.h"
+#include "server/monitoring/plan_json.h"
+#include "server/monitoring/prometheus_metrics.h"
+
+namespace lockstep {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::chrono::seconds kSampleInterval{1};
+
+int64_t GetWallTimeMs() { return absl::ToUnixMillis(absl::Now()); }
+
+MonitoringResponse MakeJsonResponse(int status, const Json& body) {
+  return {status, "application/json", body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
+}
+
+MonitoringResponse MakeErrorResponse(int status, const std::string& message) {
+  return MakeJsonResponse(status, {{"error", message}});
+}
+
+MonitoringResponse MakeMetricsResponse(std::string text) {
+  return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};
+}
+
+std::optional<MonitoringResponse> FindPageAsset(const std::string& path) {
+  const auto asset = GetPageAssets().find(path == "/" ? "/index.html" : path);
+  if (asset == GetPageAssets().end()) return std::nullopt;
+  const std::string media_type = path.ends_with(".js")    ? "text/javascript"
+                                 : path.ends_with(".css") ? "text/css"
+                                 : path.ends_with(".svg") ? "image/svg+xml"
+                                                          : "text/html";
+  return MonitoringResponse{200, media_type + "; charset=utf-8", std::string(asset->second)};
+}
+
+MonitoringResponse ReportLiveness(const NodeStatus&) { return MakeJsonResponse(200, {{"is_alive", true}}); }
+
+MonitoringResponse ReportReadiness(const NodeStatus& status) {
+  return MakeJsonResponse(status.is_member ? 200 : 503, {{"is_member", status.is_member}});
+}
+
+MonitoringResponse ReportMetrics(const NodeStatus& status) {
+  return MakeMetricsResponse(FormatNodeMetrics(status) +
+                             (status.cluster ? FormatClusterMetrics(*status.cluster, GetWallTimeMs()) : ""));
+}
+
+MonitoringResponse ReportRole(const NodeStatus& status) {
+  return MakeJsonResponse(200, {{"version", LOCKSTEP_VERSION},
+                                {"is_member", status.is_member},
+                                {"is_leader", status.cluster.has_value()},
+                                {"leader_url", status.leader_url}});
+}
+
+MonitoringResponse RedirectToLeader(const NodeStatus& status) {
+  if (status.leader_url.empty()) return MakeErrorResponse(503, "the cluster has no leader at the moment");
+  MonitoringResponse response = MakeJsonResponse(307, {{"leader_url", status.leader_url}});
+  response.leader_url = status.leader_url;
+  return response;
+}
+
+MonitoringResponse ReportClusterMetrics(const NodeStatus& status) {
+  if (!status.cluster) return RedirectToLeader(status);
+  return MakeMetricsResponse(FormatClusterMetrics(*status.cluster, GetWallTimeMs()));
+}
+
+}  // namespace
+
+MonitoringEndpoints::MonitoringEndpoints(Node& node) : node_(node) {
+  std::thread([this] {
+    while (true) {
+      std::this_thread::sleep_for(kSampleInterval);
+      const std::optional<NodeStatus> status = QueryNodeStatus(node_);
+      if (status && status->cluster) history_.AddSamples(*status->cluster, GetWallTimeMs());
+    }
+  }).detach();
+}
+
+bool MonitoringEndpoints::IsPublicPath(const std::string& path) {
+  return path == "/healthz" || path == "/livez" || path == "/readyz" || path == "/" || GetPageAssets().contains(path);
+}
+
+std::optional<MonitoringResponse> MonitoringEndpoints::HandleGet(const std::string& path) const {
+  static const std::map<std::string, MonitoringResponse (*)(const NodeStatus&)> kHandlers = {
+      {"/livez", ReportLiveness},
+      {"/readyz", ReportReadiness},
+      {"/metrics", ReportMetrics},
+      {"/metrics/cluster", ReportClusterMetrics},
+      {"/api/v1/node", ReportRole}};
+  static const RE2 kJobDocumentPattern("/api/v1/jobs/([^/]{1,64})/(plan|history)");
+
+  if (std::optional<MonitoringResponse> asset = FindPageAsset(path)) return asset;
+  const auto handler = kHandlers.find(path);
+  std::string job_name;
+  std::string document_name;
+  if (handler == kHandlers.end() && !RE2::FullMatch(path, kJobDocumentPattern, &job_name, &document_name)) {
+    return std::nullopt;
+  }
+  const std::optional<NodeStatus> status = QueryNodeStatus(node_);
+  if (!status) return MakeErrorResponse(503, "the node's control thread does not respond");
+  if (handler != kHandlers.end()) return handler->second(*status);
+  return status->cluster ? ReadJobDocument(*status->cluster, job_name, document_name) : RedirectToLeader(*status);
+}
+
+MonitoringResponse MonitoringEndpoints::ReadJobDocument(const ClusterStatus& cluster, const std::string& job_name,
+                                                        const std::string& document_name) const {
+  const auto job = std::ranges::find(cluster.jobs, job_name, [](const JobStatus& job) { return job.record.name(); });
+  if (job == cluster.jobs.end()) return MakeErrorResponse(404, fmt::format("the cluster has no job '{}'", job_name));
+  if (document_name == "plan") {
+    return MakeJsonResponse(200, job->plan != nullptr ? FormatPlanGraph(*job->plan) : Json{{"steps", Json::array()}});
+  }
+  Json history = history_.FormatHistory(job->record.job_id());
+  history["time"] = GetWallTimeMs();
+  return MakeJsonResponse(200, history);
+}
+
+}  // namespace lockstep

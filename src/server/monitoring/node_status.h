@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/cluster_status.h"
+
+namespace lockstep {
+
+class Node;
+
+struct NodeStatus {
+  bool is_member = false;                // The node is in the cluster's current view.
+  std::string leader_url;                // Empty on the leader, and if no leader is known.
+  std::optional<ClusterStatus> cluster;  // Only on the leader.
+};
+
+// Blocks until the node's executor answers, and returns nullopt if it does not within 5 s. Call it on another thread.
+std::optional<NodeStatus> QueryNodeStatus(Node& node);
+
+}  // namespace lockstep

@@ -1,0 +1,169 @@
+#include "server/monitoring/prometheus_metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <ctime>
+#include <span>
+
+#include "common/resident_bytes.h"
+#include "server/monitoring/event_time.h"
+#include "server/status_json.h"
+
+namespace lockstep {
+namespace {
+
+using Json = nlohmann::json;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+enum class Conversion { kNone, kMillisecondsToSeconds, kWatermarkToSeconds, kWatermarkToLag };
+
+// A metric that is a field of the status document. It is absent while the field is. A name that ends in "_total" is a
+// counter.
+struct MetricDefinition {
+  const char* name;
+  const char* json_pointer;
+  const char* help;
+  Conversion conversion = Conversion::kNone;
+};
+
+constexpr MetricDefinition kJobMetrics[] = {
+    {"lockstep_job_recoveries_total", "/recovery_count", "Attempts that followed a failure."},
+    {"lockstep_job_checkpointed_events_total", "/input_events", "Input events up to the last checkpoint."},
+    {"lockstep_job_malformed_records_total", "/malformed_records", "Skipped records up to the last checkpoint."},
+    {"lockstep_job_spilled_bytes_total", "/spilled_bytes", "Bytes written to the spill directories."},
+    {"lockstep_job_input_events_total", "/attempt/input_events", "Events read by the current attempt."},
+    {"lockstep_job_input_bytes_total", "/attempt/input_bytes", "Bytes read by the current attempt."},
+    {"lockstep_job_unread_records", "/attempt/unread_records", "Backlog of the sources that count records."},
+    {"lockstep_job_unread_bytes", "/attempt/unread_bytes", "Backlog of the sources that count bytes."},
+    {"lockstep_job_open_groups", "/attempt/open_groups", "Groups in operator state."},
+    {"lockstep_job_state_bytes", "/attempt/state_bytes", "Size of operator state."},
+    {"lockstep_job_unpublished_bytes", "/attempt/unpublished_bytes", "Committed output that no sink has taken yet."},
+    {"lockstep_job_busy_seconds_total", "/attempt/busy_seconds", "Time in worker threads, summed over all nodes."},
+    {"lockstep_job_backpressure_seconds_total", "/attempt/blocked_seconds", "Time paused for unpublished output."},
+    {"lockstep_job_checkpoints_total", "/checkpoint_count", "Saved checkpoints."},
+    {"lockstep_job_last_checkpoint_timestamp_seconds", "/attempt/last_checkpoint/time",
+     "Time of the current attempt's last checkpoint.", Conversion::kMillisecondsToSeconds},
+    {"lockstep_job_last_checkpoint_duration_seconds", "/attempt/last_checkpoint/duration_ms",
+     "Duration of the last checkpoint.", Conversion::kMillisecondsToSeconds},
+    {"lockstep_job_last_checkpoint_written_bytes", "/attempt/last_checkpoint/written_bytes",
+     "Bytes that the last checkpoint wrote to the store."},
+    {"lockstep_job_max_barrier_delay_seconds", "/max_barrier_delay_ms",
+     "Longest time from a checkpoint's cut to its last snapshot.", Conversion::kMillisecondsToSeconds},
+};
+
+constexpr MetricDefinition kQueryMetrics[] = {
+    {"lockstep_query_output_rows_total", "/output_rows", "Output rows up to the last checkpoint."},
+    {"lockstep_query_late_rows_total", "/late_rows", "Rows dropped as late up to the last checkpoint."},
+    {"lockstep_query_state_bytes", "/state_bytes", "Size of the query's share of operator state."},
+    {"lockstep_query_busy_seconds_total", "/busy_seconds", "The query's share of the time in operators."},
+    {"lockstep_query_watermark_timestamp_seconds", "/watermark", "Watermark of the query's output.",
+     Conversion::kWatermarkToSeconds},
+    {"lockstep_query_watermark_lag_seconds", "/watermark", "Wall clock minus the query's watermark.",
+     Conversion::kWatermarkToLag},
+    {"lockstep_query_output_lag_seconds", "/complete_watermark", "Wall clock minus the sink's completeness marker.",
+     Conversion::kWatermarkToLag},
+};
+
+constexpr MetricDefinition kTableMetrics[] = {
+    {"lockstep_table_watermark_timestamp_seconds", "/watermark", "Watermark of the table's slowest partition.",
+     Conversion::kWatermarkToSeconds},
+    {"lockstep_table_watermark_lag_seconds", "/watermark", "Wall clock minus the slowest partition's watermark.",
+     Conversion::kWatermarkToLag},
+    {"lockstep_table_watermark_stall_seconds", "/stalled_seconds",
+     "Time since the slowest partition's watermark last advanced."},
+    {"lockstep_table_slowest_partition", "/partition", "Index of the partition that holds the watermark."},
+};
+
+// Prometheus rejects a whole scrape for one label that is not UTF-8.
+std::string GetLabelValue(const Json& text) {
+  return Json::parse(text.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+std::optional<double> ReadValue(const MetricDefinition& definition, const Json& document, int64_t wall_time_ms) {
+  const Json::json_pointer pointer(definition.json_pointer);
+  if (!document.contains(pointer) || !document[pointer].is_number()) return std::nullopt;
+  const Json& value = document[pointer];
+  if (definition.conversion == Conversion::kNone) return value.get<double>();
+  if (definition.conversion == Conversion::kMillisecondsToSeconds) return value.get<double>() / 1e3;
+  const auto watermark = value.get<int64_t>();
+  if (!IsCalendarWatermark(watermark)) return std::nullopt;
+  return static_cast<double>(definition.conversion == Conversion::kWatermarkToLag ? wall_time_ms - watermark
+                                                                                  : watermark) /
+         1e3;
+}
+
+class MetricCollection {
+ public:
+  void AddSample(const std::string& name, const char* help, double value, Labels labels = {}) {
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      using Type = prometheus::MetricType;
+      family = families_.insert(family, {name, help, name.ends_with("_total") ? Type::Counter : Type::Gauge});
+    }
+    prometheus::ClientMetric& sample = family->metric.emplace_back();
+    sample.label = std::move(labels);
+    sample.counter.value = sample.gauge.value = value;
+  }
+
+  void AddFields(std::span<const MetricDefinition> definitions, const Json& document, const Labels& labels,
+                 int64_t wall_time_ms) {
+    for (const MetricDefinition& definition : definitions) {
+      const std::optional<double> value = ReadValue(definition, document, wall_time_ms);
+      if (value) AddSample(definition.name, definition.help, *value, labels);
+    }
+  }
+
+  std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void AddJobMetrics(const Json& job, int64_t wall_time_ms, MetricCollection& metrics) {
+  // Prometheus sets the label "job" itself.
+  const Labels::value_type job_label{"job_name", job["name"]};
+  for (const char* state : {"running", "stopping", "stopped", "finished", "failed"}) {
+    metrics.AddSample("lockstep_job_state", "1 for the job's current state.", job["state"] == state ? 1 : 0,
+                      {job_label, {"state", state}});
+  }
+  metrics.AddFields(kJobMetrics, job, {job_label}, wall_time_ms);
+  // Several queries may write to one sink.
+  std::map<std::string, int> query_counts;
+  for (const Json& query : job.value("queries", Json::array())) {
+    const std::string sink = GetLabelValue(query["sink"]);
+    const Labels labels = {job_label, {"sink", sink}, {"query", std::to_string(query_counts[sink]++)}};
+    metrics.AddFields(kQueryMetrics, query, labels, wall_time_ms);
+    metrics.AddSample("lockstep_query_is_native", "1 if the query runs on native operators only.",
+                      query["mode"] == "native" ? 1 : 0, labels);
+  }
+  if (job["attempt"].is_null()) return;
+  for (const Json& holder : job["attempt"]["watermark_holders"]) {
+    metrics.AddFields(kTableMetrics, holder, {job_label, {"table", GetLabelValue(holder["table"])}}, wall_time_ms);
+  }
+}
+
+}  // namespace
+
+std::string FormatNodeMetrics(const NodeStatus& status) {
+  MetricCollection metrics;
+  metrics.AddSample("lockstep_build_info", "The version of this node.", 1, {{"version", LOCKSTEP_VERSION}});
+  metrics.AddSample("lockstep_node_is_member", "1 if the node is in the cluster's view.", status.is_member ? 1 : 0);
+  metrics.AddSample("lockstep_node_is_leader", "1 if the node leads the cluster.", status.cluster ? 1 : 0);
+  metrics.AddSample("process_cpu_seconds_total", "User and system CPU time.",
+                    static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  metrics.AddSample("process_resident_memory_bytes", "Resident memory.", static_cast<double>(ReadResidentBytes()));
+  return metrics.Serialize();
+}
+
+std::string FormatClusterMetrics(const ClusterStatus& status, int64_t wall_time_ms) {
+  MetricCollection metrics;
+  metrics.AddSample("lockstep_cluster_nodes", "Nodes in the cluster's view.",
+                    static_cast<double>(status.members.size()));
+  metrics.AddSample("lockstep_cluster_term", "Grows with every change of leader.", static_cast<double>(status.term));
+  for (const JobStatus& job : status.jobs) AddJobMetrics(FormatJobStatus(job), wall_time_ms, metrics);
+  return metrics.Serialize();
+}
+
+}  // namespace lockstep

@@ -1,0 +1,63 @@
+// The headline figures of a job, and the partitions that hold its watermarks.
+
+import { createElement, getElement, updateChildren } from "./elements.js";
+import { formatBytes, formatCount, formatDuration, formatInteger, formatQuantity, formatWatermark } from "./format.js";
+
+const STALL_WARNING_SECONDS = 10;
+
+function createFigure(title, value, detail, tone = "") {
+  return createElement("div", { class: `card ${tone}` }, createElement("span", { class: "muted" }, title),
+    createElement("strong", {}, value), createElement("span", { class: "muted" }, detail));
+}
+
+function formatBacklog(attempt) {
+  if (!attempt) return "–";
+  return attempt.unread_bytes > 0 ? formatBytes(attempt.unread_bytes) : formatCount(attempt.unread_records);
+}
+
+function createFigures(job, history) {
+  const { attempt } = job;
+  const checkpointTime = (attempt?.last_checkpoint ?? history.checkpoints.at(-1))?.time;
+  const checkpointAge = checkpointTime && `${formatDuration(1000 * Math.round((history.time - checkpointTime) / 1000) || 1000)} ago`;
+  const recoveries = formatQuantity(job.recovery_count, "recovery", "recoveries");
+  return [
+    createFigure("Events per second", formatCount(attempt && Math.round(history.samples.at(-1)?.event_rate ?? 0)),
+      `${formatCount(job.input_events)} checkpointed`),
+    createFigure("Unread input", formatBacklog(attempt), `${formatBytes(attempt?.input_bytes)} read by this attempt`),
+    createFigure("Output rows", formatCount(job.output_rows), `${formatBytes(attempt?.unpublished_bytes)} unpublished`),
+    createFigure("Late rows", formatCount(job.late_rows), formatQuantity(job.malformed_records, "malformed record"),
+      job.malformed_records > 0 ? "warning" : ""),
+    createFigure("Open groups", formatCount(attempt?.open_groups),
+      `${formatBytes(attempt?.state_bytes)}, ${formatBytes(job.spilled_bytes)} spilled`),
+    createFigure("Checkpoint", formatInteger(job.checkpoint_count), checkpointAge ? `${checkpointAge}, ${recoveries}` : recoveries),
+  ];
+}
+
+function describePartition({ partition, partition_name: name }) {
+  return [createElement("b", {}, `partition ${partition}`), name === String(partition) ? "" : ` (${name})`];
+}
+
+function createHolderBanner(holder) {
+  const isStalled = holder.stalled_seconds >= STALL_WARNING_SECONDS;
+  const watermark = formatWatermark(holder.watermark);
+  return createElement("p", { class: `banner ${isStalled ? "warning" : "good"}` },
+    "The watermark of ", createElement("b", {}, holder.table),
+    ...(watermark === "–" ? [" is not set yet"] : [" is ", createElement("b", {}, watermark)]),
+    ", held by ", ...describePartition(holder), " for ", createElement("b", {}, formatDuration(1000 * holder.stalled_seconds)),
+    isStalled ? ". No window closes until it advances. Check its producer, or set an idle timeout." : ".");
+}
+
+function createOutlierBanner(outliers) {
+  const last = outliers.at(-1);
+  return createElement("p", { class: "banner warning" },
+    `${formatQuantity(outliers.length, "recent timestamp outlier")} did not advance a watermark, such as in `,
+    createElement("b", {}, last.table), ", ", ...describePartition(last), `, at offset ${last.offset}.`);
+}
+
+export function renderSummary(job, history) {
+  getElement("job-error").hidden = !job.error;
+  updateChildren("job-error", createElement("b", {}, job.state === "failed" ? "Failed: " : "Last failure: "), job.error ?? "");
+  updateChildren("figures", ...createFigures(job, history));
+  const { watermark_holders: holders = [], recent_outliers: outliers = [] } = job.attempt ?? {};
+  updateChildren("watermarks", ...holders.map(createHolderBanner), ...(outliers.length ? [createOutlierBanner(outliers)] : []));
+}

@@ -1,0 +1,71 @@
+// The tables of checkpoints, nodes and queries.
+
+import { createBadge, createBar, createElement, createTable, getElement, updateChildren } from "./elements.js";
+import { formatBytes, formatDuration, formatInteger, formatTimeOfDay, formatWatermark } from "./format.js";
+
+const CHECKPOINT_ROW_COUNT = 16;
+
+const QUERY_COLUMNS = [
+  { title: "Sink", key: "sink", format: String },
+  { title: "Operators", key: "mode", format: (mode) => createBadge(mode, mode === "native" ? "good" : "warning") },
+  { title: "Output rows", key: "output_rows", format: formatInteger },
+  { title: "Late rows", key: "late_rows", format: formatInteger },
+  { title: "State", key: "state_bytes", format: formatBytes, hasBar: true },
+  { title: "CPU time", key: "busy_seconds", format: (seconds) => formatDuration(seconds && 1000 * seconds), hasBar: true },
+  { title: "Watermark", key: "watermark", format: formatWatermark },
+  { title: "Complete through", key: "complete_watermark", format: formatWatermark },
+];
+
+let currentQueries = [];
+let sortOrder = { key: null, sign: 1 };
+
+export function renderCheckpoints(checkpoints) {
+  const rows = checkpoints.slice(-CHECKPOINT_ROW_COUNT).reverse().map((checkpoint) => [
+    formatInteger(checkpoint.id), formatTimeOfDay(checkpoint.time), formatDuration(checkpoint.duration_ms),
+    formatBytes(checkpoint.written_bytes)]);
+  updateChildren("checkpoints", rows.length ? createTable(["ID", "Saved", "Duration", "Written"], rows)
+    : createElement("p", { class: "muted" }, "This leader has seen none yet."));
+}
+
+export function renderNodes(nodes) {
+  const totalWeight = nodes.reduce((sum, node) => sum + node.weight, 0);
+  updateChildren("nodes", createTable(["Address", "Role", "Share"], nodes.map((node) => [
+    createElement("span", { title: `Node ${node.id}, API ${node.api_url}` }, node.address),
+    node.is_leader ? createBadge("leader", "accent") : createBadge("follower", "muted"),
+    `${Math.round((100 * node.weight) / totalWeight)}%`])));
+}
+
+function createSortHeader({ title, key }) {
+  const isSorted = sortOrder.key === key;
+  const button = createElement("button", { "data-key": key }, title, isSorted ? (sortOrder.sign > 0 ? " ↑" : " ↓") : "");
+  return createElement("th", isSorted ? { "aria-sort": sortOrder.sign > 0 ? "ascending" : "descending" } : {}, button);
+}
+
+function drawQueries() {
+  const filterText = getElement("query-filter").value.toLowerCase();
+  const queries = currentQueries.filter((query) => query.sink.toLowerCase().includes(filterText));
+  const getSortValue = (query) => query[sortOrder.key] ?? -Infinity;
+  queries.sort((left, right) =>
+    sortOrder.sign * ((getSortValue(left) > getSortValue(right)) - (getSortValue(left) < getSortValue(right))));
+  const maxima = QUERY_COLUMNS.map(({ key }) => Math.max(...currentQueries.map((query) => query[key] ?? 0)));
+  const rows = queries.map((query) => QUERY_COLUMNS.map(({ key, format, hasBar }, index) =>
+    hasBar ? createBar(format(query[key]), query[key] / maxima[index]) : format(query[key])));
+  const focusedKey = document.activeElement?.dataset.key;
+  updateChildren("queries", createTable(QUERY_COLUMNS.map(createSortHeader), rows));
+  if (focusedKey) document.querySelector(`[data-key="${focusedKey}"]`).focus({ preventScroll: true });
+}
+
+export function initializeQueries() {
+  getElement("query-filter").addEventListener("input", drawQueries);
+  getElement("queries").addEventListener("click", ({ target }) => {
+    const { key } = target.dataset;
+    if (!key) return;
+    sortOrder = { key, sign: sortOrder.key === key ? -sortOrder.sign : key === "sink" ? 1 : -1 };
+    drawQueries();
+  });
+}
+
+export function renderQueries(queries) {
+  currentQueries = queries;
+  drawQueries();
+}
