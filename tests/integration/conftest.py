@@ -1,12 +1,12 @@
 """Fixtures shared by the end-to-end tests."""
 
 import os
-import shutil
 
 import pytest
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from lockstep_command import BINARY
+from tool_requirements import require_program
 from vireo_workload import generate_vireo_input
 
 
@@ -19,9 +19,7 @@ def require_binary():
 @pytest.fixture(scope="session")
 def require_micromamba():
     """Skips a test that needs a server from conda-forge if micromamba is missing, and fails it in CI."""
-    if shutil.which("micromamba") is None:
-        report_problem = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        report_problem("micromamba is not installed")
+    require_program("micromamba")
 
 
 @pytest.fixture(scope="session")

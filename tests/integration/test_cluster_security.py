@@ -1,22 +1,17 @@
 """Tokens, TLS, secrets, cross-origin requests and malformed frames, against nodes that the tests start on loopback."""
 
-import contextlib
-import http.client
 import json
 import random
 import socket
-import ssl
 import struct
-import subprocess
-from urllib.parse import urlsplit
 
 import pytest
+from api_requests import TOKEN, send_request, write_certificate, write_token
 from cluster_client import get_status, start_cluster, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from server_process import find_free_port
 
-TOKEN = "0123456789abcdef" * 2
 SECRET = "correct-horse-battery"
 JSON_TYPE = {"Content-Type": "application/json"}
 SECRET_JOB = """
@@ -29,27 +24,6 @@ CREATE TABLE events (id INT) WITH (
 CREATE TABLE results (id INT) WITH ('connector' = 'blackhole');
 INSERT INTO results SELECT id FROM events;
 """
-
-
-def send_request(url, method, path, body=None, headers=None):
-    """Returns the status and the body. It does not verify the server, which the test has started."""
-    address = urlsplit(url)
-    if address.scheme == "https":
-        context = ssl.create_default_context()
-        context.check_hostname = False
-        context.verify_mode = ssl.CERT_NONE
-        connection = http.client.HTTPSConnection(address.hostname, address.port, timeout=60, context=context)
-    else:
-        connection = http.client.HTTPConnection(address.hostname, address.port, timeout=60)
-    with contextlib.closing(connection):
-        connection.request(method, path, body, headers or {})
-        response = connection.getresponse()
-        return response.status, response.read().decode()
-
-
-def write_token(path, token=TOKEN):
-    path.write_text(token + "\n")
-    return ["--token-file", path]
 
 
 def encode_chunk(payload, channel=0, message_size=None, chunk_size=None):
@@ -111,12 +85,8 @@ def test_token_admits_nodes_and_clients(tmp_path):
 
 
 def test_api_presents_a_given_certificate(tmp_path):
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem"
-    command += " -out certificate.pem"
-    subject = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
-    subprocess.run(command.split() + subject, cwd=tmp_path, check=True, capture_output=True)
     options = write_token(tmp_path / "token")
-    with start_node(tmp_path, *options, "--tls-certificate", "certificate.pem", "--tls-key", "key.pem"):
+    with start_node(tmp_path, *options, *write_certificate(tmp_path)):
         wait_for_nodes(tmp_path, 1, *options, "--tls-ca", "certificate.pem")
         assert "--tls-ca" in run_lockstep(tmp_path, "status", *options, expected_status=FAILED_STATUS).stderr
 
