@@ -60,8 +60,11 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
   for (const Query& query : plan.logical_plan.queries) {
     auto& entry = *identity.add_queries();
     entry.set_sink_name(query.sink->name);
-    entry.set_signature_hash(ComputeChecksum(ComputeSignature(*query.root)));
+    entry.set_signature_hash(ComputeChecksum(query.signature));
   }
+  const WindowEndBounds& bounds = plan.logical_plan.window_end_bounds;
+  if (bounds.after != kMinWatermark) identity.set_window_end_after(bounds.after);
+  if (bounds.until != kMaxWatermark) identity.set_window_end_until(bounds.until);
   for (const TablePtr& table : plan.logical_plan.tables) {
     const int index = table->table_index;
     if (!plan.connectors.sources.contains(index) && !plan.connectors.sinks.contains(index)) continue;
@@ -77,19 +80,37 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
   return identity;
 }
 
-void CheckPlanMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  if (manifest.checkpoint_id() == 0) return;
+WindowEndBounds GetWindowEndBounds(const proto::PlanIdentity& identity) {
+  return {identity.has_window_end_after() ? identity.window_end_after() : kMinWatermark,
+          identity.has_window_end_until() ? identity.window_end_until() : kMaxWatermark};
+}
+
+PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
+  return {spec.reference_fraction(),
+          spec.planner_seed(),
+          {spec.min_window_starts().begin(), spec.min_window_starts().end()}};
+}
+
+void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {
   const proto::PlanIdentity& saved = manifest.identity();
   const proto::PlanIdentity current = ComputePlanIdentity(plan);
   std::optional<std::string> difference = FindQueryDifference(saved, current);
   if (!difference) difference = FindTableDifference(saved, current);
+  if (GetWindowEndBounds(saved) != GetWindowEndBounds(current)) difference = "'lockstep.window-end.*' has changed";
   if (difference) {
     throw PlanError(
-        "the store holds checkpoint {} of another job: {}. Resume with the original SQL, or start anew with another "
-        "store or job name and empty sinks",
+        "the store holds checkpoint {} of another job: {}. Resume with the original SQL, change the job with "
+        "--allow-changes, or start anew with another store or job name and empty sinks",
         manifest.checkpoint_id(), *difference);
   }
+}
+
+void CheckPlanMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  if (manifest.checkpoint_id() == 0) return;
+  CheckJobMatchesManifest(plan, manifest);
   if (manifest.is_final()) return;
+  const proto::PlanIdentity& saved = manifest.identity();
+  const proto::PlanIdentity current = ComputePlanIdentity(plan);
   const std::set<uint64_t> saved_hashes(saved.state_id_hashes().begin(), saved.state_id_hashes().end());
   if (!std::ranges::all_of(current.state_id_hashes(), [&](uint64_t hash) { return saved_hashes.contains(hash); })) {
     throw PlanError(

@@ -43,7 +43,7 @@ struct AuditArguments : StoredJobArguments {
 
 PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job) {
   const proto::JobSpec& spec = job.manifest.spec();
-  PhysicalPlan plan = PlanJobFile(LoadJobFile(job_path), {spec.reference_fraction(), spec.planner_seed()});
+  PhysicalPlan plan = PlanJobFile(LoadJobFile(job_path), GetPlannerOptions(spec));
   CheckPlanMatchesManifest(plan, job.manifest);
   return plan;
 }

@@ -23,6 +23,10 @@ void JobArguments::AddTo(CLI::App& command) {
   command.add_option("--operators", operators, "Whether native operators replace the reference's")
       ->check(CLI::IsMember({"native", "reference"}))
       ->capture_default_str();
+  command.add_flag("--allow-changes", allows_changes,
+                   "Resume with added, changed or removed queries; the others keep their state");
+  command.add_option("--from-savepoint", savepoint_location, "Start from this savepoint if the store lacks the job")
+      ->type_name("LOCATION");
   command.add_option("--batch-size", batch_size, "The most rows that a node reads from a table at once")
       ->check(CLI::Range(1, INT32_MAX).description(""));
 }
@@ -36,6 +40,9 @@ proto::JobSpec JobArguments::CreateSpec() const {
   proto::JobSpec spec;
   spec.set_checkpoint_interval_ms(*interval_ms);
   spec.set_batch_size(batch_size);
+  spec.set_allows_changes(allows_changes);
+  const bool is_path = !savepoint_location.empty() && !savepoint_location.starts_with("s3://");
+  spec.set_savepoint_location(is_path ? std::filesystem::absolute(savepoint_location).string() : savepoint_location);
   spec.set_reference_fraction(operators == "reference" ? 1 : 0);
   return spec;
 }

@@ -19,6 +19,8 @@ struct JobArguments {
   std::string checkpoint_interval = "10s";
   std::string operators = "native";
   uint64_t batch_size = 0;
+  bool allows_changes = false;
+  std::string savepoint_location;
 
   void AddTo(CLI::App& command);
 

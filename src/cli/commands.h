@@ -8,6 +8,7 @@ namespace lockstep {
 
 void AddAuditCommand(CLI::App& app);
 void AddClusterCommand(CLI::App& app);
+void AddSavepointCommand(CLI::App& app);
 void AddDiffCommand(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);
 void AddExplainCommand(CLI::App& app);

@@ -24,6 +24,7 @@ int RunCommand(int argc, char** argv) {
   lockstep::AddStopCommand(app);
   lockstep::AddVerifyCommand(app);
   lockstep::AddAuditCommand(app);
+  lockstep::AddSavepointCommand(app);
   lockstep::AddDiffCommand(app);
   lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);

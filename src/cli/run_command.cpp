@@ -6,6 +6,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
 #include "cli/child_nodes.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
@@ -86,8 +87,10 @@ void RunJob(const RunArguments& arguments) {
   spec.set_name(kRunJobName);
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
-  auto plan = std::make_shared<const PhysicalPlan>(
-      PlanJobFile(LoadJobFile(arguments.job.path), {spec.reference_fraction(), spec.planner_seed()}));
+  const PlanProvider plan_provider = [job = LoadJobFile(arguments.job.path)](const proto::JobSpec& stored_spec) {
+    return std::make_shared<const PhysicalPlan>(PlanJobFile(job, GetPlannerOptions(stored_spec)));
+  };
+  const std::shared_ptr<const PhysicalPlan> plan = plan_provider(spec);
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
   // A directory's creates are hard links, which every supported file system makes atomic.
@@ -97,7 +100,7 @@ void RunJob(const RunArguments& arguments) {
 
   ResourceUsage child_usage;
   if (IsJobActive(entry.jobs(0))) {
-    configuration.plan_provider = [plan](const proto::JobSpec&) { return plan; };
+    configuration.plan_provider = plan_provider;
     configuration.node.run_id = entry.run_id();
     configuration.node.initial_node_count = arguments.node_count;
     configuration.stops_jobs_on_signal = arguments.node_count == 1;

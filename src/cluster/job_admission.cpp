@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
-#include "checkpoint/plan_identity.h"
+#include "checkpoint/savepoint.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 
@@ -69,19 +70,22 @@ proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::str
 }
 
 proto::JobRecord AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec,
-                          const PhysicalPlan& plan, const std::string& manifest_key) {
+                          const PhysicalPlan& plan, std::string manifest_key) {
   proto::Manifest manifest;
-  if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
-  CheckPlanMatchesManifest(plan, manifest);
+  if (!record.manifest_key().empty()) {
+    manifest = ReadManifest(store, record.manifest_key());
+  } else if (!spec.savepoint_location().empty()) {
+    const proto::Savepoint savepoint = ImportSavepoint(*OpenObjectStore(spec.savepoint_location()), store);
+    manifest = savepoint.manifest();
+    manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint.record().job_id()));
+    // Sinks know the job by its id, and refuse it if they have rows from after the savepoint.
+    record.set_job_id(savepoint.record().job_id());
+    record.set_shard_count(savepoint.record().shard_count());
+    record.set_is_drained(savepoint.record().is_drained());
+  }
+  ApplyJobToManifest(spec, plan, record.is_drained(), manifest);
   if (record.state() == proto::JobRecord::FINISHED) return record;
 
-  const proto::PlanIdentity identity = ComputePlanIdentity(plan);
-  // Without a checkpoint, the manifest only fixes where the same job starts to read.
-  if (manifest.checkpoint_id() == 0 && identity.SerializeAsString() != manifest.identity().SerializeAsString()) {
-    manifest.Clear();
-  }
-  *manifest.mutable_spec() = spec;
-  *manifest.mutable_identity() = identity;
   WriteStoredMessage(store, manifest_key, manifest);
   record.set_manifest_key(manifest_key);
   record.set_state(proto::JobRecord::RUNNING);

@@ -20,10 +20,10 @@ void CheckJobName(const std::string& name);
 // Returns the job's record in `entry`, or a new one with a random id.
 proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::string& name, std::mt19937_64& random);
 
-// Writes a manifest with `spec` and the job's last checkpoint, if any, under `manifest_key`, and returns `record` ready
-// to run from it. A finished job is returned unchanged.
+// Writes a manifest with `spec` and the job's last checkpoint or savepoint, if any, under `manifest_key`, and returns
+// `record` ready to run from it. A finished job is returned unchanged.
 proto::JobRecord AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec,
-                          const PhysicalPlan& plan, const std::string& manifest_key);
+                          const PhysicalPlan& plan, std::string manifest_key);
 
 // Makes the store that of a new invocation of `lockstep run`, which fences an earlier one, and lets its nodes start a
 // term at once. Returns the new entry, or the current one, with nothing written, if the job has finished.

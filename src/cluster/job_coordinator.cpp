@@ -6,6 +6,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
@@ -95,7 +96,8 @@ void JobCoordinator::ClaimSinks() {
   for (const auto& [table_index, sink] : job_.plan->connectors.sinks) {
     if (claimed_table_indexes_.contains(table_index)) continue;
     const Task record_claim = job_scope_.Guard([this, table_index] { claimed_table_indexes_.insert(table_index); });
-    claims.emplace_back([sink, job_id = GetRecord().job_id(), checkpoint_id = job_.manifest->checkpoint_id(),
+    claims.emplace_back([sink, job_id = GetRecord().job_id(),
+                         checkpoint_id = GetClaimedCheckpointId(*job_.manifest, table_index),
                          executor = context_.executor, record_claim] {
       sink->Claim(job_id, checkpoint_id);
       executor->Post(record_claim);
@@ -109,6 +111,7 @@ void JobCoordinator::RecordAttempt() {
   record.set_attempt_id(log_.IssueId());
   if (record.has_unsaved_work()) record.set_recovery_count(record.recovery_count() + 1);
   record.set_has_unsaved_work(true);
+  record.set_is_drained(false);
   record.set_shard_count(std::max<uint32_t>(record.shard_count(), view_->members_size()));
   log_.Persist(attempt_scope_.Guard([this] { LaunchAttempt(); }));
 }
@@ -213,6 +216,7 @@ void JobCoordinator::HandleFailure(const proto::Failure& failure) {
 }
 
 void JobCoordinator::HandleDrained() {
+  GetRecord().set_is_drained(true);
   GetRecord().set_has_unsaved_work(false);
   EndJob(job_.manifest->is_final() ? proto::JobRecord::FINISHED : proto::JobRecord::STOPPED);
 }

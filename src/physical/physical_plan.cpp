@@ -10,6 +10,7 @@
 #include "physical/operator_steps.h"
 #include "physical/pipeline_assignment.h"
 #include "physical/row_operator_adapter.h"
+#include "plan/result_bounds.h"
 
 namespace lockstep {
 namespace {
@@ -193,6 +194,7 @@ class PhysicalPlanner {
 }  // namespace
 
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
+  RestrictWindowStarts(options.min_window_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
   PhysicalPlanner(plan).PlanQueries(options);
   return plan;

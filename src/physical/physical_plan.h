@@ -111,6 +111,8 @@ struct PlannerOptions {
   // The share of logical nodes that keep their reference operator, chosen by `seed` and their signature.
   double reference_fraction = 0;
   uint64_t seed = 0;
+  // By query index, or empty: a query that joined a running job emits only windows that start here or later.
+  std::vector<int64_t> min_window_starts;
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.

@@ -149,12 +149,22 @@ struct Query {
   TablePtr sink;
   LogicalNodePtr root;
   SqlLocation location;
+  std::string signature;  // Of the root without the filters of plan/result_bounds.h.
+};
+
+// The job emits only windows with `after` < window_end <= `until`, in local time.
+struct WindowEndBounds {
+  int64_t after = INT64_MIN;
+  int64_t until = INT64_MAX;
+
+  bool operator==(const WindowEndBounds& other) const = default;
 };
 
 struct LogicalPlan {
   std::vector<TablePtr> tables;  // By table index.
   std::vector<Query> queries;
   std::map<std::string, TableOption> settings;  // From SET statements.
+  WindowEndBounds window_end_bounds;            // Every query's root applies them.
 };
 
 // Returns text that is equal for two subtrees if and only if they compute the same rows in the same way. It depends

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "checkpoint/plan_identity.h"
 #include "cluster/job_admission.h"
 #include "sql/compile_job.h"
 
@@ -56,6 +57,8 @@ nlohmann::json EncodeSubmission(const proto::JobSpec& spec) {
           {"working_directory", spec.working_directory()},
           {"checkpoint_interval_ms", spec.checkpoint_interval_ms()},
           {"batch_size", spec.batch_size()},
+          {"allow_changes", spec.allows_changes()},
+          {"from_savepoint", spec.savepoint_location()},
           {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
 }
 
@@ -73,6 +76,11 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
       spec.set_working_directory(std::filesystem::current_path() / DecodeString(key, value));
     } else if (key == "checkpoint_interval_ms") {
       spec.set_checkpoint_interval_ms(DecodeInteger(key, value, 1, kMaxCheckpointIntervalMs));
+    } else if (key == "allow_changes") {
+      if (!value.is_boolean()) throw PlanError("field 'allow_changes' must be true or false");
+      spec.set_allows_changes(value.get<bool>());
+    } else if (key == "from_savepoint") {
+      spec.set_savepoint_location(DecodeString(key, value));
     } else if (key == "batch_size") {
       spec.set_batch_size(DecodeInteger(key, value, 0, INT32_MAX));
     } else if (key == "operators") {
@@ -94,7 +102,7 @@ std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec)
   RefuseLiteralSecrets(plan.settings, spec.sql());
   JobConnectors connectors = CreateConnectors(plan, spec.working_directory());
   return std::make_shared<const PhysicalPlan>(
-      CreatePhysicalPlan(std::move(plan), std::move(connectors), {spec.reference_fraction(), spec.planner_seed()}));
+      CreatePhysicalPlan(std::move(plan), std::move(connectors), GetPlannerOptions(spec)));
 }
 
 }  // namespace lockstep

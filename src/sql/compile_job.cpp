@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "plan/result_bounds.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
@@ -34,7 +35,10 @@ LogicalNodePtr EnforceNotNull(const LogicalNodePtr& root, const BoundTable& sink
 
 class JobCompiler {
  public:
-  explicit JobCompiler(OptionMap settings) : settings_(std::move(settings)), catalog_(LoadJobTimeZone(settings_)) {}
+  explicit JobCompiler(OptionMap settings)
+      : settings_(std::move(settings)),
+        window_end_bounds_(ReadWindowEndBounds(settings_)),
+        catalog_(LoadJobTimeZone(settings_)) {}
 
   void operator()(CreateTableStatement statement) {
     const RelationPtr query = statement.query ? QueryBinder(catalog_).BindQuery(*statement.query) : nullptr;
@@ -60,7 +64,7 @@ class JobCompiler {
 
   LogicalPlan FinishPlan() {
     if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement");
-    return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_)};
+    return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }
 
  private:
@@ -77,10 +81,12 @@ class JobCompiler {
           SelectStringOrder(EnforceNotNull(CreateOperators(*relation), sink, DropsNullViolations(settings_))));
     });
     ValidateStateRetention(settings_, *root);
-    queries_.push_back({sink.definition, root, insert.location});
+    queries_.push_back(
+        {sink.definition, RestrictWindowEnds(root, window_end_bounds_), insert.location, ComputeSignature(*root)});
   }
 
   OptionMap settings_;
+  WindowEndBounds window_end_bounds_;
   Catalog catalog_;
   std::vector<Query> queries_;
 };

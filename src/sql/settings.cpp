@@ -6,6 +6,7 @@
 #include <array>
 
 #include "common/nearest_name.h"
+#include "expression/row_evaluator.h"
 #include "plan/option_reader.h"
 #include "sql/relation/expression_rewrite.h"
 
@@ -16,6 +17,8 @@ constexpr const char* kTimeZoneKey = "table.local-time-zone";
 constexpr const char* kNotNullKey = "table.exec.sink.not-null-enforcer";
 constexpr const char* kStateRetentionKey = "table.exec.state.ttl";
 constexpr const char* kIdleTimeoutKey = "table.exec.source.idle-timeout";
+constexpr const char* kWindowEndAfterKey = "lockstep.window-end.after";
+constexpr const char* kWindowEndUntilKey = "lockstep.window-end.until";
 
 // Settings that choose among Flink's legal schedules, or configure its deployment.
 constexpr std::array<std::string_view, 32> kHarmlessPrefixes = {"classloader.",
@@ -80,8 +83,10 @@ void ValidateSetting(const SyntaxName& key, const std::string& value) {
     return;
   }
   const auto is_prefix = [&](std::string_view prefix) { return key.text.starts_with(prefix); };
+  if (key.text == kWindowEndAfterKey || key.text == kWindowEndUntilKey) return;
   if (key.text == kTimeZoneKey || std::ranges::any_of(kHarmlessPrefixes, is_prefix)) return;
-  std::vector<std::string> names = {kTimeZoneKey, kStateRetentionKey, kIdleTimeoutKey, "parallelism.default"};
+  std::vector<std::string> names = {kTimeZoneKey,       kStateRetentionKey, kIdleTimeoutKey,
+                                    kWindowEndAfterKey, kWindowEndUntilKey, "parallelism.default"};
   for (const auto& entry : GetRestrictedSettings()) names.push_back(entry.first);
   throw PlanError(key.location, "the setting '{}' is not supported{}", key.text, SuggestNearestName(key.text, names));
 }
@@ -92,6 +97,23 @@ std::string GetSetting(const OptionMap& settings, const std::string& key) {
 }
 
 }  // namespace
+
+WindowEndBounds ReadWindowEndBounds(const OptionMap& settings) {
+  const auto read_bound = [&](const std::string& key, int64_t& bound) {
+    const auto setting = settings.find(key);
+    if (setting == settings.end()) return;
+    const ExpressionPtr text = MakeLiteral({setting->second.value}, {TypeKind::kString});
+    const Value time = CompileRowEvaluator(MakeCast(text, {TypeKind::kTimestamp, 3}, {}, true))({});
+    if (time.IsNull()) {
+      throw PlanError(setting->second.location, "the setting '{}' needs a time such as '2027-01-06 12:00:00'", key);
+    }
+    bound = time.Get<Timestamp>().millis;
+  };
+  WindowEndBounds bounds;
+  read_bound(kWindowEndAfterKey, bounds.after);
+  read_bound(kWindowEndUntilKey, bounds.until);
+  return bounds;
+}
 
 OptionMap CollectSettings(const std::vector<Statement>& statements) {
   OptionMap settings;

@@ -18,4 +18,7 @@ bool DropsNullViolations(const OptionMap& settings);
 // Refuses a state retention time for an operator whose results it would change.
 void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root);
 
+// Throws PlanError for a bound that is not a timestamp.
+WindowEndBounds ReadWindowEndBounds(const OptionMap& settings);
+
 }  // namespace lockstep

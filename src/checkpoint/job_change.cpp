@@ -1,0 +1,193 @@
+#include "checkpoint/job_change.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_message.h"
+#include "plan/result_bounds.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kNewQuery = -1;
+
+using SavedTable = proto::PlanIdentity::Table;
+
+// Returns the saved index of each current query, or kNewQuery.
+std::vector<int> MatchQueries(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
+  std::vector<int> saved_indexes(current.queries_size(), kNewQuery);
+  for (int saved_index = 0; saved_index < saved.queries_size(); ++saved_index) {
+    for (int index = 0; index < current.queries_size(); ++index) {
+      if (saved_indexes[index] != kNewQuery ||
+          current.queries(index).sink_name() != saved.queries(saved_index).sink_name() ||
+          current.queries(index).signature_hash() != saved.queries(saved_index).signature_hash()) {
+        continue;
+      }
+      saved_indexes[index] = saved_index;
+      break;
+    }
+  }
+  return saved_indexes;
+}
+
+template <typename T>
+void RemapByQuery(const std::vector<int>& saved_indexes, T new_value, google::protobuf::RepeatedField<T>& values) {
+  google::protobuf::RepeatedField<T> remapped;
+  for (const int index : saved_indexes)
+    remapped.Add(index != kNewQuery && index < values.size() ? values[index] : new_value);
+  values.Swap(&remapped);
+}
+
+class JobChange {
+ public:
+  JobChange(const PhysicalPlan& plan, proto::Manifest& manifest)
+      : plan_(plan),
+        manifest_(manifest),
+        saved_(manifest.identity()),
+        current_(ComputePlanIdentity(plan)),
+        saved_indexes_(MatchQueries(saved_, current_)) {}
+
+  void Apply(proto::JobSpec spec, bool has_published_all) {
+    CheckWindowEndBounds();
+    ChangeTables(has_published_all);
+    *spec.mutable_min_window_starts() = manifest_.spec().min_window_starts();
+    RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *spec.mutable_min_window_starts());
+    StartNewQueries(spec);
+    const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec));
+    CheckKeptState(plan);
+
+    RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_output_row_counts());
+    RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_late_row_counts());
+    for (proto::PendingCheckpoint& pending : *manifest_.mutable_pending()) {
+      RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *pending.mutable_query_watermarks());
+      if (has_published_all) pending.clear_parts();
+    }
+    *manifest_.mutable_spec() = std::move(spec);
+    *manifest_.mutable_identity() = ComputePlanIdentity(plan);
+  }
+
+ private:
+  const SavedTable* FindKeptTable(const proto::PlanIdentity& identity, const SavedTable& table) const {
+    const auto found = std::ranges::find(identity.tables(), table.name(), &SavedTable::name);
+    return found != identity.tables().end() && found->location_hash() == table.location_hash() ? &*found : nullptr;
+  }
+
+  // Partition ids and staged output refer to a table by its index.
+  void ChangeTables(bool has_published_all) {
+    for (const SavedTable& table : current_.tables()) {
+      const SavedTable* kept = FindKeptTable(saved_, table);
+      const bool is_sink = plan_.connectors.sinks.contains(table.table_index());
+      const bool was_read =
+          std::ranges::count(manifest_.tables(), table.table_index(), &proto::TablePartitions::table_index);
+      if (kept != nullptr ? kept->table_index() != table.table_index() : was_read) {
+        throw PlanError(plan_.logical_plan.tables[table.table_index()]->location,
+                        "table '{}' has moved among the CREATE TABLE statements or replaces a source; keep the "
+                        "existing statements, and add new ones after them",
+                        table.name());
+      }
+      if (kept == nullptr && is_sink) manifest_.add_new_sink_indexes(table.table_index());
+    }
+    for (const SavedTable& table : saved_.tables()) {
+      if (FindKeptTable(current_, table) == nullptr && !has_published_all) {
+        throw PlanError("table '{}' may have unpublished output; resume the job unchanged and stop it first",
+                        table.name());
+      }
+    }
+  }
+
+  // A bound may move only between windows that no query can have emitted or dropped yet.
+  void CheckWindowEndBounds() const {
+    int64_t max_watermark = kMinWatermark;
+    for (const proto::PartitionProgress& progress : manifest_.progress()) {
+      max_watermark = std::max(max_watermark, progress.watermark());
+    }
+    const TimeZone& time_zone = plan_.logical_plan.tables.front()->time_zone;
+    const auto check_bound = [&](std::string_view name, int64_t saved_bound, int64_t bound) {
+      const int64_t earlier_bound = std::min(saved_bound, bound);
+      if (saved_bound == bound || max_watermark == kMinWatermark ||
+          earlier_bound > std::max(max_watermark, time_zone.ToLocalTime(max_watermark))) {
+        return;
+      }
+      throw PlanError("the setting 'lockstep.window-end.{}' cannot change, because the job's watermark has passed it",
+                      name);
+    };
+    const WindowEndBounds saved_bounds = GetWindowEndBounds(saved_);
+    check_bound("after", saved_bounds.after, plan_.logical_plan.window_end_bounds.after);
+    check_bound("until", saved_bounds.until, plan_.logical_plan.window_end_bounds.until);
+  }
+
+  void StartNewQueries(proto::JobSpec& spec) const {
+    std::map<int, int64_t> max_watermarks;
+    for (const proto::PartitionProgress& progress : manifest_.progress()) {
+      if (!progress.is_ordered() || progress.row_count() == 0) continue;
+      // Without a watermark, as for a table that only stateless queries read, the rows so far may have any time.
+      const int64_t watermark = progress.watermark() == kMinWatermark ? kMaxWatermark : progress.watermark();
+      int64_t& max_watermark = max_watermarks.try_emplace(progress.table_index(), watermark).first->second;
+      max_watermark = std::max(max_watermark, watermark);
+    }
+    for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
+      if (saved_indexes_[index] != kNewQuery) continue;
+      const Query& query = plan_.logical_plan.queries[index];
+      spec.set_min_window_starts(index, FindFirstCompleteWindowStart(*query.root, max_watermarks));
+      spdlog::warn("the query that writes '{}' is new or changed, and emits only windows that it sees in full",
+                   query.sink->name);
+    }
+  }
+
+  void CheckKeptState(const PhysicalPlan& plan) const {
+    const std::set<uint64_t> saved_hashes(saved_.state_id_hashes().begin(), saved_.state_id_hashes().end());
+    std::vector<bool> is_needed(plan.nodes.size());
+    const auto mark_needed = [&](std::span<const StreamId> streams) {
+      for (const StreamId stream : streams) is_needed[stream.node_index] = true;
+    };
+    for (size_t index = plan.nodes.size(); index-- > 0;) {
+      const auto& step = plan.nodes[index].step;
+      if (const auto* sink = std::get_if<SinkStep>(&step); sink && saved_indexes_[sink->query_index] != kNewQuery) {
+        mark_needed(sink->inputs);
+      } else if (const auto* transform = std::get_if<TransformStep>(&step); transform && is_needed[index]) {
+        mark_needed({&transform->input, 1});
+      } else if (const auto* operation = std::get_if<OperatorStep>(&step); operation && is_needed[index]) {
+        for (const OperatorInput& input : operation->inputs) mark_needed(input.streams);
+        if (operation->state_id.empty() || saved_hashes.contains(ComputeChecksum(operation->state_id))) continue;
+        throw PlanError(
+            "checkpoint {} has no state for '{}', which an unchanged query needs. Resume with the --operators value "
+            "and the release that the job was started with",
+            manifest_.checkpoint_id(), plan.nodes[index].description);
+      }
+    }
+  }
+
+  const PhysicalPlan& plan_;
+  proto::Manifest& manifest_;
+  const proto::PlanIdentity saved_;
+  const proto::PlanIdentity current_;
+  const std::vector<int> saved_indexes_;
+};
+
+}  // namespace
+
+void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bool has_published_all,
+                        proto::Manifest& manifest) {
+  if (manifest.checkpoint_id() == 0) {
+    // Without a checkpoint, the manifest only fixes where the same job starts to read.
+    const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+    if (identity.SerializeAsString() != manifest.identity().SerializeAsString()) manifest.Clear();
+    *manifest.mutable_identity() = identity;
+    *manifest.mutable_spec() = spec;
+    return;
+  }
+  if (!spec.allows_changes() || manifest.is_final()) CheckJobMatchesManifest(plan, manifest);
+  if (!manifest.is_final()) return JobChange(plan, manifest).Apply(spec, has_published_all);
+  const auto min_window_starts = manifest.spec().min_window_starts();
+  *manifest.mutable_spec() = spec;
+  *manifest.mutable_spec()->mutable_min_window_starts() = min_window_starts;
+}
+
+uint64_t GetClaimedCheckpointId(const proto::Manifest& manifest, int table_index) {
+  return std::ranges::count(manifest.new_sink_indexes(), table_index) != 0 ? 0 : manifest.checkpoint_id();
+}
+
+}  // namespace lockstep

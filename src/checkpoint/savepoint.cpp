@@ -1,0 +1,139 @@
+#include "checkpoint/savepoint.h"
+
+#include <functional>
+#include <set>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+constexpr const char* kSavepointKey = "savepoint";
+constexpr int kMaxCopyAttemptCount = 8;
+
+// Gives each extent of a checkpoint an object of its own, named after its content. So a copy that starts again with a
+// later checkpoint keeps the blocks that have not changed. Attempt 0 in the names lets a job delete them in due course.
+class CheckpointCopier {
+ public:
+  CheckpointCopier(ObjectStore& source, ObjectStore& destination, std::string job_id)
+      : source_(source), destination_(destination), job_id_(std::move(job_id)) {}
+
+  void CopyCheckpoint(proto::Manifest& manifest) {
+    referenced_keys_.clear();
+    for (proto::PartReference& part : *manifest.mutable_parts()) CopyPart(part, true);
+    for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) {
+      for (proto::PartReference& part : *pending.mutable_parts()) CopyPart(part, false);
+    }
+    for (const ObjectInfo& object : source_.List(GetTrailPrefix(job_id_, kOverrideDestination), "")) {
+      const uint64_t checkpoint_id = std::stoull(object.key.substr(object.key.rfind('/') + 1));
+      if (checkpoint_id <= manifest.checkpoint_id())
+        CreateObject(destination_, object.key, source_.Read(object.key).value());
+    }
+  }
+
+  void DeleteUnreferencedCopies() {
+    for (const std::string& key : copied_keys_) {
+      if (!referenced_keys_.contains(key)) destination_.Delete(key);
+    }
+  }
+
+ private:
+  // A manifest refers to a part once for its state, and again while its output is pending.
+  void CopyPart(proto::PartReference& part, bool is_state) {
+    proto::PartIndex index = ReadPartIndex(source_, part);
+    is_state ? index.clear_outputs() : index.clear_shards();
+    const auto copy_extents = [&](auto& extents) {
+      for (proto::Extent& extent : extents)
+        StoreExtent(part.shard_index(), extent, [&] { return ReadExtent(source_, extent); });
+    };
+    for (proto::Shard& shard : *index.mutable_shards()) copy_extents(*shard.mutable_blocks());
+    for (proto::StagedOutput& output : *index.mutable_outputs()) copy_extents(*output.mutable_segments());
+    std::string bytes = index.SerializeAsString();
+    part.mutable_index()->set_size(bytes.size());
+    part.mutable_index()->set_checksum(ComputeChecksum(bytes));
+    StoreExtent(part.shard_index(), *part.mutable_index(), [&] { return bytes; });
+  }
+
+  void StoreExtent(uint32_t shard_index, proto::Extent& extent, const std::function<std::string()>& read_bytes) {
+    const std::string key = GetPartKey(job_id_, static_cast<int>(shard_index), 0, extent.size(), extent.checksum());
+    if (!copied_keys_.contains(key)) CreateObject(destination_, key, read_bytes());
+    copied_keys_.insert(key);
+    referenced_keys_.insert(key);
+    extent.set_key(key);
+    extent.set_offset(0);
+  }
+
+  ObjectStore& source_;
+  ObjectStore& destination_;
+  const std::string job_id_;
+  std::set<std::string> copied_keys_;
+  std::set<std::string> referenced_keys_;
+};
+
+proto::JobRecord ReadJobRecord(ObjectStore& store, const std::string& job_name) {
+  const proto::LogEntry entry = ReadLatestEntry(store);
+  const proto::JobRecord* record = FindJob(entry, job_name);
+  if (record == nullptr) throw JobError("the store has no job named '{}'", job_name);
+  return *record;
+}
+
+}  // namespace
+
+proto::Savepoint CreateSavepoint(ObjectStore& store, const std::string& job_name, ObjectStore& destination) {
+  if (destination.Read(kSavepointKey) || !destination.List(std::string(kLogPrefix), "").empty()) {
+    throw JobError("the destination already holds a savepoint or a job");
+  }
+  proto::Savepoint savepoint;
+  proto::JobRecord& record = *savepoint.mutable_record();
+  record = ReadJobRecord(store, job_name);
+  CheckpointCopier copier(store, destination, record.job_id());
+  for (int attempt_count = 1; !savepoint.has_manifest(); ++attempt_count) {
+    try {
+      proto::Manifest manifest = ReadManifest(store, record.manifest_key());
+      if (manifest.checkpoint_id() == 0) throw JobError("job '{}' has no checkpoint yet", job_name);
+      if (manifest.is_final()) throw JobError("job '{}' has finished, so it has no state to save", job_name);
+      if (record.is_drained()) {
+        for (proto::PendingCheckpoint& pending : *manifest.mutable_pending()) pending.clear_parts();
+      }
+      copier.CopyCheckpoint(manifest);
+      *savepoint.mutable_manifest() = std::move(manifest);
+    } catch (const JobError&) {
+      // A running job deletes a checkpoint's objects once it has a later one.
+      const std::string manifest_key = record.manifest_key();
+      record = ReadJobRecord(store, job_name);
+      if (record.manifest_key() == manifest_key) throw;
+      if (attempt_count == kMaxCopyAttemptCount) {
+        throw JobError("job '{}' replaces its checkpoints faster than they can be copied; stop it first", job_name);
+      }
+    }
+  }
+  copier.DeleteUnreferencedCopies();
+  WriteStoredMessage(destination, kSavepointKey, savepoint);
+  return savepoint;
+}
+
+proto::Savepoint ReadSavepoint(ObjectStore& savepoint_store) {
+  proto::Savepoint savepoint;
+  if (!ReadStoredMessage(savepoint_store, kSavepointKey, savepoint)) {
+    throw JobError("the location holds no complete savepoint: the object '{}' is missing", kSavepointKey);
+  }
+  return savepoint;
+}
+
+proto::Savepoint ImportSavepoint(ObjectStore& savepoint_store, ObjectStore& store) {
+  proto::Savepoint savepoint = ReadSavepoint(savepoint_store);
+  const proto::LogEntry entry = ReadLatestEntry(store);
+  for (const proto::JobRecord& record : entry.jobs()) {
+    if (record.job_id() == savepoint.record().job_id()) {
+      throw PlanError("the savepoint is of job '{}' of this store; restore it into another store", record.name());
+    }
+  }
+  CheckpointCopier(savepoint_store, store, savepoint.record().job_id()).CopyCheckpoint(*savepoint.mutable_manifest());
+  return savepoint;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,156 @@
+#include "plan/result_bounds.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace lockstep {
+namespace {
+
+const DataType kWindowBoundType{TypeKind::kTimestamp, 3};
+
+struct WindowColumns {
+  ExpressionPtr start;
+  ExpressionPtr end;
+};
+
+ExpressionPtr ReferenceColumn(const LogicalNode& node, size_t column) {
+  return MakeColumnReference(static_cast<int>(column), node.schema.at(column).type);
+}
+
+std::optional<WindowColumns> FindWindowColumns(const LogicalNode& node) {
+  const auto reference_window = [&](const AttachedWindow& window, size_t offset = 0) {
+    return WindowColumns{ReferenceColumn(node, offset + window.start_column),
+                         ReferenceColumn(node, offset + window.end_column)};
+  };
+  if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) return reference_window(top_n->window);
+  if (const auto* unique = std::get_if<WindowDeduplicateNode>(&node.operation)) return reference_window(unique->window);
+  if (const auto* join = std::get_if<WindowJoinNode>(&node.operation)) {
+    const WindowColumns left = reference_window(join->left_window);
+    if (join->condition.type != JoinType::kRight && join->condition.type != JoinType::kFull) return left;
+    const WindowColumns right = reference_window(join->right_window, node.inputs.front()->schema.size());
+    return WindowColumns{MakeCall("COALESCE", {left.start, right.start}), MakeCall("COALESCE", {left.end, right.end})};
+  }
+  if (std::holds_alternative<WindowAggregateNode>(node.operation) ||
+      std::holds_alternative<WindowAssignNode>(node.operation)) {
+    return reference_window({.start_column = 0, .end_column = 1}, node.schema.size() - 3);
+  }
+  return {};
+}
+
+bool IsCalcOrUnion(const LogicalNode& node) {
+  return std::holds_alternative<CalcNode>(node.operation) || std::holds_alternative<UnionNode>(node.operation);
+}
+
+// `make_filter` receives each last operator's window, if it has one, and returns a condition or nullptr.
+LogicalNodePtr FilterLastOperators(
+    const LogicalNodePtr& node, const std::function<ExpressionPtr(const std::optional<WindowColumns>&)>& make_filter) {
+  if (IsCalcOrUnion(*node)) {
+    auto copy = std::make_shared<LogicalNode>(*node);
+    for (LogicalNodePtr& input : copy->inputs) input = FilterLastOperators(input, make_filter);
+    return copy;
+  }
+  CalcNode calc{make_filter(FindWindowColumns(*node))};
+  if (!calc.filter) return node;
+  for (size_t column = 0; column < node->schema.size(); ++column)
+    calc.projections.push_back(ReferenceColumn(*node, column));
+  return std::make_shared<LogicalNode>(LogicalNode{std::move(calc), {node}, node->schema, node->location});
+}
+
+ExpressionPtr CompareWithTime(const std::string& comparison, const ExpressionPtr& column, int64_t local_time) {
+  return MakeCall(comparison, {column, MakeLiteral({Timestamp{local_time}}, kWindowBoundType)});
+}
+
+// From where a node's rows are complete. kMaxWatermark means never.
+struct Completeness {
+  int64_t event_time = kMinWatermark;
+  int64_t window_start = kMinWatermark;
+};
+
+int64_t AddDelay(int64_t time, int64_t delay) {
+  return time == kMinWatermark || time == kMaxWatermark ? time : time + delay;
+}
+
+// The most that a row's event time can exceed its partition's watermark after it.
+int64_t GetWatermarkDelay(const TableDefinition& table) {
+  const Expression& watermark = *table.watermark;
+  if (watermark.function_name != "-" && watermark.function_name != "+") {
+    if (watermark.kind == Expression::Kind::kColumn) return 0;
+  } else if (const Expression& delay = *watermark.arguments.back();
+             delay.kind == Expression::Kind::kLiteral && delay.type.kind == TypeKind::kIntervalMillis) {
+    return std::abs(delay.literal.Get<int64_t>());
+  }
+  throw PlanError(table.location, "the WATERMARK of table '{}' must be its event time minus an interval", table.name);
+}
+
+Completeness AssignWindows(const Completeness& input, const WindowSpec& window) {
+  int64_t start = input.event_time;
+  if (start == kMinWatermark || start == kMaxWatermark) return {start, start};
+  // Local time goes back when daylight-saving time ends, so an earlier instant can have the later local time.
+  const int64_t slack = window.time_zone.IsUtc() ? 0 : 2 * kMillisPerHour;
+  start = std::max(window.time_zone.ToLocalTime(start), window.time_zone.ToLocalTime(start - slack) + slack);
+  // A session that ends at any time may have begun before the query did.
+  if (window.kind == WindowKind::kSession) return {kMaxWatermark, start + window.size};
+  return {input.event_time + window.size + slack, start};
+}
+
+Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64_t>& max_watermarks) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation)) {
+    const auto watermark = max_watermarks.find(scan->table->table_index);
+    if (watermark == max_watermarks.end() || !scan->table->watermark) return {};
+    return {AddDelay(watermark->second, GetWatermarkDelay(*scan->table) + 1)};
+  }
+  Completeness input;
+  for (const LogicalNodePtr& child : node.inputs) {
+    const Completeness other = FindCompleteness(*child, max_watermarks);
+    input = {std::max(input.event_time, other.event_time), std::max(input.window_start, other.window_start)};
+  }
+  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) return AssignWindows(input, assign->window);
+  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+      aggregate && aggregate->time_column >= 0) {
+    return AssignWindows(input, aggregate->window.spec);
+  }
+  const bool has_unbounded_history = std::holds_alternative<DeduplicateNode>(node.operation) ||
+                                     std::holds_alternative<IntervalJoinNode>(node.operation);
+  return has_unbounded_history && input.event_time != kMinWatermark ? Completeness{kMaxWatermark, kMaxWatermark}
+                                                                    : input;
+}
+
+}  // namespace
+
+LogicalNodePtr RestrictWindowEnds(const LogicalNodePtr& root, const WindowEndBounds& bounds) {
+  if (bounds == WindowEndBounds{}) return root;
+  return FilterLastOperators(root, [&](const std::optional<WindowColumns>& window) {
+    if (!window) {
+      throw PlanError(root->location,
+                      "this query has results without a window, which the settings 'lockstep.window-end.*' cannot "
+                      "divide; run it in a job of its own, with a WHERE on its event time");
+    }
+    std::vector<ExpressionPtr> conditions;
+    if (bounds.after != kMinWatermark) conditions.push_back(CompareWithTime(">", window->end, bounds.after));
+    if (bounds.until != kMaxWatermark) conditions.push_back(CompareWithTime("<=", window->end, bounds.until));
+    return conditions.size() == 1 ? conditions.front() : MakeCall("AND", conditions);
+  });
+}
+
+void RestrictWindowStarts(std::span<const int64_t> min_window_starts, LogicalPlan& plan) {
+  for (size_t index = 0; index < min_window_starts.size(); ++index) {
+    if (min_window_starts[index] == kMinWatermark) continue;
+    LogicalNodePtr& root = plan.queries.at(index).root;
+    root = FilterLastOperators(root, [&](const std::optional<WindowColumns>& window) {
+      return window ? CompareWithTime(">=", window->start, min_window_starts[index]) : nullptr;
+    });
+  }
+}
+
+int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_watermarks_by_table) {
+  const int64_t window_start = FindCompleteness(root, max_watermarks_by_table).window_start;
+  if (window_start == kMaxWatermark) {
+    throw PlanError(
+        root.location,
+        "this query cannot join a running job, because any of its results could depend on rows that the job "
+        "has already read; run it in a job of its own");
+  }
+  return window_start;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,159 @@
+"""Savepoints, changing a job's queries, and cutover at a window boundary."""
+
+import json
+import random
+import re
+import shutil
+
+import pytest
+from background_process import RunningJob
+from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, read_committed_rows, run_lockstep
+from vireo_workload import WORKLOAD_DIRECTORY, check_vireo_output
+
+VIREO_SQL = (WORKLOAD_DIRECTORY / "job.sql").read_text()
+INSERTS = {match[1]: match[0] for match in re.finditer(r"INSERT INTO (\w+)\n[^;]*;", VIREO_SQL)}
+DEFINITIONS = VIREO_SQL.partition("EXECUTE STATEMENT SET")[0]
+
+
+def write_job(directory, sinks, settings="", definitions=DEFINITIONS):
+    inserts = "\n".join(INSERTS.get(sink, sink) for sink in sinks)
+    (directory / "job.sql").write_text(f"{settings}\n{definitions}EXECUTE STATEMENT SET BEGIN\n{inserts}\nEND;\n")
+
+
+def run_until_output(directory, *arguments, on_running=lambda: None):
+    """Stops the job, which its small batches slow down, once it has committed a window of ten seconds."""
+    with RunningJob(directory, "--batch-size", 2, *arguments) as job:
+        sink_directory = directory / "output" / "bidder_count_10s"
+        job.wait_until(lambda: any(sink_directory.glob("[!._]*")), "the first output")
+        on_running()
+        assert "Stopped" in job.stop()
+
+
+def get_field(row, name):
+    return json.loads(row)[name]
+
+
+@pytest.fixture
+def directory(vireo_directory, tmp_path):
+    (tmp_path / "input").symlink_to(vireo_directory / "input")
+    return tmp_path
+
+
+@pytest.fixture(scope="module")
+def expected_rows(vireo_directory, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("complete")
+    (directory / "input").symlink_to(vireo_directory / "input")
+    write_job(directory, INSERTS)
+    run_lockstep(directory, "run", "job.sql", "--parallelism", 2)
+    check_vireo_output(directory / "output")
+    return read_committed_rows(directory / "output")
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_kept_queries_are_unaffected_and_new_ones_emit_only_whole_windows(seed, directory, expected_rows):
+    generator = random.Random(seed)
+    roles = {sink: generator.choice(["kept", "added", "removed"]) for sink in INSERTS} | {"bidder_count_10s": "kept"}
+    write_job(directory, [sink for sink in INSERTS if roles[sink] != "added"])
+    run_until_output(directory)
+    earlier_rows = read_committed_rows(directory / "output")
+
+    sinks = [sink for sink in INSERTS if roles[sink] != "removed"]
+    generator.shuffle(sinks)
+    write_job(directory, sinks)
+    assert "--allow-changes" in run_lockstep(directory, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
+    with RunningJob(directory, "--allow-changes", "--batch-size", 2) as job:
+        job.wait_for_checkpoints(2)
+    run_lockstep(directory, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
+
+    rows = read_committed_rows(directory / "output")
+    assert any(sink in rows for sink in INSERTS if roles[sink] == "added")
+    for sink, role in roles.items():
+        if role == "kept":
+            assert rows[sink] == expected_rows[sink], sink
+        elif role == "removed":
+            assert rows.get(sink) == earlier_rows.get(sink), sink
+        elif sink in rows:
+            first_start = min(get_field(row, "window_start") for row in rows[sink])
+            assert rows[sink] == [row for row in expected_rows[sink] if get_field(row, "window_start") >= first_start]
+
+
+def test_a_changed_query_repeats_no_window(directory, expected_rows):
+    write_job(directory, ["bidder_count_10s"])
+    run_until_output(directory)
+    write_job(directory, [INSERTS["bidder_count_10s"].replace("COUNT(*)", "-COUNT(*)")])
+    run_lockstep(directory, "run", "job.sql", "--allow-changes")
+    rows = read_committed_rows(directory / "output")["bidder_count_10s"]
+    assert {get_field(row, "bid_count") > 0 for row in rows} == {False, True}
+    unsigned_rows = [row.replace(b'"bid_count":-', b'"bid_count":') for row in rows]
+    assert len(set(unsigned_rows)) == len(rows)
+    assert set(unsigned_rows) < set(expected_rows["bidder_count_10s"])
+
+
+def test_a_query_that_needs_the_whole_history_cannot_join(directory):
+    write_job(directory, ["bidder_count_10s"])
+    run_until_output(directory)
+    first_bids = """INSERT INTO bidder_peak_1m SELECT event_time, event_time, bidder_id, bid_id FROM (
+      SELECT *, ROW_NUMBER() OVER (PARTITION BY bidder_id ORDER BY event_time) AS row_num FROM bid)
+      WHERE row_num = 1;"""
+    write_job(directory, ["bidder_count_10s", first_bids])
+    result = run_lockstep(directory, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "cannot join a running job" in result.stderr
+
+
+def test_cutover_divides_every_sink_without_a_gap_or_a_duplicate(directory, expected_rows):
+    boundary = "2027-01-06 12:00:00"
+    write_job(directory, INSERTS)
+    run_until_output(directory)
+    write_job(directory, INSERTS, "SET 'lockstep.window-end.until' = '2027-01-06 11:59:00';")
+    result = run_lockstep(directory, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "watermark has passed" in result.stderr
+    write_job(directory, INSERTS, f"SET 'lockstep.window-end.until' = '{boundary}';")
+    run_lockstep(directory, "run", "job.sql", "--allow-changes")
+    write_job(
+        directory, INSERTS, f"SET 'lockstep.window-end.after' = '{boundary}';", DEFINITIONS.replace("output/", "later/")
+    )
+    run_lockstep(directory, "run", "job.sql", "--store", "later_store")
+
+    earlier_rows, later_rows = (read_committed_rows(directory / name) for name in ("output", "later"))
+    for sink, rows in expected_rows.items():
+        assert earlier_rows.get(sink, []) == [row for row in rows if get_field(row, "window_end") <= boundary], sink
+        assert later_rows.get(sink, []) == [row for row in rows if get_field(row, "window_end") > boundary], sink
+
+
+def test_a_savepoint_restores_at_another_size_and_never_repeats_rows(directory):
+    write_job(directory, INSERTS)
+    run_until_output(directory, "--nodes", 3, on_running=lambda: run_lockstep(directory, "savepoint", "create", "live"))
+    run_lockstep(directory, "savepoint", "create", "stopped")
+    run_lockstep(directory, "savepoint", "create", "stopped", expected_status=FAILED_STATUS)
+    description = json.loads(run_lockstep(directory, "savepoint", "inspect", "stopped").stdout)
+    assert (description["sinks"], len(description["partitions"])) == (list(INSERTS), 256)
+    assert description["state_bytes"] > 0
+
+    shutil.rmtree(directory / ".lockstep")
+    run_lockstep(directory, "run", "job.sql", "--from-savepoint", "stopped", "--nodes", 2, "--parallelism", 3)
+    check_vireo_output(directory / "output")
+    arguments = ("run", "job.sql", "--from-savepoint", "live", "--store", "other")
+    assert "would repeat rows" in run_lockstep(directory, *arguments, expected_status=FAILED_STATUS).stderr
+    check_vireo_output(directory / "output")
+
+
+def test_inspect_reports_a_corrupt_block(directory):
+    write_job(directory, ["bidder_count_10s", "user_session_1m"])
+    run_until_output(directory)
+    run_lockstep(directory, "savepoint", "create", "saved")
+    block_path = max(
+        (path for path in (directory / "saved" / "parts").rglob("*")), key=lambda path: path.stat().st_size
+    )
+    block_path.write_bytes(block_path.read_bytes()[::-1])
+    assert "corrupt" in run_lockstep(directory, "savepoint", "inspect", "saved", expected_status=FAILED_STATUS).stderr
+
+
+@pytest.mark.parametrize(
+    "fixture_directory", sorted((PROJECT_ROOT / "tests" / "savepoints").iterdir()), ids=lambda path: path.name
+)
+def test_a_savepoint_of_each_format_version_still_restores(fixture_directory, tmp_path):
+    """Each directory has a job, its savepoint and the output before it. Once released, it must never be regenerated."""
+    directory = shutil.copytree(fixture_directory, tmp_path / "restored")
+    run_lockstep(directory, "run", "job.sql", "--from-savepoint", "savepoint", "--nodes", 2, "--parallelism", 2)
+    run_lockstep(directory, "reference", "job.sql", "--output-directory", "expected")
+    assert read_committed_rows(directory / "output") == read_committed_rows(directory / "expected")
