@@ -48,15 +48,18 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def write_kafka_job(directory: Path, servers: str, topic_prefix: str = "", source_options: str = "") -> None:
-    """Writes kafka.sql, which ends after as many records of each partition as the input files have lines."""
+def build_bounded_options(directory: Path) -> str:
+    """Returns source options that end a job after as many records of each partition as the input files have lines."""
     line_counts = [count_lines(path) for path in sorted((directory / "input/bid").iterdir())]
     stop_offsets = ";".join(f"partition:{index},offset:{count}" for index, count in enumerate(line_counts))
+    return f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{stop_offsets}'"
+
+
+def write_kafka_job(directory: Path, servers: str, source_options: str, topic_prefix: str = "") -> None:
+    """Writes Vireo's job with Kafka tables to kafka.sql."""
     connector = f"'connector' = 'kafka', 'properties.bootstrap.servers' = '{servers}'"
-    source = (
-        f"{connector}, 'topic' = '{topic_prefix}{SOURCE_TOPIC}', 'scan.startup.mode' = 'earliest-offset', "
-        f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{stop_offsets}'{source_options}"
-    )
+    topic = f"'topic' = '{topic_prefix}{SOURCE_TOPIC}'"
+    source = f"{connector}, {topic}, 'scan.startup.mode' = 'earliest-offset', {source_options}"
     sql = VIREO_JOB.replace("'connector' = 'filesystem', 'path' = 'input/bid'", source)
     sql = sql.replace("'connector' = 'filesystem', 'path' = 'output/", f"{connector}, 'topic' = '{topic_prefix}")
     (directory / "kafka.sql").write_text(sql)
@@ -116,7 +119,7 @@ def measure_job(arguments: argparse.Namespace, directory: Path, cluster: KafkaCl
     if not arguments.backlog:
         generate.append(f"--start-time={datetime.fromtimestamp(start_time, UTC):%Y-%m-%d %H:%M:%S}")
     subprocess.run([*generate, f"--directory={directory}"], check=True)
-    write_kafka_job(directory, cluster.get_bootstrap_servers())
+    write_kafka_job(directory, cluster.get_bootstrap_servers(), build_bounded_options(directory))
     produce = [*generate, f"--kafka={cluster.get_bootstrap_servers()}", f"--topic={SOURCE_TOPIC}"]
     produce.append(f"--property=compression.type={arguments.compression}")
     if arguments.backlog:

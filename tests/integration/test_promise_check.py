@@ -18,7 +18,8 @@ from tools.promise_check.record import (
     SinkRecord,
 )
 from tools.promise_check.report import check_record
-from tools.promise_check.store_observer import MAX_WATERMARK
+
+SECOND_ROW = '{"window_end":"1970-01-01 00:00:20"}'
 
 
 def make_save(time, attempt_id, watermark, row_count, state="running"):
@@ -29,24 +30,30 @@ def make_save(time, attempt_id, watermark, row_count, state="running"):
 def make_partition(seconds):
     """Sends a record with the current time at each of `seconds`."""
     steps = [(second * 1000, second * 1000 + 99) for second in seconds]
-    return InputPartition(steps, record_count=len(steps), last_send_time=steps[-1][0], checksum=5, expected_checksum=5)
+    return InputPartition(
+        steps, record_count=len(steps), last_append_time=steps[-1][0], checksum=5, expected_checksum=5
+    )
 
 
 def make_record():
     """Windows end at 10, 20 and 30 s. The leader fails at 22 s, and partition 1 is idle from 12 to 28 s."""
-    partitions = [make_partition(range(31)), make_partition([*range(13), 28, 29, 30])]
+    partitions = [make_partition(range(35)), make_partition([*range(13), *range(28, 35)])]
     partitions[1].gaps[13] = (12_000, 28_000)
     run = RunRecord(
-        Settings(seed=1, rate=2, seconds=30, start_time=0, checkpoint_interval_ms=10_000, idle_timeout_ms=1000),
+        Settings(seed=1, rate=2, seconds=35, start_time=0, checkpoint_interval_ms=10_000, idle_timeout_ms=1000),
         partitions,
         log=[make_save(15_000, 1, 11_000, 1), make_save(27_000, 2, 23_000, 2)]
-        + [make_save(31_000, 2, MAX_WATERMARK, 3, "finished")],
-        listings=[Listing(16_000, {"log/1": 90, "parts/job-0/01-01-0": 500}), Listing(34_000, {"log/1": 90})],
+        + [make_save(35_000, 2, 30_000, 3, "stopped")],
+        listings=[Listing(16_000, {"log/1": 90, "parts/job-0/01-01-0": 500}), Listing(38_000, {"log/1": 90})],
         overrides=[Override(1, 13, 11_000), Override(1, 13, 23_000)],
         faults=[Fault(22_000, "power loss", "first")],
     )
-    rows = [Row(15_100, 0, 0, 9_999, "first"), Row(27_100, 0, 2, 19_999, "second"), Row(31_100, 0, 4, 29_999, "third")]
-    markers = [Marker(15_200, [2], 11_000), Marker(31_200, [6], MAX_WATERMARK)]
+    rows = [
+        Row(15_100, 0, 0, 9_999, "first"),
+        Row(27_100, 0, 2, 19_999, SECOND_ROW),
+        Row(35_100, 0, 4, 29_999, "third"),
+    ]
+    markers = [Marker(15_200, [2], 11_000), Marker(35_200, [6], 30_000)]
     return run, SinkRecord("counts", rows, list(rows), markers, Counter(row.text for row in rows))
 
 
@@ -61,8 +68,7 @@ def repeat_last_row(run, sink):
 
 
 def delay_input(run, _):
-    run.partitions[0].steps = [(send_time + 2000, event_time) for send_time, event_time in run.partitions[0].steps]
-    run.partitions[0].last_send_time = 30_500
+    run.partitions[0].steps = [(append_time + 2000, event_time) for append_time, event_time in run.partitions[0].steps]
 
 
 def keep_obsolete_part(run, _):
@@ -70,9 +76,14 @@ def keep_obsolete_part(run, _):
     run.listings.insert(1, Listing(30_500, run.listings[0].sizes))
 
 
+def postpone_second_row(run, sink):
+    run.log[1].checkpoint.row_counts["counts"] = 1
+    change_row(sink, 1, receive_time=35_050)
+
+
 ALTERATIONS = {
     "changed_row": ("equality", lambda _, sink: change_row(sink, 1, text="other")),
-    "lost_row": ("equality", lambda _, sink: sink.expected_rows.update(["fourth"])),
+    "lost_row": ("equality", lambda _, sink: sink.expected_rows.update(['{"window_end":"1970-01-01 00:00:30"}'])),
     "repeated_row": ("no_duplicates", repeat_last_row),
     "retracted_row": ("no_retraction", lambda _, sink: sink.reread_rows.pop(0)),
     "later_row": ("no_retraction", lambda _, sink: sink.reread_rows.append(Row(40_000, 0, 6, 29_999, "third"))),
@@ -91,7 +102,7 @@ ALTERATIONS = {
     "stalled_commit": ("recovery_time", lambda _, sink: change_row(sink, 2, receive_time=48_000)),
     "long_log": ("store_size", lambda run, _: run.listings[0].sizes.update({f"log/{n}": 90 for n in range(99)})),
     "obsolete_part": ("store_size", keep_obsolete_part),
-    "remaining_part": ("store_size", lambda run, _: run.listings[-1].sizes.update(run.listings[0].sizes)),
+    "no_new_rows": ("recovery_time", postpone_second_row),
 }
 
 
@@ -109,3 +120,10 @@ def test_altered_record_fails_only_its_check(name):
     run, sink = make_record()
     alter_record(run, sink)
     assert check_record(run, [sink]).get_failed_checks() == {check_name}
+
+
+def test_bounded_job_may_leave_no_part_and_no_override():
+    run, sink = make_record()
+    run.settings.idle_timeout_ms = 0
+    run.listings[-1].sizes.update(run.listings[0].sizes)
+    assert {"store_size", "overrides", "completeness", "finished"} <= check_record(run, [sink]).get_failed_checks()

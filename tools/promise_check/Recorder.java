@@ -23,7 +23,7 @@ public class Recorder {
   private static class InputPartition {
     final CRC32 checksum = new CRC32();
     long recordCount = 0;
-    long lastSendTime = 0;
+    long lastAppendTime = 0;
     long lastStep = 0;
   }
 
@@ -76,7 +76,7 @@ public class Recorder {
     }
     for (var entry : inputPartitions.entrySet()) {
       InputPartition partition = entry.getValue();
-      writeLine("ends", entry.getKey(), partition.recordCount, partition.lastSendTime, partition.checksum.getValue());
+      writeLine("ends", entry.getKey(), partition.recordCount, partition.lastAppendTime, partition.checksum.getValue());
     }
     for (Writer file : files.values()) file.close();
   }
@@ -96,7 +96,7 @@ public class Recorder {
     }
   }
 
-  /** The timestamp of a record is the time at which the producer was given it. */
+  /** The timestamp of a record is the time at which the broker appended it. */
   private void recordInput(ConsumerRecord<String, String> record) throws IOException {
     InputPartition partition = inputPartitions.computeIfAbsent(record.partition(), index -> new InputPartition());
     String bid = record.value();
@@ -109,10 +109,10 @@ public class Recorder {
       partition.lastStep = step;
       writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1);
     }
-    if (record.timestamp() - partition.lastSendTime >= MIN_GAP_MS) {
-      writeLine("gaps", record.partition(), record.offset(), partition.lastSendTime, record.timestamp());
+    if (record.timestamp() - partition.lastAppendTime >= MIN_GAP_MS) {
+      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, record.timestamp());
     }
-    partition.lastSendTime = record.timestamp();
+    partition.lastAppendTime = record.timestamp();
     ++partition.recordCount;
   }
 

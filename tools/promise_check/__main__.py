@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--seed", type=int, default=random.randrange(2, 10**9), help="the seed of the stream")
     record.add_argument("--preparation-seconds", type=int, default=25, help="the time until the first bid")
     record.add_argument("--checkpoint-interval-ms", type=int, default=10_000, help="the time between checkpoints")
-    record.add_argument("--idle-timeout-ms", type=int, default=0, help="the source's idle timeout; 0 for none")
+    record.add_argument("--idle-timeout-ms", type=int, default=0, help="the source's idle timeout; 0: a bounded job")
     return parser.parse_args()
 
 

@@ -4,27 +4,28 @@ import bisect
 import math
 from collections import defaultdict
 
-from .record import InputPartition, Override, RunRecord
+from .record import WATERMARK_DELAY_MS, InputPartition, RunRecord
 
-WATERMARK_DELAY_MS = 4000  # Of the table `bid`.
 RESOLUTION_MS = 100
 
 
-def find_idle_period(partition: InputPartition, override: Override) -> tuple[float, float] | None:
-    """Returns the send times around the override's offset, or None if the producer did not pause there."""
-    if override.offset >= partition.record_count:
-        return partition.last_send_time, math.inf
-    return partition.gaps.get(override.offset)
+def find_idle_period(partition: InputPartition, offset: int) -> tuple[float, float] | None:
+    """Returns the append times around `offset`, or None if the producer did not pause there."""
+    if offset >= partition.record_count:
+        return partition.last_append_time, math.inf
+    return partition.gaps.get(offset)
 
 
 class InputTimeline:
     def __init__(self, run: RunRecord) -> None:
         self._partitions = run.partitions
+        self._is_bounded = run.settings.is_bounded
         self._closing_times: dict[int, float] = {}
         # By partition: (the start of the idle period, the override's watermark).
         self._override_steps: defaultdict[int, list[tuple[float, int]]] = defaultdict(list)
         for override in sorted(run.overrides, key=lambda override: override.watermark):
-            if period := find_idle_period(run.partitions[override.partition], override):
+            period = find_idle_period(run.partitions[override.partition], override.offset)
+            if period and not override.is_outlier:
                 self._override_steps[override.partition].append((period[0], override.watermark))
 
     def get_closing_time(self, watermark: int) -> float:
@@ -43,7 +44,6 @@ class InputTimeline:
             override_index = bisect.bisect_left(overrides, watermark, key=lambda step: step[1])
             idle_time = overrides[override_index][0] if override_index < len(overrides) else math.inf
             passing_times.append(passing_time)
-            release_times.append(min(passing_time, idle_time, partition.last_send_time))
-        # Idleness excuses a partition, but some partition must pass the watermark unless the input has ended.
-        input_end_time = max(partition.last_send_time for partition in self._partitions)
-        return max(*release_times, min(*passing_times, input_end_time))
+            release_times.append(min(passing_time, partition.last_append_time if self._is_bounded else idle_time))
+        # Idleness excuses a partition, but some partition must pass the watermark.
+        return max(release_times) if self._is_bounded else max(*release_times, min(passing_times))

@@ -1,4 +1,7 @@
-"""The record of one run, and its files. All times are milliseconds since 1970 on the recording machine's clock."""
+"""The record of one run, and its files.
+
+Times are milliseconds since 1970. A bid's append time is from the broker's clock, and all others from the recorder's.
+"""
 
 import dataclasses
 import functools
@@ -8,6 +11,9 @@ from collections.abc import Iterable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, NamedTuple
+
+MAX_WATERMARK = 2**63 - 1
+WATERMARK_DELAY_MS = 4000  # Of the table `bid`.
 
 
 class Row(NamedTuple):
@@ -37,12 +43,12 @@ class SinkRecord:
 
 @dataclasses.dataclass
 class InputPartition:
-    # (send time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
+    # (append time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
     steps: list[tuple[int, int]] = dataclasses.field(default_factory=list)
-    # By offset, the send times of the previous record and of this one, if they are at least 200 ms apart.
+    # By offset, the append times of the previous record and of this one, if they are at least 200 ms apart.
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
     record_count: int = 0
-    last_send_time: int = 0
+    last_append_time: int = 0
     checksum: int = 0
     expected_checksum: int = 0
 
@@ -98,6 +104,16 @@ class Settings:
     checkpoint_interval_ms: int
     idle_timeout_ms: int  # 0 if there is none.
 
+    @property
+    def is_bounded(self) -> bool:
+        """A bounded job also fires the hourly windows, but its partitions never become idle."""
+        return self.idle_timeout_ms == 0
+
+    @property
+    def final_watermark(self) -> int:
+        """The output must become complete up to here."""
+        return MAX_WATERMARK if self.is_bounded else self.start_time + (self.seconds - 1) * 1000 - WATERMARK_DELAY_MS
+
 
 @dataclasses.dataclass
 class RunRecord:
@@ -132,10 +148,13 @@ def parse_timestamp(text: str) -> int:
     return round(datetime.fromisoformat(text).replace(tzinfo=UTC).timestamp() * 1000)
 
 
+def parse_due_time(text: str) -> int:
+    return parse_timestamp(text.partition('"window_end":"')[2].partition('"')[0]) - 1
+
+
 def parse_row(line: str) -> Row:
     receive_time, partition, offset, text = line.split(" ", 3)
-    window_end = parse_timestamp(text.partition('"window_end":"')[2].partition('"')[0])
-    return Row(int(receive_time), int(partition), int(offset), window_end - 1, text)
+    return Row(int(receive_time), int(partition), int(offset), parse_due_time(text), text)
 
 
 def parse_marker(line: str) -> Marker:
@@ -160,13 +179,13 @@ def load_partitions(directory: Path) -> list[InputPartition]:
 
     checksums = json.loads((directory / "input_checksums.json").read_text())
     partitions = [InputPartition(expected_checksum=checksum) for checksum in checksums]
-    for index, send_time, event_time in read_numbers("steps"):
-        partitions[index].steps.append((send_time, event_time))
-    for index, offset, previous_send_time, send_time in read_numbers("gaps"):
-        partitions[index].gaps[offset] = (previous_send_time, send_time)
+    for index, append_time, event_time in read_numbers("steps"):
+        partitions[index].steps.append((append_time, event_time))
+    for index, offset, previous_append_time, append_time in read_numbers("gaps"):
+        partitions[index].gaps[offset] = (previous_append_time, append_time)
     for index, *totals in read_numbers("ends"):
         partition = partitions[index]
-        partition.record_count, partition.last_send_time, partition.checksum = totals
+        partition.record_count, partition.last_append_time, partition.checksum = totals
     return partitions
 
 

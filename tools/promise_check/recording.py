@@ -6,14 +6,21 @@ import json
 import subprocess
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
 from kafka_cluster import build_java_command
 from kafka_driver import KafkaDriver
-from run_kafka_job import PARTITION_COUNT, SINK_NAMES, SINK_PARTITION_COUNT, SOURCE_TOPIC, write_kafka_job
+from run_kafka_job import (
+    PARTITION_COUNT,
+    SINK_NAMES,
+    SINK_PARTITION_COUNT,
+    SOURCE_TOPIC,
+    build_bounded_options,
+    write_kafka_job,
+)
 
 from .record import Settings, write_json_lines
 from .store_observer import StoreObserver, get_time_ms
@@ -25,10 +32,19 @@ DRAIN_TIMEOUT_SECONDS = 120
 def create_topics(servers: str, topic_prefix: str) -> None:
     """The marker topics are created too, so that the consumer can read them from the start."""
     with KafkaDriver(servers) as driver:
-        driver.create_topic(topic_prefix + SOURCE_TOPIC, PARTITION_COUNT)
+        driver.create_topic(topic_prefix + SOURCE_TOPIC, PARTITION_COUNT, {"message.timestamp.type": "LogAppendTime"})
         for sink in SINK_NAMES:
             driver.create_topic(topic_prefix + sink, SINK_PARTITION_COUNT)
             driver.create_topic(f"_lockstep.{topic_prefix}{sink}", settings={"cleanup.policy": "compact"})
+
+
+@contextlib.contextmanager
+def run_process(command: Sequence[str | Path]) -> Iterator[None]:
+    with subprocess.Popen(command) as process:
+        try:
+            yield
+        finally:
+            process.kill()
 
 
 @contextlib.contextmanager
@@ -61,8 +77,9 @@ def prepare_input(arguments: argparse.Namespace, settings: Settings) -> None:
     subprocess.run([*build_generate_command(arguments.binary, settings), f"--directory={directory}"], check=True)
     checksums = [zlib.crc32(path.read_bytes()) for path in sorted((directory / "input/bid").iterdir())]
     (directory / "input_checksums.json").write_text(json.dumps(checksums))
-    idle_option = f", 'scan.watermark.idle-timeout' = '{settings.idle_timeout_ms}ms'"
-    write_kafka_job(directory, arguments.kafka, arguments.topic_prefix, idle_option if settings.idle_timeout_ms else "")
+    idle_option = f"'scan.watermark.idle-timeout' = '{settings.idle_timeout_ms}ms'"
+    source_options = build_bounded_options(directory) if settings.is_bounded else idle_option
+    write_kafka_job(directory, arguments.kafka, source_options, arguments.topic_prefix)
 
 
 def run_job(arguments: argparse.Namespace, settings: Settings) -> None:
@@ -73,14 +90,17 @@ def run_job(arguments: argparse.Namespace, settings: Settings) -> None:
     produce += [f"--kafka={arguments.kafka}", f"--topic={arguments.topic_prefix}{SOURCE_TOPIC}"]
     submit = [arguments.binary, "submit", directory / "kafka.sql", f"--store={arguments.store}"]
     submit.append(f"--checkpoint-interval={settings.checkpoint_interval_ms}ms")
-    with subprocess.Popen(produce) as producer, subprocess.Popen(submit) as submitter:
-        try:
-            input_end_time = max(settings.start_time + settings.seconds * 1000, get_time_ms())
-            observer.observe_job(deadline=input_end_time + DRAIN_TIMEOUT_SECONDS * 1000)
-            time.sleep(CLEANUP_SECONDS)
-        finally:
-            producer.kill()
-            submitter.kill()
+    with contextlib.ExitStack() as processes:
+        processes.enter_context(run_process(produce))
+        processes.enter_context(run_process(submit))
+        input_end_time = max(settings.start_time + settings.seconds * 1000, get_time_ms())
+        deadline = input_end_time + DRAIN_TIMEOUT_SECONDS * 1000
+        if not settings.is_bounded:
+            observer.observe_job(deadline, settings.final_watermark)
+            stop = [arguments.binary, "stop", "kafka", f"--store={arguments.store}"]
+            processes.enter_context(run_process(stop))
+        observer.observe_job(deadline)
+        time.sleep(CLEANUP_SECONDS)
     observer.record_listing()
     write_json_lines(directory / "log.jsonl", observer.log)
     write_json_lines(directory / "listings.jsonl", observer.listings)

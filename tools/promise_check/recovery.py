@@ -60,8 +60,10 @@ class CommitTimes:
         interval_ms = self._run.settings.checkpoint_interval_ms
         for recovery in map(self.measure_recovery, self._run.faults):
             limit_ms = MAX_RECOVERY_MS if recovery.fault.is_outage else interval_ms + MAX_PUBLISH_MS
-            if recovery.commit_ms > limit_ms:
-                yield f"commits resumed {recovery.commit_ms} ms after {recovery.fault}; the limit is {limit_ms} ms"
+            # Without an idle timeout, a sparse partition can hold back all rows for any length of time.
+            delay_ms = recovery.output_ms if self._run.settings.idle_timeout_ms else recovery.commit_ms
+            if delay_ms > limit_ms:
+                yield f"commits resumed {delay_ms} ms after {recovery.fault}; the limit is {limit_ms} ms"
         # This covers what the list of faults omits, such as a node's return.
         for previous_time, commit_time in itertools.pairwise(self._times):
             if commit_time - previous_time > interval_ms + MAX_RECOVERY_MS:

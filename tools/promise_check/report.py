@@ -48,9 +48,8 @@ def run_reference(binary: Path, directory: Path, run: RunRecord) -> None:
         return
     (directory / "job.sql").write_text(VIREO_JOB)
     overrides = [
-        {"kind": "advance", "table": "bid", **dataclasses.asdict(override)}
+        {"kind": "outlier" if override.is_outlier else "advance", "table": "bid", **dataclasses.asdict(override)}
         for override in run.overrides
-        if not override.is_outlier
     ]
     (directory / "replay.jsonl").write_text("".join(json.dumps(override) + "\n" for override in overrides))
     options = "--overrides=replay.jsonl --output-directory=expected --report=reference.json"
@@ -78,7 +77,7 @@ def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
         report.add_violations("no_retraction", safety.check_no_retraction(sink), sink.name)
         report.add_violations("after_watermark", safety.check_after_watermark(sink, timeline), sink.name)
         report.add_violations("after_checkpoint", safety.check_after_checkpoint(sink, run), sink.name)
-        report.add_violations("completeness", safety.check_completeness(sink), sink.name)
+        report.add_violations("completeness", safety.check_completeness(sink, run), sink.name)
         commit_times.add_sink(sink)
     report.add_violations("recovery_time", commit_times.check_recoveries())
     report.recoveries = [commit_times.measure_recovery(fault) for fault in run.faults]

@@ -1,13 +1,14 @@
 """The promises that hold however slow the machines are. Each function yields one text per violation."""
 
 import bisect
+import math
 from collections import Counter
 from collections.abc import Iterator
 
 from .input_timeline import InputTimeline, find_idle_period
-from .record import RunRecord, SinkRecord
-from .store_observer import MAX_WATERMARK
+from .record import RunRecord, SinkRecord, parse_due_time
 
+LOOKAHEAD_RECORD_COUNT = 16_384
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
 MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
@@ -16,7 +17,7 @@ MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earli
 def check_job_finished(run: RunRecord) -> Iterator[str]:
     if not run.log:
         yield "the job was never submitted"
-    elif run.log[-1].state != "finished":
+    elif run.log[-1].state != ("finished" if run.settings.is_bounded else "stopped"):
         yield f"the job's last state is '{run.log[-1].state}': {run.log[-1].error}"
 
 
@@ -29,11 +30,15 @@ def check_input(run: RunRecord) -> Iterator[str]:
 def check_overrides(run: RunRecord) -> Iterator[str]:
     """The reference replays overrides, so a wrong one would drop records as late without any difference in rows."""
     for override in run.overrides:
-        period = find_idle_period(run.partitions[override.partition], override)
-        if override.is_outlier or not run.settings.idle_timeout_ms:
-            yield f"the job has no reason for {override}"
-        # A record reaches the broker some time after it is sent, so the broker can see a longer pause.
-        elif period is None or period[1] - period[0] < run.settings.idle_timeout_ms / 2:
+        partition = run.partitions[override.partition]
+        # The input has no outliers, but a suspect is rejected if its partition becomes idle during the lookahead.
+        offsets = range(override.offset + 1, override.offset + LOOKAHEAD_RECORD_COUNT + 1)
+        periods = (
+            find_idle_period(partition, offset) for offset in (offsets if override.is_outlier else [override.offset])
+        )
+        # An append time precedes the record's visibility, so a reader can see a longer pause.
+        min_pause_ms = run.settings.idle_timeout_ms / 2 or math.inf
+        if not any(period and period[1] - period[0] > min_pause_ms for period in periods):
             yield f"the partition was not idle at {override}"
 
 
@@ -50,12 +55,19 @@ def check_store_size(run: RunRecord) -> Iterator[str]:
             count = sum(save.attempt_id > attempt_id and start_time < save.seen_time < listing.time for save in saves)
             if count > MAX_OBSOLETE_CHECKPOINT_COUNT:
                 yield f"{key} has outlived {count} checkpoints of later attempts"
-    yield from (f"{key} remains after the job" for key in run.listings[-1].sizes if key.startswith("parts/"))
+    if run.settings.is_bounded:
+        yield from (f"{key} remains after the job" for key in run.listings[-1].sizes if key.startswith("parts/"))
+
+
+def get_complete_watermark(sink: SinkRecord) -> float:
+    return max((marker.watermark for marker in sink.markers), default=-math.inf)
 
 
 def check_equality(sink: SinkRecord) -> Iterator[str]:
+    """The reference ends its input, so beyond the last marker an unbounded job has only some of its rows."""
+    watermark = get_complete_watermark(sink)
     received_rows = Counter(row.text for row in sink.rows)
-    yield from (f"missing: {text}" for text in sink.expected_rows - received_rows)
+    yield from (f"missing: {text}" for text in sink.expected_rows - received_rows if parse_due_time(text) <= watermark)
     yield from (f"not in the reference: {text}" for text in received_rows if text not in sink.expected_rows)
 
 
@@ -90,10 +102,10 @@ def check_after_checkpoint(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
             yield f"row {row_count}, received at {row.receive_time}, is in no checkpoint saved by then: {row.text}"
 
 
-def check_completeness(sink: SinkRecord) -> Iterator[str]:
+def check_completeness(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
     """With check_equality, this shows that every due row of the reference lay below a marker's end offsets."""
-    if max((marker.watermark for marker in sink.markers), default=None) != MAX_WATERMARK:
-        yield "no marker says that the sink is complete"
+    if get_complete_watermark(sink) < run.settings.final_watermark:
+        yield f"no marker has reached the watermark {run.settings.final_watermark}"
     for marker in sink.markers:
         for row in sink.rows:
             if row.due_time <= marker.watermark and row.offset >= marker.end_offsets[row.partition]:

@@ -1,8 +1,9 @@
 """Follows the log of a store that has one job. The field numbers are those of src/checkpoint/checkpoint.proto."""
 
+import math
 import time
 
-from .record import Checkpoint, Listing, LogEntry, Override
+from .record import MAX_WATERMARK, Checkpoint, Listing, LogEntry, Override
 from .store_reader import (
     Fields,
     StoreReader,
@@ -14,7 +15,7 @@ from .store_reader import (
 )
 
 JOB_STATES = ["running", "stopping", "stopped", "finished", "failed"]
-MAX_WATERMARK = 2**63 - 1
+ROW_INDEX_BITS = 20  # Of a position, below the offset.
 POLL_INTERVAL_SECONDS = 0.01
 LISTING_INTERVAL_MS = 2000
 
@@ -44,9 +45,11 @@ class StoreObserver:
         self._manifest_key = ""
         self._sequence = max((int(key.removeprefix("log/")) for key in self._store.list_objects("log/")), default=1)
 
-    def observe_job(self, deadline: int) -> None:
-        """Returns when the job has ended or at `deadline`."""
-        while get_time_ms() < deadline and (not self.log or self.log[-1].state == "running"):
+    def observe_job(self, deadline: int, stop_watermark: float = math.inf) -> None:
+        """Returns when the job has ended, when a checkpoint has reached `stop_watermark`, or at `deadline`."""
+        while get_time_ms() < deadline and (not self.log or self.log[-1].state in ("running", "stopping")):
+            if self.log and (checkpoint := self.log[-1].checkpoint) and checkpoint.watermark >= stop_watermark:
+                return
             if not self.listings or get_time_ms() > self.listings[-1].time + LISTING_INTERVAL_MS:
                 self.record_listing()
             if not self._read_next_entry():
@@ -62,7 +65,7 @@ class StoreObserver:
             segment = self._store.read_message(key)
             assert segment is not None, f"{key} was deleted"
             for fields in map(parse_fields, parse_fields(get_bytes(segment, 2))[1]):
-                partition, offset = get_number(fields, 2), get_number(fields, 3)
+                partition, offset = get_number(fields, 2), get_number(fields, 3) >> ROW_INDEX_BITS
                 overrides.append(Override(partition, offset, get_signed_number(fields, 4), bool(get_number(fields, 1))))
         return overrides
 
