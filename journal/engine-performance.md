@@ -38,3 +38,15 @@ For the same reason live epochs are as long as the commit delay allows: a tenth 
 
 Considered and not built: verifying a file's first record as the rows stream by, instead of scanning 16,384 rows ahead.
 The scan covers a quarter of the input at this scale, but costs under 2% of the run and nothing on long inputs.
+
+## Live input
+
+Vireo at 200,000 events per second from the real-time generator source for 20 s, on 3 local nodes, the variants side
+by side on a busy machine; CPU-seconds for all nodes, the generator included. At this rate a partition has only a few
+records at each wake-up, and the cost per chunk (allocating and freeing its columns, and waking a thread) led the profile.
+
+| Change | CPU-s | Decision |
+|---|---|---|
+| Before | 20.0 | |
+| Read a partition that has caught up once per epoch, not at every wake-up | 14.5 | Kept. A node's report for an epoch is made at that time anyway. |
+| Also keep freed pages for 1 s instead of 25 ms | 14.6 | Rejected: half the page faults, the same CPU, 100 MB more RSS. |

@@ -42,7 +42,7 @@ int64_t PartitionInput::GetTrustedWatermark() const {
 }
 
 std::optional<int64_t> PartitionInput::GetReadPriority() const {
-  if (!is_readable_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished || buffer_.suspect()) return {};
+  if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished || buffer_.suspect()) return {};
   if (running_read_count_ == 0) return buffer_.watermark();
   if (!last_chunk_duration_ms_) return {};
   return buffer_.watermark() + running_read_count_ * *last_chunk_duration_ms_;
@@ -71,6 +71,7 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
 void PartitionInput::FinishRead(ReadStatus status, int64_t unread_byte_count, int64_t unread_record_count) {
   is_reader_busy_ = false;
   is_readable_ |= status == ReadStatus::kData;
+  is_deferred_ = status == ReadStatus::kCaughtUp;
   last_status_ = status;
   unread_byte_count_ = unread_byte_count;
   unread_record_count_ = unread_record_count;
@@ -241,6 +242,10 @@ void PartitionInput::AdvanceWatermark(int64_t watermark) {
   if (watermark <= buffer_.watermark()) return;
   buffer_.AdvanceWatermark(watermark);
   NotifyChange();
+}
+
+void PartitionInput::ResumeReading() {
+  if (std::exchange(is_deferred_, false) && is_readable_) NotifyChange();
 }
 
 void PartitionInput::RefreshStatus() {

@@ -46,6 +46,9 @@ class PartitionInput {
   bool IsCaughtUp() const;
   bool IsIdle() const;
 
+  // A partition that has caught up is not read again until this call, so that its records form few, large chunks.
+  void ResumeReading();
+
   // Makes the partition read again, so that it stays idle only while the broker keeps confirming that.
   void RefreshStatus();
 
@@ -100,6 +103,7 @@ class PartitionInput {
   bool is_in_doubt_ = false;
 
   bool is_readable_ = true;
+  bool is_deferred_ = false;
   bool is_reader_busy_ = false;
   ReadStatus last_status_ = ReadStatus::kPending;
   int running_read_count_ = 0;

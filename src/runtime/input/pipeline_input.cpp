@@ -220,6 +220,7 @@ OrderKey PipelineInput::LimitCutWithinWatermark(const OrderKey& cut) const {
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
   const auto& [cut, idle_watermark] = plan.pipelines[pipeline_index_];
+  for (const Entry& entry : entries_) entry.input->ResumeReading();
   if (!plan.consumes_input) return last_cut_.watermark;
   last_cut_ = cut;
   for (TableReading& table : tables_) table.last_cut = cut;
