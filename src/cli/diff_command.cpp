@@ -1,11 +1,12 @@
 #include <filesystem>
-#include <fstream>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "cli/commands.h"
+#include "cli/committed_files.h"
 #include "cli/exit_status.h"
+#include "cli/shadow_diff.h"
 #include "common/error.h"
 #include "reference/driver/row_comparison.h"
 
@@ -13,33 +14,18 @@ namespace lockstep {
 namespace {
 
 struct DiffArguments {
-  std::array<std::filesystem::path, 2> directories;
+  std::array<std::filesystem::path, 2> paths;
   size_t max_row_count = 10;
+  ShadowDiffOptions shadow;
 };
 
 // The committed files of each side, by their directory relative to the root: one entry for each sink.
 using SinkFiles = std::map<std::string, std::array<std::vector<std::filesystem::path>, 2>>;
 
 void AddCommittedFiles(const std::filesystem::path& root, int side, SinkFiles& files) {
-  constexpr auto kOptions = std::filesystem::directory_options::follow_directory_symlink;
-  for (auto entry = std::filesystem::recursive_directory_iterator(root, kOptions); entry != end(entry); ++entry) {
-    const std::string name = entry->path().filename();
-    if (name.starts_with('.') || name.starts_with('_')) {
-      entry.disable_recursion_pending();
-    } else if (entry->is_regular_file()) {
-      files[entry->path().parent_path().lexically_relative(root)][side].push_back(entry->path());
-    }
+  for (const std::filesystem::path& path : ListCommittedFiles(root)) {
+    files[path.parent_path().lexically_relative(root)][side].push_back(path);
   }
-}
-
-RowScanner CreateLineScanner(const std::vector<std::filesystem::path>& paths) {
-  return [&paths](const std::function<void(std::string_view)>& consume) {
-    for (const std::filesystem::path& path : paths) {
-      std::ifstream file(path, std::ios::binary);
-      for (std::string line; std::getline(file, line);) consume(line);
-      if (!file.eof()) throw JobError("cannot read '{}': {}", path.string(), std::generic_category().message(errno));
-    }
-  };
 }
 
 void PrintDifference(const std::string& sink_name, const RowComparison& comparison) {
@@ -52,9 +38,9 @@ void PrintDifference(const std::string& sink_name, const RowComparison& comparis
   }
 }
 
-void RunDiffCommand(const DiffArguments& arguments) {
+void CompareDirectories(const DiffArguments& arguments) {
   SinkFiles files;
-  for (const int side : {0, 1}) AddCommittedFiles(std::filesystem::canonical(arguments.directories[side]), side, files);
+  for (const int side : {0, 1}) AddCommittedFiles(std::filesystem::canonical(arguments.paths[side]), side, files);
   int64_t row_count = 0;
   int different_sink_count = 0;
   for (const auto& [sink_name, paths] : files) {
@@ -72,17 +58,40 @@ void RunDiffCommand(const DiffArguments& arguments) {
   fmt::print("equal: {} rows in {} sinks\n", row_count, files.size());
 }
 
+void RunDiffCommand(const DiffArguments& arguments, const CLI::App& shadow_options) {
+  const auto& [first, second] = arguments.paths;
+  if (!is_directory(first)) {
+    if (!RunShadowDiff(first, second, arguments.shadow, arguments.max_row_count))
+      throw CLI::RuntimeError(kDifferentStatus);
+    return;
+  }
+  if (!is_directory(second) || shadow_options.count_all() > 0) {
+    throw PlanError("'{}' is a directory; a comparison with a Flink job takes Lockstep's SQL file first",
+                    first.string());
+  }
+  CompareDirectories(arguments);
+}
+
 }  // namespace
 
 void AddDiffCommand(CLI::App& app) {
   auto arguments = std::make_shared<DiffArguments>();
   CLI::App* command = app.add_subcommand(
-      "diff", "Compare the committed rows of two output directories as multisets; exit status 1 if they differ");
-  command->add_option("first", arguments->directories[0])->required()->check(CLI::ExistingDirectory);
-  command->add_option("second", arguments->directories[1])->required()->check(CLI::ExistingDirectory);
-  command->add_option("--max-rows", arguments->max_row_count, "Differing rows to show per sink")->capture_default_str();
-  command->footer("Example:\n  lockstep diff expected output");
-  command->callback([arguments] { RunDiffCommand(*arguments); });
+      "diff", "Compare two output directories, or a job's output with Flink's; exit status 1 if they differ");
+  command->add_option("first", arguments->paths[0], "An output directory, or the SQL file of the Lockstep job")
+      ->required()
+      ->check(CLI::ExistingPath);
+  command->add_option("second", arguments->paths[1], "An output directory, or the SQL file of the Flink job")
+      ->required()
+      ->check(CLI::ExistingPath);
+  command->add_option("--max-rows", arguments->max_row_count, "Differences to show per sink")->capture_default_str();
+  CLI::App* shadow_options = command->add_option_group("With a job");
+  arguments->shadow.AddTo(*shadow_options);
+  command->footer(
+      "With a job, only windows that both sides have completed are compared, and differences that the input explains\n"
+      "give exit status 0.\n\nExamples:\n  lockstep diff expected output\n"
+      "  lockstep diff shadow.sql flink.sql --store .lockstep");
+  command->callback([arguments, shadow_options] { RunDiffCommand(*arguments, *shadow_options); });
 }
 
 }  // namespace lockstep

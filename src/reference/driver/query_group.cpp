@@ -16,6 +16,7 @@ class QueryRunner final : public RowCollector {
  public:
   QueryRunner(const ReferenceJob& job, int query_index)
       : query_index_(query_index),
+        options_(job.options),
         consume_(job.consume),
         tree_(job.plan.queries[query_index].root),
         encoder_(job.connectors.sinks.at(job.plan.queries[query_index].sink->table_index)->CreateEncoder()) {
@@ -31,6 +32,11 @@ class QueryRunner final : public RowCollector {
   }
 
   void ReportLateRow() override { ++result_.late_row_count; }
+
+  void ProcessRow(int leaf_index, Row row, const OrderKey& order_key) {
+    if (options_.intercept_row) return options_.intercept_row(query_index_, leaf_index, row, order_key);
+    tree_.ProcessRow(leaf_index, std::move(row), *this);
+  }
 
   void ProcessWatermark(int leaf_index, int64_t watermark) {
     const bool is_below = tree_.GetOutputWatermark() < complete_watermark_;
@@ -61,6 +67,7 @@ class QueryRunner final : public RowCollector {
   }
 
   int query_index_;
+  const ReferenceOptions& options_;
   const StagedOutputConsumer& consume_;
   OperatorTree tree_;
   std::unique_ptr<SinkEncoder> encoder_;
@@ -84,9 +91,9 @@ class TableFeed final : public TableMerger::Consumer {
     merger_->Start(*this);
   }
 
-  void ConsumeRow(const Row& row) override {
+  void ConsumeRow(const Row& row, const OrderKey& order_key) override {
     for (const Scan& scan : scans_) {
-      scan.query->tree().ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), *scan.query);
+      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), order_key);
     }
   }
 

@@ -22,6 +22,9 @@ struct ReferenceOptions {
   std::map<int, int64_t> complete_watermarks;  // By query index, for `complete_row_count`.
   // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
   int thread_count = 1;
+  // If set, it receives the rows of each query's scans, which are indexed from left to right, instead of the operators.
+  // Calls for different queries may be concurrent.
+  std::function<void(int query_index, int leaf_index, const Row& row, const OrderKey& order_key)> intercept_row;
 };
 
 struct ReferenceQueryResult {

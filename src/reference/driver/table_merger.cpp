@@ -41,7 +41,7 @@ void TableMerger::TakeStep(Consumer& consumer) {
   } else {
     const Row row = partition.cursor->TakeRow();
     ++row_count_;
-    consumer.ConsumeRow(row);
+    consumer.ConsumeRow(row, {partition.watermark, partition.id, *position});
     const std::optional<int64_t> watermark = reader_.ComputeWatermark(row);
     if (watermark && !partition.outlier_positions.contains(*position)) RaiseWatermark(partition, *watermark, consumer);
   }

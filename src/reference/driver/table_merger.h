@@ -27,7 +27,7 @@ class TableMerger {
   class Consumer {
    public:
     virtual ~Consumer() = default;
-    virtual void ConsumeRow(const Row& row) = 0;
+    virtual void ConsumeRow(const Row& row, const OrderKey& order_key) = 0;
     // The minimum over the partitions, whenever it grows.
     virtual void ConsumeWatermark(int64_t watermark) = 0;
   };

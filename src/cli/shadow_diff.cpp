@@ -1,0 +1,250 @@
+#include "cli/shadow_diff.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/time/civil_time.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <set>
+
+#include "audit/stored_job.h"
+#include "checkpoint/audit_trail.h"
+#include "cli/committed_files.h"
+#include "cli/job_file.h"
+#include "cli/machine_resources.h"
+#include "cli/text_table.h"
+#include "reference/driver/override_text.h"
+#include "shadow/attribution.h"
+#include "types/timestamp_text.h"
+
+namespace lockstep {
+namespace {
+
+// The input is read once for about this many differing rows, which bounds the memory of their replays.
+constexpr size_t kMaxPendingRowCount = 200'000;
+constexpr size_t kMaxListedRecordCount = 3;
+constexpr std::array<const char*, kDifferenceCauseCount> kCauseNames = {"late record", "summation order", "tie",
+                                                                        "Flink defect", "UNEXPLAINED"};
+
+struct SinkReport {
+  SinkLayout layout;
+  SinkTotals totals;
+  std::array<int64_t, kDifferenceCauseCount> group_counts = {};  // By cause.
+  std::vector<Difference> examples;                              // Unexplained ones first.
+};
+
+bool IsExplained(const Difference& difference) { return difference.attribution.cause != DifferenceCause::kUnexplained; }
+
+std::optional<int64_t> ParseLocalTime(const char* option_name, const std::string& text) {
+  if (text.empty()) return std::nullopt;
+  absl::CivilSecond time;
+  if (!absl::ParseLenientCivilTime(absl::StrReplaceAll(text, {{" ", "T"}}), &time)) {
+    throw PlanError("{}: '{}' is not a time such as '2024-01-01 10:00:00'", option_name, text);
+  }
+  return (time - absl::CivilSecond(1970)) * 1000;
+}
+
+std::string FormatRange(const TimeRange& range) {
+  std::string text = "[";
+  AppendTimestamp({.millis = range.start}, ' ', 0, text);
+  text += ", ";
+  AppendTimestamp({.millis = range.end}, ' ', 0, text);
+  return text + ")";
+}
+
+std::string FormatKey(const SinkLayout& layout, const Row& key) {
+  std::string text;
+  for (size_t index = 0; index < key.size(); ++index) {
+    const Field& column = layout.table->physical_columns[layout.lineage.key_columns[index]];
+    const Value value = CompileRowEvaluator(MakeCast(MakeLiteral(key[index], column.type), {TypeKind::kString}))({});
+    text += fmt::format(" {}={}", column.name, value.IsNull() ? "NULL" : value.Get<std::string>());
+  }
+  return MakePrintable(text);
+}
+
+void PrintDifference(const LogicalPlan& plan, const Difference& difference, size_t max_row_count) {
+  const auto& [sink, group, attribution] = difference;
+  fmt::print("{}{}{}\n  {}: {}\n", sink->table->name, group.window ? " " + FormatRange(*group.window) : "",
+             FormatKey(*sink, group.key), kCauseNames[static_cast<size_t>(attribution.cause)], attribution.evidence);
+  for (size_t index = 0; index < std::min(attribution.records.size(), kMaxListedRecordCount); ++index) {
+    const OrderKey& record = attribution.records[index];
+    fmt::print("  record    table {}, partition {}, offset {}\n", plan.tables[GetTableIndex(record.partition_id)]->name,
+               GetPartitionIndex(record.partition_id), GetOffset(record.position));
+  }
+  for (const int side : {kLockstepSide, kFlinkSide}) {
+    size_t row_count = 0;
+    for (const SinkRow& row : group.rows[side]) {
+      if (row.is_shared || ++row_count > max_row_count) continue;
+      fmt::print("  {:<9} {}\n", side == kLockstepSide ? "Lockstep" : "Flink", MakePrintable(row.payload));
+    }
+    if (row_count > max_row_count) fmt::print("            and {} more rows\n", row_count - max_row_count);
+  }
+}
+
+// Returns whether rows were compared and every difference is explained.
+bool PrintSummary(const std::deque<SinkReport>& reports) {
+  std::vector<TextRow> rows = {{"SINK", "LOCKSTEP", "FLINK", "SKIPPED", "LATE", "SUM ORDER", "TIE", "DEFECT",
+                                "UNEXPLAINED", "COMPARED WINDOWS"}};
+  int64_t row_count = 0;
+  int64_t difference_count = 0;
+  int64_t unexplained_count = 0;
+  std::vector<std::string> skipped_sinks;
+  for (const auto& [layout, totals, group_counts, examples] : reports) {
+    TextRow& row = rows.emplace_back(TextRow{layout.table->name});
+    for (const int64_t count : totals.compared_row_counts) row.push_back(std::to_string(count));
+    row.push_back(fmt::format("{}", fmt::join(totals.skipped_row_counts, "/")));
+    for (const int64_t count : group_counts) row.push_back(std::to_string(count));
+    row.push_back(totals.compared_range ? FormatRange(*totals.compared_range) : "-");
+    row_count += totals.compared_row_counts[kLockstepSide];
+    difference_count += std::reduce(group_counts.begin(), group_counts.end());
+    unexplained_count += group_counts.back();
+    if (!totals.compared_range && std::ranges::max(totals.skipped_row_counts) > 0) {
+      skipped_sinks.push_back(layout.table->name);
+    }
+  }
+  fmt::print("{}", FormatTable(rows));
+  if (!skipped_sinks.empty()) {
+    fmt::print("no window is known to be complete on both sides in {}; see --until, --all-windows and --sink\n",
+               fmt::join(skipped_sinks, ", "));
+  }
+  const bool is_conclusive = skipped_sinks.empty() && row_count + difference_count > 0;
+  const char* verdict = difference_count > 0 ? "explained" : "equal";
+  if (!is_conclusive) verdict = "incomplete";
+  fmt::print("{}: {} rows in {} sinks compared, {} differences, {} unexplained\n",
+             unexplained_count > 0 ? "different" : verdict, row_count, reports.size(), difference_count,
+             unexplained_count);
+  return is_conclusive && unexplained_count == 0;
+}
+
+RowScanner CreateSinkScanner(const JobFile& job, const TableDefinition& table) {
+  return [sink = job.connectors.sinks.at(table.table_index)](const auto& consume) { sink->ReadCommitted(consume); };
+}
+
+// Reads the rows of Flink's sink with the name of `table`.
+RowScanner CreateFlinkScanner(const std::filesystem::path& flink_path, const std::optional<JobFile>& flink_job,
+                              const TableDefinition& table) {
+  if (!flink_job) {
+    // Flink creates a sink's directory with its first row.
+    const std::filesystem::path directory = flink_path / table.name;
+    return CreateLineScanner(is_directory(directory) ? ListCommittedFiles(directory)
+                                                     : std::vector<std::filesystem::path>());
+  }
+  const std::vector<Query>& queries = flink_job->plan.queries;
+  const auto query = std::ranges::find(queries, table.name, [](const Query& entry) { return entry.sink->name; });
+  if (query == queries.end()) {
+    throw PlanError("no query of '{}' writes to `{}`; select the sinks with --sink", flink_path.string(), table.name);
+  }
+  const auto get_destination = [](const TableDefinition& sink) {
+    OptionReader options(sink);
+    return std::array{options.FindString("path"), options.FindString("topic"),
+                      options.FindString("properties.bootstrap.servers")};
+  };
+  if (get_destination(*query->sink) == get_destination(table)) {
+    throw PlanError("sink `{}` has the same path or topic in both jobs, so it would be compared with itself",
+                    table.name);
+  }
+  return CreateSinkScanner(*flink_job, *query->sink);
+}
+
+class ShadowDiff {
+ public:
+  ShadowDiff(const std::filesystem::path& job_path, const ShadowDiffOptions& options, size_t max_example_count)
+      : job_(LoadJobFile(job_path)), options_(options), max_example_count_(max_example_count) {
+    if (!options.override_path.empty()) overrides_ = ReadOverrideFile(job_.plan, options.override_path);
+    if (options.store.empty()) return;
+    store_ = OpenObjectStore(options.store);
+    job_id_ = ReadStoredJob(*store_, options.job_name).record.job_id();
+  }
+
+  bool Run(const std::filesystem::path& flink_path) {
+    const std::optional<JobFile> flink_job =
+        is_directory(flink_path) ? std::nullopt : std::optional(LoadJobFile(flink_path));
+    std::set<TablePtr> compared_sinks;
+    for (const int query_index : options_.queries.SelectFrom(job_.plan)) {
+      const TablePtr& table = job_.plan.queries[query_index].sink;
+      const std::string& connector = table->options.at("connector").value;
+      if (connector == "print" || connector == "blackhole" || !compared_sinks.insert(table).second) continue;
+      CompareSink(table, CreateFlinkScanner(flink_path, flink_job, *table));
+    }
+    AttributePendingDifferences();
+    for (const SinkReport& report : reports_) {
+      for (const Difference& example : report.examples) PrintDifference(job_.plan, example, max_example_count_);
+    }
+    return PrintSummary(reports_);
+  }
+
+ private:
+  void CompareSink(const TablePtr& table, const RowScanner& scan_flink) {
+    ComparisonScope scope{.from = ParseLocalTime("--from", options_.from),
+                          .until = ParseLocalTime("--until", options_.until),
+                          .includes_all_windows = options_.includes_all_windows};
+    if (store_) scope.lockstep_watermark = job_.connectors.sinks.at(table->table_index)->ReadCompleteness(job_id_);
+    SinkReport& report = reports_.emplace_back(SinkReport{.layout = DescribeSink(job_.plan, table)});
+    const auto add_difference = [&](RowGroup group) {
+      pending_row_count_ += group.rows[kLockstepSide].size() + group.rows[kFlinkSide].size();
+      pending_differences_.push_back({.sink = &report.layout, .group = std::move(group)});
+      if (pending_row_count_ >= kMaxPendingRowCount) AttributePendingDifferences();
+    };
+    report.totals =
+        CompareSinkRows(report.layout, {CreateSinkScanner(job_, *table), scan_flink}, scope, add_difference);
+  }
+
+  void AttributePendingDifferences() {
+    if (store_) {  // Output follows its checkpoint, so these overrides cover every row that was read.
+      overrides_ = ReadOverrides(*store_, job_id_, ReadStoredJob(*store_, options_.job_name).manifest);
+    }
+    if (!options_.skips_input) {
+      AttributeDifferences(job_.plan, job_.connectors,
+                           {.overrides = overrides_, .thread_count = options_.queries.thread_count},
+                           pending_differences_);
+    }
+    for (Difference& difference : pending_differences_) {
+      if (options_.skips_input) difference.attribution.evidence = "the input was not read";
+      SinkReport& report =
+          *std::ranges::find(reports_, difference.sink, [](SinkReport& entry) { return &entry.layout; });
+      ++report.group_counts[static_cast<size_t>(difference.attribution.cause)];
+      const auto position =
+          IsExplained(difference) ? report.examples.end() : std::ranges::find_if(report.examples, IsExplained);
+      report.examples.insert(position, std::move(difference));
+      if (report.examples.size() > max_example_count_) report.examples.pop_back();
+    }
+    pending_differences_.clear();
+    pending_row_count_ = 0;
+  }
+
+  JobFile job_;
+  const ShadowDiffOptions& options_;
+  size_t max_example_count_;
+  std::shared_ptr<ObjectStore> store_;
+  std::string job_id_;
+  std::vector<WatermarkOverride> overrides_;
+  std::deque<SinkReport> reports_;
+  std::vector<Difference> pending_differences_;
+  size_t pending_row_count_ = 0;
+};
+
+}  // namespace
+
+void ShadowDiffOptions::AddTo(CLI::App& command) {
+  queries.AddTo(command);
+  command.add_option("--from", from, "Compare only windows that start at or after this time")->type_name("TIME");
+  command.add_option("--until", until, "Compare only windows that end at or before this time")->type_name("TIME");
+  command.add_flag("--all-windows", includes_all_windows,
+                   "Both jobs have finished: compare the first and last windows too");
+  command.add_flag("--no-input", skips_input, "Show the differences without reading the input to explain them");
+  auto* store_option =
+      command.add_option("--store", store, "Use the completeness markers and overrides of the job here");
+  command.add_option("--name", job_name, "The job's name, if the store has several")->needs(store_option);
+  command.add_option("--overrides", override_path, "Replay the watermark overrides in this JSON lines file")
+      ->excludes(store_option);
+}
+
+bool RunShadowDiff(const std::filesystem::path& job_path, const std::filesystem::path& flink_path,
+                   const ShadowDiffOptions& options, size_t max_example_count) {
+  RaiseOpenFileLimit();
+  return ShadowDiff(job_path, options, max_example_count).Run(flink_path);
+}
+
+}  // namespace lockstep

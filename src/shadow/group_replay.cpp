@@ -1,0 +1,271 @@
+#include "shadow/group_replay.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "reference/stateful_operator.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int64_t kExtraRankCount = 64;
+constexpr size_t kMaxLateRowCount = 4096;
+// The search for the late rows that Flink kept ends after about this many imported state entries and folded rows.
+constexpr int64_t kSearchBudget = 200'000;
+// Roundings besides the additions: those of a division and of the expressions over the sum.
+constexpr int64_t kExtraRoundingCount = 4;
+
+struct RowListCollector final : RowCollector {
+  void Emit(Row row, const Firing* /*firing*/) override { rows.push_back(std::move(row)); }
+  void ReportLateRow() override { has_late_row = true; }
+
+  std::vector<Row> rows;
+  bool has_late_row = false;
+};
+
+void AdvanceWatermark(OperatorTree& tree, int64_t watermark, RowCollector& output) {
+  for (int index = 0; index < std::ssize(tree.leaves()); ++index) tree.ProcessWatermark(index, watermark, output);
+}
+
+std::optional<WindowTopNNode> ConvertToTopN(const LogicalNode& node) {
+  if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) return *top_n;
+  const auto* deduplicate = std::get_if<WindowDeduplicateNode>(&node.operation);
+  if (deduplicate == nullptr) return std::nullopt;
+  return WindowTopNNode{
+      .window = deduplicate->window,
+      .key_columns = deduplicate->key_columns,
+      .sort_columns = {{.column = deduplicate->time_column, .is_descending = deduplicate->keeps_last}}};
+}
+
+// Advances ascending `indexes` to the next combination of values below `count`. Returns false after the last.
+bool AdvanceCombination(std::vector<size_t>& indexes, size_t count) {
+  for (size_t position = indexes.size(); position-- > 0;) {
+    if (indexes[position] + indexes.size() - position >= count) continue;
+    std::iota(indexes.begin() + static_cast<ptrdiff_t>(position), indexes.end(), indexes[position] + 1);
+    return true;
+  }
+  return false;
+}
+
+// Calls `visit` with the non-empty subsets of `count` late rows until it returns false, likely ones first: all rows,
+// those that were least late, and then by ascending number of kept or dropped rows.
+void VisitSubsets(size_t count, const std::function<bool(const std::vector<size_t>&)>& visit) {
+  std::vector<size_t> all(count);
+  std::iota(all.begin(), all.end(), 0);
+  for (std::vector<size_t> prefix = all; !prefix.empty(); prefix.pop_back()) {
+    if (!visit(prefix)) return;
+  }
+  for (size_t size = 1; size <= count / 2; ++size) {
+    std::vector<size_t> chosen(all.begin(), all.begin() + static_cast<ptrdiff_t>(size));
+    do {
+      std::vector<size_t> others;
+      std::ranges::set_difference(all, chosen, std::back_inserter(others));
+      if (!visit(others) || !visit(chosen)) return;
+    } while (AdvanceCombination(chosen, count));
+  }
+}
+
+}  // namespace
+
+ReplayPlan::ReplayPlan(const SinkLayout& sink_layout) : layout(sink_layout), candidate_root(layout.root) {
+  for (int column = 0; column < std::ssize(layout.root->schema); ++column) {
+    sum_roundoffs.push_back(FindSumRoundoff(*layout.root, column));
+  }
+  const LogicalNode* node = layout.root.get();
+  while (std::holds_alternative<CalcNode>(node->operation)) node = node->inputs[0].get();
+  std::optional<WindowTopNNode> top_n = ConvertToTopN(*node);
+  if (!top_n) return;
+  selector = node;
+  ranking = *top_n;
+  top_n->first_rank = 1;
+  top_n->last_rank = std::min(top_n->last_rank, INT64_MAX - kExtraRankCount) + kExtraRankCount;
+  Schema schema = node->inputs[0]->schema;
+  schema.push_back({"rank", {.kind = TypeKind::kBigInt}});
+  candidate_root = std::make_shared<LogicalNode>(*top_n, node->inputs, schema);
+}
+
+GroupReplay::GroupReplay(const ReplayPlan& plan, const RowGroup& group)
+    : plan_(plan),
+      group_(group),
+      canonical_tree_(plan.layout.root, IsQueryInput),
+      candidate_tree_(plan.candidate_root, IsQueryInput) {}
+
+void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, const OrderKey& order_key) {
+  ++row_count_;
+  RowListCollector output;
+  AdvanceWatermark(canonical_tree_, order_key.watermark, output);
+  canonical_tree_.ProcessRow(input_index, row, output);
+  std::ranges::copy_if(output.rows, std::back_inserter(canonical_rows_),
+                       [&](const Row& result) { return BelongsToGroup(result); });
+
+  const WindowColumns& window = *plan_.layout.lineage.window;
+  bool is_late = output.has_late_row;
+  if (!plan_.layout.HasSessions()) {
+    // A row can be late for this window and on time for later ones.
+    is_late |= order_key.watermark >= window.spec.GetFireTime(group_.window->end);
+  } else if (!is_late && !splitting_record_ && !canonical_rows_.empty() &&
+             local_time <= FindRowWindow(window, canonical_rows_.back())->end) {
+    splitting_record_ = order_key;
+  }
+  if (!is_late) {
+    candidate_tree_.ProcessRow(input_index, row, output);
+  } else if (late_rows_.size() < kMaxLateRowCount) {
+    late_rows_.push_back({input_index, row, order_key});
+  }
+}
+
+bool GroupReplay::BelongsToGroup(const Row& row) const {
+  const std::optional<TimeRange> window = FindRowWindow(*plan_.layout.lineage.window, row);
+  if (!window) return false;
+  return plan_.layout.HasSessions() || (window->start == group_.window->start && window->end == group_.window->end);
+}
+
+std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<size_t>& kept_indexes) const {
+  OperatorTree tree(plan_.candidate_root, IsQueryInput);
+  for (const Value& entry : on_time_state_) tree.ImportState(entry);
+  RowListCollector output;
+  for (const size_t index : kept_indexes) tree.ProcessRow(late_rows_[index].input_index, late_rows_[index].row, output);
+  AdvanceWatermark(tree, kMaxWatermark, output);
+
+  std::vector<Slot> slots;
+  if (plan_.selector != nullptr) {
+    AppendRankedSlots(output.rows, slots);
+    return slots;
+  }
+  for (Row& row : output.rows) {
+    if (BelongsToGroup(row)) slots.push_back({.alternatives = {std::move(row)}, .first_rank = slots.size()});
+  }
+  return slots;
+}
+
+// `ranked_rows` are the output of the widened Top-N: each partition's rows by rank, with the rank last.
+void GroupReplay::AppendRankedSlots(const std::vector<Row>& ranked_rows, std::vector<Slot>& slots) const {
+  OperatorTree calcs(plan_.layout.root, [&](const LogicalNode& node) { return &node == plan_.selector; });
+  const auto project = [&](Row row, int64_t rank) -> std::optional<Row> {
+    row.back() = {rank};
+    row.resize(plan_.selector->schema.size());
+    RowListCollector output;
+    calcs.ProcessRow(0, std::move(row), output);
+    if (output.rows.empty() || !BelongsToGroup(output.rows[0])) return std::nullopt;
+    return std::move(output.rows[0]);
+  };
+  const auto get_rank = [&](size_t index) { return ranked_rows[index].back().Get<int64_t>(); };
+  const auto ties_with_previous = [&](size_t index) {
+    return get_rank(index) > 1 && std::ranges::all_of(plan_.ranking.sort_columns, [&](const SortColumn& sort) {
+             return CompareKeys(ranked_rows[index][sort.column], ranked_rows[index - 1][sort.column]) == 0;
+           });
+  };
+  for (size_t begin = 0, end = 0; begin < ranked_rows.size(); begin = end) {
+    for (++end; end < ranked_rows.size() && ties_with_previous(end);) ++end;
+    for (size_t index = begin; index < end; ++index) {
+      const int64_t rank = get_rank(index);
+      if (rank < plan_.ranking.first_rank || rank > plan_.ranking.last_rank) continue;
+      if (!project(ranked_rows[index], rank)) continue;
+      Slot& slot = slots.emplace_back(Slot{.first_rank = begin});
+      for (size_t tied = begin; tied < end; ++tied) slot.alternatives.push_back(project(ranked_rows[tied], rank));
+    }
+  }
+}
+
+// Two sums of n terms with one sign differ by at most 2n units of roundoff, whatever their orders.
+bool GroupReplay::MatchesRow(const Row& computed, const Row& actual, bool allows_rounding) const {
+  return std::ranges::all_of(plan_.layout.payload.column_indexes, [&](int column) {
+    if (CompareKeys(computed[column], actual[column]) == 0) return true;
+    const auto* left = std::get_if<double>(&computed[column].data);
+    const auto* right = std::get_if<double>(&actual[column].data);
+    if (!allows_rounding || row_count_ < 3 || left == nullptr || right == nullptr) return false;
+    const double relative_bound =
+        2 * static_cast<double>(row_count_ + kExtraRoundingCount) * plan_.sum_roundoffs[column];
+    return std::abs(*left - *right) < relative_bound * std::min(std::abs(*left), std::abs(*right));
+  });
+}
+
+// Each row must fill a slot of its own, with an alternative that no other slot of the tie has used.
+bool GroupReplay::MatchesSide(const std::vector<Slot>& slots, int side, bool allows_rounding) const {
+  if (slots.size() != group_.rows[side].size()) return false;
+  std::vector<bool> is_filled(slots.size());
+  std::set<size_t> used_ranks;
+  return std::ranges::all_of(group_.rows[side], [&](const SinkRow& row) {
+    for (size_t index = 0; index < slots.size(); ++index) {
+      for (size_t tied = 0; !is_filled[index] && tied < slots[index].alternatives.size(); ++tied) {
+        const std::optional<Row>& alternative = slots[index].alternatives[tied];
+        if (!alternative || !MatchesRow(*alternative, row.values, allows_rounding)) continue;
+        if (!used_ranks.insert(slots[index].first_rank + tied).second) continue;
+        is_filled[index] = true;
+        return true;
+      }
+    }
+    return false;
+  });
+}
+
+std::optional<Attribution> GroupReplay::FindKeptLateRows() const {
+  std::optional<Attribution> result;
+  int64_t cost = 0;
+  VisitSubsets(late_rows_.size(), [&](const std::vector<size_t>& kept_indexes) {
+    cost += std::ssize(on_time_state_) + std::ssize(kept_indexes);
+    if (!MatchesSide(ComputeSlots(kept_indexes), kFlinkSide, true)) return cost < kSearchBudget;
+    result = {DifferenceCause::kLateRecord, fmt::format("Flink's rows follow from keeping {} of {} late records",
+                                                        kept_indexes.size(), late_rows_.size())};
+    for (const size_t index : kept_indexes) result->records.push_back(late_rows_[index].order_key);
+    return false;
+  });
+  return result;
+}
+
+// The rows that Flink loses depend on when it flushes a buffer, so only the direction of the difference can be checked.
+bool GroupReplay::HasFlinkLostRows() const {
+  const auto& [lockstep_rows, flink_rows] = group_.rows;
+  if (!TriggersRowLossDefect(*plan_.layout.root, group_.window->end - 1)) return false;
+  if (flink_rows.empty()) return true;
+  if (lockstep_rows.size() != 1 || flink_rows.size() != 1) return false;
+  bool has_lower_count = false;
+  for (const int column : plan_.layout.payload.column_indexes) {
+    if (!IsCountColumn(*plan_.layout.root, column)) continue;
+    const std::strong_ordering order = CompareKeys(flink_rows[0].values[column], lockstep_rows[0].values[column]);
+    if (order > 0 || CompareKeys(flink_rows[0].values[column], Value{int64_t{0}}) < 0) return false;
+    has_lower_count |= order < 0;
+  }
+  return has_lower_count;
+}
+
+Attribution GroupReplay::AttributeDifference() {
+  RowListCollector output{};
+  output.rows = std::move(canonical_rows_);
+  AdvanceWatermark(canonical_tree_, kMaxWatermark, output);
+  std::vector<Slot> canonical_slots;
+  for (Row& row : output.rows) {
+    if (!BelongsToGroup(row)) continue;
+    canonical_slots.push_back({.alternatives = {std::move(row)}, .first_rank = canonical_slots.size()});
+  }
+  if (!MatchesSide(canonical_slots, kLockstepSide, false)) {
+    return {.evidence = fmt::format("Lockstep's rows do not follow from the {} input records; check that the input is "
+                                    "retained and the overrides are given, and run 'lockstep verify'",
+                                    row_count_)};
+  }
+  if (MatchesSide(canonical_slots, kFlinkSide, false)) return {.evidence = "the same values are written differently"};
+  if (MatchesSide(canonical_slots, kFlinkSide, true)) {
+    return {DifferenceCause::kSummationOrder,
+            fmt::format("only floating-point sums differ, within the rounding error of {} records", row_count_)};
+  }
+  candidate_tree_.ExportState([&](const Value& entry) { on_time_state_.push_back(entry); });
+  if ((splitting_record_ || plan_.selector != nullptr) && MatchesSide(ComputeSlots({}), kFlinkSide, true)) {
+    if (!splitting_record_) return {DifferenceCause::kTie, "Flink's rows follow from another order of tied rows"};
+    return {DifferenceCause::kLateRecord,
+            "Flink's rows follow from extending a session that had fired when a record arrived",
+            {*splitting_record_}};
+  }
+  if (std::optional<Attribution> attribution = FindKeptLateRows()) return std::move(*attribution);
+  if (HasFlinkLostRows()) {
+    return {DifferenceCause::kFlinkDefect,
+            "Flink counted fewer records, and the window's slices are not aligned with epoch time (FLINK-36664)"};
+  }
+  return {.evidence = fmt::format("Lockstep's rows follow from the {} input records, of which {} are late, and no "
+                                  "schedule that was tried gives Flink's",
+                                  row_count_, late_rows_.size())};
+}
+
+}  // namespace lockstep
