@@ -13,8 +13,8 @@ class FileContent {
  public:
   virtual ~FileContent() = default;
 
-  // Fills `output` from `position`, and returns fewer bytes only at the end of the content. `position` must not be below
-  // that of the previous call. Throws JobError.
+  // Fills `output` from `position`, and returns fewer bytes only at the end of the content. `position` must not be
+  // below that of the previous call. Throws JobError.
   virtual size_t Read(uint64_t position, std::span<char> output) = 0;
 };
 

@@ -18,7 +18,8 @@ class CsvEncoder final : public Encoder {
 
   void Encode(const Batch& rows, std::string_view terminator, std::string& output,
               std::vector<size_t>& row_ends) override {
-    max_special_character_ = std::max({options_.delimiter, options_.quote.value_or(0), terminator.empty() ? '\0' : '\n'});
+    max_special_character_ =
+        std::max({options_.delimiter, options_.quote.value_or(0), terminator.empty() ? '\0' : '\n'});
     EncodeRows(rows.row_count, terminator, buffer_, output, row_ends, [&](size_t row) {
       for (size_t index = 0; index < schema_.size(); ++index) {
         if (index > 0) buffer_.Append(options_.delimiter);

@@ -141,8 +141,9 @@ class JsonEncoder final : public Encoder {
       case TypeKind::kDouble:
         return WriteJsonFloatingPoint(column.data<double>()[row], field.type.kind == TypeKind::kFloat, output);
       case TypeKind::kDecimal:
-        return WriteDecimal(column.storage() == Storage::kInt64 ? column.data<int64_t>()[row] : column.data<Int128>()[row],
-                            field.type.scale, options_.encodes_plain_decimals, output);
+        return WriteDecimal(
+            column.storage() == Storage::kInt64 ? column.data<int64_t>()[row] : column.data<Int128>()[row],
+            field.type.scale, options_.encodes_plain_decimals, output);
       case TypeKind::kTimestamp:
       case TypeKind::kTimestampLtz:
         if (const Timestamp& timestamp = column.data<Timestamp>()[row]; timestamp != field.last_timestamp) {
@@ -184,7 +185,8 @@ class JsonEncoder final : public Encoder {
 
   char* WriteFixedSizeValue(const Value& value, const DataType& type, char* output) const {
     if (type.kind == TypeKind::kBoolean) return WriteBoolean(value.Get<bool>(), output);
-    if (type.IsFloatingPoint()) return WriteJsonFloatingPoint(value.Get<double>(), type.kind == TypeKind::kFloat, output);
+    if (type.IsFloatingPoint())
+      return WriteJsonFloatingPoint(value.Get<double>(), type.kind == TypeKind::kFloat, output);
     if (type.kind == TypeKind::kDecimal) {
       return WriteDecimal(value.Get<Int128>(), type.scale, options_.encodes_plain_decimals, output);
     }

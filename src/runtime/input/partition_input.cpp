@@ -42,7 +42,8 @@ int64_t PartitionInput::GetTrustedWatermark() const {
 }
 
 std::optional<int64_t> PartitionInput::GetReadPriority() const {
-  if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished || buffer_.suspect()) return {};
+  if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished || buffer_.suspect())
+    return {};
   if (running_read_count_ == 0) return buffer_.watermark();
   if (!last_chunk_duration_ms_) return {};
   return buffer_.watermark() + running_read_count_ * *last_chunk_duration_ms_;

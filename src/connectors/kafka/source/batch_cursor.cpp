@@ -10,8 +10,8 @@ constexpr size_t kLz4BlockSize = 64 << 10;
 
 }  // namespace
 
-BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position,
-                           ConsumeOptions options, std::shared_ptr<BufferPool> pool)
+BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
+                         std::shared_ptr<BufferPool> pool)
     : partition_(std::move(partition)), position_(position), options_(options), pool_(std::move(pool)) {}
 
 void BatchCursor::Append(FetchedPartition fetched) {

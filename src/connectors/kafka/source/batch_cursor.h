@@ -16,7 +16,7 @@ namespace lockstep {
 class BatchCursor {
  public:
   BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
-               std::shared_ptr<BufferPool> pool);
+              std::shared_ptr<BufferPool> pool);
 
   // `fetched.batches` must consist of whole batches.
   void Append(FetchedPartition fetched);
@@ -46,7 +46,7 @@ class BatchCursor {
   absl::flat_hash_set<int64_t> aborting_producer_ids_;  // Within the first fetch.
   std::span<char> decompression_space_;                 // The unused end of a buffer of the current chunk.
   double expansion_ratio_ = 1;                          // Of the last compressed batch.
-  double records_per_byte_ = 0;  // Of the last chunk.
+  double records_per_byte_ = 0;                         // Of the last chunk.
 };
 
 }  // namespace lockstep
