@@ -58,10 +58,12 @@ bool WritesToTerminal(const Query& query) {
 }  // namespace
 
 std::string ProgressFormatter::FormatEstimate(BacklogSample sample) {
+  // The backlog first grows, because a partition reports its own only once it has been read.
+  if (sample.backlog >= peak_backlog_) samples_.clear();
   peak_backlog_ = std::max(peak_backlog_, sample.backlog);
   if (samples_.size() == kEstimateSampleCount) samples_.pop_front();
-  if (peak_backlog_ > 0) samples_.push_back(sample);
-  if (samples_.empty() || sample.backlog == 0 || samples_.front().backlog <= sample.backlog) return "";
+  samples_.push_back(sample);
+  if (sample.backlog == 0 || samples_.front().backlog <= sample.backlog) return "";
   // The backlog's own slope accounts for input that is still arriving.
   const BacklogSample& first = samples_.front();
   const double drain_rate = (first.backlog - sample.backlog) / (sample.elapsed_seconds - first.elapsed_seconds);
