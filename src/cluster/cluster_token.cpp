@@ -1,7 +1,10 @@
 #include "cluster/cluster_token.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+#include <openssl/ec.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 #include <openssl/x509.h>
 
 #include <algorithm>
@@ -28,16 +31,16 @@ std::shared_ptr<EVP_PKEY> DeriveKey(const std::string& secret) {
   return key;
 }
 
-std::shared_ptr<X509> CreateCertificate(EVP_PKEY* key) {
+std::shared_ptr<X509> CreateCertificate(EVP_PKEY* key, uint64_t serial_number) {
   std::shared_ptr<X509> certificate(X509_new(), X509_free);
   X509* x509 = certificate.get();
   X509_NAME* name = X509_get_subject_name(x509);
-  const bool is_created = X509_set_version(x509, X509_VERSION_3) && ASN1_INTEGER_set(X509_get_serialNumber(x509), 1) &&
-                          ASN1_TIME_set_string(X509_getm_notBefore(x509), "200101000000Z") &&
-                          ASN1_TIME_set_string(X509_getm_notAfter(x509), "99991231235959Z") &&
-                          X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, AsBytes("lockstep"), -1, -1, 0) &&
-                          X509_set_issuer_name(x509, name) && X509_set_pubkey(x509, key) &&
-                          X509_sign(x509, key, nullptr);
+  const bool is_created =
+      X509_set_version(x509, X509_VERSION_3) && ASN1_INTEGER_set_uint64(X509_get_serialNumber(x509), serial_number) &&
+      ASN1_TIME_set_string(X509_getm_notBefore(x509), "200101000000Z") &&
+      ASN1_TIME_set_string(X509_getm_notAfter(x509), "99991231235959Z") &&
+      X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, AsBytes("lockstep"), -1, -1, 0) &&
+      X509_set_issuer_name(x509, name) && X509_set_pubkey(x509, key) && X509_sign(x509, key, nullptr);
   LOCKSTEP_CHECK(is_created, "cannot create the cluster certificate");
   return certificate;
 }
@@ -57,7 +60,7 @@ ClusterToken::ClusterToken(std::string secret) : secret_(std::move(secret)) {
         kMinLength);
   }
   key_ = DeriveKey(secret_);
-  certificate_ = CreateCertificate(key_.get());
+  certificate_ = CreateCertificate(key_.get(), 1);
 }
 
 bool ClusterToken::Matches(std::string_view candidate) const {
@@ -74,6 +77,24 @@ void ClusterToken::UseCertificate(SSL_CTX& context) const {
 void ClusterToken::RequirePeerCertificate(SSL_CTX& context) const {
   SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(&context, VerifyPeerKey, key_.get());
+}
+
+std::string AddBrowserCertificate(SSL_CTX& context) {
+  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  // Firefox refuses a second certificate with a known issuer and serial number.
+  uint64_t serial_number = 0;
+  const int status = RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number));
+  LOCKSTEP_CHECK(key != nullptr && status == 1, "cannot generate a P-256 key");
+  const std::shared_ptr<X509> certificate = CreateCertificate(key.get(), serial_number);
+  // Lockstep's clients offer both algorithms, and accept only the token's key.
+  SSL_CTX_set_options(&context, SSL_OP_CIPHER_SERVER_PREFERENCE);
+  std::array<unsigned char, 32> fingerprint{};
+  const bool is_set = SSL_CTX_set1_sigalgs_list(&context, "ed25519:ECDSA+SHA256") &&
+                      SSL_CTX_use_certificate(&context, certificate.get()) &&
+                      SSL_CTX_use_PrivateKey(&context, key.get()) &&
+                      X509_digest(certificate.get(), EVP_sha256(), fingerprint.data(), nullptr);
+  LOCKSTEP_CHECK(is_set, "cannot use the P-256 certificate");
+  return fmt::format("{:02x}", fmt::join(fingerprint, ""));
 }
 
 }  // namespace lockstep

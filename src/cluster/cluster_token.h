@@ -34,4 +34,8 @@ class ClusterToken {
   std::shared_ptr<X509> certificate_;
 };
 
+// Adds a new self-signed P-256 certificate to a server that uses the token's, for clients without Ed25519 such as
+// browsers. Returns its SHA-256 fingerprint in hexadecimal, which is all that such a client can verify.
+std::string AddBrowserCertificate(SSL_CTX& context);
+
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #include "server/api_server.h"
 
 #include <httplib.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 #include <thread>
@@ -172,6 +173,8 @@ std::unique_ptr<httplib::Server> CreateServer(const ApiServerOptions& options) {
   }
   return std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
     options.token->UseCertificate(context);
+    spdlog::info("browsers get a self-signed certificate with the SHA-256 fingerprint {}",
+                 AddBrowserCertificate(context));
     return true;
   });
 }

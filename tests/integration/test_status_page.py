@@ -1,5 +1,7 @@
 """The status page in Chromium, against nodes that the tests start on loopback."""
 
+import base64
+import hashlib
 import re
 
 import pytest
@@ -84,10 +86,18 @@ def test_names_and_errors_stay_text(page, tmp_path):
         expect(page.locator("main img")).to_have_count(0)
 
 
-def test_page_asks_for_the_token(page, tmp_path):
+@pytest.mark.parametrize("has_certificate", [False, True])
+def test_page_asks_for_the_token(has_certificate, page, tmp_path):
     options = write_token(tmp_path / "token")
-    with start_node(tmp_path, *options, *write_certificate(tmp_path)):
-        page.goto(wait_for_nodes(tmp_path, 1, *options, "--tls-ca", "certificate.pem")[0]["api_url"])
+    node_options = write_certificate(tmp_path) if has_certificate else []
+    client_options = ["--tls-ca", "certificate.pem"] if has_certificate else []
+    with start_node(tmp_path, *options, *node_options) as node:
+        url = wait_for_nodes(tmp_path, 1, *options, *client_options)[0]["api_url"]
+        session = page.context.new_cdp_session(page)
+        session.send("Network.enable")
+        page.goto(url)
+        certificate = base64.b64decode(session.send("Network.getCertificate", {"origin": url})["tableNames"][0])
+        assert (hashlib.sha256(certificate).hexdigest() in node.read_log()) != has_certificate
         for token, expected_message in (("wrong é", "The cluster refused that token."), (TOKEN, "")):
             page.get_by_label("Cluster token").fill(token)
             page.get_by_role("button", name="Sign in").click()

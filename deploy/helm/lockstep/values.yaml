@@ -22,7 +22,7 @@ logFormat: json
 extraArguments: []
 
 # A Secret with tls.crt, tls.key and ca.crt for the HTTP API, valid for *.NAME.NAMESPACE.svc, where NAME is that of the
-# StatefulSet. Browsers and Prometheus need it; Lockstep's own clients do not.
+# StatefulSet. Without it, browsers show a warning and Prometheus cannot verify the nodes.
 tlsSecret: ""
 # For the Prometheus Operator. It needs tlsSecret.
 podMonitor:

@@ -4,6 +4,7 @@ import { createElement, getElement, updateChildren } from "./elements.js";
 import { formatBytes, formatCount, formatDuration, formatInteger, formatQuantity, formatWatermark } from "./format.js";
 
 const STALL_WARNING_SECONDS = 10;
+const NO_ATTEMPT = "not running";
 
 function createFigure(title, value, detail, tone = "") {
   return createElement("div", { class: `card ${tone}` }, createElement("span", { class: "muted" }, title),
@@ -23,12 +24,13 @@ function createFigures(job, history) {
   return [
     createFigure("Events per second", formatCount(attempt && Math.round(history.samples.at(-1)?.event_rate ?? 0)),
       `${formatCount(job.input_events)} checkpointed`),
-    createFigure("Unread input", formatBacklog(attempt), `${formatBytes(attempt?.input_bytes)} read by this attempt`),
-    createFigure("Output rows", formatCount(job.output_rows), `${formatBytes(attempt?.unpublished_bytes)} unpublished`),
+    createFigure("Unread input", formatBacklog(attempt), attempt ? `${formatBytes(attempt.input_bytes)} read by this attempt` : NO_ATTEMPT),
+    createFigure("Output rows", formatCount(job.output_rows),
+      attempt ? `${formatBytes(attempt.unpublished_bytes)} unpublished` : "at the last checkpoint"),
     createFigure("Late rows", formatCount(job.late_rows), formatQuantity(job.malformed_records, "malformed record"),
       job.malformed_records > 0 ? "warning" : ""),
     createFigure("Open groups", formatCount(attempt?.open_groups),
-      `${formatBytes(attempt?.state_bytes)}, ${formatBytes(job.spilled_bytes)} spilled`),
+      attempt ? `${formatBytes(attempt.state_bytes)}, ${formatBytes(job.spilled_bytes)} spilled` : NO_ATTEMPT),
     createFigure("Checkpoint", formatInteger(job.checkpoint_count), checkpointAge ? `${checkpointAge}, ${recoveries}` : recoveries),
   ];
 }
