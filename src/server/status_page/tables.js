@@ -3,7 +3,7 @@
 import { createBadge, createBar, createElement, createTable, getElement, updateChildren } from "./elements.js";
 import { formatBytes, formatDuration, formatInteger, formatTimeOfDay, formatWatermark } from "./format.js";
 
-const CHECKPOINT_ROW_COUNT = 16;
+const CHECKPOINT_ROW_COUNT = 10;
 
 const QUERY_COLUMNS = [
   { title: "Sink", key: "sink", format: String },
