@@ -10,8 +10,10 @@
 namespace lockstep {
 namespace {
 
-// A restored attempt commits early, so that a failure delays output by less than a whole interval.
-constexpr Duration kFirstCheckpointDelayAfterRestore = std::chrono::seconds(1);
+// A restored attempt takes frequent checkpoints at first. One early checkpoint is not enough: it usually precedes the
+// first replayed row, and output would then wait for a whole interval (journal/fault-checks.md).
+constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
+constexpr Duration kCheckpointPauseAfterRestore = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -32,7 +34,8 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       timer_scope_(context.executor),
       scope_(context.executor) {
   const bool is_restored = job.manifest->checkpoint_id() > 0 || GetRecord().recovery_count() > 0;
-  ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstCheckpointDelayAfterRestore) : GetInterval());
+  if (is_restored) recovery_end_time_ = context.environment.GetMonotonicTime() + kRecoveryPeriod;
+  ScheduleCheckpoint(GetInterval());
 }
 
 proto::JobRecord& AttemptCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
@@ -69,6 +72,8 @@ void AttemptCoordinator::Drain() {
 }
 
 void AttemptCoordinator::ScheduleCheckpoint(Duration delay) {
+  if (context_.environment.GetMonotonicTime() < recovery_end_time_)
+    delay = std::min(delay, kCheckpointPauseAfterRestore);
   timer_scope_.Reset();
   timer_scope_.PostDelayed(delay, [this] { BeginCheckpoint(); });
 }

@@ -75,6 +75,7 @@ class AttemptCoordinator {
   std::vector<Task> current_waiters_;
   std::vector<Task> next_waiters_;
   Duration checkpoint_start_time_{};
+  Duration recovery_end_time_ = Duration::min();  // Until then, checkpoints are frequent.
   uint64_t written_bytes_ = 0;
   CheckpointTiming last_checkpoint_;
 

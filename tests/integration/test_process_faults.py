@@ -79,3 +79,11 @@ def test_run_outlives_all_but_one_child(signal_number, tmp_path):
             job.wait_for_checkpoints(2)
         job.stop()
     finish_live_job(tmp_path)
+
+
+def test_restored_job_takes_more_than_one_early_checkpoint(tmp_path):
+    write_live_job(tmp_path / "job.sql")
+    with RunningJob(tmp_path) as job:
+        job.wait_for_checkpoints(1)
+    with RunningJob(tmp_path, "--checkpoint-interval", "1h") as job:
+        job.wait_until(lambda: job.count_checkpoints() >= 2, "2 checkpoints")
