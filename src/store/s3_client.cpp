@@ -103,10 +103,12 @@ bool IsAnswer(const S3Response& response) {
          (response.status == 404 && response.error_code != "NoSuchBucket");
 }
 
-// 409 is a race between conditional requests, and 503 is throttling.
+// 409 is a race between conditional requests, and 503 is throttling. A wrong clock is a fault of one node, which
+// must cost the job that node and no more.
 bool IsRetriable(const S3Response& response) {
   return (response.status >= 500 && response.status != 501) || response.status == 408 || response.status == 409 ||
-         response.status == 429 || response.error_code == "RequestTimeout" || response.error_code == "IncompleteBody";
+         response.status == 429 || response.error_code == "RequestTimeout" || response.error_code == "IncompleteBody" ||
+         response.error_code == "RequestTimeTooSkewed";
 }
 
 }  // namespace

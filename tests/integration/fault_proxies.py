@@ -28,7 +28,7 @@ def serve_in_background(server):
 
 def run_s3_proxy(target_port, choose_fault):
     """Returns a context manager of an HTTP server. `choose_fault(method, path)` returns None, a status to answer with,
-    "lose_request", "lose_response", "cut_response", "hang" or "ignore_condition"."""
+    "lose_request", "lose_response", "cut_response", "hang", "ignore_condition" or "reject_time"."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -44,6 +44,9 @@ def run_s3_proxy(target_port, choose_fault):
             self.close_connection = fault in ("lose_request", "lose_response", "cut_response", "hang")
             if isinstance(fault, int):
                 return self.send_reply(fault, [("Content-Length", "0")], b"")
+            if fault == "reject_time":
+                error = b"<Error><Code>RequestTimeTooSkewed</Code></Error>"
+                return self.send_reply(403, [("Content-Length", str(len(error)))], error)
             if fault == "hang":
                 self.rfile.read(1)  # Until the client gives up.
             if fault in ("lose_request", "hang"):

@@ -113,6 +113,19 @@ def test_hanging_request_times_out_and_connections_are_reused(minio, use_endpoin
     assert proxy.connection_count < next(request_numbers) / 2
 
 
+def test_wrong_clock_does_not_fail_the_job(minio, use_endpoint, tmp_path):
+    prefix, arguments = write_s3_job(tmp_path, 10)
+    request_numbers = itertools.count()
+
+    def choose_fault(_, path):
+        return "reject_time" if "/store/parts/" in path and next(request_numbers) < 3 else None
+
+    with run_s3_proxy(minio.port, choose_fault) as proxy:
+        use_endpoint(proxy.server_port)
+        run_lockstep(tmp_path, "run", "job.sql", *arguments)
+    assert read_output_ids(minio, prefix) == list(range(10))
+
+
 def test_store_without_conditional_create_is_refused(minio, use_endpoint, tmp_path):
     _, arguments = write_s3_job(tmp_path, 1)
     with run_s3_proxy(minio.port, lambda *_: "ignore_condition") as proxy:
