@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "formats/unpaired_surrogates.h"
+#include "plan/surrogate_marker.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -49,17 +51,21 @@ const Value& GetFieldValue(const Row& row, std::span<const int> path) {
 RecordDecoder::RecordDecoder(const Schema& schema, const std::vector<FieldPath>& fields, bool ignores_parse_errors,
                              std::unique_ptr<RecordParser> parser, const FastPathFactory& create_fast_path)
     : ignores_parse_errors_(ignores_parse_errors), parser_(std::move(parser)) {
-  std::vector<FieldPath> sorted_fields = fields;
+  std::vector<FieldPath> paths = fields;
+  for (FieldPath& path : paths) path.resize(RemoveSurrogateMarker(path).size());
+  std::vector<FieldPath> sorted_fields = paths;
   std::ranges::sort(sorted_fields);
   for (const FieldPath& field : sorted_fields) {
     if (!decoded_fields_.empty() && Contains(decoded_fields_.back(), field)) continue;
     decoded_fields_.push_back(field);
     decoded_types_.push_back(GetFieldType(schema, field));
   }
-  for (const FieldPath& field : fields) {
+  for (const FieldPath& field : paths) {
+    const bool keeps_surrogates = field != fields[outputs_.size()];
     const auto outer = std::ranges::upper_bound(decoded_fields_, field) - 1;
     outputs_.push_back({static_cast<size_t>(outer - decoded_fields_.begin()),
-                        FieldPath(field.begin() + std::ssize(*outer), field.end()), GetFieldType(schema, field)});
+                        FieldPath(field.begin() + std::ssize(*outer), field.end()), GetFieldType(schema, field),
+                        keeps_surrogates});
   }
   fast_path_ = create_fast_path(decoded_fields_);
 }
@@ -73,6 +79,7 @@ DecodedRows RecordDecoder::Decode(std::span<const Record> records) {
   for (const Record& record : records) *position++ = MakePosition(record.offset);
 
   DecodedRows decoded;
+  has_surrogates_.assign(columns.size(), false);
   RunFastPath(records, columns);
   const std::vector<uint32_t> selected_rows =
       ParseDeclinedRecords(records, columns, *positions, decoded.malformed_records);
@@ -88,7 +95,9 @@ DecodedRows RecordDecoder::Decode(std::span<const Record> records) {
   decoded.rows.columns.reserve(outputs_.size());
   for (const Output& output : outputs_) {
     const ColumnPtr& column = rows.columns[output.column_index];
-    decoded.rows.columns.push_back(output.path.empty() ? column : ExtractField(*column, output));
+    const bool replaces_surrogates = has_surrogates_[output.column_index] && !output.keeps_surrogates;
+    const bool is_unchanged = output.path.empty() && !replaces_surrogates;
+    decoded.rows.columns.push_back(is_unchanged ? column : ExtractField(*column, output, replaces_surrogates));
   }
   return decoded;
 }
@@ -139,6 +148,7 @@ std::vector<uint32_t> RecordDecoder::ParseDeclinedRecords(std::span<const Record
       if (row_index > 0) positions.AppendValue({MakePosition(records[record_index].offset, row_index)});
       for (size_t index = 0; index < columns.size(); ++index) {
         const Value& value = GetFieldValue(parsed_rows_[row_index], decoded_fields_[index]);
+        if (ContainsSurrogate(value, decoded_types_[index])) has_surrogates_[index] = true;
         row_index == 0 ? columns[index].SetValue(record_index, value) : columns[index].AppendValue(value);
       }
     }
@@ -146,11 +156,12 @@ std::vector<uint32_t> RecordDecoder::ParseDeclinedRecords(std::span<const Record
   return SortRows(positions);
 }
 
-ColumnPtr RecordDecoder::ExtractField(const Column& source, const Output& output) {
+ColumnPtr RecordDecoder::ExtractField(const Column& source, const Output& output, bool replaces_surrogates) {
   auto target = std::make_shared<Column>(output.type, source.size());
   for (size_t row = 0; row < source.size(); ++row) {
-    const Value value = source.GetValue(row);
-    target->SetValue(row, value.IsNull() ? value : GetFieldValue(value.Get<Row>(), output.path));
+    Value value = source.GetValue(row);
+    if (replaces_surrogates) ReplaceSurrogates(value, source.type());
+    target->SetValue(row, value.IsNull() || output.path.empty() ? value : GetFieldValue(value.Get<Row>(), output.path));
   }
   return target;
 }

@@ -63,13 +63,14 @@ class RecordDecoder : public Decoder {
     size_t column_index = 0;
     FieldPath path;
     DataType type;
+    bool keeps_surrogates = false;
   };
 
   void RunFastPath(std::span<const Record> records, std::span<Column> columns);
   bool ParseRecord(const Record& record, std::vector<MalformedRecord>& malformed_records);
   std::vector<uint32_t> ParseDeclinedRecords(std::span<const Record> records, std::span<Column> columns,
                                              Column& positions, std::vector<MalformedRecord>& malformed_records);
-  static ColumnPtr ExtractField(const Column& source, const Output& output);
+  static ColumnPtr ExtractField(const Column& source, const Output& output, bool replaces_surrogates);
 
   std::vector<FieldPath> decoded_fields_;
   std::vector<DataType> decoded_types_;
@@ -79,6 +80,7 @@ class RecordDecoder : public Decoder {
   std::unique_ptr<FastPath> fast_path_;
   std::vector<uint32_t> declined_indexes_;
   std::vector<Row> parsed_rows_;
+  std::vector<bool> has_surrogates_;  // For each decoded column of this batch. Fast paths decline such records.
 };
 
 }  // namespace lockstep

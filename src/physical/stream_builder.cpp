@@ -6,6 +6,7 @@
 
 #include "native/expression/column_evaluator.h"
 #include "native/timestamp_truncation.h"
+#include "plan/surrogate_marker.h"
 
 namespace lockstep {
 namespace {
@@ -50,10 +51,10 @@ std::string GetFieldName(const TableDefinition& table, const FieldPath& path) {
   Field field = metadata_index < 0
                     ? table.physical_columns[path.front()]
                     : Field{table.metadata_columns[metadata_index].name, table.metadata_columns[metadata_index].type};
-  for (const int index : std::span(path).subspan(1)) {
+  for (const int index : RemoveSurrogateMarker(path).subspan(1)) {
     field = {field.name + "." + field.type.fields[index].name, DataType(field.type.fields[index].type)};
   }
-  return field.name;
+  return path.back() == kSurrogateMarker ? field.name + " with surrogates" : field.name;
 }
 
 std::vector<std::string> GetFieldNames(const SourceStep& source) {

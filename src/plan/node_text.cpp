@@ -3,6 +3,7 @@
 #include <span>
 
 #include "plan/logical_plan.h"
+#include "plan/surrogate_marker.h"
 
 // ComputeSignature and DescribeNode share one printer, so that a field cannot be described and yet be missing from the
 // signature. Signatures identify checkpointed state: changing their text invalidates that state.
@@ -47,7 +48,7 @@ Field ResolveField(const TableDefinition& table, const FieldPath& path) {
     const MetadataColumn& column = table.metadata_columns.at(index - table.physical_columns.size());
     field = {fmt::format("METADATA `{}`", column.key), column.type};
   }
-  for (const int child_index : std::span(path).subspan(1)) {
+  for (const int child_index : RemoveSurrogateMarker(path).subspan(1)) {
     const Field child = field.type.fields.at(child_index);
     field = {fmt::format("{}.`{}`", field.name, child.name), child.type};
   }
@@ -61,6 +62,7 @@ class NodePrinter {
   std::string operator()(const ScanNode& scan) const {
     const auto format_field = [&](const FieldPath& path) {
       Field field = ResolveField(*scan.table, path);
+      if (path.back() == kSurrogateMarker) field.name += " with surrogates";
       if (!is_signature_) std::erase(field.name, '`');
       return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
     };

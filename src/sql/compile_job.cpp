@@ -81,8 +81,9 @@ class JobCompiler {
           SelectStringOrder(EnforceNotNull(CreateOperators(*relation), sink, DropsNullViolations(settings_))));
     });
     ValidateStateRetention(settings_, *root);
+    const LogicalNodePtr output = KeepCopiedSurrogates(root, *sink.definition);
     queries_.push_back(
-        {sink.definition, RestrictWindowEnds(root, window_end_bounds_), insert.location, ComputeSignature(*root)});
+        {sink.definition, RestrictWindowEnds(output, window_end_bounds_), insert.location, ComputeSignature(*root)});
   }
 
   OptionMap settings_;

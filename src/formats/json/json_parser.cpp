@@ -7,6 +7,7 @@
 #include "formats/text/prefix.h"
 #include "formats/text/scalar_text.h"
 #include "formats/text/time_text.h"
+#include "formats/unpaired_surrogates.h"
 #include "types/calendar.h"
 #include "types/number_text.h"
 #include "types/order_key.h"
@@ -134,6 +135,9 @@ Row JsonParser::ConvertMap(const DataType& type) {
     AdvanceWithinRecord();
     entries.push_back(ConvertNullable(type.fields[1].type));
   }
+  // Flink serializes a MAP whenever it copies the row.
+  for (size_t index = 0; index < entries.size(); ++index)
+    ReplaceSurrogates(entries[index], type.fields[index % 2].type);
   ApplyHashMapOrder(entries);
   return entries;
 }

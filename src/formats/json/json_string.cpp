@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "formats/simd.h"
+#include "formats/unpaired_surrogates.h"
 
 namespace lockstep {
 namespace {
@@ -68,7 +69,7 @@ char* WriteUnicodeEscape(int32_t unit, char* output) {
 
 }  // namespace
 
-const char* DecodeJsonString(const char* cursor, const char* end, OutputBuffer& text) {
+const char* DecodeJsonString(const char* cursor, const char* end, OutputBuffer& text, bool accepts_surrogates) {
   constexpr int kWidth = 32;
   text.Clear();
   while (true) {
@@ -90,7 +91,8 @@ const char* DecodeJsonString(const char* cursor, const char* end, OutputBuffer& 
         cursor = next;
       }
     }
-    text.Commit(WriteCodePoint(IsHighSurrogate(code_point) || IsLowSurrogate(code_point) ? '?' : code_point, output));
+    if (!accepts_surrogates && (IsHighSurrogate(code_point) || IsLowSurrogate(code_point))) return nullptr;
+    text.Commit(WriteCodePoint(code_point, output));
   }
 }
 
@@ -101,6 +103,10 @@ void AppendJsonString(std::string_view text, bool escapes_supplementary, OutputB
   const char* end = text.data() + text.size();
   for (const char* cursor = text.data(); cursor != end;) {
     const auto byte = static_cast<uint8_t>(*cursor);
+    if (escapes_supplementary && StartsWithSurrogate({cursor, end})) {
+      target = WriteUnicodeEscape(ConsumeMultibyte(cursor, end), target);
+      continue;
+    }
     if (byte >= 0xF0 && escapes_supplementary) {
       if (const int32_t code_point = ConsumeMultibyte(cursor, end); code_point != kInvalid) {
         target = WriteUnicodeEscape(0xD800 | (code_point - kFirstSupplementary) >> 10, target);

@@ -1,6 +1,7 @@
 #include "formats/json/json_value_reader.h"
 
 #include "formats/json/json_string.h"
+#include "formats/unpaired_surrogates.h"
 
 // Every position that is passed on is at most the record's end, so that the padding covers each load.
 namespace lockstep {
@@ -139,7 +140,7 @@ const char* JsonValueReader::ReadValue(JsonField* field, const char* text, const
 
 const char* JsonValueReader::ReadString(JsonField& field, const char* text, const char* end, uint32_t row) {
   if (field.reader.kind() == ScalarKind::kString) {
-    const char* string_end = DecodeJsonString(text + 1, end, text_);
+    const char* string_end = DecodeJsonString(text + 1, end, text_, /*accepts_surrogates=*/false);
     const size_t size = text_.size();
     field.reader.StoreString(text_.Reserve(Record::kPadding) - size, size, row);
     return string_end;
@@ -154,7 +155,7 @@ const char* JsonValueReader::ReadString(JsonField& field, const char* text, cons
 const char* JsonValueReader::ReadWithParser(JsonField& field, const char* text, const char* end, uint32_t row) {
   Value value;
   const char* value_end = parser_.ParseValue({text, end}, *field.type, kMaxDepth, value);
-  if (value_end == nullptr) return nullptr;
+  if (value_end == nullptr || ContainsSurrogate(value, *field.type)) return nullptr;
   if (value.IsNull()) {
     SetNull(field, row);
   } else if (Column* column = field.reader.column()) {

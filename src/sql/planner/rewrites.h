@@ -21,10 +21,16 @@ RelationPtr ReduceAggregates(const RelationPtr& relation);
 // Chooses the stream operator for each relation. Throws PlanError where there is none that only appends rows.
 LogicalNodePtr CreateOperators(const Relation& relation);
 
+// Whether the rows of `node` have passed through an exchange or through state.
+bool OutputsSerializedRows(const LogicalNode& node);
+
 // Makes the string comparisons above an exchange or state use UTF-8 order, as they do in Flink.
 LogicalNodePtr SelectStringOrder(const LogicalNodePtr& node);
 
 // Makes each scan output the ROW fields that are used instead of whole ROW columns.
 LogicalNodePtr PushFieldAccess(const LogicalNodePtr& node);
+
+// Makes the strings that a query only copies from a JSON table to the JSON `sink` keep their unpaired surrogates.
+LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink);
 
 }  // namespace lockstep

@@ -8,14 +8,6 @@
 namespace lockstep {
 namespace {
 
-bool OutputsSerializedRows(const LogicalNode& node) {
-  if (std::holds_alternative<ScanNode>(node.operation)) return false;
-  const auto* assign = std::get_if<WindowAssignNode>(&node.operation);
-  const bool is_chained = std::holds_alternative<CalcNode>(node.operation) ||
-                          (assign != nullptr && assign->window.kind != WindowKind::kSession);
-  return !is_chained || OutputsSerializedRows(*node.inputs[0]);
-}
-
 ExpressionPtr ResolveForSerializedRows(const ExpressionPtr& expression) {
   static const std::set<std::string_view> kAffectedNames = {"<",     "<=",   ">",        ">=",    "GREATEST",
                                                             "LEAST", "CASE", "COALESCE", "IFNULL"};
@@ -31,6 +23,14 @@ ExpressionPtr ResolveForSerializedRows(const ExpressionPtr& expression) {
 }
 
 }  // namespace
+
+bool OutputsSerializedRows(const LogicalNode& node) {
+  if (std::holds_alternative<ScanNode>(node.operation)) return false;
+  const auto* assign = std::get_if<WindowAssignNode>(&node.operation);
+  const bool is_chained = std::holds_alternative<CalcNode>(node.operation) ||
+                          (assign != nullptr && assign->window.kind != WindowKind::kSession);
+  return !is_chained || OutputsSerializedRows(*node.inputs[0]);
+}
 
 LogicalNodePtr SelectStringOrder(const LogicalNodePtr& node) {
   if (!OutputsSerializedRows(*node)) return node;

@@ -1,0 +1,112 @@
+#include <algorithm>
+#include <set>
+
+#include "plan/surrogate_marker.h"
+#include "sql/planner/calc.h"
+#include "sql/planner/rewrites.h"
+
+// Flink holds a string from JSON as a Java object, with any unpaired surrogate, until it is serialized or a function
+// computes on its bytes. So the scan outputs a second, marked column for the expressions that only copy the string.
+namespace lockstep {
+namespace {
+
+bool UsesOnlyJson(const TableDefinition& table) {
+  const auto is_other_format = [](const auto& option) {
+    return (option.first == "format" || option.first == "key.format" || option.first == "value.format") &&
+           option.second.value != "json";
+  };
+  return (table.options.contains("format") || table.options.contains("value.format")) &&
+         std::ranges::none_of(table.options, is_other_format);
+}
+
+bool ContainsString(const DataType& type) {
+  return type.kind == TypeKind::kString || std::ranges::any_of(type.fields, ContainsString, &Field::type);
+}
+
+bool IsCopiedArgument(const Expression& call, size_t index) {
+  static const std::set<std::string_view> kCopiesAll = {"CASE", "COALESCE", "IFNULL", "ROW"};
+  static const std::set<std::string_view> kCopiesFirst = {"FIELD", "ITEM", "$ENFORCE_NOT_NULL", "LOWER", "UPPER"};
+  return kCopiesAll.contains(call.function_name) || (index == 0 && kCopiesFirst.contains(call.function_name));
+}
+
+// Makes the copied columns refer to an input whose marked columns follow its `column_count` own ones, in the order of
+// `marked_columns`, to which it appends.
+ExpressionPtr ReferToMarkedColumns(const ExpressionPtr& expression, size_t column_count,
+                                   std::vector<int>& marked_columns) {
+  if (!ContainsString(expression->type)) return expression;
+  Expression result = *expression;
+  if (IsColumn(result)) {
+    const size_t index = std::ranges::find(marked_columns, result.column_index) - marked_columns.begin();
+    if (index == marked_columns.size()) marked_columns.push_back(result.column_index);
+    result.column_index = static_cast<int>(column_count + index);
+  }
+  for (size_t index = 0; index < result.arguments.size(); ++index) {
+    if (!IsCopiedArgument(result, index)) continue;
+    result.arguments[index] = ReferToMarkedColumns(result.arguments[index], column_count, marked_columns);
+  }
+  return std::make_shared<Expression>(std::move(result));
+}
+
+LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector<int>& columns);
+
+// Rewrites the projections of `node`, a Calc, from `begin` up to `end`.
+LogicalNodePtr MarkProjections(LogicalNode node, size_t begin, size_t end) {
+  std::vector<int> marked_columns;
+  for (ExpressionPtr& projection :
+       std::span(std::get<CalcNode>(node.operation).projections).subspan(begin, end - begin)) {
+    projection = ReferToMarkedColumns(projection, node.inputs[0]->schema.size(), marked_columns);
+  }
+  node.inputs[0] = AppendMarkedColumns(node.inputs[0], marked_columns);
+  return std::make_shared<LogicalNode>(std::move(node));
+}
+
+// The window columns follow the input's, so a Calc moves the marked columns behind them.
+LogicalNodePtr MarkWindowInput(const LogicalNode& node, const std::vector<int>& columns) {
+  const auto input_column_count = std::ssize(node.inputs[0]->schema);
+  LogicalNode assign = node;
+  assign.inputs[0] = AppendMarkedColumns(node.inputs[0], columns);
+  const Schema& input_schema = assign.inputs[0]->schema;
+  assign.schema.insert(assign.schema.begin() + input_column_count, input_schema.begin() + input_column_count,
+                       input_schema.end());
+  Expressions references = MakeReferences(assign);
+  const auto first_marked = references.begin() + input_column_count;
+  std::rotate(first_marked, first_marked + std::ssize(columns), references.end());
+  return MakeCalc(std::make_shared<LogicalNode>(std::move(assign)), nullptr, references, {}, node.location);
+}
+
+// Returns `node` with one more output column for each of `columns`.
+LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector<int>& columns) {
+  if (columns.empty()) return node;
+  if (std::holds_alternative<WindowAssignNode>(node->operation)) return MarkWindowInput(*node, columns);
+  LogicalNode result = *node;
+  for (const int column : columns) result.schema.push_back(node->schema[column]);
+  if (auto* calc = std::get_if<CalcNode>(&result.operation)) {
+    for (const int column : columns) calc->projections.push_back(calc->projections[column]);
+    return MarkProjections(std::move(result), node->schema.size(), node->schema.size() + columns.size());
+  }
+  auto& scan = std::get<ScanNode>(result.operation);
+  for (const int column : columns) {
+    FieldPath path = scan.fields[column];
+    if (path.front() < std::ssize(scan.table->physical_columns)) path.push_back(kSurrogateMarker);
+    scan.fields.push_back(std::move(path));
+  }
+  return std::make_shared<LogicalNode>(std::move(result));
+}
+
+}  // namespace
+
+LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink) {
+  if (OutputsSerializedRows(*root) || !UsesOnlyJson(sink) ||
+      std::ranges::none_of(sink.physical_columns, ContainsString, &Field::type)) {
+    return root;
+  }
+  const LogicalNode* leaf = root.get();
+  while (!leaf->inputs.empty()) leaf = leaf->inputs[0].get();
+  if (!UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table)) return root;
+
+  const CalcView calc = ViewAsCalc(root);
+  return MarkProjections({CalcNode{calc.filter, calc.projections}, {calc.input}, root->schema, root->location}, 0,
+                         sink.physical_columns.size());
+}
+
+}  // namespace lockstep
