@@ -17,6 +17,6 @@ opens. Nothing here is on the data path, so the options were compared by reasoni
 - **The token's certificate would serve browsers.** It is Ed25519, and Chromium fails the handshake with
   `ERR_SSL_VERSION_OR_CIPHER_MISMATCH`. The API now has a second, P-256 certificate, and prefers Ed25519 for clients that offer it.
 - **The backlog falls from the first sample.** A partition reports its backlog only after its first read. The progress line
-  first showed 64 s for a job with about 17 s left, and no estimate after a resume. It now measures from the backlog's peak.
+  first showed 64 s for a job with about 13 s left, and no estimate after a resume. It now measures from the backlog's peak.
 - **Moving overlapping boxes down would lay out the graph.** With 40 queries it shifted most operators off their sinks' rows.
   Rows from a depth-first spanning tree cannot overlap.
