@@ -123,9 +123,9 @@ bool GroupReplay::BelongsToGroup(const Row& row) const {
   return plan_.layout.HasSessions() || (window->start == group_.window->start && window->end == group_.window->end);
 }
 
-std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<size_t>& kept_indexes) const {
+std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<Value>& state, const std::vector<size_t>& kept_indexes) const {
   OperatorTree tree(plan_.candidate_root, IsQueryInput);
-  for (const Value& entry : on_time_state_) tree.ImportState(entry);
+  for (const Value& entry : state) tree.ImportState(entry);
   RowListCollector output;
   for (const size_t index : kept_indexes) tree.ProcessRow(late_rows_[index].input_index, late_rows_[index].row, output);
   AdvanceWatermark(tree, kMaxWatermark, output);
@@ -202,12 +202,24 @@ bool GroupReplay::MatchesSide(const std::vector<Slot>& slots, int side, bool all
   });
 }
 
+bool GroupReplay::MatchesFlinkWith(const std::vector<size_t>& kept_indexes) const {
+  if (MatchesSide(ComputeSlots(on_time_state_, kept_indexes), kFlinkSide, true)) return true;
+  if (!plan_.layout.HasSessions()) return false;
+  // The late rows form sessions of their own if the ones that they touch have fired in Flink too.
+  std::vector<Slot> slots = canonical_slots_;
+  for (Slot& slot : ComputeSlots({}, kept_indexes)) {
+    slot.first_rank += canonical_slots_.size();
+    slots.push_back(std::move(slot));
+  }
+  return MatchesSide(slots, kFlinkSide, true);
+}
+
 std::optional<Attribution> GroupReplay::FindKeptLateRows() const {
   std::optional<Attribution> result;
   int64_t cost = 0;
   VisitSubsets(late_rows_.size(), [&](const std::vector<size_t>& kept_indexes) {
     cost += std::ssize(on_time_state_) + std::ssize(kept_indexes);
-    if (!MatchesSide(ComputeSlots(kept_indexes), kFlinkSide, true)) return cost < kSearchBudget;
+    if (!MatchesFlinkWith(kept_indexes)) return cost < kSearchBudget;
     result = {DifferenceCause::kLateRecord, fmt::format("Flink's rows follow from keeping {} of {} late records",
                                                         kept_indexes.size(), late_rows_.size())};
     for (const size_t index : kept_indexes) result->records.push_back(late_rows_[index].order_key);
@@ -236,23 +248,22 @@ Attribution GroupReplay::AttributeDifference() {
   RowListCollector output{};
   output.rows = std::move(canonical_rows_);
   AdvanceWatermark(canonical_tree_, kMaxWatermark, output);
-  std::vector<Slot> canonical_slots;
   for (Row& row : output.rows) {
     if (!BelongsToGroup(row)) continue;
-    canonical_slots.push_back({.alternatives = {std::move(row)}, .first_rank = canonical_slots.size()});
+    canonical_slots_.push_back({.alternatives = {std::move(row)}, .first_rank = canonical_slots_.size()});
   }
-  if (!MatchesSide(canonical_slots, kLockstepSide, false)) {
+  if (!MatchesSide(canonical_slots_, kLockstepSide, false)) {
     return {.evidence = fmt::format("Lockstep's rows do not follow from the {} input records; check that the input is "
                                     "retained and the overrides are given, and run 'lockstep verify'",
                                     row_count_)};
   }
-  if (MatchesSide(canonical_slots, kFlinkSide, false)) return {.evidence = "the same values are written differently"};
-  if (MatchesSide(canonical_slots, kFlinkSide, true)) {
+  if (MatchesSide(canonical_slots_, kFlinkSide, false)) return {.evidence = "the same values are written differently"};
+  if (MatchesSide(canonical_slots_, kFlinkSide, true)) {
     return {DifferenceCause::kSummationOrder,
             fmt::format("only floating-point sums differ, within the rounding error of {} records", row_count_)};
   }
   candidate_tree_.ExportState([&](const Value& entry) { on_time_state_.push_back(entry); });
-  if ((splitting_record_ || plan_.selector != nullptr) && MatchesSide(ComputeSlots({}), kFlinkSide, true)) {
+  if ((splitting_record_ || plan_.selector != nullptr) && MatchesSide(ComputeSlots(on_time_state_, {}), kFlinkSide, true)) {
     if (!splitting_record_) return {DifferenceCause::kTie, "Flink's rows follow from another order of tied rows"};
     return {DifferenceCause::kLateRecord,
             "Flink's rows follow from extending a session that had fired when a record arrived",

@@ -62,10 +62,11 @@ class GroupReplay {
   };
 
   bool BelongsToGroup(const Row& row) const;
-  std::vector<Slot> ComputeSlots(const std::vector<size_t>& kept_indexes) const;
+  std::vector<Slot> ComputeSlots(const std::vector<Value>& state, const std::vector<size_t>& kept_indexes) const;
   void AppendRankedSlots(const std::vector<Row>& ranked_rows, std::vector<Slot>& slots) const;
   bool MatchesRow(const Row& computed, const Row& actual, bool allows_rounding) const;
   bool MatchesSide(const std::vector<Slot>& slots, int side, bool allows_rounding) const;
+  bool MatchesFlinkWith(const std::vector<size_t>& kept_indexes) const;
   std::optional<Attribution> FindKeptLateRows() const;
   bool HasFlinkLostRows() const;
 
@@ -73,6 +74,7 @@ class GroupReplay {
   const RowGroup& group_;
   OperatorTree canonical_tree_;
   std::vector<Row> canonical_rows_;
+  std::vector<Slot> canonical_slots_;  // From `canonical_rows_` at the end.
   OperatorTree candidate_tree_;       // Has the rows that are on time, and no watermark.
   std::vector<Value> on_time_state_;  // Exported from `candidate_tree_` at the end.
   std::vector<LateRow> late_rows_;
