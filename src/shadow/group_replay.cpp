@@ -123,7 +123,8 @@ bool GroupReplay::BelongsToGroup(const Row& row) const {
   return plan_.layout.HasSessions() || (window->start == group_.window->start && window->end == group_.window->end);
 }
 
-std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<Value>& state, const std::vector<size_t>& kept_indexes) const {
+std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<Value>& state,
+                                                         const std::vector<size_t>& kept_indexes) const {
   OperatorTree tree(plan_.candidate_root, IsQueryInput);
   for (const Value& entry : state) tree.ImportState(entry);
   RowListCollector output;
@@ -263,7 +264,8 @@ Attribution GroupReplay::AttributeDifference() {
             fmt::format("only floating-point sums differ, within the rounding error of {} records", row_count_)};
   }
   candidate_tree_.ExportState([&](const Value& entry) { on_time_state_.push_back(entry); });
-  if ((splitting_record_ || plan_.selector != nullptr) && MatchesSide(ComputeSlots(on_time_state_, {}), kFlinkSide, true)) {
+  if ((splitting_record_ || plan_.selector != nullptr) &&
+      MatchesSide(ComputeSlots(on_time_state_, {}), kFlinkSide, true)) {
     if (!splitting_record_) return {DifferenceCause::kTie, "Flink's rows follow from another order of tied rows"};
     return {DifferenceCause::kLateRecord,
             "Flink's rows follow from extending a session that had fired when a record arrived",

@@ -75,8 +75,8 @@ class GroupReplay {
   OperatorTree canonical_tree_;
   std::vector<Row> canonical_rows_;
   std::vector<Slot> canonical_slots_;  // From `canonical_rows_` at the end.
-  OperatorTree candidate_tree_;       // Has the rows that are on time, and no watermark.
-  std::vector<Value> on_time_state_;  // Exported from `candidate_tree_` at the end.
+  OperatorTree candidate_tree_;        // Has the rows that are on time, and no watermark.
+  std::vector<Value> on_time_state_;   // Exported from `candidate_tree_` at the end.
   std::vector<LateRow> late_rows_;
   std::optional<OrderKey> splitting_record_;  // The first that belongs to a session that had fired.
   int64_t row_count_ = 0;
