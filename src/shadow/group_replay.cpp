@@ -101,7 +101,7 @@ void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, co
   std::ranges::copy_if(output.rows, std::back_inserter(canonical_rows_),
                        [&](const Row& result) { return BelongsToGroup(result); });
 
-  const WindowColumns& window = *plan_.layout.lineage.window;
+  const OutputWindowColumns& window = *plan_.layout.lineage.window;
   bool is_late = output.has_late_row;
   if (!plan_.layout.HasSessions()) {
     // A row can be late for this window and on time for later ones.

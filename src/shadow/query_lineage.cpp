@@ -97,8 +97,8 @@ std::optional<WindowRole> FindWindowRole(const LogicalNode& node, int column) {
   return result;
 }
 
-std::optional<WindowColumns> FindWindowColumns(const LogicalNode& root, const std::vector<int>& columns) {
-  std::optional<WindowColumns> window;
+std::optional<OutputWindowColumns> FindWindowColumns(const LogicalNode& root, const std::vector<int>& columns) {
+  std::optional<OutputWindowColumns> window;
   for (const int column : columns) {
     const std::optional<WindowRole> role = FindWindowRole(root, column);
     if (!role) continue;

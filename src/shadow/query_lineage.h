@@ -10,7 +10,7 @@
 namespace lockstep {
 
 // The output columns that identify a row's window. A missing column is -1; at most two are missing.
-struct WindowColumns {
+struct OutputWindowColumns {
   WindowSpec spec;
   int start_column = -1;
   int end_column = -1;
@@ -26,7 +26,7 @@ struct QueryInput {
 };
 
 struct QueryLineage {
-  std::optional<WindowColumns> window;
+  std::optional<OutputWindowColumns> window;
   // Output rows with certain values in these columns depend only on the input rows whose `keys` have those values.
   std::vector<int> key_columns;
   std::vector<QueryInput> inputs;  // From left to right.

@@ -188,7 +188,7 @@ class SinkComparer {
 
 }  // namespace
 
-std::optional<TimeRange> FindRowWindow(const WindowColumns& columns, const Row& values) {
+std::optional<TimeRange> FindRowWindow(const OutputWindowColumns& columns, const Row& values) {
   const auto read_time = [&](int column) -> std::optional<int64_t> {
     if (column < 0 || values.empty() || values[column].IsNull()) return std::nullopt;
     return values[column].Get<Timestamp>().millis;

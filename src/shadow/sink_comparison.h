@@ -39,7 +39,7 @@ struct TimeRange {
 };
 
 // Returns nothing if the window columns of `values`, a row of the query, are NULL.
-std::optional<TimeRange> FindRowWindow(const WindowColumns& columns, const Row& values);
+std::optional<TimeRange> FindRowWindow(const OutputWindowColumns& columns, const Row& values);
 
 struct SinkRow {
   std::string payload;
