@@ -51,13 +51,15 @@ LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector
 
 // Rewrites the projections of `node`, a Calc, from `begin` up to `end`.
 LogicalNodePtr MarkProjections(LogicalNode node, size_t begin, size_t end) {
+  auto& calc = std::get<CalcNode>(node.operation);
   std::vector<int> marked_columns;
-  for (ExpressionPtr& projection :
-       std::span(std::get<CalcNode>(node.operation).projections).subspan(begin, end - begin)) {
+  for (ExpressionPtr& projection : std::span(calc.projections).subspan(begin, end - begin)) {
     projection = ReferToMarkedColumns(projection, node.inputs[0]->schema.size(), marked_columns);
   }
-  node.inputs[0] = AppendMarkedColumns(node.inputs[0], marked_columns);
-  return std::make_shared<LogicalNode>(std::move(node));
+  std::vector<std::string> names;
+  for (const Field& field : node.schema) names.push_back(field.name);
+  return MakeCalc(AppendMarkedColumns(node.inputs[0], marked_columns), calc.filter, calc.projections, names,
+                  node.location);
 }
 
 // The window columns follow the input's, so a Calc moves the marked columns behind them.
