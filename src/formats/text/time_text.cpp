@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "common/error.h"
 #include "formats/text/prefix.h"
 #include "types/calendar.h"
 #include "types/timestamp_text.h"
@@ -82,7 +83,12 @@ std::optional<int64_t> ParseJdbcDate(std::string_view text) {
   const int64_t month = ConsumeField(text, "-", 1);
   const int64_t day = ConsumeField(text, "-", 1);
   if (year < 1 || !IsMonthAndDay(month, day) || !text.empty()) return std::nullopt;
-  return ToEpochDays(year, static_cast<int>(month), day);
+  // java.sql.Date normalizes the fields in the Julian calendar, which ends on 1582-10-04 and has more leap days.
+  const int64_t epoch_days = ToEpochDays(year, static_cast<int>(month), day);
+  if (epoch_days >= ToEpochDays(1582, 10, 15)) return epoch_days;
+  if (epoch_days > ToEpochDays(1582, 10, 4)) return epoch_days + 10;
+  if (month != 2 || day < 29 || year % 100 != 0 || year % 400 == 0) return epoch_days;
+  return day == 29 ? std::nullopt : std::optional(epoch_days - 1);
 }
 
 std::optional<int64_t> ParseTimeOfDay(std::string_view text, bool is_iso_8601) {
@@ -110,6 +116,11 @@ char* WriteIsoDate(int64_t epoch_days, char* output) {
 }
 
 char* WriteTimeOfDay(int64_t nanos_of_day, char* output) {
+  if (nanos_of_day < 0 || nanos_of_day >= kMillisPerDay * kNanosPerMilli) [[unlikely]] {
+    throw JobError(
+        "the TIME value {} ms is outside 00:00:00 to 23:59:59.999; a cast of a timestamp before 1970 gives one",
+        nanos_of_day / kNanosPerMilli);
+  }
   const auto seconds = static_cast<uint32_t>(nanos_of_day / kNanosPerSecond);
   output = WriteTwoDigits(seconds / 3600, output);
   *output++ = ':';

@@ -25,7 +25,7 @@ std::optional<Timestamp> ParseFormattedTimestamp(std::string_view text, Timestam
 // The writers store at most this many bytes at `output`, and return the end of the text.
 inline constexpr size_t kMaxTimeTextSize = 48;
 char* WriteIsoDate(int64_t epoch_days, char* output);
-char* WriteTimeOfDay(int64_t nanos_of_day, char* output);
+char* WriteTimeOfDay(int64_t nanos_of_day, char* output);  // Throws JobError outside a day.
 
 // Writes timestamps, and remembers the text of the last date.
 class TimestampWriter {
