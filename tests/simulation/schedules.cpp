@@ -50,7 +50,7 @@ class Schedule {
         RunScale();
         break;
     }
-    RunUntil("the jobs to end", [&] { return std::ranges::all_of(jobs_, &SimulatedJob::HasEnded); });
+    RunUntilJobsEnd();
     for (const auto& job : jobs_) {
       job->CheckOutcome();
       result_.checkpoint_count += job->saved_checkpoint_id();
@@ -190,10 +190,23 @@ class Schedule {
     while (!has_elapsed) scheduler_.RunNextEvent();
   }
 
-  void RunUntil(std::string_view description, const std::function<bool()>& condition) {
+  // A job may exceed kCompletionTimeout only if its input needs that many epochs, and only while it keeps committing.
+  void RunUntilJobsEnd() {
+    const Duration start_time = scheduler_.now();
     Duration timeout = kCompletionTimeout;
     for (const auto& job : jobs_) timeout = std::max<Duration>(timeout, job->CountMinEpochs() * kEpochTimeout);
-    const Duration deadline = scheduler_.now() + timeout;
+    for (const auto& job : jobs_) {
+      while (!job->HasEnded()) {
+        const uint64_t checkpoint_id = job->saved_checkpoint_id();
+        RunUntil("a job to commit or end",
+                 [&] { return job->saved_checkpoint_id() > checkpoint_id || job->HasEnded(); });
+        if (scheduler_.now() - start_time > timeout) throw PromiseViolation("timed out waiting for the jobs to end");
+      }
+    }
+  }
+
+  void RunUntil(std::string_view description, const std::function<bool()>& condition) {
+    const Duration deadline = scheduler_.now() + kCompletionTimeout;
     while (!condition()) {
       if (scheduler_.now() > deadline) throw PromiseViolation(fmt::format("timed out waiting for {}", description));
       RunFor(kObservationInterval / 5);
