@@ -69,7 +69,7 @@ measured again on an idle machine.
 - Removing the combiner levels above 1 minute was expected to save 5 MB of Vireo's state. The runs differed by 2 MB,
   which is within their variation.
 - Fire times were assumed to ascend with the window's end. In Flink they do not around half-hour clock changes, or in zones
-  that have abolished daylight-saving time. See `native/fire_time_order.h`.
+  that have abolished daylight-saving time. See `plan/fire_time_order.h`.
 
 ## Not reached
 

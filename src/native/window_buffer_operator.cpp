@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "native/sort_key.h"
+#include "plan/fire_time_order.h"
 
 namespace lockstep {
 namespace {
@@ -100,11 +101,14 @@ class WindowBufferOperator final : public Operator {
 
   template <typename Update>
   void UpdateBuffer(WindowBounds bounds, Update update) {
+    const WindowSpec& spec = inputs_.front().window().spec;
+    if (!windows_.contains(bounds) && IsNearUnorderedClockChange(spec, bounds.end))
+      ThrowUnorderedClockChange(bounds.end);
     OpenWindow& window = windows_[bounds];
     if (window.buffer) {
       SubtractMetrics(*window.buffer);
     } else {
-      window.fire_time = inputs_.front().window().spec.GetFireTime(bounds.end);
+      window.fire_time = spec.GetFireTime(bounds.end);
       window.buffer = create_buffer_({bounds, window.fire_time});
     }
     update(*window.buffer);

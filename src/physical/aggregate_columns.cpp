@@ -4,9 +4,9 @@
 
 #include "native/aggregate/time_transform.h"
 #include "native/expression/column_evaluator.h"
-#include "native/fire_time_order.h"
 #include "native/row_store.h"
 #include "native/timestamp_truncation.h"
+#include "plan/fire_time_order.h"
 
 namespace lockstep {
 namespace {

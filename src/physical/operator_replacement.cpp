@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "native/fire_time_order.h"
 #include "physical/node_properties.h"
+#include "plan/fire_time_order.h"
 
 namespace lockstep {
 namespace {

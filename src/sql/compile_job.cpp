@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "plan/fire_time_order.h"
 #include "plan/result_bounds.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
@@ -31,6 +32,25 @@ LogicalNodePtr EnforceNotNull(const LogicalNodePtr& root, const BoundTable& sink
     }
   }
   return MakeCalc(root, CombineOperands(conditions, "AND"), outputs, names, root->location);
+}
+
+// Returns the window whose slices or sessions `node` merges, or nullptr.
+const WindowSpec* FindMergedWindow(const LogicalNode& node) {
+  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) {
+    return assign->window.kind == WindowKind::kSession ? &assign->window : nullptr;
+  }
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  return aggregate != nullptr && MergesAccumulators(*aggregate) ? &aggregate->window.spec : nullptr;
+}
+
+void ValidateClockChanges(const LogicalNode& node) {
+  for (const LogicalNodePtr& input : node.inputs) ValidateClockChanges(*input);
+  if (const WindowSpec* window = FindMergedWindow(node); window != nullptr && FiresOutOfOrderEveryYear(*window)) {
+    throw PlanError(node.location,
+                    "at the yearly clock changes of time zone '{}', Flink's result for this HOP, CUMULATE or SESSION "
+                    "window depends on timing; use TUMBLE, or a 'table.local-time-zone' with a fixed offset",
+                    window->time_zone.name());
+  }
 }
 
 class JobCompiler {
@@ -80,6 +100,7 @@ class JobCompiler {
       return PushFieldAccess(
           SelectStringOrder(EnforceNotNull(CreateOperators(*relation), sink, DropsNullViolations(settings_))));
     });
+    ValidateClockChanges(*root);
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(root, *sink.definition);
     queries_.push_back(

@@ -4,7 +4,7 @@
 
 #include "aggregate/plan_simulator.h"
 #include "aggregate/random_workload.h"
-#include "native/fire_time_order.h"
+#include "plan/fire_time_order.h"
 #include "reference/row_operator.h"
 
 namespace lockstep {

@@ -1,10 +1,10 @@
-"""Around a clock change that makes windows fire out of order, `run` equals the reference."""
+"""Around a clock change that makes windows fire out of order, `run` equals the reference or stops clearly."""
 
 import json
 from datetime import datetime, timedelta
 
 import pytest
-from lockstep_command import read_committed_rows, run_lockstep
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
 
 JOB = """
 SET 'table.local-time-zone' = '{zone}';
@@ -12,26 +12,80 @@ CREATE TABLE events (ts TIMESTAMP_LTZ(3), WATERMARK FOR ts AS ts - INTERVAL '2' 
   WITH ('connector'='filesystem', 'path'='input', 'format'='json');
 CREATE TABLE results (window_end TIMESTAMP(3), row_count BIGINT)
   WITH ('connector'='filesystem', 'path'='output/results', 'format'='json');
+CREATE VIEW windows AS SELECT * FROM TABLE({window});
 CREATE VIEW counts AS SELECT window_time AS ts, COUNT(*) AS row_count
   FROM TABLE({window}) GROUP BY window_start, window_end, window_time;
-INSERT INTO results SELECT window_end, SUM(row_count)
-  FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '4' MINUTE)) GROUP BY window_start, window_end;
+INSERT INTO results {query};
 """
-CLOCK_CHANGES = [
+RANK_QUERY = """SELECT window_end, row_number_value FROM (SELECT *,
+  ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY {sort_key}) AS row_number_value FROM windows)
+  WHERE row_number_value <= {last_rank}"""
+QUERIES = {
+    "cascade": """SELECT window_end, SUM(row_count)
+      FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '4' MINUTE)) GROUP BY window_start, window_end""",
+    "top_n": RANK_QUERY.format(sort_key="ts DESC", last_rank=2),
+    "deduplication": RANK_QUERY.format(sort_key="ts", last_rank=1),
+    "join": """SELECT a.window_end, CAST(1 AS BIGINT) FROM windows a JOIN windows b
+      ON a.window_start = b.window_start AND a.window_end = b.window_end""",
+}
+TUMBLE = "TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' MINUTE)"
+YEARLY_CHANGES = [
     ("Australia/Lord_Howe", datetime(2024, 4, 6, 15)),
     ("Australia/Adelaide", datetime(2024, 10, 5, 16, 30)),
 ]
+PAST_CHANGE = ("America/Sao_Paulo", datetime(2018, 11, 4, 3))
 
 
-@pytest.mark.parametrize(("zone", "change_time"), CLOCK_CHANGES)
-@pytest.mark.parametrize("function", ["HOP", "CUMULATE"])
+def write_case(directory, zone, center_time, window, query_name):
+    (directory / "job.sql").write_text(JOB.format(zone=zone, window=window, query=QUERIES[query_name]))
+    (directory / "input").mkdir()
+    times = [center_time + timedelta(minutes=minutes) for minutes in range(-100, 100, 7)]
+    (directory / "input" / "part-0").write_text("".join(json.dumps({"ts": f"{time}Z"}) + "\n" for time in times))
+
+
+def assert_run_matches_reference(directory, *options):
+    run_lockstep(directory, "reference", "job.sql", "--output-directory=expected")
+    run_lockstep(directory, "run", "job.sql", "--parallelism=3", *options)
+    assert read_committed_rows(directory / "output") == read_committed_rows(directory / "expected") != {}
+
+
+@pytest.mark.parametrize(("zone", "change_time"), YEARLY_CHANGES)
+@pytest.mark.parametrize("query_name", QUERIES)
 @pytest.mark.parametrize("batch_size", [1, 1000])
-def test_cascade_matches_the_reference(tmp_path, zone, change_time, function, batch_size):
-    window = f"{function}(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '45' MINUTE)"
-    (tmp_path / "job.sql").write_text(JOB.format(zone=zone, window=window))
-    (tmp_path / "input").mkdir()
-    times = [change_time + timedelta(minutes=minutes) for minutes in range(-100, 100, 7)]
-    (tmp_path / "input" / "part-0").write_text("".join(json.dumps({"ts": f"{time}Z"}) + "\n" for time in times))
-    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory=expected")
-    run_lockstep(tmp_path, "run", "job.sql", "--parallelism=3", f"--batch-size={batch_size}")
-    assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected") != {}
+def test_yearly_change_matches_the_reference(tmp_path, zone, change_time, query_name, batch_size):
+    write_case(tmp_path, zone, change_time, TUMBLE, query_name)
+    assert_run_matches_reference(tmp_path, f"--batch-size={batch_size}")
+
+
+@pytest.mark.parametrize(("zone", "change_time"), YEARLY_CHANGES)
+@pytest.mark.parametrize(
+    "window",
+    [
+        "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '45' MINUTE)",
+        "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '45' MINUTE)",
+        "SESSION(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE)",
+    ],
+)
+def test_yearly_change_refuses_merged_windows(tmp_path, zone, change_time, window):
+    write_case(tmp_path, zone, change_time, window, "cascade")
+    result = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS)
+    assert f"yearly clock changes of time zone '{zone}'" in result.stderr
+
+
+@pytest.mark.parametrize("query_name", QUERIES)
+def test_past_change_fails_native_operators(tmp_path, query_name):
+    write_case(tmp_path, *PAST_CHANGE, TUMBLE, query_name)
+    assert "--operators reference" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+
+
+@pytest.mark.parametrize("query_name", QUERIES)
+def test_past_change_runs_on_reference_operators(tmp_path, query_name):
+    write_case(tmp_path, *PAST_CHANGE, TUMBLE, query_name)
+    assert_run_matches_reference(tmp_path, "--operators=reference")
+
+
+@pytest.mark.parametrize("query_name", QUERIES)
+def test_native_operators_run_hours_after_a_past_change(tmp_path, query_name):
+    zone, change_time = PAST_CHANGE
+    write_case(tmp_path, zone, change_time + timedelta(hours=8), TUMBLE, query_name)
+    assert_run_matches_reference(tmp_path)

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "native/expression/column_evaluator.h"
-#include "native/fire_time_order.h"
 #include "native/window_assigner.h"
+#include "plan/fire_time_order.h"
 
 namespace lockstep {
 namespace {
@@ -16,11 +16,7 @@ void CheckFiringOrder(const Column& timestamps, std::span<const int64_t> times, 
   };
   if (changes.empty() || !is_near_change(std::ranges::min(times), std::ranges::max(times))) return;
   for (size_t row = 0; row < times.size(); ++row) {
-    if (timestamps.IsNull(row) || !is_near_change(times[row], times[row])) continue;
-    throw JobError(
-        "the local time {} ms is near a past clock change at which Flink fires windows out of order, which native "
-        "aggregates do not reproduce; run the job with --operators reference",
-        times[row]);
+    if (!timestamps.IsNull(row) && is_near_change(times[row], times[row])) ThrowUnorderedClockChange(times[row]);
   }
 }
 

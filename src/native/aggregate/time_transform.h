@@ -20,7 +20,7 @@ struct TimeColumn {
   Kind kind = Kind::kEventTime;
   ExpressionPtr timestamp;
   TimeZone time_zone;
-  std::vector<int64_t> unordered_clock_changes;  // Ascending. A row near one fails the job (native/fire_time_order.h).
+  std::vector<int64_t> unordered_clock_changes;  // Ascending. A row near one fails the job (plan/fire_time_order.h).
 };
 
 // Outputs `time_columns`, then the input's columns.

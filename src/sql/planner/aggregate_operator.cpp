@@ -1,15 +1,11 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/planner/rewrites.h"
 #include "sql/planner/stream.h"
 
 namespace lockstep {
 namespace {
-
-// Whether the operator combines the accumulators of slices or sessions.
-bool MergesAccumulators(const WindowAggregateNode& node) {
-  return node.time_column >= 0 && node.window.spec.kind != WindowKind::kTumble;
-}
 
 void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
   using enum AggregateFunction;
@@ -137,6 +133,10 @@ PlannedStream CreateAggregateOperator(const AggregateRelation& aggregate, const 
 }
 
 }  // namespace
+
+bool MergesAccumulators(const WindowAggregateNode& node) {
+  return node.time_column >= 0 && node.window.spec.kind != WindowKind::kTumble;
+}
 
 PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location) {
   const auto get_role = [&](const ExpressionPtr& key) {

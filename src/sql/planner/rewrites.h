@@ -21,6 +21,9 @@ RelationPtr ReduceAggregates(const RelationPtr& relation);
 // Chooses the stream operator for each relation. Throws PlanError where there is none that only appends rows.
 LogicalNodePtr CreateOperators(const Relation& relation);
 
+// Whether the operator combines the accumulators of slices or sessions.
+bool MergesAccumulators(const WindowAggregateNode& node);
+
 // Whether the rows of `node` have passed through an exchange or through state.
 bool OutputsSerializedRows(const LogicalNode& node);
 

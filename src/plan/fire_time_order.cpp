@@ -1,4 +1,9 @@
-#include "native/fire_time_order.h"
+#include "plan/fire_time_order.h"
+
+#include <array>
+#include <map>
+
+#include "common/error.h"
 
 namespace lockstep {
 namespace {
@@ -21,12 +26,17 @@ std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t
   const auto get_offset = [&](int64_t instant) { return window.time_zone.ToLocalTime(instant) - instant; };
   std::vector<int64_t> local_times;
   if (window.time_zone.IsUtc()) return local_times;
+  // Most changes repeat an earlier one: the same two offsets at the same time of day.
+  std::map<std::array<int64_t, 3>, bool> is_ordered_by_change;
   for (int64_t day = first_instant; day < kLastYearEnd; day += kMillisPerDay) {
     const int64_t offset = get_offset(day);
     if (get_offset(day + kMillisPerDay) == offset) continue;
     int64_t instant = day;
     while (get_offset(instant) == offset) instant += kMillisPerHour;
-    if (!FiresInOrderAround(window, instant + offset)) local_times.push_back(instant + offset);
+    while (get_offset(instant - kMillisPerMinute) != offset) instant -= kMillisPerMinute;
+    const auto [entry, is_new] = is_ordered_by_change.try_emplace({offset, get_offset(instant), instant - day});
+    if (is_new) entry->second = FiresInOrderAround(window, instant + offset);
+    if (!entry->second) local_times.push_back(instant + offset);
   }
   return local_times;
 }
@@ -39,6 +49,21 @@ std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window) {
 
 bool FiresOutOfOrderEveryYear(const WindowSpec& window) {
   return !ListUnorderedChangesSince(window, kLastYearStart).empty();
+}
+
+bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time) {
+  constexpr int64_t kMaxDistance = int64_t{1} << 62;  // Keeps the sums below from overflowing.
+  if (window.time_zone.IsUtc() || local_time < -kMaxDistance || local_time > kMaxDistance) return false;
+  const int64_t local_duration = window.time_zone.ToLocalTime(local_time + kMillisPerDay) -
+                                 window.time_zone.ToLocalTime(local_time - kMillisPerDay);
+  return local_duration != 2 * kMillisPerDay && !FiresInOrderAround(window, local_time);
+}
+
+void ThrowUnorderedClockChange(int64_t local_time) {
+  throw JobError(
+      "the local time {} ms is near a past clock change at which Flink fires windows out of order, which native "
+      "operators do not reproduce; run the job with --operators reference",
+      local_time);
 }
 
 }  // namespace lockstep

@@ -12,11 +12,17 @@ namespace lockstep {
 // A window whose end is further than this from every such change fires in order.
 inline constexpr int64_t kUnorderedFiringRadius = 4 * kMillisPerHour;
 
-// Returns the ascending local times, to within an hour, of the changes from 1970 to 2037 around which `window` can fire
-// out of order.
+// Returns the ascending local times, to within a minute, of the changes from 1970 to 2037 around which `window` can
+// fire out of order.
 std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window);
 
 // Whether the zone's current rules repeat such a change every year.
 bool FiresOutOfOrderEveryYear(const WindowSpec& window);
+
+// Whether windows fire out of order within kUnorderedFiringRadius of `local_time`.
+bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time);
+
+// Throws the JobError of a native operator that has met `local_time` near such a change.
+[[noreturn]] void ThrowUnorderedClockChange(int64_t local_time);
 
 }  // namespace lockstep
