@@ -14,6 +14,8 @@ COMMANDS = {
     "threads_8": ["run", "--parallelism", 8],
     "threads_1_batch_1": ["run", "--parallelism", 1, "--batch-size", 1],
     "nodes_3": ["run", "--nodes", 3, "--parallelism", 1],
+    "nodes_3_threads_8": ["run", "--nodes", 3, "--parallelism", 8],
+    "nodes_3_batch_7": ["run", "--nodes", 3, "--parallelism", 3, "--batch-size", 7],
 }
 
 
