@@ -6,8 +6,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "common/simd.h"
 #include "connectors/connector.h"
-#include "formats/simd.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "common/simd.h"
 #include "formats/format.h"
-#include "formats/simd.h"
 
 namespace lockstep {
 

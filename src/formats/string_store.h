@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "formats/simd.h"
+#include "common/simd.h"
 #include "types/column.h"
 
 namespace lockstep {

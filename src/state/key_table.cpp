@@ -5,10 +5,6 @@
 #include <bit>
 #include <cmath>
 
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
-
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -20,10 +16,10 @@ namespace {
 constexpr size_t kBucketSize = 4;
 constexpr size_t kMinIndexSize = 16;
 constexpr size_t kMaxIndexSize = size_t{1} << 32;
-// The rows whose cache misses overlap. Their index entries, keys and strings together fit in the L1 cache.
-constexpr size_t kProbeChunkSize = 128;
-// Smaller indexes stay in the L2 cache with their keys, where a prefetch costs more than it saves.
-constexpr size_t kMinPrefetchIndexSize = 16 << 10;
+// The rows whose cache misses overlap. With 128, lookups were 7% slower (journal/aggregation.md).
+constexpr size_t kProbeChunkSize = 512;
+constexpr size_t kInputPrefetchDistance = 2 * kProbeChunkSize;
+constexpr size_t kMaxSparseKeyCount = 4 << 10;
 
 struct AllRows {
   uint32_t operator[](size_t index) const { return static_cast<uint32_t>(index); }
@@ -43,11 +39,14 @@ uint64_t FoldProduct(uint64_t left, uint64_t right) {
   return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
 }
 
+// Not inlined, so that HashElement is.
+[[gnu::noinline]] uint64_t HashLongString(const StringRef& text) { return XXH3_64bits(text.data(), text.size()); }
+
 template <typename T>
 uint64_t HashElement(uint64_t hash, const T& element) {
   if constexpr (std::is_same_v<T, StringRef>) {
-    if (!element.IsInline()) return FoldProduct(hash ^ XXH3_64bits(element.data(), element.size()), kHashMultiplier);
-    return FoldProduct(hash ^ element.head(), kHashMultiplier ^ element.tail());
+    const uint64_t tail = element.IsInline() ? element.tail() : HashLongString(element);
+    return FoldProduct(hash ^ element.head(), kHashMultiplier ^ tail);
   } else if constexpr (std::is_same_v<T, double>) {
     return FoldProduct(hash ^ (std::isnan(element) ? 1 : std::bit_cast<uint64_t>(element)), kHashMultiplier);
   } else if constexpr (sizeof(T) == sizeof(UInt128)) {
@@ -60,48 +59,47 @@ uint64_t HashElement(uint64_t hash, const T& element) {
 
 template <typename Rows>
 void PrefetchStrings(const StringRef* strings, Rows rows, size_t count) {
-  for (size_t index = 0; index < count; ++index) {
-    const StringRef& text = strings[rows[index]];
-    if (text.IsInline()) continue;
-    __builtin_prefetch(text.data());
-    __builtin_prefetch(text.data() + text.size() - 1);
-  }
+  for (size_t index = 0; index < count; ++index) strings[rows[index]].Prefetch();
 }
 
-// Sets hashes[i] for the key in row rows[i]. NULL hashes like its zero element.
+void PrefetchElements(const Column& column, std::span<const uint32_t> rows) {
+  VisitStorage(column.storage(), [&]<typename T>() {
+    const T* elements = column.data<T>();
+    for (const uint32_t row : rows) __builtin_prefetch(elements + row);
+  });
+}
+
+size_t GetHomePosition(uint32_t hash, uint32_t mask) { return hash & mask & ~(kBucketSize - 1); }
+
+// Sets hashes[i] for the key in row rows[i], and prefetches its home bucket in `entries` unless that is empty. NULL
+// hashes like its zero element.
 template <typename Columns, typename Rows>
-void HashRows(const Columns& columns, Rows rows, size_t count, uint64_t* __restrict hashes) {
+void HashRows(const Columns& columns, Rows rows, size_t count, std::span<const uint32_t> entries,
+              uint64_t* __restrict hashes) {
+  const auto mask = static_cast<uint32_t>(entries.size() - 1);
   std::fill_n(hashes, count, kHashSeed);
   for (const auto& column : columns) {
+    const bool should_prefetch = &column == &columns.back() && !entries.empty();
     VisitStorage(column->storage(), [&]<typename T>() {
       const T* elements = column->template data<T>();
       if constexpr (std::is_same_v<T, StringRef>) {
         if (!elements[rows[0]].IsInline()) PrefetchStrings(elements, rows, count);
       }
       for (size_t index = 0; index < count; ++index) {
-        PrefetchAhead(elements[rows[index]], 2 * kProbeChunkSize);
+        PrefetchAhead(elements[rows[index]], kInputPrefetchDistance);
         hashes[index] = HashElement(hashes[index], elements[rows[index]]);
+        if (should_prefetch) __builtin_prefetch(&entries[GetHomePosition(hashes[index], mask)]);
       }
     });
   }
 }
 
-size_t GetHomePosition(uint32_t hash, uint32_t mask) { return hash & mask & ~(kBucketSize - 1); }
-
-// Returns the slot of the first entry of the home bucket with the bits of `hash`, or 0 for the key comparison to
-// refute.
-uint32_t FindCandidateSlot(const uint32_t* entries, uint32_t hash, uint32_t mask) {
-  const uint32_t* bucket = entries + GetHomePosition(hash, mask);
-  const uint32_t tag = hash & ~mask;
-#ifdef __SSE2__
-  const __m128i tags = _mm_andnot_si128(_mm_set1_epi32(mask), LoadUnaligned<__m128i>(bucket));
-  const unsigned matches = _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(tags, _mm_set1_epi32(tag))));
-#else
-  unsigned matches = 0;
-  for (size_t index = 0; index < kBucketSize; ++index) matches |= unsigned{(bucket[index] & ~mask) == tag} << index;
-#endif
-  const uint32_t entry = bucket[std::countr_zero(matches | 8U)] & mask & -uint32_t{matches != 0};
-  return entry - (entry != 0);
+// Returns the least slot in the home bucket whose entry has the bits of `hash`, or `last_slot` for the key comparison
+// to refute. Without those bits and the 1, such an entry is its slot, and any other entry is at least `mask`.
+uint32_t FindCandidateSlot(const uint32_t* entries, uint32_t hash, uint32_t mask, uint32_t last_slot) {
+  using Bucket __attribute__((ext_vector_type(kBucketSize))) = uint32_t;
+  const auto bucket = LoadUnaligned<Bucket>(entries + GetHomePosition(hash, mask));
+  return std::min(__builtin_reduce_min((bucket ^ (hash & ~mask)) - 1), last_slot);
 }
 
 // Compares the bytes of two strings of one `size` above the inline capacity.
@@ -130,12 +128,12 @@ bool IsEqualElement(const T& left, const T& right) {
 // Clears matches[i] unless row rows[i] of `input` equals row slots[i] of `stored`.
 template <typename Rows>
 void CompareColumn(const Column& stored, const Column& input, Rows rows, const uint32_t* slots, size_t count,
-                   bool should_prefetch, uint8_t* __restrict matches) {
+                   uint8_t* __restrict matches) {
   VisitStorage(stored.storage(), [&]<typename T>() {
     const T* stored_elements = stored.data<T>();
     const T* input_elements = input.data<T>();
     if constexpr (std::is_same_v<T, StringRef>) {
-      if (should_prefetch && !input_elements[rows[0]].IsInline()) PrefetchStrings(stored_elements, slots, count);
+      if (!input_elements[rows[0]].IsInline()) PrefetchStrings(stored_elements, slots, count);
     }
     for (size_t index = 0; index < count; ++index) {
       matches[index] &= IsEqualElement(stored_elements[slots[index]], input_elements[rows[index]]);
@@ -152,6 +150,7 @@ struct ProbeChunk {
   Rows rows;
   size_t count;
   std::span<const uint32_t> index;
+  uint32_t last_slot;
   // The outputs: each row's hash and candidate slot, and the indexes of the rows whose candidate has another key.
   uint64_t* hashes;
   uint32_t* slots;
@@ -163,12 +162,12 @@ template <typename Rows>
 size_t ProbeIntegers(const ProbeChunk<Rows> chunk, const int64_t* input, const int64_t* stored) {
   const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
   for (size_t index = 0; index < chunk.count; ++index) {
-    PrefetchAhead(input[chunk.rows[index]], 2 * kProbeChunkSize);
+    PrefetchAhead(input[chunk.rows[index]], kInputPrefetchDistance);
     chunk.hashes[index] = HashElement(kHashSeed, input[chunk.rows[index]]);
     __builtin_prefetch(&chunk.index[GetHomePosition(chunk.hashes[index], mask)]);
   }
   for (size_t index = 0; index < chunk.count; ++index) {
-    const uint32_t slot = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask);
+    const uint32_t slot = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask, chunk.last_slot);
     chunk.slots[index] = slot;
     __builtin_prefetch(stored + slot);
   }
@@ -185,19 +184,15 @@ template <typename Rows>
 size_t ProbeColumns(const ProbeChunk<Rows> chunk, std::span<const ColumnPtr> input,
                     std::span<const std::shared_ptr<Column>> stored) {
   const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
-  const bool should_prefetch = chunk.index.size() >= kMinPrefetchIndexSize;
-  HashRows(input, chunk.rows, chunk.count, chunk.hashes);
-  for (size_t index = 0; should_prefetch && index < chunk.count; ++index) {
-    __builtin_prefetch(&chunk.index[GetHomePosition(chunk.hashes[index], mask)]);
-  }
+  HashRows(input, chunk.rows, chunk.count, chunk.index, chunk.hashes);
   for (size_t index = 0; index < chunk.count; ++index) {
-    chunk.slots[index] = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask);
+    chunk.slots[index] = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask, chunk.last_slot);
   }
+  for (const std::shared_ptr<Column>& column : stored) PrefetchElements(*column, {chunk.slots, chunk.count});
   std::array<uint8_t, kProbeChunkSize> matches;
-  matches.fill(1);
+  std::fill_n(matches.begin(), chunk.count, 1);
   for (size_t column = 0; column < stored.size(); ++column) {
-    CompareColumn(*stored[column], *input[column], chunk.rows, chunk.slots, chunk.count, should_prefetch,
-                  matches.data());
+    CompareColumn(*stored[column], *input[column], chunk.rows, chunk.slots, chunk.count, matches.data());
   }
   size_t miss_count = 0;
   for (size_t index = 0; index < chunk.count; ++index) {
@@ -226,9 +221,10 @@ void KeyTable::Probe(const KeyColumns& keys, Rows all_rows, size_t row_count, ui
   std::array<uint32_t, kProbeChunkSize> misses;
   const bool has_plain_integer_key = HasPlainIntegerKey(keys);
   for (size_t begin = 0; begin < row_count; begin += kProbeChunkSize) {
-    const ProbeChunk<decltype(all_rows + begin)> chunk{
-        all_rows + begin, std::min(kProbeChunkSize, row_count - begin), index_, hashes.data(), all_slots + begin,
-        misses.data()};
+    const ProbeChunk<decltype(all_rows + begin)> chunk{all_rows + begin, std::min(kProbeChunkSize, row_count - begin),
+                                                       index_,           static_cast<uint32_t>(size_ - 1),
+                                                       hashes.data(),    all_slots + begin,
+                                                       misses.data()};
     const size_t miss_count = has_plain_integer_key
                                   ? ProbeIntegers(chunk, keys.columns[0]->data<int64_t>(), columns_[0]->data<int64_t>())
                                   : ProbeColumns(chunk, keys.columns, columns_);
@@ -275,7 +271,7 @@ void KeyTable::FindOrInsertRows(const KeyColumns& keys, Rows rows, size_t row_co
   };
   if (size_ == 0) {  // Probe needs a key in slot 0.
     uint64_t hash = 0;
-    HashRows(keys.columns, rows, 1, &hash);
+    HashRows(keys.columns, rows, 1, {}, &hash);
     resolve_any_key(rows[0], hash);
   }
   if (!HasPlainIntegerKey(keys)) return Probe(keys, rows, row_count, slots, resolve_any_key);
@@ -369,7 +365,7 @@ void KeyTable::Reserve(size_t key_count) {
 
 void KeyTable::RebuildIndex(size_t key_count) {
   // Small indexes are sparse because their memory does not matter and fewer rebuilds and collisions do.
-  const size_t min_index_size = key_count < kMinPrefetchIndexSize / 4 ? key_count * 4 : key_count * 8 / 5 + 1;
+  const size_t min_index_size = key_count < kMaxSparseKeyCount ? key_count * 4 : key_count * 8 / 5 + 1;
   const size_t index_size = std::bit_ceil(std::max(min_index_size, kMinIndexSize));
   if (index_size > kMaxIndexSize) throw JobError("one shard of an operator holds {} keys, the maximum", size_);
   index_ = std::vector<uint32_t>();  // Frees the old index before the new one is allocated.
@@ -380,8 +376,7 @@ void KeyTable::RebuildIndex(size_t key_count) {
   std::array<uint64_t, kProbeChunkSize> hashes;
   for (size_t begin = 0; begin < size_; begin += kProbeChunkSize) {
     const size_t count = std::min(kProbeChunkSize, size_ - begin);
-    HashRows(columns_, AllRows{} + begin, count, hashes.data());
-    for (size_t index = 0; index < count; ++index) __builtin_prefetch(&index_[GetHomePosition(hashes[index], mask)]);
+    HashRows(columns_, AllRows{} + begin, count, index_, hashes.data());
     for (size_t index = 0; index < count; ++index) {
       index_[FindPosition(hashes[index], [](uint32_t) { return false; })] =
           (hashes[index] & ~mask) | (begin + index + 1);

@@ -55,7 +55,7 @@ class KeyTable {
   }
 
  private:
-  // Calls `resolve_miss(row, hash)` for the slot of each row whose key is not the first candidate in its home bucket.
+  // Calls `resolve_miss(row, hash)` for the slot of each row whose key is not the candidate in its home bucket.
   template <typename Rows, typename ResolveMiss>
   void Probe(const KeyColumns& keys, Rows rows, size_t row_count, uint32_t* slots, ResolveMiss resolve_miss) const;
   template <typename Rows>

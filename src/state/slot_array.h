@@ -20,16 +20,15 @@ class SlotArray {
     return pages_[slot / kPageSlotCount].get() + slot % kPageSlotCount * initial_record_.size();
   }
 
-  // Calls `function(i, record)` for each slots[i], and prefetches the records if they may be out of cache.
+  // Calls `function(i, record)` for each slots[i], and prefetches the records. Even a small array is out of cache,
+  // because other operators run between two batches.
   template <typename Function>
   void VisitRecords(std::span<const uint32_t> slots, Function function) const {
     const std::unique_ptr<char[]>* pages = pages_.data();
     const size_t record_size = initial_record_.size();
-    const bool should_prefetch = GetByteSize() >= kMinPrefetchByteSize;
     for (size_t index = 0; index < slots.size(); ++index) {
       char* record = pages[slots[index] / kPageSlotCount].get() + slots[index] % kPageSlotCount * record_size;
       function(index, record);
-      if (!should_prefetch) continue;
       __builtin_prefetch(record, 1);
       __builtin_prefetch(record + record_size - 1, 1);
 #pragma clang loop unroll(disable)
@@ -54,7 +53,6 @@ class SlotArray {
  private:
   static constexpr size_t kPageSlotCount = 512;
   static constexpr size_t kCacheLineSize = 64;
-  static constexpr size_t kMinPrefetchByteSize = 256 << 10;
 
   void AddCapacity(size_t size);
   std::unique_ptr<char[]> CreatePage(size_t slot_count) const;

@@ -5,10 +5,10 @@
 #include <cstdlib>
 #include <set>
 
+#include "common/simd.h"
 #include "formats/csv/csv_scanner.h"
 #include "formats/json/json_fast_path.h"
 #include "formats/random_input.h"
-#include "formats/simd.h"
 #include "formats/text/number_writer.h"
 #include "types/decimal.h"
 #include "types/order_key.h"

@@ -5,9 +5,9 @@
 #include <string_view>
 #include <utility>
 
+#include "common/simd.h"
 #include "formats/output_buffer.h"
 #include "formats/record_decoder.h"
-#include "formats/simd.h"
 
 // The primitives of Avro's binary encoding.
 namespace lockstep {

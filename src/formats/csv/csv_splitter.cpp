@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/simd.h"
 #include "formats/csv/csv_scanner.h"
-#include "formats/simd.h"
 #include "formats/text/line_splitter.h"
 
 namespace lockstep {

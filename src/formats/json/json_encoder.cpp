@@ -5,9 +5,9 @@
 
 #include <cmath>
 
+#include "common/simd.h"
 #include "formats/json/json_string.h"
 #include "formats/output_buffer.h"
-#include "formats/simd.h"
 #include "formats/text/number_writer.h"
 #include "formats/text/time_text.h"
 #include "types/calendar.h"

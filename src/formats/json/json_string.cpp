@@ -4,7 +4,7 @@
 #include <charconv>
 #include <cstdint>
 
-#include "formats/simd.h"
+#include "common/simd.h"
 #include "formats/unpaired_surrogates.h"
 
 namespace lockstep {

@@ -8,7 +8,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "formats/simd.h"
+#include "common/simd.h"
 
 // Converts decimal digits without a branch on their count, which is unpredictable.
 namespace lockstep {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "formats/simd.h"
+#include "common/simd.h"
 #include "formats/string_store.h"
 #include "formats/text/digit_run.h"
 #include "formats/text/time_text.h"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "native/aggregate/session_member.h"
 #include "native/aggregate/slice_tables.h"
@@ -10,10 +11,12 @@
 namespace lockstep {
 namespace {
 
-// The key records of a chunk should stay in the L1 cache while every member visits them.
-constexpr size_t kSessionChunkRowCount = 256;
+// The key records of two chunks should stay in the L1 cache while every member visits them.
+constexpr size_t kSessionChunkRowCount = 64;
 static_assert(kSessionChunkRowCount <= kChunkRowCount);
 
+constexpr size_t kTimesPerCacheLine = 8;
+constexpr size_t kColumnPrefetchDistance = 256;
 constexpr size_t kBoundColumnCount = 2;
 
 // A block's header is its kind, then the id and the column count of each member that has columns after the keys.
@@ -35,6 +38,31 @@ std::string MakeInitialKeyRecord(const std::vector<AggregateMemberPtr>& members)
   for (const AggregateMemberPtr& member : members) record += SessionMember::GetInitialSession(*member);
   return record;
 }
+
+// A ring buffer of the key records of the rows in the current and the next chunk. `records` must not grow while it
+// exists.
+class KeyRecordBuffer {
+ public:
+  KeyRecordBuffer(const SlotArray& records, std::span<const uint32_t> slots) : records_(records), slots_(slots) {}
+
+  // Adds and prefetches the records of the rows before `end_row`, which must not exceed the next chunk.
+  void PrefetchUntil(size_t end_row) {
+    end_row = std::min(end_row, slots_.size());
+    const size_t first_row = std::exchange(end_row_, end_row);
+    records_.VisitRecords(slots_.subspan(first_row, end_row - first_row),
+                          [this, first_row](size_t index, char* record) {
+                            addresses_[(first_row + index) % addresses_.size()] = record;
+                          });
+  }
+
+  char* const* GetChunk(size_t first_row) const { return &addresses_[first_row % addresses_.size()]; }
+
+ private:
+  const SlotArray& records_;
+  std::span<const uint32_t> slots_;
+  std::array<char*, 2 * kSessionChunkRowCount> addresses_{};
+  size_t end_row_ = 0;
+};
 
 class SessionOperator final : public Operator {
  public:
@@ -58,16 +86,20 @@ class SessionOperator final : public Operator {
     keys_.change_log.MarkChanged(slots);
     std::vector<std::vector<uint32_t>> late_rows(members_.size());
     std::array<int64_t, kSessionChunkRowCount> min_open_ends;
-    std::array<char*, kSessionChunkRowCount> records;
+    KeyRecordBuffer records(keys_.records, slots);
     for (size_t begin = 0; begin < input.row_count; begin += kSessionChunkRowCount) {
       const size_t count = std::min(kSessionChunkRowCount, input.row_count - begin);
-      keys_.records.VisitRecords({&slots[begin], count}, [&](size_t index, char* record) {
-        records[index] = record;
-        PrefetchAhead(times[begin + index], kSessionChunkRowCount);
-      });
+      records.PrefetchUntil(begin + count);
+      for (size_t row = begin; row < begin + count; row += kTimesPerCacheLine)
+        PrefetchAhead(times[row], kColumnPrefetchDistance);
       ComputeMinOpenEnds(input, begin, {min_open_ends.data(), count});
-      const SessionChunk chunk{input, begin, count, times + begin, min_open_ends.data(), &slots[begin], records.data()};
-      for (size_t index = 0; index < members_.size(); ++index) members_[index]->Fold(chunk, late_rows[index]);
+      const SessionChunk chunk{
+          input, begin, count, times + begin, min_open_ends.data(), &slots[begin], records.GetChunk(begin)};
+      for (size_t index = 0; index < members_.size(); ++index) {
+        // Prefetching a share of the next chunk before each member overlaps its cache misses with the folding.
+        records.PrefetchUntil(begin + count + count * (index + 1) / members_.size());
+        members_[index]->Fold(chunk, late_rows[index]);
+      }
     }
     for (size_t index = 0; index < members_.size(); ++index) {
       if (!late_rows[index].empty()) output.ReportLateRows(static_cast<int>(index), input, late_rows[index]);
@@ -141,7 +173,7 @@ class SessionOperator final : public Operator {
     }
     const int64_t* watermarks = input.order.watermarks->data<int64_t>() + first_row;
     for (size_t index = 0; index < min_open_ends.size(); ++index) {
-      PrefetchAhead(watermarks[index], kSessionChunkRowCount);
+      PrefetchAhead(watermarks[index], kColumnPrefetchDistance);
       if (watermarks[index] != last_watermark_) {
         last_watermark_ = watermarks[index];
         last_min_open_end_ = ends_.GetFirstUnfiredEnd(last_watermark_);

@@ -4,6 +4,7 @@
 #include <array>
 #include <numeric>
 
+#include "common/simd.h"
 #include "state/prefetch.h"
 
 namespace lockstep {
@@ -22,6 +23,39 @@ std::span<uint32_t> MoveRowsIf(std::span<uint32_t> rows, ShouldMove should_move,
   return rows.first(kept_count);
 }
 
+// Writes to `rows` the rows of a chunk whose byte in `flags` is 1.
+std::span<uint32_t> ListFlaggedRows(const uint8_t* flags, uint32_t first_row, size_t row_count, uint32_t* rows) {
+  ChunkSelection selection;
+  selection.Select(flags, nullptr, row_count);
+  return {rows, std::ranges::transform(selection.rows(), rows, [=](uint16_t index) { return first_row + index; }).out};
+}
+
+struct SliceBounds {
+  LOCKSTEP_INLINE bool Contains(int64_t time) const {
+    return static_cast<uint64_t>(end - 1) - static_cast<uint64_t>(time) < length;
+  }
+
+  int64_t end;
+  uint64_t length;
+};
+
+// Moves the flags of the rows whose time is within `bounds` from `flags` to `slice_flags`.
+LOCKSTEP_INLINE inline void MoveSliceFlags(std::span<const int64_t> times, SliceBounds bounds,
+                                           uint8_t* __restrict flags, uint8_t* __restrict slice_flags) {
+  for (size_t index = 0; index < times.size(); ++index) {
+    slice_flags[index] = flags[index] & static_cast<uint8_t>(bounds.Contains(times[index]));
+    flags[index] ^= slice_flags[index];
+  }
+}
+
+int64_t FindMaxWatermark(std::span<const int64_t> watermarks) {
+  return RunVectorized([=]() LOCKSTEP_INLINE {
+    int64_t max_watermark = kMinWatermark;
+    for (const int64_t watermark : watermarks) max_watermark = watermark > max_watermark ? watermark : max_watermark;
+    return max_watermark;
+  });
+}
+
 // Divides the rows of one batch by slice, one chunk at a time.
 class SliceSplitter {
  public:
@@ -30,36 +64,38 @@ class SliceSplitter {
         times_(GetLocalTimes(input)),
         watermarks_(input.order.watermarks ? input.order.watermarks->data<int64_t>() : nullptr) {}
 
-  // Calls `consume(slice_end, rows)` once for each slice, with its ascending `rows` that are not behind. Nearly all
-  // rows of a chunk lie in a few slices, which are extracted one by one with two comparisons a row and no division.
+  // Calls `consume(slice_end, rows)` once for each slice of a chunk, with its ascending `rows` that are not behind and
+  // for which `filter`, if not nullptr, is TRUE. Nearly all rows of a chunk lie in a few slices, which are extracted
+  // one by one without a division for each row: by vector comparisons of the whole chunk while many rows remain.
   template <typename Consume>
-  void Split(std::span<uint32_t> rows, Consume consume) {
-    constexpr size_t kMaxPassCount = 32;
-    constexpr size_t kTimesPerCacheLine = 8;
-    if (rows.empty()) return;
-    for (size_t row = rows.front(); row <= rows.back(); row += kTimesPerCacheLine) {
-      PrefetchAhead(times_[row], kChunkRowCount);
-      if (watermarks_ != nullptr) PrefetchAhead(watermarks_[row], kChunkRowCount);
+  void Split(const Column* filter, size_t first_row, size_t row_count, Consume consume) {
+    constexpr size_t kMaxVectorPassCount = 8;
+    const size_t max_list_size = row_count / 4;
+    PrefetchNextChunk(first_row, row_count);
+    if (watermarks_ != nullptr) max_watermark_ = FindMaxWatermark({watermarks_ + first_row, row_count});
+    std::array<uint8_t, kChunkRowCount> all_flags;
+    const std::span flags(all_flags.data(), row_count);  // 1 for the rows that remain.
+    size_t remaining_count = row_count;
+    if (filter == nullptr) {
+      std::ranges::fill(flags, 1);
+    } else {
+      std::copy_n(filter->data<uint8_t>() + first_row, row_count, flags.begin());
+      remaining_count = std::reduce(flags.begin(), flags.end(), uint32_t{0}, std::plus<uint32_t>());
     }
-    if (watermarks_ != nullptr) {
-      max_watermark_ = watermarks_[rows.back()];
-      for (size_t row = rows.front(); row < rows.back(); ++row) {
-        max_watermark_ = std::max(max_watermark_, watermarks_[row]);
-      }
+    std::array<uint8_t, kChunkRowCount> slice_flags;
+    std::array<uint32_t, kChunkRowCount> rows;
+    for (size_t pass = 0; pass < kMaxVectorPassCount && remaining_count > max_list_size; ++pass) {
+      auto flag = std::find(flags.begin() + row_count / 2, flags.end(), 1);
+      if (flag == flags.end()) flag = std::ranges::find(flags, 1);
+      const SliceBounds bounds = GetSliceBounds(first_row + (flag - flags.begin()));
+      RunVectorized([&]() LOCKSTEP_INLINE {
+        MoveSliceFlags({times_ + first_row, row_count}, bounds, flags.data(), slice_flags.data());
+      });
+      const std::span slice_rows = ListFlaggedRows(slice_flags.data(), first_row, row_count, rows.data());
+      remaining_count -= slice_rows.size();
+      ConsumeSlice(bounds.end, slice_rows, consume);
     }
-    const auto length = static_cast<uint64_t>(assigner_.slice_length());
-    std::array<uint32_t, kChunkRowCount> slice_rows;
-    for (size_t scan_budget = rows.size() * kMaxPassCount; !rows.empty() && scan_budget >= rows.size();) {
-      scan_budget -= rows.size();
-      const int64_t slice_end = assigner_.GetSliceEnd(times_[rows[rows.size() / 2]]);
-      const auto is_in_slice = [times = times_, last_time = slice_end - 1, length](uint32_t row) {
-        return static_cast<uint64_t>(last_time - times[row]) < length;
-      };
-      const size_t row_count = rows.size();
-      rows = MoveRowsIf(rows, is_in_slice, slice_rows.data());
-      ConsumeSlice(slice_end, {slice_rows.data(), row_count - rows.size()}, consume);
-    }
-    SplitBySorting(rows, consume);
+    if (remaining_count > 0) SplitRowList(ListFlaggedRows(flags.data(), first_row, row_count, rows.data()), consume);
   }
 
   std::vector<uint32_t> TakeRowsBehind() {
@@ -68,6 +104,33 @@ class SliceSplitter {
   }
 
  private:
+  void PrefetchNextChunk(size_t first_row, size_t row_count) const {
+    constexpr size_t kTimesPerCacheLine = 8;
+    for (size_t row = first_row; row < first_row + row_count; row += kTimesPerCacheLine) {
+      PrefetchAhead(times_[row], kChunkRowCount);
+      if (watermarks_ != nullptr) PrefetchAhead(watermarks_[row], kChunkRowCount);
+    }
+  }
+
+  SliceBounds GetSliceBounds(size_t row) const {
+    return {assigner_.GetSliceEnd(times_[row]), static_cast<uint64_t>(assigner_.slice_length())};
+  }
+
+  template <typename Consume>
+  void SplitRowList(std::span<uint32_t> rows, Consume& consume) {
+    constexpr size_t kMaxPassCount = 32;
+    std::array<uint32_t, kChunkRowCount> slice_rows;
+    for (size_t scan_budget = rows.size() * kMaxPassCount; !rows.empty() && scan_budget >= rows.size();) {
+      scan_budget -= rows.size();
+      const SliceBounds bounds = GetSliceBounds(rows[rows.size() / 2]);
+      const auto is_in_slice = [times = times_, bounds](uint32_t row) { return bounds.Contains(times[row]); };
+      const size_t row_count = rows.size();
+      rows = MoveRowsIf(rows, is_in_slice, slice_rows.data());
+      ConsumeSlice(bounds.end, {slice_rows.data(), row_count - rows.size()}, consume);
+    }
+    SplitBySorting(rows, consume);
+  }
+
   template <typename Consume>
   void SplitBySorting(std::span<uint32_t> rows, Consume& consume) {
     std::vector<std::pair<int64_t, uint32_t>> entries;
@@ -98,17 +161,6 @@ class SliceSplitter {
   std::vector<uint32_t> rows_behind_;
 };
 
-// Writes to `rows` the rows of a chunk for which `filter`, if not nullptr, is TRUE.
-std::span<uint32_t> ListChunkRows(const Column* filter, size_t first_row, size_t row_count, uint32_t* rows) {
-  if (filter == nullptr) {
-    std::iota(rows, rows + row_count, static_cast<uint32_t>(first_row));
-    return {rows, row_count};
-  }
-  ChunkSelection selection;
-  selection.Select(filter->data<uint8_t>() + first_row, nullptr, row_count);
-  return {rows, std::ranges::transform(selection.rows(), rows, [&](uint16_t index) { return first_row + index; }).out};
-}
-
 }  // namespace
 
 const int64_t* GetLocalTimes(const Batch& input) {
@@ -129,10 +181,9 @@ Batch ConvertToPartials(const Batch& input, InputForm form, const GroupContext& 
 
 std::vector<uint32_t> FindRowsBehind(const Batch& input, const WindowAssigner& assigner) {
   SliceSplitter splitter(input, assigner);
-  std::array<uint32_t, kChunkRowCount> rows;
   for (size_t begin = 0; input.order.watermarks && begin < input.row_count; begin += kChunkRowCount) {
     const size_t count = std::min(kChunkRowCount, input.row_count - begin);
-    splitter.Split(ListChunkRows(nullptr, begin, count, rows.data()), [](int64_t, std::span<const uint32_t>) {});
+    splitter.Split(nullptr, begin, count, [](int64_t, std::span<const uint32_t>) {});
   }
   return splitter.TakeRowsBehind();
 }
@@ -157,17 +208,15 @@ std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int 
   const KeyColumns keys({input.columns.begin(), input.columns.begin() + context_.key_count}, input.row_count);
   const Column* filter = filter_column >= 0 ? input.columns[filter_column].get() : nullptr;
   SliceSplitter splitter(input, assigner_);
-  std::array<uint32_t, kChunkRowCount> rows;
   std::array<char*, kChunkRowCount> all_records;
   for (size_t begin = 0; begin < input.row_count; begin += kChunkRowCount) {
     const std::span records(all_records.data(), std::min(kChunkRowCount, input.row_count - begin));
     std::ranges::fill(records, nullptr);
-    splitter.Split(ListChunkRows(filter, begin, records.size(), rows.data()),
-                   [&](int64_t slice_end, std::span<const uint32_t> slice_rows) {
-                     // A HOP whose slide exceeds its size has slices without a window.
-                     if (assigner_.GetFirstWindowEnd(slice_end) > assigner_.GetLastWindowEnd(slice_end)) return;
-                     FindOrCreateTable(slice_end).FindOrCreateRecords(keys, slice_rows, begin, records.data());
-                   });
+    splitter.Split(filter, begin, records.size(), [&](int64_t slice_end, std::span<const uint32_t> slice_rows) {
+      // A HOP whose slide exceeds its size has slices without a window.
+      if (assigner_.GetFirstWindowEnd(slice_end) > assigner_.GetLastWindowEnd(slice_end)) return;
+      FindOrCreateTable(slice_end).FindOrCreateRecords(keys, slice_rows, begin, records.data());
+    });
     if (form == InputForm::kRows) {
       context_.layout.Update(input.columns, begin, records, context_.metrics.state_bytes);
     } else {

@@ -1,4 +1,4 @@
-#include "formats/simd.h"
+#include "common/simd.h"
 
 #include <algorithm>
 
