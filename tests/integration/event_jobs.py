@@ -97,6 +97,13 @@ class ObservedJob(RunningJob):
         self.wait_until(check_status, description)
         return status
 
+    def wait_for_outlier(self, partition, offset):
+        def has_outlier(status):
+            outliers = status["attempt"]["recent_outliers"]
+            return (partition, offset) in [(outlier["partition"], outlier["offset"]) for outlier in outliers]
+
+        self.wait_for_status(has_outlier, f"the outlier at offset {offset} of partition {partition}")
+
     def wait_for_input(self, event_count):
         return self.wait_for_status(lambda status: status["input_events"] >= event_count, f"{event_count} input events")
 

@@ -66,12 +66,7 @@ def test_outliers_harm_no_other_record(interval_seconds, jumps, tmp_path):
         partitions[1][offset] = format_event(offset * interval_seconds + jump_seconds)
     write_partitions(tmp_path / "input", partitions)
     with ObservedJob(write_event_job(tmp_path), *SLOW_OPTIONS, "--nodes", 2) as job:
-        job.wait_for_status(
-            lambda status: (
-                (1, 0) in [(row["partition"], row["offset"]) for row in status["attempt"]["recent_outliers"]]
-            ),
-            "the first outlier",
-        )
+        job.wait_for_outlier(1, 0)
     verify_job(tmp_path)
     assert finish_job(tmp_path)["late_rows"] == 0
     assert count_committed_events(tmp_path) == 30000
