@@ -32,7 +32,7 @@ class ReferenceSubtree final : public SerialComputation, private RowCollector {
   }
 
   void FinishSteps(OperatorOutput& output) override {
-    state_estimate_.RecordRows(std::exchange(step_count_, 0) + rows_.size(),
+    state_estimate_.RecordRows(std::exchange(step_count_, 0), rows_.size(),
                                [&](const auto& count_entry) { tree_.ExportState(count_entry); });
     if (rows_.empty()) return;
     Batch batch = MakeBatch(output_types_, std::exchange(rows_, {}));

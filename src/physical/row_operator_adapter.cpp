@@ -79,10 +79,12 @@ class ReferenceOperator final : public Operator, private RowCollector {
       row_operator_->ProcessRow(static_cast<int>(index), inputs[index].GetRow(next_rows[index]), *this);
       late_rows[index].insert(late_rows[index].end(), std::exchange(late_report_count_, 0), next_rows[index]);
     }
+    size_t row_count = 0;
     for (size_t index = 0; index < inputs.size(); ++index) {
       if (!late_rows[index].empty()) output.ReportLateRows(0, inputs[index], late_rows[index]);
-      RecordActivity(inputs[index].row_count);
+      row_count += inputs[index].row_count;
     }
+    RecordActivity(row_count, 0);
   }
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
@@ -94,7 +96,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
     if (row_count == 0) return;
     output.Emit(0, CreateOutput(row_count));
     results_.erase(results_.begin(), results_.begin() + static_cast<ptrdiff_t>(row_count));
-    RecordActivity(row_count);
+    RecordActivity(0, row_count);
   }
 
   bool HasDueWork(int64_t watermark) const override { return !results_.empty() || HasDueTimer(watermark); }
@@ -126,7 +128,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
     ReadValueBlock(block.rows, [&](Row key, const Value& value) {
       if (tag == kStateTag) {
         row_operator_->ImportState(key, value);
-        state_estimate_.AddEntry(value);
+        state_estimate_.AddEntry(value, key);
         return;
       }
       const Row& fields = value.Get<Row>();
@@ -179,9 +181,9 @@ class ReferenceOperator final : public Operator, private RowCollector {
     row_operator_->ProcessWatermark(watermark, *this);
   }
 
-  void RecordActivity(size_t row_count) {
-    state_estimate_.RecordRows(row_count, [&](const auto& count_entry) {
-      row_operator_->ExportState([&](const Row& /*key*/, const Value& value) { count_entry(value); });
+  void RecordActivity(size_t input_row_count, size_t output_row_count) {
+    state_estimate_.RecordRows(input_row_count, output_row_count, [&](const auto& count_entry) {
+      row_operator_->ExportState([&](const Row& key, const Value& value) { count_entry(value, key); });
     });
   }
 

@@ -4,6 +4,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxEntryCount = 4096;
+constexpr size_t kMaxByteCount = 256 << 10;
 
 }  // namespace
 
@@ -14,10 +15,11 @@ ValueBlockWriter::ValueBlockWriter(std::string header, std::vector<DataType> key
 }
 
 void ValueBlockWriter::AddEntry(Row key, const Value& value) {
-  if (rows_.size() == kMaxEntryCount) Flush();
+  if (rows_.size() == kMaxEntryCount || byte_count_ >= kMaxByteCount) Flush();
   std::string bytes;
   ByteWriter byte_writer(bytes);
   WriteValue(value, byte_writer);
+  byte_count_ += bytes.size();
   key.push_back({std::move(bytes)});
   rows_.push_back(std::move(key));
 }
@@ -25,6 +27,7 @@ void ValueBlockWriter::AddEntry(Row key, const Value& value) {
 void ValueBlockWriter::Flush() {
   writer_.Add(block_ids_.GenerateId(), {header_, MakeBatch(types_, rows_)});
   rows_.clear();
+  byte_count_ = 0;
 }
 
 void ReadValueBlock(const Batch& rows, const std::function<void(Row key, Value value)>& consume) {

@@ -26,6 +26,7 @@ class ValueBlockWriter {
   BlockIdSequence& block_ids_;
   StateWriter& writer_;
   std::vector<Row> rows_;
+  size_t byte_count_ = 0;  // Of the values in `rows_`.
 };
 
 // Calls `consume` for each entry of a block that ValueBlockWriter wrote.

@@ -10,6 +10,9 @@
 namespace lockstep {
 namespace {
 
+// A row in a reference operator's state is many times its size in a column, and state spills only between epochs.
+constexpr size_t kReferenceExpansion = 8;
+
 // One node's side of the epoch protocol. For each epoch, reports travel up the tree of nodes and the plan travels down:
 //
 //   report -> cut -> slice the partitions -> stages of operators, with exchanges between them -> staged output
@@ -107,12 +110,15 @@ class EpochProtocol {
   void OpenPipelines(const std::vector<PartitionState>& partitions) {
     const MemoryBudget budget(options_.memory_limit);
     const size_t pipeline_count = graph_.plan().pipelines.size();
+    const size_t expansion =
+        std::ranges::all_of(graph_.plan().query_reports, &QueryReport::is_native) ? 1 : kReferenceExpansion;
     for (size_t index = 0; index < pipeline_count; ++index) {
-      const PipelineInput::Limits limits{.batch_size = options_.batch_size,
-                                         .epoch_bytes = budget.epochs / (pipeline_count * max_epochs_in_flight_),
-                                         .read_ahead_bytes = budget.read_ahead / pipeline_count,
-                                         .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
-                                         .parallelism = options_.parallelism};
+      const PipelineInput::Limits limits{
+          .batch_size = options_.batch_size,
+          .epoch_bytes = budget.epochs / (pipeline_count * max_epochs_in_flight_ * expansion),
+          .read_ahead_bytes = budget.read_ahead / pipeline_count,
+          .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
+          .parallelism = options_.parallelism};
       pipelines_.push_back(std::make_unique<PipelineInput>(graph_, static_cast<int>(index), assignment_,
                                                            options_.node_index, partitions, limits, scheduler_,
                                                            environment_));
