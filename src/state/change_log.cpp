@@ -6,7 +6,8 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kBlockRowCount = 65536;
+// A block is copied several times on its way to the store or the spill file, and its keys may be wide.
+constexpr size_t kBlockRowCount = 16384;
 // Bounds the small blocks that a slowly changing table accumulates.
 constexpr size_t kMaxExtraBlockCount = 32;
 
@@ -19,6 +20,20 @@ void WriteSlotRange(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFa
     slots.resize(std::min(kBlockRowCount, end_slot - slot));
     std::iota(slots.begin(), slots.end(), slot);
     writer.Add(next_block_id++, create_block(slots));
+  }
+}
+
+void SuffixLog::Write(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFactory& create_block,
+                      uint64_t& next_block_id, StateWriter& writer) {
+  block_ids_.erase(block_ids_.begin(), block_ids_.lower_bound(begin_slot));
+  for (size_t slot = begin_slot; slot < end_slot;) {
+    const size_t block_end_slot = std::min(end_slot, (slot / kBlockRowCount + 1) * kBlockRowCount);
+    const auto [entry, is_new] = block_ids_.try_emplace(slot);
+    if (is_new || !writer.Reuse(entry->second)) {
+      entry->second = next_block_id;
+      WriteSlotRange(slot, block_end_slot, create_block, next_block_id, writer);
+    }
+    slot = block_end_slot;
   }
 }
 

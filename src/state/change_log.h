@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -46,6 +47,17 @@ class ChangeLog {
   size_t written_slot_count_ = 0;
   size_t written_row_count_ = 0;
   bool has_changes_ = false;
+};
+
+// Writes incremental snapshots of a table that no longer changes and is consumed from its first slot. Only the block
+// that has the first remaining slot is written again. Not thread-safe.
+class SuffixLog {
+ public:
+  void Write(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFactory& create_block, uint64_t& next_block_id,
+             StateWriter& writer);
+
+ private:
+  std::map<size_t, uint64_t> block_ids_;  // By first slot.
 };
 
 // Writes the slots from `begin_slot` up to `end_slot` as new blocks.

@@ -82,8 +82,10 @@ class SliceOperator final : public Operator {
     }
     if (running_) running_->Snapshot(MakeHeader(BlockKind::kRunning, 0), next_block_id_, writer);
     if (result_.table) {
-      result_.table->SnapshotSuffix(result_.next_slot, MakeHeader(BlockKind::kResult, result_.window_end),
-                                    next_block_id_, writer);
+      const auto create_block = [&](std::span<const uint32_t> slots) {
+        return StateBlock{MakeHeader(BlockKind::kResult, result_.window_end), result_.table->Export(slots)};
+      };
+      result_.log.Write(result_.next_slot, result_.table->size(), create_block, next_block_id_, writer);
     }
   }
 
@@ -104,6 +106,7 @@ class SliceOperator final : public Operator {
     std::shared_ptr<const GroupTable> table;
     int64_t window_end = 0;
     size_t next_slot = 0;
+    SuffixLog log;
   };
 
   WindowKind kind() const { return assigner_.spec().kind; }
