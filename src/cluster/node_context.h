@@ -33,7 +33,7 @@ struct NodeOptions {
   // A new leader starts the jobs as soon as this many nodes have joined; 0 if the number is unknown.
   int initial_node_count = 0;
   int tree_min_node_count = 17;  // From this size on, control messages pass through relays.
-  size_t max_part_object_bytes = size_t{32} << 20;
+  size_t max_part_object_bytes = size_t{16} << 20;
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
 };
 

@@ -11,9 +11,9 @@
 namespace lockstep {
 namespace {
 
-// A file ends with the first segment that takes it to this size. Changing it would change the content of the file
-// names that a restored job publishes again.
-constexpr size_t kTargetFileSize = size_t{32} << 20;
+// A file is built in memory, and ends with the first segment that takes it to this size. Changing it would change the
+// content of the file names that a restored job publishes again.
+constexpr size_t kTargetFileSize = size_t{8} << 20;
 constexpr const char* kClaimKey = "_lockstep/job";
 constexpr const char* kCompletenessPrefix = "_lockstep/complete-";
 

@@ -354,7 +354,7 @@ void EpochExecutor::FinishEpoch(Epoch& epoch) {
 EngineMetrics EpochExecutor::GetMetrics() const {
   EngineMetrics metrics = metrics_;
   metrics.epoch_count = finished_epoch_count_;
-  metrics.spilled_bytes = memory_->spill_file->written_byte_count();
+  metrics.spilled_bytes = memory_->written_bytes;
   for (const ShardSlot& slot : shards_) {
     std::vector<int> query_indexes;
     for (const std::vector<int>& output : graph_.GetStep<OperatorStep>(slot.operator_index).query_indexes) {

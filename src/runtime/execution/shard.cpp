@@ -11,6 +11,9 @@ namespace {
 // Below this, state that cannot be divided is tolerated whatever the limit.
 constexpr size_t kMinIndivisibleBytes = 64 << 20;
 
+// A combiner's flush copies all its state into rows, which no budget covers, so each gets only this part of the budget.
+constexpr size_t kLocalShareDivisor = 8;
+
 FragmentContext MakeContext(const OperatorStep& step, OperatorContext operator_context,
                             std::shared_ptr<StateMemory> memory) {
   std::vector<int> key_columns(step.distribution == Distribution::kHash ? step.inputs.front().key_columns.size() : 0);
@@ -67,6 +70,10 @@ bool Shard::HasDueWork(Duration now) const {
 // Shards that are at least as large as the average release memory; there is always one.
 bool Shard::NeedsMemoryReleased() const {
   const StateMemory& memory = *context_.memory;
+  if (context_.step.distribution == Distribution::kLocal &&
+      resident_bytes_ > std::max(memory.budget.state / kLocalShareDivisor, released_resident_bytes_)) {
+    return true;
+  }
   return memory.IsOverBudget() && resident_bytes_ * memory.shard_count >= memory.resident_bytes &&
          resident_bytes_ > released_resident_bytes_ && context_.step.distribution != Distribution::kSingle;
 }

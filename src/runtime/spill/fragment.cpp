@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMaxSplitCount = 16;
 constexpr size_t kMinGroupsPerFragment = 8;
 constexpr size_t kMaxLogBufferSize = 64 << 10;
+// A logged row is expected to add at most this many times its own size to the state.
+constexpr size_t kMaxLogExpansion = 16;
+// Bounds the disk space and the time of a replay if the logged rows only update groups.
+constexpr size_t kMaxLogToStateRatio = 4;
 
 // Loading and spilling cost about 2 ns per byte, so polling spilled state for due results takes about a tenth of a
 // core.
@@ -89,20 +93,21 @@ void Fragment::Process(std::span<const Batch> inputs, OperatorOutput& output) {
 void Fragment::AppendToLog(int input_index, Batch rows) {
   if (rows.row_count == 0) return;
   const size_t old_size = log_buffer_.size();
+  log_row_count_ += rows.row_count;
   WriteEntry(input_index, {.rows = std::move(rows)}, log_buffer_);
   log_size_ += log_buffer_.size() - old_size;
   if (log_buffer_.size() >= std::min(kMaxLogBufferSize, context_->memory->fragment_bytes / 64)) FlushLog();
 }
 
 void Fragment::FlushLog() {
-  if (!log_buffer_.empty())
-    log_blocks_.push_back({context_->memory->spill_file->Write(std::exchange(log_buffer_, {}))});
+  if (!log_buffer_.empty()) log_blocks_.push_back({context_->memory->SpillBytes(std::exchange(log_buffer_, {}))});
 }
 
 // The inputs of one epoch are replayed together, because a reference operator merges them by watermark. They were
 // logged by ascending index, so an index that does not ascend begins a later epoch.
 void Fragment::ReplayLog(OperatorOutput& output) {
   if (!HasLog()) return;
+  const size_t old_state_bytes = operator_->GetMetrics().state_bytes;
   std::vector<Batch> inputs(context_->step.inputs.size());
   int last_input_index = -1;
   const auto process_inputs = [&] {
@@ -116,6 +121,9 @@ void Fragment::ReplayLog(OperatorOutput& output) {
   ReadEntries(std::exchange(log_buffer_, {}), replay);
   process_inputs();
   log_size_ = 0;
+  // Capacities grow in steps, so one replay without growth only halves the estimate.
+  const size_t growth_bytes = std::max<size_t>(operator_->GetMetrics().state_bytes, old_state_bytes) - old_state_bytes;
+  growth_bytes_per_row_ = std::max(growth_bytes / std::exchange(log_row_count_, 0) + 1, growth_bytes_per_row_ / 2);
 }
 
 void Fragment::Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) {
@@ -129,8 +137,10 @@ int64_t Fragment::GetOutputWatermark(int64_t watermark) const {
 
 bool Fragment::NeedsLoad(int64_t watermark, Duration now) const {
   const StateMemory& memory = *context_->memory;
-  // Replaying no sooner than this bounds the cost of loading by the size of the input.
-  if (log_size_ * 2 >= std::max<size_t>(spilled_metrics_.state_bytes, memory.fragment_bytes)) return true;
+  // Replaying no sooner than this bounds the cost of loading by the size of the input, and no later bounds the memory.
+  const size_t state_bytes = std::max<size_t>(spilled_metrics_.state_bytes, memory.fragment_bytes);
+  const size_t growth_bytes = std::min(log_row_count_ * growth_bytes_per_row_, log_size_ * kMaxLogExpansion);
+  if (growth_bytes * 2 >= state_bytes || log_size_ >= kMaxLogToStateRatio * state_bytes) return true;
   if (watermark <= spill_watermark_) return false;
   const Duration interval = std::max<Duration>(kMinLoadInterval, kLoadIntervalPerByte * memory.spilled_bytes.load());
   return watermark == kMaxWatermark || now - spill_time_ >= interval;
@@ -158,6 +168,10 @@ std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
     part.spill_watermark_ = HasDueWork(watermark) ? kMinWatermark : watermark;
     part.held_watermark_ = GetOutputWatermark(watermark);
     part.spill_time_ = now;
+    // Until a replay has measured it, each row is expected to create a group.
+    part.growth_bytes_per_row_ = growth_bytes_per_row_ != 0
+                                     ? growth_bytes_per_row_
+                                     : metrics.state_bytes / std::max<size_t>(metrics.open_group_count, 1);
     memory.spilled_bytes += part.spilled_metrics_.state_bytes;
   }
   CallbackStateWriter writer([](uint64_t /*block_id*/) { return false; },
@@ -166,7 +180,7 @@ std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
                                    SplitByKeyGroup(block.rows, context_->state_key_columns, ranges);
                                for (size_t index = 0; index < parts.size(); ++index) {
                                  const std::string bytes = SerializeState({block.header, std::move(rows[index])});
-                                 parts[index].state_blocks_.push_back({memory.spill_file->Write(bytes)});
+                                 parts[index].state_blocks_.push_back({memory.SpillBytes(bytes)});
                                }
                              });
   operator_->Snapshot(writer);
@@ -174,6 +188,7 @@ std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
   FlushLog();
   parts.front().log_blocks_ = std::move(log_blocks_);
   parts.front().log_size_ = log_size_;
+  parts.front().log_row_count_ = log_row_count_;
   return parts;
 }
 

@@ -75,6 +75,8 @@ class Fragment {
   std::vector<SpilledBlock> log_blocks_;
   std::string log_buffer_;
   size_t log_size_ = 0;
+  size_t log_row_count_ = 0;
+  size_t growth_bytes_per_row_ = 0;  // Of the state, in recent replays; 0 before the first spill.
   OperatorMetrics spilled_metrics_;
   int64_t spill_watermark_ = kMinWatermark;  // Nothing was due at it.
   int64_t held_watermark_ = kMinWatermark;

@@ -58,7 +58,6 @@ std::shared_ptr<const SpillFile::Extent> SpillFile::Write(std::string_view bytes
     if (count <= 0) ThrowFileError("write");
     done += count;
   }
-  written_byte_count_ += bytes.size();
   return extent;
 }
 

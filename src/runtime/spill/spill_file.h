@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -40,14 +39,11 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
 
   std::shared_ptr<const Extent> Write(std::string_view bytes);
 
-  uint64_t written_byte_count() const { return written_byte_count_; }
-
  private:
   uint64_t Allocate(size_t size);
   [[noreturn]] void ThrowFileError(std::string_view operation) const;
 
   const std::filesystem::path directory_;
-  std::atomic<uint64_t> written_byte_count_ = 0;
   std::mutex mutex_;
   int descriptor_ = -1;
   uint64_t file_size_ = 0;

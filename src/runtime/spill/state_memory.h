@@ -19,6 +19,12 @@ struct StateMemory {
 
   bool IsOverBudget() const { return resident_bytes > budget.state; }
 
+  // For state and logs. A snapshot that only passes through the file is not counted as spilled.
+  std::shared_ptr<const SpillFile::Extent> SpillBytes(std::string_view bytes) {
+    written_bytes += bytes.size();
+    return spill_file->Write(bytes);
+  }
+
   const MemoryBudget budget;
   const int max_loaded_count;
   const size_t fragment_bytes;  // Spilled state is divided into fragments of about this size.
@@ -28,6 +34,7 @@ struct StateMemory {
   std::atomic<size_t> resident_bytes = 0;
   std::atomic<size_t> spilled_bytes = 0;  // As it was when resident.
   std::atomic<int> loaded_count = 0;      // Fragments that were loaded and still have due work.
+  std::atomic<uint64_t> written_bytes = 0;
   std::atomic<size_t> snapshot_bytes = 0;
   std::atomic<uint64_t> next_block_id = 1;
 };

@@ -1,0 +1,52 @@
+"""One query for each kind of state. Each holds an entry for every key until the input ends."""
+
+SOURCE = """
+CREATE TABLE raw_bid (
+  bid_id BIGINT, bidder_id BIGINT, user_id STRING, channel STRING, price DECIMAL(12, 4), fraud_score DOUBLE,
+  is_win BOOLEAN, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '4' SECOND
+) WITH ('connector' = 'vireo-generator', 'scale' = '{scale}', 'partitions' = '16', 'duration' = '100 s',
+        'start-time' = '2025-01-01 00:10:00');
+CREATE VIEW bid AS
+SELECT *, REPEAT(CAST(MOD(bid_id, {key_count}) + 1000000000 AS STRING), {key_size} / 10) AS id FROM raw_bid;
+CREATE VIEW hourly AS SELECT * FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR));
+"""
+BY_ID = "GROUP BY window_start, window_end, id"
+SAME_WINDOW = "a.window_start = b.window_start AND a.window_end = b.window_end"
+WITHIN_HOUR = "b.event_time BETWEEN a.event_time - INTERVAL '1' HOUR AND a.event_time + INTERVAL '1' HOUR"
+
+# Each query returns a BIGINT and a DOUBLE.
+QUERIES = {
+    "tumble": f"SELECT COUNT(*), CAST(SUM(price) AS DOUBLE) FROM hourly {BY_ID}",
+    "double_sum": f"SELECT MAX(bid_id), SUM(fraud_score) FROM hourly {BY_ID}",
+    "hop": "SELECT MAX(bid_id), SUM(fraud_score) "
+    f"FROM TABLE(HOP(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR, INTERVAL '2' HOUR)) {BY_ID}",
+    "cumulate": "SELECT COUNT(*), MAX(fraud_score) "
+    f"FROM TABLE(CUMULATE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR, INTERVAL '2' HOUR)) {BY_ID}",
+    "session": "SELECT MAX(bid_id), SUM(fraud_score) "
+    f"FROM TABLE(SESSION(TABLE bid PARTITION BY id, DESCRIPTOR(event_time), INTERVAL '1' HOUR)) {BY_ID}",
+    "distinct_by_key": "SELECT COUNT(DISTINCT id), SUM(fraud_score) FROM hourly "
+    "GROUP BY window_start, window_end, MOD(bid_id, 1000)",
+    "distinct_without_key": "SELECT COUNT(DISTINCT id), SUM(fraud_score) FROM hourly GROUP BY window_start, window_end",
+    "top_n": "SELECT bid_id, fraud_score FROM (SELECT *, ROW_NUMBER() OVER "
+    "(PARTITION BY window_start, window_end, id ORDER BY price DESC) AS position_number FROM hourly) "
+    "WHERE position_number <= 2",
+    "window_deduplication": "SELECT bid_id, fraud_score FROM (SELECT *, ROW_NUMBER() OVER "
+    "(PARTITION BY window_start, window_end, id ORDER BY event_time DESC) AS position_number FROM hourly) "
+    "WHERE position_number = 1",
+    "deduplication": "SELECT bid_id, fraud_score FROM (SELECT *, ROW_NUMBER() OVER "
+    "(PARTITION BY id ORDER BY event_time) AS position_number FROM bid) WHERE position_number = 1",
+    "window_join": "SELECT a.bid_id, b.fraud_score FROM hourly a JOIN (SELECT * FROM hourly WHERE is_win) b "
+    f"ON a.id = b.id AND {SAME_WINDOW}",
+    "interval_join": "SELECT a.bid_id, b.fraud_score FROM bid a JOIN (SELECT * FROM bid WHERE is_win) b "
+    f"ON a.id = b.id AND {WITHIN_HOUR}",
+}
+
+
+def format_large_state_job(name, event_count, key_size):
+    """A key has `key_size` bytes and one or two events, mostly."""
+    return (
+        SOURCE.format(scale=event_count / 2e8, key_count=event_count * 3 // 4 + 1, key_size=key_size)
+        + "CREATE TABLE results (number BIGINT, score DOUBLE) "
+        + "WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'csv');\n"
+        + f"INSERT INTO results {QUERIES[name]};\n"
+    )
