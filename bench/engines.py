@@ -13,7 +13,7 @@ from pathlib import Path
 from workload_definitions import PROJECT_DIRECTORY
 
 TOOLS_DIRECTORY = PROJECT_DIRECTORY / "tools"
-FLINK_AVRO_ARTIFACT = "org.apache.flink:flink-sql-avro:2.2.0"
+FLINK_AVRO_ARTIFACT = "org.apache.flink:flink-sql-avro:2.2.1"
 
 
 @dataclass(frozen=True)
@@ -92,7 +92,7 @@ def run_duckdb(directory: Path, thread_count: int) -> Measurement:
 
 
 def install_flink(needs_avro: bool) -> dict[str, str]:
-    """Installs Flink 2.2.0 unless it is installed, and returns the environment of tools/flink-baseline/run."""
+    """Installs Flink unless it is installed, and returns the environment of tools/flink-baseline/run."""
     java_home = subprocess.check_output([TOOLS_DIRECTORY / "install_jdk.sh"], text=True).strip()
     prefix = Path(subprocess.check_output([TOOLS_DIRECTORY / "install_flink.sh"], text=True).strip())
     environment = os.environ | {"FLINK_LIB": f"{prefix}/stock", "PATH": f"{java_home}/bin:{os.environ['PATH']}"}

@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--parallelism", nargs="+", type=int, default=[COMPARISON_THREAD_COUNT], help="thread counts of Lockstep")
     add("--repeats", type=int, choices=range(1, 11), default=3, help="timed runs of each binary")
     add("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="binary to measure")
-    add("--baseline-binary", type=Path, help="another build of Lockstep to run alternately")
+    add("--baseline-binary", type=Path, help="another build to run alternately, at the first thread count")
     add("--flink", action="store_true", help="also run tuned Flink once; needs 26 GB of memory")
     add("--duckdb", action="store_true", help="also run DuckDB once; needs the interpreter in .venv")
     add("--jobs", type=int, default=1, help="concurrent runs of the other engines; Lockstep always runs alone")
@@ -99,16 +99,14 @@ def run_other_engines(root: Path, arguments: argparse.Namespace, results: dict[s
 
 def measure_lockstep(directory: Path, arguments: argparse.Namespace, result: WorkloadResult) -> None:
     """Alternates between the binaries and the thread counts, and checks the output of every run."""
-    binaries = {LOCKSTEP: arguments.binary}
+    runs = [(LOCKSTEP, arguments.binary, thread_count) for thread_count in arguments.parallelism]
     if arguments.baseline_binary:
-        binaries[BASELINE] = arguments.baseline_binary.resolve()
-    for _ in range(arguments.repeats):
-        for thread_count in arguments.parallelism:
-            for engine, binary in binaries.items():
-                measurement = run_lockstep(binary, directory, thread_count)
-                if not arguments.no_check:
-                    check_output(arguments.binary, directory)
-                result.add_run(engine, thread_count, measurement)
+        runs.insert(0, (BASELINE, arguments.baseline_binary.resolve(), arguments.parallelism[0]))
+    for engine, binary, thread_count in runs * arguments.repeats:
+        measurement = run_lockstep(binary, directory, thread_count)
+        if not arguments.no_check:
+            check_output(arguments.binary, directory)
+        result.add_run(engine, thread_count, measurement)
     for name in ("output", "expected", ".lockstep"):
         shutil.rmtree(directory / name, ignore_errors=True)
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "physical/derived_interval_join.h"
 #include "physical/node_properties.h"
 #include "plan/fire_time_order.h"
 
@@ -125,6 +126,7 @@ void ReplaceStatefulNode(ReplacedNode& node) {
     for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
   }
   if (std::string reason = FindSerialReason(node); !reason.empty()) {
+    node.has_native_root = node.mode == ExecutionMode::kNative && CanCreateDerivedIntervalJoin(*node.logical);
     node.mode = ExecutionMode::kReferenceSubtree;
     node.fallback_reason = std::move(reason);
     node.inputs.clear();

@@ -8,6 +8,7 @@
 #include "native/reordering_operator.h"
 #include "native/timestamp_truncation.h"
 #include "native/windowed_input.h"
+#include "physical/derived_interval_join.h"
 #include "physical/node_properties.h"
 #include "physical/reference_subtree.h"
 #include "physical/row_operator_adapter.h"
@@ -42,11 +43,14 @@ void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>&
   step.distribution = Distribution::kSingle;
   step.cost = node.mode == ExecutionMode::kNative ? kJoinCost : kReferenceCost;
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
-                          keeps_timer_order = node.needs_ordered_output, row_input_count,
-                          watermarks_by_table](const OperatorContext& context) {
+                          has_native_root = node.has_native_root, keeps_timer_order = node.needs_ordered_output,
+                          row_input_count, watermarks_by_table](const OperatorContext& context) {
     std::map<int, int> partition_counts;
     for (const auto& [table_index, stream] : watermarks_by_table) {
       partition_counts[table_index] = context.partition_counts.at(table_index);
+    }
+    if (has_native_root) {
+      return CreateSerialOperator(CreateDerivedIntervalJoin(*logical), row_input_count, partition_counts);
     }
     return CreateSerialOperator(
         is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateReferenceSubtree(logical), row_input_count,
@@ -108,7 +112,8 @@ std::string_view GetModeName(ExecutionMode mode) {
 
 std::string GetOperatorIdentity(const ReplacedNode& node) {
   return fmt::format("{}{}{} {}", GetModeName(node.mode), node.needs_ordered_input ? ", ordered" : "",
-                     node.needs_reordering ? ", reordered" : "", node.signature);
+                     node.needs_reordering ? ", reordered" : "",
+                     node.has_native_root ? "native root " + node.signature : node.signature);
 }
 
 bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == RowOrigin::kSerial; }

@@ -87,13 +87,17 @@ SERIAL_QUERIES = {
     "mixed_union_hop": format_count(format_window("mixed", "HOP", (1, 4))),
     "ordered_union_of_timers": format_sum(format_window("timers")),
     "interval_of_derived": format_sum(format_window("paired_derived")),
+    "outer_interval_with_own_aggregate": (
+        "SELECT CAST(l.ts AS TIMESTAMP(3)), r.c, l.x FROM a l FULL JOIN derived r "
+        "ON l.k = r.k AND l.ts BETWEEN r.ts - INTERVAL '1' SECOND AND r.ts"
+    ),
     "join_with_lagging_input": format_count(format_join(format_window("b"), format_window("paired"))),
 }
 
 
 def write_job(directory):
     statements = [
-        f"CREATE TABLE {name} (id BIGINT, k BIGINT, x DOUBLE, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) "
+        f"CREATE TABLE {name} (id BIGINT, k BIGINT, x DOUBLE, ts TIMESTAMP(3) NOT NULL, WATERMARK FOR ts AS ts) "
         f"WITH ('connector' = 'filesystem', 'path' = '../input/{name}', 'format' = 'json')"
         for name in "ab"
     ]
