@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
-#include <numeric>
+#include <limits>
 #include <set>
 
 #include "reference/stateful_operator.h"
@@ -14,7 +13,9 @@ namespace {
 constexpr int64_t kExtraRankCount = 64;
 constexpr size_t kMaxLateRowCount = 4096;
 // The search for the late rows that Flink kept ends after about this many imported state entries and folded rows.
-constexpr int64_t kSearchBudget = 200'000;
+constexpr size_t kSearchBudget = 2'000'000;
+constexpr size_t kTrialOverhead = 100;
+constexpr size_t kMinTrialCount = 4;
 // Roundings besides the additions: those of a division and of the expressions over the sum.
 constexpr int64_t kExtraRoundingCount = 4;
 
@@ -40,32 +41,15 @@ std::optional<WindowTopNNode> ConvertToTopN(const LogicalNode& node) {
       .sort_columns = {{.column = deduplicate->time_column, .is_descending = deduplicate->keeps_last}}};
 }
 
-// Advances ascending `indexes` to the next combination of values below `count`. Returns false after the last.
-bool AdvanceCombination(std::vector<size_t>& indexes, size_t count) {
-  for (size_t position = indexes.size(); position-- > 0;) {
-    if (indexes[position] + indexes.size() - position >= count) continue;
-    std::iota(indexes.begin() + static_cast<ptrdiff_t>(position), indexes.end(), indexes[position] + 1);
-    return true;
-  }
-  return false;
-}
-
-// Calls `visit` with the non-empty subsets of `count` late rows until it returns false, likely ones first: all rows,
-// those that were least late, and then by ascending number of kept or dropped rows.
-void VisitSubsets(size_t count, const std::function<bool(const std::vector<size_t>&)>& visit) {
-  std::vector<size_t> all(count);
-  std::iota(all.begin(), all.end(), 0);
-  for (std::vector<size_t> prefix = all; !prefix.empty(); prefix.pop_back()) {
-    if (!visit(prefix)) return;
-  }
-  for (size_t size = 1; size <= count / 2; ++size) {
-    std::vector<size_t> chosen(all.begin(), all.begin() + static_cast<ptrdiff_t>(size));
-    do {
-      std::vector<size_t> others;
-      std::ranges::set_difference(all, chosen, std::back_inserter(others));
-      if (!visit(others) || !visit(chosen)) return;
-    } while (AdvanceCombination(chosen, count));
-  }
+// Returns the absolute difference of two numbers, and 0 or infinity for other values.
+double ComputeDistance(const Value& left, const Value& right) {
+  if (CompareKeys(left, right) == 0) return 0;
+  const auto to_number = [](const auto& value) {
+    if constexpr (requires { static_cast<double>(value); }) return static_cast<double>(value);
+    return std::numeric_limits<double>::quiet_NaN();
+  };
+  const double distance = std::abs(std::visit(to_number, left.data) - std::visit(to_number, right.data));
+  return std::isnan(distance) ? std::numeric_limits<double>::infinity() : distance;
 }
 
 }  // namespace
@@ -203,29 +187,49 @@ bool GroupReplay::MatchesSide(const std::vector<Slot>& slots, int side, bool all
   });
 }
 
-bool GroupReplay::MatchesFlinkWith(const std::vector<size_t>& kept_indexes) const {
-  if (MatchesSide(ComputeSlots(on_time_state_, kept_indexes), kFlinkSide, true)) return true;
-  if (!plan_.layout.HasSessions()) return false;
+// Guides the search: it grows as the computed numbers approach Flink's.
+double GroupReplay::ComputeSimilarity(const std::vector<Slot>& slots) const {
+  double total = 0;
+  for (const SinkRow& row : group_.rows[kFlinkSide]) {
+    double best = 0;
+    for (const Slot& slot : slots) {
+      for (const std::optional<Row>& alternative : slot.alternatives) {
+        if (!alternative) continue;
+        double similarity = 1;
+        for (const int column : plan_.layout.payload.column_indexes) {
+          similarity /= 1 + ComputeDistance((*alternative)[column], row.values[column]);
+        }
+        best = std::max(best, similarity);
+      }
+    }
+    total += best;
+  }
+  return total;
+}
+
+SubsetScore GroupReplay::ScoreKeptRows(const std::vector<size_t>& kept_indexes) const {
+  const std::vector<Slot> slots = ComputeSlots(on_time_state_, kept_indexes);
+  SubsetScore score{MatchesSide(slots, kFlinkSide, true), ComputeSimilarity(slots)};
+  if (score.is_match || !plan_.layout.HasSessions()) return score;
   // The late rows form sessions of their own if the ones that they touch have fired in Flink too.
-  std::vector<Slot> slots = canonical_slots_;
+  std::vector<Slot> split_slots = canonical_slots_;
   for (Slot& slot : ComputeSlots({}, kept_indexes)) {
     slot.first_rank += canonical_slots_.size();
-    slots.push_back(std::move(slot));
+    split_slots.push_back(std::move(slot));
   }
-  return MatchesSide(slots, kFlinkSide, true);
+  score.is_match = MatchesSide(split_slots, kFlinkSide, true);
+  return score;
 }
 
 std::optional<Attribution> GroupReplay::FindKeptLateRows() const {
-  std::optional<Attribution> result;
-  int64_t cost = 0;
-  VisitSubsets(late_rows_.size(), [&](const std::vector<size_t>& kept_indexes) {
-    cost += std::ssize(on_time_state_) + std::ssize(kept_indexes);
-    if (!MatchesFlinkWith(kept_indexes)) return cost < kSearchBudget;
-    result = {DifferenceCause::kLateRecord, fmt::format("Flink's rows follow from keeping {} of {} late records",
-                                                        kept_indexes.size(), late_rows_.size())};
-    for (const size_t index : kept_indexes) result->records.push_back(late_rows_[index].order_key);
-    return false;
-  });
+  const size_t trial_cost = on_time_state_.size() + late_rows_.size() + kTrialOverhead;
+  const std::optional<std::vector<size_t>> kept_indexes =
+      SearchSubsets(late_rows_.size(), std::max(kMinTrialCount, kSearchBudget / trial_cost),
+                    [&](const std::vector<size_t>& indexes) { return ScoreKeptRows(indexes); });
+  if (!kept_indexes) return std::nullopt;
+  Attribution result{DifferenceCause::kLateRecord, fmt::format("Flink's rows follow from keeping {} of {} late records",
+                                                               kept_indexes->size(), late_rows_.size())};
+  for (const size_t index : *kept_indexes) result.records.push_back(late_rows_[index].order_key);
   return result;
 }
 

@@ -7,6 +7,7 @@
 
 #include "reference/operator_tree.h"
 #include "shadow/sink_comparison.h"
+#include "shadow/subset_search.h"
 
 namespace lockstep {
 
@@ -66,7 +67,8 @@ class GroupReplay {
   void AppendRankedSlots(const std::vector<Row>& ranked_rows, std::vector<Slot>& slots) const;
   bool MatchesRow(const Row& computed, const Row& actual, bool allows_rounding) const;
   bool MatchesSide(const std::vector<Slot>& slots, int side, bool allows_rounding) const;
-  bool MatchesFlinkWith(const std::vector<size_t>& kept_indexes) const;
+  double ComputeSimilarity(const std::vector<Slot>& slots) const;
+  SubsetScore ScoreKeptRows(const std::vector<size_t>& kept_indexes) const;
   std::optional<Attribution> FindKeptLateRows() const;
   bool HasFlinkLostRows() const;
 
