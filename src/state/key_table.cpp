@@ -157,6 +157,17 @@ struct ProbeChunk {
   uint32_t* misses;
 };
 
+// Sets each row's candidate slot from its hash, and prefetches that element of `stored`.
+template <typename Rows, typename T>
+void FindCandidateSlots(const ProbeChunk<Rows> chunk, const T* stored) {
+  const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
+  for (size_t index = 0; index < chunk.count; ++index) {
+    const uint32_t slot = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask, chunk.last_slot);
+    chunk.slots[index] = slot;
+    __builtin_prefetch(stored + slot);
+  }
+}
+
 // The two probe functions have no branch that depends on a key, and return the number of misses.
 template <typename Rows>
 size_t ProbeIntegers(const ProbeChunk<Rows> chunk, const int64_t* input, const int64_t* stored) {
@@ -166,11 +177,7 @@ size_t ProbeIntegers(const ProbeChunk<Rows> chunk, const int64_t* input, const i
     chunk.hashes[index] = HashElement(kHashSeed, input[chunk.rows[index]]);
     __builtin_prefetch(&chunk.index[GetHomePosition(chunk.hashes[index], mask)]);
   }
-  for (size_t index = 0; index < chunk.count; ++index) {
-    const uint32_t slot = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask, chunk.last_slot);
-    chunk.slots[index] = slot;
-    __builtin_prefetch(stored + slot);
-  }
+  FindCandidateSlots(chunk, stored);
   size_t miss_count = 0;
   for (size_t index = 0; index < chunk.count; ++index) {
     const bool is_miss = stored[chunk.slots[index]] != input[chunk.rows[index]];
@@ -183,12 +190,9 @@ size_t ProbeIntegers(const ProbeChunk<Rows> chunk, const int64_t* input, const i
 template <typename Rows>
 size_t ProbeColumns(const ProbeChunk<Rows> chunk, std::span<const ColumnPtr> input,
                     std::span<const std::shared_ptr<Column>> stored) {
-  const auto mask = static_cast<uint32_t>(chunk.index.size() - 1);
   HashRows(input, chunk.rows, chunk.count, chunk.index, chunk.hashes);
-  for (size_t index = 0; index < chunk.count; ++index) {
-    chunk.slots[index] = FindCandidateSlot(chunk.index.data(), chunk.hashes[index], mask, chunk.last_slot);
-  }
-  for (const std::shared_ptr<Column>& column : stored) PrefetchElements(*column, {chunk.slots, chunk.count});
+  VisitStorage(stored[0]->storage(), [&]<typename T>() { FindCandidateSlots(chunk, stored[0]->data<T>()); });
+  for (const std::shared_ptr<Column>& column : stored.subspan(1)) PrefetchElements(*column, {chunk.slots, chunk.count});
   std::array<uint8_t, kProbeChunkSize> matches;
   std::fill_n(matches.begin(), chunk.count, 1);
   for (size_t column = 0; column < stored.size(); ++column) {

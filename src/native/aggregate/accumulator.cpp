@@ -111,6 +111,13 @@ struct ConstantReplacement {
   bool operator()(const auto&, const auto&) const { return kShouldReplace; }
 };
 
+template <typename Rule, typename T>
+void AddToState(char* address, T value) {
+  auto state = LoadUnaligned<typename Rule::State>(address);
+  Rule::Add(state, value);
+  std::memcpy(address, &state, sizeof(state));
+}
+
 // `Argument` is the element type of the argument column, or void if every row adds 1.
 template <typename Rule, typename Argument = typename Rule::Partial>
 class FixedSizeAccumulator final : public ColumnAccumulator {
@@ -126,20 +133,28 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
   DataType GetPartialType() const override { return partial_type_; }
 
   void Update(const AccumulatorInput& arguments, uint64_t& /*heap_bytes*/) const override {
-    if constexpr (std::is_void_v<Argument>) {
-      arguments.ForEachRow([](char* state, size_t) { Add(state, 1); });
-    } else {
-      AddColumn<Argument>(arguments);
-    }
+    const auto add_row = [&] {
+      if constexpr (std::is_void_v<Argument>) {
+        return [](char* state, size_t) { AddToState<Rule>(state, 1); };
+      } else {
+        return BindColumn<Argument>(*arguments.column);
+      }
+    }();
+    if (!arguments.count_offset) return arguments.ForEachRow(add_row);
+    const auto count_distance = static_cast<ptrdiff_t>(*arguments.count_offset - arguments.offset);
+    arguments.ForEachRow([=](char* state, size_t row) {
+      add_row(state, row);
+      AddToState<CountRule>(state + count_distance, 1);
+    });
   }
 
   void Merge(const AccumulatorInput& partials, uint64_t& /*heap_bytes*/) const override {
-    AddColumn<Partial>(partials);
+    partials.ForEachRow(BindColumn<Partial>(*partials.column));
   }
 
   void MergeState(const char* source, char* target, uint64_t& /*heap_bytes*/) const override {
     const auto state = LoadUnaligned<State>(source);
-    if (Rule::HasPartial(state)) Add(target, Rule::GetPartial(state));
+    if (Rule::HasPartial(state)) AddToState<Rule>(target, Rule::GetPartial(state));
   }
 
   void Export(std::span<char* const> records, size_t offset, Column& partials, size_t first_row) const override {
@@ -161,20 +176,13 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
   using State = typename Rule::State;
   using Partial = typename Rule::Partial;
 
+  // Returns a function that adds a row of `column` to a state.
   template <typename T>
-  static void Add(char* address, T value) {
-    auto state = LoadUnaligned<State>(address);
-    Rule::Add(state, value);
-    std::memcpy(address, &state, sizeof(state));
-  }
-
-  template <typename T>
-  static void AddColumn(const AccumulatorInput& input) {
-    const T* elements = input.column->data<T>();
-    input.ForEachRow([elements](char* state, size_t row) {
+  static auto BindColumn(const Column& column) {
+    return [elements = column.data<T>()](char* state, size_t row) {
       PrefetchAhead(elements[row], kChunkRowCount);
-      Add(state, elements[row]);
-    });
+      AddToState<Rule>(state, elements[row]);
+    };
   }
 
   DataType partial_type_;

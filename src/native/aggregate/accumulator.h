@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -45,6 +46,8 @@ struct AccumulatorInput {
   std::span<char* const> records;             // A row whose record is nullptr is skipped.
   const ChunkSelection* selection = nullptr;  // The rows to use, none of which is NULL; nullptr for all rows.
   size_t offset = 0;                          // Of the accumulator's state in each record.
+  // Of a kCount state that Update increments for the same rows. Only for accumulators that own no heap memory.
+  std::optional<size_t> count_offset;
 
   // Calls `function(state, row)` in row order.
   template <typename Function>

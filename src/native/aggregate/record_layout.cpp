@@ -12,6 +12,21 @@ const uint8_t* AdvanceFlags(const uint8_t* flags, size_t first_row) {
   return flags == nullptr ? nullptr : flags + first_row;
 }
 
+bool IsCount(const AccumulatorSpec& spec) { return spec.kind == AccumulatorKind::kCount; }
+
+// The columns that decide which rows an accumulator reads. Either may be nullptr.
+struct RowFlags {
+  const uint8_t* filter = nullptr;
+  const uint8_t* nulls = nullptr;
+
+  bool operator==(const RowFlags& other) const = default;
+};
+
+RowFlags GetRowFlags(const AccumulatorSpec& spec, std::span<const ColumnPtr> columns) {
+  return {spec.filter_column >= 0 ? columns[spec.filter_column]->data<uint8_t>() : nullptr,
+          spec.argument_column >= 0 ? columns[spec.argument_column]->nulls() : nullptr};
+}
+
 }  // namespace
 
 RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
@@ -37,17 +52,29 @@ RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
 void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, std::span<char* const> records,
                           uint64_t& heap_bytes) const {
   ChunkSelection selection;
-  std::pair<const uint8_t*, const uint8_t*> selected_flags;
-  for (const size_t index : update_order_) {
-    const AccumulatorSpec& spec = specs_[index];
-    AccumulatorInput input{.first_row = first_row, .records = records, .offset = fields_[index].offset};
-    if (spec.argument_column >= 0) input.column = columns[spec.argument_column].get();
-    const uint8_t* filter = spec.filter_column >= 0 ? columns[spec.filter_column]->data<uint8_t>() : nullptr;
-    const uint8_t* nulls = input.column != nullptr ? input.column->nulls() : nullptr;
-    if (filter != nullptr || nulls != nullptr) {
-      if (selected_flags != std::pair(filter, nulls)) {
-        selection.Select(AdvanceFlags(filter, first_row), AdvanceFlags(nulls, first_row), records.size());
-        selected_flags = {filter, nulls};
+  RowFlags selected_flags;
+  for (size_t position = 0; position < update_order_.size(); ++position) {
+    size_t index = update_order_[position];
+    const RowFlags flags = GetRowFlags(specs_[index], columns);
+    AccumulatorInput input{.first_row = first_row, .records = records};
+    // A count shares the pass of an adjacent accumulator that reads the same rows.
+    if (position + 1 < update_order_.size()) {
+      const size_t next_index = update_order_[position + 1];
+      const auto [count_index, other_index] =
+          IsCount(specs_[index]) ? std::pair(index, next_index) : std::pair(next_index, index);
+      if (IsCount(specs_[count_index]) && !fields_[other_index].accumulator->OwnsHeapMemory() &&
+          flags == GetRowFlags(specs_[next_index], columns)) {
+        input.count_offset = fields_[count_index].offset;
+        index = other_index;
+        ++position;
+      }
+    }
+    input.offset = fields_[index].offset;
+    if (specs_[index].argument_column >= 0) input.column = columns[specs_[index].argument_column].get();
+    if (flags != RowFlags{}) {
+      if (flags != selected_flags) {
+        selection.Select(AdvanceFlags(flags.filter, first_row), AdvanceFlags(flags.nulls, first_row), records.size());
+        selected_flags = flags;
       }
       input.selection = &selection;
     }
