@@ -7,8 +7,9 @@
 namespace lockstep {
 namespace {
 
+using EightIndexes __attribute__((ext_vector_type(8))) = uint16_t;
+
 constexpr uint64_t kOnePerByte = 0x0101010101010101;
-constexpr uint64_t kOnePerIndex = 0x0001000100010001;
 // The top byte of a product with this number has bit i set if byte i of the other factor is 1.
 constexpr uint64_t kByteToBitMultiplier = 0x0102040810204080;
 
@@ -29,13 +30,14 @@ constexpr auto kBitIndexes = [] {
 void ChunkSelection::Select(const uint8_t* filter, const uint8_t* nulls, size_t row_count) {
   size_t size = 0;
   size_t row = 0;
+  EightIndexes first_indexes = 0;  // Each element is `row`.
   for (; row + 8 <= row_count; row += 8) {
     uint64_t flags = filter != nullptr ? LoadUnaligned<uint64_t>(filter + row) : kOnePerByte;
     if (nulls != nullptr) flags &= ~LoadUnaligned<uint64_t>(nulls + row);
     const uint64_t bits = flags * kByteToBitMultiplier >> 56;
-    auto indexes = std::bit_cast<std::array<uint64_t, 2>>(kBitIndexes[bits]);
-    for (uint64_t& four_indexes : indexes) four_indexes += row * kOnePerIndex;
-    std::memcpy(&rows_[size], indexes.data(), sizeof(indexes));
+    const auto indexes = std::bit_cast<EightIndexes>(kBitIndexes[bits]) + first_indexes;
+    std::memcpy(&rows_[size], &indexes, sizeof(indexes));
+    first_indexes += 8;
     size += std::popcount(bits);
   }
   for (; row < row_count; ++row) {
