@@ -106,6 +106,8 @@ class KafkaCluster:
             "listener.security.protocol.map": ",".join(f"{name}:{protocol}" for name, protocol in protocols.items()),
             "default.replication.factor": replica_count,
             "min.insync.replicas": replica_count // 2 + 1,
+            # Tests send timestamps from 1970, which time-based retention would delete at its next check.
+            "log.retention.ms": -1,
             "offsets.topic.replication.factor": replica_count,
             "offsets.topic.num.partitions": 1,
             "transaction.state.log.replication.factor": replica_count,
