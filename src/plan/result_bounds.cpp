@@ -25,7 +25,7 @@ std::optional<WindowColumns> FindWindowColumns(const LogicalNode& node) {
   if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) return reference_window(top_n->window);
   if (const auto* unique = std::get_if<WindowDeduplicateNode>(&node.operation)) return reference_window(unique->window);
   if (const auto* join = std::get_if<WindowJoinNode>(&node.operation)) {
-    const WindowColumns left = reference_window(join->left_window);
+    WindowColumns left = reference_window(join->left_window);
     if (join->condition.type != JoinType::kRight && join->condition.type != JoinType::kFull) return left;
     const WindowColumns right = reference_window(join->right_window, node.inputs.front()->schema.size());
     return WindowColumns{MakeCall("COALESCE", {left.start, right.start}), MakeCall("COALESCE", {left.end, right.end})};
