@@ -7,6 +7,7 @@
 
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
+#include "physical/query_nodes.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -139,23 +140,16 @@ class JobChange {
 
   void CheckKeptState(const PhysicalPlan& plan) const {
     const std::set<uint64_t> saved_hashes(saved_.state_id_hashes().begin(), saved_.state_id_hashes().end());
-    std::vector<bool> is_needed(plan.nodes.size());
-    const auto mark_needed = [&](std::span<const StreamId> streams) {
-      for (const StreamId stream : streams) is_needed[stream.node_index] = true;
-    };
-    for (size_t index = plan.nodes.size(); index-- > 0;) {
-      const auto& step = plan.nodes[index].step;
-      if (const auto* sink = std::get_if<SinkStep>(&step); sink && saved_indexes_[sink->query_index] != kNewQuery) {
-        mark_needed(sink->inputs);
-      } else if (const auto* transform = std::get_if<TransformStep>(&step); transform && is_needed[index]) {
-        mark_needed({&transform->input, 1});
-      } else if (const auto* operation = std::get_if<OperatorStep>(&step); operation && is_needed[index]) {
-        for (const OperatorInput& input : operation->inputs) mark_needed(input.streams);
-        if (operation->state_id.empty() || saved_hashes.contains(ComputeChecksum(operation->state_id))) continue;
+    for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
+      if (saved_indexes_[index] == kNewQuery) continue;
+      for (const PhysicalNode* node : FindQueryNodes(plan, index)) {
+        const auto* step = std::get_if<OperatorStep>(&node->step);
+        if (step == nullptr || step->state_id.empty() || saved_hashes.contains(ComputeChecksum(step->state_id)))
+          continue;
         throw PlanError(
             "checkpoint {} has no state for '{}', which an unchanged query needs. Resume with the --operators value "
             "and the release that the job was started with",
-            manifest_.checkpoint_id(), plan.nodes[index].description);
+            manifest_.checkpoint_id(), node->description);
       }
     }
   }
