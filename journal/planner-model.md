@@ -48,6 +48,16 @@ or a variance to start.
 One more known difference is a tie in cost, where Flink's choice depends on the order in which its rules ran: it rewrote
 `SUM(DISTINCT x), LAST_VALUE(key)` below a second aggregate, which showed in a DECIMAL(38) overflow.
 
+## A wrong guess: unused aggregates are always removed
+
+Two of 2,100 fuzzed jobs had an unused variance below a Top-N, and Flink had rewritten its neighbours all the same. Flink
+prunes the input of a ROW_NUMBER only after the rewrite, and looks through a subquery that only selects columns. A computed
+column in either select list makes it prune first. So `PruneColumns` runs before and after the rewrite.
+
+On two sets of 144 random aggregates with unused calls, in 18 query shapes and with an overflowing AVG, the first model
+differed in 61 and 22, and the present one in 0 and 8. Those 8 filter a partition key by `= constant`, which Flink turns into
+a computed column; the first model had them right.
+
 ## Other facts taken from Flink's plans
 
 Each has a case, named `planner_*`, `sql_*` or `session_attached_window`.

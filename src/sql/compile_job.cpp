@@ -94,7 +94,8 @@ class JobCompiler {
     catalog_.ChargeSize(relation->size, insert.location);
     std::vector<int> columns(relation->columns.size());
     std::iota(columns.begin(), columns.end(), 0);
-    relation = ReduceAggregates(PruneColumns(relation, columns));
+    relation = ReduceAggregates(PruneColumns(relation, columns, PruningPhase::kBeforeReduction));
+    relation = PruneColumns(relation, columns, PruningPhase::kAfterReduction);
 
     const LogicalNodePtr root = AttachLocation(insert.location, [&] {
       return PushFieldAccess(

@@ -15,6 +15,8 @@ from .queries import DERIVED_STREAM
 
 # Only queries with one of these may need a reference operator.
 FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, "SESSION table function", "ROLLUP or CUBE"})
+# Lockstep refuses a Top-N that can have no row, which Flink runs.
+EMPTY_RANK_MESSAGE = "no ROW_NUMBER satisfies the filter on it"
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,8 @@ class FlinkLink:
         if expected.status == REFUSED and outcome.status != CRASHED:
             # Flink refuses a few nested queries that Lockstep accepts. There is then no result to compare.
             return CaseResult(None, expected, {})
+        if outcome.status == REFUSED and EMPTY_RANK_MESSAGE in outcome.message:
+            return CaseResult(None, outcome, {})
         return CaseResult(compare_outcomes(expected, outcome), outcome, report, counts)
 
 

@@ -63,7 +63,13 @@ class QueryGenerator:
         scalars = [column for column in relation.columns if column.kind in SCALAR_KINDS]
         keys = [column for column in scalars if column.is_key]
         candidates = keys if keys and self.draw_flag(0.8) else scalars
-        return self.random.sample(candidates, min(len(candidates), self.random.choice((0, 1, 1, 1, 1, 2))))
+        keys = self.random.sample(candidates, min(len(candidates), self.random.choice((0, 1, 1, 1, 1, 2))))
+        self.check_nan_keys(keys)
+        return keys
+
+    def check_nan_keys(self, keys: Sequence[Column]) -> None:
+        if any(key.kind == Kind.FLOATING and key.has_special_values and not key.is_stored for key in keys):
+            self.open_constructs.add("key that can be a computed NaN")
 
     def choose_window(self, allows_session: bool) -> Window:
         windows = [window for window in self.windows if allows_session or window.kind != "SESSION"]
@@ -135,6 +141,7 @@ class QueryGenerator:
         for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
             # Flink removes a join whose condition is a contradiction, and then keeps the late rows of an outer side.
             pairs.remove((a, b))
+            self.check_nan_keys((a, b))
             matches_null = (
                 self.draw_flag(0.2) and join_type in JOIN_TYPES and a.sql_type != "" and a.sql_type == b.sql_type
             )

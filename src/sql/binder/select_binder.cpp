@@ -134,7 +134,21 @@ class SelectBinder {
     relation_ = MakeFilter(relation_, SplitOperands(Rewrite(condition, location), "AND"), location);
   }
 
+  // Returns RankRelation::selected_columns.
+  std::optional<std::vector<int>> FindSelectedColumns() const {
+    std::vector<int> columns;
+    bool has_computed_output = false;
+    for (const OutputColumn& output : outputs_) {
+      if (std::ranges::binary_search(CollectColumns(*output.expression), kRankColumn)) continue;
+      const ExpressionPtr expression = Rewrite(output.expression, output.location);
+      has_computed_output |= !IsColumn(*expression);
+      std::ranges::copy(CollectColumns(*expression), std::back_inserter(columns));
+    }
+    return has_computed_output ? std::optional(columns) : std::nullopt;
+  }
+
   void ApplyRank() {
+    rank_->selected_columns = FindSelectedColumns();
     RelationOperation operation = *rank_;
     for (ExpressionPtr* expression : CollectExpressions(operation)) *expression = Rewrite(*expression, rank_location_);
     relation_ = MakeRelation(std::move(operation), {relation_}, rank_location_);

@@ -56,7 +56,7 @@ bool LosesProjection(const AggregateRelation& aggregate, const AggregateTerm& un
 }
 
 // Removes from `operation` the outputs that it computes and nothing uses. Returns the computed outputs that remain.
-std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector<int>& used,
+std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector<int>& used, PruningPhase phase,
                                      RelationOperation& operation) {
   if (auto* scan = std::get_if<ScanRelation>(&operation)) {
     scan->stored_indexes = TakeElements(scan->stored_indexes, used);
@@ -76,7 +76,7 @@ std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector
   std::vector<int> used_terms;
   for (int column = CountForwardedColumns(relation); column < relation.column_count(); ++column) {
     const bool is_term = column >= first_term && column < first_term + term_count;
-    if (is_term && !std::ranges::binary_search(used, column)) {
+    if (is_term && phase == PruningPhase::kBeforeReduction && !std::ranges::binary_search(used, column)) {
       aggregate->has_lost_projection |=
           LosesProjection(*aggregate, aggregate->terms[column - first_term], *relation.inputs[0]);
       continue;
@@ -89,7 +89,7 @@ std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector
 }
 
 // `columns` numbers the concatenated columns of the inputs.
-std::vector<RelationPtr> PruneInputs(const Relation& relation, const std::vector<int>& columns) {
+std::vector<RelationPtr> PruneInputs(const Relation& relation, const std::vector<int>& columns, PruningPhase phase) {
   std::vector<RelationPtr> inputs;
   int offset = 0;
   for (const RelationPtr& input : relation.inputs) {
@@ -97,7 +97,7 @@ std::vector<RelationPtr> PruneInputs(const Relation& relation, const std::vector
     for (const int column : columns) {
       if (column >= offset && column < offset + input->column_count()) input_columns.push_back(column - offset);
     }
-    inputs.push_back(PruneColumns(input, input_columns));
+    inputs.push_back(PruneColumns(input, input_columns, phase));
     offset += input->column_count();
   }
   return inputs;
@@ -109,22 +109,54 @@ bool IsUnusedRank(const Relation& relation, const std::vector<int>& used) {
          !std::ranges::binary_search(used, relation.column_count() - 1);
 }
 
+// Flink merges a projection that only selects columns into the one that computes a ROW_NUMBER, so that it prunes
+// nothing. Returns that projection above `rank`, or nullptr if the input of `rank` is no such projection.
+RelationPtr LiftColumnSelection(const Relation& rank) {
+  const Relation& input = *rank.inputs[0];
+  const auto* selection = std::get_if<ProjectRelation>(&input.operation);
+  const auto is_column = [](const ExpressionPtr& expression) { return IsColumn(*expression); };
+  if (selection == nullptr || selection->event_time_column >= 0 ||
+      !std::ranges::all_of(selection->expressions, is_column)) {
+    return nullptr;
+  }
+  RelationOperation operation = rank.operation;
+  for (ExpressionPtr* expression : CollectExpressions(operation)) {
+    *expression = SubstituteColumns(*expression, selection->expressions, rank.location);
+  }
+  const RelationPtr lowered_rank = MakeRelation(std::move(operation), input.inputs, rank.location);
+  ProjectRelation project = *selection;
+  project.expressions.push_back(lowered_rank->MakeReference(lowered_rank->column_count() - 1));
+  project.names.push_back(rank.columns.back().name);
+  return MakeRelation(std::move(project), {lowered_rank}, input.location);
+}
+
 }  // namespace
 
-RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns) {
-  if (IsUnusedRank(*relation, columns)) return PruneColumns(relation->inputs[0], columns);
+RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns, PruningPhase phase) {
+  if (IsUnusedRank(*relation, columns)) return PruneColumns(relation->inputs[0], columns, phase);
+  const auto* rank =
+      phase == PruningPhase::kBeforeReduction ? std::get_if<RankRelation>(&relation->operation) : nullptr;
+  if (const RelationPtr lifted =
+          rank != nullptr && !rank->selected_columns ? LiftColumnSelection(*relation) : nullptr) {
+    return PruneColumns(lifted, columns, phase);
+  }
   RelationOperation operation = relation->operation;
   if (std::holds_alternative<UnionRelation>(operation)) {
     std::vector<RelationPtr> inputs = relation->inputs;
-    for (RelationPtr& input : inputs) input = PruneColumns(input, columns);
+    for (RelationPtr& input : inputs) input = PruneColumns(input, columns, phase);
     return MakeRelation(std::move(operation), std::move(inputs), relation->location);
   }
 
-  const std::vector<int> computed_outputs = RemoveUnusedOutputs(*relation, columns, operation);
+  const std::vector<int> computed_outputs = RemoveUnusedOutputs(*relation, columns, phase, operation);
   const int forwarded_count = CountForwardedColumns(*relation);
   std::set<int> read_columns(columns.begin(), std::ranges::lower_bound(columns, forwarded_count));
   for (const ExpressionPtr* expression : CollectExpressions(operation)) {
     std::ranges::copy(CollectColumns(**expression), std::inserter(read_columns, read_columns.end()));
+  }
+  if (rank != nullptr && rank->selected_columns) {
+    read_columns.insert(rank->selected_columns->begin(), rank->selected_columns->end());
+  } else if (rank != nullptr) {
+    for (int column = 0; column < forwarded_count; ++column) read_columns.insert(column);
   }
   const std::vector<int> input_columns(read_columns.begin(), read_columns.end());
   for (ExpressionPtr* expression : CollectExpressions(operation)) {
@@ -135,8 +167,8 @@ RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& co
   outputs.insert(outputs.end(), computed_outputs.begin(), computed_outputs.end());
   std::vector<int> selection = columns;
   for (int& column : selection) column = FindIndex(outputs, column);
-  return SelectColumns(MakeRelation(std::move(operation), PruneInputs(*relation, input_columns), relation->location),
-                       selection);
+  return SelectColumns(
+      MakeRelation(std::move(operation), PruneInputs(*relation, input_columns, phase), relation->location), selection);
 }
 
 }  // namespace lockstep

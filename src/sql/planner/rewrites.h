@@ -12,8 +12,11 @@ namespace lockstep {
 // up decides the kind of a join, whether an aggregate is sliced, and which rows an interval join caches.
 RelationPtr PushFilters(const RelationPtr& relation);
 
-// Returns a relation that outputs exactly `columns`, which ascend, and computes nothing else.
-RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns);
+// Flink prunes the input of a ROW_NUMBER only after it has reduced the aggregates, and then removes no aggregate call.
+enum class PruningPhase { kBeforeReduction, kAfterReduction };
+
+// Returns a relation that outputs exactly `columns`, which ascend, and computes only what Flink keeps in `phase`.
+RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns, PruningPhase phase);
 
 // Expresses variances in sums and counts, and also averages and sums where Flink's cost model prefers that.
 RelationPtr ReduceAggregates(const RelationPtr& relation);

@@ -78,6 +78,8 @@ struct RankRelation {
   std::vector<RankKey> order;
   int64_t first_rank = 1;
   int64_t last_rank = kUnbounded;
+  // If its select list computes other values too: the input columns that the list reads, before any pruning.
+  std::optional<std::vector<int>> selected_columns;
 };
 
 struct JoinRelation {
