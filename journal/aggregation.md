@@ -47,6 +47,44 @@ measured again on an idle machine.
 | Prefetch input columns one chunk ahead (the binaries also differed outside aggregation) | All aggregation, ns per event | 389 | 359 |
 | Hash bits in the index of distinct sets, and prefetching (separate runs) | Aggregation of one session query with growing sets, ns per event | 453 | 261 |
 
+## A second pass over the profile
+
+The same job and machine, at load averages of 30 to 110. Variants ran at the same time, two to six times each. The unit is
+samples per 100 samples of JSON decoding in the same run, which took 100 to 150 ns per event. A part repeats within about
+5 units and a sum within about 15. "Lookups" include the key tables of Top-N, deduplication and joins.
+
+| Change | Part | Before | After |
+|---|---|---|---|
+| Extract a chunk's large slices and its maximum watermark by vector comparisons | Slice assignment | 32, 32 | 19, 20 |
+| Inline the hash of short strings | Lookups | 141, 149 | 138, 141 |
+| Prefetch the stored key of each candidate in multi-column and string lookups | Lookups | 138, 141 | 102, 103 |
+| Prefetch records and indexes of any size, and fold sessions 32 or 64 rows at a time instead of 256 (not separated) | Accumulators and sessions | 105, 108 | 86 to 102 |
+| Choose the candidate by a vector minimum, and prefetch its bucket while hashing (not separated) | Lookups | 104, 115 | 98, 100 |
+| Prefetch a share of the next session chunk before each query folds the current one | Accumulators and sessions | 93, 94 | 80, 85 |
+| Probe 256 rows at a time instead of 128. With 64 it was 115 and 119; 512, which is used, and 1,024 equal 256. | Lookups | 98, 100 | 93, 93 |
+| Update a count in the pass of an adjacent accumulator | Accumulators | 43 to 46 | 35 to 39 |
+| Prefetch the first stored column while candidates are found | Lookups | 93 to 99 | 91 to 93 |
+| One vector addition for eight selected indexes | Slice assignment | 19 to 21 | 16 to 20 |
+| **All, old and new alternately** | All aggregation | 280, 293, 293 | 198, 199, 209 |
+
+Those last runs took 18.7, 17.6 and 17.1 CPU-s before and 13.9, 16.1 and 14.6 after, under `perf record` at a load of 54.
+Four of the queries were also run alone, so that their state stays in cache, and none became slower: a session count went
+from 55 to 52, a count by bidder from 12 to 10, a key of two short strings from 22 to 20, and no key from 16 to 10.
+
+The wrong guess behind the largest gains was that a small table is in cache and needs no prefetch. Dozens of tables share
+one L2, so each is cold when its next batch arrives. These changes gained nothing beyond the variation and were dropped:
+
+| Change | Result |
+|---|---|
+| Buckets of 8 or 16 index entries instead of 4 | Lookups 94 to 98 and 100 to 104, against 98 to 100 |
+| Sparse indexes up to 65,536 keys instead of 4,096 | Lookups 135 and 137, against 138 and 141 |
+| No prefetch of the other stored columns below 512 keys | Lookups 91 to 93 either way |
+| Four copies of the hashing loop, for first and last columns | Lookups 87 to 94, against 91 to 95 |
+| One prefetch instead of two for records of 8 bytes; prefetching session timers 48 ahead instead of 16 | No difference |
+| Vector passes until 1/2 or 1/16 of a chunk remains, instead of 1/4 | Slice assignment 21 either way |
+| Folding slices 256 or 512 rows at a time instead of 1,024 | Accumulators 48 and 43, against 43 |
+| Session chunks of 16 rows | Sessions 48, against 39 |
+
 ## Other figures
 
 | Workload | Result |
@@ -76,9 +114,10 @@ measured again on an idle machine.
 Vireo's aggregation is above 150 ns per event in every run so far, and its state is above 64 bytes per group. Scale 1 has
 not been measured. The largest remaining items are:
 
-1. The three keys of two columns cost 76 ns. Rolling (item, channel) up into item would save one lookup where the second
-   column depends on the first, but needs statistics to be safe.
-2. Slice assignment is scalar and costs about 4.5 ns for each operator. Vector compares would remove most of it.
+1. Lookups are nearly half of aggregation. Their samples are now spread over all instructions, except for long strings,
+   which cost four cache misses: the input's bytes, the index, the stored reference and the stored bytes.
+2. Rolling (item, channel) up into item, or (bidder, channel) into bidder, would save a lookup each. It needs statistics to
+   be safe, and the finer key would have to use the other's much shorter slices.
 3. By calculation, a session key takes about 320 bytes for six queries, 96 of them for 64-bit bounds, and the queries do not share
    accumulators.
 4. A combiner holds a second copy of the groups of an open slice until the next checkpoint.

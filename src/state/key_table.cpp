@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kBucketSize = 4;
 constexpr size_t kMinIndexSize = 16;
 constexpr size_t kMaxIndexSize = size_t{1} << 32;
-// The rows whose cache misses overlap. With 128, lookups were 7% slower (journal/aggregation.md).
+// The rows whose cache misses overlap. With 128, lookups were about 6% slower (journal/aggregation.md).
 constexpr size_t kProbeChunkSize = 512;
 constexpr size_t kInputPrefetchDistance = 2 * kProbeChunkSize;
 constexpr size_t kMaxSparseKeyCount = 4 << 10;
