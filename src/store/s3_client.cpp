@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <curl/curl.h>
+#include <fmt/ranges.h>
 #include <openssl/evp.h>
 #include <pugixml.hpp>
 
@@ -20,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr int kMaxAttemptCount = 8;
 constexpr auto kFirstBackoff = 25ms;
+constexpr curl_off_t kMaxInlineBodySize = 64 << 10;
 
 std::string GetFirstVariable(std::initializer_list<const char*> names, const std::string& default_value = "") {
   for (const char* name : names) {
@@ -68,6 +70,14 @@ void SetMethod(CURL* handle, const S3Request& request, Upload& upload) {
   if (request.method != "PUT") return;
   curl_off_t size = 0;
   for (const std::string_view part : request.body) size += std::ssize(part);
+  if (size <= kMaxInlineBodySize) {
+    // An upload waits for "100 Continue", while MinIO locks the key. A leader that can send but not receive would thus
+    // block its successor's log entry (journal/fault-checks.md). These options send the body with the headers.
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, "PUT");
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, size);
+    curl_easy_setopt(handle, CURLOPT_COPYPOSTFIELDS, fmt::to_string(fmt::join(request.body, "")).c_str());
+    return;
+  }
   curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
   curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, size);
   curl_easy_setopt(handle, CURLOPT_READFUNCTION, ReadUpload);
@@ -151,6 +161,7 @@ S3Response S3Client::Send(const S3Request& request) {
 S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_digest) {
   std::vector<std::string> headers = request.headers;
   headers.push_back("x-amz-content-sha256: " + body_digest);
+  if (request.method == "PUT") headers.emplace_back("Content-Type: application/octet-stream");
   if (!options_.session_token.empty()) headers.push_back("x-amz-security-token: " + options_.session_token);
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> header_list(nullptr, curl_slist_free_all);
   for (const std::string& header : headers) header_list.reset(curl_slist_append(header_list.release(), header.c_str()));

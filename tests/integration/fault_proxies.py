@@ -38,6 +38,10 @@ def run_s3_proxy(target_port, choose_fault):
             super().setup()
             self.server.connection_count += 1
 
+        def handle_expect_100(self):
+            self.server.continue_count += 1
+            return super().handle_expect_100()
+
         def forward_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             fault = choose_fault(self.command, self.path)
@@ -78,7 +82,7 @@ def run_s3_proxy(target_port, choose_fault):
 
     http.server.ThreadingHTTPServer.request_queue_size = 128
     server = http.server.ThreadingHTTPServer((LOOPBACK_HOST, 0), Handler)
-    server.connection_count = 0
+    server.connection_count = server.continue_count = 0
     return serve_in_background(server)
 
 

@@ -113,6 +113,15 @@ def test_hanging_request_times_out_and_connections_are_reused(minio, use_endpoin
     assert proxy.connection_count < next(request_numbers) / 2
 
 
+def test_body_is_sent_without_waiting_for_the_server(minio, use_endpoint, tmp_path):
+    """A leader that can send but not receive would otherwise leave the log's next key locked."""
+    _, arguments = write_s3_job(tmp_path, 10)
+    with run_s3_proxy(minio.port, lambda *_: None) as proxy:
+        use_endpoint(proxy.server_port)
+        run_lockstep(tmp_path, "run", "job.sql", *arguments)
+    assert proxy.continue_count == 0
+
+
 def test_wrong_clock_does_not_fail_the_job(minio, use_endpoint, tmp_path):
     prefix, arguments = write_s3_job(tmp_path, 10)
     request_numbers = itertools.count()
