@@ -31,10 +31,12 @@ bool PartitionInput::IsCaughtUp() const {
   return last_status_ == ReadStatus::kCaughtUp && running_read_count_ == 0;
 }
 
-bool PartitionInput::IsIdle() const {
-  return !table_.buffer_options.is_bounded && !buffer_.suspect() && IsCaughtUp() && !is_readable_ &&
+bool PartitionInput::WasIdleAtLastRead() const {
+  return !table_.buffer_options.is_bounded && !buffer_.suspect() && last_status_ == ReadStatus::kCaughtUp &&
          HasTimedOut(last_data_time_);
 }
+
+bool PartitionInput::IsIdle() const { return WasIdleAtLastRead() && running_read_count_ == 0 && !is_readable_; }
 
 int64_t PartitionInput::GetTrustedWatermark() const {
   const int64_t watermark = GetFrontier().watermark;

@@ -44,7 +44,8 @@ class PartitionInput {
 
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
-  bool IsIdle() const;
+  bool WasIdleAtLastRead() const;
+  bool IsIdle() const;  // And no read is due or running, so the watermark may be raised.
 
   // A partition that has caught up is not read again until this call, so that its records form few, large chunks.
   void ResumeReading();

@@ -164,7 +164,9 @@ void PipelineInput::AddToReport(EpochReport& report) {
     return;
   }
   for (const Entry& entry : entries_) {
-    if (entry.input->IsIdle()) {
+    // A node with a backlog reports before the read that RefreshStatus began has ended. If that made the partition
+    // active, idle partitions on two nodes would wait for each other (journal/fault-checks.md).
+    if (entry.input->WasIdleAtLastRead()) {
       report.flags |= EpochReport::kHasIdlePartition;
       pipeline.max_idle_watermark = std::max(pipeline.max_idle_watermark, entry.frontier.watermark);
     } else {
