@@ -169,6 +169,17 @@ def test_open_transaction_prevents_idleness(kafka, driver, tmp_path):
         assert read_file_ids(tmp_path) == [5]
 
 
+def test_idle_partitions_on_several_nodes_do_not_hold_a_backlog(kafka, driver, tmp_path):
+    topic = create_topic(driver, 8)
+    for partition in (0, 1, 6, 7):
+        driver.produce(topic, [make_event(partition, index // 600) for index in range(600 * 42)])
+    with RunningJob(
+        write_count_job(tmp_path, get_table_options(kafka, topic)), "--nodes", 2, "--batch-size", 500
+    ) as job:
+        job.wait_until(lambda: len(read_file_ids(tmp_path)) == 10, "every closed window")
+        assert read_file_ids(tmp_path) == [4 * 4 * 600] * 10
+
+
 def test_hanging_broker_prevents_idleness(kafka, driver, tmp_path):
     """Scenario S6: the broker stops answering just after it has confirmed that the partitions are caught up."""
     topic = create_topic(driver, 2)
