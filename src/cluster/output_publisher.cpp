@@ -16,6 +16,12 @@ namespace {
 // Every unpublished checkpoint is listed in each manifest, so their number must be bounded too.
 constexpr uint64_t kMaxUnpublishedCheckpointCount = 64;
 
+// Publishers hold up to a file or a few segments each, and together get this part of the memory limit.
+constexpr uint64_t kMaxHeldBytes = uint64_t{12} << 20;
+constexpr uint64_t kMemoryShareDivisor = 16;
+// A sink that blocks stops counting after this time, so that it does not block the others.
+constexpr Duration kReservationTimeout = std::chrono::seconds(1);
+
 Task CreateOwnershipCheck(std::shared_ptr<ObjectStore> store, const proto::JobRecord& job) {
   auto confirmed_sequence = std::make_shared<std::atomic<uint64_t>>(0);
   return [store = std::move(store), name = job.name(), attempt_id = job.attempt_id(), confirmed_sequence] {
@@ -61,7 +67,7 @@ void OutputPublisher::AddPart(uint64_t checkpoint_id, int shard_index, const pro
     std::deque<QueuedUnit>& units = destinations_.at(output.destination()).units;
     units.push_back(std::move(queued));
     ++unit_count_;
-    if (units.size() == 1) PublishFirstUnit(output.destination());
+    if (units.size() == 1) EnqueueDestination(output.destination());
   }
 }
 
@@ -101,7 +107,29 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
   return publisher;
 }
 
-void OutputPublisher::PublishFirstUnit(int destination_id) {
+void OutputPublisher::EnqueueDestination(int destination_id) {
+  waiting_destination_ids_.push_back(destination_id);
+  StartWaitingDestinations();
+}
+
+void OutputPublisher::StartWaitingDestinations() {
+  while (!waiting_destination_ids_.empty()) {
+    const int destination_id = waiting_destination_ids_.front();
+    const uint64_t byte_count = std::min(destinations_.at(destination_id).units.front().byte_count, kMaxHeldBytes);
+    const uint64_t max_bytes = context_.options.engine.memory_limit / kMemoryShareDivisor;
+    if (reserved_bytes_ != 0 && reserved_bytes_ + byte_count > max_bytes) return;
+    waiting_destination_ids_.pop_front();
+    reserved_bytes_ += byte_count;
+    const Task release_bytes = [this, remaining_bytes = std::make_shared<uint64_t>(byte_count)] {
+      reserved_bytes_ -= std::exchange(*remaining_bytes, 0);
+      StartWaitingDestinations();
+    };
+    scope_.PostDelayed(kReservationTimeout, release_bytes);
+    PublishFirstUnit(destination_id, release_bytes);
+  }
+}
+
+void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_bytes) {
   Destination& destination = destinations_.at(destination_id);
   const QueuedUnit& queued = destination.units.front();
   scope_.RunBlocking(
@@ -109,21 +137,25 @@ void OutputPublisher::PublishFirstUnit(int destination_id) {
       [plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index), unit = queued.unit] {
         publisher->Publish(unit);
       },
-      [this, destination_id, &destination] {
+      [this, destination_id, &destination, release_bytes] {
         destination.failure_count = 0;
         destination.units.pop_front();
         --unit_count_;
-        if (!destination.units.empty()) PublishFirstUnit(destination_id);
+        if (!destination.units.empty()) waiting_destination_ids_.push_back(destination_id);
+        release_bytes();
         on_progress_();
       },
-      [this, destination_id](const proto::Failure& failure) { HandleFailure(destination_id, failure); });
+      [this, destination_id, release_bytes](const proto::Failure& failure) {
+        release_bytes();
+        HandleFailure(destination_id, failure);
+      });
 }
 
 void OutputPublisher::HandleFailure(int destination_id, const proto::Failure& failure) {
   if (failure.kind() != proto::Failure::TRANSIENT) return on_failure_(failure);
   spdlog::warn("publishing output failed and will be retried: {}", failure.message());
   scope_.PostDelayed(ComputeBackoff(++destinations_.at(destination_id).failure_count),
-                     [this, destination_id] { PublishFirstUnit(destination_id); });
+                     [this, destination_id] { EnqueueDestination(destination_id); });
 }
 
 }  // namespace lockstep

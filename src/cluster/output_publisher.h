@@ -46,7 +46,9 @@ class OutputPublisher {
   };
 
   std::shared_ptr<SinkPublisher> GetPublisher(int destination_id, int shard_index);
-  void PublishFirstUnit(int destination_id);
+  void EnqueueDestination(int destination_id);
+  void StartWaitingDestinations();
+  void PublishFirstUnit(int destination_id, const Task& release_bytes);
   void HandleFailure(int destination_id, const proto::Failure& failure);
 
   NodeContext& context_;
@@ -57,6 +59,8 @@ class OutputPublisher {
   FailureHandler on_failure_;
   std::map<int, Destination> destinations_;
   size_t unit_count_ = 0;
+  std::deque<int> waiting_destination_ids_;  // Their first units wait for memory.
+  uint64_t reserved_bytes_ = 0;
   TaskScope scope_;
 };
 
