@@ -10,7 +10,7 @@ CXX_FILES = $(call list_files,'*.cpp' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
 SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run 'deploy/debian/*')
 
-.PHONY: demo simulate all configure test bench bench-kafka fuzz-formats fuzz-sql install package lint format clean
+.PHONY: demo simulate all configure test bench bench-kafka bench-scale fuzz-formats fuzz-sql install package lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
@@ -38,6 +38,10 @@ bench: all
 bench-kafka: all
 	@tools/install_packages.sh test
 	PYTHONPATH=tools/servers python3 bench/run_kafka_job.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+
+# Memory per group, bursts, spilling and skew (docs/memory.md).
+bench-scale: all
+	python3 bench/scale/run_scale_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
 # A longer run of the decoder fuzzers under AddressSanitizer.
 SEED_COUNT ?= 2000

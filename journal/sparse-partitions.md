@@ -1,0 +1,39 @@
+# A sparse partition holds the cut
+
+## Problem
+
+No row above the least watermark of a table's partitions may take effect. A partition with a record every 10 s therefore
+stops all others for up to 10 s.
+
+## Designs
+
+| Design | Status |
+|---|---|
+| Wait, and then catch up. Partitions that are ahead are not read. | Built; the default |
+| The same with an idle timeout, whose decisions are recorded as overrides | Built; off by default, as in Flink |
+| Process order-insensitive work ahead of the cut | **Not built**, so it has no figures |
+
+Working ahead could not release a row earlier, because no window fires before the watermark. It would only shorten the
+catch-up. In return, state would grow with the skew, and a checkpoint would need a second position for each partition.
+
+## Figures
+
+Two jobs read one Kafka topic at the same time for 42 s, with windows of 1 s and a checkpoint every 200 ms. Seven
+partitions had about 160 records a second each, and one had a record every 10 s. The lag is the completeness marker's
+distance from the watermark of a record written now, sampled 326 times. One run, on a loaded 32-core AMD EPYC machine.
+
+| | Lag, median | Longest | RSS | Overrides | Late records | `verify` |
+|---|---|---|---|---|---|---|
+| Wait | 5.3 s | 10.3 s | 30 MiB | 0 | 0 | equal |
+| Idle timeout of 1 s | 0.3 s | 1.3 s | 29 MiB | 181 | 0 | equal |
+
+The longest lag is the gap, or the timeout, plus 0.3 s, so at this rate there is no catch-up to save. At Vireo's full rate
+a gap of 10 s is 20 million events, or 20 CPU-seconds at the 1.06 CPU-s per million that scale 1 took here. That is what
+working ahead could take off the delay; an idle timeout removes it too, at the price of late records if the sparse
+partition's timestamps lag. It was not measured at that rate.
+
+## What the scenario tests found
+
+The tests of outliers and of empty, idle, added and blocked partitions, on files and on Kafka, found no wrong row in the
+engine. Writing `verify` found one fault in the reference: with a stop position it cut the outlier rule's lookahead short,
+so it could have accepted an outlier just before a checkpoint that the engine had rejected.
