@@ -47,8 +47,12 @@ std::optional<int64_t> PartitionInput::GetReadPriority() const {
   if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished || buffer_.suspect())
     return {};
   if (running_read_count_ == 0) return buffer_.watermark();
-  if (!last_chunk_duration_ms_) return {};
-  return buffer_.watermark() + running_read_count_ * *last_chunk_duration_ms_;
+  return EstimateWatermark(running_read_count_);
+}
+
+std::optional<int64_t> PartitionInput::EstimateWatermark(int read_count) const {
+  if (running_read_count_ == 0 || !last_chunk_duration_ms_) return {};
+  return buffer_.watermark() + read_count * *last_chunk_duration_ms_;
 }
 
 void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {

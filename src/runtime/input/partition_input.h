@@ -58,6 +58,8 @@ class PartitionInput {
 
   // Returns the estimated watermark after the running reads, if another read can start.
   std::optional<int64_t> GetReadPriority() const;
+  // While reads are running, returns the estimated watermark after `read_count` of them.
+  std::optional<int64_t> EstimateWatermark(int read_count) const;
   void StartRead(size_t max_bytes, uint64_t priority);
 
   // Makes the decisions that must wait until no cut is outstanding, and then consumes the rows below `cut`.

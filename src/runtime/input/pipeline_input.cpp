@@ -120,9 +120,19 @@ bool PipelineInput::IsBufferFull() const {
          byte_size_ >= limits_.read_ahead_bytes;
 }
 
+// While a busy partition's reader is occupied, the others would fill the buffer with rows far above the cut, and leave
+// it room for only one read at a time.
+bool PipelineInput::IsFarAhead(const Entry& entry) const {
+  if (!has_cuts_ || entry.row_count == 0 || frontiers_.empty()) return false;
+  const std::optional<int64_t> horizon =
+      entries_[frontiers_.begin()->second].input->EstimateWatermark(limits_.parallelism);
+  return horizon && *entry.read_priority > *horizon;
+}
+
 void PipelineInput::StartReads(uint64_t priority) {
   while (!read_queue_.empty() && running_read_count_ < static_cast<size_t>(limits_.parallelism)) {
     size_t index = read_queue_.begin()->second;
+    if (IsFarAhead(entries_[index])) return;
     // A full buffer must not stop a partition that the next cut waits for, or one that may turn out to be idle.
     if (IsBufferFull() && (!has_cuts_ || entries_[index].row_count + entries_[index].running_read_count != 0)) {
       if (!has_cuts_) return;

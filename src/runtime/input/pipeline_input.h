@@ -67,6 +67,7 @@ class PipelineInput {
   OrderKey GetFrontier() const;
   size_t GetBatchSize() const;
   bool IsBufferFull() const;
+  bool IsFarAhead(const Entry& entry) const;  // It must be readable.
   size_t CountRowsBelow(const OrderKey& cut, size_t max_count) const;
   OrderKey LimitCut(const OrderKey& frontier);
   OrderKey LimitCutWithinWatermark(const OrderKey& cut) const;
