@@ -32,6 +32,14 @@ a gap of 10 s is 20 million events, or 20 CPU-seconds at the 1.06 CPU-s per mill
 working ahead could take off the delay; an idle timeout removes it too, at the price of late records if the sparse
 partition's timestamps lag. It was not measured at that rate.
 
+## The opposite case: a hot partition
+
+With 40% of 6 million events in one of 16 partitions, 8 threads took 0.51 to 0.62 s instead of 0.27 to 0.34 s, at nearly
+the same CPU time. While the hot partition's reader was occupied, free threads read the others far ahead of the cut. That
+filled the buffer, and a full buffer admits one read at a time. Now a partition with buffered rows is not read beyond the
+watermark that one read per thread of the slowest partition would reach: 0.30 to 0.36 s against 0.26 to 0.29 s. Vireo at
+scale 0.1 is unchanged, at 15.7 to 17.0 CPU-s against 16.3 to 18.9. A hot key cost nothing before or after.
+
 ## What the scenario tests found
 
 The tests of outliers and of empty, idle, added and blocked partitions, on files and on Kafka, found no wrong row in the
