@@ -76,7 +76,8 @@ AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBi
 
   const SyntaxExpressions& arguments = call.arguments;
   if (term.function == AggregateFunction::kListAgg) {
-    term.delimiter = arguments.size() == 2 ? BindDelimiter(*arguments[1], binder) : ",";
+    term.has_delimiter_argument = arguments.size() == 2;
+    term.delimiter = term.has_delimiter_argument ? BindDelimiter(*arguments[1], binder) : ",";
   }
   if (arguments.size() != 1 && !(term.function == AggregateFunction::kListAgg && arguments.size() == 2)) {
     throw PlanError(call.location, "{} takes one argument, but has {}", name, arguments.size());

@@ -55,7 +55,8 @@ void ValidateWindowKeys(const AggregateRelation& aggregate, const PlannedStream&
 // by.
 bool NeedsCalc(const AggregateRelation& aggregate, const PlannedStream& input, const Expressions& columns) {
   const CalcView calc = ViewAsCalc(input.node);
-  return std::ranges::any_of(aggregate.terms, [](const AggregateTerm& term) { return term.filter != nullptr; }) ||
+  return std::ranges::any_of(aggregate.terms,
+                             [](const AggregateTerm& term) { return term.filter || term.has_delimiter_argument; }) ||
          std::ranges::any_of(columns, [&](const ExpressionPtr& column) {
            return !IsColumn(*column) || !IsColumn(*calc.projections[column->column_index]) ||
                   input.GetTraits(*column).is_event_time;

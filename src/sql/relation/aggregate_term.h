@@ -22,6 +22,7 @@ struct AggregateTerm {
   bool is_distinct = false;
   std::string delimiter;
   SqlLocation location;
+  bool has_delimiter_argument = false;  // Flink computes it as an input column.
 
   DataType InferType() const;
 
