@@ -35,7 +35,9 @@ std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job
   }
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
-    const std::optional<int64_t> watermark = connector.ReadCompleteness(job.record.job_id());
+    const bool is_changed = std::ranges::count(job.manifest.spec().changed_sink_indexes(), table_index) != 0;
+    const std::optional<int64_t> watermark =
+        is_changed ? std::nullopt : connector.ReadCompleteness(job.record.job_id());
     sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name, .is_readable = watermark.has_value()};
     if (!watermark) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;

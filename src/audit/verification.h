@@ -18,7 +18,8 @@ struct VerificationOptions {
 
 struct SinkVerification {
   std::string sink_name;
-  bool is_readable = true;  // False for a sink that keeps no rows. The other members are then unset.
+  // False for a sink that keeps no rows, or has rows of a query that has changed. The other members are then unset.
+  bool is_readable = true;
   int64_t complete_watermark = kMinWatermark;
   int64_t committed_row_count = 0;
   int64_t required_row_count = 0;    // The reference's rows that must be visible.

@@ -42,6 +42,19 @@ void RemapByQuery(const std::vector<int>& saved_indexes, T new_value, google::pr
   values.Swap(&remapped);
 }
 
+template <typename Message, typename Predicate>
+void EraseIf(google::protobuf::RepeatedPtrField<Message>& messages, Predicate predicate) {
+  messages.erase(std::remove_if(messages.begin(), messages.end(), predicate), messages.end());
+}
+
+// Returns `spec` with what earlier changes have recorded in `saved_spec`.
+proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& saved_spec) {
+  *spec.mutable_min_window_starts() = saved_spec.min_window_starts();
+  *spec.mutable_removed_source_indexes() = saved_spec.removed_source_indexes();
+  *spec.mutable_changed_sink_indexes() = saved_spec.changed_sink_indexes();
+  return spec;
+}
+
 class JobChange {
  public:
   JobChange(const PhysicalPlan& plan, proto::Manifest& manifest)
@@ -53,8 +66,8 @@ class JobChange {
 
   void Apply(proto::JobSpec spec, bool has_published_all) {
     CheckWindowEndBounds();
-    ChangeTables(has_published_all);
-    *spec.mutable_min_window_starts() = manifest_.spec().min_window_starts();
+    ChangeTables(has_published_all, spec);
+    RecordChangedSinks(spec);
     RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *spec.mutable_min_window_starts());
     StartNewQueries(spec);
     const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec));
@@ -77,25 +90,66 @@ class JobChange {
   }
 
   // Partition ids and staged output refer to a table by its index.
-  void ChangeTables(bool has_published_all) {
+  void ChangeTables(bool has_published_all, proto::JobSpec& spec) {
     for (const SavedTable& table : current_.tables()) {
+      const int index = table.table_index();
+      const SqlLocation location = plan_.logical_plan.tables[index]->location;
       const SavedTable* kept = FindKeptTable(saved_, table);
-      const bool is_sink = plan_.connectors.sinks.contains(table.table_index());
-      const bool was_read =
-          std::ranges::count(manifest_.tables(), table.table_index(), &proto::TablePartitions::table_index);
-      if (kept != nullptr ? kept->table_index() != table.table_index() : was_read) {
-        throw PlanError(plan_.logical_plan.tables[table.table_index()]->location,
-                        "table '{}' has moved among the CREATE TABLE statements or replaces a source; keep the "
-                        "existing statements, and add new ones after them",
+      const bool was_read = std::ranges::count(manifest_.tables(), index, &proto::TablePartitions::table_index) != 0 ||
+                            std::ranges::count(spec.removed_source_indexes(), index) != 0;
+      if (kept != nullptr ? kept->table_index() != index : was_read) {
+        throw PlanError(location,
+                        "table '{}' has moved among the CREATE TABLE statements, or takes the place of a source that "
+                        "the job has read; keep the existing statements, and add new ones after them",
                         table.name());
       }
-      if (kept == nullptr && is_sink) manifest_.add_new_sink_indexes(table.table_index());
+      if (kept != nullptr && was_read) CheckKeptSource(*kept, table, location);
+      if (kept == nullptr && plan_.connectors.sinks.contains(index)) manifest_.add_new_sink_indexes(index);
     }
     for (const SavedTable& table : saved_.tables()) {
       if (FindKeptTable(current_, table) == nullptr && !has_published_all) {
         throw PlanError("table '{}' may have unpublished output; resume the job unchanged and stop it first",
                         table.name());
       }
+    }
+    const auto is_removed = [&](const auto& entry) { return !plan_.connectors.sources.contains(entry.table_index()); };
+    for (const proto::TablePartitions& table : manifest_.tables()) {
+      if (is_removed(table)) spec.add_removed_source_indexes(table.table_index());
+    }
+    EraseIf(*manifest_.mutable_tables(), is_removed);
+    EraseIf(*manifest_.mutable_progress(), is_removed);
+  }
+
+  static void CheckKeptSource(const SavedTable& saved, const SavedTable& table, SqlLocation location) {
+    if (saved.watermark_hash() != table.watermark_hash()) {
+      throw PlanError(location,
+                      "the WATERMARK of table '{}' cannot change once the job has read it; declare a new table",
+                      table.name());
+    }
+    if ((table.is_read_in_order() && !saved.is_read_in_order()) ||
+        (table.is_read_without_order() && !saved.is_read_without_order())) {
+      throw PlanError(location,
+                      "table '{}' has no saved position for {} queries, so a new one would read its old records again; "
+                      "declare a new table with the startup mode that the query needs",
+                      table.name(), saved.is_read_in_order() ? "stateless" : "stateful");
+    }
+  }
+
+  // A sink stays verifiable if it keeps all its queries, and those that it gains have a window.
+  void RecordChangedSinks(proto::JobSpec& spec) const {
+    for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
+      const Query& query = plan_.logical_plan.queries[index];
+      const int table_index = query.sink->table_index;
+      bool is_changed = saved_indexes_[index] == kNewQuery
+                            ? EmitsRowsAtOnce(*query.root)
+                            : FindKeptTable(saved_, *std::ranges::find(current_.tables(), table_index,
+                                                                       &SavedTable::table_index)) == nullptr;
+      for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
+        is_changed |= saved_.queries(saved_index).sink_name() == query.sink->name &&
+                      std::ranges::count(saved_indexes_, saved_index) == 0;
+      }
+      if (is_changed && std::ranges::count(spec.changed_sink_indexes(), table_index) == 0)
+        spec.add_changed_sink_indexes(table_index);
     }
   }
 
@@ -116,6 +170,12 @@ class JobChange {
                       name);
     };
     const WindowEndBounds saved_bounds = GetWindowEndBounds(saved_);
+    for (const Query& query : plan_.logical_plan.queries) {
+      if (saved_bounds == plan_.logical_plan.window_end_bounds || !EmitsRowsAtOnce(*query.root)) continue;
+      throw PlanError(
+          query.location,
+          "'lockstep.window-end.*' cannot change, because this query emits rows before their window closes");
+    }
     check_bound("after", saved_bounds.after, plan_.logical_plan.window_end_bounds.after);
     check_bound("until", saved_bounds.until, plan_.logical_plan.window_end_bounds.until);
   }
@@ -174,10 +234,9 @@ void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bo
     return;
   }
   if (!spec.allows_changes() || manifest.is_final()) CheckJobMatchesManifest(plan, manifest);
-  if (!manifest.is_final()) return JobChange(plan, manifest).Apply(spec, has_published_all);
-  const auto min_window_starts = manifest.spec().min_window_starts();
-  *manifest.mutable_spec() = spec;
-  *manifest.mutable_spec()->mutable_min_window_starts() = min_window_starts;
+  proto::JobSpec new_spec = KeepChangeHistory(spec, manifest.spec());
+  if (!manifest.is_final()) return JobChange(plan, manifest).Apply(std::move(new_spec), has_published_all);
+  *manifest.mutable_spec() = std::move(new_spec);
 }
 
 uint64_t GetClaimedCheckpointId(const proto::Manifest& manifest, int table_index) {

@@ -72,6 +72,13 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
     entry.set_table_index(index);
     entry.set_name(table->name);
     entry.set_location_hash(HashTableLocation(*table));
+    if (table->watermark) entry.set_watermark_hash(ComputeChecksum(ToString(*table->watermark)));
+    for (const PhysicalNode& node : plan.nodes) {
+      const auto* source = std::get_if<SourceStep>(&node.step);
+      if (source == nullptr || source->table->table_index != index) continue;
+      plan.pipelines[source->pipeline_index].is_ordered ? entry.set_is_read_in_order(true)
+                                                        : entry.set_is_read_without_order(true);
+    }
   }
   for (const PhysicalNode& node : plan.nodes) {
     const auto* step = std::get_if<OperatorStep>(&node.step);

@@ -63,13 +63,13 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
                                               {arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
                                                arguments.queries.thread_count, arguments.max_row_count});
   if (std::ranges::none_of(verification.sinks, &SinkVerification::is_readable)) {
-    throw PlanError("nothing can be verified, because no selected sink keeps its rows");
+    throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries");
   }
   std::vector<TextRow> rows = {{"SINK", "RESULT", "COMMITTED", "DUE", "COMPLETE THROUGH"}};
   int64_t row_count = 0;
   for (const SinkVerification& sink : verification.sinks) {
     const char* result = sink.IsCorrect() ? "equal" : "DIFFERENT";
-    rows.push_back({sink.sink_name, sink.is_readable ? result : "keeps no rows",
+    rows.push_back({sink.sink_name, sink.is_readable ? result : "not verifiable",
                     std::to_string(sink.committed_row_count), std::to_string(sink.required_row_count),
                     FormatWatermark(sink.complete_watermark)});
     row_count += sink.committed_row_count;

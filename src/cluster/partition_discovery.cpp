@@ -11,7 +11,9 @@ namespace {
 
 // The end of a table's last partition has fired all its windows, so no partition can be added after that.
 bool CanGrow(const Source& source, const proto::Manifest& manifest, int table_index) {
-  if (manifest.checkpoint_id() == 0) return true;
+  const bool is_new_table =
+      std::ranges::count(manifest.tables(), table_index, &proto::TablePartitions::table_index) == 0;
+  if (manifest.checkpoint_id() == 0 || is_new_table) return true;
   return !source.IsBounded() &&
          (GetPartitions(manifest, table_index).empty() ||
           std::ranges::any_of(manifest.progress(), [&](const proto::PartitionProgress& progress) {

@@ -142,6 +142,14 @@ void RestrictWindowStarts(std::span<const int64_t> min_window_starts, LogicalPla
   }
 }
 
+bool EmitsRowsAtOnce(const LogicalNode& root) {
+  if (IsCalcOrUnion(root)) {
+    return std::ranges::any_of(root.inputs, [](const LogicalNodePtr& input) { return EmitsRowsAtOnce(*input); });
+  }
+  const auto* assign = std::get_if<WindowAssignNode>(&root.operation);
+  return assign != nullptr ? assign->window.kind != WindowKind::kSession : !FindWindowColumns(root);
+}
+
 int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_watermarks_by_table) {
   const int64_t window_start = FindCompleteness(root, max_watermarks_by_table).window_start;
   if (window_start == kMaxWatermark) {

@@ -17,6 +17,9 @@ LogicalNodePtr RestrictWindowEnds(const LogicalNodePtr& root, const WindowEndBou
 // and all results without a window.
 void RestrictWindowStarts(std::span<const int64_t> min_window_starts, LogicalPlan& plan);
 
+// Whether some result is emitted as its input arrives, without waiting for a watermark.
+bool EmitsRowsAtOnce(const LogicalNode& root);
+
 // Returns the least window start from which the query's results are complete although it has missed the rows of each
 // table up to a watermark. A table without an entry is read from its start. Throws PlanError if there is none.
 int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_watermarks_by_table);

@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from background_process import RunningJob
+from kafka_jobs import create_topic, format_options, get_table_options
 from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, read_committed_rows, run_lockstep
 from vireo_workload import WORKLOAD_DIRECTORY, check_vireo_output
 
@@ -87,6 +88,7 @@ def test_a_changed_query_repeats_no_window(directory, expected_rows):
     unsigned_rows = [row.replace(b'"bid_count":-', b'"bid_count":') for row in rows]
     assert len(set(unsigned_rows)) == len(rows)
     assert set(unsigned_rows) < set(expected_rows["bidder_count_10s"])
+    assert "changed" in run_lockstep(directory, "verify", "job.sql", expected_status=REFUSED_STATUS).stderr
 
 
 def test_a_query_that_needs_the_whole_history_cannot_join(directory):
@@ -157,3 +159,55 @@ def test_a_savepoint_of_each_format_version_still_restores(fixture_directory, tm
     run_lockstep(directory, "run", "job.sql", "--from-savepoint", "savepoint", "--nodes", 2, "--parallelism", 2)
     run_lockstep(directory, "reference", "job.sql", "--output-directory", "expected")
     assert read_committed_rows(directory / "output") == read_committed_rows(directory / "expected")
+
+
+SECOND_SOURCE = re.search(r"CREATE TABLE bid \(.*?;", DEFINITIONS, re.DOTALL)[0].replace("TABLE bid", "TABLE second")
+SECOND_INSERT = INSERTS["bidder_count_1m"].replace("TABLE bid", "TABLE second")
+
+
+def test_a_source_can_be_added_and_removed_but_not_read_again(directory, expected_rows):
+    write_job(directory, ["bidder_count_10s"])
+    run_until_output(directory)
+    write_job(directory, [SECOND_INSERT], definitions=DEFINITIONS + SECOND_SOURCE)
+    with RunningJob(directory, "--allow-changes", "--batch-size", 2) as job:
+        job.wait_for_checkpoints(2)
+        job.stop()
+    write_job(directory, [SECOND_INSERT, "bidder_rate_1m"], definitions=DEFINITIONS + SECOND_SOURCE)
+    result = run_lockstep(directory, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "a source that the job has read" in result.stderr
+    write_job(directory, [SECOND_INSERT], definitions=DEFINITIONS + SECOND_SOURCE)
+    run_lockstep(directory, "run", "job.sql")
+    assert read_committed_rows(directory / "output")["bidder_count_1m"] == expected_rows["bidder_count_1m"]
+
+
+def test_the_watermark_of_a_table_cannot_change(directory):
+    write_job(directory, ["bidder_count_10s"])
+    run_until_output(directory)
+    write_job(
+        directory, ["bidder_count_10s"], definitions=DEFINITIONS.replace("INTERVAL '4' SECOND", "INTERVAL '1' SECOND")
+    )
+    result = run_lockstep(directory, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "WATERMARK of table 'bid' cannot change" in result.stderr
+
+
+def test_a_cutover_cannot_split_a_window_that_is_partly_emitted(directory):
+    copies = """INSERT INTO bidder_count_10s SELECT window_start, window_end, bidder_id, bid_id
+      FROM TABLE(TUMBLE(TABLE win, DESCRIPTOR(event_time), INTERVAL '1' HOUR));"""
+    write_job(directory, [copies, "bidder_count_1m"])
+    run_until_output(directory)
+    write_job(directory, [copies, "bidder_count_1m"], "SET 'lockstep.window-end.until' = '2027-01-06 11:59:59';")
+    result = run_lockstep(directory, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "before their window closes" in result.stderr
+
+
+def test_an_unbounded_table_cannot_gain_its_first_stateless_query(kafka, driver, tmp_path):
+    options = format_options(get_table_options(kafka, create_topic(driver)))
+    definitions = DEFINITIONS.replace("'connector' = 'filesystem', 'path' = 'input/bid', 'format' = 'json'", options)
+    write_job(tmp_path, ["bidder_count_10s"], definitions=definitions)
+    with RunningJob(tmp_path) as job:
+        job.wait_for_checkpoints(1)
+        job.stop()
+    copies = "INSERT INTO bidder_count_10s SELECT event_time, event_time, bidder_id, bid_id FROM bid;"
+    write_job(tmp_path, ["bidder_count_10s", copies], definitions=definitions)
+    result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "no saved position for stateless queries" in result.stderr

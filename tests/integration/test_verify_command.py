@@ -76,7 +76,7 @@ def test_sink_without_rows_and_other_job_are_named(tmp_path):
     write_long_job(tmp_path, other_queries=[("void", RESULT_COLUMNS, {"connector": "blackhole"}, format_count_query())])
     assert "holds no job" in run_lockstep(tmp_path, "verify", "job.sql", expected_status=REFUSED_STATUS).stderr
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
-    assert "keeps no rows" in verify_job(tmp_path)
+    assert "not verifiable" in verify_job(tmp_path)
     verify_job(tmp_path, "--sink", "void", expected_status=REFUSED_STATUS)
     write_event_job(tmp_path)
     assert "another job" in run_lockstep(tmp_path, "verify", "job.sql", expected_status=REFUSED_STATUS).stderr
