@@ -23,14 +23,45 @@ state and begun to fetch, and the next one came 10 s later. In round 3, with an 
 paused leader stopped new rows for 14.5 to 15 s in all four runs.
 
 The check now requires new rows whenever an idle timeout is set. A restored attempt takes checkpoints 1 s apart for its first
-10 s. The same fault then stopped rows for FIXED_PAUSE. The cost is about 7 more checkpoints per restart. Doubling the pause
+10 s. The same fault then stopped rows for 9.1 to 10.6 s (round 4; see failure 5). The cost is about 7 more checkpoints per restart. Doubling the pause
 (1, 2, 4 s) was not built: by the timings above, its third checkpoint would come after the limit.
 
 ## Failure 2: one wrong clock failed the job
 
 In round 3 one node's clock was set 1 hour ahead. MinIO answered `403 RequestTimeTooSkewed`, which the S3 client took for
-denied access, and the job failed in two of four runs. In the others, the clock was put right before the node's next write, or
-the node was excluded first. No row was wrong, but the job needed an operator. The error is now transient, so the node counts as having lost the store and is excluded.
+denied access, and the job failed in two of four runs. In the others, the node was excluded before its next write.
+The error is now transient, so the node counts as having lost the store and is excluded.
+
+## Failure 3: a leader that could send but not receive blocked its successors
+
+In round 6 all packets to the leader were dropped for 11 s. In three of four runs the log did not grow until the network healed,
+and rows resumed after 17.3 to 18.5 s. One run of round 5 had met the same fault. The leader's next lease renewal had sent its headers with `Expect: 100-continue`. Without
+acknowledgements its body never followed, and MinIO evidently kept that key locked. It is the one key that a successor must create.
+The simulated store has no such lock.
+
+Suppressing the header with `Expect:` breaks the request's signature in curl 7.88. Objects of up to 64 KiB are now sent as POST
+fields of a PUT, which go out with the headers. In round 7 the same fault was followed by a checkpoint within 4 to 6.1 s in all four runs.
+A larger object can still hold its key. Parts have keys unique to the attempt, but the files of an S3 sink do not; that is untested.
+
+## Failure 4: idle partitions waited for each other
+
+After 4 restarts of round 6, the watermark stood still for 4 to 9 s although the input had arrived. The first guess was
+a recent change to how often caught-up partitions are read. The cause is older. After each epoch an idle partition is read again to
+refresh its status, and did not count as idle meanwhile. A node with a backlog reports at once, so its idle partition always
+looked active, and idle partitions on other nodes advanced only to its watermark. That lasted until a sparse partition got a
+record, and forever in a test with empty partitions. Reports now use the last completed read. Raising a watermark still needs a
+current confirmation.
+
+The stall broke the 10 s limit once (11.6 s). Elsewhere a few rows that had been due before the fault satisfied the check, which
+asks only for some new row; it was found by reading the checkpoints' watermarks. In round 8, with the fix, 1 of 12 recoveries
+still had three checkpoints without progress. Its cause is unknown.
+
+## Failure 5, open: little margin for a paused leader
+
+In round 4, rows resumed 10.2 and 10.6 s after a pause of the leader, against a limit of 10 s. Those times start up to 1 s before the
+pause took effect, but the margin is thin anyway: 4 s for detection and election, 2 s for a first checkpoint that has no rows, 1.5 s for
+the second, and about 2 s to publish it. The likely cost in the last step is each node's takeover of 40 transactional ids, which
+happens only at an attempt's first output. Taking them over when the attempt starts has not been tried.
 
 ## Failures of the checker itself
 
