@@ -45,7 +45,7 @@ whole, from their scans, on reference operators in one instance:
 | SESSION over timer rows | Whether a session has fired when a touching row arrives |
 | Keep-first after a window in a local time zone | A repeated hour fires after its `window_time`, so rows can be late |
 | Over a union with a derived input: an order-sensitive operator, or HOP or CUMULATE that can see late rows | How the inputs interleave |
-| An interval join over derived rows | Which rows are still cached |
+| An interval join over derived rows. If each input has one scan, the join itself is native ([baseline.md](baseline.md)) | Which rows are still cached |
 | A window join with a serial operator upstream and an input that can be late | The lagging input sets the watermark for both |
 | A derived time or window column that does not trace back to its timer | Whether it is late. The binder refuses the one known source, the padded side of an outer join |
 

@@ -1,0 +1,38 @@
+# The baseline, and the first measurements on a quiet machine
+
+The tag `baseline` is commit `1ae1e1b57402`, from before the tuning that it is compared with here. The machine and the
+method are in [docs/performance.md](../docs/performance.md).
+
+## Vireo against the baseline
+
+Scale 0.1, seed 584213, 17,997,908 events, 4 threads, in alternating runs. Each gave the reference's 1,304,193 rows.
+
+| Commit | CPU-s per million events, in run order | Median wall time | Peak RSS | State per group |
+|---|---|---|---|---|
+| `baseline` | 0.666, 0.684, 0.719 | 3.55 s | 770 MB | 75 B |
+| `1af9638` | 0.562, 0.637, 0.718 | 3.31 s | 655 MB | 73 B |
+
+The median fell by 7%, but the newer commit's own range is 28%, and the worst runs are equal. Other measurements ran on
+other cores at the time. Tuned Flink cost 70.0 on the same input, not the 90 that the target of 150 times assumed.
+
+## The worst workload: Nexmark q7
+
+q7 cost 18.9 against Flink's 8.0. It is an interval join of bids with their own windowed maximum, and an interval join over
+derived rows ran whole on reference operators. `CompareKeys`, under the join's ordered maps, was half of the profile.
+
+| Option | Result |
+|---|---|
+| Speed up the reference's join | Not built. It must stay obviously correct, and removing the comparisons gains at most a factor of 2. |
+| Run the inputs on reference operators, record the sequence of their rows and watermarks, and replay it into the native join | Chosen. It is exact by construction, for inputs with one scan each. |
+| Also run the aggregate natively, and insert its rows before the watermark that fired them | Not built. The serial operator would have to wait for rows beyond the cut. It is the remaining headroom. |
+
+By itself the change took 270,000 events from 4.84 to 0.89 CPU-seconds on a loaded machine. On the quiet one q7 went from 18.9
+(2.7 million events, one run) to 1.58 (4.5 million, three runs). `explain` still reports the query as a reference one.
+
+## What failed
+
+- The first attempt at Vireo timed out before Lockstep had run. The reference needs 338 s for scale 0.1 on 14 cores and 234 s on 18, far more
+  than was guessed, and Flink was queued behind it.
+- Nested records were profiled and left alone. The object loop has 22%, string decoding 14%, and no other function 5%, so no
+  single change approaches the factor of 4 that the target needs.
+- Subtracting Flink's start-up is noisy when runs share cores: it measured 19 to 73 CPU-seconds for single queries.
