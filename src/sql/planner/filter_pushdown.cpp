@@ -120,7 +120,22 @@ class FilterPusher {
   Expressions& conjuncts_;
 };
 
+bool IsSelfComparison(const Expression& conjunct, std::initializer_list<std::string_view> operators) {
+  return std::ranges::find(operators, conjunct.function_name) != operators.end() && !CollectColumns(conjunct).empty() &&
+         ToString(*conjunct.arguments[0]) == ToString(*conjunct.arguments[1]);
+}
+
+// Flink decides a conjunct that compares an expression with itself at plan time, whatever NULL or NaN would give.
+void FoldSelfComparisons(Expressions& conjuncts) {
+  std::erase_if(conjuncts,
+                [](const ExpressionPtr& conjunct) { return IsSelfComparison(*conjunct, {"=", "<=", ">="}); });
+  for (ExpressionPtr& conjunct : conjuncts) {
+    if (IsSelfComparison(*conjunct, {"<>"})) conjunct = MakeLiteral({false}, {TypeKind::kBoolean});
+  }
+}
+
 RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts) {
+  FoldSelfComparisons(conjuncts);
   RelationPtr result = std::visit(FilterPusher(relation, conjuncts), relation->operation);
   return MakeFilter(std::move(result), std::move(conjuncts), relation->location);
 }
