@@ -81,7 +81,8 @@ package: all
 	@tools/install_packages.sh package
 	cd $(BUILD_DIRECTORY) && cpack
 
-lint: configure
+# clang-tidy needs the headers that the build generates.
+lint: all
 	@tools/install_packages.sh lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	.venv/bin/ruff format --check
