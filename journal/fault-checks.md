@@ -40,7 +40,7 @@ acknowledgements its body never followed, and MinIO evidently kept that key lock
 The simulated store has no such lock.
 
 Suppressing the header with `Expect:` breaks the request's signature in curl 7.88. Objects of up to 64 KiB are now sent as POST
-fields of a PUT, which go out with the headers. In round 7 the same fault was followed by a checkpoint within 4 to 6.1 s in all four runs.
+fields of a PUT, which go out with the headers. In round 7 the same fault was followed by a checkpoint after 5.9 to 6.1 s in all four runs.
 A larger object can still hold its key. Parts have keys unique to the attempt, but the files of an S3 sink do not; that is untested.
 
 ## Failure 4: idle partitions waited for each other
