@@ -104,16 +104,20 @@ class SerialOperator final : public Operator {
   SerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
                  const std::map<int, int>& partition_counts)
       : computation_(std::move(computation)), inputs_(row_input_count + 1) {
-    for (const auto& [table_index, count] : partition_counts) tables_.push_back({table_index, TableWatermark(count)});
+    for (const auto& [table_index, count] : partition_counts) {
+      tables_.push_back({table_index, TableWatermark(count), static_cast<size_t>(count)});
+    }
   }
 
   void Process(std::span<const Batch> inputs, OperatorOutput& /*output*/) override {
     for (size_t index = 0; index < inputs.size(); ++index) {
       if (inputs[index].row_count > 0) inputs_[index].AddRows(FlattenOrderKeys(inputs[index]));
     }
+    if (AwaitsNewPartition()) JoinNewPartitions(inputs.back());
   }
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    if (AwaitsNewPartition()) return;
     StampingOutput stamping_output(output, next_position_);
     size_t work_count = 0;
     for (Table& table : tables_) work_count += PublishWatermark(table, stamping_output);
@@ -127,6 +131,7 @@ class SerialOperator final : public Operator {
   }
 
   bool HasDueWork(int64_t watermark) const override {
+    if (AwaitsNewPartition()) return false;
     // A table without partitions has ended although no row says so.
     const auto is_unpublished = [](const Table& table) { return table.partitions.GetMinimum() > table.watermark; };
     return std::ranges::any_of(tables_, is_unpublished) ||
@@ -170,8 +175,33 @@ class SerialOperator final : public Operator {
   struct Table {
     int table_index = 0;
     TableWatermark partitions;
+    size_t joined_partition_count = 0;  // The others have appeared since the snapshot and have no watermark yet.
     int64_t watermark = kMinWatermark;  // As the computation knows it.
   };
+
+  // In the canonical order a new partition's first override precedes every row. So the rows that a snapshot left
+  // pending must not be processed before it, or the partition would hold the table's watermark while they are.
+  bool AwaitsNewPartition() const {
+    return std::ranges::any_of(tables_, [](const Table& table) {
+      return table.joined_partition_count < table.partitions.partition_count() && table.watermark != kMaxWatermark;
+    });
+  }
+
+  void JoinNewPartitions(const Batch& watermark_changes) {
+    for (size_t row = 0; row < watermark_changes.row_count; ++row) {
+      const int64_t partition_id = watermark_changes.columns[0]->data<int64_t>()[row];
+      Table& table = FindTable(partition_id);
+      if (static_cast<size_t>(GetPartitionIndex(partition_id)) != table.joined_partition_count) continue;
+      table.partitions.RaiseWatermark(table.joined_partition_count++,
+                                      watermark_changes.columns[1]->data<int64_t>()[row]);
+    }
+  }
+
+  Table& FindTable(int64_t partition_id) {
+    const auto table = std::ranges::find(tables_, GetTableIndex(partition_id), &Table::table_index);
+    LOCKSTEP_CHECK(table != tables_.end(), "partition id {} belongs to no input table", partition_id);
+    return *table;
+  }
 
   // A table's last row can raise its watermark beyond the cut. The step after it waits, so that no emitted row has a
   // watermark that its consumer has not been promised.
@@ -192,11 +222,10 @@ class SerialOperator final : public Operator {
       return computation_->ProcessRow(&input - inputs_.data(), input.batch(), input.row(), output);
     }
     const int64_t partition_id = input.batch().columns[0]->data<int64_t>()[input.row()];
-    const auto table = std::ranges::find(tables_, GetTableIndex(partition_id), &Table::table_index);
-    LOCKSTEP_CHECK(table != tables_.end(), "partition id {} belongs to no input table", partition_id);
-    table->partitions.RaiseWatermark(GetPartitionIndex(partition_id),
-                                     input.batch().columns[1]->data<int64_t>()[input.row()]);
-    return PublishWatermark(*table, output);
+    Table& table = FindTable(partition_id);
+    table.partitions.RaiseWatermark(GetPartitionIndex(partition_id),
+                                    input.batch().columns[1]->data<int64_t>()[input.row()]);
+    return PublishWatermark(table, output);
   }
 
   size_t PublishWatermark(Table& table, OperatorOutput& output) {
@@ -214,8 +243,8 @@ class SerialOperator final : public Operator {
     writer.Write(next_position_);
     for (const Table& table : tables_) {
       writer.Write(table.watermark);
-      writer.WriteVarint(table.partitions.partition_count());
-      for (size_t index = 0; index < table.partitions.partition_count(); ++index) {
+      writer.WriteVarint(table.joined_partition_count);
+      for (size_t index = 0; index < table.joined_partition_count; ++index) {
         writer.Write(table.partitions.GetPartitionWatermark(index));
       }
     }
@@ -226,7 +255,8 @@ class SerialOperator final : public Operator {
     next_position_ = reader.Read<int64_t>();
     for (Table& table : tables_) {
       table.watermark = reader.Read<int64_t>();
-      for (size_t index = 0, count = reader.ReadVarint(); index < count; ++index) {
+      table.joined_partition_count = reader.ReadVarint();
+      for (size_t index = 0; index < table.joined_partition_count; ++index) {
         table.partitions.RaiseWatermark(index, reader.Read<int64_t>());
       }
     }
