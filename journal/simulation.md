@@ -39,6 +39,14 @@ kept. With a fault that pauses a node for 40 s or more, 4 of about 750 schedules
 
 A bug as basic as missing fencing showed in under 1% of the schedules, which is why the full run has 100,000.
 
+## A fault that the first 100,000 schedules missed
+
+A second full run, on new seeds, gave wrong rows in 3 of 100,800 schedules, all interval joins. The join had watermark
+changes pending at a checkpoint, and the table gained a partition before the restore. That partition held the table's
+watermark while the pending changes were processed, so the join skipped watermarks and evicted rows at other times than
+the reference. The join now waits for the partition's first override and applies it first. After the fix, 100,800 new
+schedules passed, and 42,000 more on the 11 cases with interval joins, keep-first deduplication and cascades.
+
 ## Pitfalls
 
 - The C++ runtime keeps one stack of active exceptions per thread. A fiber that is inside a `catch` is not suspended.
