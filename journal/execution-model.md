@@ -41,6 +41,10 @@ profile at 8 threads.
   after it stay unstamped, and the raise is taken back between two cuts if evidence arrives. A first version made it
   final only when the cut reached it, which would take one epoch for each of 256 partitions at start-up; it now becomes
   final once the cut is within the threshold.
+- **An unsupported jump lets the cut follow only with a delay.** In the first version a provisional watermark released the
+  cut at once. A test then lost a row: the refuting rows were at the broker, but another node fetched two later rows of
+  its own partitions first. Holding the cut until a row follows would wait for records that may never come. So the cut may
+  follow the others to where they were a second before the broker last confirmed that nothing follows the jump.
 - **Instances that are firing are never merged.** Two shards can be at different windows when a checkpoint is taken.
   Teaching every operator a cursor per key group was the alternative. Restoring them as separate fragments costs nothing
   extra, since spilling needs fragments anyway.

@@ -38,6 +38,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
     const PipelineReport& reported = report.pipelines[index];
     PipelinePlan& pipeline = plan.pipelines[index];
     pipeline.cut = std::max(pipeline.cut, reported.max_cut);
+    pipeline.claimed_watermark = reported.min_claimed_watermark;
     // If every unfinished partition is idle, they follow the one that is furthest ahead, as in Flink.
     if (report.Has(EpochReport::kHasIdlePartition)) {
       pipeline.idle_watermark =

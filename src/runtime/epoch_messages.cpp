@@ -18,7 +18,8 @@ void EpochReport::Merge(const EpochReport& other) {
     PipelineReport& own = pipelines[index];
     const PipelineReport& added = other.pipelines[index];
     own = {std::min(own.max_cut, added.max_cut), std::min(own.min_active_watermark, added.min_active_watermark),
-           std::max(own.max_idle_watermark, added.max_idle_watermark)};
+           std::max(own.max_idle_watermark, added.max_idle_watermark),
+           std::min(own.min_claimed_watermark, added.min_claimed_watermark)};
   }
 }
 

@@ -19,6 +19,7 @@ struct PipelineReport {
   OrderKey max_cut = kLastOrderKey;  // Every row below it is buffered, and they are not too many for one epoch.
   int64_t min_active_watermark = kMaxWatermark;  // Over the partitions that are neither idle nor finished.
   int64_t max_idle_watermark = kMinWatermark;
+  int64_t min_claimed_watermark = kMaxWatermark;  // Over all partitions, taking unconfirmed jumps at face value.
 };
 
 // Says that a subtree of nodes is ready for the next epoch.
@@ -43,8 +44,9 @@ struct EpochReport {
 };
 
 struct PipelinePlan {
-  OrderKey cut = kFirstOrderKey;           // The epoch has the rows from the previous cut up to this one.
-  int64_t idle_watermark = kMinWatermark;  // Idle partitions advance to it.
+  OrderKey cut = kFirstOrderKey;              // The epoch has the rows from the previous cut up to this one.
+  int64_t idle_watermark = kMinWatermark;     // Idle partitions advance to it.
+  int64_t claimed_watermark = kMinWatermark;  // The cluster's PipelineReport::min_claimed_watermark.
 
   bool operator==(const PipelinePlan& other) const = default;
 };

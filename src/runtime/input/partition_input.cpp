@@ -7,6 +7,8 @@
 namespace lockstep {
 namespace {
 
+// How old the broker's word behind ReadStatus::kCaughtUp can be.
+constexpr Duration kMaxCaughtUpAge = std::chrono::seconds(1);
 constexpr size_t kLookaheadReadSize = 128 << 10;
 
 }  // namespace
@@ -24,7 +26,14 @@ PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, const Pa
       last_data_time_(scheduler.GetTime()),
       last_advance_time_(last_data_time_) {}
 
-OrderKey PartitionInput::GetFrontier() const { return is_in_doubt_ ? kFirstOrderKey : buffer_.GetFrontier(); }
+OrderKey PartitionInput::GetClaimedFrontier() const { return is_in_doubt_ ? kFirstOrderKey : buffer_.GetFrontier(); }
+
+OrderKey PartitionInput::GetFrontier() const {
+  if (!needs_confirmation_) return GetClaimedFrontier();
+  const OrderKey after_suspect{buffer_.suspect()->watermark_before, buffer_.partition_id(),
+                               buffer_.suspect()->position + 1};
+  return std::min(GetClaimedFrontier(), std::max(after_suspect, OrderKey{confirmed_watermark_, kMaxWatermark, 0}));
+}
 
 bool PartitionInput::IsCaughtUp() const {
   if (buffer_.suspect()) return buffer_.is_provisional() || (lookahead_ && lookahead_->is_caught_up);
@@ -39,7 +48,7 @@ bool PartitionInput::WasIdleAtLastRead() const {
 bool PartitionInput::IsIdle() const { return WasIdleAtLastRead() && running_read_count_ == 0 && !is_readable_; }
 
 int64_t PartitionInput::GetTrustedWatermark() const {
-  const int64_t watermark = GetFrontier().watermark;
+  const int64_t watermark = GetClaimedFrontier().watermark;
   return buffer_.is_provisional() ? std::min(watermark, environment_.GetWallTimeMs()) : watermark;
 }
 
@@ -107,13 +116,17 @@ void PartitionInput::AppendChunk(uint64_t sequence, std::shared_ptr<DecodedChunk
 
 void PartitionInput::DecideSuspects() {
   is_in_doubt_ = false;
+  needs_confirmation_ = false;
   while (buffer_.suspect()) {
     const std::optional<Verdict> verdict = JudgeSuspect();
     if (verdict == Verdict::kAccepted) {
       buffer_.AcceptSuspect();
     } else if (buffer_.is_provisional()) {
       // A cut above the old watermark may be outstanding, so only ApplyCut can reject the suspect.
-      is_in_doubt_ = table_.last_cut && (verdict == Verdict::kOutlier || verdict == Verdict::kContested);
+      const bool is_opposed = verdict == Verdict::kOutlier || verdict == Verdict::kContested;
+      const bool has_later_rows = lookahead_ && lookahead_->evidence.last_row_number() > buffer_.suspect()->row_number;
+      is_in_doubt_ = table_.last_cut && is_opposed;
+      needs_confirmation_ = is_opposed || (!has_later_rows && !HasTimedOut(last_data_time_));
       return;
     } else if (verdict == Verdict::kOutlier) {
       buffer_.RejectSuspect(kFirstOrderKey);
@@ -171,27 +184,33 @@ void PartitionInput::StartLookahead() {
       buffer_.suspect()->row_number + OutlierEvidence::kLookaheadRowCount - lookahead_->evidence.last_row_number();
   lookahead_->is_readable = false;
   lookahead_->is_running = true;
-  scheduler_.Schedule(0, [this, lookahead = lookahead_.get(), missing_row_count](int worker_index) -> Task {
-    if (!lookahead->reader) {
-      lookahead->reader = OpenReader(lookahead->start, [this, lookahead] {
-        lookahead->is_readable = true;
-        DecideSuspects();
-      });
-    }
-    std::vector<int64_t> proposals;
-    const ReadStatus status = ScanLookahead(*lookahead, missing_row_count, worker_index, proposals);
-    return [this, lookahead, status, proposals = std::move(proposals)] {
-      lookahead->is_running = false;
-      lookahead->is_readable |= status == ReadStatus::kData;
-      lookahead->is_caught_up = status == ReadStatus::kCaughtUp;
-      if (lookahead != lookahead_.get()) return CloseLookaheads();
-      if (!proposals.empty()) lookahead->last_row_time = scheduler_.GetTime();
-      lookahead->evidence.AddRows(proposals);
-      if (status == ReadStatus::kFinished) lookahead->evidence.MarkFinished();
-      DecideSuspects();
-      NotifyChange();
-    };
-  });
+  scheduler_.Schedule(0,
+                      [this, lookahead = lookahead_.get(), missing_row_count,
+                       start_time = scheduler_.GetTime()](int worker_index) -> Task {
+                        if (!lookahead->reader) {
+                          lookahead->reader = OpenReader(lookahead->start, [this, lookahead] {
+                            lookahead->is_readable = true;
+                            DecideSuspects();
+                          });
+                        }
+                        std::vector<int64_t> proposals;
+                        const ReadStatus status = ScanLookahead(*lookahead, missing_row_count, worker_index, proposals);
+                        return [this, lookahead, start_time, status, proposals = std::move(proposals)] {
+                          lookahead->is_running = false;
+                          lookahead->is_readable |= status == ReadStatus::kData;
+                          lookahead->is_caught_up = status == ReadStatus::kCaughtUp;
+                          if (lookahead != lookahead_.get()) return CloseLookaheads();
+                          if (!proposals.empty()) lookahead->last_row_time = scheduler_.GetTime();
+                          lookahead->evidence.AddRows(proposals);
+                          if (status == ReadStatus::kFinished) lookahead->evidence.MarkFinished();
+                          if (lookahead->is_caught_up && proposals.empty() && pending_confirmation_ &&
+                              start_time - pending_confirmation_->second >= kMaxCaughtUpAge) {
+                            ConfirmWatermark(std::exchange(pending_confirmation_, std::nullopt)->first);
+                          }
+                          DecideSuspects();
+                          NotifyChange();
+                        };
+                      });
 }
 
 ReadStatus PartitionInput::ScanLookahead(Lookahead& lookahead, int64_t row_count, int worker_index,
@@ -231,13 +250,17 @@ void PartitionInput::CloseLookaheads() {
   std::erase(released_lookaheads_, nullptr);
 }
 
-void PartitionInput::ApplyCut(const OrderKey& cut, TableEpoch& epoch) {
+void PartitionInput::ApplyCut(const OrderKey& cut, int64_t claimed_watermark, TableEpoch& epoch) {
   if (buffer_.is_provisional()) {
     const int64_t raised = buffer_.suspect()->proposed_watermark;
     if (cut.watermark < raised && JudgeSuspect() == Verdict::kOutlier) {
       buffer_.RejectSuspect(cut);
-    } else if (!ExceedsBy(raised, cut.watermark, table_.buffer_options.outlier_threshold_ms)) {
+    } else if (!ExceedsBy(raised, std::max(cut.watermark, claimed_watermark),
+                          table_.buffer_options.outlier_threshold_ms)) {
       buffer_.AcceptSuspect();  // Every other partition has come within the threshold.
+    } else if (needs_confirmation_ && claimed_watermark > confirmed_watermark_ && lookahead_) {
+      if (!pending_confirmation_) pending_confirmation_.emplace(claimed_watermark, scheduler_.GetTime());
+      lookahead_->is_readable = true;
     }
   }
   DecideSuspects();

@@ -40,7 +40,14 @@ class PartitionInput {
   Duration last_advance_time() const { return last_advance_time_; }
 
   // The buffer's frontier, or kFirstOrderKey while a provisional watermark is in doubt.
+  OrderKey GetClaimedFrontier() const;
+
+  // The same, but behind a provisional watermark that no later row supports yet, only as far as has been confirmed:
+  // rows that would refute it may be at the broker already, and would be late if the cut followed the other partitions.
   OrderKey GetFrontier() const;
+
+  // Lets cuts pass `watermark` although the partition's own is provisional.
+  void ConfirmWatermark(int64_t watermark) { confirmed_watermark_ = std::max(confirmed_watermark_, watermark); }
 
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
@@ -63,7 +70,7 @@ class PartitionInput {
   void StartRead(size_t max_bytes, uint64_t priority);
 
   // Makes the decisions that must wait until no cut is outstanding, and then consumes the rows below `cut`.
-  void ApplyCut(const OrderKey& cut, TableEpoch& epoch);
+  void ApplyCut(const OrderKey& cut, int64_t claimed_watermark, TableEpoch& epoch);
 
   // Raises the watermark of a partition that is new or idle.
   void AdvanceWatermark(int64_t watermark);
@@ -104,6 +111,10 @@ class PartitionInput {
 
   PartitionBuffer buffer_;
   bool is_in_doubt_ = false;
+  bool needs_confirmation_ = buffer_.is_provisional();
+  int64_t confirmed_watermark_ = kMinWatermark;
+  // A watermark that the other partitions had reached at that time. A later read without rows confirms it.
+  std::optional<std::pair<int64_t, Duration>> pending_confirmation_;
 
   bool is_readable_ = true;
   bool is_deferred_ = false;

@@ -72,6 +72,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
               table, partitions[partition_index].info,
               is_restored ? *restored->second : PartitionState{table_index, partition_index, is_ordered}, scheduler_,
               environment, [this, index] { UpdateEntry(index); }));
+    if (is_restored) input.ConfirmWatermark(table_watermark);
     // A partition that joins a running job must start above every cut so far.
     if (!is_restored && step.watermark && table_watermark != kMaxWatermark) {
       entries_[index].has_joined_late = true;
@@ -164,6 +165,11 @@ void PipelineInput::AddToReport(EpochReport& report) {
     return;
   }
   pipeline.max_cut = LimitCut(frontier);
+  for (const auto& [partition_frontier, index] : frontiers_) {
+    if (partition_frontier.watermark >= pipeline.min_claimed_watermark) break;
+    pipeline.min_claimed_watermark =
+        std::min(pipeline.min_claimed_watermark, entries_[index].input->GetClaimedFrontier().watermark);
+  }
   if (pipeline.max_cut != frontier || IsBufferFull() ||
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
@@ -231,7 +237,7 @@ OrderKey PipelineInput::LimitCutWithinWatermark(const OrderKey& cut) const {
 }
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
-  const auto& [cut, idle_watermark] = plan.pipelines[pipeline_index_];
+  const auto& [cut, idle_watermark, claimed_watermark] = plan.pipelines[pipeline_index_];
   for (const Entry& entry : entries_) entry.input->ResumeReading();
   if (!plan.consumes_input) return last_cut_.watermark;
   last_cut_ = cut;
@@ -241,7 +247,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
     PartitionInput& input = *entry.input;
     if (entry.head < local_cut || entry.needs_cut) {
       TableEpoch& table = tables[input.table().node_index];
-      input.ApplyCut(local_cut, table);
+      input.ApplyCut(local_cut, claimed_watermark, table);
       if (!table.slices.empty()) {
         const DecodedChunk& chunk = *table.slices.back().chunk;
         row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
