@@ -15,6 +15,11 @@ namespace lockstep {
 
 proto::Manifest ReadManifest(ObjectStore& store, const std::string& key);
 
+// Whether an attempt of `job` from `manifest` continues an earlier one, so that consumers are waiting for its output.
+inline bool IsRestored(const proto::JobRecord& job, const proto::Manifest& manifest) {
+  return manifest.checkpoint_id() > 0 || job.recovery_count() > 0;
+}
+
 proto::PartIndex ReadPartIndex(ObjectStore& store, const proto::PartReference& reference);
 
 // Reads the indexes of the parts that overlap `key_groups`. Blocks are read when their loaders are called.

@@ -4,14 +4,16 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/manifest.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/checkpoint_builder.h"
 
 namespace lockstep {
 namespace {
 
-// A restored attempt takes frequent checkpoints at first. One early checkpoint is not enough: it usually precedes the
-// first replayed row, and output would then wait for a whole interval (journal/fault-checks.md).
+// A restored attempt takes a checkpoint as soon as it has output, and frequent ones while it catches up. The first does
+// not start earlier, since it would have no rows and delay the one that has (journal/recovery-time.md).
+constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
 constexpr Duration kCheckpointPauseAfterRestore = std::chrono::seconds(1);
 
@@ -33,9 +35,9 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       metrics_time_(context.environment.GetMonotonicTime()),
       timer_scope_(context.executor),
       scope_(context.executor) {
-  const bool is_restored = job.manifest->checkpoint_id() > 0 || GetRecord().recovery_count() > 0;
+  const bool is_restored = IsRestored(GetRecord(), *job.manifest);
   if (is_restored) recovery_end_time_ = context.environment.GetMonotonicTime() + kRecoveryPeriod;
-  ScheduleCheckpoint(GetInterval());
+  ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
 }
 
 proto::JobRecord& AttemptCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
@@ -51,7 +53,7 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
   } else if (report.has_publish_progress()) {
     tracker_.HandleProgress(node_index, report.publish_progress());
     CheckDrained();
-  } else if (report.has_end_of_input()) {
+  } else if (report.has_end_of_input() || (report.has_first_output() && !std::exchange(has_output_, true))) {
     RequestCheckpoint([] {});
   } else if (report.has_attempt_failure()) {
     ReportFailure(report.attempt_failure());
@@ -72,8 +74,6 @@ void AttemptCoordinator::Drain() {
 }
 
 void AttemptCoordinator::ScheduleCheckpoint(Duration delay) {
-  if (context_.environment.GetMonotonicTime() < recovery_end_time_)
-    delay = std::min(delay, kCheckpointPauseAfterRestore);
   timer_scope_.Reset();
   timer_scope_.PostDelayed(delay, [this] { BeginCheckpoint(); });
 }
@@ -141,7 +141,9 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   // The waiters run first, since they may end the attempt.
   scope_.Post([this, duration] {
     is_checkpointing_ = false;
-    ScheduleCheckpoint(std::max(GetInterval() - duration, Duration::zero()));
+    const Duration pause = std::max(GetInterval() - duration, Duration::zero());
+    const bool is_recovering = context_.environment.GetMonotonicTime() < recovery_end_time_;
+    ScheduleCheckpoint(is_recovering ? std::min(pause, kCheckpointPauseAfterRestore) : pause);
     for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
     CheckDrained();
   });

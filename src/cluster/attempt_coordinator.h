@@ -69,6 +69,7 @@ class AttemptCoordinator {
   CompletenessTracker tracker_;
 
   bool is_checkpointing_ = false;
+  bool has_output_ = false;  // Some node has reported its first.
   bool needs_compaction_ = false;
   bool is_draining_;  // No further checkpoint begins.
   std::map<int, proto::PartSaved> parts_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/store_layout.h"
@@ -99,6 +101,9 @@ void AttemptRunner::Start() {
 
 void AttemptRunner::Launch(Restoration restoration) {
   compiled_plan_ = restoration.compiled_plan;
+  compiled_plan_.attempt_id = attempt_id();
+  awaits_first_output_ = IsRestored(start_.job(), restoration.manifest);
+  spdlog::debug("job '{}': attempt {} has read its manifest and part indexes", start_.job().name(), attempt_id());
   committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
   collector_.emplace(context_, start_.job(), channel_.node_index(), channel_.node_count());
   publisher_.emplace(
@@ -108,6 +113,7 @@ void AttemptRunner::Launch(Restoration restoration) {
     collector_->RetainOutput(part.checkpoint_id, part.reference, part.index);
     publisher_->AddPart(part.checkpoint_id, static_cast<int>(part.reference.shard_index()), part.index);
   }
+  if (awaits_first_output_ && !restoration.manifest.is_final()) publisher_->PrepareSinks(channel_.node_index());
   try {
     // After the final checkpoint only its output remains to be published.
     if (!restoration.manifest.is_final()) LaunchEngine(restoration);
@@ -160,6 +166,16 @@ void AttemptRunner::ReceiveFrame(int node_index, std::string frame) {
 
 void AttemptRunner::HandleTick() {
   if (has_unreported_progress_) SendPublishProgress();
+  if (awaits_first_output_ && engine_ != nullptr) ReportFirstOutput();
+}
+
+void AttemptRunner::ReportFirstOutput() {
+  if (std::ranges::none_of(engine_->GetMetrics().queries, &QueryMetrics::output_row_count)) return;
+  spdlog::debug("job '{}': attempt {} has its first output", start_.job().name(), attempt_id());
+  awaits_first_output_ = false;
+  proto::Report report;
+  report.mutable_first_output();
+  SendReport(std::move(report));
 }
 
 proto::AttemptMetrics AttemptRunner::GetMetrics() const {
@@ -240,7 +256,10 @@ void AttemptRunner::HandleCommit(const proto::CheckpointCommit& commit) {
 // While some sink is busy, progress is reported once per tick instead of once per sink.
 void AttemptRunner::HandlePublishProgress() {
   has_unreported_progress_ = true;
-  if (publisher_->IsIdle()) SendPublishProgress();
+  if (publisher_->IsIdle()) {
+    spdlog::debug("job '{}': published checkpoint {}", start_.job().name(), committed_checkpoint_id_);
+    SendPublishProgress();
+  }
   is_backlogged_ = publisher_->IsBacklogged(committed_checkpoint_id_);
   UpdateBackpressure();
 }

@@ -19,6 +19,7 @@ namespace lockstep {
 struct CompiledPlan {
   std::string spec_bytes;
   std::shared_ptr<const PhysicalPlan> plan;
+  uint64_t attempt_id = 0;  // The last attempt that this node ran with it.
 };
 
 // Runs one node's share of one attempt: restores the engine, saves its parts, and publishes its committed output.
@@ -56,6 +57,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   void HandleCommit(const proto::CheckpointCommit& commit);
   void HandlePublishProgress();
   void SendPublishProgress();
+  void ReportFirstOutput();
   void UpdateBackpressure();
   void Fail(const proto::Failure& failure);
   void SendReport(proto::Report report);
@@ -76,6 +78,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   std::map<uint64_t, SavedPart> uncommitted_parts_;  // By checkpoint id.
   uint64_t committed_checkpoint_id_ = 0;
   uint64_t reported_spilled_bytes_ = 0;
+  bool awaits_first_output_ = false;
   bool has_unreported_progress_ = false;
   bool is_backlogged_ = false;
   bool is_output_blocked_ = false;

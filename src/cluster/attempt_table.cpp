@@ -44,6 +44,12 @@ void AttemptTable::DiscardFramesThrough(uint64_t id) {
   early_frames_.erase(early_frames_.begin(), early_frames_.upper_bound(id));
 }
 
+std::shared_ptr<const PhysicalPlan> AttemptTable::FindPlan(const proto::JobRecord& record) const {
+  const auto job = jobs_.find(record.name());
+  if (job == jobs_.end() || job->second.compiled_plan.attempt_id != record.attempt_id()) return nullptr;
+  return job->second.compiled_plan.plan;
+}
+
 void AttemptTable::HandleTick() {
   for (auto& [name, job] : jobs_) {
     if (job.runner != nullptr) job.runner->HandleTick();

@@ -24,6 +24,9 @@ class AttemptTable {
   // Drops the kept frames of attempts up to `id`, a view or attempt id. Ids start in ascending order.
   void DiscardFramesThrough(uint64_t id);
 
+  // As LeaderHost::FindPlan, for an attempt that has stopped.
+  std::shared_ptr<const PhysicalPlan> FindPlan(const proto::JobRecord& record) const;
+
   void HandleTick();
   proto::SubtreeMetrics GetMetrics() const;
   void StopAll();

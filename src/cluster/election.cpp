@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-constexpr int kDeferralTicks = 3;
+constexpr int kDeferralTicks = CountTicks(1500);
 
 }  // namespace
 

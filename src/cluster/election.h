@@ -29,6 +29,9 @@ class Election {
   // Records a sequence number that another member has reported.
   void ObserveSequence(uint64_t log_sequence);
 
+  // The leader has answered a ping from within a view. It ends its term itself if it cannot append.
+  void ExtendLease() { lease_tick_count_ = 0; }
+
   // The connection to this term's leader was closed, so its lease need not expire first.
   void PresumeLeaderDead(uint64_t term) { dead_term_ = term; }
 

@@ -45,15 +45,19 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
 
 }  // namespace
 
-JobCoordinator::JobCoordinator(NodeContext& context, LogWriter& log, std::string name, Callbacks callbacks)
+JobCoordinator::JobCoordinator(NodeContext& context, LogWriter& log, std::string name,
+                               std::shared_ptr<const PhysicalPlan> running_plan, Callbacks callbacks)
     : context_(context),
       log_(log),
       callbacks_(std::move(callbacks)),
-      job_{.name = std::move(name)},
+      job_{.name = std::move(name), .plan = std::move(running_plan)},
       creation_time_(context.environment.GetMonotonicTime()),
+      needs_listing_(job_.plan == nullptr),
       attempt_scope_(context.executor),
       job_scope_(context.executor) {
   if (GetRecord().state() == proto::JobRecord::STOPPING) ScheduleStopTimeout();
+  if (job_.plan == nullptr) return;
+  for (const auto& [table_index, sink] : job_.plan->connectors.sinks) claimed_table_indexes_.insert(table_index);
 }
 
 proto::JobRecord& JobCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
@@ -76,7 +80,7 @@ void JobCoordinator::Suspend(bool is_planned) {
 
 void JobCoordinator::PrepareAttempt() {
   EndAttempt();
-  if (!needs_listing_) return ClaimSinks();
+  if (!needs_listing_) return job_.manifest != nullptr ? ClaimSinks() : LoadManifest();
   const std::string new_key = log_.IssueManifestKey(GetRecord().job_id());
   attempt_scope_.RunBlocking(
       [store = context_.store, plan_provider = context_.plan_provider, job = job_, key = GetRecord().manifest_key(),
@@ -85,6 +89,16 @@ void JobCoordinator::PrepareAttempt() {
         job_ = std::move(prepared.job);
         if (prepared.has_new_manifest) GetRecord().set_manifest_key(new_key);
         needs_listing_ = false;
+        ClaimSinks();
+      },
+      CreateFailureHandler());
+}
+
+void JobCoordinator::LoadManifest() {
+  attempt_scope_.RunBlocking(
+      [store = context_.store, key = GetRecord().manifest_key()] { return ReadManifest(*store, key); },
+      [this](proto::Manifest manifest) {
+        job_.manifest = std::make_shared<const proto::Manifest>(std::move(manifest));
         ClaimSinks();
       },
       CreateFailureHandler());
@@ -250,7 +264,8 @@ void JobCoordinator::FinishEnding() {
 }
 
 JobStatus JobCoordinator::GetStatus() const {
-  JobStatus status{.record = GetRecord(), .plan = job_.plan, .manifest = job_.manifest, .last_failure = last_failure_};
+  JobStatus status{.record = GetRecord(), .manifest = job_.manifest, .last_failure = last_failure_};
+  if (job_.manifest != nullptr) status.plan = job_.plan;
   // A state is reported once it is durable.
   if (is_ending_ && !has_ended_) status.record.set_state(proto::JobRecord::STOPPING);
   if (attempt_ != nullptr) attempt_->DescribeAttempt(status);

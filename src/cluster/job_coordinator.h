@@ -20,8 +20,10 @@ class JobCoordinator {
     Task on_ended;  // The job's last state is durable.
   };
 
-  // The log must have an active record with this name.
-  JobCoordinator(NodeContext& context, LogWriter& log, std::string name, Callbacks callbacks);
+  // The log must have an active record with this name. `running_plan` is set if this node ran the record's attempt. The
+  // job's partitions were then listed and its sinks claimed for that attempt, so a new leader repeats neither.
+  JobCoordinator(NodeContext& context, LogWriter& log, std::string name,
+                 std::shared_ptr<const PhysicalPlan> running_plan, Callbacks callbacks);
 
   bool has_ended() const { return has_ended_; }
 
@@ -47,6 +49,7 @@ class JobCoordinator {
 
  private:
   void PrepareAttempt();
+  void LoadManifest();
   void ClaimSinks();
   void RecordAttempt();
   void LaunchAttempt();
@@ -67,7 +70,7 @@ class JobCoordinator {
   std::optional<proto::View> view_;
   std::unique_ptr<AttemptCoordinator> attempt_;
   Duration creation_time_;
-  bool needs_listing_ = true;
+  bool needs_listing_;
   std::set<int> claimed_table_indexes_;
   bool is_ending_ = false;
   bool has_ended_ = false;

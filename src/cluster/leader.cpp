@@ -11,8 +11,9 @@
 namespace lockstep {
 namespace {
 
-// Nodes that start together enter one view: the leader waits for a tick without a join, but not longer than this.
-constexpr int kMaxJoinWaitTicks = 4;
+// Nodes that start together enter one view: the leader waits for a pause in the joins, but only up to a limit.
+constexpr int kJoinPauseTicks = CountTicks(750);
+constexpr int kMaxJoinWaitTicks = CountTicks(2000);
 constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
 
 std::vector<proto::Member> PrependLeader(const proto::Member& leader, std::vector<proto::Member> followers) {
@@ -29,7 +30,6 @@ Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, st
           context, std::move(entry), [this] { host_.EndTerm(std::nullopt); },
           [this](const proto::Failure& failure) { host_.EndTerm(failure); }),
       membership_(context.environment, PrependLeader(context.member, std::move(followers))),
-      has_recent_join_(true),
       rescale_scope_(context.executor),
       scope_(context.executor) {
   for (const proto::JobRecord& record : log_.entry().jobs()) {
@@ -43,7 +43,8 @@ void Leader::AddCoordinator(const std::string& name) {
       [this](const proto::Command& command) { host_.SendCommand(command); },
       [this] { return static_cast<int>(std::ranges::count_if(log_.entry().jobs(), IsJobActive)); },
       [this, name] { host_.HandleJobEnded(*FindJob(log_.entry(), name)); }};
-  jobs_[name] = std::make_unique<JobCoordinator>(context_, log_, name, std::move(callbacks));
+  jobs_[name] = std::make_unique<JobCoordinator>(context_, log_, name, host_.FindPlan(*FindJob(log_.entry(), name)),
+                                                 std::move(callbacks));
 }
 
 void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id) {
@@ -53,7 +54,7 @@ void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id) {
     return;
   }
   if (!membership_.AddJoining(member)) return;
-  has_recent_join_ = true;
+  tick_count_since_join_ = 0;
   const auto node_count = static_cast<int>(membership_.members().size() + membership_.joining_count());
   if (!view_ && node_count == context_.options.initial_node_count) ChangeView(false);
 }
@@ -103,7 +104,7 @@ void Leader::HandleTick() {
   }
   if (view_ && !membership_.HasPlannedChanges()) return;
   const bool expects_joins =
-      std::exchange(has_recent_join_, false) || (!view_ && context_.options.initial_node_count > 0);
+      ++tick_count_since_join_ < kJoinPauseTicks || (!view_ && context_.options.initial_node_count > 0);
   if (expects_joins && ++waiting_tick_count_ < kMaxJoinWaitTicks) return;
   RescaleAfterCheckpoint();
 }

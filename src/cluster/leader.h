@@ -22,6 +22,9 @@ class LeaderHost {
   virtual void SendCommand(const proto::Command& command) = 0;
   virtual void HandleJobEnded(const proto::JobRecord& record) = 0;
 
+  // Returns the plan with which this node ran the attempt that `record` names, or nullptr if it did not run it.
+  virtual std::shared_ptr<const PhysicalPlan> FindPlan(const proto::JobRecord& record) const = 0;
+
   // `failure` is set if the store has a lasting error.
   virtual void EndTerm(std::optional<proto::Failure> failure) = 0;
 };
@@ -73,7 +76,7 @@ class Leader {
   bool is_changing_view_ = false;
   bool is_rescaling_ = false;
   bool is_resigning_ = false;
-  bool has_recent_join_ = false;
+  int tick_count_since_join_ = 0;
   int waiting_tick_count_ = 0;  // For more nodes to join.
   TaskScope rescale_scope_;
   TaskScope scope_;

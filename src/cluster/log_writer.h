@@ -26,7 +26,7 @@ class LogWriter {
   // Renews the lease.
   void HandleTick();
 
-  bool IsSlow() const { return is_appending_ && tick_count_ > 0; }
+  bool IsSlow() const { return is_appending_ && tick_count_ > CountTicks(250); }
   bool IsStalled() const { return is_appending_ && tick_count_ > kStoreTimeoutTicks; }
 
  private:

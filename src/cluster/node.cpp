@@ -11,7 +11,7 @@
 namespace lockstep {
 namespace {
 
-constexpr uint64_t kMetricsPeriodTicks = 2;
+constexpr uint64_t kMetricsPeriodTicks = CountTicks(1000);
 constexpr Duration kLeaveTimeout = std::chrono::seconds(15);
 
 proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoint) {
@@ -112,6 +112,8 @@ void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage
   } else if (message.has_metrics()) {
     child_metrics_[sender.node_id] = message.metrics();
   } else if (message.has_abandon_view()) {
+    // Only the leader's children compete at first, so that a large cluster does not flood the store with candidacies.
+    if (sender.node_id != last_view_.members(0).node_id()) election_.DeferCandidacy();
     AbandonView();
   }
 }
@@ -123,6 +125,7 @@ void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& messa
     election_.ObserveSequence(message.pong().log_sequence());
   } else if (leader_ == nullptr && sender.node_id == election_.latest_entry().leader().node_id()) {
     // The node has just read the store, and reached the leader in both directions.
+    if (message.view_id() != 0) election_.ExtendLease();
     proto::ControlMessage request;
     request.set_view_id(last_view_.view_id());
     *request.mutable_join() = context_.member;
@@ -232,6 +235,10 @@ void Node::HandleJobEnded(const proto::JobRecord& record) {
   if (record.state() == proto::JobRecord::FAILED)
     return spdlog::error("job '{}' failed: {}", record.name(), record.error());
   spdlog::info("job '{}' has {}", record.name(), record.state() == proto::JobRecord::FINISHED ? "finished" : "stopped");
+}
+
+std::shared_ptr<const PhysicalPlan> Node::FindPlan(const proto::JobRecord& record) const {
+  return attempts_.FindPlan(record);
 }
 
 void Node::AnnounceView(const proto::View& view) {

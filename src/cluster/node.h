@@ -49,6 +49,7 @@ class Node final : private TransportListener, private LeaderHost {
   void AnnounceView(const proto::View& view) override;
   void SendCommand(const proto::Command& command) override;
   void HandleJobEnded(const proto::JobRecord& record) override;
+  std::shared_ptr<const PhysicalPlan> FindPlan(const proto::JobRecord& record) const override;
   void EndTerm(std::optional<proto::Failure> failure) override;
 
   void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);

@@ -14,11 +14,17 @@ namespace lockstep {
 
 // Failure detection counts ticks instead of elapsed time, so that a node which was paused does not blame its peers.
 // These values affect liveness only.
-inline constexpr Duration kTickInterval = std::chrono::milliseconds(500);
-inline constexpr int kPeerTimeoutTicks = 6;   // Without a response to pings.
-inline constexpr int kLeaseRenewalTicks = 2;  // The leader appends an entry at least this often.
-inline constexpr int kLeaseTimeoutTicks = 6;  // Without a new entry, before a node that has no view starts a term.
-inline constexpr int kStoreTimeoutTicks = 6;  // For an append, before the leader gives up its term.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(250);
+
+constexpr int CountTicks(int milliseconds) {
+  return static_cast<int>(std::chrono::milliseconds(milliseconds) / kTickInterval);
+}
+
+inline constexpr int kPeerTimeoutTicks = CountTicks(2000);   // Without a response to pings.
+inline constexpr int kPeerSilenceTicks = CountTicks(750);    // Likewise, before the peer is suspected.
+inline constexpr int kLeaseRenewalTicks = CountTicks(1000);  // The leader appends an entry at least this often.
+inline constexpr int kLeaseTimeoutTicks = CountTicks(2000);  // Without a new entry, before another node starts a term.
+inline constexpr int kStoreTimeoutTicks = CountTicks(2250);  // For a request, before the node has lost the store.
 
 // Compiles a job. Blocks, and may be called from several threads. Throws PlanError.
 using PlanProvider = std::function<std::shared_ptr<const PhysicalPlan>(const proto::JobSpec& spec)>;

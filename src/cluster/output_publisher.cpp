@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "checkpoint/audit_trail.h"
-#include "checkpoint/cluster_log.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/backoff.h"
+#include "cluster/ownership_check.h"
 
 namespace lockstep {
 namespace {
@@ -21,20 +21,6 @@ constexpr uint64_t kMaxHeldBytes = uint64_t{12} << 20;
 constexpr uint64_t kMemoryShareDivisor = 16;
 // A sink that blocks stops counting after this time, so that it does not block the others.
 constexpr Duration kReservationTimeout = std::chrono::seconds(1);
-
-Task CreateOwnershipCheck(std::shared_ptr<ObjectStore> store, const proto::JobRecord& job) {
-  auto confirmed_sequence = std::make_shared<std::atomic<uint64_t>>(0);
-  return [store = std::move(store), name = job.name(), attempt_id = job.attempt_id(), confirmed_sequence] {
-    const uint64_t sequence = *confirmed_sequence;
-    const std::optional<proto::LogEntry> entry = ReadEntryAfter(*store, sequence);
-    if (!entry && sequence > 0) return;
-    const proto::JobRecord* current = entry ? FindJob(*entry, name) : nullptr;
-    if (current == nullptr || current->attempt_id() != attempt_id) {
-      throw TransientError("attempt {} of job '{}' is no longer current", attempt_id, name);
-    }
-    *confirmed_sequence = entry->sequence();
-  };
-}
 
 }  // namespace
 
@@ -49,7 +35,9 @@ OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const Phy
     : context_(context),
       plan_(std::move(plan)),
       job_id_(job.job_id()),
-      confirm_ownership_(CreateOwnershipCheck(context.store, job)),
+      confirm_ownership_([check = std::make_shared<OwnershipCheck>(context.store, context.environment, job)] {
+        check->ConfirmOwnership();
+      }),
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
       scope_(context.executor) {
@@ -64,10 +52,24 @@ void OutputPublisher::AddPart(uint64_t checkpoint_id, int shard_index, const pro
       queued.unit.segment_loaders.emplace_back(
           [store = context_.store, segment] { return ReadExtent(*store, segment); });
     }
-    std::deque<QueuedUnit>& units = destinations_.at(output.destination()).units;
-    units.push_back(std::move(queued));
+    Destination& destination = destinations_.at(output.destination());
+    destination.units.push_back(std::move(queued));
     ++unit_count_;
-    if (units.size() == 1) EnqueueDestination(output.destination());
+    if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(output.destination());
+  }
+}
+
+void OutputPublisher::PrepareSinks(int shard_index) {
+  for (auto& [destination_id, destination] : destinations_) {
+    if (destination_id < 0 || !destination.units.empty()) continue;
+    destination.is_preparing = true;
+    const Task finish_preparation = [this, destination_id, &destination] {
+      destination.is_preparing = false;
+      if (!destination.units.empty()) EnqueueDestination(destination_id);
+    };
+    // Publish meets a lasting error again, and reports it.
+    scope_.RunBlocking([plan = plan_, publisher = GetPublisher(destination_id, shard_index)] { publisher->Prepare(); },
+                       finish_preparation, [finish_preparation](const proto::Failure&) { finish_preparation(); });
   }
 }
 

@@ -23,6 +23,9 @@ class OutputPublisher {
   // The part's checkpoint must be saved. Call it by ascending `checkpoint_id`.
   void AddPart(uint64_t checkpoint_id, int shard_index, const proto::PartIndex& index);
 
+  // Takes over `shard_index` of each sink that has nothing to publish, so that its first output does not wait for that.
+  void PrepareSinks(int shard_index);
+
   // All parts up to `committed_checkpoint_id` must have been added.
   proto::PublishProgress GetProgress(uint64_t committed_checkpoint_id) const;
 
@@ -43,6 +46,7 @@ class OutputPublisher {
     std::deque<QueuedUnit> units;                              // The first is being published.
     std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
     int failure_count = 0;
+    bool is_preparing = false;
   };
 
   std::shared_ptr<SinkPublisher> GetPublisher(int destination_id, int shard_index);

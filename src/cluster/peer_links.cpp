@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-constexpr int kIdleTimeoutTicks = 20;
+constexpr int kIdleTimeoutTicks = CountTicks(10'000);
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void PeerLinks::HandlePong(uint64_t node_id) {
 
 bool PeerLinks::IsSilent(uint64_t node_id) const {
   const auto link = links_.find(node_id);
-  return link == links_.end() || link->second.missed_pong_count >= kPeerTimeoutTicks / 2;
+  return link == links_.end() || link->second.missed_pong_count >= kPeerSilenceTicks;
 }
 
 std::vector<uint64_t> PeerLinks::HandleTick() {

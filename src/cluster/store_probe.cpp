@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-constexpr int kProbePeriodTicks = 4;
+constexpr int kProbePeriodTicks = CountTicks(1000);
 
 }  // namespace
 

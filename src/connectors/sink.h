@@ -37,6 +37,9 @@ class SinkPublisher {
   // ascending checkpoint id, and after a failure a suffix of them arrives again, possibly while a stale publisher still
   // runs. Throws TransientError if the call should be repeated.
   virtual void Publish(const OutputUnit& unit) = 0;
+
+  // Optional: does ahead of time what the first Publish would have to do. Throws as Publish does.
+  virtual void Prepare() {}
 };
 
 struct PublisherOptions {

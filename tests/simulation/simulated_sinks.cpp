@@ -27,12 +27,15 @@ class ForwardingSink : public Sink {
 
 class FunctionPublisher final : public SinkPublisher {
  public:
-  explicit FunctionPublisher(std::function<void(const OutputUnit&)> publish) : publish_(std::move(publish)) {}
+  FunctionPublisher(std::function<void(const OutputUnit&)> publish, Task prepare)
+      : publish_(std::move(publish)), prepare_(std::move(prepare)) {}
 
   void Publish(const OutputUnit& unit) override { publish_(unit); }
+  void Prepare() override { prepare_(); }
 
  private:
   std::function<void(const OutputUnit&)> publish_;
+  Task prepare_;
 };
 
 struct Topic {
@@ -63,7 +66,16 @@ class TransactionalSink final : public ForwardingSink {
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
-    return std::make_unique<FunctionPublisher>([this, options](const OutputUnit& unit) { PublishUnit(options, unit); });
+    // As in the Kafka sink, a takeover serves later transactions until one fails.
+    auto producer = std::make_shared<std::optional<Topic::Shard>>();
+    const Task prepare = [this, options, producer] {
+      if (!*producer) *producer = TakeOverShard(options);
+    };
+    const auto publish = [this, prepare, producer, shard_index = options.shard_index](const OutputUnit& unit) {
+      prepare();
+      *producer = PublishUnit(shard_index, *std::exchange(*producer, std::nullopt), unit);
+    };
+    return std::make_unique<FunctionPublisher>(publish, prepare);
   }
 
   void PublishCompleteness(const std::string&, uint64_t checkpoint_id, int64_t) const override {
@@ -73,7 +85,7 @@ class TransactionalSink final : public ForwardingSink {
   void ReadCommitted(const PayloadConsumer& consume) const override { ReadStaged(topic_->staged_bytes, consume); }
 
  private:
-  void PublishUnit(const PublisherOptions& options, const OutputUnit& unit) const {
+  Topic::Shard TakeOverShard(const PublisherOptions& options) const {
     Topic::Shard shard;
     options.confirm_ownership();
     service_.Request([&] {
@@ -81,13 +93,17 @@ class TransactionalSink final : public ForwardingSink {
       shard = topic_->shards[options.shard_index];
     });
     options.confirm_ownership();
-    if (shard.checkpoint_id >= unit.checkpoint_id) return;
+    return shard;
+  }
+
+  // `shard` is as of this producer's epoch. Returns its next state.
+  Topic::Shard PublishUnit(int index, Topic::Shard shard, const OutputUnit& unit) const {
+    if (shard.checkpoint_id >= unit.checkpoint_id) return shard;
     std::string staged_bytes;
     for (const auto& load_segment : unit.segment_loaders) staged_bytes += load_segment();
 
     auto is_committed = std::make_shared<bool>(false);
-    const auto commit = [=, topic = topic_, &scheduler = service_.scheduler(), index = options.shard_index,
-                         checkpoint_id = unit.checkpoint_id] {
+    const auto commit = [=, topic = topic_, &scheduler = service_.scheduler(), checkpoint_id = unit.checkpoint_id] {
       if (topic->shards[index].producer_epoch != shard.producer_epoch) return;
       if (checkpoint_id <= topic->complete_checkpoint_id) {
         scheduler.RecordViolation(
@@ -95,11 +111,12 @@ class TransactionalSink final : public ForwardingSink {
                         topic->complete_checkpoint_id));
       }
       topic->staged_bytes += staged_bytes;
-      topic->shards[index].checkpoint_id = checkpoint_id;
+      topic->shards[index] = {shard.producer_epoch + 1, checkpoint_id};
       *is_committed = true;
     };
     service_.Request(commit, true);
     if (!*is_committed) throw TransientError("the producer is fenced");
+    return {shard.producer_epoch + 1, unit.checkpoint_id};
   }
 
   RemoteService& service_;
@@ -115,10 +132,11 @@ class CheckedSink final : public ForwardingSink {
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     const std::shared_ptr<SinkPublisher> publisher = sink().CreatePublisher(std::move(options));
-    return std::make_unique<FunctionPublisher>([this, publisher](const OutputUnit& unit) {
+    const auto publish = [this, publisher](const OutputUnit& unit) {
       check_release_(unit.checkpoint_id);
       publisher->Publish(unit);
-    });
+    };
+    return std::make_unique<FunctionPublisher>(publish, [publisher] { publisher->Prepare(); });
   }
 
   void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {

@@ -31,6 +31,10 @@ class KafkaPublisher final : public SinkPublisher {
     }
   }
 
+  void Prepare() override {
+    if (!producer_) TakeOverShard();
+  }
+
  private:
   void TakeOverShard() {
     if (!ledger_) {
@@ -43,9 +47,10 @@ class KafkaPublisher final : public SinkPublisher {
     // A stale node must not fence the current one. If it does so between these two checks, it writes nothing, and the
     // current one takes the shard over again.
     options_.confirm_ownership();
-    producer_ = coordinator_->InitializeProducer();
+    const ProducerIdentity producer = coordinator_->InitializeProducer();
     options_.confirm_ownership();
     progress_ = ledger_->ReadProgress(options_.shard_index);
+    producer_ = producer;
   }
 
   void WriteTransaction(const OutputUnit& unit) {
