@@ -16,6 +16,7 @@ struct GenerateArguments {
   int64_t duration_s = 90;
   std::string start_time;
   std::string directory;
+  uint64_t sample_divisor = 1;
   std::string brokers;
   VireoTopic topic{.name = "bid"};
   std::vector<std::string> properties;
@@ -29,7 +30,8 @@ VireoParameters ResolveParameters(const GenerateArguments& arguments) {
   }
   const int64_t duration_ms = arguments.duration_s * 1000;
   parameters.start_ms = VireoParameters::GetDefaultStartMs(duration_ms);
-  if (arguments.topic.is_live) parameters.start_ms = absl::ToUnixSeconds(absl::Now()) * 1000 + 1000;
+  if (arguments.topic.is_live)
+    parameters.start_ms = absl::ToUnixSeconds(absl::Now()) * 1000 + 1000 - arguments.topic.clock_offset_ms;
   if (!arguments.start_time.empty()) {
     const std::optional<Timestamp> start = ParseFormattedTimestamp(arguments.start_time, {});
     if (!start)
@@ -41,12 +43,13 @@ VireoParameters ResolveParameters(const GenerateArguments& arguments) {
 }
 
 int64_t GenerateBids(const GenerateArguments& arguments, const VireoParameters& parameters) {
-  // Each producer has its own threads and connections, so a few are enough.
+  // Each producer has its own connections, so a few are enough.
   const int core_count = static_cast<int>(std::max(std::thread::hardware_concurrency(), 1U));
   const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 4);
   const int thread_count = arguments.thread_count > 0 ? arguments.thread_count : default_thread_count;
   if (!arguments.directory.empty()) {
-    return WriteVireoFiles(parameters, std::filesystem::path(arguments.directory) / "input" / "bid", thread_count);
+    return WriteVireoFiles(parameters, std::filesystem::path(arguments.directory) / "input" / "bid",
+                           arguments.sample_divisor, thread_count);
   }
   if (arguments.brokers.empty()) return DiscardVireoBids(parameters, thread_count);
   VireoTopic topic = arguments.topic;
@@ -88,12 +91,20 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--threads", arguments->thread_count, "0 chooses by the core count")->check(CLI::Range(0, 1024));
 
   CLI::App* destination = command->add_option_group("Destination")->require_option(1);
-  destination->add_option("--directory", arguments->directory, "Write files to DIRECTORY/input/bid");
+  CLI::Option* directory =
+      destination->add_option("--directory", arguments->directory, "Write files to DIRECTORY/input/bid");
   CLI::Option* kafka = destination->add_option("--kafka", arguments->brokers, "Produce to these brokers (HOST:PORT)");
   destination->add_flag("--discard")->description("Keep nothing, to measure the generator's CPU time");
   command->add_option("--topic", arguments->topic.name, "Created if it is missing")->needs(kafka);
-  command->add_flag("--live", arguments->topic.is_live, "Send each bid at its arrival time")->needs(kafka);
-  command->add_option("--property", arguments->properties, "A librdkafka property, such as compression.type=lz4")
+  CLI::Option* live =
+      command->add_flag("--live", arguments->topic.is_live, "Send each bid at its arrival time")->needs(kafka);
+  command->add_option("--clock-offset-ms", arguments->topic.clock_offset_ms, "Wall time minus arrival time")
+      ->check(CLI::Range(-1e15, 1e15))
+      ->needs(live);
+  command->add_option("--sample", arguments->sample_divisor, "Write only what one in N users and bidders depends on")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->needs(directory);
+  command->add_option("--property", arguments->properties, "A client property, such as compression.type=lz4")
       ->needs(kafka);
   command->footer(
       "Examples:\n  lockstep generate --directory data --scale 0.01 --seconds 90 --seed 7\n  lockstep generate --kafka "

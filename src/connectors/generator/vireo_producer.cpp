@@ -1,20 +1,21 @@
 #include "connectors/generator/vireo_producer.h"
 
 #include <absl/time/clock.h>
-#include <librdkafka/rdkafka.h>
 
 #include <algorithm>
-#include <atomic>
 #include <fstream>
 #include <future>
 #include <numeric>
-#include <span>
+
+#include "connectors/generator/topic_producer.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kBufferSize = 256 << 10;
-constexpr int kRequestTimeoutMs = 30'000;
+// The arrival times in one batch. The live value is a producer's usual `linger.ms`.
+constexpr int64_t kLiveBatchDurationMs = 20;
+constexpr int64_t kBacklogBatchDurationMs = 200;
 
 struct IndexedPartition {
   int index;
@@ -57,100 +58,32 @@ std::string_view GenerateLines(VireoPartition& bids, std::vector<char>& buffer) 
   return {buffer.data(), output};
 }
 
-// An idempotent producer for one topic. Not thread-safe.
-class TopicProducer {
- public:
-  explicit TopicProducer(const VireoTopic& topic) : topic_name_(topic.name) {
-    std::map<std::string, std::string> properties = topic.properties;
-    properties.insert({{"enable.idempotence", "true"},
-                       {"linger.ms", "20"},
-                       {"allow.auto.create.topics", "false"},  // The broker would choose the partition count.
-                       {"delivery.report.only.error", "true"},
-                       {"queue.buffering.max.messages", "500000"},
-                       {"client.id", "lockstep-generate"}});
-    std::unique_ptr<rd_kafka_conf_t, decltype(&rd_kafka_conf_destroy)> config(rd_kafka_conf_new(),
-                                                                              &rd_kafka_conf_destroy);
-    char error[512];
-    for (const auto& [key, value] : properties) {
-      if (rd_kafka_conf_set(config.get(), key.c_str(), value.c_str(), error, sizeof(error)) != RD_KAFKA_CONF_OK) {
-        throw PlanError("invalid Kafka property '{}': {}", key, error);
-      }
-    }
-    rd_kafka_conf_set_opaque(config.get(), this);
-    rd_kafka_conf_set_dr_msg_cb(config.get(), [](rd_kafka_t*, const rd_kafka_message_t* message, void* producer) {
-      if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) static_cast<TopicProducer*>(producer)->error_ = message->err;
-    });
-    client_.reset(rd_kafka_new(RD_KAFKA_PRODUCER, config.get(), error, sizeof(error)));
-    if (!client_) throw JobError("cannot create a Kafka producer: {}", error);
-    std::ignore = config.release();
-    topic_.reset(rd_kafka_topic_new(client_.get(), topic_name_.c_str(), nullptr));
-    if (!topic_) Check(rd_kafka_last_error());
-  }
+// Whether `lockstep generate --sample` keeps the bid for its own sake.
+bool IsSampled(const VireoPartition::BidKeys& bid, uint64_t sample_divisor) {
+  return bid.user_id_prefix % sample_divisor == 0 || bid.bidder_id % sample_divisor == 0;
+}
 
-  void CreateTopic(int partition_count) {
-    char error[512];
-    rd_kafka_NewTopic_t* request =
-        rd_kafka_NewTopic_new(topic_name_.c_str(), partition_count, -1, error, sizeof(error));
-    if (request == nullptr) throw JobError("cannot create topic '{}': {}", topic_name_, error);
-    rd_kafka_queue_t* queue = rd_kafka_queue_new(client_.get());
-    rd_kafka_CreateTopics(client_.get(), &request, 1, nullptr, queue);
-    rd_kafka_event_t* event = rd_kafka_queue_poll(queue, kRequestTimeoutMs);
-    rd_kafka_resp_err_t status = event == nullptr ? RD_KAFKA_RESP_ERR__TIMED_OUT : rd_kafka_event_error(event);
-    if (size_t count = 0; status == RD_KAFKA_RESP_ERR_NO_ERROR) {
-      status = rd_kafka_topic_result_error(
-          *rd_kafka_CreateTopics_result_topics(rd_kafka_event_CreateTopics_result(event), &count));
-    }
-    rd_kafka_event_destroy(event);
-    rd_kafka_queue_destroy(queue);
-    rd_kafka_NewTopic_destroy(request);
-    if (status != RD_KAFKA_RESP_ERR_TOPIC_ALREADY_EXISTS) Check(status);
-    for (int index = 0; index < partition_count; ++index) WaitForLeader(index);
+// Each sampled bid follows the bid with the greatest timestamp before it, and so meets the same watermark as in the
+// whole stream.
+void WriteSample(VireoPartition& bids, uint64_t sample_divisor, std::ostream& file) {
+  char bid[VireoPartition::kMaxBidSize];
+  std::string watermark_line;  // Empty once it is written.
+  int64_t max_event_ms = INT64_MIN;
+  while (file && !bids.IsFinished()) {
+    char* end = bids.WriteNextBid(bid);
+    *end++ = '\n';
+    const bool is_sampled = IsSampled(bids.last_bid_keys(), sample_divisor);
+    if (is_sampled) file << std::exchange(watermark_line, {}) << std::string_view(bid, end);
+    if (bids.last_bid_keys().event_ms <= max_event_ms) continue;
+    max_event_ms = bids.last_bid_keys().event_ms;
+    if (!is_sampled) watermark_line.assign(bid, end);
   }
-
-  // A new partition accepts any first sequence number. If its leader refused the first batch because it was not ready,
-  // and accepted the second, the retry of the first would be dropped as a duplicate.
-  void WaitForLeader(int partition_index) {
-    const absl::Time deadline = absl::Now() + absl::Milliseconds(kRequestTimeoutMs);
-    for (int64_t low = 0, high = 0;; absl::SleepFor(absl::Milliseconds(20))) {
-      const rd_kafka_resp_err_t status = rd_kafka_query_watermark_offsets(
-          client_.get(), topic_name_.c_str(), partition_index, &low, &high, kRequestTimeoutMs);
-      if (status == RD_KAFKA_RESP_ERR_NO_ERROR || absl::Now() > deadline) return Check(status);
-    }
-  }
-
-  void Send(int partition_index, std::span<char> payload) {
-    while (rd_kafka_produce(topic_.get(), partition_index, RD_KAFKA_MSG_F_COPY, payload.data(), payload.size(), nullptr,
-                            0, nullptr) != 0) {
-      if (rd_kafka_last_error() != RD_KAFKA_RESP_ERR__QUEUE_FULL) Check(rd_kafka_last_error());
-      Poll(5);
-    }
-  }
-
-  void Poll(int timeout_ms) {
-    rd_kafka_poll(client_.get(), timeout_ms);
-    Check(error_);
-  }
-
-  void Flush() {
-    Check(rd_kafka_flush(client_.get(), -1));
-    Check(error_);
-  }
-
- private:
-  void Check(rd_kafka_resp_err_t status) const {
-    if (status != RD_KAFKA_RESP_ERR_NO_ERROR)
-      throw JobError("cannot write to topic '{}': {}", topic_name_, rd_kafka_err2str(status));
-  }
-
-  const std::string topic_name_;
-  rd_kafka_resp_err_t error_ = RD_KAFKA_RESP_ERR_NO_ERROR;
-  std::unique_ptr<rd_kafka_t, decltype(&rd_kafka_destroy)> client_{nullptr, &rd_kafka_destroy};
-  std::unique_ptr<rd_kafka_topic_t, decltype(&rd_kafka_topic_destroy)> topic_{nullptr, &rd_kafka_topic_destroy};
-};
+}
 
 }  // namespace
 
-int64_t WriteVireoFiles(const VireoParameters& parameters, const std::filesystem::path& directory, int thread_count) {
+int64_t WriteVireoFiles(const VireoParameters& parameters, const std::filesystem::path& directory,
+                        uint64_t sample_divisor, int thread_count) {
   std::filesystem::create_directories(directory);
   // File-name order must be partition order.
   const size_t digit_count = std::max<size_t>(std::to_string(parameters.partition_count - 1).size(), 4);
@@ -159,6 +92,7 @@ int64_t WriteVireoFiles(const VireoParameters& parameters, const std::filesystem
     for (auto& [index, bids] : partitions) {
       const std::filesystem::path path = directory / fmt::format("part-{:0{}}.jsonl", index, digit_count);
       std::ofstream file(path, std::ios::binary);
+      if (sample_divisor > 1 && !IsSparsePartition(index)) WriteSample(bids, sample_divisor, file);
       while (file && !bids.IsFinished()) file << GenerateLines(bids, buffer);
       file.close();
       if (!file) throw JobError("cannot write {}: {}", path.string(), std::system_category().message(errno));
@@ -176,20 +110,22 @@ int64_t DiscardVireoBids(const VireoParameters& parameters, int thread_count) {
 }
 
 int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& topic, int thread_count) {
-  TopicProducer(topic).CreateTopic(parameters.partition_count);
-  const int64_t step_ms = topic.is_live ? 10 : 100;
+  const ProducerOptions options(topic.name, topic.properties);
+  const int64_t step_ms = topic.is_live ? kLiveBatchDurationMs : kBacklogBatchDurationMs;
   return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
-    TopicProducer producer(topic);
+    TopicProducer producer(options, parameters.partition_count);
     char bid[VireoPartition::kMaxBidSize];
     for (int64_t time_ms = parameters.start_ms; time_ms < parameters.end_ms;) {
       time_ms = std::min(time_ms + step_ms, parameters.end_ms);
-      if (topic.is_live) absl::SleepFor(absl::FromUnixMillis(time_ms) - absl::Now());
+      if (topic.is_live) absl::SleepFor(absl::FromUnixMillis(time_ms + topic.clock_offset_ms) - absl::Now());
+      // A producer that has fallen behind sends larger batches, as Kafka's own does.
+      const int64_t lag_ms = topic.is_live ? absl::ToUnixMillis(absl::Now()) - topic.clock_offset_ms - time_ms : 0;
+      time_ms = std::min(time_ms + std::clamp<int64_t>(lag_ms, 0, kBacklogBatchDurationMs), parameters.end_ms);
       for (auto& [index, bids] : partitions) {
-        while (bids.GetNextArrivalMs() < time_ms) producer.Send(index, {bid, bids.WriteNextBid(bid)});
+        while (bids.GetNextArrivalMs() < time_ms) producer.Append(index, {bid, bids.WriteNextBid(bid)});
       }
-      producer.Poll(0);
+      producer.Flush();
     }
-    producer.Flush();
   });
 }
 

@@ -74,15 +74,16 @@ int64_t VireoParameters::GetDefaultStartMs(int64_t duration_ms) {
   return kHourBoundaryMs - duration_ms * 2 / 3;
 }
 
-// The busiest of 256 partitions gets about 11 times the median rate. Every 64th is nearly idle.
+bool IsSparsePartition(int partition_index) { return partition_index % 64 == 63; }
+
+// The busiest of 256 partitions gets about 11 times the median rate.
 std::vector<double> ComputePartitionRates(const VireoParameters& parameters) {
-  constexpr int kSparsePartitionStride = 64;
   constexpr double kSparseEventsPerSecond = 0.2;
   std::vector<double> rates(parameters.partition_count);
   double weight_sum = 0;
   for (int partition = 0; partition < parameters.partition_count; ++partition) {
-    const bool is_sparse = partition % kSparsePartitionStride == kSparsePartitionStride - 1;
-    rates[partition] = is_sparse ? 0 : 1 / std::sqrt(1 + partition * 37 % parameters.partition_count);
+    rates[partition] =
+        IsSparsePartition(partition) ? 0 : 1 / std::sqrt(1 + partition * 37 % parameters.partition_count);
     weight_sum += rates[partition];
   }
   const double total_rate = VireoParameters::kEventsPerSecondAtScaleOne * parameters.scale;
@@ -144,6 +145,7 @@ char* VireoPartition::WriteBid(uint64_t& random_state, int64_t arrival_ms, char*
   const auto price_units = static_cast<int64_t>(std::exp(6 + 6.5 * DrawUniform(random_state)));
   const double fraud_score = std::pow(DrawUniform(random_state), bidder % 50 == 0 ? 0.5 : 8);
   const bool is_win = DrawUniform(random_state) < 0.03;
+  last_bid_keys_ = {event_ms, bidder >> 24, user >> 32};
 
   output = WriteUnsigned(bid_id, WriteLiteral(R"({"bid_id":)", output));
   output = WriteUnsigned(item >> 20, WriteLiteral(R"(,"item_id":)", output));

@@ -22,6 +22,9 @@ struct VireoParameters {
   int64_t end_ms = 0;
 };
 
+// Whether the partition gets a bid only every few seconds, at any scale.
+bool IsSparsePartition(int partition_index);
+
 // Returns the events per second of each partition.
 std::vector<double> ComputePartitionRates(const VireoParameters& parameters);
 
@@ -40,9 +43,16 @@ class VireoPartition {
     int64_t last_arrival_ms = 0;
   };
 
+  struct BidKeys {
+    int64_t event_ms = 0;
+    uint64_t bidder_id = 0;
+    uint64_t user_id_prefix = 0;  // The first 8 hexadecimal digits.
+  };
+
   VireoPartition(const VireoParameters& parameters, int partition_index, double events_per_second);
 
   const State& state() const { return state_; }
+  const BidKeys& last_bid_keys() const { return last_bid_keys_; }
   void Restore(const State& state) { state_ = state; }
 
   int64_t GetNextArrivalMs() const { return parameters_.start_ms + static_cast<int64_t>(state_.elapsed_ms); }
@@ -72,6 +82,7 @@ class VireoPartition {
   ZipfDistribution user_slots_;
   TimestampWriter timestamp_writer_{{}};
   State state_;
+  BidKeys last_bid_keys_;
 };
 
 }  // namespace lockstep

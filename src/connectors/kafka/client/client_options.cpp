@@ -105,4 +105,10 @@ KafkaClientOptions ReadKafkaClientOptions(OptionReader& options, const std::file
   return client;
 }
 
+KafkaCodec ReadCompressionOption(OptionReader& options) {
+  const std::vector<std::string> names = {"none", "gzip", "snappy", "lz4", "zstd"};
+  const std::string name = options.GetChoice("properties.compression.type", names);
+  return static_cast<KafkaCodec>(std::ranges::find(names, name) - names.begin());
+}
+
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "connectors/kafka/protocol/compression.h"
 #include "connectors/kafka/protocol/metadata.h"
 #include "plan/option_reader.h"
 
@@ -43,5 +44,8 @@ struct KafkaClientOptions {
 // Reads the 'properties.' options that sources and sinks share, by the Java client's names, and accepts those that
 // only tune that client. Throws PlanError, which quotes no value.
 KafkaClientOptions ReadKafkaClientOptions(OptionReader& options, const std::filesystem::path& working_directory);
+
+// Reads 'properties.compression.type'. Throws PlanError.
+KafkaCodec ReadCompressionOption(OptionReader& options);
 
 }  // namespace lockstep

@@ -69,8 +69,8 @@ BrokerAddress KafkaClient::FindCoordinator(CoordinatorKind kind, const std::stri
   return address;
 }
 
-void RetryKafkaOperation(const std::function<void(bool is_retry)>& operation) {
-  const auto deadline = std::chrono::steady_clock::now() + 10s;
+void RetryKafkaOperation(const std::function<void(bool is_retry)>& operation, std::chrono::seconds timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   bool is_retry = false;
   for (auto delay = 5ms;; delay = std::min(2 * delay, 500ms), is_retry = true) {
     try {

@@ -44,8 +44,9 @@ class KafkaClient {
   std::map<BrokerAddress, BrokerConnection> connections_;
 };
 
-// Calls `operation` with exponential backoff until it does not throw TransientError, and rethrows that after ten
-// seconds, which outlasts a change of leader. `is_retry` tells it to look up leaders and coordinators again.
-void RetryKafkaOperation(const std::function<void(bool is_retry)>& operation);
+// Calls `operation` with exponential backoff until it does not throw TransientError, and rethrows that after
+// `timeout`, whose default outlasts a change of leader. `is_retry` tells it to look up leaders and coordinators again.
+void RetryKafkaOperation(const std::function<void(bool is_retry)>& operation,
+                         std::chrono::seconds timeout = std::chrono::seconds(10));
 
 }  // namespace lockstep

@@ -98,13 +98,13 @@ std::string RecordBatchBuilder::Finish(KafkaCodec codec, ProducerIdentity produc
     CompressRecords(codec, std::string_view(batch).substr(RecordBatch::kHeaderSize), compressed);
     batch = std::move(compressed);
   }
-  const bool is_transactional = producer.id >= 0;
+  const bool is_transactional = producer.id >= 0 && producer.has_transactions;
   WireWriter header;
   header.WriteInt64(0).WriteInt32(static_cast<int32_t>(batch.size() - kLengthEnd));
   header.WriteInt32(/*leader epoch*/ -1).WriteInt8(kFormatVersion).WriteInt32(/*checksum*/ 0);
   header.WriteInt16(static_cast<int16_t>(static_cast<int>(codec) | (is_transactional ? kTransactionalAttribute : 0)));
   header.WriteInt32(record_count_ - 1).WriteInt64(base_timestamp_).WriteInt64(max_timestamp_);
-  header.WriteInt64(producer.id).WriteInt16(producer.epoch).WriteInt32(is_transactional ? base_sequence : -1);
+  header.WriteInt64(producer.id).WriteInt16(producer.epoch).WriteInt32(producer.id >= 0 ? base_sequence : -1);
   header.WriteInt32(std::exchange(record_count_, 0));
   std::ranges::copy(header.bytes(), batch.begin());
   StoreBigEndian(ComputeChecksum(batch), &batch[kChecksumPosition]);

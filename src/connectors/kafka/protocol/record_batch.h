@@ -119,8 +119,9 @@ class BatchParser {
 void AppendNullableBytes(std::string_view bytes, std::string& output);
 
 struct ProducerIdentity {
-  int64_t id = -1;  // -1 outside a transaction.
+  int64_t id = -1;  // -1 for a producer that is not idempotent.
   int16_t epoch = -1;
+  bool has_transactions = true;  // If it has an id.
 };
 
 // Builds one batch at a time. Not thread-safe.

@@ -37,9 +37,7 @@ KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
   if (options.GetChoice("sink.partitioner", {"default", "round-robin", "fixed"}) == "fixed") {
     sink.partitioner = KafkaPartitioner::kFixed;
   }
-  const std::vector<std::string> codecs = {"none", "gzip", "snappy", "lz4", "zstd"};
-  const std::string codec = options.GetChoice("properties.compression.type", codecs);
-  sink.codec = static_cast<KafkaCodec>(std::ranges::find(codecs, codec) - codecs.begin());
+  sink.codec = ReadCompressionOption(options);
   sink.max_batch_size =
       std::min(GetPositiveInteger(options, "properties.max.request.size", kMaxBatchSize), kMaxBatchSize);
   sink.connection_context =

@@ -1,5 +1,6 @@
 #include "connectors/kafka/sink/marker_log.h"
 
+#include "connectors/kafka/client/topic_creation.h"
 #include "connectors/kafka/protocol/fetch.h"
 
 namespace lockstep {
@@ -15,20 +16,8 @@ constexpr std::pair<std::string_view, std::string_view> kTopicSettings[] = {
     {"compression.type", "uncompressed"}, {"unclean.leader.election.enable", "false"}};
 
 void CreateMarkerTopic(KafkaClient& client, const std::string& name) {
-  WireWriter request;
-  request.WriteLength(1).WriteString(name).WriteInt32(/*partitions*/ 1);
-  request.WriteInt16(static_cast<int16_t>(std::min<size_t>(client.FetchMetadata({name}).brokers.size(), 3)));
-  request.WriteLength(/*assignments*/ 0).WriteLength(std::size(kTopicSettings));
-  for (const auto& [key, value] : kTopicSettings) request.WriteString(key).WriteString(value).EndStruct();
-  request.EndStruct().WriteInt32(/*timeout ms*/ 10'000).WriteInt8(/*validate only*/ 0).EndStruct();
-  client.CallAnyBroker(kCreateTopicsApi, request, [&](WireReader& response) {
-    response.ReadInt32();   // Throttle time.
-    response.ReadLength();  // One topic follows.
-    response.ReadString();
-    const KafkaError error{response.ReadInt16()};
-    if (error == KafkaError::kTopicAlreadyExists) return;
-    CheckKafkaError(error, fmt::format("creating the marker topic '{}'", name), response.ReadString());
-  });
+  const auto replica_count = static_cast<int16_t>(std::min<size_t>(client.FetchMetadata({name}).brokers.size(), 3));
+  CreateTopic(client, {.name = name, .replica_count = replica_count, .settings = kTopicSettings});
 }
 
 void CheckCleanupPolicy(KafkaClient& client, const std::string& name) {

@@ -19,7 +19,7 @@ struct OutgoingBatch {
 void RefreshTopic(KafkaClient& client, TopicMetadata& topic);
 
 // Writes at most one batch to each partition, with one request for each leader, and retries for a while. A broker
-// discards the repetition of a transactional batch, but not of a plain one, for which `transactional_id` is empty.
+// discards the repetition of a batch that has a producer id. `transactional_id` is empty outside a transaction.
 void ProduceBatches(KafkaClient& client, const std::string& transactional_id, std::vector<OutgoingBatch>& batches);
 
 int64_t GetKafkaTimestampNow();
