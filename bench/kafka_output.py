@@ -1,0 +1,232 @@
+"""Checks the main job's output by digests per sink and window, and computes its commit delays."""
+
+import contextlib
+import json
+import math
+import os
+import re
+import subprocess
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import NamedTuple
+
+from engines import measure_process
+from kafka_cluster import build_java_command
+from workload_definitions import PROJECT_DIRECTORY
+
+VIREO_JOB = (PROJECT_DIRECTORY / "workloads/vireo/job.sql").read_text()
+FILE_SOURCE_OPTIONS = "'connector' = 'filesystem', 'path' = 'input/bid'"
+SINK_NAMES = re.findall(r"'output/(\w+)'", VIREO_JOB)
+HOUR_BOUNDARY_MS = 1799236800000
+WATERMARK_DELAY_MS = 4000
+MAX_REFERENCE_EVENT_COUNT = 20_000_000
+MIN_SAMPLED_KEY_COUNT = 10_000
+
+
+@dataclass(frozen=True)
+class Stream:
+    """Vireo's bids. An hour ends two thirds of the way through."""
+
+    rate: int
+    seconds: int
+    seed: int
+    partition_count: int
+
+    @property
+    def start_ms(self) -> int:
+        return HOUR_BOUNDARY_MS - self.seconds * 2 // 3 * 1000
+
+    @property
+    def sample_divisor(self) -> int:
+        """There are about rate / 5 users at a time, and each stays for 40 s."""
+        return max(1, self.rate // 5 * self.seconds // 40 // MIN_SAMPLED_KEY_COUNT)
+
+    def format_start_time(self) -> str:
+        return f"{datetime.fromtimestamp(self.start_ms / 1000, UTC):%Y-%m-%d %H:%M:%S}"
+
+    def build_generate_command(self, binary: Path) -> list[str]:
+        options = f"--rate={self.rate} --seconds={self.seconds} --seed={self.seed} --partitions={self.partition_count}"
+        return [str(binary), "generate", *options.split(), f"--start-time={self.format_start_time()}"]
+
+    def build_generator_job(self) -> str:
+        options = (
+            f"'connector' = 'vireo-generator', 'scale' = '{self.rate / 2e6}', 'seed' = '{self.seed}', "
+            f"'partitions' = '{self.partition_count}', 'duration' = '{self.seconds} s', "
+            f"'start-time' = '{self.format_start_time()}'"
+        )
+        return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options)
+
+
+class Digest(NamedTuple):
+    """The rows of one sink whose windows end within one interval of 100 ms."""
+
+    row_count: int = 0
+    hash_sum: int = 0
+    sampled_row_count: int = 0
+    sampled_hash_sum: int = 0
+    max_window_end_ms: int = 0
+    visible_time_ms: int = 0
+
+
+class SparseBid(NamedTuple):
+    partition: int
+    append_time_ms: int
+    event_time_ms: int
+
+
+class Output:
+    """What OutputDigest.java has written. The key of a digest is its sink and the last millisecond of its interval."""
+
+    def __init__(self, directory: Path) -> None:
+        def read_fields(name: str) -> list[list[str]]:
+            return [line.split() for line in (directory / name).read_text().splitlines()]
+
+        self.digests = {(row[0], int(row[1])): Digest(*map(int, row[2:])) for row in read_fields("digests.txt")}
+        self.sampled_key_count = len(read_fields("sampled-keys.txt"))
+        self.sparse_bids = [SparseBid(*map(int, row)) for row in read_fields("sparse-bids.txt")]
+
+
+@contextlib.contextmanager
+def digest_output(result_directory: Path, stream: Stream, *source: str) -> Iterator[None]:
+    """Runs OutputDigest.java on `source` until the block ends."""
+    options = ["-XX:+UseSerialGC", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off"]
+    program = str(PROJECT_DIRECTORY / "bench/kafka/OutputDigest.java")
+    command = build_java_command(*options, program, str(result_directory), str(stream.sample_divisor), *source)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        if source[0] == "kafka":
+            process.stdout.readline()
+        yield
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+
+
+def compute_output(directory: Path, stream: Stream, sql: str, command: list[str]) -> Output:
+    """Runs `command` on `sql` in `directory`, and digests the files that it writes."""
+    directory.mkdir(exist_ok=True)
+    (directory / "job.sql").write_text(sql)
+    with digest_output(directory, stream, "directory", str(directory / "output")):
+        measure_process([*command, "job.sql"], directory)
+    return Output(directory)
+
+
+def build_reference_command(binary: Path, directory: Path, overrides: list[str]) -> list[str]:
+    directory.mkdir(exist_ok=True)
+    (directory / "overrides.jsonl").write_text("".join(f"{line}\n" for line in overrides))
+    thread_count = len(os.sched_getaffinity(0))
+    return [str(binary), "reference", "--overrides=overrides.jsonl", f"--parallelism={thread_count}"]
+
+
+def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrides: list[str]) -> Output:
+    """Runs the reference engine on the bids of the sampled users and bidders."""
+    generate = [*stream.build_generate_command(binary), f"--sample={stream.sample_divisor}"]
+    subprocess.run([*generate, f"--directory={directory}"], check=True, stdout=subprocess.DEVNULL)
+    # Only these offsets mean the same in the sample. The others lie at the end of the stream, or fail the check.
+    overrides = [line for line in overrides if (item := json.loads(line))["partition"] % 64 == 63 or not item["offset"]]
+    sinks = re.findall(r"CREATE TABLE (\w+) \(window_start[^\n]*(?:user_id|bidder_id)", VIREO_JOB)
+    command = [*build_reference_command(binary, directory, overrides), *(f"--sink={sink}" for sink in sinks)]
+    return compute_output(directory, stream, VIREO_JOB, command)
+
+
+def compare_digests(actual: Output, expected: Output, watermarks: Mapping[str, int], is_sample: bool = False) -> int:
+    """Raises ValueError unless each sink of `watermarks` is equal up to its watermark. Returns the compared rows."""
+    fields = slice(2, 4) if is_sample else slice(0, 2)
+    keys = [key for key in actual.digests | expected.digests if key[1] <= watermarks.get(key[0], -1)]
+    pairs: dict[tuple[str, int], list[tuple[int, ...]]] = {
+        key: [tuple(output.digests.get(key, Digest()))[fields] for output in (actual, expected)] for key in keys
+    }
+    if differences := sorted((key, pair) for key, pair in pairs.items() if pair[0] != pair[1]):
+        sinks = sorted({sink for (sink, _), _ in differences})
+        raise ValueError(f"{len(differences)} of {len(keys)} digests differ, in {sinks}; the first: {differences[0]}")
+    return sum(actual_fields[0] for actual_fields, _ in pairs.values())
+
+
+def find_order_sensitive_sinks(binary: Path) -> set[str]:
+    text = subprocess.check_output([binary, "explain", PROJECT_DIRECTORY / "workloads/vireo/job.sql"], text=True)
+    return set(re.findall(r"(\w+) \(line \d+\): native\n +depends on order", text))
+
+
+def check_output(
+    binary: Path, directory: Path, stream: Stream, actual: Output, watermarks: Mapping[str, int], overrides: list[str]
+) -> None:
+    """Raises ValueError unless every sink has exactly the expected rows up to its entry of `watermarks`."""
+    if stream.rate * stream.seconds <= MAX_REFERENCE_EVENT_COUNT:
+        command = build_reference_command(binary, directory / "reference", overrides)
+        expected = compute_output(directory / "reference", stream, stream.build_generator_job(), command)
+        print(f"{compare_digests(actual, expected, watermarks)} rows equal the reference's")
+        return
+    sample = compute_sample_output(binary, directory / "sample", stream, overrides)
+    row_count = compare_digests(actual, sample, watermarks, is_sample=True)
+    print(f"{row_count} rows of {actual.sampled_key_count} sampled keys equal the reference's")
+    # Only the reference replays overrides. They reorder the sparse partitions' bids, and can make one of them late.
+    if overrides:
+        sensitive_sinks = find_order_sensitive_sinks(binary)
+        watermarks = {sink: watermark for sink, watermark in watermarks.items() if sink not in sensitive_sinks}
+    if any(is_made_late(json.loads(line), actual) for line in overrides):
+        print("an override puts a bid behind the watermark, so a run without overrides cannot be compared")
+        return
+    command = [str(binary), "run", "--checkpoint-interval=2s", f"--parallelism={min(len(os.sched_getaffinity(0)), 8)}"]
+    expected = compute_output(directory / "single-node", stream, stream.build_generator_job(), command)
+    row_count = compare_digests(actual, expected, watermarks)
+    print(f"{row_count} rows of {len(watermarks)} sinks equal those of one node that reads the generator")
+
+
+def is_made_late(override: Mapping[str, int], output: Output) -> bool:
+    bids = [bid for bid in output.sparse_bids if bid.partition == override["partition"]]
+    return any(bid.event_time_ms <= override["watermark"] for bid in bids[override["offset"] :])
+
+
+class ClosingTimes:
+    """The wall time at which the input first lets a window close."""
+
+    def __init__(
+        self, stream: Stream, sparse_bids: list[SparseBid], clock_offset_ms: int, idle_timeout_ms: int
+    ) -> None:
+        self._start_ms = stream.start_ms
+        self._clock_offset_ms = clock_offset_ms
+        self._idle_timeout_ms = idle_timeout_ms
+        self._partitions: dict[int, list[SparseBid]] = defaultdict(list)
+        for bid in sparse_bids:
+            self._partitions[bid.partition].append(bid)
+
+    def get_busy_time_ms(self, window_end_ms: int) -> int:
+        """No partition can get a bid that closes the window before this time, and the busy ones get one just after."""
+        return max(window_end_ms + WATERMARK_DELAY_MS, self._start_ms) + self._clock_offset_ms
+
+    def compute_time_ms(self, window_end_ms: int) -> float:
+        """Every sparse partition must also have passed the window's end, or have been idle since the busy ones did."""
+        busy_time_ms = self.get_busy_time_ms(window_end_ms)
+        times_ms: list[float] = [busy_time_ms]
+        for bids in self._partitions.values():
+            time_ms: float = busy_time_ms if self._idle_timeout_ms else math.inf
+            for bid in bids:
+                if bid.append_time_ms > time_ms:
+                    break
+                if bid.event_time_ms - WATERMARK_DELAY_MS >= window_end_ms - 1:
+                    time_ms = bid.append_time_ms
+                    break
+                time_ms = max(time_ms, bid.append_time_ms + self._idle_timeout_ms)
+            times_ms.append(time_ms)
+        return max(times_ms)
+
+
+def print_commit_delays(output: Output, closing_times: ClosingTimes) -> None:
+    """Prints the 99th percentile of the worst query and the maximum, over windows, to the last row's visibility."""
+    origins = {
+        "the input closes a window": closing_times.compute_time_ms,
+        "the busy partitions do": closing_times.get_busy_time_ms,
+    }
+    for origin, get_time_ms in origins.items():
+        delays: dict[str, list[float]] = defaultdict(list)
+        for (sink, _), digest in output.digests.items():
+            delays[sink].append((digest.visible_time_ms - get_time_ms(digest.max_window_end_ms)) / 1000)
+        hourly_delays = [delay for sink in SINK_NAMES if sink.endswith("_1h") for delay in delays.pop(sink, [])]
+        percentiles = {sink: sorted(values)[math.ceil(len(values) * 0.99) - 1] for sink, values in delays.items()}
+        worst_sink = max(percentiles, key=percentiles.__getitem__)
+        print(
+            f"commit delay from when {origin}: p99 {percentiles[worst_sink]:.2f} s ({worst_sink}), "
+            f"maximum {max(map(max, delays.values())):.2f} s, hourly flush {max(hourly_delays, default=math.nan):.2f} s"
+        )
