@@ -15,7 +15,7 @@ namespace {
 // not start earlier, since it would have no rows and delay the one that has (journal/recovery-time.md).
 constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
-constexpr Duration kCheckpointPauseAfterRestore = std::chrono::seconds(1);
+constexpr Duration kMinPauseAfterRestore = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -143,7 +143,7 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
     is_checkpointing_ = false;
     const Duration pause = std::max(GetInterval() - duration, Duration::zero());
     const bool is_recovering = context_.environment.GetMonotonicTime() < recovery_end_time_;
-    ScheduleCheckpoint(is_recovering ? std::min(pause, kCheckpointPauseAfterRestore) : pause);
+    ScheduleCheckpoint(is_recovering ? std::min(pause, std::max(duration, kMinPauseAfterRestore)) : pause);
     for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
     CheckDrained();
   });

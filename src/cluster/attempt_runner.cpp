@@ -83,7 +83,10 @@ void AttemptRunner::Start() {
   scope_.RunBlocking(
       [store = context_.store, plan_provider = context_.plan_provider, start = start_, previous_plan = compiled_plan_,
        node_index = channel_.node_index(), node_count = channel_.node_count()] {
-        Restoration restoration{previous_plan, ReadManifest(*store, start.job().manifest_key())};
+        Restoration restoration{previous_plan};
+        if (!restoration.manifest.ParseFromString(start.manifest())) {
+          throw JobError("malformed data: the manifest of attempt {} cannot be parsed", start.job().attempt_id());
+        }
         const proto::Manifest& manifest = restoration.manifest;
         std::string spec_bytes = manifest.spec().SerializeAsString();
         if (previous_plan.plan == nullptr || spec_bytes != previous_plan.spec_bytes) {
@@ -103,7 +106,7 @@ void AttemptRunner::Launch(Restoration restoration) {
   compiled_plan_ = restoration.compiled_plan;
   compiled_plan_.attempt_id = attempt_id();
   awaits_first_output_ = IsRestored(start_.job(), restoration.manifest);
-  spdlog::debug("job '{}': attempt {} has read its manifest and part indexes", start_.job().name(), attempt_id());
+  spdlog::debug("job '{}': attempt {} has read its part indexes", start_.job().name(), attempt_id());
   committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
   collector_.emplace(context_, start_.job(), channel_.node_index(), channel_.node_count());
   publisher_.emplace(

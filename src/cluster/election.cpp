@@ -6,6 +6,7 @@ namespace lockstep {
 namespace {
 
 constexpr int kDeferralTicks = CountTicks(1500);
+constexpr int kMinPauseTicks = CountTicks(1500);
 
 }  // namespace
 
@@ -17,13 +18,22 @@ void Election::ObserveSequence(uint64_t log_sequence) {
 
 void Election::DeferCandidacy() { deferral_tick_count_ = kDeferralTicks; }
 
+void Election::PausePolling() {
+  pause_tick_count_ = kMinPauseTicks + static_cast<int>(context_.random() % kMinPauseTicks);
+  DeferCandidacy();
+}
+
 void Election::HandleTick() {
+  if (pause_tick_count_ > 0) {
+    --pause_tick_count_;
+    return;
+  }
   ++lease_tick_count_;
   if (deferral_tick_count_ > 0) --deferral_tick_count_;
 }
 
 void Election::Poll() {
-  if (std::exchange(is_busy_, true)) return;
+  if (pause_tick_count_ > 0 || std::exchange(is_busy_, true)) return;
   scope_.RunBlocking(
       [store = context_.store, sequence = latest_entry_.sequence()] { return ReadEntryAfter(*store, sequence); },
       [this](std::optional<proto::LogEntry> entry) {

@@ -29,18 +29,20 @@ class Election {
   // Records a sequence number that another member has reported.
   void ObserveSequence(uint64_t log_sequence);
 
-  // The leader has answered a ping from within a view. It ends its term itself if it cannot append.
-  void ExtendLease() { lease_tick_count_ = 0; }
-
-  // The connection to this term's leader was closed, so its lease need not expire first.
+  // This term's leader has closed its connection or given up, so its lease need not expire first.
   void PresumeLeaderDead(uint64_t term) { dead_term_ = term; }
 
   // Gives other nodes time to start the next term.
   void DeferCandidacy();
 
+  // Neither polls nor lets the lease run out for about two seconds, since the leader is alive or other nodes are better
+  // placed to replace it. Otherwise the nodes of a large cluster would flood the store with polls and candidacies.
+  void PausePolling();
+  void ResumePolling() { pause_tick_count_ = 0; }
+
   void HandleTick();
 
-  // Reads the log once, and acts on it. Does nothing while an earlier poll is in progress.
+  // Reads the log once, and acts on it. Does nothing during a pause, or while an earlier poll is in progress.
   void Poll();
 
  private:
@@ -54,6 +56,7 @@ class Election {
   uint64_t log_sequence_ = 0;
   int lease_tick_count_ = 0;  // Since `log_sequence_` changed.
   int deferral_tick_count_ = 0;
+  int pause_tick_count_ = 0;
   uint64_t dead_term_ = 0;
   bool is_busy_ = false;
   TaskScope scope_;

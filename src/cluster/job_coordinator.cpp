@@ -137,6 +137,7 @@ void JobCoordinator::LaunchAttempt() {
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
   start.set_job_count(callbacks_.count_active_jobs());
+  start.set_manifest(job_.manifest->SerializeAsString());
   AssignWork(*job_.plan, *job_.manifest, *view_, start);
   callbacks_.send_command(command);
 

@@ -15,6 +15,8 @@ namespace {
 constexpr int kJoinPauseTicks = CountTicks(750);
 constexpr int kMaxJoinWaitTicks = CountTicks(2000);
 constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
+// A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
+constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
 
 std::vector<proto::Member> PrependLeader(const proto::Member& leader, std::vector<proto::Member> followers) {
   followers.insert(followers.begin(), leader);
@@ -54,6 +56,7 @@ void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id) {
     return;
   }
   if (!membership_.AddJoining(member)) return;
+  if (awaits_replacement_) return PersistView();
   tick_count_since_join_ = 0;
   const auto node_count = static_cast<int>(membership_.members().size() + membership_.joining_count());
   if (!view_ && node_count == context_.options.initial_node_count) ChangeView(false);
@@ -63,7 +66,7 @@ void Leader::HandleReport(const proto::Report& report) {
   if (!view_ || report.node_index() >= static_cast<uint32_t>(view_->members_size())) return;
   const uint64_t node_id = view_->members(static_cast<int>(report.node_index())).node_id();
   if (report.has_unreachable_node_id()) {
-    HandleUnreachableNode(node_id, report.unreachable_node_id());
+    HandleUnreachableNode(node_id, report.unreachable_node_id(), report.is_link_closed());
   } else if (report.has_leave_request()) {
     membership_.AddLeaving(node_id);
     RescaleAfterCheckpoint();
@@ -78,8 +81,9 @@ void Leader::HandleReport(const proto::Report& report) {
   }
 }
 
-void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id) {
+void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed) {
   if (reporter_id == suspect_id || !membership_.Contains(reporter_id) || !membership_.Contains(suspect_id)) return;
+  if (is_link_closed && view_ && view_->group_size() > 1 && membership_.joining_count() == 0) WaitForReplacement();
   ExcludeNode(membership_.ChooseFaultyNode(reporter_id, suspect_id),
               fmt::format("node {:016x} cannot reach node {:016x}", reporter_id, suspect_id));
 }
@@ -129,9 +133,22 @@ void Leader::SuspendJobs(bool is_planned) {
   for (auto& [name, job] : jobs_) job->Suspend(is_planned);
 }
 
+void Leader::WaitForReplacement() {
+  if (std::exchange(is_changing_view_, true)) return;
+  SuspendJobs(false);
+  awaits_replacement_ = true;
+  rescale_scope_.PostDelayed(kReplacementTimeout, [this] { PersistView(); });
+}
+
 void Leader::ChangeView(bool is_planned) {
-  if (is_resigning_ || std::exchange(is_changing_view_, true)) return;
+  if (std::exchange(is_changing_view_, true)) return;
   SuspendJobs(is_planned);
+  PersistView();
+}
+
+void Leader::PersistView() {
+  rescale_scope_.Reset();
+  awaits_replacement_ = false;
   log_.Persist(scope_.Guard([this, view_id = log_.IssueId()] { AnnounceView(view_id); }));
 }
 
@@ -153,6 +170,7 @@ void Leader::AnnounceView(uint64_t view_id) {
 void Leader::Resign() {
   if (std::exchange(is_resigning_, true)) return;
   is_changing_view_ = true;
+  awaits_replacement_ = false;
   SuspendJobs(false);
   log_.entry().clear_leader();
   log_.Persist([this] { host_.EndTerm(std::nullopt); });

@@ -42,7 +42,7 @@ class Leader {
   // `last_view_id` is that of the last view that the node was in.
   void HandleJoin(const proto::Member& member, uint64_t last_view_id);
   void HandleReport(const proto::Report& report);
-  void HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id);
+  void HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed);
   void HandleMetrics(const proto::SubtreeMetrics& metrics);
   void HandleTick();
 
@@ -62,7 +62,9 @@ class Leader {
   void StartSubmittedJob(const proto::JobRecord& record);
   void ExcludeNode(uint64_t node_id, std::string_view reason);
   void RescaleAfterCheckpoint();
+  void WaitForReplacement();
   void ChangeView(bool is_planned);
+  void PersistView();
   void AnnounceView(uint64_t view_id);
   void SuspendJobs(bool is_planned);
 
@@ -74,6 +76,7 @@ class Leader {
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
   std::set<std::string> admitting_names_;
   bool is_changing_view_ = false;
+  bool awaits_replacement_ = false;
   bool is_rescaling_ = false;
   bool is_resigning_ = false;
   int tick_count_since_join_ = 0;

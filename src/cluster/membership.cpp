@@ -35,7 +35,9 @@ Membership::History& Membership::RecordFailure(uint64_t node_id) {
 }
 
 void Membership::Exclude(uint64_t node_id) {
-  std::erase_if(members_, [&](const proto::Member& member) { return member.node_id() == node_id; });
+  const auto member = std::ranges::find(members_, node_id, &proto::Member::node_id);
+  vacant_indexes_.push_back(member - members_.begin());
+  members_.erase(member);
   History& history = RecordFailure(node_id);
   history.readmission_time =
       history.last_failure_time + ComputeBackoff(++history.exclusion_count, kFirstExclusionTime, kMaxExclusionTime);
@@ -51,7 +53,12 @@ uint64_t Membership::ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id)
 }
 
 void Membership::ApplyPlannedChanges() {
-  for (auto& [node_id, member] : std::exchange(joining_, {})) members_.push_back(std::move(member));
+  std::vector<size_t> indexes = std::exchange(vacant_indexes_, {});
+  for (auto& [node_id, member] : std::exchange(joining_, {})) {
+    if (indexes.empty()) indexes.push_back(members_.size());
+    members_.insert(members_.begin() + static_cast<ptrdiff_t>(indexes.back()), std::move(member));
+    indexes.pop_back();
+  }
   const uint64_t leader_id = members_.front().node_id();
   std::erase_if(members_, [&](const proto::Member& member) {
     return member.node_id() != leader_id && leaving_.contains(member.node_id());

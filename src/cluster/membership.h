@@ -34,6 +34,8 @@ class Membership {
 
   bool HasPlannedChanges() const { return !joining_.empty() || !leaving_.empty(); }
   bool IsLeaderLeaving() const { return leaving_.contains(members_.front().node_id()); }
+
+  // Joining nodes first take the indexes of those just excluded, so that the other nodes keep their key groups.
   void ApplyPlannedChanges();
 
  private:
@@ -50,6 +52,7 @@ class Membership {
   std::vector<proto::Member> members_;
   std::map<uint64_t, proto::Member> joining_;
   std::set<uint64_t> leaving_;
+  std::vector<size_t> vacant_indexes_;  // In the order of the exclusions.
   std::map<uint64_t, History> histories_;
 };
 

@@ -112,8 +112,9 @@ void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage
   } else if (message.has_metrics()) {
     child_metrics_[sender.node_id] = message.metrics();
   } else if (message.has_abandon_view()) {
-    // Only the leader's children compete at first, so that a large cluster does not flood the store with candidacies.
-    if (sender.node_id != last_view_.members(0).node_id()) election_.DeferCandidacy();
+    // The leader has ended its term. Only its children compete at first; the winner's view then reaches the others.
+    const bool is_leader = sender.node_id == last_view_.members(0).node_id();
+    is_leader ? election_.PresumeLeaderDead(last_view_.term()) : election_.PausePolling();
     AbandonView();
   }
 }
@@ -125,7 +126,11 @@ void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& messa
     election_.ObserveSequence(message.pong().log_sequence());
   } else if (leader_ == nullptr && sender.node_id == election_.latest_entry().leader().node_id()) {
     // The node has just read the store, and reached the leader in both directions.
-    if (message.view_id() != 0) election_.ExtendLease();
+    if (message.view_id() != 0) {
+      // A leader with a view ends its term itself if it cannot append.
+      election_.ObserveSequence(message.pong().log_sequence());
+      election_.PausePolling();
+    }
     proto::ControlMessage request;
     request.set_view_id(last_view_.view_id());
     *request.mutable_join() = context_.member;
@@ -265,6 +270,7 @@ void Node::InstallView(const proto::View& view) {
   if (node_index > 0) leader_.reset();
   CloseView();
   early_joins_.clear();
+  election_.ResumePolling();
   last_view_ = view;
   attempts_.DiscardFramesThrough(view.view_id());
   channel_ = std::make_unique<ViewChannel>(context_, links_, view, node_index,
@@ -291,13 +297,14 @@ void Node::HandleUnreachablePeer(uint64_t node_id, bool is_timeout) {
   if (!is_watched) return;
   // Frames may be lost, so no later one may be sent in the same attempt.
   attempts_.StopAll();
-  if (leader_ != nullptr) return leader_->HandleUnreachableNode(context_.member.node_id(), node_id);
+  if (leader_ != nullptr) return leader_->HandleUnreachableNode(context_.member.node_id(), node_id, !is_timeout);
   const bool is_leader = node_id == last_view_.members(0).node_id();
   if (is_leader && !is_timeout) election_.PresumeLeaderDead(last_view_.term());
   // A node that hears nobody is itself at fault, and must not accuse others.
   if (node_id == channel_->GetParentId() || (is_timeout && is_parent_silent)) return AbandonView();
   proto::Report report;
   report.set_unreachable_node_id(node_id);
+  report.set_is_link_closed(!is_timeout);
   channel_->SendReport(std::move(report));
 }
 
