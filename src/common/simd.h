@@ -24,7 +24,17 @@ class ByteBlock {
   LOCKSTEP_INLINE uint64_t FindEqual(char value) const { return ToMask(bytes_ == static_cast<int8_t>(value)); }
   LOCKSTEP_INLINE uint64_t FindNonAscii() const { return ToMask(bytes_ < 0); }
   LOCKSTEP_INLINE uint64_t FindDifferences(const ByteBlock& other) const { return ToMask(bytes_ != other.bytes_); }
-  LOCKSTEP_INLINE uint64_t FindDigits() const { return ToMask((bytes_ >= '0') & (bytes_ <= '9')); }
+  LOCKSTEP_INLINE uint64_t FindInRange(char first, char last) const {
+    return ToMask((bytes_ >= static_cast<int8_t>(first)) & (bytes_ <= static_cast<int8_t>(last)));
+  }
+  LOCKSTEP_INLINE uint64_t FindDigits() const { return FindInRange('0', '9'); }
+
+  // Sets bit 5 of each byte, which maps upper-case letters to lower case and square brackets to braces.
+  LOCKSTEP_INLINE ByteBlock FoldCase() const {
+    ByteBlock folded = *this;
+    folded.bytes_ |= 0x20;
+    return folded;
+  }
 
   template <typename... Chars>
   LOCKSTEP_INLINE uint64_t FindAnyOf(Chars... values) const {
@@ -63,21 +73,37 @@ InstructionSet GetInstructionSet();
 // For tests and benchmarks. Not thread-safe.
 void LimitInstructionSet(InstructionSet limit);
 
+template <InstructionSet Set, typename Function>
+LOCKSTEP_INLINE inline auto CallWithInstructionSet(const Function& function) {
+  if constexpr (std::is_invocable_v<Function>) {
+    return function();
+  } else {
+    return function.template operator()<Set>();
+  }
+}
+
 #if defined(__x86_64__)
-// The tuning of x86-64-v2 would split every unaligned 32-byte load.
+// For a function with intrinsics. It must be `inline` instead of LOCKSTEP_INLINE. The tuning of x86-64-v2 would split
+// every unaligned 32-byte load.
+#define LOCKSTEP_AVX2 __attribute__((target("avx2,bmi,bmi2,lzcnt,pclmul,tune=znver3")))
+#define LOCKSTEP_AVX512                                                                                      \
+  __attribute__((                                                                                            \
+      target("avx512f,avx512bw,avx512vl,avx512dq,avx512vbmi,avx512vbmi2,bmi,bmi2,lzcnt,pclmul,tune=znver3"), \
+      min_vector_width(512)))
+
 template <typename Function>
-__attribute__((target("avx2,bmi,bmi2,lzcnt,tune=znver3"))) auto RunWithAvx2(const Function& function) {
-  return function();
+LOCKSTEP_AVX2 auto RunWithAvx2(const Function& function) {
+  return CallWithInstructionSet<InstructionSet::kAvx2>(function);
 }
 
 template <typename Function>
-__attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,bmi,bmi2,lzcnt,tune=znver3"), min_vector_width(512))) auto
-RunWithAvx512(const Function& function) {
-  return function();
+LOCKSTEP_AVX512 auto RunWithAvx512(const Function& function) {
+  return CallWithInstructionSet<InstructionSet::kAvx512>(function);
 }
 #endif
 
-// Calls `function`, a LOCKSTEP_INLINE lambda, compiled for GetInstructionSet(). So is all that it inlines.
+// Calls `function`, a LOCKSTEP_INLINE lambda, compiled for GetInstructionSet(). So is all that it inlines. The lambda
+// may take the InstructionSet as a template parameter.
 template <typename Function>
 auto RunVectorized(const Function& function) {
 #if defined(__x86_64__)
@@ -85,7 +111,7 @@ auto RunVectorized(const Function& function) {
   if (instruction_set == InstructionSet::kAvx512) return RunWithAvx512(function);
   if (instruction_set == InstructionSet::kAvx2) return RunWithAvx2(function);
 #endif
-  return function();
+  return CallWithInstructionSet<InstructionSet::kBaseline>(function);
 }
 
 }  // namespace lockstep

@@ -25,10 +25,18 @@ uint32_t HashString(std::string_view text) {
 
 }  // namespace
 
+uint32_t FindHashMapBucket(std::string_view key, size_t key_count) {
+  uint32_t bucket_count = 16;
+  while (key_count > size_t{bucket_count} / 4 * 3) bucket_count *= 2;
+  const uint32_t hash = HashString(key);
+  return (hash ^ hash >> 16) & (bucket_count - 1);
+}
+
 void ApplyHashMapOrder(Row& entries) {
   if (entries.size() <= 2) return;
   struct Entry {
-    uint32_t hash;
+    std::string_view key;
+    uint32_t bucket;
     size_t key_index;
     size_t value_index;
   };
@@ -37,14 +45,11 @@ void ApplyHashMapOrder(Row& entries) {
   for (size_t index = 0; index < entries.size(); index += 2) {
     const std::string_view key = entries[index].IsNull() ? std::string_view() : entries[index].Get<std::string>();
     const auto [iterator, is_new] = entry_indexes.try_emplace(key, unique_entries.size());
-    if (is_new) unique_entries.push_back({HashString(key), index, 0});
+    if (is_new) unique_entries.push_back({key, 0, index, 0});
     unique_entries[iterator->second].value_index = index + 1;
   }
-  size_t bucket_count = 16;
-  while (unique_entries.size() > bucket_count / 4 * 3) bucket_count *= 2;
-  std::ranges::sort(unique_entries, {}, [&](const Entry& entry) {
-    return std::pair((entry.hash ^ entry.hash >> 16) & (bucket_count - 1), entry.key_index);
-  });
+  for (Entry& entry : unique_entries) entry.bucket = FindHashMapBucket(entry.key, unique_entries.size());
+  std::ranges::sort(unique_entries, {}, [](const Entry& entry) { return std::pair(entry.bucket, entry.key_index); });
   Row ordered;
   ordered.reserve(unique_entries.size() * 2);
   for (const Entry& entry : unique_entries) {

@@ -1,11 +1,25 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace lockstep {
+
+inline constexpr size_t kCopyBlockSize = 32;
+
+// Copies short text faster than memcpy. It reads and writes up to kCopyBlockSize bytes past its end.
+inline char* CopyBlocks(const char* source, size_t size, char* output) {
+  std::memcpy(output, source, kCopyBlockSize);
+  for (size_t index = kCopyBlockSize; index < size; index += kCopyBlockSize) {
+    std::memcpy(output + index, source + index, kCopyBlockSize);
+    asm("");  // Keeps the loop from becoming a call to memcpy.
+  }
+  return output + size;
+}
 
 // A growing buffer that is written through a raw cursor, so that a writer may store whole words past its text.
 class OutputBuffer {
@@ -25,6 +39,18 @@ class OutputBuffer {
   void Append(char character) {
     *Reserve(1) = character;
     ++size_;
+  }
+
+  // kCopyBlockSize bytes after `text` must be readable.
+  void AppendPadded(std::string_view text) {
+    Commit(CopyBlocks(text.data(), text.size(), Reserve(text.size() + kCopyBlockSize)));
+  }
+
+  void AppendVarint(uint64_t value) {
+    char* position = Reserve(10);
+    for (; value >= 0x80; value >>= 7) *position++ = static_cast<char>(value | 0x80);
+    *position = static_cast<char>(value);
+    Commit(position + 1);
   }
 
   std::string_view view() const { return {bytes_.data(), size_}; }

@@ -39,12 +39,13 @@ void ThrowInvalidValue(std::string_view text, const DataType& type) {
 
 const DataType& GetFieldType(const Schema& schema, const FieldPath& field) {
   const DataType* type = &schema[field.front()].type;
-  for (const int index : std::span(field).subspan(1)) type = &type->fields[index].type;
+  for (const int index : std::span(field).subspan(1)) type = &GetChildType(*type, index);
   return *type;
 }
 
 const Value& GetFieldValue(const Row& row, std::span<const int> path) {
-  const Value& value = row[path.front()];
+  static const Value kNull;
+  const Value& value = path.front() < std::ssize(row) ? row[path.front()] : kNull;
   return path.size() == 1 || value.IsNull() ? value : GetFieldValue(value.Get<Row>(), path.subspan(1));
 }
 

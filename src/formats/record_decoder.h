@@ -46,7 +46,7 @@ using FastPathFactory = std::function<std::unique_ptr<FastPath>(const std::vecto
 
 const DataType& GetFieldType(const Schema& schema, const FieldPath& field);
 
-// Returns the value at `path` below `row`, or NULL if a ROW on the way is NULL.
+// Returns the value at `path` below `row`, or NULL if a ROW or an element on the way is NULL or missing.
 const Value& GetFieldValue(const Row& row, std::span<const int> path);
 
 // Tries a fast path, if there is one, and gives the records that it declines to the parser.

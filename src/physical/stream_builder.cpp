@@ -52,7 +52,7 @@ std::string GetFieldName(const TableDefinition& table, const FieldPath& path) {
                     ? table.physical_columns[path.front()]
                     : Field{table.metadata_columns[metadata_index].name, table.metadata_columns[metadata_index].type};
   for (const int index : RemoveSurrogateMarker(path).subspan(1)) {
-    field = {field.name + "." + field.type.fields[index].name, DataType(field.type.fields[index].type)};
+    field = {field.name + FormatPathStep(field.type, index), GetChildType(field.type, index)};
   }
   return path.back() == kSurrogateMarker ? field.name + " with surrogates" : field.name;
 }

@@ -49,8 +49,7 @@ Field ResolveField(const TableDefinition& table, const FieldPath& path) {
     field = {fmt::format("METADATA `{}`", column.key), column.type};
   }
   for (const int child_index : RemoveSurrogateMarker(path).subspan(1)) {
-    const Field child = field.type.fields.at(child_index);
-    field = {fmt::format("{}.`{}`", field.name, child.name), child.type};
+    field = {field.name + FormatPathStep(field.type, child_index, "`"), GetChildType(field.type, child_index)};
   }
   return field;
 }

@@ -38,7 +38,19 @@ struct TableDefinition {
 
 using TablePtr = std::shared_ptr<const TableDefinition>;
 
-// A column index in the stored row, followed by one field index for each level of ROW to descend into.
+// A column index in the stored row, followed by one index for each level to descend into: that of a ROW's field, or
+// that of an ARRAY's element, from 0. A missing element is NULL.
 using FieldPath = std::vector<int>;
+
+// Returns the type that the step `index` of a FieldPath reaches from `parent`.
+inline const DataType& GetChildType(const DataType& parent, int index) {
+  return parent.fields.at(parent.kind == TypeKind::kArray ? 0 : index).type;
+}
+
+// Returns that step as SQL, with a field's name between two `quote`s.
+inline std::string FormatPathStep(const DataType& parent, int index, const std::string& quote = "") {
+  if (parent.kind == TypeKind::kArray) return '[' + std::to_string(index + 1) + ']';
+  return '.' + quote + parent.fields.at(index).name + quote;
+}
 
 }  // namespace lockstep

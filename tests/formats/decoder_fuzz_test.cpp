@@ -8,6 +8,7 @@
 #include "common/simd.h"
 #include "formats/csv/csv_scanner.h"
 #include "formats/json/json_fast_path.h"
+#include "formats/json/json_index_reader.h"
 #include "formats/random_input.h"
 #include "formats/text/number_writer.h"
 #include "types/decimal.h"
@@ -55,7 +56,7 @@ class DecoderFuzzTest : public testing::Test {
     LimitInstructionSet(static_cast<InstructionSet>(seed % 3));
     RandomInput input(seed);
     input.unusual_value_rate = std::stod(input.Choose({"0", "0.01", "0.1"}));
-    input.layout_change_rate = std::stod(input.Choose({"0", "0.02", "0.3"}));
+    input.layout_change_rate = std::stod(input.Choose({"0", "0.02", "0.3", "0.6"}));
     return input;
   }
 
@@ -186,6 +187,27 @@ TEST(JsonFastPathTest, AcceptsValidRecordsInAnyLayout) {
     CreateJsonFastPath(schema, ListColumns(schema), {}, false)
         ->Decode(PaddedRecords(payloads).get(), columns, declined_indexes);
     EXPECT_EQ(declined_indexes.size(), 0) << "seed " << seed;
+  }
+}
+
+TEST(JsonIndexReaderTest, AcceptsValidRecordsWithEscapesAndSpacing) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    LimitInstructionSet(static_cast<InstructionSet>(seed % 3));
+    RandomInput input(seed);
+    const Schema schema = input.DrawSchema(2, true);
+    std::vector<std::string> payloads(RecordTile::kCapacity);
+    for (std::string& payload : payloads) {
+      payload = fmt::format("{{\n  \"note\" : [ {} , {{ }} ] ,{}", input.DrawEscapedString(),
+                            input.DrawJsonObject(schema).substr(1));
+    }
+    std::vector<Column> columns;
+    for (const Field& field : schema) columns.emplace_back(field.type, payloads.size());
+    JsonValueReader reader(schema, ListColumns(schema), {});
+    reader.Bind(columns);
+    std::vector<uint32_t> rows(payloads.size());
+    std::iota(rows.begin(), rows.end(), 0);
+    JsonIndexReader(reader, false).Decode(PaddedRecords(payloads).get(), rows);
+    EXPECT_EQ(rows.size(), 0) << "seed " << seed;
   }
 }
 

@@ -37,10 +37,11 @@ Schema RandomInput::DrawSchema(int max_depth, bool has_maps) {
 std::vector<FieldPath> RandomInput::DrawFields(const Schema& schema) {
   std::vector<FieldPath> fields(DrawChance(0.3) ? 1 : DrawIndex(schema.size() * 2));
   for (FieldPath& field : fields) {
-    for (const Schema* level = &schema; level != nullptr;) {
-      field.push_back(static_cast<int>(DrawIndex(level->size())));
-      const DataType& type = (*level)[field.back()].type;
-      level = type.kind == TypeKind::kRow && DrawChance(0.8) ? &type.fields : nullptr;
+    field.push_back(static_cast<int>(DrawIndex(schema.size())));
+    const DataType* type = &schema[field.back()].type;
+    while ((type->kind == TypeKind::kRow || type->kind == TypeKind::kArray) && DrawChance(0.7)) {
+      field.push_back(static_cast<int>(DrawIndex(type->kind == TypeKind::kRow ? type->fields.size() : 4)));
+      type = &GetChildType(*type, field.back());
     }
   }
   return fields;
@@ -128,6 +129,15 @@ std::string RandomInput::DrawScalarText(const DataType& type) {
   }
 }
 
+std::string RandomInput::DrawEscapedString() {
+  std::string text = "\"";
+  for (size_t count = DrawIndex(40); count > 0; --count) {
+    text += Choose(
+        {"a", "uu", R"(\\)", R"(\")", R"(\/)", R"(\b\f\n\r\t)", R"(\u00e9)", R"(\uD83d\uDe00)", "東", ",:", "]}{["});
+  }
+  return text + '"';
+}
+
 std::string RandomInput::DrawJsonValue(const DataType& type) {
   if (DrawChance(unusual_value_rate)) {
     return Choose({"null", "null", "null", "{}", "[]", "[1,2]", "[1]", R"({"a0":1.50})", R"("\n\"\\\/")", "true",
@@ -136,13 +146,14 @@ std::string RandomInput::DrawJsonValue(const DataType& type) {
   if (type.kind == TypeKind::kRow) return DrawJsonObject(type.fields);
   if (type.IsNested()) {
     const bool is_map = type.kind == TypeKind::kMap;
-    std::vector<std::string> members(DrawIndex(4));
+    std::vector<std::string> members(DrawIndex(type.fields.back().type.IsNested() || DrawChance(0.98) ? 4 : 200));
     for (std::string& member : members) {
-      member = DrawSpace() + (is_map ? '"' + DrawDigits(1) + "\":" : "") + DrawJsonValue(type.fields.back().type) +
-               DrawSpace();
+      member = DrawSpace() + (is_map ? '"' + DrawDigits(members.size() < 4 ? 1 : 9) + "\":" : "") +
+               DrawJsonValue(type.fields.back().type) + DrawSpace();
     }
     return (is_map ? '{' : '[') + absl::StrJoin(members, ",") + (is_map ? '}' : ']');
   }
+  if (type.kind == TypeKind::kString && DrawChance(layout_change_rate)) return DrawEscapedString();
   const bool is_quoted = (!type.IsNumeric() && type.kind != TypeKind::kBoolean) != DrawChance(unusual_value_rate);
   return is_quoted ? '"' + DrawScalarText(type) + '"' : DrawScalarText(type);
 }

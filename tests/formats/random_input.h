@@ -27,6 +27,7 @@ class RandomInput {
   bool uses_iso_8601 = false;
 
   std::string DrawJsonObject(const Schema& schema);
+  std::string DrawEscapedString();
   std::string DrawCsvRecord(const Schema& schema, const std::string& delimiter);
 
   // Replaces, inserts or removes a few bytes.

@@ -99,11 +99,7 @@ class AvroInput {
 };
 
 inline void AppendAvroLong(int64_t value, OutputBuffer& output) {
-  char* position = output.Reserve(10);
-  uint64_t bits = static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63);
-  for (; bits >= 0x80; bits >>= 7) *position++ = static_cast<char>(bits | 0x80);
-  *position = static_cast<char>(bits);
-  output.Commit(position + 1);
+  output.AppendVarint(static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63));
 }
 
 inline void AppendAvroBytes(std::string_view bytes, OutputBuffer& output) {

@@ -15,18 +15,6 @@
 namespace lockstep {
 namespace {
 
-// Short text is copied in blocks of this size, whatever its length.
-constexpr size_t kBlockSize = 32;
-
-char* CopyBlocks(const char* source, size_t size, char* output) {
-  std::memcpy(output, source, kBlockSize);
-  for (size_t index = kBlockSize; index < size; index += kBlockSize) {
-    std::memcpy(output + index, source + index, kBlockSize);
-    asm("");  // Keeps the loop from becoming a call to memcpy.
-  }
-  return output + size;
-}
-
 char* WriteBoolean(bool value, char* output) {
   std::memcpy(output, value ? "true" : "false", 5);
   return output + 5 - value;
@@ -62,7 +50,7 @@ class JsonEncoder final : public Encoder {
       AppendJsonString(field.name, true, buffer_);
       buffer_.Append(':');
       fields_.push_back({.type = field.type,
-                         .prefix = std::string(buffer_.view()) + std::string(kBlockSize, '\0'),
+                         .prefix = std::string(buffer_.view()) + std::string(kCopyBlockSize, '\0'),
                          .prefix_size = buffer_.size(),
                          .timestamp_writer = CreateTimestampWriter(field.type)});
       max_fixed_size_ += buffer_.size() + kMaxNumberTextSize;
@@ -89,7 +77,7 @@ class JsonEncoder final : public Encoder {
     // Window bounds repeat from row to row.
     TimestampWriter timestamp_writer;
     Timestamp last_timestamp{.nanos = -1};
-    char last_text[2 * kBlockSize] = {};
+    char last_text[2 * kCopyBlockSize] = {};
     size_t last_text_size = 0;
   };
 
@@ -248,7 +236,7 @@ class JsonEncoder final : public Encoder {
 
   const JsonOptions options_;
   std::vector<FieldWriter> fields_;
-  size_t max_fixed_size_ = 2 * kBlockSize;
+  size_t max_fixed_size_ = 2 * kCopyBlockSize;
   OutputBuffer buffer_;
 };
 

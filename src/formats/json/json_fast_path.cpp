@@ -1,6 +1,7 @@
 #include "formats/json/json_fast_path.h"
 
 #include "formats/json/json_field_finder.h"
+#include "formats/json/json_index_reader.h"
 #include "formats/json/json_layout.h"
 
 namespace lockstep {
@@ -10,13 +11,15 @@ constexpr size_t kMaxLayoutCount = 4;
 constexpr size_t kMaxLearnedRecordSize = 64 << 10;
 // A layout is learned from one in so many unpredicted records, so input without any pattern wastes little.
 constexpr size_t kLearningInterval = 256;
+// Fewer records do not repay the cost of visiting every declared field.
+constexpr size_t kMinIndexedRecordCount = 4;
 // After a search that failed for most of a tile, so many tiles are not searched.
 constexpr size_t kSearchPauseTileCount = 32;
 
 class JsonFastPath final : public FastPath {
  public:
   JsonFastPath(const Schema& schema, const std::vector<FieldPath>& fields, const JsonOptions& options, bool is_scan)
-      : reader_(schema, fields, options) {
+      : reader_(schema, fields, options), index_reader_(reader_, options.fails_on_missing_field) {
     if (is_scan && fields.size() == 1 && fields[0].size() == 1 && IsSearchableName(schema[fields[0][0]].name)) {
       searched_field_ = &reader_.root().children[fields[0][0]];
     }
@@ -30,7 +33,7 @@ class JsonFastPath final : public FastPath {
       for (ScoredLayout& layout : layouts_) {
         if (!rows.empty()) ApplyLayout(layout, records, rows);
       }
-      std::erase_if(rows, [&](uint32_t row) { return ReadUnpredicted(records[row].payload, row); });
+      if (!rows.empty()) ReadUnpredicted(records, rows);
     });
   }
 
@@ -60,10 +63,18 @@ class JsonFastPath final : public FastPath {
     rows.swap(failed_rows_);
   }
 
-  bool ReadUnpredicted(std::string_view payload, uint32_t row) {
-    if (unlearned_record_count_++ < kLearningInterval || payload.size() > kMaxLearnedRecordSize) {
-      return reader_.ReadRecord(payload, row, nullptr);
+  void ReadUnpredicted(std::span<const Record> records, std::vector<uint32_t>& rows) {
+    unlearned_record_count_ += rows.size();
+    if (unlearned_record_count_ >= kLearningInterval && LearnLayout(records[rows.back()].payload, rows.back())) {
+      rows.pop_back();
     }
+    if (rows.size() >= kMinIndexedRecordCount) index_reader_.Decode(records, rows);
+    std::erase_if(rows, [&](uint32_t row) { return reader_.ReadRecord(records[row].payload, row, nullptr); });
+  }
+
+  // Returns whether it has also decoded the record.
+  bool LearnLayout(std::string_view payload, uint32_t row) {
+    if (payload.size() > kMaxLearnedRecordSize) return false;
     leaves_.clear();
     if (!reader_.ReadRecord(payload, row, &leaves_)) return false;
     unlearned_record_count_ = 0;
@@ -76,6 +87,7 @@ class JsonFastPath final : public FastPath {
   }
 
   JsonValueReader reader_;
+  JsonIndexReader index_reader_;
   JsonField* searched_field_ = nullptr;
   size_t paused_tile_count_ = 0;
   std::vector<ScoredLayout> layouts_;

@@ -20,30 +20,50 @@ class JsonField {
   // Binds this field and those below it to the decoder's columns.
   void Bind(std::span<Column> columns);
 
-  // Returns the field of this ROW whose name is the `size` padded bytes at `name`, or nullptr.
-  LOCKSTEP_INLINE JsonField* FindChild(const char* text, size_t size) {
+  // Returns the index of the field of this ROW whose name is the `size` padded bytes at `text`, or kNoChild.
+  LOCKSTEP_INLINE uint32_t FindChild(const char* text, size_t size) const {
     const uint64_t head = LoadHead(text, size);
     const uint64_t tail = LoadTail(text, size);
     for (size_t index = HashName(head, tail, size);; index = (index + 1) & (slots_.size() - 1)) {
-      if (slots_[index] == 0) return nullptr;
-      JsonField& child = children[slots_[index] - 1];
-      if (child.name_head_ == head && child.name_tail_ == tail && child.name.size() == size &&
-          (size <= 16 || std::memcmp(child.name.data(), text, size) == 0)) [[likely]] {
-        return &child;
+      const Slot& slot = slots_[index];
+      if (((slot.head ^ head) | (slot.tail ^ tail) | (slot.size ^ size)) == 0 &&
+          (size <= 16 || std::memcmp(children[slot.child_index].name.data(), text, size) == 0)) [[likely]] {
+        return slot.child_index;
       }
+      if (slot.child_index == kNoChild) return kNoChild;
     }
   }
+
+  // Returns the index of the child of this ARRAY or MAP that describes the value at `position`, from 0.
+  LOCKSTEP_INLINE uint32_t FindElement(size_t position) const {
+    auto index = static_cast<uint32_t>(children.size() - 1);
+    for (uint32_t selected = 0; selected < selected_positions.size(); ++selected) {
+      index = selected_positions[selected] == position ? selected : index;
+    }
+    return index;
+  }
+
+  static constexpr uint32_t kNoChild = ~uint32_t{0};
 
   std::string name;
   const DataType* type;
   ScalarReader reader;  // It has a column if the field is decoded as a whole.
+  // Of a ROW: its fields. Of an ARRAY or a MAP: the values at `selected_positions`, and then any other value.
   std::vector<JsonField> children;
+  std::vector<size_t> selected_positions;  // Of the ARRAY elements that have columns of their own, ascending.
   // The columns of this field and of those below it.
   size_t first_column = 0;
   size_t column_count = 0;
   uint64_t last_object_id = 0;  // Of the last object that had this field.
 
  private:
+  struct Slot {
+    uint64_t head = 0;
+    uint64_t tail = 0;
+    uint32_t size = 0;
+    uint32_t child_index = kNoChild;
+  };
+
   LOCKSTEP_INLINE static uint64_t LoadHead(const char* text, size_t size) {
     return LoadUnaligned<uint64_t>(text) & MakeLowMask(size * 8);
   }
@@ -54,14 +74,13 @@ class JsonField {
     return (head + std::rotl(tail, 29) + size) * multiplier_ >> shift_;
   }
 
+  void AddElements(const FieldPath& path, std::span<const FieldPath> decoded_fields, bool uses_iso_8601);
   size_t FillSlots();
 
   bool is_decoded_whole_ = false;
-  uint64_t name_head_ = 0;
-  uint64_t name_tail_ = 0;
   uint64_t multiplier_ = 0x9e3779b97f4a7c15;
   int shift_ = 0;
-  std::vector<uint32_t> slots_;  // The index of a child plus one, or zero.
+  std::vector<Slot> slots_;
 };
 
 }  // namespace lockstep

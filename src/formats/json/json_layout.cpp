@@ -61,9 +61,10 @@ void JsonLayout::Decode(RecordTile& tile, JsonValueReader& reader, std::vector<u
     }
     if (tile.cursors().empty()) return;
   }
-  for (const size_t column_index : missing_columns_) {
-    for (const RecordCursor& cursor : tile.cursors()) reader.SetNull(column_index, cursor.row);
-  }
+  if (missing_columns_.empty()) return;
+  std::array<uint32_t, RecordTile::kCapacity> rows;
+  auto* rows_end = std::ranges::transform(tile.cursors(), rows.data(), &RecordCursor::row).out;
+  for (const size_t column_index : missing_columns_) reader.SetNulls(column_index, {rows.data(), rows_end});
 }
 
 }  // namespace lockstep

@@ -1,7 +1,7 @@
 #include "formats/json/json_string.h"
 
+#include <array>
 #include <bit>
-#include <charconv>
 #include <cstdint>
 
 #include "common/simd.h"
@@ -15,6 +15,23 @@ constexpr int32_t kFirstSupplementary = 0x10000;
 constexpr int32_t kMaxCodePoint = 0x10FFFF;
 constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
 constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
+
+// By the character after a backslash. It is 0 for 'u' and for an invalid escape.
+constexpr std::array<char, 256> kUnescapedCharacters = [] {
+  std::array<char, 256> characters{};
+  for (size_t index = 0; index < kEscapeLetters.size(); ++index) {
+    characters[kEscapeLetters[index]] = kEscapedCharacters[index];
+  }
+  return characters;
+}();
+
+constexpr std::array<int8_t, 256> kHexDigitValues = [] {
+  std::array<int8_t, 256> values{};
+  values.fill(kInvalid);
+  for (int8_t value = 0; value < 16; ++value)
+    values["0123456789abcdef"[value]] = values["0123456789ABCDEF"[value]] = value;
+  return values;
+}();
 
 bool IsHighSurrogate(int32_t unit) { return (unit & ~0x3FF) == 0xD800; }
 bool IsLowSurrogate(int32_t unit) { return (unit & ~0x3FF) == 0xDC00; }
@@ -35,20 +52,20 @@ int32_t ConsumeMultibyte(const char*& cursor, const char* end) {
 }
 
 // Consumes an escape or a character outside ASCII.
-int32_t ConsumeSpecialCharacter(const char*& cursor, const char* end) {
+LOCKSTEP_INLINE inline int32_t ConsumeSpecialCharacter(const char*& cursor, const char* end) {
   if (cursor == end) return kInvalid;
   if (*cursor != '\\') return ConsumeMultibyte(cursor, end);
   if (end - cursor < 2) return kInvalid;
-  if (cursor[1] == 'u') {
-    uint16_t unit = 0;
-    if (end - cursor < 6 || std::from_chars(cursor + 2, cursor + 6, unit, 16).ptr != cursor + 6) return kInvalid;
-    cursor += 6;
-    return unit;
+  if (cursor[1] != 'u') {
+    const char character = kUnescapedCharacters[static_cast<uint8_t>(cursor[1])];
+    cursor += 2;
+    return character == 0 ? kInvalid : character;
   }
-  const auto* letter = std::ranges::find(kEscapeLetters, cursor[1]);
-  if (letter == kEscapeLetters.end()) return kInvalid;
-  cursor += 2;
-  return kEscapedCharacters[letter - kEscapeLetters.begin()];
+  if (end - cursor < 6) return kInvalid;
+  int32_t unit = 0;
+  for (int index = 2; index < 6; ++index) unit = unit << 4 | kHexDigitValues[static_cast<uint8_t>(cursor[index])];
+  cursor += 6;
+  return std::max(unit, kInvalid);
 }
 
 char* WriteCodePoint(int32_t code_point, char* output) {
@@ -85,6 +102,11 @@ const char* DecodeJsonString(const char* cursor, const char* end, OutputBuffer& 
 
     int32_t code_point = ConsumeSpecialCharacter(cursor, end);
     if (code_point == kInvalid) return nullptr;
+    if (code_point < 0x80) {
+      *output = static_cast<char>(code_point);
+      text.Commit(output + 1);
+      continue;
+    }
     if (const char* next = cursor; IsHighSurrogate(code_point)) {
       if (const int32_t low = ConsumeSpecialCharacter(next, end); IsLowSurrogate(low)) {
         code_point = kFirstSupplementary + ((code_point & 0x3FF) << 10 | (low & 0x3FF));

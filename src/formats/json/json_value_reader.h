@@ -5,35 +5,11 @@
 
 #include "formats/json/json_field.h"
 #include "formats/json/json_parser.h"
+#include "formats/json/json_serializer.h"
+#include "formats/json/json_syntax.h"
 #include "formats/record_tile.h"
 
 namespace lockstep {
-
-// Returns the first quote, backslash or byte outside ASCII from `text`, or a position at or after `end`.
-LOCKSTEP_INLINE inline const char* FindPlainStringEnd(const char* text, const char* end) {
-  constexpr int kWidth = 32;
-  for (;; text += kWidth) {
-    const uint64_t special = ByteBlock<kWidth>(text).FindBelowOrAnyOf(0, '"', '\\');
-    if (special != 0) return text + std::countr_zero(special);
-    if (text + kWidth >= end) return end;
-  }
-}
-
-// Reads the usual spelling of a JSON value of `Kind` at `text`, which is not past `end`. Returns its end, which the
-// caller checks against `end`, or nullptr.
-template <ScalarKind Kind>
-LOCKSTEP_INLINE inline const char* ReadUsualJsonValue(ScalarReader& reader, const char* text, const char* end,
-                                                      uint32_t row) {
-  if constexpr (Kind == ScalarKind::kString || Kind == ScalarKind::kTimestamp) {
-    if (*text++ != '"') return nullptr;
-    const char* quote = Kind == ScalarKind::kString ? FindPlainStringEnd(text, end) : reader.Read<Kind>(text, row);
-    if (quote == nullptr || quote >= end || *quote != '"') return nullptr;
-    if constexpr (Kind == ScalarKind::kString) reader.StoreString(text, quote - text, row);
-    return quote + 1;
-  } else {
-    return reader.Read<Kind>(text, row);
-  }
-}
 
 // A value in a record that is not an object with declared fields.
 struct JsonLeaf {
@@ -60,10 +36,11 @@ class JsonValueReader {
   // which is not past `end`, or nullptr.
   const char* ReadValue(JsonField* field, const char* text, const char* end, uint32_t row);
 
-  void SetNull(size_t column_index, uint32_t row) {
-    columns_[column_index].SetNull(row);
-    has_set_null_ = true;
-  }
+  // Both set the columns of `field` and of those below it.
+  void SetNull(const JsonField& field, uint32_t row) { SetNulls(field, {&row, 1}); }
+  void SetNulls(const JsonField& field, std::span<const uint32_t> rows);
+
+  void SetNulls(size_t column_index, std::span<const uint32_t> rows);
 
   // Clears the NULL flags that an abandoned attempt has left in `rows` since the last call.
   void ClearNulls(std::span<const uint32_t> rows);
@@ -73,19 +50,16 @@ class JsonValueReader {
   const char* ReadObject(JsonField& field, const char* text, const char* end, uint32_t row);
   const char* ReadString(JsonField& field, const char* text, const char* end, uint32_t row);
   const char* ReadWithParser(JsonField& field, const char* text, const char* end, uint32_t row);
-  const char* ReadCollection(JsonField* element, const char* text, const char* end);
-  const char* SkipValue(const char* text, const char* end);
-  const char* SkipString(const char* text, const char* end);
-  void SetNull(const JsonField& field, uint32_t row);
+  const char* ReadCollection(JsonField& field, const char* text, const char* end, uint32_t row);
 
   const DataType row_type_;
   const bool fails_on_missing_field_;
   JsonField root_;
   JsonParser parser_;
+  JsonSerializer serializer_;
   std::span<Column> columns_;
   std::vector<JsonLeaf>* leaves_ = nullptr;
   uint64_t object_count_ = 0;
-  size_t depth_ = 0;
   bool has_set_null_ = false;
   OutputBuffer text_;
 };

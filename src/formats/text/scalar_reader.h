@@ -42,6 +42,7 @@ class ScalarReader {
   ScalarReader(const DataType& type, bool uses_iso_8601);
 
   ScalarKind kind() const { return kind_; }
+  bool is_wide() const { return is_wide_; }
   Column* column() const { return column_; }
 
   // `column` may be nullptr. It must not be resized while it is bound.
@@ -49,6 +50,9 @@ class ScalarReader {
     column_ = column;
     elements_ = column == nullptr ? nullptr : column->mutable_data<char>();
   }
+
+  // Makes Read store to an array of the column's element type instead, or only validate if that is nullptr.
+  void BindElements(void* elements) { elements_ = elements; }
 
   // Reads a value of any kind but kString from at most 64 bytes at `text`, and returns its end. Returns nullptr for an
   // unusual or invalid spelling. The caller verifies that the value really ends there.

@@ -7,16 +7,26 @@
 namespace lockstep {
 namespace {
 
-// Returns the path that a column of `scan`, or a chain of ROW fields of one, reads. Otherwise the path is empty.
+// Returns the step of a FieldPath that `expression` takes below its first argument, or -1 if it is no such access.
+int FindPathStep(const Expression& expression) {
+  if (expression.function_name != "FIELD" && expression.function_name != "ITEM") return -1;
+  const DataType& parent = expression.arguments[0]->type;
+  const Expression& selector = *expression.arguments[1];
+  if (parent.kind == TypeKind::kRow) {
+    const auto field = std::ranges::find(parent.fields, selector.literal.Get<std::string>(), &Field::name);
+    return static_cast<int>(field - parent.fields.begin());
+  }
+  const auto* position = std::get_if<int64_t>(&selector.literal.data);
+  return parent.kind == TypeKind::kArray && position != nullptr && *position > 0 ? static_cast<int>(*position - 1) : -1;
+}
+
+// Returns the path that a column of `scan`, or a chain of ROW fields and constant ARRAY elements of one, reads.
+// Otherwise the path is empty.
 FieldPath FindFieldPath(const Expression& expression, const ScanNode& scan) {
   if (IsColumn(expression)) return scan.fields[expression.column_index];
-  if (expression.function_name != "FIELD") return {};
-  const Expression& row = *expression.arguments[0];
-  FieldPath path = FindFieldPath(row, scan);
-  if (path.empty()) return path;
-  const auto field =
-      std::ranges::find(row.type.fields, expression.arguments[1]->literal.Get<std::string>(), &Field::name);
-  path.push_back(static_cast<int>(field - row.type.fields.begin()));
+  const int step = FindPathStep(expression);
+  FieldPath path = step < 0 ? FieldPath{} : FindFieldPath(*expression.arguments[0], scan);
+  if (!path.empty()) path.push_back(step);
   return path;
 }
 
@@ -49,11 +59,15 @@ class FieldPusher {
   }
 
  private:
+  std::string GetFieldName(const Expression& access) const {
+    if (IsColumn(access)) return scan_node_.schema[access.column_index].name;
+    if (access.function_name == "ITEM") return GetFieldName(*access.arguments[0]);
+    return access.arguments[1]->literal.Get<std::string>();
+  }
+
   void CollectPaths(const Expression& expression) {
     if (const FieldPath path = FindFieldPath(expression, scan_); !path.empty()) {
-      fields_[path] = {IsColumn(expression) ? scan_node_.schema[expression.column_index].name
-                                            : expression.arguments[1]->literal.Get<std::string>(),
-                       expression.type};
+      fields_[path] = {GetFieldName(expression), expression.type};
       return;
     }
     for (const ExpressionPtr& argument : expression.arguments) CollectPaths(*argument);

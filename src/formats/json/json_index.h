@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace lockstep {
+
+// The delimiters of a few JSON records: their brackets, commas and colons outside strings. They are numbered across the
+// records. Not thread-safe.
+class JsonIndex {
+ public:
+  // Views of the arrays, by delimiter number. They are valid until the index changes.
+  struct Delimiters {
+    const char* symbols;
+    const uint16_t* offsets;  // In the record.
+    const uint16_t* lengths;  // For an opening bracket: the number of delimiters up to and including its partner.
+                              // Otherwise 0.
+
+    // Returns the delimiter after the value that follows `delimiter`.
+    uint32_t FindValueEnd(uint32_t delimiter) const { return delimiter + 1 + lengths[delimiter + 1]; }
+  };
+
+  void Clear() { size_ = 0; }
+  uint32_t size() const { return size_; }
+  Delimiters GetDelimiters() const { return {symbols_.data(), offsets_.data(), lengths_.data()}; }
+
+  // Appends the delimiters of `payload`, which has Record::kPadding. It returns true only if the record starts with a
+  // pair of braces, is valid UTF-8, has only valid escapes and none outside strings, and has at most one string between
+  // two delimiters. It does not check what else lies between them, or that inner brackets pair with their own kind.
+  bool AddRecord(std::string_view payload);
+
+ private:
+  bool PairBrackets(uint32_t first, uint32_t end);
+
+  uint32_t size_ = 0;
+  std::vector<char> symbols_;
+  std::vector<uint16_t> offsets_;
+  std::vector<uint16_t> lengths_;
+};
+
+}  // namespace lockstep
