@@ -13,7 +13,7 @@ namespace lockstep {
 
 // It holds secrets: only the endpoint and the region may appear in a message.
 struct S3Options {
-  std::string endpoint;  // Empty for Amazon S3.
+  std::string endpoint;  // Empty for Amazon S3. OpenS3Store also accepts several, separated by commas.
   std::string region = "us-east-1";
   std::string access_key_id;
   std::string secret_access_key;

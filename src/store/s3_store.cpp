@@ -4,6 +4,7 @@
 #include <pugixml.hpp>
 
 #include "common/error.h"
+#include "store/sharded_store.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -105,7 +106,14 @@ std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, S3Options opti
   }
   std::string prefix;
   for (size_t index = 1; index < components.size(); ++index) prefix += components[index] + '/';
-  return std::make_shared<S3Store>(std::move(options), components.front(), std::move(prefix));
+  std::vector<std::shared_ptr<ObjectStore>> servers;
+  for (std::string& endpoint : std::vector<std::string>(absl::StrSplit(options.endpoint, ','))) {
+    if (endpoint.empty() && !options.endpoint.empty()) throw PlanError("the list of S3 endpoints has an empty element");
+    S3Options server_options = options;
+    server_options.endpoint = std::move(endpoint);
+    servers.push_back(std::make_shared<S3Store>(std::move(server_options), components.front(), prefix));
+  }
+  return servers.size() == 1 ? servers.front() : CreateShardedStore(std::move(servers));
 }
 
 }  // namespace lockstep

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "store/object_store.h"
+
+namespace lockstep {
+
+// Divides objects among two or more independent `servers`, by key alone (docs/stores.md). What a node writes goes to
+// one server, and the first server is kept free of it, so that bulk writes never delay the leader. Each key has one
+// server, so calls remain linearizable, except for a listing that spans servers.
+std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<ObjectStore>> servers);
+
+}  // namespace lockstep
