@@ -14,6 +14,7 @@ inline constexpr int kAuditDestination = -1;
 inline constexpr int kOverrideDestination = -2;
 
 inline constexpr std::string_view kLogPrefix = "log/";
+inline constexpr std::string_view kPartDirectory = "parts/";
 
 inline std::string GetLogKey(uint64_t sequence) { return fmt::format("{}{:020}", kLogPrefix, sequence); }
 
@@ -24,7 +25,7 @@ inline std::string GetManifestKey(std::string_view job_id, uint64_t manifest_id,
   return fmt::format("{}{:020}-{:016x}", GetManifestPrefix(job_id), manifest_id, nonce);
 }
 
-inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("parts/{}-", job_id); }
+inline std::string GetPartPrefix(std::string_view job_id) { return fmt::format("{}{}-", kPartDirectory, job_id); }
 
 inline std::string GetPartPrefix(std::string_view job_id, int shard_index) {
   return fmt::format("{}{}/", GetPartPrefix(job_id), shard_index);

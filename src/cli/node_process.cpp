@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "checkpoint/part_cache.h"
 #include "cli/logging.h"
 #include "cli/machine_resources.h"
 #include "cli/progress_line.h"
@@ -16,6 +17,7 @@ namespace {
 
 // The rest is left for the page cache, the allocator's slack, network buffers and other programs.
 constexpr size_t kMemoryShareDivisor = 2;
+constexpr size_t kPartCacheShareDivisor = 32;
 constexpr int kSignalStatusBase = 128;
 
 SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& arguments, bool has_token) {
@@ -30,6 +32,13 @@ SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& a
   return address;
 }
 
+// The page cache does for a directory what the part cache does for S3.
+std::shared_ptr<ObjectStore> OpenNodeStore(const NodeConfiguration& configuration) {
+  std::shared_ptr<ObjectStore> store = OpenObjectStore(configuration.store_location);
+  if (!configuration.store_location.starts_with("s3://")) return store;
+  return CreatePartCache(std::move(store), configuration.node.engine.memory_limit / kPartCacheShareDivisor);
+}
+
 // The parts of a running node. Other threads use them until the process exits, so they are never destroyed.
 class NodeProcess {
  public:
@@ -42,7 +51,7 @@ class NodeProcess {
     if (configuration.api) configuration.node.api_url = api_server_.emplace(*configuration.api).url();
     spdlog::info("node {:016x} (process {}) listens on {}{}", configuration.transport.node_id, getpid(),
                  transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
-    node_.emplace(configuration.node, environment_, *transport_, OpenObjectStore(configuration.store_location),
+    node_.emplace(configuration.node, environment_, *transport_, OpenNodeStore(configuration),
                   configuration.plan_provider, CreateRandomSeed(),
                   [this](const std::optional<proto::Failure>& failure) {
                     failure_ = failure;
