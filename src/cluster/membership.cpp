@@ -20,6 +20,7 @@ bool Membership::Contains(uint64_t node_id) const {
 
 bool Membership::AddJoining(const proto::Member& member) {
   const auto history = histories_.find(member.node_id());
+  if (history != histories_.end()) history->second.accuser_id = 0;
   if (history != histories_.end() && environment_.GetMonotonicTime() < history->second.readmission_time) return false;
   return member.weight() > 0 && joining_.emplace(member.node_id(), member).second;
 }
@@ -34,10 +35,17 @@ Membership::History& Membership::RecordFailure(uint64_t node_id) {
   return history;
 }
 
-void Membership::Exclude(uint64_t node_id) {
+// The last member takes the free index. All others keep theirs, and with it their peers.
+void Membership::RemoveMember(uint64_t node_id) {
   const auto member = std::ranges::find(members_, node_id, &proto::Member::node_id);
-  vacant_indexes_.push_back(member - members_.begin());
-  members_.erase(member);
+  if (member == members_.end()) return;
+  member->Swap(&members_.back());
+  members_.pop_back();
+}
+
+void Membership::Exclude(uint64_t node_id) {
+  vacant_indexes_.push_back(std::ranges::find(members_, node_id, &proto::Member::node_id) - members_.begin());
+  RemoveMember(node_id);
   History& history = RecordFailure(node_id);
   history.readmission_time =
       history.last_failure_time + ComputeBackoff(++history.exclusion_count, kFirstExclusionTime, kMaxExclusionTime);
@@ -47,22 +55,35 @@ uint64_t Membership::ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id)
   const uint64_t leader_id = members_.front().node_id();
   if (reporter_id == leader_id) return suspect_id;
   if (suspect_id == leader_id) return reporter_id;
+  ForgiveAccusers();
   const int reporter_count = ++RecordFailure(reporter_id).failed_link_count;
-  const int suspect_count = ++RecordFailure(suspect_id).failed_link_count;
-  return reporter_count > suspect_count ? reporter_id : suspect_id;
+  History& suspect = RecordFailure(suspect_id);
+  if (reporter_count > ++suspect.failed_link_count) return reporter_id;
+  suspect.accuser_id = reporter_id;
+  return suspect_id;
+}
+
+// A suspect that has not asked to join since was dead, so the failed link says nothing about the node that reported it.
+void Membership::ForgiveAccusers() {
+  for (auto& [node_id, history] : histories_) {
+    if (environment_.GetMonotonicTime() < history.readmission_time) continue;
+    const auto accuser = histories_.find(std::exchange(history.accuser_id, 0));
+    if (accuser != histories_.end()) --accuser->second.failed_link_count;
+  }
 }
 
 void Membership::ApplyPlannedChanges() {
   std::vector<size_t> indexes = std::exchange(vacant_indexes_, {});
   for (auto& [node_id, member] : std::exchange(joining_, {})) {
-    if (indexes.empty()) indexes.push_back(members_.size());
-    members_.insert(members_.begin() + static_cast<ptrdiff_t>(indexes.back()), std::move(member));
+    members_.push_back(std::move(member));
+    if (indexes.empty()) continue;
+    members_[indexes.back()].Swap(&members_.back());
     indexes.pop_back();
   }
   const uint64_t leader_id = members_.front().node_id();
-  std::erase_if(members_, [&](const proto::Member& member) {
-    return member.node_id() != leader_id && leaving_.contains(member.node_id());
-  });
+  for (const uint64_t node_id : leaving_) {
+    if (node_id != leader_id) RemoveMember(node_id);
+  }
   std::erase_if(leaving_, [&](uint64_t node_id) { return node_id != leader_id; });
 }
 

@@ -153,7 +153,7 @@ void Node::HandleTick() {
   if (leader_ != nullptr) leader_->HandleTick();
   if (channel_ != nullptr) {
     attempts_.HandleTick();
-    if (leader_ == nullptr) store_probe_.HandleTick(election_.log_sequence());
+    if (leader_ == nullptr) store_probe_.HandleTick(election_.log_sequence(), channel_->node_count());
     SendRequests();
     if (++tick_count_ % kMetricsPeriodTicks == 0) SendMetrics();
   }

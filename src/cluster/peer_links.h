@@ -11,6 +11,10 @@ namespace lockstep {
 
 Endpoint GetEndpoint(const proto::Member& member);
 
+// The more nodes there are, the likelier it is that one of them stalls, and the more a needless restart costs. So
+// timeouts are multiplied by this: 1 up to 224 nodes, and 3 at 1,000.
+int GetTimeoutFactor(int node_count);
+
 // A node's outgoing links. It pings the watched ones, and closes those that are no longer used. Use it on the executor.
 class PeerLinks {
  public:
@@ -21,9 +25,13 @@ class PeerLinks {
   void SendPing(const Endpoint& peer);
 
   // A peer that is watched again before the next tick keeps its count of missed pongs.
-  void Watch(const Endpoint& peer);
+  // A neighbour in the control tree is pinged at every tick, which reveals a failed node. The other peers take turns,
+  // because their pings only have to reveal a failed link.
+  void Watch(const Endpoint& peer, bool is_neighbour);
   void UnwatchAll();
   bool IsWatched(uint64_t node_id) const;
+
+  void SetNodeCount(int node_count) { timeout_factor_ = GetTimeoutFactor(node_count); }
 
   void HandlePong(uint64_t node_id);
 
@@ -39,14 +47,21 @@ class PeerLinks {
   struct Link {
     Endpoint peer;
     bool is_watched = false;
+    bool is_neighbour = false;
+    bool has_responded = false;
     int missed_pong_count = 0;
     int idle_tick_count = 0;
   };
 
   Link& UseLink(const Endpoint& peer);
+  int GetTimeoutTicks(const Link& link) const;
 
   Transport& transport_;
   std::map<uint64_t, Link> links_;  // By node id.
+  int timeout_factor_ = 1;
+  uint64_t tick_count_ = 0;
+  uint64_t control_byte_count_ = 0;
+  uint64_t frame_byte_count_ = 0;
 };
 
 }  // namespace lockstep

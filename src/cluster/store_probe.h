@@ -11,8 +11,9 @@ class StoreProbe {
   StoreProbe(NodeContext& context, FailureHandler on_failure)
       : context_(context), on_failure_(std::move(on_failure)), scope_(context.executor) {}
 
-  // `log_sequence` keeps the probe's response small.
-  void HandleTick(uint64_t log_sequence);
+  // `log_sequence` keeps the probe's response small. The nodes of a large cluster probe less often, since all probes go
+  // to the log, whose appends they must not delay.
+  void HandleTick(uint64_t log_sequence, int node_count);
 
  private:
   void ReportFailure(const std::string& message);

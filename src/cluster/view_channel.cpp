@@ -33,10 +33,11 @@ ViewChannel::ViewChannel(NodeContext& context, PeerLinks& links, proto::View vie
     node_indexes_[endpoints_.back().node_id] = index;
     if (index > 0 && GetParentIndex(index, group_size) == node_index_) child_indexes_.push_back(index);
   }
-  for (const int index : child_indexes_) links_.Watch(endpoints_[index]);
+  links_.SetNodeCount(node_count());
+  for (const int index : child_indexes_) links_.Watch(endpoints_[index], true);
   if (node_index_ > 0) {
     const Endpoint& parent = endpoints_[GetParentIndex(node_index_, group_size)];
-    links_.Watch(parent);
+    links_.Watch(parent, true);
     // An open connection reveals the death of the parent's process without a timeout.
     links_.SendPing(parent);
   }
@@ -89,7 +90,7 @@ void ViewChannel::FlushReports() {
 }
 
 void ViewChannel::SendFrame(int node_index, uint64_t attempt_id, std::string frame) {
-  links_.Watch(endpoints_[node_index]);
+  links_.Watch(endpoints_[node_index], false);
   links_.SendBytes(endpoints_[node_index], attempt_id, std::move(frame));
 }
 
