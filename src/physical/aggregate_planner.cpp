@@ -125,6 +125,8 @@ class AggregatePlanner {
     OperatorStep step = CreateKeyedStep(aggregates, columns.PlanInput(timed_input_.streams, nodes_));
     const bool needs_reordering = input_.needs_reordering || !input_.has_order_keys;
     step.inputs[0].is_ordered = !needs_reordering;
+    step.has_small_state =
+        std::ranges::none_of(members, [](auto& member) { return member->layout.owns_heap_memory(); });
     step.state_id =
         ComputeStateId(needs_reordering ? "reordered aggregate 1: " + aggregates.front()->request->signature
                                         : fmt::format("ordered {} 1: {} by {}", has_sessions ? "sessions" : "slices",

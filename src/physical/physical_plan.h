@@ -70,6 +70,8 @@ struct OperatorStep {
   std::string state_id;
   // Relative CPU time per source row, 1 being a sum by an integer key. It guides the number of shards per node.
   double cost = 1;
+  // For kSingle: the state is a few records whatever the input, so it is cheaper to move than the rows are.
+  bool has_small_state = false;
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;

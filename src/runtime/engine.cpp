@@ -29,7 +29,7 @@ class EpochProtocol {
         environment_(environment),
         host_(host),
         topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
-        graph_(std::move(plan), assignment_.key_groups.at(options.node_index), options.parallelism),
+        graph_(std::move(plan), topology_, options.parallelism),
         // One epoch for each stage to work on, and more for threads that assemble several epochs at once.
         max_epochs_in_flight_(3 + options.parallelism / 2),
         executor_(graph_, topology_, MakeOperatorContext(), options, max_epochs_in_flight_, scheduler, host),
@@ -37,6 +37,7 @@ class EpochProtocol {
 
   void Restore(RestoredState restored_state) {
     const auto state = std::make_shared<const RestoredState>(std::move(restored_state));
+    executor_.SetStartPositions(state->partitions);
     const int task_count = state->shards.empty() ? 1 : options_.parallelism;
     restoring_task_count_ = task_count + 1;
     for (int task_index = 0; task_index < task_count; ++task_index) {
@@ -61,6 +62,8 @@ class EpochProtocol {
     const auto kind = reader.Read<FrameKind>();
     if (kind == FrameKind::kData) {
       executor_.ReceiveFrame(std::move(frame));
+    } else if (kind == FrameKind::kRingState) {
+      executor_.ReceiveRingState(reader);
     } else if (kind == FrameKind::kReport) {
       subtree_report_.Merge(EpochReport::Parse(reader, pipeline_count));
       ++child_report_count_;

@@ -13,7 +13,7 @@ inline constexpr OrderKey kFirstOrderKey{};
 inline constexpr OrderKey kLastOrderKey{kMaxWatermark, kMaxWatermark, 0};
 
 // The first byte of every frame between engines.
-enum class FrameKind : uint8_t { kReport, kPlan, kData };
+enum class FrameKind : uint8_t { kReport, kPlan, kData, kRingState };
 
 struct PipelineReport {
   OrderKey max_cut = kLastOrderKey;  // Every row below it is buffered, and they are not too many for one epoch.

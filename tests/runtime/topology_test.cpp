@@ -55,7 +55,7 @@ TEST_P(TopologyTest, FormsOneTreeWithFewPeersPerNode) {
     child_count += node.child_nodes.size();
     std::set<int> peers(node.child_nodes.begin(), node.child_nodes.end());
     for (const Topology::Hop& hop : node.hops) peers.insert(hop.target_nodes.begin(), hop.target_nodes.end());
-    EXPECT_LE(peers.size(), 2 * std::sqrt(GetParam()) + 2);
+    EXPECT_LE(peers.size(), 2.7 * std::sqrt(GetParam()) + 2);
   }
   EXPECT_EQ(child_count, GetParam() - 1);
 }

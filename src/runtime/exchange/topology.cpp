@@ -6,14 +6,18 @@
 namespace lockstep {
 
 Topology::Topology(std::span<const KeyGroupRange> node_ranges, int node_index, int grid_min_node_count)
-    : node_index(node_index), node_count(static_cast<int>(node_ranges.size())) {
+    : node_index(node_index),
+      node_count(static_cast<int>(node_ranges.size())),
+      node_ranges(node_ranges.begin(), node_ranges.end()) {
   if (node_count == 1) return;
-  // Group sizes differ by at most one, so that no member relays for many more nodes than another.
-  const int group_count = node_count < grid_min_node_count ? 1 : static_cast<int>(std::lround(std::sqrt(node_count)));
-  const auto get_first_node = [&](int group) { return group * node_count / group_count; };
+  // The last group takes the remainder, so that the loss or the return of a node leaves the other groups, and with them
+  // most connections, as they are. Its size is between two and five thirds of the others'.
+  const int group_size =
+      node_count < grid_min_node_count ? node_count : static_cast<int>(std::lround(std::sqrt(node_count)));
+  group_count = (node_count + group_size / 3) / group_size;
+  const auto get_first_node = [&](int group) { return group == group_count ? node_count : group * group_size; };
   const auto get_group_size = [&](int group) { return get_first_node(group + 1) - get_first_node(group); };
-  int own_group = 0;
-  while (get_first_node(own_group + 1) <= node_index) ++own_group;
+  const int own_group = std::min(node_index / group_size, group_count - 1);
   const int own_rank = node_index - get_first_node(own_group);
 
   if (group_count > 1) {

@@ -22,6 +22,8 @@ struct Topology {
 
   int node_index;
   int node_count;
+  int group_count = 1;
+  std::vector<KeyGroupRange> node_ranges;
   std::vector<Hop> hops;  // Empty for a single node.
   int parent_node = -1;   // In the tree that is rooted at node 0.
   std::vector<int> child_nodes;

@@ -15,7 +15,7 @@ constexpr double kSourceCost = 10;
 
 }  // namespace
 
-DataflowGraph::DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, KeyGroupRange key_groups, int parallelism)
+DataflowGraph::DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, const Topology& topology, int parallelism)
     : plan_(std::move(plan)),
       consumers_(plan_->nodes.size()),
       layouts_(plan_->nodes.size()),
@@ -23,7 +23,7 @@ DataflowGraph::DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, KeyGroupR
       stages_(1) {
   ConnectNodes();
   AssignStages();
-  AssignShards(key_groups, parallelism);
+  AssignShards(topology, parallelism);
 }
 
 std::span<const DataflowGraph::Consumer> DataflowGraph::GetConsumers(StreamId stream) const {
@@ -91,7 +91,8 @@ void DataflowGraph::AssignStages() {
 
 // Operators run beside each other, and dividing rows among shards costs a copy. So an operator gets only as many shards
 // as it needs to keep up with the rest of the job.
-void DataflowGraph::AssignShards(KeyGroupRange key_groups, int parallelism) {
+void DataflowGraph::AssignShards(const Topology& topology, int parallelism) {
+  const KeyGroupRange key_groups = topology.node_ranges.at(topology.node_index);
   double total_cost = kSourceCost;
   int hashed_count = 0;
   for (const int index : operator_indexes_) {
@@ -110,13 +111,24 @@ void DataflowGraph::AssignShards(KeyGroupRange key_groups, int parallelism) {
       // Firing and snapshots take time in proportion to state, not rows, and should use every thread too.
       layout.shard_ranges = DivideKeyGroups(key_groups, std::max(count, parallelism / hashed_count));
     } else {
-      layout.single_key_group = GetKeyGroup(XXH3_64bits(step.state_id.data(), step.state_id.size()));
-      if (key_groups.Contains(layout.single_key_group)) {
-        layout.shard_ranges = {{layout.single_key_group, layout.single_key_group + 1}};
-      }
+      AssignSingleShard(step, topology, layout);
     }
     layout.first_shard_index = shard_count_;
     shard_count_ += static_cast<int>(layout.shard_ranges.size());
+  }
+}
+
+void DataflowGraph::AssignSingleShard(const OperatorStep& step, const Topology& topology,
+                                      OperatorLayout& layout) const {
+  layout.single_key_group = GetKeyGroup(XXH3_64bits(step.state_id.data(), step.state_id.size()));
+  const auto is_source = [&](int index) { return std::holds_alternative<SourceStep>(plan_->nodes[index].step); };
+  if (topology.group_count > 1 && step.has_small_state && step.inputs.front().is_ordered &&
+      std::ranges::all_of(layout.producer_indexes, is_source)) {
+    layout.ring.emplace(topology, layout.single_key_group);
+    layout.single_key_group = layout.ring->own_key_group().value_or(layout.single_key_group);
+  }
+  if (topology.node_ranges[topology.node_index].Contains(layout.single_key_group)) {
+    layout.shard_ranges = {{layout.single_key_group, layout.single_key_group + 1}};
   }
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "physical/physical_plan.h"
-#include "runtime/exchange/topology.h"
+#include "runtime/exchange/operator_ring.h"
 
 namespace lockstep {
 
@@ -23,6 +23,7 @@ class DataflowGraph {
     int stage = 0;
     std::vector<int> producer_indexes;        // The sources and operators whose watermarks it follows.
     uint32_t single_key_group = 0;            // For Distribution::kSingle.
+    std::optional<OperatorRing> ring;         // For some of those, in a large cluster.
     std::vector<KeyGroupRange> shard_ranges;  // This node's shards; for kLocal only their number counts.
     int first_shard_index = 0;                // Among the shards of all operators on this node.
   };
@@ -32,7 +33,7 @@ class DataflowGraph {
     bool has_exchange = false;
   };
 
-  DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, KeyGroupRange key_groups, int parallelism);
+  DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, const Topology& topology, int parallelism);
 
   const PhysicalPlan& plan() const { return *plan_; }
 
@@ -53,7 +54,8 @@ class DataflowGraph {
  private:
   void ConnectNodes();
   void AssignStages();
-  void AssignShards(KeyGroupRange key_groups, int parallelism);
+  void AssignShards(const Topology& topology, int parallelism);
+  void AssignSingleShard(const OperatorStep& step, const Topology& topology, OperatorLayout& layout) const;
   int FindProducer(StreamId stream) const;
 
   std::shared_ptr<const PhysicalPlan> plan_;

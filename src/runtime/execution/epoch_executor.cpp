@@ -19,21 +19,6 @@ struct FrameTrailer {
   HopId hop;
 };
 
-class RoutingOutput : public OperatorOutput {
- public:
-  RoutingOutput(Router& router, int operator_index) : router_(router), operator_index_(operator_index) {}
-
-  void Emit(int output_index, Batch rows) override { router_.Route({operator_index_, output_index}, rows); }
-
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
-    router_.ReportLateRows({operator_index_, output_index}, input, rows);
-  }
-
- private:
-  Router& router_;
-  int operator_index_;
-};
-
 void LowerTo(int64_t& watermark, int64_t bound) { watermark = std::min(watermark, bound); }
 
 }  // namespace
@@ -92,7 +77,7 @@ EpochExecutor::Epoch& EpochExecutor::GetEpoch(uint64_t number) {
 
 void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
   Epoch& epoch = GetEpoch(started_epoch_count_);
-  ++started_epoch_count_;
+  if (started_epoch_count_++ == 0) StartRings();
   if (!collector_) {
     collector_ =
         std::make_shared<OutputCollector>(graph_.plan(), next_checkpoint_id_++, memory_->budget.limit / 64, host_);
@@ -103,7 +88,9 @@ void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
   epoch.snapshot.partitions = std::move(input.partition_states);
   for (const int source_index : graph_.source_indexes()) {
     epoch.output_watermarks[source_index] = input.watermarks[graph_.GetStep<SourceStep>(source_index).pipeline_index];
+    spans_[source_index].Advance(epoch.output_watermarks[source_index]);
   }
+  epoch.spans = spans_;
   for (auto& [source_index, table] : input.tables) StartSource(epoch, source_index, std::move(table));
   has_events_ = true;
 }
@@ -134,7 +121,7 @@ void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route
   scheduler_.Schedule(
       GetPriority(epoch.number, stage), [this, &epoch, route = std::move(route)](int worker_index) -> Task {
         RoutedOutput output;
-        Router router(graph_, topology_, epoch.number, encoders_[worker_index], output);
+        Router router(graph_, topology_, epoch.number, epoch.spans, encoders_[worker_index], output);
         Task completion = route(router);
         return [this, &epoch, output = std::move(output), completion = std::move(completion)]() mutable {
           AddOutput(epoch, output);
@@ -225,7 +212,8 @@ bool EpochExecutor::AdvanceEpoch(Epoch& epoch) {
       for (size_t offset = 0; offset < layout.shard_ranges.size(); ++offset) {
         const int shard_index = layout.first_shard_index + static_cast<int>(offset);
         const ShardSlot& slot = shards_[shard_index];
-        if (slot.next_epoch_number == epoch.number && !slot.is_running) StartShard(epoch, shard_index);
+        if (slot.next_epoch_number != epoch.number || slot.is_running) continue;
+        layout.ring ? StartRingTurn(epoch, shard_index) : StartShard(epoch, shard_index);
       }
     }
     if (epoch.unfinished_count != 0) return false;

@@ -30,10 +30,16 @@ class EpochExecutor {
   // Must have returned for each shard before the first epoch. Blocks. Different shards can be restored at once.
   void RestoreShard(int shard_index, const RestoredState& state);
 
+  // Call it before the first epoch, with the restored partitions of all nodes.
+  void SetStartPositions(const std::vector<PartitionState>& partitions);
+
   void StartEpoch(const EpochPlan& plan, EpochInput input);
 
   // `frame` is a FrameKind::kData frame. It can arrive before its epoch has started here.
   void ReceiveFrame(std::string frame);
+
+  // `reader` is past the kind of a FrameKind::kRingState frame.
+  void ReceiveRingState(ByteReader& reader);
 
   // Starts whatever the events since the last call have made possible.
   void MakeProgress();
@@ -54,6 +60,7 @@ class EpochExecutor {
     bool is_running = false;
     OperatorMetrics metrics;
     Duration busy_time{};
+    std::optional<std::string> ring_state;  // Present when it is this node's turn in the operator's ring.
   };
 
   struct HopState {
@@ -75,6 +82,7 @@ class EpochExecutor {
     std::vector<std::vector<Delivery>> shard_deliveries;
     std::map<int, std::vector<Delivery>> relay_deliveries;  // By stage.
     std::map<HopId, HopState> hops;
+    std::map<int, WatermarkSpan> spans;  // By source index.
     uint8_t report_flags = 0;
     NodeSnapshot snapshot;
   };
@@ -95,6 +103,11 @@ class EpochExecutor {
   void FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work);
   void FinishEpoch(Epoch& epoch);
 
+  // In epoch_executor_ring.cpp.
+  void StartRings();
+  void StartRingTurn(Epoch& epoch, int shard_index);
+  Task RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state, std::vector<Delivery> deliveries, Router& router);
+
   const DataflowGraph& graph_;
   const Topology& topology_;
   TaskScheduler& scheduler_;
@@ -109,6 +122,7 @@ class EpochExecutor {
   uint64_t finished_epoch_count_ = 0;
   uint64_t next_checkpoint_id_;
   std::shared_ptr<OutputCollector> collector_;  // For the next checkpoint.
+  std::map<int, WatermarkSpan> spans_;          // Of the last started epoch.
   bool has_events_ = false;
   uint8_t report_flags_ = EpochReport::kIsUnfinished;
   EngineMetrics metrics_;

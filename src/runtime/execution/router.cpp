@@ -91,8 +91,10 @@ std::vector<Batch> Router::Split(const DataflowGraph::Consumer& consumer, const 
 void Router::Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index) {
   const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.node_index);
   const bool is_local = hop_index == topology_.hops.size();
-  std::vector<Batch> parts =
-      Split(consumer, rows, is_local ? layout.shard_ranges : topology_.hops[hop_index].target_ranges);
+  const std::span ranges = is_local ? layout.shard_ranges : topology_.hops[hop_index].target_ranges;
+  std::vector<Batch> parts = layout.ring && !is_local
+                                 ? layout.ring->SplitRows(rows, spans_.at(layout.producer_indexes.front()), ranges)
+                                 : Split(consumer, rows, ranges);
   for (int index = 0; index < static_cast<int>(parts.size()); ++index) {
     if (parts[index].row_count == 0) continue;
     if (is_local) {

@@ -51,9 +51,16 @@ struct RoutedOutput {
 class Router {
  public:
   // `encoders` has an element, possibly null, for each query, and belongs to the task's worker.
+  // `spans` is by source index, and is read only for rows that leave the node, so after their epoch has started.
   Router(const DataflowGraph& graph, const Topology& topology, uint64_t epoch_number,
-         std::vector<std::unique_ptr<SinkEncoder>>& encoders, RoutedOutput& output)
-      : graph_(graph), topology_(topology), epoch_number_(epoch_number), encoders_(encoders), output_(output) {}
+         const std::map<int, WatermarkSpan>& spans, std::vector<std::unique_ptr<SinkEncoder>>& encoders,
+         RoutedOutput& output)
+      : graph_(graph),
+        topology_(topology),
+        epoch_number_(epoch_number),
+        spans_(spans),
+        encoders_(encoders),
+        output_(output) {}
 
   void Route(StreamId stream, const Batch& rows);
   void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows);
@@ -73,8 +80,25 @@ class Router {
   const DataflowGraph& graph_;
   const Topology& topology_;
   const uint64_t epoch_number_;
+  const std::map<int, WatermarkSpan>& spans_;
   std::vector<std::unique_ptr<SinkEncoder>>& encoders_;
   RoutedOutput& output_;
+};
+
+// Passes what an operator emits to a Router.
+class RoutingOutput : public OperatorOutput {
+ public:
+  RoutingOutput(Router& router, int operator_index) : router_(router), operator_index_(operator_index) {}
+
+  void Emit(int output_index, Batch rows) override { router_.Route({operator_index_, output_index}, rows); }
+
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
+    router_.ReportLateRows({operator_index_, output_index}, input, rows);
+  }
+
+ private:
+  Router& router_;
+  int operator_index_;
 };
 
 // Returns one batch for each input of the operator that all `deliveries` are for.

@@ -28,6 +28,7 @@ Shard::Shard(const OperatorStep& step, OperatorContext operator_context, KeyGrou
     : context_(MakeContext(step, std::move(operator_context), std::move(memory))), key_groups_(key_groups) {}
 
 void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now) {
+  fragments_.clear();
   std::erase_if(stored, [&](const auto* state) {
     return state->key_groups.end <= key_groups_.begin || state->key_groups.begin >= key_groups_.end;
   });

@@ -17,7 +17,7 @@ class Shard {
   Shard(const Shard&) = delete;
   Shard& operator=(const Shard&) = delete;
 
-  // Creates the fragments from the `stored` states of this operator. Call it once, first. Blocks.
+  // Creates the fragments from the `stored` states of this operator. Call it first; a later call replaces them. Blocks.
   void Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now);
 
   // Starts an epoch. The following methods refer to it.
