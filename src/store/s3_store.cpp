@@ -98,7 +98,7 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, S3Options options) {
+std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, const S3Options& options) {
   const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
   if (components.empty() ||
       components.front().find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") != std::string::npos) {

@@ -10,6 +10,6 @@ namespace lockstep {
 
 // Returns the store at `path`, which is "bucket" or "bucket/prefix". The bucket must exist, and the server must support
 // `If-None-Match: *`. Throws PlanError for an invalid bucket name. Performs no I/O.
-std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, S3Options options);
+std::shared_ptr<ObjectStore> OpenS3Store(const std::string& path, const S3Options& options);
 
 }  // namespace lockstep

@@ -61,7 +61,7 @@ TEST_P(OperatorRingTest, MembersShareAnEpochEquallyAlsoTheLast) {
   }
   const auto turns = ListTurns(span);
   EXPECT_GT(turns.size(), 1);
-  for (const std::vector<int64_t>& turn : turns) EXPECT_NEAR(turn.size(), kRowCount / turns.size(), 1);
+  for (const std::vector<int64_t>& turn : turns) EXPECT_NEAR(turn.size(), 1.0 * kRowCount / turns.size(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, OperatorRingTest, testing::Values(4, 5, 17, 99, 1000));

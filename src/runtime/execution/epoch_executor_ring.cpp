@@ -56,14 +56,15 @@ void EpochExecutor::StartRingTurn(Epoch& epoch, int shard_index) {
     // All members merge at once, before the state arrives, so that only the fold is serial.
     slot.is_running = true;
     const OperatorStep& step = graph_.GetStep<OperatorStep>(slot.operator_index);
-    ScheduleRouting(epoch, epoch.stage, [&step, &slot, &deliveries, runs = std::move(deliveries)](Router&) mutable {
-      Delivery merged{runs.front().consumer, runs.front().shard_index};
-      merged.rows = MergeDeliveries(step, std::move(runs)).front();
-      return [&slot, &deliveries, merged = std::move(merged)] {
-        deliveries = {merged};
-        slot.is_running = false;
-      };
-    });
+    ScheduleRouting(epoch, epoch.stage,
+                    [&step, &slot, &deliveries, runs = std::exchange(deliveries, {})](Router&) mutable {
+                      Delivery merged{runs.front().consumer, runs.front().shard_index};
+                      merged.rows = MergeDeliveries(step, std::move(runs)).front();
+                      return [&slot, &deliveries, merged = std::move(merged)] {
+                        deliveries = {merged};
+                        slot.is_running = false;
+                      };
+                    });
   } else if (slot.ring_state) {
     slot.is_running = true;
     slot.shard->SetWatermark(epoch.input_watermarks[slot.operator_index]);
