@@ -70,6 +70,8 @@ void Leader::HandleReport(const proto::Report& report) {
   } else if (report.has_leave_request()) {
     membership_.AddLeaving(node_id);
     RescaleAfterCheckpoint();
+  } else if (report.has_speed()) {
+    slow_node_detector_->HandleSpeed(node_id, report.speed());
   } else if (report.has_stop_request()) {
     for (auto& [name, job] : jobs_) job->Stop();
   } else if (report.attempt_failure().kind() == proto::Failure::STORE_UNAVAILABLE && report.node_index() > 0 &&
@@ -97,6 +99,7 @@ void Leader::ExcludeNode(uint64_t node_id, std::string_view reason) {
 
 void Leader::HandleMetrics(const proto::SubtreeMetrics& metrics) {
   for (auto& [name, job] : jobs_) job->HandleMetrics(metrics);
+  if (view_ && !is_changing_view_) slow_node_detector_->HandleLoad(metrics.load());
 }
 
 void Leader::HandleTick() {
@@ -162,6 +165,7 @@ void Leader::AnnounceView(uint64_t view_id) {
   view_->set_term(log_.entry().term());
   view_->mutable_members()->Add(membership_.members().begin(), membership_.members().end());
   view_->set_group_size(ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
+  slow_node_detector_.emplace(context_, *view_, [this](const proto::Command& command) { host_.SendCommand(command); });
   spdlog::info("leading {} node(s) in term {}", view_->members_size(), view_->term());
   host_.AnnounceView(*view_);
   for (auto& [name, job] : jobs_) job->Start(*view_);

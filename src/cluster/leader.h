@@ -10,6 +10,7 @@
 
 #include "cluster/job_coordinator.h"
 #include "cluster/membership.h"
+#include "cluster/slow_node_detector.h"
 
 namespace lockstep {
 
@@ -74,6 +75,7 @@ class Leader {
   Membership membership_;
   std::optional<proto::View> view_;                              // The last one announced.
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
+  std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.
   std::set<std::string> admitting_names_;
   bool is_changing_view_ = false;
   bool awaits_replacement_ = false;

@@ -41,6 +41,7 @@ Node::Node(const NodeOptions& options, Environment& environment, Transport& tran
                            [this](const proto::LogEntry& entry, uint64_t term) { BecomeLeader(entry, term); },
                            [this](const proto::Failure& failure) { HandleStoreFailure(failure); }}),
       store_probe_(context_, [this](const proto::Failure& failure) { HandleProbeFailure(failure); }),
+      speed_monitor_(context_, [this](proto::Report report) { SendReport(std::move(report)); }),
       attempts_(context_),
       scope_(context_.executor) {
   scope_.Post([this, &transport] {
@@ -131,6 +132,7 @@ void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& messa
       election_.ObserveSequence(message.pong().log_sequence());
       election_.PausePolling();
     }
+    if (speed_monitor_.is_in_standby()) return;
     proto::ControlMessage request;
     request.set_view_id(last_view_.view_id());
     *request.mutable_join() = context_.member;
@@ -166,12 +168,16 @@ void Node::SendRequests() {
   proto::Report report;
   if (is_stopping_jobs_) {
     report.mutable_stop_request();
-  } else if (is_leaving_) {
+  } else if (is_leaving_ || speed_monitor_.is_in_standby()) {
     report.mutable_leave_request();
   } else {
     return;
   }
   channel_->SendReport(std::move(report));
+}
+
+void Node::SendReport(proto::Report report) {
+  if (channel_ != nullptr) channel_->SendReport(std::move(report));
 }
 
 void Node::SendMetrics() {
@@ -180,7 +186,9 @@ void Node::SendMetrics() {
   const auto merge_subtree = [&](const proto::SubtreeMetrics& subtree) {
     for (const auto& [attempt_id, metrics] : subtree.attempts())
       MergeMetrics(metrics, (*total.mutable_attempts())[attempt_id]);
+    MergeLoad(subtree.load(), *total.mutable_load());
   };
+  *total.mutable_load() = speed_monitor_.SampleLoad();
   merge_subtree(attempts_.GetMetrics());
   for (const auto& [node_id, subtree] : child_metrics_) merge_subtree(subtree);
   leader_ != nullptr ? leader_->HandleMetrics(total) : channel_->SendToParent(std::move(message));
@@ -206,15 +214,15 @@ void Node::HandleStoreFailure(const proto::Failure& failure) {
 }
 
 void Node::HandleProbeFailure(const proto::Failure& failure) {
-  if (channel_ == nullptr) return;
   proto::Report report;
   *report.mutable_attempt_failure() = failure;
-  channel_->SendReport(std::move(report));
+  SendReport(std::move(report));
 }
 
 void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
   if (last_view_.term() > entry.term() || on_exit_ == nullptr) return;
   CloseView();
+  speed_monitor_.EndStandby();  // No faster node has started a term.
   // Taking over the previous view spares its members a join each.
   std::vector<proto::Member> followers;
   for (int index = 1; last_view_.term() == previous_term && index < last_view_.members_size(); ++index) {
@@ -287,6 +295,7 @@ void Node::SendCommand(const proto::Command& command) {
     *message.mutable_command() = command;
     channel_->SendToChildren(std::move(message));
   }
+  speed_monitor_.HandleCommand(command);
   attempts_.HandleCommand(*channel_, command);
 }
 

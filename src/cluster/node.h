@@ -10,6 +10,7 @@
 #include "cluster/election.h"
 #include "cluster/leader.h"
 #include "cluster/peer_links.h"
+#include "cluster/speed_monitor.h"
 #include "cluster/store_probe.h"
 #include "cluster/view_channel.h"
 
@@ -57,6 +58,7 @@ class Node final : private TransportListener, private LeaderHost {
   void HandlePong(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleTick();
   void SendRequests();
+  void SendReport(proto::Report report);
   void SendMetrics();
 
   bool HandleLogEntry(const proto::LogEntry& entry);
@@ -74,6 +76,7 @@ class Node final : private TransportListener, private LeaderHost {
   PeerLinks links_;
   Election election_;
   StoreProbe store_probe_;
+  SpeedMonitor speed_monitor_;
   std::unique_ptr<ViewChannel> channel_;  // nullptr while the node has no view.
   AttemptTable attempts_;
   std::unique_ptr<Leader> leader_;

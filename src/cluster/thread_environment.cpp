@@ -12,6 +12,8 @@
 #include <thread>
 #include <vector>
 
+#include "cluster/speed_measurement.h"
+
 namespace lockstep {
 namespace {
 
@@ -41,7 +43,20 @@ class ThreadPool {
     }
   }
 
+  size_t max_thread_count() const { return max_thread_count_; }
+
+  Duration GetBusyTime() {
+    const std::lock_guard lock(mutex_);
+    UpdateBusyTime();
+    return busy_time_;
+  }
+
  private:
+  void UpdateBusyTime() {
+    const auto now = std::chrono::steady_clock::now();
+    busy_time_ += running_task_count_ * (now - std::exchange(update_time_, now));
+  }
+
   struct IdleThread {
     std::condition_variable condition;
     bool is_woken = false;
@@ -60,9 +75,13 @@ class ThreadPool {
       }
       Task task = std::move(tasks_.front());
       tasks_.pop_front();
+      UpdateBusyTime();
+      ++running_task_count_;
       lock.unlock();
       std::exchange(task, nullptr)();
       lock.lock();
+      UpdateBusyTime();
+      --running_task_count_;
     }
   }
 
@@ -72,6 +91,9 @@ class ThreadPool {
   std::deque<Task> tasks_;
   std::vector<IdleThread*> idle_threads_;
   size_t thread_count_ = 0;
+  int running_task_count_ = 0;
+  Duration busy_time_{};
+  std::chrono::steady_clock::time_point update_time_;
 };
 
 }  // namespace
@@ -119,5 +141,11 @@ void ThreadEnvironment::PostDelayed(Duration delay, Task task) {
 }
 
 void ThreadEnvironment::Sleep(Duration duration) { std::this_thread::sleep_for(duration); }
+
+Duration ThreadEnvironment::GetComputeTime() const { return state_->compute_pool.GetBusyTime(); }
+
+double ThreadEnvironment::MeasureSpeed(Duration duration) {
+  return MeasureThreadSpeed(state_->compute_pool.max_thread_count(), duration);
+}
 
 }  // namespace lockstep

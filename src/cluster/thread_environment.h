@@ -27,6 +27,8 @@ class ThreadEnvironment final : public Environment {
   void PostBlocking(Task task) override;
   void PostDelayed(Duration delay, Task task) override;
   void Sleep(Duration duration) override;
+  Duration GetComputeTime() const override;
+  double MeasureSpeed(Duration duration) override;
 
  private:
   struct State;

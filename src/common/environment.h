@@ -32,6 +32,13 @@ class Environment {
 
   // Suspends the calling blocking task.
   virtual void Sleep(Duration duration) = 0;
+
+  // The time that compute tasks have taken so far, summed over the worker threads. It includes time without a CPU.
+  virtual Duration GetComputeTime() const = 0;
+
+  // Keeps as many threads busy as there are workers, for `duration`, and returns the speed that each got, in a unit
+  // that all nodes share. It depends on the machine, and not on the node's work. Call it from a blocking task.
+  virtual double MeasureSpeed(Duration duration) = 0;
 };
 
 }  // namespace lockstep

@@ -21,6 +21,7 @@ endif()
 add_test(NAME simulation_faults COMMAND simulate --count 1000 --workers 2)
 add_test(NAME simulation_determinism COMMAND simulate --seed 1001 --count 50 --workers 2 --check-determinism)
 add_test(NAME simulation_recovery COMMAND simulate --kind recovery --count 100 --workers 2)
+add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 --workers 2)
 add_test(NAME simulation_scale COMMAND simulate --kind scale --nodes 100 ${PROJECT_SOURCE_DIR}/tests/cases/nexmark_q8)
 
 # Each patch plants a bug in a copy of one source file. The linker prefers that copy to the library's.

@@ -65,6 +65,13 @@ Task PauseNode(SimulatedCluster& cluster, int machine_index) {
   return [process] { process->Resume(); };
 }
 
+Task SlowDownNode(SimulatedCluster& cluster, int machine_index) {
+  SimulatedProcess* process = cluster.FindProcess(machine_index);
+  if (process == nullptr) return [] {};
+  process->SetLoad(0.2, 0.1);
+  return [process] { process->SetLoad(0); };
+}
+
 Task CutPower(SimulatedCluster& cluster, int /*machine_index*/) {
   for (int index = 0; index < cluster.machine_count(); ++index) cluster.KillNode(index, true);
   cluster.storage().CutPower();
@@ -139,6 +146,7 @@ const std::vector<FaultKind>& GetFaultKinds() {
       {"cut-off-from-store", CutOffFromStore, true},
       // It outlasts the retention of the log entry that the paused node would write next.
       {"long-pause", PauseNode, false, std::chrono::seconds(40)},
+      {"slow-node", SlowDownNode, false, std::chrono::seconds(15)},
       {"split-network", SplitNetwork},
       {"power-loss", CutPower},
       {"store-outage", StopStore},

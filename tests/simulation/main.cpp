@@ -150,7 +150,7 @@ void PrintSummary(std::span<const Outcome> outcomes, size_t workload_count) {
   if (recovery_seconds.empty()) return;
   std::ranges::sort(recovery_seconds);
   const size_t count = recovery_seconds.size();
-  fmt::print("seconds until commits resumed, in {} schedules: median {:.1f}, p90 {:.1f}, maximum {:.1f}\n", count,
+  fmt::print("seconds until the job had recovered, in {} schedules: median {:.1f}, p90 {:.1f}, maximum {:.1f}\n", count,
              recovery_seconds[count / 2], recovery_seconds[count * 9 / 10], recovery_seconds.back());
 }
 
@@ -179,6 +179,7 @@ int main(int argc, char** argv) {
   using lockstep::ScheduleKind;
   const std::map<std::string, ScheduleKind> kinds = {{"faults", ScheduleKind::kFaults},
                                                      {"recovery", ScheduleKind::kRecovery},
+                                                     {"slow-node", ScheduleKind::kSlowNode},
                                                      {"fault-free", ScheduleKind::kFaultFree},
                                                      {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;

@@ -1,5 +1,7 @@
 #include "simulation/scheduler.h"
 
+#include <algorithm>
+
 #include "simulation/fiber.h"
 
 namespace lockstep {
@@ -75,8 +77,26 @@ int64_t SimulatedProcess::GetWallTimeMs() const {
   return kStartWallTimeMs + scheduler_.now() / 1ms + wall_clock_offset_ms_;
 }
 
+void SimulatedProcess::SetLoad(double load, double speed) {
+  earlier_compute_time_ = GetComputeTime();
+  load_start_time_ = scheduler_.now();
+  load_ = load;
+  speed_ = speed;
+}
+
+Duration SimulatedProcess::GetComputeTime() const {
+  const double utilization = std::min(load_ / speed_, 1.0);
+  return earlier_compute_time_ + std::chrono::duration_cast<Duration>((scheduler_.now() - load_start_time_) * utilization);
+}
+
 void SimulatedProcess::PostCompute(Task task) {
-  PostDelayed(scheduler_.DrawDuration(1us, max_compute_delay_), std::move(task));
+  const Duration delay = scheduler_.DrawDuration(1us, max_compute_delay_);
+  PostDelayed(std::chrono::duration_cast<Duration>(delay / speed_), std::move(task));
+}
+
+double SimulatedProcess::MeasureSpeed(Duration duration) {
+  Sleep(duration);
+  return speed_ * static_cast<double>(scheduler_.DrawInteger(70, 100));
 }
 
 void SimulatedProcess::PostBlocking(Task task) {

@@ -89,6 +89,9 @@ class SimulatedProcess final : public Environment {
   void Kill();
   void Pause() { ++pause_count_; }
   void Resume();
+  // The cases are too small to keep a worker busy, so `load` stands for the work of a real job: the share of one worker
+  // that it takes at a `speed` of 1.
+  void SetLoad(double load, double speed = 1);
   void ShiftWallClock(int64_t milliseconds) { wall_clock_offset_ms_ += milliseconds; }
 
   Duration GetMonotonicTime() const override { return scheduler_.now() + monotonic_offset_; }
@@ -97,6 +100,8 @@ class SimulatedProcess final : public Environment {
   void PostBlocking(Task task) override;
   void PostDelayed(Duration delay, Task task) override { scheduler_.Schedule(delay, std::move(task), this); }
   void Sleep(Duration duration) override;
+  Duration GetComputeTime() const override;
+  double MeasureSpeed(Duration duration) override;
 
  private:
   friend class Scheduler;
@@ -107,6 +112,10 @@ class SimulatedProcess final : public Environment {
   Scheduler& scheduler_;
   Duration monotonic_offset_;
   Duration max_compute_delay_;
+  Duration load_start_time_{};
+  Duration earlier_compute_time_{};
+  double load_ = 0;
+  double speed_ = 1;
   int64_t wall_clock_offset_ms_ = 0;
   bool is_alive_ = true;
   int pause_count_ = 0;

@@ -18,6 +18,8 @@ constexpr Duration kCompletionTimeout = 10min;
 // A large input in tiny batches takes longer than that, because each epoch takes network round trips.
 constexpr Duration kEpochTimeout = 100ms;
 constexpr Duration kMaxRecoveryTime = 10s;
+constexpr Duration kMaxSlowNodeTime = 1min;
+constexpr double kUsualLoad = 0.2;
 
 const Scheduler* current_scheduler = nullptr;
 
@@ -26,7 +28,7 @@ class Schedule {
   Schedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options)
       : workloads_(workloads),
         options_(options),
-        is_ordinary_(options.kind == ScheduleKind::kRecovery || options.kind == ScheduleKind::kScale),
+        is_ordinary_(options.kind != ScheduleKind::kFaults && options.kind != ScheduleKind::kFaultFree),
         scheduler_(seed),
         cluster_(
             scheduler_, [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->plan(); },
@@ -42,6 +44,9 @@ class Schedule {
         break;
       case ScheduleKind::kRecovery:
         RunRecovery();
+        break;
+      case ScheduleKind::kSlowNode:
+        RunSlowNode();
         break;
       case ScheduleKind::kFaultFree:
         RunFaultFree();
@@ -117,6 +122,44 @@ class Schedule {
       throw PromiseViolation(
           fmt::format("commits resumed {} ms after the fault {}", result_.recovery_time / 1ms, kind->name));
     }
+  }
+
+  void RunSlowNode() {
+    StartCluster(2, 20);
+    AddJob(6min, 10s, true);
+    const SimulatedJob& job = *jobs_.front();
+    RunFor(10s);
+    const int machine_index = DrawVictim(cluster_);
+    SimulatedProcess& process = *cluster_.FindProcess(machine_index);
+    const auto require_stable_attempt = [&](std::string_view condition) {
+      const uint64_t attempt_id = job.record().attempt_id();
+      RunFor(1min);
+      if (job.record().attempt_id() == attempt_id) return;
+      throw PromiseViolation(fmt::format("the job has restarted {}", condition));
+    };
+    const auto set_loads = [&](double load) {
+      for (int index = 0; index < cluster_.machine_count(); ++index)
+        cluster_.FindProcess(index)->SetLoad(load);
+    };
+    set_loads(10 * kUsualLoad);
+    require_stable_attempt("under a uniform overload");
+    set_loads(kUsualLoad);
+    process.SetLoad(10 * kUsualLoad);
+    require_stable_attempt("because of a hot key");
+
+    process.SetLoad(kUsualLoad, 0.1);
+    ++result_.fault_count;
+    const Duration fault_time = scheduler_.now();
+    const Node& node = *cluster_.FindNode(machine_index);
+    RunUntil("the slow node to leave", [&] { return !node.HasView(); });
+    result_.recovery_time = scheduler_.now() - fault_time;
+    if (result_.recovery_time > kMaxSlowNodeTime) {
+      throw PromiseViolation(fmt::format("the slow node kept its work for {} ms", result_.recovery_time / 1ms));
+    }
+    RunFor(5s);
+    require_stable_attempt("while the slow node was in standby");
+    process.SetLoad(kUsualLoad);
+    RunUntil("the node to return", [&] { return node.HasView(); });
   }
 
   void RunFaultFree() {

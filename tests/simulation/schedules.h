@@ -12,6 +12,9 @@ enum class ScheduleKind {
   kFaults,
   // One lasting failure under the default checkpoint interval. Commits must resume within 10 s.
   kRecovery,
+  // A busy node drops to a tenth of its speed, and recovers. Its work must move within a minute, stay away, and return.
+  // Before that, neither a node with ten times the work nor an overload of all may cause a move.
+  kSlowNode,
   // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.
   kFaultFree,
   // No fault. Links and store requests per node must stay within a multiple of the square root of the node count.
@@ -29,7 +32,7 @@ struct ScheduleResult {
   uint64_t checkpoint_count = 0;
   uint64_t recovery_count = 0;
   Duration simulated_time{};
-  Duration recovery_time{};  // kRecovery only.
+  Duration recovery_time{};  // kRecovery and kSlowNode only.
 };
 
 // Runs the schedule of `seed` on one or two of `workloads`. Throws PromiseViolation.

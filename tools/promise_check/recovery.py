@@ -29,13 +29,13 @@ class CommitTimes:
     def __init__(self, run: RunRecord) -> None:
         self._run = run
         self._saves = run.get_saves()
-        self._times: list[float] = [entry.seen_time for entry, _ in self._saves]
+        self.times: list[float] = [entry.seen_time for entry, _ in self._saves]
 
     def add_sink(self, sink: SinkRecord) -> None:
         for index, (_, checkpoint) in enumerate(self._saves):
             if row_count := checkpoint.row_counts[sink.name]:
                 receive_time = sink.rows[row_count - 1].receive_time if row_count <= len(sink.rows) else math.inf
-                self._times[index] = max(self._times[index], receive_time)
+                self.times[index] = max(self.times[index], receive_time)
 
     def measure_recovery(self, fault: Fault) -> Recovery:
         """After an outage, a checkpoint of the interrupted attempt does not count, even if it is saved later."""
@@ -50,8 +50,8 @@ class CommitTimes:
         times = (
             next(restart_times, math.inf),
             next((self._saves[index][0].seen_time for index in indexes), math.inf),
-            next((self._times[index] for index in indexes), math.inf),
-            next((self._times[index] for index in indexes if row_counts[index + 1] > row_counts[index]), math.inf),
+            next((self.times[index] for index in indexes), math.inf),
+            next((self.times[index] for index in indexes if row_counts[index + 1] > row_counts[index]), math.inf),
         )
         was_leader = fault.node in (previous.leader_address, previous.leader_address.rpartition(":")[0])
         return Recovery(fault, was_leader, *(time - fault.time for time in times))
@@ -65,6 +65,6 @@ class CommitTimes:
             if delay_ms > limit_ms:
                 yield f"commits resumed {delay_ms} ms after {recovery.fault}; the limit is {limit_ms} ms"
         # This covers what the list of faults omits, such as a node's return.
-        for previous_time, commit_time in itertools.pairwise(self._times):
+        for previous_time, commit_time in itertools.pairwise(self.times):
             if commit_time - previous_time > interval_ms + MAX_RECOVERY_MS:
                 yield f"nothing was committed between {previous_time} and {commit_time}"
