@@ -11,7 +11,7 @@ namespace lockstep {
 namespace {
 
 constexpr int kMaxParallelism = 1024;
-constexpr uint64_t kMinMemoryLimit = uint64_t{1} << 20;
+constexpr uint64_t kMinMemoryLimit = uint64_t{1} << 10;
 
 }  // namespace
 

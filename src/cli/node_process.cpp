@@ -11,6 +11,7 @@
 #include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/node.h"
+#include "runtime/spill/heap_paging.h"
 
 namespace lockstep {
 namespace {
@@ -132,6 +133,7 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
   StartResidentMemoryControl(configuration.node.engine.memory_limit);
+  StartHeapPaging(configuration.node.engine.memory_limit, configuration.node.engine.spill_directory);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;

@@ -148,7 +148,10 @@ class EpochProtocol {
     if (!IsReadyToReport()) return;
     EpochReport report{std::vector<PipelineReport>(pipelines_.size()), executor_.report_flags()};
     if (block_time_) report.flags |= EpochReport::kIsBlocked;
-    for (const auto& pipeline : pipelines_) pipeline->AddToReport(report);
+    for (const auto& pipeline : pipelines_) {
+      pipeline->SetComputedRowBytes(executor_.source_row_bytes());
+      pipeline->AddToReport(report);
+    }
     if (child_report_count_ != 0) report.Merge(subtree_report_);
     if (topology_.parent_node >= 0) {
       has_reported_ = true;

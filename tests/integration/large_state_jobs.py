@@ -8,6 +8,9 @@ CREATE TABLE raw_bid (
         'start-time' = '2025-01-01 00:10:00');
 CREATE VIEW bid AS
 SELECT *, REPEAT(CAST(MOD(bid_id, {key_count}) + 1000000000 AS STRING), {key_size} / 10) AS id FROM raw_bid;
+CREATE VIEW first_bid AS SELECT bid_id, id, fraud_score, event_time FROM (
+  SELECT *, ROW_NUMBER() OVER (PARTITION BY bid_id ORDER BY event_time) AS position_number FROM bid
+) WHERE position_number = 1;
 CREATE VIEW hourly AS SELECT * FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR));
 """
 BY_ID = "GROUP BY window_start, window_end, id"
@@ -37,8 +40,21 @@ QUERIES = {
     "(PARTITION BY id ORDER BY event_time) AS position_number FROM bid) WHERE position_number = 1",
     "window_join": "SELECT a.bid_id, b.fraud_score FROM hourly a JOIN (SELECT * FROM hourly WHERE is_win) b "
     f"ON a.id = b.id AND {SAME_WINDOW}",
+}
+# The state of these cannot be divided by key.
+INDIVISIBLE_QUERIES = {
     "interval_join": "SELECT a.bid_id, b.fraud_score FROM bid a JOIN (SELECT * FROM bid WHERE is_win) b "
     f"ON a.id = b.id AND {WITHIN_HOUR}",
+    "hot_join_key": "SELECT a.bid_id + CHAR_LENGTH(a.id), b.fraud_score FROM hourly a "
+    "JOIN (SELECT * FROM hourly WHERE MOD(bid_id, {event_count} / 2) = 7) b "
+    f"ON MOD(a.bid_id, 10) / 9 * a.bid_id = MOD(b.bid_id, 1) AND a.id <> b.id AND {SAME_WINDOW}",
+    "hot_session": "SELECT COUNT(DISTINCT id), SUM(fraud_score) FROM TABLE(SESSION(TABLE bid PARTITION BY is_win, "
+    "DESCRIPTOR(event_time), INTERVAL '1' HOUR)) GROUP BY window_start, window_end, is_win",
+    "distinct_list": "SELECT CHAR_LENGTH(LISTAGG(DISTINCT id)), SUM(DISTINCT fraud_score) FROM hourly "
+    "GROUP BY window_start, window_end",
+    "reference_subtree": "SELECT MAX(bid_id), SUM(fraud_score) FROM TABLE(SESSION(TABLE first_bid PARTITION BY id, "
+    f"DESCRIPTOR(event_time), INTERVAL '1' HOUR)) {BY_ID}",
+    "list_aggregate": "SELECT HASH_CODE(LISTAGG(id)), SUM(fraud_score) FROM hourly GROUP BY window_start, window_end",
 }
 
 
@@ -48,5 +64,5 @@ def format_large_state_job(name, event_count, key_size):
         SOURCE.format(scale=event_count / 2e8, key_count=event_count * 3 // 4 + 1, key_size=key_size)
         + "CREATE TABLE results (number BIGINT, score DOUBLE) "
         + "WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'csv');\n"
-        + f"INSERT INTO results {QUERIES[name]};\n"
+        + f"INSERT INTO results {(QUERIES | INDIVISIBLE_QUERIES)[name].format(event_count=event_count)};\n"
     )

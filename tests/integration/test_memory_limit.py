@@ -1,46 +1,60 @@
 """State beyond --memory-limit spills: resident memory stays within 25% of the limit, and no row changes."""
 
 import json
-import re
-import time
-from pathlib import Path
+import os
+import subprocess
 
 import pytest
-from background_process import RunningJob
-from event_jobs import verify_job
+from event_jobs import ObservedJob, verify_job
 from large_state_jobs import QUERIES, format_large_state_job
-from lockstep_command import FAILED_STATUS, run_lockstep
+from lockstep_command import BINARY
 
 MEMORY_LIMIT = 128 << 20
 MAX_RESIDENT_BYTES = MEMORY_LIMIT * 5 // 4
 KEY_SIZE = 250
-INDIVISIBLE_QUERIES = ["interval_join"]
-# A reference operator keeps the distinct values of a group together.
 REFERENCE_QUERIES = ["tumble", "hop", "session", "distinct_by_key", "top_n", "deduplication", "window_join"]
+INDIVISIBLE_JOBS = [
+    ("interval_join", "native", 450000),
+    ("hot_join_key", "native", 800000),
+    ("hot_join_key", "reference", 150000),
+    ("hot_session", "native", 800000),
+    ("distinct_list", "native", 800000),
+    ("distinct_without_key", "reference", 400000),
+    ("list_aggregate", "native", 800000),
+    ("reference_subtree", "native", 80000),
+]
 
 
-def read_peak_resident_bytes(process_id):
-    """Returns the kernel's high-water mark, or 0 once the process has exited."""
-    match = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())
-    return int(match[1]) << 10 if match else 0
+def run_with_resource_limit(directory, resource_option, *options, memory_limit=MEMORY_LIMIT):
+    """The kernel refuses to give the job more. Stacks and the allocator's segments count in full, so both are small."""
+    command = ["prlimit", f"--stack={512 << 10}", "--core=0", resource_option, BINARY, "run", "job.sql", *options]
+    command += [f"--memory-limit={memory_limit}", "--parallelism=2", "--report=report.json"]
+    variables = {"LD_PRELOAD": str(BINARY.with_name("libstrict_decommit.so")), "MIMALLOC_EAGER_COMMIT": "0"}
+    return subprocess.run(
+        command, cwd=directory, env=os.environ | variables, capture_output=True, text=True, timeout=600
+    )
 
 
 def run_capped_job(directory, *options):
-    """Kills the job and fails as soon as it has exceeded the cap. Returns the report."""
-    options = ("--memory-limit", MEMORY_LIMIT, "--checkpoint-interval", "500ms", "--report", "report.json", *options)
-    with RunningJob(directory, *options) as job:
-        while job.process.poll() is None:
-            assert read_peak_resident_bytes(job.process.pid) <= MAX_RESIDENT_BYTES
-            time.sleep(0.01)
-        job.wait_for_exit(0)
+    """RLIMIT_DATA caps the heap. The kernel's high-water mark of RSS also covers mapped files. Returns the report."""
+    result = run_with_resource_limit(directory, f"--data={MAX_RESIDENT_BYTES}", "--checkpoint-interval=2s", *options)
+    assert result.returncode == 0, result.stderr
     report = json.loads((directory / "report.json").read_text())
     assert report["peak_rss_bytes"] <= MAX_RESIDENT_BYTES
     return report
 
 
+def test_cap_ends_a_job_that_does_not_spill(tmp_path):
+    (tmp_path / "job.sql").write_text(format_large_state_job("top_n", 450000, KEY_SIZE))
+    result = run_with_resource_limit(tmp_path, f"--data={MAX_RESIDENT_BYTES}", memory_limit=16 << 30)
+    assert result.returncode != 0
+    assert run_with_resource_limit(tmp_path, f"--data={16 << 30}", memory_limit=16 << 30).returncode == 0
+
+
 @pytest.mark.parametrize(
     ("name", "operators", "event_count"),
-    [(name, "native", 450000) for name in QUERIES if name not in INDIVISIBLE_QUERIES]
+    [(name, "native", 450000) for name in QUERIES]
+    + INDIVISIBLE_JOBS
     + [(name, "reference", 200000) for name in REFERENCE_QUERIES],
 )
 def test_operator_spills_within_the_limit(name, operators, event_count, tmp_path):
@@ -49,10 +63,18 @@ def test_operator_spills_within_the_limit(name, operators, event_count, tmp_path
     verify_job(tmp_path)
 
 
-@pytest.mark.parametrize("name", INDIVISIBLE_QUERIES)
-def test_indivisible_state_fails_and_resumes_with_a_higher_limit(name, tmp_path):
-    (tmp_path / "job.sql").write_text(format_large_state_job(name, 400000, 200))
-    options = ("run", "job.sql", "--parallelism", 2, "--checkpoint-interval", "100ms", "--memory-limit")
-    assert "raise --memory-limit" in run_lockstep(tmp_path, *options, "64MiB", expected_status=FAILED_STATUS).stderr
-    run_lockstep(tmp_path, *options, "1GiB")
+@pytest.mark.parametrize("name", ["tumble", "double_sum", "top_n"])
+def test_wide_computed_keys_stay_within_the_limit(name, tmp_path):
+    (tmp_path / "job.sql").write_text(format_large_state_job(name, 100000, 3000))
+    run_capped_job(tmp_path)
+    verify_job(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["interval_join", "hot_session"])
+def test_paged_state_is_restored_within_the_limit(name, tmp_path):
+    (tmp_path / "job.sql").write_text(format_large_state_job(name, 600000, KEY_SIZE))
+    with ObservedJob(tmp_path, "--memory-limit", "16GiB", "--batch-size", 2, "--checkpoint-interval", "500ms") as job:
+        job.wait_for_input(350000)
+        assert "Stopped" in job.stop()
+    assert run_capped_job(tmp_path)["spilled_bytes"] > 0
     verify_job(tmp_path)

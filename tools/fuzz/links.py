@@ -63,8 +63,9 @@ def generate_run_options(random: Random) -> list[str]:
         options.append(f"--batch-size={random.choice((1, 7, 7, 50, 50, 300))}")
     if random.random() < 0.05:
         options.append(f"--nodes={random.randint(2, 3)}")
-    if random.random() < 0.2:
-        options.append(f"--memory-limit={random.choice((128, 256))}MiB")
+    if random.random() < 0.3:
+        # A generated job has kilobytes of state.
+        options.append(f"--memory-limit={random.choice((1, 1, 8, 64, 512))}KiB")
     return options
 
 
@@ -99,6 +100,7 @@ class NativeLink:
 
         difference = compare_outcomes(expected, actual)
         counts.update(f"{query['mode']} queries" for query in report.get("queries", []))
+        counts["jobs that spill"] += report.get("spilled_bytes", 0) > 0
         if difference is None and report and reference_fraction == 0:
             difference = find_unexpected_fallback(job, report)
         if difference is not None:

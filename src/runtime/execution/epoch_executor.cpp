@@ -10,7 +10,7 @@ namespace {
 // Small enough that a step of firing delays a checkpoint by only a few milliseconds.
 constexpr size_t kMaxRowBudget = 16384;
 constexpr size_t kMinRowBudget = 16;
-constexpr size_t kAssumedResultBytes = 256;
+constexpr size_t kMinResultBytes = 256;
 constexpr size_t kMaxRecentOutlierCount = 16;
 
 // A data frame is the kind, the parcels, one input watermark for each operator of the stage, and this trailer.
@@ -39,7 +39,7 @@ EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topolog
   for (auto& encoders : encoders_) encoders.resize(query_count);
   metrics_.queries.resize(query_count);
   const size_t step_count = max_epochs_in_flight * std::clamp(graph.shard_count(), 1, 16);
-  row_budget_ = std::clamp(memory_->budget.epochs / (step_count * kAssumedResultBytes), kMinRowBudget, kMaxRowBudget);
+  result_bytes_per_step_ = memory_->budget.epochs / step_count;
   for (const DataflowGraph::Stage& stage : graph.stages()) {
     for (const int operator_index : stage.operator_indexes) {
       const DataflowGraph::OperatorLayout& layout = graph.GetLayout(operator_index);
@@ -108,12 +108,15 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
   }
   if (table.slices.empty() && table.watermark_changes.empty()) return;
   ++epoch.unfinished_count;
-  ScheduleRouting(epoch, 0, [&epoch, watermark_stream, table = std::move(table)](Router& router) mutable -> Task {
+  ScheduleRouting(epoch, 0, [this, &epoch, watermark_stream, table = std::move(table)](Router& router) mutable -> Task {
     router.Route({watermark_stream.node_index, SourceStep::kRowOutput}, AssembleRows(std::exchange(table.slices, {})));
     if (!table.watermark_changes.empty()) {
       router.Route(watermark_stream, AssembleWatermarkChanges(std::move(table.watermark_changes)));
     }
-    return [&epoch] { --epoch.unfinished_count; };
+    return [this, &epoch, row_bytes = router.max_row_bytes()] {
+      source_width_.Record(row_bytes);
+      --epoch.unfinished_count;
+    };
   });
 }
 
@@ -286,8 +289,11 @@ void EpochExecutor::StartShard(Epoch& epoch, int shard_index) {
 Task EpochExecutor::RunShard(Epoch& epoch, ShardSlot& slot, std::vector<Delivery> deliveries, Router& router) {
   const Duration start_time = scheduler_.GetTime();
   RoutingOutput output(router, slot.operator_index);
+  const size_t row_budget = std::clamp(result_bytes_per_step_ / std::max(slot.result_width.bytes(), kMinResultBytes),
+                                       kMinRowBudget, kMaxRowBudget);
   slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)), epoch.plan,
-                  row_budget_, epoch.start_time, output);
+                  row_budget, epoch.start_time, output);
+  slot.result_width.Record(router.max_row_bytes());
   std::vector<ShardState<SnapshotBlock>> states;
   if (epoch.plan.is_checkpoint) states = slot.shard->Snapshot(epoch.plan.rewrites_all_blocks);
   return [this, &epoch, &slot, states = std::move(states), busy_time = scheduler_.GetTime() - start_time]() mutable {

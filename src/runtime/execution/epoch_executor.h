@@ -8,6 +8,7 @@
 #include "runtime/engine.h"
 #include "runtime/execution/output_collector.h"
 #include "runtime/execution/router.h"
+#include "runtime/execution/row_width.h"
 #include "runtime/execution/shard.h"
 #include "runtime/task_scheduler.h"
 
@@ -46,7 +47,8 @@ class EpochExecutor {
 
   uint64_t started_epoch_count() const { return started_epoch_count_; }
   uint64_t finished_epoch_count() const { return finished_epoch_count_; }
-  uint8_t report_flags() const { return report_flags_; }  // As of the last finished epoch.
+  uint8_t report_flags() const { return report_flags_; }             // As of the last finished epoch.
+  size_t source_row_bytes() const { return source_width_.bytes(); }  // After the widest transform.
   EngineMetrics GetMetrics() const;
 
   // Tasks of earlier epochs and later stages come first, so that rows leave memory before more enter it.
@@ -61,6 +63,7 @@ class EpochExecutor {
     OperatorMetrics metrics;
     Duration busy_time{};
     std::optional<std::string> ring_state;  // Present when it is this node's turn in the operator's ring.
+    RowWidth result_width{0};
   };
 
   struct HopState {
@@ -113,7 +116,8 @@ class EpochExecutor {
   TaskScheduler& scheduler_;
   EngineHost& host_;
   const std::shared_ptr<StateMemory> memory_;
-  size_t row_budget_ = 0;
+  size_t result_bytes_per_step_ = 0;
+  RowWidth source_width_{4096};  // The first epochs are small, because nothing has been measured.
   std::vector<ShardSlot> shards_;
   std::vector<std::vector<std::unique_ptr<SinkEncoder>>> encoders_;  // By worker index and query index.
 

@@ -95,7 +95,7 @@ Task EpochExecutor::RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state
   } else {
     RoutingOutput output(router, slot.operator_index);
     slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)),
-                    {.fires_windows = false}, row_budget_, epoch.start_time, output);
+                    {.fires_windows = false}, /*row_budget=*/0, epoch.start_time, output);
   }
   return [this, finish_turn = std::move(finish_turn), next_node = layout.ring->next_node(),
           frame = ExportRingState(slot.operator_index, *slot.shard)]() mutable {

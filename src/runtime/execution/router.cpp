@@ -6,6 +6,7 @@
 #include "runtime/exchange/batch_codec.h"
 #include "runtime/exchange/batch_order.h"
 #include "runtime/exchange/key_group_splitter.h"
+#include "runtime/execution/row_width.h"
 
 namespace lockstep {
 namespace {
@@ -40,6 +41,7 @@ void ForEachGroup(std::vector<Delivery>& deliveries, IsSameGroup is_same_group, 
 
 void Router::Route(StreamId stream, const Batch& rows) {
   if (rows.row_count == 0) return;
+  max_row_bytes_ = std::max(max_row_bytes_, EstimateRowBytes(rows));
   for (const DataflowGraph::Consumer& consumer : graph_.GetConsumers(stream)) {
     const auto& step = graph_.plan().nodes[consumer.node_index].step;
     if (const auto* transform = std::get_if<TransformStep>(&step)) {

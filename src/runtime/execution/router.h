@@ -64,6 +64,7 @@ class Router {
 
   void Route(StreamId stream, const Batch& rows);
   void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows);
+  size_t max_row_bytes() const { return max_row_bytes_; }  // Of the batches that were routed.
 
   // Routes the parcels that another node sent in `hop`. `frame` is a value of RoutedOutput::parcels.
   void ReceiveParcels(HopId hop, std::string frame);
@@ -83,6 +84,7 @@ class Router {
   const std::map<int, WatermarkSpan>& spans_;
   std::vector<std::unique_ptr<SinkEncoder>>& encoders_;
   RoutedOutput& output_;
+  size_t max_row_bytes_ = 0;
 };
 
 // Passes what an operator emits to a Router.

@@ -4,12 +4,10 @@
 #include <numeric>
 
 #include "runtime/exchange/key_group_splitter.h"
+#include "runtime/spill/heap_paging.h"
 
 namespace lockstep {
 namespace {
-
-// Below this, state that cannot be divided is tolerated whatever the limit.
-constexpr size_t kMinIndivisibleBytes = 64 << 20;
 
 // A combiner's flush copies all its state into rows, which no budget covers, so each gets only this part of the budget.
 constexpr size_t kLocalShareDivisor = 8;
@@ -50,7 +48,7 @@ void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration
     begin = end;
     SetWatermark(state->watermark);
     UpdateMetrics();
-    if (context_.step.distribution == Distribution::kHash && context_.memory->IsOverBudget()) {
+    if (context_.step.distribution == Distribution::kHash ? context_.memory->IsOverBudget() : NeedsMemoryReleased()) {
       SpillFragment(fragments_.size() - 1, now);
     }
   }
@@ -76,11 +74,12 @@ bool Shard::NeedsMemoryReleased() const {
     return true;
   }
   return memory.IsOverBudget() && resident_bytes_ * memory.shard_count >= memory.resident_bytes &&
-         resident_bytes_ > released_resident_bytes_ && context_.step.distribution != Distribution::kSingle;
+         resident_bytes_ > released_resident_bytes_;
 }
 
 void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row_budget, Duration now,
                 OperatorOutput& output) {
+  const EvictionScope eviction_scope;
   Process(inputs, output);
   UpdateMetrics();
   metrics_before_firing_ = metrics_;
@@ -88,6 +87,7 @@ void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row
   if (plan.is_checkpoint && context_.step.distribution == Distribution::kLocal) fragments_.front().Flush(output);
   UpdateMetrics();
   if (NeedsMemoryReleased()) ReleaseMemory(now, output);
+  ThrowIfPagingFailed();
 
   if (!HasDueWork(now)) {
     overdue_row_count_ = 0;
@@ -142,7 +142,7 @@ void Shard::Advance(size_t row_budget, Duration now, OperatorOutput& output) {
     --memory.loaded_count;
     loaded_key_group_.reset();
     UpdateMetrics();
-    if (memory.IsOverBudget()) SpillFragment(index, now);
+    if (memory.IsOverBudget() && fragment.GetChargedBytes() != 0) SpillFragment(index, now);
   }
 }
 
@@ -156,10 +156,10 @@ void Shard::ReleaseMemory(Duration now, OperatorOutput& output) {
   const auto get_releasable_bytes = [&](const Fragment& fragment) -> size_t {
     if (!fragment.IsResident() || fragment.key_groups().begin == loaded_key_group_) return 0;
     // Due results are about to free their memory, and spilling would delay them.
-    const size_t bytes = fragment.GetMetrics().state_bytes;
+    const size_t bytes = fragment.GetChargedBytes();
     return fragment.HasDueWork(watermark_) && memory.resident_bytes < memory.budget.state * 5 / 4 ? 0 : bytes;
   };
-  while (context_.step.distribution == Distribution::kHash && memory.IsOverBudget()) {
+  while (context_.step.distribution != Distribution::kLocal && memory.IsOverBudget()) {
     const auto largest = std::ranges::max_element(fragments_, {}, get_releasable_bytes);
     if (get_releasable_bytes(*largest) == 0) break;
     SpillFragment(largest - fragments_.begin(), now);
@@ -168,9 +168,12 @@ void Shard::ReleaseMemory(Duration now, OperatorOutput& output) {
 }
 
 void Shard::SpillFragment(size_t index, Duration now) {
+  const EvictionScope eviction_scope;
   std::vector<Fragment> parts = std::move(fragments_[index]).Spill(watermark_, now);
   const auto next = fragments_.erase(fragments_.begin() + static_cast<ptrdiff_t>(index));
   fragments_.insert(next, std::make_move_iterator(parts.begin()), std::make_move_iterator(parts.end()));
+  // The only instance of an operator needs every row at once, so it only moves into the paged heap.
+  if (context_.step.distribution == Distribution::kSingle) fragments_[index].Load();
   UpdateMetrics();
 }
 
@@ -181,13 +184,7 @@ void Shard::UpdateMetrics() {
     const OperatorMetrics metrics = fragment.GetMetrics();
     metrics_.open_group_count += metrics.open_group_count;
     metrics_.state_bytes += metrics.state_bytes;
-    resident_bytes += fragment.IsResident() ? metrics.state_bytes : 0;
-    const size_t limit = context_.memory->budget.limit;
-    if (fragment.key_groups().end - fragment.key_groups().begin == 1 &&
-        metrics.state_bytes > std::max(limit, kMinIndivisibleBytes)) {
-      throw JobError("state {} holds {} bytes that cannot be divided by key; raise --memory-limit above {} bytes",
-                     context_.step.state_id, metrics.state_bytes, limit);
-    }
+    resident_bytes += fragment.GetChargedBytes();
   }
   context_.memory->resident_bytes += resident_bytes - std::exchange(resident_bytes_, resident_bytes);
   released_resident_bytes_ = std::min(released_resident_bytes_, resident_bytes);
@@ -196,6 +193,7 @@ void Shard::UpdateMetrics() {
 std::vector<ShardState<SnapshotBlock>> Shard::Snapshot(bool rewrites_all_blocks) {
   std::vector<ShardState<SnapshotBlock>> states;
   if (context_.step.distribution == Distribution::kLocal) return states;
+  const EvictionScope eviction_scope;
   for (Fragment& fragment : fragments_) states.push_back(fragment.Snapshot(watermark_, rewrites_all_blocks));
   return states;
 }

@@ -111,7 +111,7 @@ OrderKey PipelineInput::GetFrontier() const { return frontiers_.empty() ? kLastO
 
 size_t PipelineInput::GetBatchSize() const {
   if (limits_.batch_size != 0) return limits_.batch_size;
-  return std::clamp<size_t>(limits_.epoch_bytes / row_byte_size_, 1,
+  return std::clamp<size_t>(limits_.epoch_bytes / std::max(row_byte_size_, computed_row_bytes_), 1,
                             std::max(kDefaultBatchSize, kMinBatchRowsPerPartition * entries_.size()));
 }
 

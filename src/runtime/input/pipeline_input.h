@@ -31,6 +31,9 @@ class PipelineInput {
 
   void StartReads(uint64_t priority);
 
+  // Expressions can make rows far wider than they are decoded, so batches are sized by the wider form.
+  void SetComputedRowBytes(size_t row_bytes) { computed_row_bytes_ = row_bytes; }
+
   // Whether waiting for reads would not make the next epoch larger.
   bool IsReady() const;
 
@@ -87,6 +90,7 @@ class PipelineInput {
   size_t last_chunks_row_count_ = 0;
   size_t running_read_count_ = 0;
   int64_t read_count_ = 0;
+  size_t computed_row_bytes_ = 0;
   size_t row_byte_size_ = 256;      // Of recent rows.
   uint64_t epoch_duration_ms_ = 0;  // The span of watermarks that last filled an epoch.
   OrderKey last_cut_ = kFirstOrderKey;

@@ -1,9 +1,11 @@
 #include "runtime/spill/fragment.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/spill/block_entry.h"
+#include "runtime/spill/heap_paging.h"
 
 namespace lockstep {
 namespace {
@@ -32,6 +34,25 @@ class CallbackStateWriter : public StateWriter {
  private:
   std::function<bool(uint64_t)> reuse_;
   std::function<void(uint64_t, StateBlock)> add_;
+};
+
+// What consumes a paged operator's rows is not part of its state.
+class UnpagedOutput final : public OperatorOutput {
+ public:
+  explicit UnpagedOutput(OperatorOutput& output) : output_(output) {}
+
+  void Emit(int output_index, Batch rows) override {
+    const PagingScope scope(false);
+    output_.Emit(output_index, std::move(rows));
+  }
+
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
+    const PagingScope scope(false);
+    output_.ReportLateRows(output_index, input, rows);
+  }
+
+ private:
+  OperatorOutput& output_;
 };
 
 std::string SerializeState(const StateBlock& block) {
@@ -63,7 +84,21 @@ Fragment::Fragment(const FragmentContext& context, KeyGroupRange key_groups, boo
 
 OperatorMetrics Fragment::GetMetrics() const { return operator_ ? operator_->GetMetrics() : spilled_metrics_; }
 
+// A paged fragment that has several keys is charged, so that it is divided until the hot key is alone.
+size_t Fragment::GetChargedBytes() const {
+  return !operator_ || (IsPaged() && GetSplitCount() == 1) ? 0 : operator_->GetMetrics().state_bytes;
+}
+
+size_t Fragment::GetSplitCount() const {
+  const OperatorMetrics metrics = GetMetrics();
+  const size_t fragment_bytes = context_->memory->fragment_bytes;
+  if (context_->step.distribution != Distribution::kHash || metrics.state_bytes <= fragment_bytes || HasLog()) return 1;
+  return std::min({2 * metrics.state_bytes / fragment_bytes, size_t{key_groups_.end - key_groups_.begin},
+                   std::clamp<size_t>(metrics.open_group_count / kMinGroupsPerFragment, 1, kMaxSplitCount)});
+}
+
 void Fragment::RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups) {
+  const EvictionScope eviction_scope;
   const bool has_foreign_rows = stored_key_groups.begin < key_groups_.begin || stored_key_groups.end > key_groups_.end;
   ReadEntries(std::move(bytes), [&](int input_index, StateBlock block) {
     const bool is_state = input_index == kStateEntry;
@@ -73,6 +108,7 @@ void Fragment::RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups) 
           key_groups_);
     }
     if (is_state) {
+      const PagingScope scope(IsPaged());
       operator_->Restore(block);
     } else {
       AppendToLog(input_index, std::move(block.rows));
@@ -84,10 +120,16 @@ void Fragment::Process(std::span<const Batch> inputs, OperatorOutput& output) {
   if (std::ranges::all_of(inputs, [](const Batch& input) { return input.row_count == 0; })) return;
   if (operator_) {
     ReplayLog(output);
-    operator_->Process(inputs, output);
+    ProcessRows(inputs, output);
     return;
   }
   for (size_t index = 0; index < inputs.size(); ++index) AppendToLog(static_cast<int>(index), inputs[index]);
+}
+
+void Fragment::ProcessRows(std::span<const Batch> inputs, OperatorOutput& output) {
+  UnpagedOutput unpaged_output(output);
+  const PagingScope scope(IsPaged());
+  operator_->Process(inputs, unpaged_output);
 }
 
 void Fragment::AppendToLog(int input_index, Batch rows) {
@@ -110,9 +152,7 @@ void Fragment::ReplayLog(OperatorOutput& output) {
   const size_t old_state_bytes = operator_->GetMetrics().state_bytes;
   std::vector<Batch> inputs(context_->step.inputs.size());
   int last_input_index = -1;
-  const auto process_inputs = [&] {
-    operator_->Process(std::exchange(inputs, std::vector<Batch>(inputs.size())), output);
-  };
+  const auto process_inputs = [&] { ProcessRows(std::exchange(inputs, std::vector<Batch>(inputs.size())), output); };
   const auto replay = [&](int input_index, StateBlock block) {
     if (input_index <= std::exchange(last_input_index, input_index)) process_inputs();
     inputs[input_index] = std::move(block.rows);
@@ -128,7 +168,10 @@ void Fragment::ReplayLog(OperatorOutput& output) {
 
 void Fragment::Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) {
   ReplayLog(output);
-  operator_->Advance(watermark, row_budget, output);
+  UnpagedOutput unpaged_output(output);
+  const PagingScope scope(IsPaged());
+  operator_->Advance(watermark, row_budget, unpaged_output);
+  if (operator_->GetMetrics().state_bytes < paged_load_bytes_ / 4) paged_load_bytes_ = 0;
 }
 
 int64_t Fragment::GetOutputWatermark(int64_t watermark) const {
@@ -147,24 +190,23 @@ bool Fragment::NeedsLoad(int64_t watermark, Duration now) const {
 }
 
 void Fragment::Load() {
+  StateMemory& memory = *context_->memory;
   operator_ = context_->step.create_operator(context_->operator_context);
+  if (context_->step.distribution == Distribution::kSingle || spilled_metrics_.state_bytes > memory.max_unpaged_bytes) {
+    paged_load_bytes_ = spilled_metrics_.state_bytes;
+  }
   for (const SpilledBlock& block : std::exchange(state_blocks_, {})) RestoreBlock(block.extent->Read(), key_groups_);
-  context_->memory->spilled_bytes -= spilled_metrics_.state_bytes;
+  if (IsPaged()) paged_load_bytes_ = operator_->GetMetrics().state_bytes;
+  memory.spilled_bytes -= spilled_metrics_.state_bytes;
 }
 
 std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
   StateMemory& memory = *context_->memory;
   const OperatorMetrics metrics = GetMetrics();
-  const size_t max_split_count =
-      std::clamp<size_t>(metrics.open_group_count / kMinGroupsPerFragment, 1, kMaxSplitCount);
-  const size_t split_count = metrics.state_bytes > memory.fragment_bytes && !HasLog()
-                                 ? std::min(2 * metrics.state_bytes / memory.fragment_bytes, max_split_count)
-                                 : 1;
-  const std::vector<KeyGroupRange> ranges = DivideKeyGroups(key_groups_, split_count);
+  const std::vector<KeyGroupRange> ranges = DivideKeyGroups(key_groups_, GetSplitCount());
   std::vector<Fragment> parts;
   for (const KeyGroupRange range : ranges) {
     Fragment& part = parts.emplace_back(*context_, range, false);
-    part.spilled_metrics_ = {metrics.open_group_count / ranges.size(), metrics.state_bytes / ranges.size()};
     part.spill_watermark_ = HasDueWork(watermark) ? kMinWatermark : watermark;
     part.held_watermark_ = GetOutputWatermark(watermark);
     part.spill_time_ = now;
@@ -172,19 +214,26 @@ std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
     part.growth_bytes_per_row_ = growth_bytes_per_row_ != 0
                                      ? growth_bytes_per_row_
                                      : metrics.state_bytes / std::max<size_t>(metrics.open_group_count, 1);
-    memory.spilled_bytes += part.spilled_metrics_.state_bytes;
   }
-  CallbackStateWriter writer([](uint64_t /*block_id*/) { return false; },
-                             [&](uint64_t /*block_id*/, const StateBlock& block) {
-                               std::vector<Batch> rows =
-                                   SplitByKeyGroup(block.rows, context_->state_key_columns, ranges);
-                               for (size_t index = 0; index < parts.size(); ++index) {
-                                 const std::string bytes = SerializeState({block.header, std::move(rows[index])});
-                                 parts[index].state_blocks_.push_back({memory.SpillBytes(bytes)});
-                               }
-                             });
+  std::vector<size_t> part_sizes(parts.size(), 1);
+  const auto spill_block = [&](uint64_t /*block_id*/, const StateBlock& block) {
+    std::vector<Batch> rows = SplitByKeyGroup(block.rows, context_->state_key_columns, ranges);
+    for (size_t index = 0; index < parts.size(); ++index) {
+      const std::string bytes = SerializeState({block.header, std::move(rows[index])});
+      parts[index].state_blocks_.push_back({memory.SpillBytes(bytes)});
+      part_sizes[index] += bytes.size();
+    }
+  };
+  CallbackStateWriter writer([](uint64_t /*block_id*/) { return false; }, spill_block);
   operator_->Snapshot(writer);
   operator_.reset();
+  const auto total_size = static_cast<double>(std::reduce(part_sizes.begin(), part_sizes.end()));
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const double share = static_cast<double>(part_sizes[index]) / total_size;
+    parts[index].spilled_metrics_ = {metrics.open_group_count / parts.size(),
+                                     static_cast<uint64_t>(share * static_cast<double>(metrics.state_bytes))};
+    memory.spilled_bytes += parts[index].spilled_metrics_.state_bytes;
+  }
   FlushLog();
   parts.front().log_blocks_ = std::move(log_blocks_);
   parts.front().log_size_ = log_size_;

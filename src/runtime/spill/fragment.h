@@ -22,7 +22,10 @@ struct FragmentContext {
 // The state of one operator for a range of key groups: a resident instance, or its snapshot in the spill file.
 //
 // A spilled fragment appends its input to a log and processes it when it is loaded. Every row carries its own
-// watermark, so the delay changes no result, not even a DOUBLE's bits. Not thread-safe.
+// watermark, so the delay changes no result, not even a DOUBLE's bits.
+//
+// A fragment that is too large to load, such as one with a hot key, is paged: its instance allocates from the paged
+// heap (heap_paging.h), and is not charged to the budget. Not thread-safe.
 class Fragment {
  public:
   Fragment(const FragmentContext& context, KeyGroupRange key_groups, bool is_resident);
@@ -30,6 +33,7 @@ class Fragment {
   KeyGroupRange key_groups() const { return key_groups_; }
   bool IsResident() const { return operator_ != nullptr; }
   OperatorMetrics GetMetrics() const;  // While spilled, those at the time of spilling.
+  size_t GetChargedBytes() const;      // What Spill would release of the budget for state.
 
   // Restores the entries of a stored block that belong to this fragment, which must be resident.
   void RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups);
@@ -59,7 +63,10 @@ class Fragment {
     uint64_t stored_id = 0;  // In the last snapshot, or 0.
   };
 
+  bool IsPaged() const { return paged_load_bytes_ != 0; }
   bool HasLog() const { return !log_blocks_.empty() || !log_buffer_.empty(); }
+  size_t GetSplitCount() const;
+  void ProcessRows(std::span<const Batch> inputs, OperatorOutput& output);
   void AppendToLog(int input_index, Batch rows);
   void FlushLog();
   void ReplayLog(OperatorOutput& output);
@@ -70,6 +77,7 @@ class Fragment {
   KeyGroupRange key_groups_;
   std::unique_ptr<Operator> operator_;
   absl::flat_hash_map<uint64_t, uint64_t> stored_ids_;  // Of the operator's blocks in the last snapshot.
+  size_t paged_load_bytes_ = 0;                         // If the fragment is paged, its size when it was loaded.
 
   std::vector<SpilledBlock> state_blocks_;
   std::vector<SpilledBlock> log_blocks_;

@@ -18,6 +18,22 @@ size_t GetCapacity(size_t size) { return std::bit_ceil(std::max<size_t>(size, 40
 
 }  // namespace
 
+FileDescriptor CreateUnnamedFile(const std::filesystem::path& directory) {
+  const std::filesystem::path parent = directory.empty() ? std::filesystem::temp_directory_path() : directory;
+  std::error_code ignored_error;  // mkstemp reports the cause.
+  std::filesystem::create_directories(parent, ignored_error);
+  std::string path = parent / "lockstep-spill-XXXXXX";
+  FileDescriptor file(mkstemp(path.data()));
+  if (!file.is_open()) ThrowSpillFileError("create", parent);
+  unlink(path.c_str());
+  return file;
+}
+
+void ThrowSpillFileError(std::string_view operation, const std::filesystem::path& directory) {
+  const std::string cause = std::generic_category().message(errno);
+  throw JobError("cannot {} the spill file in {}: {}", operation, directory.string(), cause);
+}
+
 SpillFile::Extent::Extent(std::shared_ptr<SpillFile> file, uint64_t offset, std::string_view bytes)
     : file_(std::move(file)),
       offset_(offset),
@@ -35,8 +51,8 @@ std::string SpillFile::Extent::Read() const {
   bytes.resize(size_);
   for (size_t done = 0; done < size_;) {
     const ssize_t count =
-        pread(file_->descriptor_, bytes.data() + done, size_ - done, static_cast<off_t>(offset_ + done));
-    if (count <= 0) file_->ThrowFileError("read");
+        pread(file_->descriptor_.get(), bytes.data() + done, size_ - done, static_cast<off_t>(offset_ + done));
+    if (count <= 0) ThrowSpillFileError("read", file_->directory_);
     done += count;
   }
   if (XXH3_64bits(bytes.data(), size_) != checksum_) {
@@ -45,17 +61,13 @@ std::string SpillFile::Extent::Read() const {
   return bytes;
 }
 
-SpillFile::~SpillFile() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
 std::shared_ptr<const SpillFile::Extent> SpillFile::Write(std::string_view bytes) {
   const uint64_t offset = Allocate(bytes.size());
   auto extent = std::make_shared<const Extent>(shared_from_this(), offset, bytes);
   for (size_t done = 0; done < bytes.size();) {
     const ssize_t count =
-        pwrite(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
-    if (count <= 0) ThrowFileError("write");
+        pwrite(descriptor_.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    if (count <= 0) ThrowSpillFileError("write", directory_);
     done += count;
   }
   return extent;
@@ -63,25 +75,12 @@ std::shared_ptr<const SpillFile::Extent> SpillFile::Write(std::string_view bytes
 
 uint64_t SpillFile::Allocate(size_t size) {
   const std::lock_guard lock(mutex_);
-  if (descriptor_ < 0) {
-    const std::filesystem::path directory = directory_.empty() ? std::filesystem::temp_directory_path() : directory_;
-    std::error_code ignored_error;  // mkstemp reports the cause.
-    std::filesystem::create_directories(directory, ignored_error);
-    std::string path = directory / "lockstep-spill-XXXXXX";
-    descriptor_ = mkstemp(path.data());
-    if (descriptor_ < 0) ThrowFileError("create");
-    unlink(path.c_str());
-  }
+  if (!descriptor_.is_open()) descriptor_ = CreateUnnamedFile(directory_);
   std::vector<uint64_t>& offsets = free_offsets_[GetCapacity(size)];
   if (offsets.empty()) return std::exchange(file_size_, file_size_ + GetCapacity(size));
   const uint64_t offset = offsets.back();
   offsets.pop_back();
   return offset;
-}
-
-void SpillFile::ThrowFileError(std::string_view operation) const {
-  throw JobError("cannot {} the spill file in {}: {}", operation, directory_.string(),
-                 std::generic_category().message(errno));
 }
 
 }  // namespace lockstep

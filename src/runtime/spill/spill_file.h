@@ -8,7 +8,15 @@
 #include <string>
 #include <vector>
 
+#include "common/file_descriptor.h"
+
 namespace lockstep {
+
+// Returns a new file that vanishes with the process. An empty `directory` is the temporary one. Throws JobError.
+FileDescriptor CreateUnnamedFile(const std::filesystem::path& directory);
+
+// Throws a JobError with the cause in errno.
+[[noreturn]] void ThrowSpillFileError(std::string_view operation, const std::filesystem::path& directory);
 
 // A node's scratch space: one file without a name, which is created on first use and vanishes with the process.
 // Thread-safe. Failures throw JobError.
@@ -35,17 +43,15 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
   explicit SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {}
   SpillFile(const SpillFile&) = delete;
   SpillFile& operator=(const SpillFile&) = delete;
-  ~SpillFile();
 
   std::shared_ptr<const Extent> Write(std::string_view bytes);
 
  private:
   uint64_t Allocate(size_t size);
-  [[noreturn]] void ThrowFileError(std::string_view operation) const;
 
   const std::filesystem::path directory_;
   std::mutex mutex_;
-  int descriptor_ = -1;
+  FileDescriptor descriptor_;
   uint64_t file_size_ = 0;
   std::map<size_t, std::vector<uint64_t>> free_offsets_;  // By capacity.
 };

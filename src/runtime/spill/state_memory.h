@@ -14,6 +14,7 @@ struct StateMemory {
       : budget(budget),
         max_loaded_count(std::max(2, parallelism)),
         fragment_bytes(budget.state / (4 * max_loaded_count) + 1),
+        max_unpaged_bytes(budget.state / 2),
         shard_count(shard_count),
         spill_file(std::make_shared<SpillFile>(std::move(spill_directory))) {}
 
@@ -27,7 +28,8 @@ struct StateMemory {
 
   const MemoryBudget budget;
   const int max_loaded_count;
-  const size_t fragment_bytes;  // Spilled state is divided into fragments of about this size.
+  const size_t fragment_bytes;     // Spilled state is divided into fragments of about this size.
+  const size_t max_unpaged_bytes;  // A larger fragment is loaded into the paged heap.
   const int shard_count;
   const std::shared_ptr<SpillFile> spill_file;
 
