@@ -41,6 +41,20 @@ Batch DecodeBatch(std::string bytes) {
   return buffer.ReadBatch(reader);
 }
 
+TEST(BatchCodecTest, WritesSelectedRowsAsIfTheyWereTaken) {
+  std::mt19937_64 random(2);
+  for (int iteration = 0; iteration < 200; ++iteration) {
+    const Batch batch = MakeRandomBatch(random);
+    std::vector<uint32_t> rows(random() % (batch.row_count + 1));
+    for (uint32_t& row : rows) row = random() % batch.row_count;
+    std::string expected;
+    std::string actual;
+    WriteBatch(TakeRows(batch, rows), expected);
+    WriteBatch(batch, rows, actual);
+    ASSERT_EQ(actual, expected);
+  }
+}
+
 TEST(BatchCodecTest, RoundTripsEveryStorageAndWidth) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 500; ++iteration) {

@@ -3,12 +3,17 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
+#include <ranges>
+
+#include "common/simd.h"
 
 namespace lockstep {
 namespace {
 
 constexpr uint64_t kMaxRowCount = uint64_t{1} << 28;
 constexpr int kMaxTypeDepth = 256;
+constexpr size_t kPrefetchDistance = 16;
 constexpr size_t kWordSize = sizeof(uint64_t);
 
 constexpr uint64_t GetByteMask(size_t byte_count) {
@@ -24,25 +29,24 @@ char* AppendWithSlack(std::string& output, size_t size) {
 }
 void TrimSlack(std::string& output) { output.resize(output.size() - kSlackSize); }
 
-// A lane is a sequence of integers, stored as its minimum and each one's distance from it in the fewest whole bytes.
-template <typename GetValue>
-void WriteLane(size_t count, GetValue get_value, std::string& output) {
-  int64_t min_value = get_value(0);
-  int64_t max_value = min_value;
-  for (size_t index = 0; index < count; ++index) {
-    min_value = std::min<int64_t>(min_value, get_value(index));
-    max_value = std::max<int64_t>(max_value, get_value(index));
-  }
+// Writes a lane: a sequence of integers, stored as its minimum and each one's distance from it in the fewest whole
+// bytes.
+void WriteLane(std::span<const int64_t> values, std::string& output) {
+  const auto [min_value, max_value] = RunVectorized([values]() LOCKSTEP_INLINE {
+    std::pair bounds(values.front(), values.front());
+    for (const int64_t value : values) bounds = {std::min(bounds.first, value), std::max(bounds.second, value)};
+    return bounds;
+  });
   const auto base = static_cast<uint64_t>(min_value);
   const size_t width = (std::bit_width(static_cast<uint64_t>(max_value) - base) + 7) / 8;
   ByteWriter writer(output);
   writer.Write(static_cast<uint8_t>(width));
   writer.Write(base);
   if (width == 0) return;
-  char* cursor = AppendWithSlack(output, count * width);
-  for (size_t index = 0; index < count; ++index, cursor += width) {
-    const uint64_t distance = static_cast<uint64_t>(get_value(index)) - base;
-    std::memcpy(cursor, &distance, kWordSize);
+  char* cursor = AppendWithSlack(output, values.size() * width);
+  for (const int64_t value : values) {
+    const uint64_t distance = static_cast<uint64_t>(value) - base;
+    std::memcpy(std::exchange(cursor, cursor + width), &distance, kWordSize);
   }
   TrimSlack(output);
 }
@@ -83,24 +87,6 @@ DataType ReadType(ByteReader& reader, int depth = 0) {
   return type;
 }
 
-void WriteStrings(std::span<const StringRef> strings, std::string& output) {
-  WriteLane(strings.size(), [strings](size_t row) { return static_cast<int64_t>(strings[row].size()); }, output);
-  size_t total_size = 0;
-  for (const StringRef& text : strings) total_size += text.size();
-  char* cursor = AppendWithSlack(output, total_size);
-  for (const StringRef& text : strings) {
-    // Fixed-size copies avoid a call for each string; columns are padded.
-    const char* source = text.data();
-    size_t offset = 0;
-    do {
-      std::memcpy(cursor + offset, source + offset, kSlackSize);
-      offset += kSlackSize;
-    } while (offset < text.size());
-    cursor += text.size();
-  }
-  TrimSlack(output);
-}
-
 void ReadStrings(ByteReader& reader, std::span<StringRef> strings) {
   std::vector<uint32_t> sizes(strings.size());
   size_t total_size = 0;
@@ -112,26 +98,77 @@ void ReadStrings(ByteReader& reader, std::span<StringRef> strings) {
   }
 }
 
-void WriteColumn(const Column& column, std::string& output) {
-  const size_t count = column.size();
-  ByteWriter writer(output);
-  WriteType(column.type(), writer);
-  writer.Write<uint8_t>(column.nulls() != nullptr);
-  if (column.nulls() != nullptr) WriteLane(count, [nulls = column.nulls()](size_t row) { return nulls[row]; }, output);
-  VisitStorage(column.storage(), [&]<typename T>() {
-    const T* elements = column.data<T>();
-    if constexpr (std::is_same_v<T, StringRef>) {
-      WriteStrings({elements, count}, output);
-    } else if constexpr (sizeof(T) == 1) {
-      WriteLane(count, [elements](size_t row) { return elements[row]; }, output);
-    } else {
-      for (size_t offset = 0; offset < sizeof(T); offset += kWordSize) {
-        const char* words = reinterpret_cast<const char*>(elements) + offset;
-        WriteLane(count, [words](size_t row) { return LoadUnaligned<int64_t>(words + row * sizeof(T)); }, output);
-      }
+// Encodes the `Rows`, a range of indexes, of each column of a batch.
+template <typename Rows>
+class BatchWriter {
+ public:
+  BatchWriter(Rows rows, std::string& output)
+      : rows_(rows), count_(rows.size()), values_(std::make_unique_for_overwrite<int64_t[]>(count_)), output_(output) {}
+
+  void WriteBatch(const Batch& batch) {
+    ByteWriter writer(output_);
+    writer.WriteVarint(count_);
+    if (count_ == 0) return;
+    writer.WriteVarint(batch.columns.size());
+    for (const ColumnPtr& column : batch.columns) WriteColumn(*column);
+    for (const auto member : kOrderColumns) {
+      const ColumnPtr& column = batch.order.*member;
+      writer.Write<uint8_t>(column != nullptr);
+      if (column) WriteColumn(*column);
     }
-  });
-}
+  }
+
+ private:
+  void WriteColumn(const Column& column) {
+    ByteWriter writer(output_);
+    WriteType(column.type(), writer);
+    writer.Write<uint8_t>(column.nulls() != nullptr);
+    if (column.nulls() != nullptr) GatherLane([nulls = column.nulls()](size_t row) { return nulls[row]; });
+    VisitStorage(column.storage(), [&]<typename T>() { WriteElements(column.data<T>()); });
+  }
+
+  void WriteElements(const uint8_t* flags) {
+    GatherLane([flags](size_t row) { return flags[row]; });
+  }
+
+  template <typename T>
+  void WriteElements(const T* elements) {
+    for (size_t offset = 0; offset < sizeof(T); offset += kWordSize) {
+      const char* words = reinterpret_cast<const char*>(elements) + offset;
+      GatherLane([words](size_t row) { return LoadUnaligned<int64_t>(words + row * sizeof(T)); });
+    }
+  }
+
+  void WriteElements(const StringRef* strings) {
+    GatherLane([strings](size_t row) { return static_cast<int64_t>(strings[row].size()); });
+    char* cursor = AppendWithSlack(output_, std::reduce(values_.get(), values_.get() + count_));
+    const Rows rows = rows_;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      strings[rows[std::min<size_t>(index + kPrefetchDistance, rows.size() - 1)]].Prefetch();
+      // Fixed-size copies avoid a call for each string; columns are padded.
+      const std::string_view text = strings[rows[index]].view();
+      size_t offset = 0;
+      do {
+        std::memcpy(cursor + offset, text.data() + offset, kSlackSize);
+        offset += kSlackSize;
+      } while (offset < text.size());
+      cursor += text.size();
+    }
+    TrimSlack(output_);
+  }
+
+  // A lane takes two passes, so the column is read once into memory that stays in the cache.
+  template <typename GetValue>
+  void GatherLane(GetValue get_value) {
+    std::ranges::transform(rows_, values_.get(), get_value);
+    WriteLane({values_.get(), count_}, output_);
+  }
+
+  const Rows rows_;
+  const size_t count_;
+  const std::unique_ptr<int64_t[]> values_;
+  std::string& output_;
+};
 
 ColumnPtr ReadColumn(ByteReader& reader, size_t count, const std::shared_ptr<const std::string>& buffer) {
   auto column = std::make_shared<Column>(ReadType(reader), count);
@@ -160,16 +197,11 @@ ColumnPtr ReadColumn(ByteReader& reader, size_t count, const std::shared_ptr<con
 }  // namespace
 
 void WriteBatch(const Batch& batch, std::string& output) {
-  ByteWriter writer(output);
-  writer.WriteVarint(batch.row_count);
-  if (batch.row_count == 0) return;
-  writer.WriteVarint(batch.columns.size());
-  for (const ColumnPtr& column : batch.columns) WriteColumn(*column, output);
-  for (const auto member : kOrderColumns) {
-    const ColumnPtr& column = batch.order.*member;
-    writer.Write<uint8_t>(column != nullptr);
-    if (column) WriteColumn(*column, output);
-  }
+  BatchWriter(std::views::iota(uint32_t{0}, static_cast<uint32_t>(batch.row_count)), output).WriteBatch(batch);
+}
+
+void WriteBatch(const Batch& batch, std::span<const uint32_t> rows, std::string& output) {
+  BatchWriter(rows, output).WriteBatch(batch);
 }
 
 EncodedBuffer::EncodedBuffer(std::string bytes) : size_(bytes.size()) {

@@ -10,6 +10,8 @@
 namespace lockstep {
 
 void WriteBatch(const Batch& batch, std::string& output);
+// Writes what TakeRows(batch, rows) would return.
+void WriteBatch(const Batch& batch, std::span<const uint32_t> rows, std::string& output);
 
 // Holds encoded bytes with the padding that the strings of a decoded batch need.
 class EncodedBuffer {

@@ -93,6 +93,9 @@ std::vector<Batch> Router::Split(const DataflowGraph::Consumer& consumer, const 
 void Router::Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index) {
   const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.node_index);
   const bool is_local = hop_index == topology_.hops.size();
+  if (!is_local && graph_.GetStep<OperatorStep>(consumer.node_index).distribution == Distribution::kHash) {
+    return SendByKeyGroup(consumer, rows, hop_index);
+  }
   const std::span ranges = is_local ? layout.shard_ranges : topology_.hops[hop_index].target_ranges;
   std::vector<Batch> parts = layout.ring && !is_local
                                  ? layout.ring->SplitRows(rows, spans_.at(layout.producer_indexes.front()), ranges)
@@ -104,13 +107,34 @@ void Router::Forward(const DataflowGraph::Consumer& consumer, const Batch& rows,
     } else if (const int target = topology_.hops[hop_index].target_nodes[index]; target == topology_.node_index) {
       Arrive(consumer, std::move(parts[index]), hop_index + 1);
     } else {
-      std::string& parcel = output_.parcels[{{layout.stage, static_cast<int>(hop_index)}, target}];
-      ByteWriter writer(parcel);
-      if (parcel.empty()) writer.Write(FrameKind::kData);
-      writer.Write(consumer);
-      WriteBatch(parts[index], parcel);
+      WriteBatch(parts[index], BeginParcel(consumer, hop_index, target));
     }
   }
+}
+
+// The rows for other nodes are encoded straight from `rows`.
+void Router::SendByKeyGroup(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index) {
+  const Topology::Hop& hop = topology_.hops[hop_index];
+  const OperatorInput& input = graph_.GetStep<OperatorStep>(consumer.node_index).inputs[consumer.input_index];
+  const KeyGroupSplit split(rows, input.key_columns, hop.target_ranges);
+  for (size_t index = 0; index < hop.target_nodes.size(); ++index) {
+    const std::span<const uint32_t> part = split.GetRows(index);
+    if (part.empty()) continue;
+    if (hop.target_nodes[index] == topology_.node_index) {
+      Arrive(consumer, TakeRows(rows, part), hop_index + 1);
+    } else {
+      WriteBatch(rows, part, BeginParcel(consumer, hop_index, hop.target_nodes[index]));
+    }
+  }
+}
+
+std::string& Router::BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node) {
+  const HopId hop{graph_.GetLayout(consumer.node_index).stage, static_cast<int>(hop_index)};
+  std::string& parcel = output_.parcels[{hop, target_node}];
+  ByteWriter writer(parcel);
+  if (parcel.empty()) writer.Write(FrameKind::kData);
+  writer.Write(consumer);
+  return parcel;
 }
 
 void Router::Arrive(const DataflowGraph::Consumer& consumer, Batch rows, size_t next_hop_index) {
