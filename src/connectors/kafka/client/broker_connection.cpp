@@ -97,6 +97,7 @@ void BrokerConnection::Exchange(const KafkaApi& api, const WireWriter& request, 
     socket_->Write(frame.bytes());
     if (!is_small) socket_->Write(request.bytes());
     const auto size = static_cast<uint32_t>(WireReader(*socket_, sizeof(int32_t)).ReadInt32());
+    socket_->ExpectBytes(size);
     if (size > kMaxResponseSize || response.emplace(*socket_, size).ReadInt32() != correlation_id) {
       throw JobError("{} did not answer like a Kafka broker; check its port and 'properties.security.protocol'",
                      address_.ToString());

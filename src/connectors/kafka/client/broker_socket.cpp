@@ -14,6 +14,10 @@
 namespace lockstep {
 namespace {
 
+constexpr size_t kMinWakeupSize = 8 << 10;
+constexpr size_t kMaxWakeupSize = 1 << 20;
+constexpr int kMaxWakeupDelayMs = 20;  // On a slow network, any byte then counts as progress.
+
 std::string DescribeErrno(int code = errno) { return std::generic_category().message(code); }
 
 }  // namespace
@@ -65,11 +69,29 @@ size_t BrokerSocket::ReadSome(char* destination, size_t capacity) {
   }
   while (true) {
     const ssize_t size = ::recv(socket_.get(), destination, capacity, 0);
-    if (size > 0) return size;
+    if (size > 0) {
+      expected_size_ -= std::min<size_t>(expected_size_, size);
+      return size;
+    }
     if (size == 0) ThrowFailure("the broker closed it");
     if (errno != EAGAIN && errno != EINTR) ThrowFailure(DescribeErrno());
-    WaitUntilReady(POLLIN);
+    WaitForExpectedBytes();
   }
+}
+
+// A broker writes each partition of a response by itself, and waking up for each costs more than copying it.
+void BrokerSocket::WaitForExpectedBytes() {
+  const auto set_wakeup_size = [this](int size) {
+    ::setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &size, sizeof(size));
+  };
+  if (expected_size_ >= kMinWakeupSize) {
+    set_wakeup_size(static_cast<int>(std::min(expected_size_, kMaxWakeupSize)));
+    pollfd descriptor{socket_.get(), POLLIN, 0};
+    const bool is_ready = ::poll(&descriptor, 1, kMaxWakeupDelayMs) > 0;
+    set_wakeup_size(1);
+    if (is_ready) return;
+  }
+  WaitUntilReady(POLLIN);
 }
 
 void BrokerSocket::Write(std::string_view bytes) {

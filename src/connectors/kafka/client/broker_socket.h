@@ -29,7 +29,11 @@ class BrokerSocket final : public ByteStream {
   // Whether the peer has closed the connection. Does not block.
   bool IsClosedByPeer() const;
 
+  // Tells that `size` more bytes are on their way, so that ReadSome may wait for many of them at once.
+  void ExpectBytes(size_t size) { expected_size_ = size; }
+
  private:
+  void WaitForExpectedBytes();
   void WaitUntilReady(int16_t events) const;
   // Waits if the TLS call that returned `result` should be repeated, and throws otherwise.
   void HandleTlsResult(int result) const;
@@ -38,6 +42,7 @@ class BrokerSocket final : public ByteStream {
   BrokerAddress address_;
   std::chrono::milliseconds timeout_;
   int cancellation_descriptor_;
+  size_t expected_size_ = 0;
   FileDescriptor socket_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
 };
