@@ -51,6 +51,18 @@ class Stream:
         options = f"--rate={self.rate} --seconds={self.seconds} --seed={self.seed} --partitions={self.partition_count}"
         return [str(binary), "generate", *options.split(), f"--start-time={self.format_start_time()}"]
 
+    def build_produce_command(
+        self, binary: Path, servers: str, codec: str, clock_offset_ms: int | None = None
+    ) -> list[str]:
+        """Without `clock_offset_ms`, the command produces a backlog."""
+        live_options = [] if clock_offset_ms is None else ["--live", f"--clock-offset-ms={clock_offset_ms}"]
+        return [
+            *self.build_generate_command(binary),
+            f"--kafka={servers}",
+            f"--property=compression.type={codec}",
+            *live_options,
+        ]
+
     def build_generator_job(self) -> str:
         options = (
             f"'connector' = 'vireo-generator', 'scale' = '{self.rate / 2e6}', 'seed' = '{self.seed}', "

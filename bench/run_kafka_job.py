@@ -47,21 +47,29 @@ BROKER_SETTINGS = {
 }
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def add_stream_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="the program")
     parser.add_argument("--rate", type=int, default=200_000, help="events per second")
     parser.add_argument("--seconds", type=int, default=90, help="the length of the stream")
     parser.add_argument("--seed", type=int, default=random.randrange(2, 10**9), help="the seed of the stream")
     parser.add_argument("--partitions", type=int, default=PARTITION_COUNT, help="the partition count of the input")
     parser.add_argument("--compression", choices=["none", "lz4"], default="none", help="the codec of the input")
+    parser.add_argument("--idle-timeout-ms", type=int, default=0, help="the source's idle timeout; 0 for none")
+    parser.add_argument("--retention-seconds", type=int, default=60, help="how long the brokers keep live input")
+    parser.add_argument("--no-check", action="store_true", help="do not check the output")
+
+
+def build_stream(arguments: argparse.Namespace) -> Stream:
+    return Stream(arguments.rate, arguments.seconds, arguments.seed, arguments.partitions)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_stream_arguments(parser)
     parser.add_argument("--backlog", action="store_true", help="produce all input before the job starts")
     parser.add_argument("--kill", action="store_true", help="kill a follower under load")
-    parser.add_argument("--no-check", action="store_true", help="do not check the output")
-    parser.add_argument("--idle-timeout-ms", type=int, default=0, help="the source's idle timeout; 0 for none")
     parser.add_argument("--idle-seconds", type=int, default=0, help="also measure the job for this long without input")
     parser.add_argument("--brokers", type=int, default=1, help="the number of brokers")
-    parser.add_argument("--retention-seconds", type=int, default=60, help="how long the brokers keep live input")
     parser.add_argument("--nodes", type=int, default=3, help="the number of Lockstep nodes")
     parser.add_argument("--parallelism", type=int, default=2, help="threads per node")
     parser.add_argument("--checkpoint-seconds", type=int, default=10, help="the time between checkpoints")
@@ -145,14 +153,9 @@ class MainJob:
         self._directory = directory
         self._cluster = cluster
         self._servers = cluster.get_bootstrap_servers()
-        self._stream = Stream(arguments.rate, arguments.seconds, arguments.seed, arguments.partitions)
+        self._stream = build_stream(arguments)
         self._watermarks = dict.fromkeys(SINK_NAMES, MAX_WATERMARK)
         self._clock_offset_ms = 0
-        self._produce_command = [
-            *self._stream.build_generate_command(arguments.binary),
-            f"--kafka={self._servers}",
-            f"--property=compression.type={arguments.compression}",
-        ]
         options = (
             f"--nodes={arguments.nodes} --parallelism={arguments.parallelism} --api=127.0.0.1:0 --report=report.json"
         )
@@ -168,7 +171,9 @@ class MainJob:
         arguments = self._arguments
         create_topics(self._servers, arguments.partitions, None if arguments.backlog else arguments.retention_seconds)
         if arguments.backlog:
-            subprocess.run(self._produce_command, check=True)
+            subprocess.run(
+                self._stream.build_produce_command(arguments.binary, self._servers, arguments.compression), check=True
+            )
         broker_seconds = -self._read_broker_seconds()
         with digest_output(self._directory / "actual", self._stream, "kafka", self._servers, "", *SINK_NAMES):
             self._run_on_backlog() if arguments.backlog else self._run_live()
@@ -211,7 +216,9 @@ class MainJob:
         timeout_option = f"'scan.watermark.idle-timeout' = '{arguments.idle_timeout_ms} ms'"
         write_kafka_job(self._directory, self._servers, timeout_option)
         self._clock_offset_ms = int((time.time() + STARTUP_SECONDS) * 1000) - self._stream.start_ms
-        produce_command = [*self._produce_command, "--live", f"--clock-offset-ms={self._clock_offset_ms}"]
+        produce_command = self._stream.build_produce_command(
+            arguments.binary, self._servers, arguments.compression, self._clock_offset_ms
+        )
         with start_process(self._run_command, self._directory) as job:
             with start_process(produce_command, self._directory):
                 if arguments.kill:

@@ -45,7 +45,7 @@ VireoParameters ResolveParameters(const GenerateArguments& arguments) {
 int64_t GenerateBids(const GenerateArguments& arguments, const VireoParameters& parameters) {
   // Each producer has its own connections, so a few are enough.
   const int core_count = static_cast<int>(std::max(std::thread::hardware_concurrency(), 1U));
-  const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 4);
+  const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 8);
   const int thread_count = arguments.thread_count > 0 ? arguments.thread_count : default_thread_count;
   if (!arguments.directory.empty()) {
     return WriteVireoFiles(parameters, std::filesystem::path(arguments.directory) / "input" / "bid",
