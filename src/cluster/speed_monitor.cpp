@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kMinBusyThreadCount = 0.7;
 // Several periods of a control group's CPU quota.
-constexpr Duration kMeasurementTime = std::chrono::milliseconds(400);
+constexpr Duration kMeasurementTime = std::chrono::milliseconds(300);
 constexpr Duration kRecoveryCheckInterval = std::chrono::seconds(5);
 // A node that becomes slow again within kRelapsePeriod must then stay fast for twice as long, up to about 20 minutes.
 constexpr int kMinFastCount = 4;

@@ -8,11 +8,10 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <vector>
-
-#include "cluster/speed_measurement.h"
 
 namespace lockstep {
 namespace {
@@ -96,6 +95,20 @@ class ThreadPool {
   std::chrono::steady_clock::time_point update_time_;
 };
 
+// Returns multiplications per nanosecond of elapsed time.
+double MeasureThreadSpeed(Duration duration) {
+  constexpr int kMultiplicationsPerStep = 10'000;
+  const auto start_time = std::chrono::steady_clock::now();
+  volatile uint64_t result = 1;  // Keeps the compiler from removing the loop.
+  for (double count = kMultiplicationsPerStep;; count += kMultiplicationsPerStep) {
+    uint64_t value = result;
+    for (int index = 0; index < kMultiplicationsPerStep; ++index) value = (value ^ value >> 29) * 0x9e3779b97f4a7c15;
+    result = value;
+    const Duration elapsed_time = std::chrono::steady_clock::now() - start_time;
+    if (elapsed_time >= duration) return count / static_cast<double>(elapsed_time.count());
+  }
+}
+
 }  // namespace
 
 struct ThreadEnvironment::State {
@@ -145,7 +158,15 @@ void ThreadEnvironment::Sleep(Duration duration) { std::this_thread::sleep_for(d
 Duration ThreadEnvironment::GetComputeTime() const { return state_->compute_pool.GetBusyTime(); }
 
 double ThreadEnvironment::MeasureSpeed(Duration duration) {
-  return MeasureThreadSpeed(state_->compute_pool.max_thread_count(), duration);
+  std::vector<std::future<double>> speeds(state_->compute_pool.max_thread_count());
+  for (std::future<double>& speed : speeds) {
+    auto promise = std::make_shared<std::promise<double>>();
+    speed = promise->get_future();
+    PostCompute([promise, duration] { promise->set_value(MeasureThreadSpeed(duration)); });
+  }
+  double speed_sum = 0;
+  for (std::future<double>& speed : speeds) speed_sum += speed.get();
+  return speed_sum / static_cast<double>(speeds.size());
 }
 
 }  // namespace lockstep

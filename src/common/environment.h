@@ -36,8 +36,8 @@ class Environment {
   // The time that compute tasks have taken so far, summed over the worker threads. It includes time without a CPU.
   virtual Duration GetComputeTime() const = 0;
 
-  // Keeps as many threads busy as there are workers, for `duration`, and returns the speed that each got, in a unit
-  // that all nodes share. It depends on the machine, and not on the node's work. Call it from a blocking task.
+  // Occupies every worker thread with fixed work for `duration`, and returns their mean speed, in a unit that all nodes
+  // share. It depends on the machine, and not on the node's jobs. Call it from a blocking task.
   virtual double MeasureSpeed(Duration duration) = 0;
 };
 

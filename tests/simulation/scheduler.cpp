@@ -86,7 +86,8 @@ void SimulatedProcess::SetLoad(double load, double speed) {
 
 Duration SimulatedProcess::GetComputeTime() const {
   const double utilization = std::min(load_ / speed_, 1.0);
-  return earlier_compute_time_ + std::chrono::duration_cast<Duration>((scheduler_.now() - load_start_time_) * utilization);
+  return earlier_compute_time_ +
+         std::chrono::duration_cast<Duration>((scheduler_.now() - load_start_time_) * utilization);
 }
 
 void SimulatedProcess::PostCompute(Task task) {

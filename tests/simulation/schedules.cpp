@@ -138,8 +138,7 @@ class Schedule {
       throw PromiseViolation(fmt::format("the job has restarted {}", condition));
     };
     const auto set_loads = [&](double load) {
-      for (int index = 0; index < cluster_.machine_count(); ++index)
-        cluster_.FindProcess(index)->SetLoad(load);
+      for (int index = 0; index < cluster_.machine_count(); ++index) cluster_.FindProcess(index)->SetLoad(load);
     };
     set_loads(10 * kUsualLoad);
     require_stable_attempt("under a uniform overload");
