@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "physical/query_nodes.h"
@@ -39,6 +41,27 @@ std::vector<const SourceStep*> FindQuerySources(const PhysicalPlan& plan, int qu
     if (const auto* source = std::get_if<SourceStep>(&node->step)) sources.push_back(source);
   }
   return sources;
+}
+
+bool IsUnordered(const PhysicalPlan& plan, int query_index) {
+  return std::ranges::none_of(FindQuerySources(plan, query_index), [&](const SourceStep* source) {
+    return plan.pipelines[source->pipeline_index].is_ordered;
+  });
+}
+
+std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan& plan, const proto::JobSpec& spec) {
+  std::map<int, std::map<int64_t, int64_t>> positions;
+  for (int query_index = 0; query_index < spec.start_checkpoint_ids_size(); ++query_index) {
+    const auto cut =
+        std::ranges::find(spec.start_cuts(), spec.start_checkpoint_ids(query_index), &proto::StartCut::checkpoint_id);
+    if (cut == spec.start_cuts().end()) continue;
+    const bool is_ordered = !IsUnordered(plan, query_index);
+    for (const proto::PartitionProgress& progress : cut->positions()) {
+      if (progress.is_ordered() != is_ordered) continue;
+      positions[query_index][MakePartitionId(progress.table_index(), progress.partition_index())] = progress.position();
+    }
+  }
+  return positions;
 }
 
 }  // namespace lockstep

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,5 +22,11 @@ StoredJob ReadStoredJob(ObjectStore& store, const std::string& name);
 
 // Returns the source steps that the query with `query_index` reads.
 std::vector<const SourceStep*> FindQuerySources(const PhysicalPlan& plan, int query_index);
+
+// Stateless queries over unbounded tables have no watermark, and read ahead of the others.
+bool IsUnordered(const PhysicalPlan& plan, int query_index);
+
+// Returns ReferenceOptions::start_positions for the queries that joined the job with `spec` while it ran.
+std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan& plan, const proto::JobSpec& spec);
 
 }  // namespace lockstep

@@ -28,9 +28,9 @@ bool IsFullyPublished(const StoredJob& job) {
 }
 
 // The marker is read before the rows, so it promises none that became visible after them.
-std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job, const std::vector<int>& queries) {
+std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job, const VerificationOptions& options) {
   std::map<int, SinkRows> sinks;
-  for (const int query_index : queries) {
+  for (const int query_index : options.query_indexes) {
     sinks[plan.logical_plan.queries[query_index].sink->table_index].query_indexes.push_back(query_index);
   }
   for (auto& [table_index, sink] : sinks) {
@@ -41,16 +41,13 @@ std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job
     sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name, .is_readable = watermark.has_value()};
     if (!watermark) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
-    connector.ReadCommitted([&](std::string_view row) { sink.committed_rows.Append(row); });
+    const auto test = options.foreign_row_tests.find(table_index);
+    const bool has_test = test != options.foreign_row_tests.end() && test->second;
+    connector.ReadCommitted([&](std::string_view row) {
+      if (!has_test || !test->second(row)) sink.committed_rows.Append(row);
+    });
   }
   return sinks;
-}
-
-// Stateless queries over unbounded tables have no watermark, and read ahead of the others.
-bool IsUnordered(const PhysicalPlan& plan, int query_index) {
-  return std::ranges::none_of(FindQuerySources(plan, query_index), [&](const SourceStep* source) {
-    return plan.pipelines[source->pipeline_index].is_ordered;
-  });
 }
 
 // Input beyond a query's cut only adds rows, so queries that are not unordered read as far as any pipeline has.
@@ -112,7 +109,7 @@ void CompareSink(SinkRows& sink, std::map<int, ExpectedRows>& expected, size_t m
 
 Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
   const StoredJob earlier_job = ReadStoredJob(store, options.job_name);
-  std::map<int, SinkRows> sinks = ReadSinks(plan, earlier_job, options.query_indexes);
+  std::map<int, SinkRows> sinks = ReadSinks(plan, earlier_job, options);
   // Output follows its checkpoint, so this one covers every row that was read.
   const StoredJob job = ReadStoredJob(store, options.job_name);
   const std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
@@ -122,6 +119,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   std::map<int, ExpectedRows> expected;
   for (const bool is_unordered : {false, true}) {
     ReferenceOptions reference{.overrides = is_unordered ? std::vector<WatermarkOverride>() : overrides,
+                               .start_positions = FindStartPositions(plan, job.manifest.spec()),
                                .thread_count = options.thread_count};
     for (const auto& [table_index, sink] : sinks) {
       for (const int query_index : sink.query_indexes) {

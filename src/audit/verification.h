@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,6 +16,8 @@ struct VerificationOptions {
   std::vector<int> query_indexes;  // With every query of their sinks.
   int thread_count = 1;
   size_t max_example_count = 10;
+  // By a sink's table index, where not nullptr: whether a committed row is another job's, and so is ignored.
+  std::map<int, std::function<bool(std::string_view payload)>> foreign_row_tests;
 };
 
 struct SinkVerification {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
+#include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
 #include "physical/query_nodes.h"
@@ -14,6 +16,8 @@ namespace lockstep {
 namespace {
 
 constexpr int kNewQuery = -1;
+constexpr std::chrono::seconds kFirstReadTimeout{20};
+constexpr size_t kFirstReadBufferSize = 16 << 20;
 
 using SavedTable = proto::PlanIdentity::Table;
 
@@ -47,9 +51,40 @@ void EraseIf(google::protobuf::RepeatedPtrField<Message>& messages, Predicate pr
   messages.erase(std::remove_if(messages.begin(), messages.end(), predicate), messages.end());
 }
 
+// Blocks, and throws what reading the start of each partition throws.
+void ReadFirstRecords(const Source& source, const std::vector<PartitionInfo>& partitions) {
+  const auto deadline = std::chrono::steady_clock::now() + kFirstReadTimeout;
+  const std::unique_ptr<SourceSession> session = source.OpenSession(kFirstReadBufferSize);
+  std::vector<std::unique_ptr<PartitionReader>> readers;
+  readers.reserve(partitions.size());
+  for (const PartitionInfo& partition : partitions) {
+    readers.push_back(session->OpenPartition(static_cast<int>(readers.size()), partition, {}, [] {}));
+  }
+  while (true) {
+    std::erase_if(readers, [](const auto& reader) { return reader->Read(1).status != ReadStatus::kPending; });
+    if (readers.empty()) return;
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw TransientError("{} partitions could not be read within {} s", readers.size(), kFirstReadTimeout.count());
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+bool ReadsWithAndWithoutOrder(const PhysicalPlan& plan, int query_index) {
+  std::set<bool> kinds;
+  for (const PhysicalNode* node : FindQueryNodes(plan, query_index)) {
+    if (const auto* source = std::get_if<SourceStep>(&node->step))
+      kinds.insert(plan.pipelines[source->pipeline_index].is_ordered);
+  }
+  return kinds.size() > 1;
+}
+
 // Returns `spec` with what earlier changes have recorded in `saved_spec`.
 proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& saved_spec) {
   *spec.mutable_min_window_starts() = saved_spec.min_window_starts();
+  *spec.mutable_start_checkpoint_ids() = saved_spec.start_checkpoint_ids();
+  *spec.mutable_start_cuts() = saved_spec.start_cuts();
+  *spec.mutable_unordered_source_indexes() = saved_spec.unordered_source_indexes();
   *spec.mutable_removed_source_indexes() = saved_spec.removed_source_indexes();
   *spec.mutable_changed_sink_indexes() = saved_spec.changed_sink_indexes();
   return spec;
@@ -69,7 +104,9 @@ class JobChange {
     ChangeTables(has_published_all, spec);
     RecordChangedSinks(spec);
     RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *spec.mutable_min_window_starts());
+    RemapByQuery<uint64_t>(saved_indexes_, 0, *spec.mutable_start_checkpoint_ids());
     StartNewQueries(spec);
+    RecordStartCut(spec);
     const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec));
     CheckKeptState(plan);
 
@@ -103,7 +140,7 @@ class JobChange {
                         "the job has read; keep the existing statements, and add new ones after them",
                         table.name());
       }
-      if (kept != nullptr && was_read) CheckKeptSource(*kept, table, location);
+      if (kept != nullptr && was_read) ChangeKeptSource(*kept, table, location, spec);
       if (kept == nullptr && plan_.connectors.sinks.contains(index)) manifest_.add_new_sink_indexes(index);
     }
     for (const SavedTable& table : saved_.tables()) {
@@ -120,28 +157,60 @@ class JobChange {
     EraseIf(*manifest_.mutable_progress(), is_removed);
   }
 
-  static void CheckKeptSource(const SavedTable& saved, const SavedTable& table, SqlLocation location) {
+  void ChangeKeptSource(const SavedTable& saved, const SavedTable& table, SqlLocation location, proto::JobSpec& spec) {
     if (saved.watermark_hash() != table.watermark_hash()) {
       throw PlanError(location,
                       "the WATERMARK of table '{}' cannot change once the job has read it; declare a new table",
                       table.name());
     }
-    if ((table.is_read_in_order() && !saved.is_read_in_order()) ||
-        (table.is_read_without_order() && !saved.is_read_without_order())) {
+    const int index = table.table_index();
+    if (table.is_read_in_order() && std::ranges::count(spec.unordered_source_indexes(), index) != 0) {
       throw PlanError(location,
-                      "table '{}' has no saved position for {} queries, so a new one would read its old records again; "
-                      "declare a new table with the startup mode that the query needs",
-                      table.name(), saved.is_read_in_order() ? "stateless" : "stateful");
+                      "table '{}' has lost its watermarks with its last stateful query; declare a new table for the "
+                      "new one",
+                      table.name());
+    }
+    if (table.is_read_in_order() && !saved.is_read_in_order()) CheckStartIsRetained(table, location);
+    if (saved.is_read_in_order() && !table.is_read_in_order()) spec.add_unordered_source_indexes(index);
+    if (table.is_read_without_order() && !saved.is_read_without_order()) StartUnorderedReading(index);
+    EraseIf(*manifest_.mutable_progress(), [&](const proto::PartitionProgress& progress) {
+      return progress.table_index() == index &&
+             !(progress.is_ordered() ? table.is_read_in_order() : table.is_read_without_order());
+    });
+  }
+
+  // The first stateful query of an unbounded table reads it from the start, and must not fail the other queries.
+  void CheckStartIsRetained(const SavedTable& table, SqlLocation location) const {
+    try {
+      ReadFirstRecords(*plan_.connectors.sources.at(table.table_index()),
+                       GetPartitions(manifest_, table.table_index()));
+    } catch (const JobError& error) {
+      throw PlanError(location,
+                      "the first stateful query of table '{}' must read it from the job's startup position: {}. "
+                      "Declare a new table for the query",
+                      table.name(), error.what());
     }
   }
 
-  // A sink stays verifiable if it keeps all its queries, and those that it gains have a window.
+  // The first stateless query of an unbounded table starts where the stateful ones stand.
+  void StartUnorderedReading(int table_index) {
+    for (int index = 0, count = manifest_.progress_size(); index < count; ++index) {
+      proto::PartitionProgress progress = manifest_.progress(index);
+      if (progress.table_index() != table_index) continue;
+      progress.set_is_ordered(false);
+      progress.set_watermark(kMinWatermark);
+      progress.clear_is_watermark_provisional();
+      *manifest_.add_progress() = std::move(progress);
+    }
+  }
+
+  // A sink stays verifiable if it keeps all its queries, and those that it gains have one start cut.
   void RecordChangedSinks(proto::JobSpec& spec) const {
     for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
       const Query& query = plan_.logical_plan.queries[index];
       const int table_index = query.sink->table_index;
       bool is_changed = saved_indexes_[index] == kNewQuery
-                            ? EmitsRowsAtOnce(*query.root)
+                            ? ReadsWithAndWithoutOrder(plan_, index)
                             : FindKeptTable(saved_, *std::ranges::find(current_.tables(), table_index,
                                                                        &SavedTable::table_index)) == nullptr;
       for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
@@ -193,8 +262,27 @@ class JobChange {
       if (saved_indexes_[index] != kNewQuery) continue;
       const Query& query = plan_.logical_plan.queries[index];
       spec.set_min_window_starts(index, FindFirstCompleteWindowStart(*query.root, max_watermarks));
+      spec.set_start_checkpoint_ids(index, manifest_.checkpoint_id());
       spdlog::warn("the query that writes '{}' is new or changed, and emits only windows that it sees in full",
                    query.sink->name);
+    }
+  }
+
+  // Keeps one cut for each checkpoint at which a current query started.
+  void RecordStartCut(proto::JobSpec& spec) const {
+    const auto is_used = [&](uint64_t id) { return std::ranges::count(spec.start_checkpoint_ids(), id) != 0; };
+    EraseIf(*spec.mutable_start_cuts(), [&](const proto::StartCut& cut) {
+      return cut.checkpoint_id() == manifest_.checkpoint_id() || !is_used(cut.checkpoint_id());
+    });
+    if (!is_used(manifest_.checkpoint_id())) return;
+    proto::StartCut& cut = *spec.add_start_cuts();
+    cut.set_checkpoint_id(manifest_.checkpoint_id());
+    for (const proto::PartitionProgress& progress : manifest_.progress()) {
+      proto::PartitionProgress& position = *cut.add_positions();
+      position.set_table_index(progress.table_index());
+      position.set_partition_index(progress.partition_index());
+      position.set_is_ordered(progress.is_ordered());
+      position.set_position(progress.position());
     }
   }
 
@@ -232,6 +320,10 @@ void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bo
     *manifest.mutable_identity() = identity;
     *manifest.mutable_spec() = spec;
     return;
+  }
+  if (spec.replayed_overrides_hash() != manifest.spec().replayed_overrides_hash()) {
+    throw PlanError("checkpoint {} was taken with {} --overrides; resume the job as it was started, or use a new store",
+                    manifest.checkpoint_id(), manifest.spec().replayed_overrides_hash() == 0 ? "no" : "other");
   }
   if (!spec.allows_changes() || manifest.is_final()) CheckJobMatchesManifest(plan, manifest);
   proto::JobSpec new_spec = KeepChangeHistory(spec, manifest.spec());

@@ -93,9 +93,11 @@ WindowEndBounds GetWindowEndBounds(const proto::PlanIdentity& identity) {
 }
 
 PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
-  return {spec.reference_fraction(),
-          spec.planner_seed(),
-          {spec.min_window_starts().begin(), spec.min_window_starts().end()}};
+  PlannerOptions options{spec.reference_fraction(), spec.planner_seed()};
+  for (int index = 0; index < spec.start_checkpoint_ids_size(); ++index) {
+    options.query_starts.push_back({spec.start_checkpoint_ids(index), spec.min_window_starts(index)});
+  }
+  return options;
 }
 
 void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {

@@ -5,30 +5,18 @@
 #include "audit/audit_report.h"
 #include "audit/verification.h"
 #include "checkpoint/audit_trail.h"
-#include "checkpoint/plan_identity.h"
-#include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
-#include "cli/job_file.h"
+#include "cli/flink_output.h"
 #include "cli/machine_resources.h"
 #include "cli/query_selection.h"
+#include "cli/stored_job_options.h"
 #include "cli/text_table.h"
 #include "reference/driver/override_text.h"
+#include "shadow/sink_comparison.h"
 
 namespace lockstep {
 namespace {
-
-struct StoredJobArguments {
-  std::filesystem::path job_path;
-  std::string store = kDefaultStore;
-  std::string job_name;
-
-  void AddTo(CLI::App& command) {
-    command.add_option("job", job_path, "The job's SQL file")->required()->type_name("JOB.sql");
-    AddStoreOption(command, store);
-    command.add_option("--name", job_name, "The job's name, if the store has several");
-  }
-};
 
 struct VerifyArguments : StoredJobArguments {
   QuerySelection queries;
@@ -41,13 +29,6 @@ struct AuditArguments : StoredJobArguments {
   bool prints_json = false;
 };
 
-PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job) {
-  const proto::JobSpec& spec = job.manifest.spec();
-  PhysicalPlan plan = PlanJobFile(LoadJobFile(job_path), GetPlannerOptions(spec));
-  CheckPlanMatchesManifest(plan, job.manifest);
-  return plan;
-}
-
 void PrintDifferingRows(const SinkVerification& sink) {
   fmt::print("{}: {} of {} due rows are missing, and {} of {} committed rows are unexpected\n", sink.sink_name,
              sink.missing_row_count, sink.required_row_count, sink.unexpected_row_count, sink.committed_row_count);
@@ -59,9 +40,12 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   RaiseOpenFileLimit();
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
-  const Verification verification = VerifyJob(*store, plan,
-                                              {arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
-                                               arguments.queries.thread_count, arguments.max_row_count});
+  VerificationOptions options{arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
+                              arguments.queries.thread_count, arguments.max_row_count};
+  for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, options.query_indexes)) {
+    options.foreign_row_tests[sink->table_index] = CreateForeignRowTest(plan.logical_plan, sink);
+  }
+  const Verification verification = VerifyJob(*store, plan, options);
   if (std::ranges::none_of(verification.sinks, &SinkVerification::is_readable)) {
     throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries");
   }

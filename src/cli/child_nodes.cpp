@@ -9,6 +9,7 @@
 #include <climits>
 #include <csignal>
 #include <cstring>
+#include <utility>
 
 #include "cli/exit_status.h"
 #include "cli/resident_memory.h"
@@ -41,10 +42,11 @@ ResourceUsage GetOwnResourceUsage() {
   return total;
 }
 
-ChildNodes::ChildNodes(NodeConfiguration configuration) : configuration_(std::move(configuration)) {
+ChildNodes::ChildNodes(NodeConfiguration configuration, int node_count) : configuration_(std::move(configuration)) {
   std::signal(SIGCHLD, SIG_DFL);
   const sigset_t signals = GetAwaitedSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  for (int index = 0; index < node_count; ++index) Spawn(index);
 }
 
 void ChildNodes::Spawn(int child_index) {
@@ -98,13 +100,19 @@ std::optional<ChildNodes::Event> ChildNodes::ReapChild(int wait_options) {
   return event;
 }
 
-ChildNodes::Event ChildNodes::WaitForEvent() {
+std::optional<ChildNodes::Event> ChildNodes::WaitForEvent() {
   const sigset_t signals = GetAwaitedSignals();
-  while (true) {
-    if (std::optional<Event> event = ReapChild(WNOHANG)) return *event;
+  while (!children_.empty()) {
+    if (std::optional<Event> event = ReapChild(WNOHANG)) {
+      if (event->kind == Event::Kind::kRefused) throw PlanError("{}", event->message);
+      if (event->kind == Event::Kind::kFailed) throw JobError("{}", event->message);
+      return event;
+    }
     const int signal_number = sigwaitinfo(&signals, nullptr);
-    if (signal_number == SIGTERM || signal_number == SIGINT) return {};
+    if (signal_number != SIGTERM && signal_number != SIGINT) continue;
+    return Event{std::exchange(is_stopping_, true) ? Event::Kind::kRepeatedStopSignal : Event::Kind::kStopSignal};
   }
+  return std::nullopt;
 }
 
 void ChildNodes::KillAll() {
@@ -112,11 +120,6 @@ void ChildNodes::KillAll() {
   SignalAll(SIGSTOP);
   SignalAll(SIGKILL);
   while (!children_.empty()) ReapChild(0);
-}
-
-void RethrowChildFailure(const ChildNodes::Event& event) {
-  if (event.kind == ChildNodes::Event::Kind::kRefused) throw PlanError("{}", event.message);
-  if (event.kind == ChildNodes::Event::Kind::kFailed) throw JobError("{}", event.message);
 }
 
 }  // namespace lockstep

@@ -25,14 +25,14 @@ ResourceUsage GetOwnResourceUsage();
 class ChildNodes {
  public:
   struct Event {
-    enum class Kind { kStopSignal, kExited, kKilled, kFailed, kRefused };
+    enum class Kind { kStopSignal, kRepeatedStopSignal, kExited, kKilled, kFailed, kRefused };
 
     Kind kind = Kind::kStopSignal;
     int child_index = -1;
     std::string message;
   };
 
-  explicit ChildNodes(NodeConfiguration configuration);
+  ChildNodes(NodeConfiguration configuration, int node_count);
   ChildNodes(const ChildNodes&) = delete;
   ChildNodes& operator=(const ChildNodes&) = delete;
   ~ChildNodes() { KillAll(); }
@@ -41,10 +41,12 @@ class ChildNodes {
   void Spawn(int child_index);
 
   bool IsEmpty() const { return children_.empty(); }
+  bool is_stopping() const { return is_stopping_; }
   void SignalAll(int signal_number) const;
 
-  // Blocks until a child ends or a signal arrives.
-  Event WaitForEvent();
+  // Blocks until a child ends or a signal arrives. Returns nothing once no child is left. Throws the PlanError or
+  // JobError that a child reports.
+  std::optional<Event> WaitForEvent();
 
   // Waits until they have ended.
   void KillAll();
@@ -64,9 +66,7 @@ class ChildNodes {
   NodeConfiguration configuration_;
   std::map<pid_t, Child> children_;
   ResourceUsage usage_;
+  bool is_stopping_ = false;
 };
-
-// Throws the PlanError or JobError that a child reported, if any.
-void RethrowChildFailure(const ChildNodes::Event& event);
 
 }  // namespace lockstep

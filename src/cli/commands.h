@@ -13,6 +13,7 @@ void AddDiffCommand(CLI::App& app);
 void AddGenerateCommand(CLI::App& app);
 void AddExplainCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
+void AddReconcileCommand(CLI::App& app);
 void AddReferenceCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 void AddStatusCommand(CLI::App& app);

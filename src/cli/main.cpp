@@ -26,6 +26,7 @@ int RunCommand(int argc, char** argv) {
   lockstep::AddAuditCommand(app);
   lockstep::AddSavepointCommand(app);
   lockstep::AddDiffCommand(app);
+  lockstep::AddReconcileCommand(app);
   lockstep::AddExplainCommand(app);
   lockstep::AddReferenceCommand(app);
   lockstep::AddGenerateCommand(app);

@@ -15,25 +15,22 @@ constexpr std::chrono::seconds kRestartDelay{1};
 NodeConfiguration ConfigureClusterNode(const NodeArguments& arguments, int local_node_count) {
   NodeConfiguration configuration = ConfigureNode(arguments, local_node_count);
   configuration.plan_provider = PlanSubmittedJob;
+  if (configuration.api) configuration.api->store_location = arguments.store;
   VerifyAtomicCreate(*OpenObjectStore(arguments.store));
   return configuration;
 }
 
 void RunLocalCluster(const NodeArguments& arguments, int node_count) {
   using Kind = ChildNodes::Event::Kind;
-  ChildNodes children(ConfigureClusterNode(arguments, node_count));
-  for (int index = 0; index < node_count; ++index) children.Spawn(index);
-  bool is_stopping = false;
-  while (!children.IsEmpty()) {
-    const ChildNodes::Event event = children.WaitForEvent();
-    RethrowChildFailure(event);
-    if (event.kind == Kind::kStopSignal) {
-      if (std::exchange(is_stopping, true)) return;
+  ChildNodes children(ConfigureClusterNode(arguments, node_count), node_count);
+  while (const std::optional<ChildNodes::Event> event = children.WaitForEvent()) {
+    if (event->kind == Kind::kRepeatedStopSignal) return;
+    if (event->kind == Kind::kStopSignal) {
       children.SignalAll(SIGTERM);
-    } else if (event.kind == Kind::kKilled && !is_stopping) {
-      spdlog::warn("{}, and will be replaced", event.message);
+    } else if (event->kind == Kind::kKilled && !children.is_stopping()) {
+      spdlog::warn("{}, and will be replaced", event->message);
       std::this_thread::sleep_for(kRestartDelay);
-      children.Spawn(event.child_index);
+      children.Spawn(event->child_index);
     }
   }
 }

@@ -5,9 +5,11 @@
 #include <fstream>
 #include <memory>
 
+#include "checkpoint/audit_trail.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/query_selection.h"
+#include "cli/stored_job_options.h"
 #include "reference/driver/output_writer.h"
 #include "reference/driver/override_text.h"
 #include "reference/driver/reference_engine.h"
@@ -20,6 +22,8 @@ struct ReferenceArguments {
   std::filesystem::path report_path;
   std::filesystem::path override_path;
   std::filesystem::path output_directory;
+  std::string store;
+  std::string job_name;
   QuerySelection queries;
   bool ends_at_stop = false;
 };
@@ -54,12 +58,23 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
   return report;
 }
 
+// Takes the overrides and the start of each added query from the stored job.
+void ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job, ReferenceOptions& options) {
+  const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
+  const StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
+  PhysicalPlan plan = PlanStoredJob(arguments.job_path, stored_job);
+  options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
+  options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
+  job.plan = std::move(plan.logical_plan);
+}
+
 void RunReferenceCommand(const ReferenceArguments& arguments) {
-  const JobFile job = LoadJobFile(arguments.job_path);
+  JobFile job = LoadJobFile(arguments.job_path);
   ReferenceOptions options{.query_indexes = arguments.queries.SelectFrom(job.plan),
                            .ends_at_stop = arguments.ends_at_stop,
                            .thread_count = arguments.queries.thread_count};
   if (!arguments.override_path.empty()) options.overrides = ReadOverrideFile(job.plan, arguments.override_path);
+  if (!arguments.store.empty()) ReplayStoredJob(arguments, job, options);
 
   const auto get_sink = [&](int query_index) { return job.plan.queries[query_index].sink; };
   std::map<TablePtr, std::unique_ptr<OutputWriter>> writers;
@@ -97,8 +112,11 @@ void AddReferenceCommand(CLI::App& app) {
   arguments->queries.AddTo(*command);
   command->add_option("--output-directory", arguments->output_directory,
                       "Write each sink's rows as lines under DIRECTORY/SINK instead of to the sink");
-  command->add_option("--overrides", arguments->override_path,
-                      "Replay the watermark overrides in this JSON lines file");
+  auto* store = command->add_option("--store", arguments->store,
+                                    "Replay the overrides of the job here, and start added queries where they did");
+  command->add_option("--name", arguments->job_name, "The job's name, if the store has several")->needs(store);
+  command->add_option("--overrides", arguments->override_path, "Replay the watermark overrides in this JSON lines file")
+      ->excludes(store);
   command->add_flag("--end-input", arguments->ends_at_stop,
                     "Fire every window once an unbounded table has been read up to its current end");
   command->add_option("--report", arguments->report_path, "Write row counts and timestamp outliers to this JSON file");

@@ -4,9 +4,11 @@
 #include <csignal>
 #include <fstream>
 
+#include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_message.h"
 #include "cli/child_nodes.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
@@ -14,6 +16,7 @@
 #include "cli/machine_resources.h"
 #include "cli/progress_line.h"
 #include "cluster/job_admission.h"
+#include "reference/driver/override_text.h"
 #include "server/status_json.h"
 
 namespace lockstep {
@@ -24,6 +27,7 @@ struct RunArguments {
   NodeArguments node{.log_level = "warning"};
   int node_count = 1;
   std::string report_path;
+  std::string override_path;
   PlannerOptions planner;
 };
 
@@ -36,20 +40,17 @@ proto::JobRecord ReadOwnJob(ObjectStore& store, uint64_t run_id) {
 
 ResourceUsage RunChildNodes(const NodeConfiguration& configuration, int node_count, ObjectStore& store) {
   using Kind = ChildNodes::Event::Kind;
-  ChildNodes children(configuration);
-  for (int index = 0; index < node_count; ++index) children.Spawn(index);
-  bool is_stopping = false;
-  while (!children.IsEmpty()) {
-    const ChildNodes::Event event = children.WaitForEvent();
-    RethrowChildFailure(event);
-    if (event.kind == Kind::kStopSignal) {
-      if (std::exchange(is_stopping, true))
-        throw JobError("interrupted before the checkpoint; run the job again to resume");
+  ChildNodes children(configuration, node_count);
+  while (const std::optional<ChildNodes::Event> event = children.WaitForEvent()) {
+    if (event->kind == Kind::kRepeatedStopSignal) {
+      throw JobError("interrupted before the checkpoint; run the job again to resume");
+    }
+    if (event->kind == Kind::kStopSignal) {
       children.SignalAll(SIGUSR1);
     } else if (!IsJobActive(ReadOwnJob(store, configuration.node.run_id))) {
       children.KillAll();
-    } else if (event.kind == Kind::kKilled) {
-      spdlog::warn("{}", event.message);
+    } else if (event->kind == Kind::kKilled) {
+      spdlog::warn("{}", event->message);
       if (children.IsEmpty()) throw JobError("every node has died; run the job again to resume");
     }
   }
@@ -87,8 +88,17 @@ void RunJob(const RunArguments& arguments) {
   spec.set_name(kRunJobName);
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
-  const PlanProvider plan_provider = [job = LoadJobFile(arguments.job.path)](const proto::JobSpec& stored_spec) {
-    return std::make_shared<const PhysicalPlan>(PlanJobFile(job, GetPlannerOptions(stored_spec)));
+  const JobFile job = LoadJobFile(arguments.job.path);
+  std::optional<OverridesByPartition> replayed_overrides;
+  if (!arguments.override_path.empty()) {
+    const std::vector<WatermarkOverride> overrides = ReadOverrideFile(job.plan, arguments.override_path);
+    spec.set_replayed_overrides_hash(ComputeChecksum(EncodeOverrides(overrides)) | 1);
+    replayed_overrides = GroupOverrides(overrides);
+  }
+  const PlanProvider plan_provider = [job, replayed_overrides](const proto::JobSpec& stored_spec) {
+    auto plan = std::make_shared<PhysicalPlan>(PlanJobFile(job, GetPlannerOptions(stored_spec)));
+    plan->replayed_overrides = replayed_overrides;
+    return plan;
   };
   const std::shared_ptr<const PhysicalPlan> plan = plan_provider(spec);
 
@@ -134,6 +144,10 @@ void AddRunCommand(CLI::App& app) {
       ->check(CLI::Range(1, kMaxLocalNodeCount).description(""))
       ->capture_default_str();
   command.add_option("--report", arguments->report_path, "Write the job's figures to this JSON file")
+      ->type_name("FILE");
+  command
+      .add_option("--overrides", arguments->override_path,
+                  "Replay the watermark overrides in this JSON lines file, and make no new ones")
       ->type_name("FILE");
   arguments->node.AddTo(command);
   command.add_option("--reference-fraction", arguments->planner.reference_fraction)

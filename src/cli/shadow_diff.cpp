@@ -1,17 +1,14 @@
 #include "cli/shadow_diff.h"
 
-#include <absl/strings/str_replace.h>
-#include <absl/time/civil_time.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <deque>
 #include <numeric>
-#include <set>
 
 #include "audit/stored_job.h"
 #include "checkpoint/audit_trail.h"
-#include "cli/committed_files.h"
+#include "cli/flink_output.h"
 #include "cli/job_file.h"
 #include "cli/machine_resources.h"
 #include "cli/text_table.h"
@@ -33,18 +30,16 @@ struct SinkReport {
   SinkTotals totals;
   std::array<int64_t, kDifferenceCauseCount> group_counts = {};  // By cause.
   std::vector<Difference> examples;                              // Unexplained ones first.
+
+  void SkipGroup(const RowGroup& group) {
+    for (const int side : {kLockstepSide, kFlinkSide}) {
+      totals.compared_row_counts[side] -= std::ssize(group.rows[side]);
+      totals.skipped_row_counts[side] += std::ssize(group.rows[side]);
+    }
+  }
 };
 
 bool IsExplained(const Difference& difference) { return difference.attribution.cause != DifferenceCause::kUnexplained; }
-
-std::optional<int64_t> ParseLocalTime(const char* option_name, const std::string& text) {
-  if (text.empty()) return std::nullopt;
-  absl::CivilSecond time;
-  if (!absl::ParseLenientCivilTime(absl::StrReplaceAll(text, {{" ", "T"}}), &time)) {
-    throw PlanError("{}: '{}' is not a time such as '2024-01-01 10:00:00'", option_name, text);
-  }
-  return (time - absl::CivilSecond(1970)) * 1000;
-}
 
 std::string FormatRange(const TimeRange& range) {
   std::string text = "[";
@@ -65,7 +60,7 @@ std::string FormatKey(const SinkLayout& layout, const Row& key) {
 }
 
 void PrintDifference(const LogicalPlan& plan, const Difference& difference, size_t max_row_count) {
-  const auto& [sink, group, attribution] = difference;
+  const auto& [sink, group, attribution, is_open] = difference;
   fmt::print("{}{}{}\n  {}: {}\n", sink->table->name, group.window ? " " + FormatRange(*group.window) : "",
              FormatKey(*sink, group.key), kCauseNames[static_cast<size_t>(attribution.cause)], attribution.evidence);
   for (size_t index = 0; index < std::min(attribution.records.size(), kMaxListedRecordCount); ++index) {
@@ -118,36 +113,6 @@ bool PrintSummary(const std::deque<SinkReport>& reports) {
   return is_conclusive && unexplained_count == 0;
 }
 
-RowScanner CreateSinkScanner(const JobFile& job, const TableDefinition& table) {
-  return [sink = job.connectors.sinks.at(table.table_index)](const auto& consume) { sink->ReadCommitted(consume); };
-}
-
-// Reads the rows of Flink's sink with the name of `table`.
-RowScanner CreateFlinkScanner(const std::filesystem::path& flink_path, const std::optional<JobFile>& flink_job,
-                              const TableDefinition& table) {
-  if (!flink_job) {
-    // Flink creates a sink's directory with its first row.
-    const std::filesystem::path directory = flink_path / table.name;
-    return CreateLineScanner(is_directory(directory) ? ListCommittedFiles(directory)
-                                                     : std::vector<std::filesystem::path>());
-  }
-  const std::vector<Query>& queries = flink_job->plan.queries;
-  const auto query = std::ranges::find(queries, table.name, [](const Query& entry) { return entry.sink->name; });
-  if (query == queries.end()) {
-    throw PlanError("no query of '{}' writes to `{}`; select the sinks with --sink", flink_path.string(), table.name);
-  }
-  const auto get_destination = [](const TableDefinition& sink) {
-    OptionReader options(sink);
-    return std::array{options.FindString("path"), options.FindString("topic"),
-                      options.FindString("properties.bootstrap.servers")};
-  };
-  if (get_destination(*query->sink) == get_destination(table)) {
-    throw PlanError("sink `{}` has the same path or topic in both jobs, so it would be compared with itself",
-                    table.name);
-  }
-  return CreateSinkScanner(*flink_job, *query->sink);
-}
-
 class ShadowDiff {
  public:
   ShadowDiff(const std::filesystem::path& job_path, const ShadowDiffOptions& options, size_t max_example_count)
@@ -159,14 +124,14 @@ class ShadowDiff {
   }
 
   bool Run(const std::filesystem::path& flink_path) {
-    const std::optional<JobFile> flink_job =
-        is_directory(flink_path) ? std::nullopt : std::optional(LoadJobFile(flink_path));
-    std::set<TablePtr> compared_sinks;
-    for (const int query_index : options_.queries.SelectFrom(job_.plan)) {
-      const TablePtr& table = job_.plan.queries[query_index].sink;
-      const std::string& connector = table->options.at("connector").value;
-      if (connector == "print" || connector == "blackhole" || !compared_sinks.insert(table).second) continue;
-      CompareSink(table, CreateFlinkScanner(flink_path, flink_job, *table));
+    const std::vector<TablePtr> sinks = ListReadableSinks(job_.plan, options_.queries.SelectFrom(job_.plan));
+    const FlinkOutput flink(flink_path, sinks);
+    for (const TablePtr& sink : sinks) {
+      if (flink.SharesDestination(*sink)) {
+        throw PlanError("sink `{}` has the same path or topic in both jobs, so it would be compared with itself",
+                        sink->name);
+      }
+      CompareSink(sink, flink.CreateScanner(*sink));
     }
     AttributePendingDifferences();
     for (const SinkReport& report : reports_) {
@@ -187,8 +152,8 @@ class ShadowDiff {
       pending_differences_.push_back({.sink = &report.layout, .group = std::move(group)});
       if (pending_row_count_ >= kMaxPendingRowCount) AttributePendingDifferences();
     };
-    report.totals =
-        CompareSinkRows(report.layout, {CreateSinkScanner(job_, *table), scan_flink}, scope, add_difference);
+    CompareSinkRows(report.layout, {CreateSinkScanner(job_.connectors, *table), scan_flink}, scope, add_difference,
+                    report.totals);
   }
 
   void AttributePendingDifferences() {
@@ -204,6 +169,10 @@ class ShadowDiff {
       if (options_.skips_input) difference.attribution.evidence = "the input was not read";
       SinkReport& report =
           *std::ranges::find(reports_, difference.sink, [](SinkReport& entry) { return &entry.layout; });
+      if (difference.is_open) {
+        report.SkipGroup(difference.group);
+        continue;
+      }
       ++report.group_counts[static_cast<size_t>(difference.attribution.cause)];
       const auto position =
           IsExplained(difference) ? report.examples.end() : std::ranges::find_if(report.examples, IsExplained);

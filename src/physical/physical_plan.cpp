@@ -194,7 +194,7 @@ class PhysicalPlanner {
 }  // namespace
 
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
-  RestrictWindowStarts(options.min_window_starts, logical_plan);
+  ApplyQueryStarts(options.query_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
   PhysicalPlanner(plan).PlanQueries(options);
   return plan;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "connectors/connector.h"
 #include "native/operator.h"
 #include "plan/logical_plan.h"
+#include "plan/result_bounds.h"
+#include "types/override_groups.h"
 
 namespace lockstep {
 
@@ -107,14 +110,15 @@ struct PhysicalPlan {
   std::vector<PhysicalNode> nodes;  // Producers precede their consumers.
   std::vector<Pipeline> pipelines;
   std::vector<QueryReport> query_reports;  // By query index.
+  // If set, these take the place of every decision that depends on timing.
+  std::optional<OverridesByPartition> replayed_overrides;
 };
 
 struct PlannerOptions {
   // The share of logical nodes that keep their reference operator, chosen by `seed` and their signature.
   double reference_fraction = 0;
   uint64_t seed = 0;
-  // By query index, or empty: a query that joined a running job emits only windows that start here or later.
-  std::vector<int64_t> min_window_starts;
+  std::vector<QueryStart> query_starts;  // By query index, or empty.
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.

@@ -91,7 +91,8 @@ StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, int pipeline_ind
   auto& source = std::get<SourceStep>(nodes_[entry->second].step);
   if (is_new && is_ordered && scan.table->watermark) source.watermark = BindToFields(scan.table->watermark, source);
 
-  StreamView view{{entry->second, SourceStep::kRowOutput}, ComputeSignature({.operation = ScanNode{scan.table}})};
+  StreamView view{{entry->second, SourceStep::kRowOutput},
+                  ComputeSignature({.operation = ScanNode{scan.table, {}, scan.start_checkpoint_id}})};
   for (size_t index = 0; index < scan.fields.size(); ++index) {
     view.projections.push_back(AddField(source, scan.fields[index], scan_node.schema[index].type));
   }

@@ -18,6 +18,8 @@ namespace lockstep {
 struct ScanNode {
   TablePtr table;
   std::vector<FieldPath> fields;
+  // Not 0 in a query that joined a running job. It is part of the signature, so the query shares no older state.
+  uint64_t start_checkpoint_id = 0;
 };
 
 // Outputs `projections` for each row whose `filter`, if any, is TRUE.
@@ -149,7 +151,8 @@ struct Query {
   TablePtr sink;
   LogicalNodePtr root;
   SqlLocation location;
-  std::string signature;  // Of the root without the filters of plan/result_bounds.h.
+  std::string signature;           // Of the root without the filters of plan/result_bounds.h.
+  LogicalNodePtr unfiltered_root;  // The root without those filters.
 };
 
 // The job emits only windows with `after` < window_end <= `until`, in local time.

@@ -66,6 +66,7 @@ class NodePrinter {
       return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
     };
     std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(scan.fields, format_field));
+    if (scan.start_checkpoint_id != 0) text += fmt::format(" since checkpoint {}", scan.start_checkpoint_id);
     if (!is_signature_ || scan.table->watermark == nullptr) return text;
     std::vector<FieldPath> paths;
     std::map<int, int> indexes;

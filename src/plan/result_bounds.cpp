@@ -60,6 +60,13 @@ ExpressionPtr CompareWithTime(const std::string& comparison, const ExpressionPtr
   return MakeCall(comparison, {column, MakeLiteral({Timestamp{local_time}}, kWindowBoundType)});
 }
 
+LogicalNodePtr MarkScans(const LogicalNode& node, uint64_t start_checkpoint_id) {
+  auto copy = std::make_shared<LogicalNode>(node);
+  if (auto* scan = std::get_if<ScanNode>(&copy->operation)) scan->start_checkpoint_id = start_checkpoint_id;
+  for (LogicalNodePtr& input : copy->inputs) input = MarkScans(*input, start_checkpoint_id);
+  return copy;
+}
+
 // From where a node's rows are complete. kMaxWatermark means never.
 struct Completeness {
   int64_t event_time = kMinWatermark;
@@ -132,12 +139,14 @@ LogicalNodePtr RestrictWindowEnds(const LogicalNodePtr& root, const WindowEndBou
   });
 }
 
-void RestrictWindowStarts(std::span<const int64_t> min_window_starts, LogicalPlan& plan) {
-  for (size_t index = 0; index < min_window_starts.size(); ++index) {
-    if (min_window_starts[index] == kMinWatermark) continue;
+void ApplyQueryStarts(std::span<const QueryStart> starts, LogicalPlan& plan) {
+  for (size_t index = 0; index < starts.size(); ++index) {
+    const QueryStart& start = starts[index];
     LogicalNodePtr& root = plan.queries.at(index).root;
+    if (start.checkpoint_id != 0) root = MarkScans(*root, start.checkpoint_id);
+    if (start.min_window_start == kMinWatermark) continue;
     root = FilterLastOperators(root, [&](const std::optional<WindowColumns>& window) {
-      return window ? CompareWithTime(">=", window->start, min_window_starts[index]) : nullptr;
+      return window ? CompareWithTime(">=", window->start, start.min_window_start) : nullptr;
     });
   }
 }

@@ -13,9 +13,15 @@ namespace lockstep {
 // Keeps the windows with `bounds.after` < window_end <= `bounds.until`. Throws PlanError if some result has no window.
 LogicalNodePtr RestrictWindowEnds(const LogicalNodePtr& root, const WindowEndBounds& bounds);
 
-// Makes each query keep the windows that start at or after its local time in `min_window_starts`, which may be empty,
-// and all results without a window.
-void RestrictWindowStarts(std::span<const int64_t> min_window_starts, LogicalPlan& plan);
+// Where a query joined a running job.
+struct QueryStart {
+  uint64_t checkpoint_id = 0;                // 0 if the query is as old as the job.
+  int64_t min_window_start = kMinWatermark;  // A local time.
+};
+
+// Makes each query with a start in `starts`, which is by query index and may be empty, keep only the windows from its
+// `min_window_start` on and the results without a window, and gives it state of its own.
+void ApplyQueryStarts(std::span<const QueryStart> starts, LogicalPlan& plan);
 
 // Whether some result is emitted as its input arrives, without waiting for a watermark.
 bool EmitsRowsAtOnce(const LogicalNode& root);

@@ -6,6 +6,8 @@
 #include <future>
 #include <thread>
 
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/manifest.h"
 #include "server/job_submission.h"
 #include "server/monitoring/monitoring_endpoints.h"
 #include "server/status_json.h"
@@ -89,10 +91,23 @@ Reply QueryStatus(Node& node, const std::function<Reply(const ClusterStatus& sta
   return reply.status == 200 ? format_status(*status) : reply;
 }
 
-Reply ReadJob(Node& node, const std::string& name) {
+// A leader knows only the record of a job that ended before its term. Blocks.
+JobStatus AddStoredFigures(JobStatus job, const std::string& store_location) {
+  if (job.manifest != nullptr || IsJobActive(job.record) || store_location.empty()) return job;
+  try {
+    const proto::Manifest manifest = ReadManifest(*OpenObjectStore(store_location), job.record.manifest_key());
+    job.plan = PlanSubmittedJob(manifest.spec());
+    job.manifest = std::make_shared<const proto::Manifest>(manifest);
+  } catch (const std::exception& error) {
+    job.last_failure = fmt::format("the job's checkpoint cannot be described: {}", error.what());
+  }
+  return job;
+}
+
+Reply ReadJob(Node& node, const std::string& name, const std::string& store_location) {
   return QueryStatus(node, [&](const ClusterStatus& status) {
     for (const JobStatus& job : status.jobs) {
-      if (job.record.name() == name) return Reply{200, FormatJobStatus(job)};
+      if (job.record.name() == name) return Reply{200, FormatJobStatus(AddStoredFigures(job, store_location))};
     }
     return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));
   });
@@ -111,12 +126,12 @@ Reply SubmitJob(Node& node, const std::string& body) {
   });
 }
 
-Reply StopJob(Node& node, const std::string& name) {
+Reply StopJob(Node& node, const std::string& name, const std::string& store_location) {
   const Reply reply = AskLeader(node, [name](Leader& leader, const ReplyHandler& send_reply) {
     leader.StopJob(name);
     send_reply({});
   });
-  return reply.status == 200 ? ReadJob(node, name) : reply;
+  return reply.status == 200 ? ReadJob(node, name, store_location) : reply;
 }
 
 bool HasLoopbackHost(const std::string& host_header) {
@@ -224,10 +239,12 @@ void ApiServer::Start(Node& node) {
                  return QueryStatus(
                      node, [](const ClusterStatus& status) { return Reply{200, FormatClusterStatus(status)}; });
                }));
-  server_->Get("/api/v1/jobs/([^/]{1,64})",
-               CreateHandler([&node](const Request& request) { return ReadJob(node, request.matches[1]); }));
-  server_->Post("/api/v1/jobs/([^/]{1,64})/stop",
-                CreateHandler([&node](const Request& request) { return StopJob(node, request.matches[1]); }));
+  server_->Get("/api/v1/jobs/([^/]{1,64})", CreateHandler([this, &node](const Request& request) {
+                 return ReadJob(node, request.matches[1], options_.store_location);
+               }));
+  server_->Post("/api/v1/jobs/([^/]{1,64})/stop", CreateHandler([this, &node](const Request& request) {
+                  return StopJob(node, request.matches[1], options_.store_location);
+                }));
   server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
                   return SubmitJob(node, request.body);

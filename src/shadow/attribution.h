@@ -11,6 +11,8 @@ struct Difference {
   const SinkLayout* sink = nullptr;
   RowGroup group;
   Attribution attribution;
+  // Later records may have extended the group's session in Flink beyond the complete windows. It has no attribution.
+  bool is_open = false;
 };
 
 // Sets the attribution of each difference, with one pass over the job's input. The differences of a sink must be in

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "reference/stateful_operator.h"
+#include "shadow/input_tracer.h"
 
 namespace lockstep {
 namespace {
@@ -18,18 +19,6 @@ constexpr size_t kTrialOverhead = 100;
 constexpr size_t kMinTrialCount = 4;
 // Roundings besides the additions: those of a division and of the expressions over the sum.
 constexpr int64_t kExtraRoundingCount = 4;
-
-struct RowListCollector final : RowCollector {
-  void Emit(Row row, const Firing* /*firing*/) override { rows.push_back(std::move(row)); }
-  void ReportLateRow() override { has_late_row = true; }
-
-  std::vector<Row> rows;
-  bool has_late_row = false;
-};
-
-void AdvanceWatermark(OperatorTree& tree, int64_t watermark, RowCollector& output) {
-  for (int index = 0; index < std::ssize(tree.leaves()); ++index) tree.ProcessWatermark(index, watermark, output);
-}
 
 std::optional<WindowTopNNode> ConvertToTopN(const LogicalNode& node) {
   if (const auto* top_n = std::get_if<WindowTopNNode>(&node.operation)) return *top_n;

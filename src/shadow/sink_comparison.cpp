@@ -14,33 +14,10 @@ constexpr size_t kSortBytes = size_t{128} << 20;
 // A larger group is split between two payloads, which leaves its differences unexplained.
 constexpr size_t kMaxGroupRowCount = 100'000;
 
-class PayloadDecoder {
- public:
-  explicit PayloadDecoder(const SinkLayout& layout) : layout_(layout) {
-    std::vector<FieldPath> fields(layout.payload.column_indexes.size());
-    for (int index = 0; index < std::ssize(fields); ++index) fields[index] = {index};
-    decoder_ = layout.payload.format->CreateDecoder(fields, DecodeMode::kPlain);
-  }
-
-  // Returns the values as in SinkRow.
-  Row Decode(std::string_view payload) {
-    padded_payload_.assign(payload).append(Record::kPadding, '\0');
-    const Record record{.payload = {padded_payload_.data(), payload.size()}};
-    const Batch rows = decoder_->Decode({&record, 1}).rows;
-    if (rows.row_count != 1) return {};
-    Row fields = rows.GetRow(0);
-    Row values(layout_.root->schema.size());
-    for (size_t index = 0; index < fields.size(); ++index) {
-      values[layout_.payload.column_indexes[index]] = std::move(fields[index]);
-    }
-    return values;
-  }
-
- private:
-  const SinkLayout& layout_;
-  std::unique_ptr<Decoder> decoder_;
-  std::string padded_payload_;
-};
+bool WritesAvroFiles(const TableDefinition& table) {
+  OptionReader options(table);
+  return options.GetRequiredString("connector") == "filesystem" && options.GetRequiredString("format") == "avro";
+}
 
 // A row as it is sorted. Its bytes order it by group, then by payload.
 struct SortedRow {
@@ -86,8 +63,9 @@ SortedRow DecodeSortedRow(std::string_view bytes, bool is_session) {
 
 class SinkComparer {
  public:
-  SinkComparer(const SinkLayout& layout, const ComparisonScope& scope, const std::function<void(RowGroup)>& consume)
-      : layout_(layout), scope_(scope), consume_(consume), decoder_(layout) {}
+  SinkComparer(const SinkLayout& layout, const ComparisonScope& scope, const std::function<void(RowGroup)>& consume,
+               SinkTotals& totals)
+      : layout_(layout), scope_(scope), consume_(consume), decoder_(layout), totals_(totals) {}
 
   void AddRow(int side, std::string_view payload) {
     SortedRow row{.payload = payload, .side = side};
@@ -104,26 +82,32 @@ class SinkComparer {
     sorter_.Add(EncodeSortedRow(row, layout_.HasSessions()));
   }
 
-  SinkTotals Finish() {
+  void Finish() {
     std::move(sorter_).Finish(
         [&](std::string_view bytes) { AddToGroup(DecodeSortedRow(bytes, layout_.HasSessions())); });
     FinishGroup();
-    return totals_;
   }
 
  private:
-  bool IsInScope(const TimeRange& window) const {
-    if (window.start < scope_.from.value_or(kMinWatermark) || window.end > scope_.until.value_or(kMaxWatermark)) {
-      return false;
+  int64_t GetMaxCompleteEnd() const {
+    if (scope_.includes_all_windows) return scope_.until.value_or(kMaxWatermark);
+    // Each side's last window may be partly visible.
+    const auto get_previous_end = [&](int side) { return std::max(last_ends_[side], kMinWatermark + 1) - 1; };
+    if (scope_.lockstep_watermark) {
+      const int64_t watermark = *scope_.lockstep_watermark;
+      const bool is_finite = watermark != kMinWatermark && watermark != kMaxWatermark;
+      const int64_t end = is_finite ? layout_.lineage.window->spec.time_zone.ToLocalTime(watermark) + 1 : watermark;
+      return std::min(end, scope_.until.value_or(get_previous_end(kFlinkSide)));
     }
+    return scope_.until.value_or(std::min(get_previous_end(kFlinkSide), get_previous_end(kLockstepSide)));
+  }
+
+  bool IsInScope(const TimeRange& window) const {
+    if (window.start < scope_.from.value_or(kMinWatermark) || window.end > GetMaxCompleteEnd()) return false;
     if (scope_.includes_all_windows) return true;
     if (!scope_.from && first_ends_[0] != first_ends_[1] && window.start < std::ranges::max(first_ends_)) return false;
-    if (scope_.lockstep_watermark &&
-        layout_.lineage.window->spec.GetFireTime(window.end) > *scope_.lockstep_watermark) {
-      return false;
-    }
-    return scope_.until || (window.end < last_ends_[kFlinkSide] &&
-                            (scope_.lockstep_watermark || window.end < last_ends_[kLockstepSide]));
+    return !scope_.lockstep_watermark ||
+           layout_.lineage.window->spec.GetFireTime(window.end) <= *scope_.lockstep_watermark;
   }
 
   bool ContinuesGroup(const SortedRow& row) const {
@@ -163,6 +147,7 @@ class SinkComparer {
     }
     if (!is_in_scope || is_equal) return;
     if (group_.window) {
+      group_.max_complete_end = GetMaxCompleteEnd();
       ByteReader reader(group_key_);
       group_.key = ReadValue(reader).Get<Row>();
       for (std::vector<SinkRow>& rows : group_.rows) {
@@ -183,7 +168,7 @@ class SinkComparer {
   std::string group_key_;
   std::string last_payload_;
   int64_t unpaired_count_ = 0;  // Lockstep's copies of `last_payload_` that Flink's have not matched.
-  SinkTotals totals_;
+  SinkTotals& totals_;
 };
 
 }  // namespace
@@ -216,7 +201,7 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
   layout.root = roots.size() == 1 ? roots[0] : std::make_shared<LogicalNode>(UnionNode(), roots, roots[0]->schema);
   OptionReader options(*table);
   layout.payload = ReadMessageLayout(options).value;
-  if (options.GetRequiredString("connector") == "filesystem" && options.GetRequiredString("format") == "avro") {
+  if (WritesAvroFiles(*table)) {
     throw PlanError("the Avro files of sink `{}` cannot be compared by row; select other sinks with --sink",
                     table->name);
   }
@@ -224,13 +209,43 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
   return layout;
 }
 
-SinkTotals CompareSinkRows(const SinkLayout& layout, const std::array<RowScanner, 2>& scanners,
-                           const ComparisonScope& scope, const std::function<void(RowGroup)>& consume) {
-  SinkComparer comparer(layout, scope, consume);
+PayloadDecoder::PayloadDecoder(const SinkLayout& layout) : layout_(layout) {
+  std::vector<FieldPath> fields(layout.payload.column_indexes.size());
+  for (int index = 0; index < std::ssize(fields); ++index) fields[index] = {index};
+  decoder_ = layout.payload.format->CreateDecoder(fields, DecodeMode::kPlain);
+}
+
+Row PayloadDecoder::Decode(std::string_view payload) {
+  padded_payload_.assign(payload).append(Record::kPadding, '\0');
+  const Record record{.payload = {padded_payload_.data(), payload.size()}};
+  const Batch rows = decoder_->Decode({&record, 1}).rows;
+  if (rows.row_count != 1) return {};
+  Row fields = rows.GetRow(0);
+  Row values(layout_.root->schema.size());
+  for (size_t index = 0; index < fields.size(); ++index) {
+    values[layout_.payload.column_indexes[index]] = std::move(fields[index]);
+  }
+  return values;
+}
+
+std::function<bool(std::string_view payload)> CreateForeignRowTest(const LogicalPlan& plan, const TablePtr& table) {
+  const WindowEndBounds bounds = plan.window_end_bounds;
+  if (bounds == WindowEndBounds{} || WritesAvroFiles(*table)) return nullptr;
+  const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, table));
+  if (!layout->lineage.window) return nullptr;
+  return [bounds, layout, decoder = std::make_shared<PayloadDecoder>(*layout)](std::string_view payload) {
+    const std::optional<TimeRange> window = FindRowWindow(*layout->lineage.window, decoder->Decode(payload));
+    return window && (window->end <= bounds.after || window->end > bounds.until);
+  };
+}
+
+void CompareSinkRows(const SinkLayout& layout, const std::array<RowScanner, 2>& scanners, const ComparisonScope& scope,
+                     const std::function<void(RowGroup)>& consume, SinkTotals& totals) {
+  SinkComparer comparer(layout, scope, consume, totals);
   for (const int side : {kLockstepSide, kFlinkSide}) {
     scanners[side]([&](std::string_view payload) { comparer.AddRow(side, payload); });
   }
-  return comparer.Finish();
+  comparer.Finish();
 }
 
 }  // namespace lockstep

@@ -36,10 +36,30 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table);
 struct TimeRange {
   int64_t start = kMinWatermark;
   int64_t end = kMaxWatermark;
+
+  bool operator==(const TimeRange& other) const = default;
 };
 
 // Returns nothing if the window columns of `values`, a row of the query, are NULL.
 std::optional<TimeRange> FindRowWindow(const OutputWindowColumns& columns, const Row& values);
+
+// Not thread-safe. `layout` must outlive it.
+class PayloadDecoder {
+ public:
+  explicit PayloadDecoder(const SinkLayout& layout);
+
+  // Returns the values as in SinkRow.
+  Row Decode(std::string_view payload);
+
+ private:
+  const SinkLayout& layout_;
+  std::unique_ptr<Decoder> decoder_;
+  std::string padded_payload_;
+};
+
+// Returns a test for the rows whose window ends outside the plan's WindowEndBounds, which another job has written.
+// Returns nullptr if there are no bounds or the sink's rows do not show their window.
+std::function<bool(std::string_view payload)> CreateForeignRowTest(const LogicalPlan& plan, const TablePtr& table);
 
 struct SinkRow {
   std::string payload;
@@ -53,6 +73,7 @@ struct RowGroup {
   std::optional<TimeRange> window;
   Row key;
   std::array<std::vector<SinkRow>, 2> rows;
+  int64_t max_complete_end = kMaxWatermark;  // Windows that end later are outside the scope.
 };
 
 struct ComparisonScope {
@@ -71,8 +92,8 @@ struct SinkTotals {
 };
 
 // Scans each side once, sorts the rows in temporary files with bounded memory, and calls `consume` with each group in
-// the scope that differs: by key for sessions, and otherwise by window.
-SinkTotals CompareSinkRows(const SinkLayout& layout, const std::array<RowScanner, 2>& scanners,
-                           const ComparisonScope& scope, const std::function<void(RowGroup)>& consume);
+// the scope that differs: by key for sessions, and otherwise by window. `totals` then include that group.
+void CompareSinkRows(const SinkLayout& layout, const std::array<RowScanner, 2>& scanners, const ComparisonScope& scope,
+                     const std::function<void(RowGroup)>& consume, SinkTotals& totals);
 
 }  // namespace lockstep

@@ -104,8 +104,8 @@ class JobCompiler {
     ValidateClockChanges(*root);
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(root, *sink.definition);
-    queries_.push_back(
-        {sink.definition, RestrictWindowEnds(output, window_end_bounds_), insert.location, ComputeSignature(*root)});
+    queries_.push_back({sink.definition, RestrictWindowEnds(output, window_end_bounds_), insert.location,
+                        ComputeSignature(*root), output});
   }
 
   OptionMap settings_;

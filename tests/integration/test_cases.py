@@ -13,13 +13,12 @@ RUN_OPTIONS = {
     "reference_operators": ["--parallelism", 3, "--batch-size", 7, "--operators", "reference"],
 }
 
-# `run` takes its overrides from its own decisions, so it cannot replay those of a case.
-CASES_WITHOUT_OVERRIDES = [case for case in CASES if not (case / "overrides.jsonl").exists()]
-
 
 def check_case(case, directory, *arguments):
     """Runs the case with a command and its options, and returns the report if the job succeeds."""
     prepare_job(case, directory)
+    if (case / "overrides.jsonl").exists():
+        arguments += ("--overrides", case / "overrides.jsonl")
     expected_status = get_expected_status(case)
     result = run_lockstep(directory, *arguments, "job.sql", "--report", "report.json", expected_status=expected_status)
     if expected_status != 0:
@@ -35,8 +34,7 @@ def check_case(case, directory, *arguments):
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 def test_reference_matches_flink(case, tmp_path):
-    options = [] if case in CASES_WITHOUT_OVERRIDES else ["--overrides", case / "overrides.jsonl"]
-    report = check_case(case, tmp_path, "reference", *options)
+    report = check_case(case, tmp_path, "reference")
     outlier_file = case / "outliers.jsonl"
     if report is not None:
         expected_outliers = outlier_file.read_text().splitlines() if outlier_file.exists() else []
@@ -44,7 +42,7 @@ def test_reference_matches_flink(case, tmp_path):
 
 
 @pytest.mark.parametrize("options", RUN_OPTIONS.values(), ids=RUN_OPTIONS.keys())
-@pytest.mark.parametrize("case", CASES_WITHOUT_OVERRIDES, ids=lambda case: case.name)
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 def test_run_matches_flink(case, options, tmp_path):
     report = check_case(case, tmp_path, "run", *options)
     if report is not None and "reference" in options:

@@ -1,5 +1,6 @@
 """A cluster of real processes, through the commands that an operator uses."""
 
+import json
 import os
 import signal
 
@@ -32,6 +33,25 @@ def test_job_survives_its_leader_and_a_restart_of_the_cluster(tmp_path):
         wait_for_nodes(tmp_path, 2)
         wait_for_checkpoints(tmp_path, "live", 2)
         finish_submitted_job(tmp_path)
+
+
+def test_stopped_job_shows_how_far_its_sinks_are_complete(tmp_path):
+    def get_complete_watermarks():
+        return [query["complete_watermark"] for query in get_status(tmp_path, "live")["queries"]]
+
+    write_live_job(tmp_path / "live.sql")
+    with start_cluster(tmp_path, 1) as cluster:
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "live.sql")
+        cluster.wait_until(lambda: read_committed_rows(tmp_path / "output"), "the first output")
+        run_lockstep(tmp_path, "stop", "live")
+        marker_paths = [max(tmp_path.glob(f"output/{sink}/_lockstep/complete-*")) for sink in ("scores", "users")]
+        expected_watermarks = [json.loads(path.read_text())["watermark"] for path in marker_paths]
+        assert get_complete_watermarks() == expected_watermarks
+        cluster.stop()
+    with start_cluster(tmp_path, 1):
+        wait_for_nodes(tmp_path, 1)
+        assert get_complete_watermarks() == expected_watermarks
 
 
 def test_nodes_join_and_leave_a_running_job(tmp_path):

@@ -7,7 +7,17 @@ import shutil
 
 import pytest
 from background_process import RunningJob
-from kafka_jobs import create_topic, format_options, get_table_options
+from event_jobs import (
+    RESULT_COLUMNS,
+    ObservedJob,
+    format_count_query,
+    format_event,
+    read_audit,
+    verify_job,
+    write_event_job,
+)
+from kafka_driver import Message
+from kafka_jobs import FILE_SINK, create_topic, get_table_options
 from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, read_committed_rows, run_lockstep
 from vireo_workload import WORKLOAD_DIRECTORY, check_vireo_output
 
@@ -67,6 +77,7 @@ def test_kept_queries_are_unaffected_and_new_ones_emit_only_whole_windows(seed, 
     run_lockstep(directory, "run", "job.sql", "--nodes", 2, "--parallelism", 2)
 
     rows = read_committed_rows(directory / "output")
+    verify_job(directory)
     assert any(sink in rows for sink in INSERTS if roles[sink] == "added")
     for sink, role in roles.items():
         if role == "kept":
@@ -200,14 +211,83 @@ def test_a_cutover_cannot_split_a_window_that_is_partly_emitted(directory):
     assert "before their window closes" in result.stderr
 
 
-def test_an_unbounded_table_cannot_gain_its_first_stateless_query(kafka, driver, tmp_path):
-    options = format_options(get_table_options(kafka, create_topic(driver)))
-    definitions = DEFINITIONS.replace("'connector' = 'filesystem', 'path' = 'input/bid', 'format' = 'json'", options)
-    write_job(tmp_path, ["bidder_count_10s"], definitions=definitions)
-    with RunningJob(tmp_path) as job:
-        job.wait_for_checkpoints(1)
+COPIES = ("copies", "k BIGINT, t TIMESTAMP(3)", FILE_SINK | {"path": "output/copies"}, "SELECT k, t FROM events")
+COUNTS = ("counts", RESULT_COLUMNS, FILE_SINK | {"path": "output/counts"}, format_count_query())
+COPY_QUERY = "SELECT t, k, k, score FROM events"
+
+
+def produce_events(driver, topic, times):
+    driver.produce(topic, [Message(format_event(seconds, index), index) for seconds in times for index in (0, 1)])
+
+
+def run_until_input(directory, event_count, *arguments):
+    with ObservedJob(directory, *arguments) as job:
+        job.wait_for_input(event_count)
+        job.wait_for_checkpoints(3)
         job.stop()
-    copies = "INSERT INTO bidder_count_10s SELECT event_time, event_time, bidder_id, bid_id FROM bid;"
-    write_job(tmp_path, ["bidder_count_10s", copies], definitions=definitions)
+
+
+def check_reference_replays_job(directory):
+    assert "not verifiable" not in verify_job(directory)
+    run_lockstep(directory, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "expected")
+    assert read_committed_rows(directory / "expected") == read_committed_rows(directory / "output")
+
+
+@pytest.mark.parametrize("operators", ["native", "reference"])
+def test_added_queries_start_at_their_cut_and_are_replayed_exactly(operators, kafka, driver, tmp_path):
+    """The outlier precedes the cut and lies in a later window. One new query equals the old one."""
+    topic = create_topic(driver, 2)
+    source = get_table_options(kafka, topic)
+    write_event_job(tmp_path, source)
+    produce_events(driver, topic, range(10))
+    driver.produce(topic, [Message(format_event(65), 0)])
+    produce_events(driver, topic, range(10, 25))
+    run_until_input(tmp_path, 49, "--operators", operators)
+    read_count = sum(partition["read"] for partition in read_audit(tmp_path, "--json"))
+
+    added_queries = [
+        (name, RESULT_COLUMNS, FILE_SINK | {"path": f"output/{name}"}, format_count_query(seconds))
+        for name, seconds in (("same", 10), ("coarse", 20))
+    ]
+    write_event_job(tmp_path, source, other_queries=[*added_queries, COPIES])
+    produce_events(driver, topic, range(25, 90))
+    run_until_input(tmp_path, 181, "--allow-changes", "--operators", operators, "--nodes", 2)
+    rows = read_committed_rows(tmp_path / "output")
+    assert len(rows["copies"]) == 181 - read_count
+    assert [get_field(row, "event_count") for row in rows["same"]] == [10] * 10
+    assert [get_field(row, "event_count") for row in rows["coarse"]] == [20] * 4
+    assert 11 in [get_field(row, "event_count") for row in rows["results"]]
+    check_reference_replays_job(tmp_path)
+
+
+def test_an_unbounded_table_gains_its_first_stateful_query(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+    source = get_table_options(kafka, topic)
+    write_event_job(tmp_path, source, COPY_QUERY)
+    produce_events(driver, topic, range(25))
+    run_until_input(tmp_path, 50)
+    write_event_job(tmp_path, source, COPY_QUERY, other_queries=[COUNTS])
+    produce_events(driver, topic, range(25, 45))
+    run_until_input(tmp_path, 90, "--allow-changes")
+    rows = read_committed_rows(tmp_path / "output")
+    assert len(rows["results"]) == 90
+    assert [get_field(row, "event_count") for row in rows["counts"]] == [10] * 8
+    check_reference_replays_job(tmp_path)
+
+    write_event_job(tmp_path, source, COPY_QUERY)
+    run_until_input(tmp_path, 90, "--allow-changes")
+    write_event_job(tmp_path, source, COPY_QUERY, other_queries=[COUNTS])
     result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
-    assert "no saved position for stateless queries" in result.stderr
+    assert "with its last stateful query" in result.stderr
+
+
+def test_a_first_stateful_query_is_refused_once_the_startup_position_has_expired(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+    source = get_table_options(kafka, topic)
+    write_event_job(tmp_path, source, COPY_QUERY)
+    produce_events(driver, topic, range(25))
+    run_until_input(tmp_path, 50)
+    driver.delete_records(topic, 1, 10)
+    write_event_job(tmp_path, source, COPY_QUERY, other_queries=[COUNTS])
+    result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
+    assert "Declare a new table" in result.stderr

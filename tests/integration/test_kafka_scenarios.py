@@ -27,7 +27,7 @@ from event_jobs import (
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_rows
-from lockstep_command import read_committed_rows, run_lockstep
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 
 pytestmark = pytest.mark.xdist_group("kafka_scenarios")
 
@@ -246,6 +246,17 @@ def test_live_job_is_verified_with_its_overrides(kafka, driver, tmp_path):
     committed_rows = read_committed_rows(tmp_path / "output")["results"]
     assert read_committed_rows(tmp_path / "replayed")["results"] == committed_rows
     assert read_committed_rows(tmp_path / "plain")["results"] != committed_rows
+
+    backfill = write_event_job(tmp_path / "backfill", topic.options | IDLE)
+    with ObservedJob(backfill, "--overrides", "../overrides.jsonl", "--nodes", 2, "--batch-size", 3) as job:
+        job.wait_for_input(30)
+    with ObservedJob(backfill, "--overrides", "../overrides.jsonl") as job:
+        wait_for_watermark(job, 139)
+        job.stop()
+    assert read_committed_rows(backfill / "output")["results"] == committed_rows
+    assert list_audit_records(backfill) == list_audit_records(tmp_path)
+    verify_job(backfill)
+    assert "other --overrides" in run_lockstep(backfill, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
 
     next((tmp_path / "output/copies").glob("part-*")).unlink()
     assert "missing" in verify_job(tmp_path, "--sink", "copies", expected_status=1)

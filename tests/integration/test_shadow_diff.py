@@ -154,6 +154,11 @@ def test_sink_without_a_common_window_is_no_success(directory):
     assert output.splitlines()[-1].startswith("incomplete:")
 
 
+def test_directory_without_sink_subdirectories_is_refused(directory):
+    result = run_lockstep(directory, "diff", "job.sql", "flink/totals", expected_status=REFUSED_STATUS)
+    assert "such as 'flink/totals/totals'" in result.stderr
+
+
 def test_differences_are_unexplained_without_the_input(directory):
     (directory / "input").unlink()
     _, summary = run_diff(directory, "--all-windows", "--no-input", expected_status=DIFFERENT_STATUS)

@@ -23,6 +23,7 @@ class QueryRunner final : public RowCollector {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
     const auto watermark = job.options.complete_watermarks.find(query_index);
     if (watermark != job.options.complete_watermarks.end()) complete_watermark_ = watermark->second;
+    if (options_.start_positions.contains(query_index)) start_positions_ = options_.start_positions.at(query_index);
   }
 
   void Emit(Row row, const Firing* /*firing*/) override {
@@ -34,6 +35,8 @@ class QueryRunner final : public RowCollector {
   void ReportLateRow() override { ++result_.late_row_count; }
 
   void ProcessRow(int leaf_index, Row row, const OrderKey& order_key) {
+    const auto start = start_positions_.find(order_key.partition_id);
+    if (start != start_positions_.end() && order_key.position < start->second) return;
     if (options_.intercept_row) return options_.intercept_row(query_index_, leaf_index, row, order_key);
     tree_.ProcessRow(leaf_index, std::move(row), *this);
   }
@@ -73,6 +76,7 @@ class QueryRunner final : public RowCollector {
   std::unique_ptr<SinkEncoder> encoder_;
   std::vector<DataType> output_types_;
   std::vector<Row> output_rows_;
+  std::map<int64_t, int64_t> start_positions_;  // By partition id.
   int64_t complete_watermark_ = kMinWatermark;
   ReferenceQueryResult result_;
 };

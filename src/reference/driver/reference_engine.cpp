@@ -4,7 +4,6 @@
 #include <future>
 #include <numeric>
 #include <set>
-#include <tuple>
 
 #include "reference/driver/outliers.h"
 #include "reference/driver/query_group.h"
@@ -38,14 +37,6 @@ auto RunOnThreads(int thread_count, const Function& function) {
 void CollectTableIndexes(const LogicalNode& node, std::set<int>& table_indexes) {
   if (const auto* scan = std::get_if<ScanNode>(&node.operation)) table_indexes.insert(scan->table->table_index);
   for (const LogicalNodePtr& input : node.inputs) CollectTableIndexes(*input, table_indexes);
-}
-
-OverridesByPartition GroupOverrides(std::vector<WatermarkOverride> overrides) {
-  std::ranges::sort(overrides, {},
-                    [](const WatermarkOverride& entry) { return std::tuple(entry.position, entry.watermark); });
-  OverridesByPartition groups;
-  for (const WatermarkOverride& entry : overrides) groups[entry.partition_id].push_back(entry);
-  return groups;
 }
 
 void AppendTableOutliers(const ReferenceJob& job, int table_index, std::vector<WatermarkOverride>& outliers) {

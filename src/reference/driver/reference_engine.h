@@ -17,6 +17,8 @@ struct ReferenceOptions {
   // Replayed in addition to the outlier rule, which applies to sources with deterministic outliers.
   std::vector<WatermarkOverride> overrides;
   std::map<int, TableInput> inputs;  // By table index. ListTableInput supplies the missing ones.
+  // By query index and partition id: a query that joined a running job does not get the rows before this position.
+  std::map<int, std::map<int64_t, int64_t>> start_positions;
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
   std::map<int, int64_t> complete_watermarks;  // By query index, for `complete_row_count`.

@@ -11,12 +11,9 @@
 #include <vector>
 
 #include "reference/driver/partition_cursor.h"
-#include "types/order_key.h"
+#include "types/override_groups.h"
 
 namespace lockstep {
-
-// Overrides by partition id, each list by ascending position.
-using OverridesByPartition = std::map<int64_t, std::vector<WatermarkOverride>>;
 
 // Merges the partitions of one table in canonical order (section 1). Calls block. Not thread-safe.
 class TableMerger {

@@ -12,13 +12,16 @@ std::span<const int64_t> GetPositions(const DecodedChunk& chunk) {
 
 }  // namespace
 
-PartitionBuffer::PartitionBuffer(PartitionState state, Options options)
+PartitionBuffer::PartitionBuffer(PartitionState state, Options options,
+                                 std::span<const WatermarkOverride> replayed_overrides)
     : partition_id_(MakePartitionId(state.table_index, state.partition_index)),
       options_(options),
       state_(std::move(state)),
+      replayed_overrides_(replayed_overrides),
       watermark_(state_.watermark),
       next_position_(state_.position),
       is_input_finished_(state_.is_finished) {
+  if (!state_.is_finished) ReplayAdvances(next_position_);
   if (!state_.is_watermark_provisional) return;
   // The watermark before a consumed suspect is at most the cut's, so RejectSuspect does not need it.
   suspect_ =
@@ -44,32 +47,68 @@ void PartitionBuffer::AdvanceWatermark(int64_t watermark) {
   watermark_ = watermark;
 }
 
+void PartitionBuffer::MarkFinished() {
+  is_input_finished_ = true;
+  StampRows();
+}
+
+// Applies the replayed advances up to `position`, before which every row is stamped.
+void PartitionBuffer::ReplayAdvances(int64_t position) {
+  for (; !replayed_overrides_.empty(); replayed_overrides_ = replayed_overrides_.subspan(1)) {
+    const WatermarkOverride& entry = replayed_overrides_.front();
+    const bool is_advance = entry.kind == WatermarkOverride::Kind::kAdvance;
+    if (entry.position > position || (entry.position == position && !is_advance)) return;
+    if (!is_advance || entry.watermark <= watermark_) continue;
+    next_position_ = std::max(next_position_, entry.position);
+    AdvanceWatermark(entry.watermark);
+    last_row_key_ = overrides_.back().first;
+  }
+}
+
 void PartitionBuffer::StampRows() {
-  const int64_t threshold_ms = options_.outlier_threshold_ms;
   for (; !suspect_ && stamped_chunk_count_ < chunks_.size(); ++stamped_chunk_count_) {
     BufferedChunk& buffered = chunks_[stamped_chunk_count_];
     const std::span<const int64_t> positions = GetPositions(*buffered.chunk);
-    int64_t* values = buffered.chunk->watermarks->mutable_data<int64_t>();
-    int64_t watermark = watermark_;
-    size_t row = buffered.stamped_end;
-    for (; row < positions.size(); ++row) {
-      const int64_t raised = std::max(watermark, values[row]);
-      if (static_cast<uint64_t>(raised) - watermark > static_cast<uint64_t>(threshold_ms) && threshold_ms != 0) break;
-      values[row] = std::exchange(watermark, raised);
+    while (buffered.stamped_end < positions.size()) {
+      const int64_t position = positions[buffered.stamped_end];
+      ReplayAdvances(position);
+      const int64_t end_position = replayed_overrides_.empty() ? INT64_MAX : replayed_overrides_.front().position;
+      if (end_position == position) {  // A replayed outlier.
+        overrides_.push_back({{watermark_, partition_id_, position}, replayed_overrides_.front()});
+        buffered.chunk->watermarks->mutable_data<int64_t>()[buffered.stamped_end] = kMinWatermark;
+        replayed_overrides_ = replayed_overrides_.subspan(1);
+        continue;
+      }
+      StampRowsBefore(buffered, std::ranges::lower_bound(positions, end_position) - positions.begin());
+      if (suspect_) return;
     }
-    if (row != buffered.stamped_end) {
-      last_row_key_ = GetKey(buffered, row - 1);
-      next_row_number_ += static_cast<int64_t>(row - std::exchange(buffered.stamped_end, row));
-      buffered.watermark_after = watermark_ = watermark;
-    }
-    if (row < positions.size()) {
-      suspect_ = Suspect{next_row_number_, positions[row], watermark_, values[row]};
-      suspect_resume_token_ = buffered.chunk->resume_token;
-      next_position_ = positions[row];
-      return;
-    }
+    ReplayAdvances(buffered.chunk->end_position);
     next_position_ = std::max(next_position_, buffered.chunk->end_position);
   }
+  if (IsFullyStamped() && !state_.is_finished) ReplayAdvances(INT64_MAX);
+}
+
+// Stops at a suspect.
+void PartitionBuffer::StampRowsBefore(BufferedChunk& buffered, size_t end) {
+  const int64_t threshold_ms = options_.outlier_threshold_ms;
+  const std::span<const int64_t> positions = GetPositions(*buffered.chunk);
+  int64_t* values = buffered.chunk->watermarks->mutable_data<int64_t>();
+  int64_t watermark = watermark_;
+  size_t row = buffered.stamped_end;
+  for (; row < end; ++row) {
+    const int64_t raised = std::max(watermark, values[row]);
+    if (static_cast<uint64_t>(raised) - watermark > static_cast<uint64_t>(threshold_ms) && threshold_ms != 0) break;
+    values[row] = std::exchange(watermark, raised);
+  }
+  if (row != buffered.stamped_end) {
+    last_row_key_ = GetKey(buffered, row - 1);
+    next_row_number_ += static_cast<int64_t>(row - std::exchange(buffered.stamped_end, row));
+    buffered.watermark_after = watermark_ = watermark;
+  }
+  if (row == end) return;
+  suspect_ = Suspect{next_row_number_, positions[row], watermark_, values[row]};
+  suspect_resume_token_ = buffered.chunk->resume_token;
+  next_position_ = positions[row];
 }
 
 ReadPosition PartitionBuffer::GetLookaheadPosition() const {
@@ -208,9 +247,19 @@ void PartitionBuffer::ConsumeRows(BufferedChunk& buffered, size_t end, TableEpoc
   if (!options_.reports_watermark_changes) return;
   const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
   for (size_t row = begin; row < end; ++row) {
-    const int64_t after = row + 1 < buffered.stamped_end ? watermarks[row + 1] : buffered.watermark_after;
+    const int64_t after = GetWatermarkAfter(buffered, row);
     if (after != watermarks[row]) epoch.watermark_changes.push_back({GetKey(buffered, row), partition_id_, after});
   }
+}
+
+// Returns the watermark after a stamped row and before any override that follows it.
+int64_t PartitionBuffer::GetWatermarkAfter(const BufferedChunk& buffered, size_t row) const {
+  if (row + 1 == buffered.stamped_end) return buffered.watermark_after;
+  const int64_t watermark = buffered.chunk->watermarks->data<int64_t>()[row + 1];
+  if (overrides_.empty()) return watermark;
+  const auto next =
+      std::ranges::upper_bound(overrides_, GetKey(buffered, row), {}, &std::pair<OrderKey, WatermarkOverride>::first);
+  return next == overrides_.end() ? watermark : std::min(watermark, next->first.watermark);
 }
 
 void PartitionBuffer::ConsumePositions(BufferedChunk& buffered, int64_t end_position, TableEpoch& epoch) {

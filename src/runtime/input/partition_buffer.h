@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "runtime/epoch_messages.h"
@@ -48,7 +49,8 @@ class PartitionBuffer {
     bool is_bounded = false;
   };
 
-  PartitionBuffer(PartitionState state, Options options);
+  // `replayed_overrides` are in the order in which they take effect, and must outlive the buffer.
+  PartitionBuffer(PartitionState state, Options options, std::span<const WatermarkOverride> replayed_overrides = {});
 
   int64_t partition_id() const { return partition_id_; }
   size_t row_count() const { return row_count_; }
@@ -63,7 +65,7 @@ class PartitionBuffer {
 
   // Chunks must come in order. Throws the chunk's error.
   void AppendChunk(std::shared_ptr<DecodedChunk> chunk);
-  void MarkFinished() { is_input_finished_ = true; }
+  void MarkFinished();
 
   // Raises the watermark after all rows so far. There must be no suspect.
   void AdvanceWatermark(int64_t watermark);
@@ -105,6 +107,9 @@ class PartitionBuffer {
   OrderKey GetKey(const BufferedChunk& buffered, size_t row) const;
   size_t FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const;
   void StampRows();
+  void StampRowsBefore(BufferedChunk& buffered, size_t end);
+  void ReplayAdvances(int64_t position);
+  int64_t GetWatermarkAfter(const BufferedChunk& buffered, size_t row) const;
   void StampSuspect(int64_t watermark_after);
   void ConsumeRows(BufferedChunk& buffered, size_t end, TableEpoch& epoch);
   void ConsumePositions(BufferedChunk& buffered, int64_t end_position, TableEpoch& epoch);
@@ -115,6 +120,7 @@ class PartitionBuffer {
   std::deque<BufferedChunk> chunks_;
   size_t stamped_chunk_count_ = 0;
   std::deque<std::pair<OrderKey, WatermarkOverride>> overrides_;
+  std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
   size_t row_count_ = 0;
   size_t byte_size_ = 0;
 

@@ -11,6 +11,12 @@ namespace {
 constexpr Duration kMaxCaughtUpAge = std::chrono::seconds(1);
 constexpr size_t kLookaheadReadSize = 128 << 10;
 
+std::span<const WatermarkOverride> FindReplayedOverrides(const TableReading& table, const PartitionState& state) {
+  const int64_t partition_id = MakePartitionId(state.table_index, state.partition_index);
+  if (table.replayed_overrides == nullptr || !table.replayed_overrides->contains(partition_id)) return {};
+  return table.replayed_overrides->at(partition_id);
+}
+
 }  // namespace
 
 PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, const PartitionState& state,
@@ -21,7 +27,7 @@ PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, const Pa
       scheduler_(scheduler),
       environment_(environment),
       on_change_(std::move(on_change)),
-      buffer_(state, table.buffer_options),
+      buffer_(state, table.buffer_options, FindReplayedOverrides(table, state)),
       last_status_(state.is_finished ? ReadStatus::kFinished : ReadStatus::kPending),
       last_data_time_(scheduler.GetTime()),
       last_advance_time_(last_data_time_) {}

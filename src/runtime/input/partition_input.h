@@ -16,6 +16,7 @@ struct TableReading {
   WatermarkOptions watermark_options;
   PartitionBuffer::Options buffer_options;
   bool has_deterministic_outliers = false;
+  const OverridesByPartition* replayed_overrides = nullptr;
   std::optional<OrderKey> last_cut;  // Of this attempt.
   std::unique_ptr<SourceSession> session;
   std::unique_ptr<TableDecoder> row_decoder;

@@ -43,7 +43,9 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
   const int table_index = step.table->table_index;
   const bool is_ordered = graph.plan().pipelines[pipeline_index_].is_ordered;
   const std::shared_ptr<const Source>& source = graph.plan().connectors.sources.at(table_index);
-  const WatermarkOptions watermark_options = step.watermark ? source->GetWatermarkOptions() : WatermarkOptions{0, 0};
+  const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
+  const bool makes_decisions = step.watermark && (!replayed_overrides || source->HasDeterministicOutliers());
+  const WatermarkOptions watermark_options = makes_decisions ? source->GetWatermarkOptions() : WatermarkOptions{0, 0};
   TableReading& table = tables_.emplace_back(TableReading{
       .node_index = source_index,
       .watermark_options = watermark_options,
@@ -51,6 +53,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
                          .reports_watermark_changes = graph.IsConsumed({source_index, SourceStep::kWatermarkOutput}),
                          .is_bounded = source->IsBounded()},
       .has_deterministic_outliers = source->HasDeterministicOutliers(),
+      .replayed_overrides = step.watermark && replayed_overrides ? &*replayed_overrides : nullptr,
       .session = source->OpenSession(limits_.prefetch_bytes),
       .row_decoder = std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, limits_.parallelism),
       .lookahead_decoder = std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, limits_.parallelism)});

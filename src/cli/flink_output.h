@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "cli/job_file.h"
+#include "reference/driver/row_comparison.h"
+
+namespace lockstep {
+
+// The sinks of a Flink job, given as its SQL file or as a directory with each sink's lines under SINK/. They are paired
+// with a Lockstep job's sinks by table name. Methods throw PlanError.
+class FlinkOutput {
+ public:
+  // A directory must have the subdirectory of at least one of `sinks`.
+  FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>& sinks);
+
+  RowScanner CreateScanner(const TableDefinition& sink) const;
+
+  // Whether Flink writes to the path or topic of `sink`.
+  bool SharesDestination(const TableDefinition& sink) const;
+
+ private:
+  const TableDefinition& GetSink(const std::string& name) const;
+
+  std::filesystem::path path_;
+  std::optional<JobFile> job_;
+};
+
+RowScanner CreateSinkScanner(const JobConnectors& connectors, const TableDefinition& sink);
+
+// Returns the distinct sinks of the queries, except those that keep no rows.
+std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const std::vector<int>& query_indexes);
+
+// Returns milliseconds, or nothing for an empty `text`. Throws PlanError.
+std::optional<int64_t> ParseLocalTime(const char* option_name, const std::string& text);
+
+}  // namespace lockstep

@@ -1,0 +1,144 @@
+#include <memory>
+
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/stored_message.h"
+#include "cli/commands.h"
+#include "cli/exit_status.h"
+#include "cli/flink_output.h"
+#include "cli/machine_resources.h"
+#include "cli/query_selection.h"
+#include "cli/stored_job_options.h"
+#include "cli/text_table.h"
+#include "shadow/session_handover.h"
+
+namespace lockstep {
+namespace {
+
+// No node has a shard index this large.
+constexpr int kFirstShardIndex = 1 << 30;
+
+struct ReconcileArguments : StoredJobArguments {
+  std::filesystem::path flink_path;
+  std::string flink_until;
+  QuerySelection queries;
+  bool publishes_rows = false;
+};
+
+std::string EncodeRows(const Sink& sink, const Schema& schema, const std::vector<Row>& rows) {
+  std::vector<DataType> types;
+  for (const Field& field : schema) types.push_back(field.type);
+  std::string staged_bytes;
+  if (!rows.empty()) sink.CreateEncoder()->Encode(MakeBatch(types, rows), staged_bytes);
+  return staged_bytes;
+}
+
+// The rows are a shard of their own in the job's first checkpoint, so the job can keep running and can resume. The
+// shard's index depends on the rows, so two commands that find the same ones publish them once.
+void PublishRows(const Sink& sink, const std::string& job_id, const std::string& staged_bytes) {
+  const int shard_index = kFirstShardIndex + static_cast<int>(ComputeChecksum(staged_bytes) % kFirstShardIndex);
+  sink.CreatePublisher({.job_id = job_id, .shard_index = shard_index, .confirm_ownership = [] {}})
+      ->Publish({.checkpoint_id = 1, .segment_loaders = {[&] { return staged_bytes; }}});
+}
+
+class Reconciliation {
+ public:
+  explicit Reconciliation(const ReconcileArguments& arguments)
+      : arguments_(arguments),
+        flink_end_(ParseLocalTime("--flink-until", arguments.flink_until).value_or(kMinWatermark)),
+        store_(OpenObjectStore(arguments.store)),
+        job_(ReadStoredJob(*store_, arguments.job_name)),
+        plan_(PlanStoredJob(arguments.job_path, job_)) {
+    if (plan_.logical_plan.window_end_bounds == WindowEndBounds{}) {
+      throw PlanError("the job has no setting 'lockstep.window-end.*', so there is no boundary to reconcile");
+    }
+  }
+
+  // Returns whether every record at a boundary is now in one row.
+  bool Run() {
+    std::vector<int> query_indexes = arguments_.queries.SelectFrom(plan_.logical_plan);
+    std::erase_if(query_indexes, [&](int index) { return !FormsSessions(*plan_.logical_plan.queries[index].root); });
+    const std::vector<TablePtr> sinks = ListReadableSinks(plan_.logical_plan, query_indexes);
+    const FlinkOutput flink(arguments_.flink_path, sinks);
+    for (const TablePtr& sink : sinks) ReconcileSink(sink, flink);
+    const char* verdict = pending_count_ > 0 ? "pending" : "reconciled";
+    const bool is_different = repeated_count_ > 0 || (missing_count_ > 0 && !arguments_.publishes_rows);
+    fmt::print("{}{}: {} rows {}, {} repeated, {} sessions pending\n", FormatTable(summary_),
+               is_different ? "different" : verdict, missing_count_, GetMissingLabel(), repeated_count_,
+               pending_count_);
+    return !is_different && pending_count_ == 0;
+  }
+
+ private:
+  const char* GetMissingLabel() const { return arguments_.publishes_rows ? "published" : "missing"; }
+
+  void ReconcileSink(const TablePtr& table, const FlinkOutput& flink) {
+    const Sink& sink = *plan_.connectors.sinks.at(table->table_index);
+    const std::string& job_id = job_.record.job_id();
+    // The marker is read first, so that the overrides cover it.
+    const int64_t job_watermark = sink.ReadCompleteness(job_id).value_or(kMinWatermark);
+    SessionHandover handover(
+        plan_.logical_plan, plan_.connectors, table,
+        {.overrides = ReadOverrides(*store_, job_id, ReadStoredJob(*store_, arguments_.job_name).manifest),
+         .thread_count = arguments_.queries.thread_count});
+    const RowScanner scan_committed = [&, scan_flink = flink.CreateScanner(*table)](const auto& consume) {
+      sink.ReadCommitted(consume);
+      if (!flink.SharesDestination(*table)) scan_flink(consume);
+    };
+    const HandoverResult result = handover.Reconcile(scan_committed, job_watermark, flink_end_);
+
+    const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
+    const std::string missing_bytes = EncodeRows(sink, schema, result.missing_rows);
+    if (arguments_.publishes_rows && !missing_bytes.empty()) PublishRows(sink, job_id, missing_bytes);
+    const auto print_rows = [&](const char* label, const std::string& staged_bytes) {
+      sink.ReadStaged(staged_bytes, [&](std::string_view row) {
+        fmt::print("{} {} {}\n", label, table->name, MakePrintable(std::string(row)));
+      });
+    };
+    print_rows(GetMissingLabel(), missing_bytes);
+    print_rows("repeated", EncodeRows(sink, schema, result.repeated_rows));
+    summary_.push_back({table->name, std::to_string(result.spanning_session_count),
+                        std::to_string(result.pending_session_count), std::to_string(result.missing_rows.size()),
+                        std::to_string(result.repeated_rows.size())});
+    pending_count_ += result.pending_session_count;
+    missing_count_ += std::ssize(result.missing_rows);
+    repeated_count_ += std::ssize(result.repeated_rows);
+  }
+
+  const ReconcileArguments& arguments_;
+  int64_t flink_end_;
+  std::shared_ptr<ObjectStore> store_;
+  StoredJob job_;
+  PhysicalPlan plan_;
+  std::vector<TextRow> summary_ = {{"SINK", "AT BOUNDARY", "PENDING", "MISSING", "REPEATED"}};
+  int64_t pending_count_ = 0;
+  int64_t missing_count_ = 0;
+  int64_t repeated_count_ = 0;
+};
+
+}  // namespace
+
+void AddReconcileCommand(CLI::App& app) {
+  auto arguments = std::make_shared<ReconcileArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "reconcile", "Find and publish the sessions that neither engine emits at a cutover or a rollback");
+  arguments->AddTo(command);
+  command.add_option("flink", arguments->flink_path, "The SQL file of the Flink job, or its output directory")
+      ->required()
+      ->check(CLI::ExistingPath);
+  command
+      .add_option("--flink-until", arguments->flink_until,
+                  "Flink has committed all its windows that end at or before this time")
+      ->required()
+      ->type_name("TIME");
+  command.add_flag("--publish", arguments->publishes_rows, "Write the missing rows to the job's sinks");
+  arguments->queries.AddTo(command);
+  command.footer(
+      "The job may be running. Exit status 1 if a row is missing or repeated, or a session is still pending.\n\n"
+      "Example:\n  lockstep reconcile job.sql flink.sql --flink-until '2027-01-06 12:00:00' --publish");
+  command.callback([arguments] {
+    RaiseOpenFileLimit();
+    if (!Reconciliation(*arguments).Run()) throw CLI::RuntimeError(kDifferentStatus);
+  });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,193 @@
+#include "shadow/session_handover.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+// Returns the key columns of a node that forms sessions, or nullptr.
+const std::vector<int>* FindSessionKey(const LogicalNode& node) {
+  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) {
+    return assign->window.kind == WindowKind::kSession ? &assign->key_columns : nullptr;
+  }
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  return aggregate != nullptr && aggregate->time_column >= 0 && aggregate->window.spec.kind == WindowKind::kSession
+             ? &aggregate->key_columns
+             : nullptr;
+}
+
+bool IsStateless(const LogicalNodePtr& node) {
+  return IsQueryInput(*node) ||
+         ((std::holds_alternative<CalcNode>(node->operation) || std::holds_alternative<UnionNode>(node->operation)) &&
+          std::ranges::all_of(node->inputs, IsStateless));
+}
+
+bool CanReconcile(const SinkLayout& layout) {
+  const LogicalNode* node = layout.root.get();
+  while (std::holds_alternative<CalcNode>(node->operation)) node = node->inputs[0].get();
+  const std::vector<int>* key = FindSessionKey(*node);
+  return key != nullptr && IsStateless(node->inputs[0]) && CanTraceInput(layout) &&
+         layout.lineage.key_columns.size() == key->size();
+}
+
+LogicalPlan RemoveWindowFilters(LogicalPlan plan) {
+  for (Query& query : plan.queries) query.root = query.unfiltered_root;
+  return plan;
+}
+
+}  // namespace
+
+bool FormsSessions(const LogicalNode& node) {
+  return FindSessionKey(node) != nullptr ||
+         std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return FormsSessions(*input); });
+}
+
+SessionHandover::SessionHandover(const LogicalPlan& plan, const JobConnectors& connectors, const TablePtr& sink,
+                                 ReferenceOptions options)
+    : plan_(RemoveWindowFilters(plan)),
+      connectors_(connectors),
+      layout_(DescribeSink(plan_, sink)),
+      options_(std::move(options)) {
+  if (!CanReconcile(layout_)) {
+    throw PlanError(
+        "sink `{}` cannot be reconciled: it needs one query whose only window is the session, and columns with the "
+        "session's start, its end and each PARTITION BY key. Select the other sinks with --sink",
+        sink->name);
+  }
+  options_.query_indexes = layout_.query_indexes;
+}
+
+HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end) {
+  job_watermark_ = job_watermark;
+  flink_end_ = flink_end;
+  FindSpanningSessions();
+  std::vector<Row> own_rows =
+      ComputeRows([&](const KeyState& key, int64_t time) { return HasRecord(key.spanning_sessions, time); });
+  for (const Row& row : own_rows) {
+    keys_.at(SelectColumns(row, layout_.lineage.key_columns))
+        .own_sessions.push_back(*FindRowWindow(*layout_.lineage.window, row));
+  }
+  ReadCommittedSessions(scan_committed);
+
+  HandoverResult result;
+  for (Row& row : own_rows) ClassifyRow(std::move(row), result);
+  bool has_partial_session = false;
+  for (const auto& [values, key] : keys_) {
+    has_partial_session |= !key.partial_sessions.empty();
+    for (const TimeRange& session : key.spanning_sessions) {
+      ++result.spanning_session_count;
+      const bool is_complete =
+          IsComplete(session, plan_.window_end_bounds.after) && IsComplete(session, plan_.window_end_bounds.until);
+      if (!is_complete) ++result.pending_session_count;
+    }
+  }
+  if (!has_partial_session) return result;
+  const auto is_uncommitted = [&](const KeyState& key, int64_t time) {
+    return HasRecord(key.partial_sessions, time) && !HasRecord(key.foreign_sessions, time);
+  };
+  std::ranges::move(ComputeRows(is_uncommitted), std::back_inserter(result.missing_rows));
+  return result;
+}
+
+void SessionHandover::ReadInput(const std::function<void(const TracedRow&)>& consume) const {
+  InputTracer tracer(layout_, consume);
+  ReferenceOptions options = options_;
+  options.intercept_row = [&](int /*query_index*/, int leaf_index, const Row& row, const OrderKey& order_key) {
+    tracer.TraceRow(leaf_index, row, order_key);
+  };
+  RunReference(plan_, connectors_, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
+}
+
+// Runs the query on some records of the keys that have a spanning session.
+std::vector<Row> SessionHandover::ComputeRows(
+    const std::function<bool(const KeyState&, int64_t local_time)>& includes_record) const {
+  OperatorTree tree(layout_.root, IsQueryInput);
+  RowListCollector output;
+  ReadInput([&](const TracedRow& row) {
+    const auto key = keys_.find(row.key);
+    if (key == keys_.end() || !includes_record(key->second, row.local_time)) return;
+    AdvanceWatermark(tree, row.order_key.watermark, output);
+    tree.ProcessRow(row.input_index, row.values, output);
+  });
+  AdvanceWatermark(tree, kMaxWatermark, output);
+  return std::move(output.rows);
+}
+
+void SessionHandover::FindSpanningSessions() {
+  // Every pass must read the same records, although a topic grows.
+  for (const LogicalNodePtr& scan : std::vector(OperatorTree(layout_.root).leaves())) {
+    const int table_index = std::get<ScanNode>(scan->operation).table->table_index;
+    options_.inputs[table_index] = ListTableInput(*connectors_.sources.at(table_index));
+  }
+  std::map<Row, MaximalSessions, KeyLess> sessions_by_key;
+  ReadInput([&](const TracedRow& row) { sessions_by_key[row.key].AddRecord(row.local_time, GetWindowSpec().size); });
+  for (const auto& [key, sessions] : sessions_by_key) {
+    for (const int64_t bound : {plan_.window_end_bounds.after, plan_.window_end_bounds.until}) {
+      const std::optional<TimeRange> session = sessions.FindSession(bound);
+      if (!session || session->start == bound) continue;
+      std::vector<TimeRange>& spanning_sessions = keys_[key].spanning_sessions;
+      if (std::ranges::count(spanning_sessions, *session) == 0) spanning_sessions.push_back(*session);
+    }
+  }
+}
+
+void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed) {
+  PayloadDecoder decoder(layout_);
+  scan_committed([&](std::string_view payload) {
+    const Row values = decoder.Decode(payload);
+    const std::optional<TimeRange> session = FindRowWindow(*layout_.lineage.window, values);
+    if (!session) throw JobError("a committed row of sink `{}` has no session: {}", layout_.table->name, payload);
+    const auto entry = keys_.find(SelectColumns(values, layout_.lineage.key_columns));
+    if (entry == keys_.end() || !SharesRecords(entry->second.spanning_sessions, *session)) return;
+    KeyState& key = entry->second;
+    const bool is_own = std::ranges::count(key.own_sessions, *session) != 0;
+    (is_own ? key.committed_sessions : key.foreign_sessions).push_back(*session);
+  });
+}
+
+void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
+  KeyState& key = keys_.at(SelectColumns(row, layout_.lineage.key_columns));
+  const TimeRange session = *FindRowWindow(*layout_.lineage.window, row);
+  if (IsWithinBounds(session)) {  // The job emits it.
+    const auto repeats_records = [&](const TimeRange& other) {
+      return !IsWithinBounds(other) && SharesRecords({other}, session);
+    };
+    if (std::ranges::any_of(key.foreign_sessions, repeats_records)) result.repeated_rows.push_back(std::move(row));
+    return;
+  }
+  const WindowEndBounds& bounds = plan_.window_end_bounds;
+  const TimeRange& spanning_session =
+      session.end <= bounds.after ? key.spanning_sessions.front() : key.spanning_sessions.back();
+  if (!IsComplete(spanning_session, session.end <= bounds.after ? bounds.after : bounds.until)) return;
+  if (std::ranges::count(key.committed_sessions, session) != 0) return;
+  if (SharesRecords(key.foreign_sessions, session)) {
+    key.partial_sessions.push_back(session);
+  } else {
+    result.missing_rows.push_back(std::move(row));
+  }
+}
+
+// Whether neither engine will commit another row on Flink's side of `bound` for this session.
+bool SessionHandover::IsComplete(const TimeRange& spanning_session, int64_t bound) const {
+  if (bound <= spanning_session.start || bound >= spanning_session.end) return true;
+  return job_watermark_ >= GetWindowSpec().GetFireTime(bound) &&
+         flink_end_ >= (bound == plan_.window_end_bounds.after ? bound : spanning_session.end);
+}
+
+bool SessionHandover::IsWithinBounds(const TimeRange& session) const {
+  return session.end > plan_.window_end_bounds.after && session.end <= plan_.window_end_bounds.until;
+}
+
+// A session's records lie between its start and one gap before its end.
+bool SessionHandover::SharesRecords(const std::vector<TimeRange>& sessions, const TimeRange& session) const {
+  const int64_t gap_ms = GetWindowSpec().size;
+  return std::ranges::any_of(sessions, [&](const TimeRange& other) {
+    return other.start <= session.end - gap_ms && session.start <= other.end - gap_ms;
+  });
+}
+
+bool SessionHandover::HasRecord(const std::vector<TimeRange>& sessions, int64_t local_time) const {
+  return SharesRecords(sessions, {local_time, local_time + GetWindowSpec().size});
+}
+
+}  // namespace lockstep

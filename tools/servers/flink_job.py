@@ -1,0 +1,50 @@
+"""Runs a SQL job on unmodified Flink with its Kafka connector, on loopback."""
+
+import subprocess
+from pathlib import Path
+from typing import Self
+
+from server_process import LOOPBACK_HOST, run_installer
+
+HOST_OPTIONS = (
+    "rest.bind-address",
+    "rest.address",
+    "jobmanager.bind-host",
+    "taskmanager.bind-host",
+    "taskmanager.host",
+)
+
+
+class FlinkJob:
+    """A context manager that kills the job at the end."""
+
+    def __init__(self, sql_path: Path, savepoint: str | None = None) -> None:
+        options = dict.fromkeys(HOST_OPTIONS, LOOPBACK_HOST) | {
+            "parallelism.default": "2",
+            "execution.checkpointing.interval": "500ms",
+            "restart-strategy.type": "none",
+        }
+        if savepoint is not None:
+            options["execution.state-recovery.path"] = savepoint
+        class_path = f"{run_installer('install_flink.sh')}/stock/*:{run_installer('install_flink_kafka.sh')}/*"
+        command = [
+            str(run_installer("install_jdk.sh") / "bin/java"),
+            *("-Xmx2g", "-XX:TieredStopAtLevel=1", "-Dlog4j2.level=OFF", f"-Djava.io.tmpdir={sql_path.parent}"),
+            *("-cp", class_path, str(Path(__file__).with_name("FlinkJob.java")), str(sql_path)),
+            *(f"{key}={value}" for key, value in options.items()),
+        ]
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def stop_with_savepoint(self, directory: Path) -> str:
+        """Returns the savepoint's location."""
+        output, _ = self._process.communicate(directory.as_uri() + "\n", timeout=120)
+        if self._process.returncode != 0:
+            raise RuntimeError(f"Flink exited with status {self._process.returncode}")
+        return output.splitlines()[-1]
