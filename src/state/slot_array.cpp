@@ -7,7 +7,7 @@ namespace lockstep {
 
 std::unique_ptr<char[]> SlotArray::CreatePage(size_t slot_count) const {
   const size_t byte_size = slot_count * initial_record_.size();
-  auto page = std::make_unique_for_overwrite<char[]>(byte_size);
+  auto page = std::make_unique_for_overwrite<char[]>(byte_size + kPadding);
   std::ranges::copy(initial_record_, page.get());
   // `slot_count` is a power of two.
   for (size_t filled_size = initial_record_.size(); filled_size < byte_size; filled_size *= 2) {
@@ -23,6 +23,7 @@ void SlotArray::AddCapacity(size_t size) {
     pages_.resize(1);
     std::copy_n(pages_[0].get(), size_ * initial_record_.size(), page.get());
     pages_[0] = std::move(page);
+    ++relocation_count_;
   }
   for (; capacity_ < size; capacity_ += kPageSlotCount) pages_.push_back(CreatePage(kPageSlotCount));
 }

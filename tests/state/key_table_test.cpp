@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 #include <random>
@@ -24,7 +25,7 @@ Value DrawValue(const DataType& type, int cardinality, bool is_nullable, std::mt
     case TypeKind::kTimestamp:
       return {Timestamp{number / 2, number % 2}};
     case TypeKind::kString:
-      return {std::string(number % 23, 'x') + (number == 0 ? "" : std::to_string(number)) +
+      return {std::string(number % 23 * (number % 101 == 7 ? 3 : 1), 'x') + (number == 0 ? "" : std::to_string(number)) +
               std::string(number % 7, 'y')};
     default:
       return {number << 20};
@@ -68,7 +69,9 @@ TEST(KeyTableTest, MatchesOrderedMapThroughGrowthAndCompaction) {
         std::erase_if(expected_slots, [&](const auto&) { return random() % 2 == 0; });
         std::vector<uint32_t> kept_slots;
         kept_slots.reserve(expected_slots.size());
-        for (auto& [key, slot] : expected_slots) kept_slots.push_back(std::exchange(slot, kept_slots.size()));
+        for (const auto& [key, slot] : expected_slots) kept_slots.push_back(slot);
+        std::ranges::sort(kept_slots);
+        for (auto& [key, slot] : expected_slots) slot = std::ranges::lower_bound(kept_slots, slot) - kept_slots.begin();
         table.Compact(kept_slots);
       }
       for (const auto& [key, slot] : exported_slots) ASSERT_TRUE(CompareKeys(exported.GetRow(slot), key) == 0);

@@ -1,31 +1,28 @@
 #include "native/aggregate/group_table.h"
 
 #include <array>
-#include <numeric>
-
-#include "native/row_store.h"
 
 namespace lockstep {
 
 GroupTable::~GroupTable() {
-  for (size_t slot = 0; context_.layout.owns_heap_memory() && slot < records_.size(); ++slot) {
-    context_.layout.Reset(records_.GetRecord(slot), context_.metrics.state_bytes);
+  for (size_t slot = 0; context_.layout.owns_heap_memory() && slot < size(); ++slot) {
+    context_.layout.Reset(keys_.GetRecord(slot), context_.metrics.state_bytes);
   }
   context_.metrics.open_group_count -= reported_metrics_.open_group_count;
   context_.metrics.state_bytes -= reported_metrics_.state_bytes;
 }
 
-void GroupTable::FindOrCreateRecords(const KeyColumns& keys, std::span<const uint32_t> rows, size_t first_row,
-                                     char** records) {
+void GroupTable::FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records) {
   std::array<uint32_t, kChunkRowCount> slots;
-  keys_.FindOrInsert(keys, rows, slots.data());
-  if (keys_.size() != records_.size()) {
-    records_.Grow(keys_.size());
-    UpdateMetrics();
+  if (rows.IsRange()) {
+    keys_.FindOrInsert(keys, rows, slots.data(), records + (rows[0] - first_row));
+  } else {
+    std::array<char*, kChunkRowCount> found_records;
+    keys_.FindOrInsert(keys, rows, slots.data(), found_records.data());
+    rows.ForEach([&](size_t index, size_t row) { records[row - first_row] = found_records[index]; });
   }
+  if (size() != reported_metrics_.open_group_count) UpdateMetrics();
   change_log_.MarkChanged({slots.data(), rows.size()});
-  records_.VisitRecords({slots.data(), rows.size()},
-                        [=](size_t index, char* record) { records[rows[index] - first_row] = record; });
 }
 
 KeyColumns GroupTable::GetKeyColumns(const Batch& groups) const {
@@ -35,12 +32,10 @@ KeyColumns GroupTable::GetKeyColumns(const Batch& groups) const {
 void GroupTable::Load(const Batch& groups, bool should_replace) {
   if (groups.row_count == 0) return;
   const KeyColumns keys = GetKeyColumns(groups);
-  std::array<uint32_t, kChunkRowCount> rows;
   std::array<char*, kChunkRowCount> all_records;
   for (size_t begin = 0; begin < groups.row_count; begin += kChunkRowCount) {
     const std::span records(all_records.data(), std::min(kChunkRowCount, groups.row_count - begin));
-    std::iota(rows.begin(), rows.begin() + records.size(), begin);
-    FindOrCreateRecords(keys, {rows.data(), records.size()}, begin, records.data());
+    FindOrCreateRecords(keys, {begin, records.size()}, begin, records.data());
     if (should_replace) {
       for (char* record : records) context_.layout.Reset(record, context_.metrics.state_bytes);
     }
@@ -49,10 +44,9 @@ void GroupTable::Load(const Batch& groups, bool should_replace) {
   }
 }
 
-Batch GroupTable::Export(std::span<const uint32_t> slots) const {
-  Batch groups{.row_count = slots.size(), .columns = keys_.ExportKeys(slots)};
+Batch GroupTable::Export(RowList slots) const {
   const auto records = std::make_unique_for_overwrite<char*[]>(slots.size());
-  for (size_t index = 0; index < slots.size(); ++index) records[index] = records_.GetRecord(slots[index]);
+  Batch groups{.row_count = slots.size(), .columns = keys_.ExportKeys(slots, records.get())};
   context_.layout.Export({records.get(), slots.size()}, groups.columns);
   return groups;
 }
@@ -62,33 +56,33 @@ Batch GroupTable::ExportNext(size_t& next_slot, size_t end_slot, size_t& row_bud
   const size_t row_count = std::min(end_slot - next_slot, std::clamp<size_t>(row_budget, 1, kMaxRowCount));
   row_budget -= std::min(row_budget, row_count);
   next_slot += row_count;
-  return Export(MakeRowRange(next_slot - row_count, next_slot));
+  return Export({next_slot - row_count, row_count});
 }
 
 Batch GroupTable::ExportMatches(const Batch& groups) const {
   std::vector<uint32_t> slots(groups.row_count);
   keys_.Find(GetKeyColumns(groups), slots.data());
   std::erase(slots, KeyTable::kNoSlot);
-  return Export(slots);
+  return Export(RowList(slots));
 }
 
 void GroupTable::Snapshot(const std::string& header, uint64_t& next_block_id, StateWriter& writer) {
   if (header != snapshot_header_) change_log_.Clear();
   snapshot_header_ = header;
-  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(slots)}; };
+  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(RowList(slots))}; };
   change_log_.Write(size(), create_block, next_block_id, writer);
   UpdateMetrics();
 }
 
 void GroupTable::SnapshotSuffix(size_t begin_slot, const std::string& header, uint64_t& next_block_id,
                                 StateWriter& writer) const {
-  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(slots)}; };
+  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(RowList(slots))}; };
   WriteSlotRange(begin_slot, size(), create_block, next_block_id, writer);
 }
 
 void GroupTable::UpdateMetrics() {
   const OperatorMetrics metrics{
-      size(), sizeof(*this) + keys_.GetByteSize() + records_.GetByteSize() + change_log_.GetByteSize()};
+      size(), sizeof(*this) + keys_.GetByteSize() + change_log_.GetByteSize()};
   context_.metrics.open_group_count += metrics.open_group_count - reported_metrics_.open_group_count;
   context_.metrics.state_bytes += metrics.state_bytes - reported_metrics_.state_bytes;
   reported_metrics_ = metrics;

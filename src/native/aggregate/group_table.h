@@ -8,7 +8,6 @@
 #include "native/operator.h"
 #include "state/change_log.h"
 #include "state/key_table.h"
-#include "state/slot_array.h"
 
 namespace lockstep {
 
@@ -23,7 +22,7 @@ struct GroupContext {
 // columns. Not thread-safe.
 class GroupTable {
  public:
-  explicit GroupTable(const GroupContext& context) : context_(context), records_(context.layout.initial_record()) {}
+  explicit GroupTable(const GroupContext& context) : context_(context), keys_(context.layout.initial_record()) {}
   GroupTable(const GroupTable&) = delete;
   GroupTable& operator=(const GroupTable&) = delete;
   ~GroupTable();
@@ -32,14 +31,14 @@ class GroupTable {
 
   // For up to kChunkRowCount `rows`, sets records[row - first_row] to the record of the row's key, for the caller to
   // change. The addresses are valid until the next call that adds groups.
-  void FindOrCreateRecords(const KeyColumns& keys, std::span<const uint32_t> rows, size_t first_row, char** records);
+  void FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records);
 
   void Merge(const Batch& groups) { Load(groups, false); }
 
   // Like Merge, but each group's previous state is discarded. The keys of `groups` must be distinct.
   void Replace(const Batch& groups) { Load(groups, true); }
 
-  Batch Export(std::span<const uint32_t> slots) const;
+  Batch Export(RowList slots) const;
 
   // Returns the groups from `next_slot` on that are below `end_slot`: at least one, and at most `row_budget`. Advances
   // `next_slot` and reduces `row_budget` by their number.
@@ -61,7 +60,6 @@ class GroupTable {
 
   GroupContext context_;
   KeyTable keys_;
-  SlotArray records_;
   ChangeLog change_log_;
   std::string snapshot_header_;
   OperatorMetrics reported_metrics_;

@@ -21,7 +21,7 @@ uint32_t ComputeMergeBucket(int64_t start, int64_t end) {
 
 // Adds `change` to the number of members that have a session for the key.
 void CountKeySession(SessionKeys& keys, uint32_t slot, int change) {
-  char* record = keys.records.GetRecord(slot);
+  char* record = keys.table.GetRecord(slot);
   const auto old_count = LoadUnaligned<uint32_t>(record);
   const uint32_t count = old_count + change;
   std::memcpy(record, &count, sizeof(count));
@@ -46,7 +46,7 @@ SessionMember::SessionMember(AggregateMemberPtr member, SessionKeys& keys, size_
 
 SessionMember::~SessionMember() {
   if (!layout_.owns_heap_memory()) return;
-  for (size_t slot = 0; slot < keys_.records.size(); ++slot) {
+  for (size_t slot = 0; slot < keys_.table.size(); ++slot) {
     layout_.Reset(GetNewest(slot).GetAccumulators(), heap_bytes_);
   }
   for (auto& [key, storage] : older_sessions_) layout_.Reset(AsSession(storage.get()).GetAccumulators(), heap_bytes_);

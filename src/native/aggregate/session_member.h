@@ -14,7 +14,6 @@
 #include "native/operator.h"
 #include "state/change_log.h"
 #include "state/key_table.h"
-#include "state/slot_array.h"
 #include "state/timer_wheel.h"
 
 namespace lockstep {
@@ -22,10 +21,9 @@ namespace lockstep {
 // The keys that all members of a session operator share. A key's record starts with a uint32_t, the number of members
 // that have a session for it, and continues with each member's newest session.
 struct SessionKeys {
-  explicit SessionKeys(std::string_view initial_record) : records(initial_record) {}
+  explicit SessionKeys(std::string_view initial_record) : table(initial_record) {}
 
   KeyTable table;
-  SlotArray records;
   ChangeLog change_log;
   size_t live_key_count = 0;  // The keys that have a session.
 };
@@ -101,7 +99,7 @@ class SessionMember {
   };
 
   static Session& AsSession(char* address) { return *reinterpret_cast<Session*>(address); }
-  Session& GetNewest(uint32_t slot) const { return AsSession(keys_.records.GetRecord(slot) + offset_); }
+  Session& GetNewest(uint32_t slot) const { return AsSession(keys_.table.GetRecord(slot) + offset_); }
 
   // Returns the session of the chunk's row `index`, or nullptr if it is late.
   Session* AssignSession(size_t index, PendingUpdates& pending);

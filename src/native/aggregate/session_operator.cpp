@@ -11,8 +11,8 @@
 namespace lockstep {
 namespace {
 
-// The key records of two chunks should stay in the L1 cache while every member visits them.
-constexpr size_t kSessionChunkRowCount = 64;
+// The key records of a chunk should stay in the L1 cache while every member visits them.
+constexpr size_t kSessionChunkRowCount = 128;
 static_assert(kSessionChunkRowCount <= kChunkRowCount);
 
 constexpr size_t kTimesPerCacheLine = 8;
@@ -39,31 +39,6 @@ std::string MakeInitialKeyRecord(const std::vector<AggregateMemberPtr>& members)
   return record;
 }
 
-// A ring buffer of the key records of the rows in the current and the next chunk. `records` must not grow while it
-// exists.
-class KeyRecordBuffer {
- public:
-  KeyRecordBuffer(const SlotArray& records, std::span<const uint32_t> slots) : records_(records), slots_(slots) {}
-
-  // Adds and prefetches the records of the rows before `end_row`, which must not exceed the next chunk.
-  void PrefetchUntil(size_t end_row) {
-    end_row = std::min(end_row, slots_.size());
-    const size_t first_row = std::exchange(end_row_, end_row);
-    records_.VisitRecords(slots_.subspan(first_row, end_row - first_row),
-                          [this, first_row](size_t index, char* record) {
-                            addresses_[(first_row + index) % addresses_.size()] = record;
-                          });
-  }
-
-  char* const* GetChunk(size_t first_row) const { return &addresses_[first_row % addresses_.size()]; }
-
- private:
-  const SlotArray& records_;
-  std::span<const uint32_t> slots_;
-  std::array<char*, 2 * kSessionChunkRowCount> addresses_{};
-  size_t end_row_ = 0;
-};
-
 class SessionOperator final : public Operator {
  public:
   explicit SessionOperator(const std::vector<AggregateMemberPtr>& members)
@@ -82,22 +57,21 @@ class SessionOperator final : public Operator {
     const Batch& input = inputs[0];
     if (input.row_count == 0) return;
     const int64_t* times = GetLocalTimes(input);
-    const std::vector<uint32_t> slots = FindOrInsertKeys(input);
-    keys_.change_log.MarkChanged(slots);
+    const KeyColumns keys = GetKeyColumns(input);
     std::vector<std::vector<uint32_t>> late_rows(members_.size());
     std::array<int64_t, kSessionChunkRowCount> min_open_ends;
-    KeyRecordBuffer records(keys_.records, slots);
+    std::array<uint32_t, kSessionChunkRowCount> slots;
+    std::array<char*, kSessionChunkRowCount> records;
     for (size_t begin = 0; begin < input.row_count; begin += kSessionChunkRowCount) {
       const size_t count = std::min(kSessionChunkRowCount, input.row_count - begin);
-      records.PrefetchUntil(begin + count);
+      keys_.table.FindOrInsert(keys, {begin, count}, slots.data(), records.data());
+      keys_.change_log.MarkChanged({slots.data(), count});
       for (size_t row = begin; row < begin + count; row += kTimesPerCacheLine)
         PrefetchAhead(times[row], kColumnPrefetchDistance);
       ComputeMinOpenEnds(input, begin, {min_open_ends.data(), count});
       const SessionChunk chunk{
-          input, begin, count, times + begin, min_open_ends.data(), &slots[begin], records.GetChunk(begin)};
+          input, begin, count, times + begin, min_open_ends.data(), slots.data(), records.data()};
       for (size_t index = 0; index < members_.size(); ++index) {
-        // Prefetching a share of the next chunk before each member overlaps its cache misses with the folding.
-        records.PrefetchUntil(begin + count + count * (index + 1) / members_.size());
         members_[index]->Fold(chunk, late_rows[index]);
       }
     }
@@ -134,7 +108,8 @@ class SessionOperator final : public Operator {
 
   void Restore(const StateBlock& block) override {
     if (block.rows.row_count == 0) return;
-    const std::vector<uint32_t> slots = FindOrInsertKeys(block.rows);
+    std::vector<uint32_t> slots(block.rows.row_count);
+    keys_.table.FindOrInsert(GetKeyColumns(block.rows), slots.data());
     ByteReader reader(block.header);
     const bool is_newest = reader.Read<BlockKind>() == BlockKind::kNewestSessions;
     for (auto columns = std::span(block.rows.columns).subspan(key_count_); !reader.remaining().empty();) {
@@ -153,17 +128,14 @@ class SessionOperator final : public Operator {
   }
 
   OperatorMetrics GetMetrics() const override {
-    OperatorMetrics total{0, keys_.table.GetByteSize() + keys_.records.GetByteSize() + keys_.change_log.GetByteSize()};
+    OperatorMetrics total{0, keys_.table.GetByteSize() + keys_.change_log.GetByteSize()};
     for (const auto& member : members_) total += member->GetMetrics();
     return total;
   }
 
  private:
-  std::vector<uint32_t> FindOrInsertKeys(const Batch& rows) {
-    std::vector<uint32_t> slots(rows.row_count);
-    keys_.table.FindOrInsert({{rows.columns.begin(), rows.columns.begin() + key_count_}, rows.row_count}, slots.data());
-    keys_.records.Grow(keys_.table.size());
-    return slots;
+  KeyColumns GetKeyColumns(const Batch& rows) const {
+    return {{rows.columns.begin(), rows.columns.begin() + key_count_}, rows.row_count};
   }
 
   void ComputeMinOpenEnds(const Batch& input, size_t first_row, std::span<int64_t> min_open_ends) {
@@ -209,12 +181,11 @@ class SessionOperator final : public Operator {
     kept_slots.reserve(keys_.live_key_count);
     std::vector<uint32_t> new_slots(keys_.table.size(), KeyTable::kNoSlot);
     for (uint32_t slot = 0; slot < new_slots.size(); ++slot) {
-      if (LoadUnaligned<uint32_t>(keys_.records.GetRecord(slot)) == 0) continue;
+      if (LoadUnaligned<uint32_t>(keys_.table.GetRecord(slot)) == 0) continue;
       new_slots[slot] = kept_slots.size();
       kept_slots.push_back(slot);
     }
     keys_.table.Compact(kept_slots);
-    keys_.records.Compact(kept_slots);
     keys_.change_log.Clear();
     for (const auto& member : members_) member->RenumberSlots(new_slots);
     UpdateNextFireTime();

@@ -83,7 +83,7 @@ class SliceOperator final : public Operator {
     if (running_) running_->Snapshot(MakeHeader(BlockKind::kRunning, 0), next_block_id_, writer);
     if (result_.table) {
       const auto create_block = [&](std::span<const uint32_t> slots) {
-        return StateBlock{MakeHeader(BlockKind::kResult, result_.window_end), result_.table->Export(slots)};
+        return StateBlock{MakeHeader(BlockKind::kResult, result_.window_end), result_.table->Export(RowList(slots))};
       };
       result_.log.Write(result_.next_slot, result_.table->size(), create_block, next_block_id_, writer);
     }

@@ -215,7 +215,8 @@ std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int 
     splitter.Split(filter, begin, records.size(), [&](int64_t slice_end, std::span<const uint32_t> slice_rows) {
       // A HOP whose slide exceeds its size has slices without a window.
       if (assigner_.GetFirstWindowEnd(slice_end) > assigner_.GetLastWindowEnd(slice_end)) return;
-      FindOrCreateTable(slice_end).FindOrCreateRecords(keys, slice_rows, begin, records.data());
+      const RowList rows = slice_rows.size() == records.size() ? RowList(begin, records.size()) : RowList(slice_rows);
+      FindOrCreateTable(slice_end).FindOrCreateRecords(keys, rows, begin, records.data());
     });
     if (form == InputForm::kRows) {
       context_.layout.Update(input.columns, begin, records, context_.metrics.state_bytes);

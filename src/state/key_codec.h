@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "state/row_list.h"
+#include "types/column.h"
+
+namespace lockstep {
+
+// The capacity of an array indexed by slot that has to hold `size` elements. A large array leaves at most 20% unused.
+constexpr size_t GetGrownCapacity(size_t size) { return size + (size < 4096 ? size + 2 : size / 4); }
+
+// Packs the keys of one KeyTable into a fixed number of 64-bit words, so that a key of any types is hashed and compared
+// in one loop and stored in one cache line. Equal keys have equal words. What the words cannot hold is the key's
+// remainder, which this object stores by slot: NULL flags, and the strings that are too long for their field, whose
+// words have only a hash. Not thread-safe.
+class KeyCodec {
+ public:
+  using Columns = std::span<const ColumnPtr>;
+
+  KeyCodec() = default;
+
+  // Takes the types of `columns`, and chooses the width of each string field from the strings in `sample_rows`.
+  KeyCodec(Columns columns, RowList sample_rows);
+
+  size_t word_count() const { return word_count_; }
+
+  // Writes word_count() words for each row. Returns false if comparing the words with those of stored keys decides
+  // equality, and true if the remainders must be compared too.
+  bool Encode(Columns columns, RowList rows, uint64_t* words) const;
+
+  // Sets is_different[i] to 1 if the remainder of row rows[i] differs from that of slots[i]. Unless is_different[i] is
+  // 1 already, their words must be equal.
+  void CompareRemainders(Columns columns, RowList rows, const uint32_t* slots, uint8_t* is_different) const;
+
+  // Required if Encode returned true for the row. `slot` is above all earlier slots.
+  void StoreRemainder(Columns columns, size_t row, uint32_t slot);
+
+  // Returns the keys of `slots`, whose words are at `addresses`, as columns that do not depend on this object.
+  std::vector<ColumnPtr> Decode(RowList slots, std::span<char* const> addresses) const;
+
+  // Keeps only the remainders of the ascending `kept_slots`, of which kept_slots[i] becomes slot i.
+  void Compact(std::span<const uint32_t> kept_slots);
+
+  size_t GetByteSize() const { return byte_size_; }
+
+ private:
+  struct KeyField {
+    DataType type;
+    size_t first_word = 0;
+    size_t word_count = 0;
+    // By slot, up to the last slot that has a NULL or a long string.
+    std::vector<uint8_t> nulls;
+    std::vector<StringRef> long_strings;
+
+    bool IsNull(size_t slot) const { return slot < nulls.size() && nulls[slot] != 0; }
+  };
+
+  template <typename T>
+  void AppendElement(std::vector<T>& elements, size_t slot, const T& element);
+  void AppendLongString(KeyField& field, size_t slot, const StringRef& text);
+  void DecodeStrings(const KeyField& field, RowList slots, std::span<char* const> addresses, Column& column) const;
+
+  std::vector<KeyField> fields_;
+  size_t word_count_ = 0;
+  std::unique_ptr<Column> string_arena_;
+  size_t byte_size_ = 0;
+};
+
+}  // namespace lockstep
