@@ -133,8 +133,10 @@ class AggregatePlanner {
                                                       input_.signature, aggregates.front()->grouping_signature));
     const auto member_count = static_cast<double>(members.size());
     step.cost = has_sessions ? kSessionLookupCost + kSessionMemberCost * member_count : kSliceMemberCost * member_count;
+    const OperatorFactory create_instance =
+        has_sessions ? CompileSessionOperator(members) : [members] { return CreateSharedSliceOperator(members); };
     step.create_operator = [=, key_columns = step.inputs[0].key_columns](const OperatorContext&) {
-      auto instance = has_sessions ? CreateSessionOperator(members) : CreateSharedSliceOperator(members);
+      auto instance = create_instance();
       return needs_reordering ? CreateReorderingOperator(std::move(instance), {key_columns}) : std::move(instance);
     };
     const int node_index = AddOperator(fmt::format("{}", fmt::join(descriptions, "; ")), std::move(step));

@@ -144,10 +144,13 @@ void RunRandomSchedule(const Stream& stream, NativeRun& run, std::mt19937_64& ra
 }
 
 // With --gtest_repeat and --gtest_shuffle, each repetition takes new seeds.
+uint64_t GetFirstSeed(uint64_t seed_count) {
+  return GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * seed_count : 0;
+}
+
 TEST(AggregateTest, EqualsReferenceUnderRandomSchedules) {
   constexpr uint64_t kSeedCount = 400;
-  const uint64_t first_seed =
-      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
+  const uint64_t first_seed = GetFirstSeed(kSeedCount);
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     std::mt19937_64 random(seed);
@@ -155,6 +158,29 @@ TEST(AggregateTest, EqualsReferenceUnderRandomSchedules) {
     const Stream stream = DrawStream(shape, random);
     std::vector<AggregateRequest> requests(1 + random() % (seed % 8 == 0 ? 40 : 6));
     for (int index = 0; index < std::ssize(requests); ++index) requests[index] = DrawRequest(shape, index, random);
+    NativeRun run(requests, seed);
+    RunRandomSchedule(stream, run, random);
+    run.FinishAndCompare(stream);
+  }
+}
+
+// Few pauses are as long as the gaps, so keys have shared sessions, separate ones, and each after the other.
+TEST(AggregateTest, SessionsOfOneKeyEqualReferenceUnderRandomSchedules) {
+  constexpr uint64_t kSeedCount = 200;
+  for (uint64_t seed = GetFirstSeed(kSeedCount), count = 0; count < kSeedCount && !HasFailure(); ++seed, ++count) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    const WorkloadShape shape = DrawShape(random);
+    const Stream stream = DrawStream(shape, random);
+    std::vector<AggregateRequest> requests;
+    for (const size_t request_count = 2 + random() % 6; requests.size() < request_count;) {
+      AggregateRequest request = DrawRequest(shape, static_cast<int>(requests.size()), random);
+      const auto& aggregate = std::get<WindowAggregateNode>(request.node->operation);
+      if (aggregate.window.spec.kind == WindowKind::kSession && aggregate.time_column >= 0 &&
+          aggregate.key_columns == std::vector<int>{seed % 2 == 0 ? kBigIntColumn : kStringColumn}) {
+        requests.push_back(std::move(request));
+      }
+    }
     NativeRun run(requests, seed);
     RunRandomSchedule(stream, run, random);
     run.FinishAndCompare(stream);
@@ -177,6 +203,22 @@ TEST(AggregateTest, EqualsReferenceWhenKeysDoNotRepeat) {
   NativeRun run({MakeSumRequest({WindowKind::kHop, 40000, 20000}, kNarrowDecimalColumn, 0)}, 0);
   for (size_t begin = 0; begin < stream.rows.size(); begin += 10000) {
     run.RunEpoch(stream.MakeRowBatch(begin, begin + 10000), stream.watermarks[begin + 10000], 50000);
+  }
+  run.FinishAndCompare(stream);
+}
+
+// Most keys pause between the two gaps, so the operator stops sharing while it has shared sessions.
+TEST(AggregateTest, EqualsReferenceWhenSessionsStopBeingShared) {
+  std::mt19937_64 random(6);
+  const Stream stream = DrawStream({.row_count = 200000, .key_count = 20000, .time_unit = 1000, .unit_count = 400}, random);
+  std::vector requests = {MakeSumRequest({WindowKind::kSession, 2000, 2000}, kDoubleColumn, 0),
+                          MakeSumRequest({WindowKind::kSession, 40000, 40000}, kDoubleColumn, 1),
+                          MakeSumRequest({WindowKind::kSession, 2000, 2000}, kIntColumn, 2),
+                          MakeSumRequest({WindowKind::kSession, 70000, 70000}, kIntColumn, 3)};
+  requests[2].filter = requests[3].filter = requests[2].projections[kFirstFlagColumn];
+  NativeRun run(requests, 0);
+  for (size_t begin = 0; begin < stream.rows.size(); begin += 2000) {
+    run.RunEpoch(stream.MakeRowBatch(begin, begin + 2000), stream.watermarks[begin + 2000], 50000);
   }
   run.FinishAndCompare(stream);
 }

@@ -30,7 +30,7 @@ RowFlags GetRowFlags(const AccumulatorSpec& spec, std::span<const ColumnPtr> col
 }  // namespace
 
 RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
-    : specs_(std::move(specs)), update_order_(specs_.size()) {
+    : specs_(std::move(specs)), all_accumulators_(specs_.size()) {
   for (const AccumulatorSpec& spec : specs_) {
     fields_.push_back({CreateAccumulator(spec)});
     owns_heap_memory_ |= fields_.back().accumulator->OwnsHeapMemory();
@@ -45,7 +45,8 @@ RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
     }
   }
   initial_record_.resize((initial_record_.size() + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment);
-  std::iota(update_order_.begin(), update_order_.end(), 0);
+  std::iota(all_accumulators_.begin(), all_accumulators_.end(), 0);
+  update_order_ = all_accumulators_;
   std::ranges::stable_sort(update_order_, {}, [&](size_t index) { return specs_[index].filter_column; });
 }
 
@@ -86,6 +87,7 @@ void RecordLayout::Merge(std::span<const ColumnPtr> partials, size_t first_row, 
                          uint64_t& heap_bytes) const {
   ChunkSelection selection;
   for (size_t index = 0; index < fields_.size(); ++index) {
+    if (!partials[index]) continue;
     AccumulatorInput input{partials[index].get(), first_row, records, nullptr, fields_[index].offset};
     if (input.column->nulls() != nullptr) {
       selection.Select(nullptr, input.column->nulls() + first_row, records.size());
@@ -95,32 +97,44 @@ void RecordLayout::Merge(std::span<const ColumnPtr> partials, size_t first_row, 
   }
 }
 
+void RecordLayout::MergeAllRows(std::span<const ColumnPtr> partials, std::span<char* const> records,
+                                uint64_t& heap_bytes) const {
+  for (size_t begin = 0; begin < records.size(); begin += kChunkRowCount) {
+    Merge(partials, begin, records.subspan(begin, std::min(kChunkRowCount, records.size() - begin)), heap_bytes);
+  }
+}
+
 void RecordLayout::MergeRecord(const char* source, char* target, uint64_t& heap_bytes) const {
   for (const Field& field : fields_) {
     field.accumulator->MergeState(source + field.offset, target + field.offset, heap_bytes);
   }
 }
 
-std::vector<std::shared_ptr<Column>> RecordLayout::CreatePartialColumns(size_t row_count) const {
+std::vector<std::shared_ptr<Column>> RecordLayout::CreatePartialColumns(std::span<const int> accumulators, size_t row_count) const {
   std::vector<std::shared_ptr<Column>> partials;
-  partials.reserve(fields_.size());
-  for (const Field& field : fields_) {
-    partials.push_back(std::make_shared<Column>(field.accumulator->GetPartialType(), row_count));
+  partials.reserve(accumulators.size());
+  for (const int accumulator : accumulators) {
+    partials.push_back(std::make_shared<Column>(fields_[accumulator].accumulator->GetPartialType(), row_count));
   }
   return partials;
 }
 
-void RecordLayout::ExportChunk(std::span<char* const> records, std::span<const std::shared_ptr<Column>> partials,
-                               size_t first_row) const {
-  for (size_t index = 0; index < fields_.size(); ++index) {
-    fields_[index].accumulator->Export(records, fields_[index].offset, *partials[index], first_row);
+void RecordLayout::ExportChunk(std::span<char* const> records, std::span<const int> accumulators,
+                               std::span<const std::shared_ptr<Column>> partials, size_t first_row) const {
+  for (size_t index = 0; index < accumulators.size(); ++index) {
+    const Field& field = fields_[accumulators[index]];
+    field.accumulator->Export(records, field.offset, *partials[index], first_row);
   }
 }
 
 void RecordLayout::Export(std::span<char* const> records, std::vector<ColumnPtr>& columns) const {
-  const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(records.size());
+  Export(records, all_accumulators_, columns);
+}
+
+void RecordLayout::Export(std::span<char* const> records, std::span<const int> accumulators, std::vector<ColumnPtr>& columns) const {
+  const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(accumulators, records.size());
   for (size_t begin = 0; begin < records.size(); begin += kChunkRowCount) {
-    ExportChunk(records.subspan(begin, std::min(kChunkRowCount, records.size() - begin)), partials, begin);
+    ExportChunk(records.subspan(begin, std::min(kChunkRowCount, records.size() - begin)), accumulators, partials, begin);
   }
   columns.insert(columns.end(), partials.begin(), partials.end());
 }
@@ -133,7 +147,7 @@ void RecordLayout::Reset(char* record, uint64_t& heap_bytes) const {
 }
 
 void RecordLayout::ConvertToPartials(const Batch& input, std::vector<ColumnPtr>& columns) const {
-  const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(input.row_count);
+  const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(all_accumulators_, input.row_count);
   std::vector<char*> all_records(std::min(kChunkRowCount, input.row_count));
   std::string initial_records;
   for (size_t index = 0; index < all_records.size(); ++index) initial_records += initial_record_;
@@ -145,7 +159,7 @@ void RecordLayout::ConvertToPartials(const Batch& input, std::vector<ColumnPtr>&
   for (size_t begin = 0; begin < input.row_count; begin += kChunkRowCount) {
     const auto records = std::span(all_records).first(std::min(kChunkRowCount, input.row_count - begin));
     Update(input.columns, begin, records, heap_bytes);
-    ExportChunk(records, partials, begin);
+    ExportChunk(records, all_accumulators_, partials, begin);
     for (size_t index = 0; owns_heap_memory_ && index < records.size(); ++index) Reset(records[index], heap_bytes);
     std::ranges::copy(initial_records, storage.begin());
   }

@@ -26,14 +26,20 @@ class RecordLayout {
   void Update(std::span<const ColumnPtr> columns, size_t first_row, std::span<char* const> records,
               uint64_t& heap_bytes) const;
 
-  // Merges rows of `partials`, whose leading columns correspond to the specs.
+  // Merges rows of `partials`, whose leading columns correspond to the specs. A column that is nullptr is skipped.
   void Merge(std::span<const ColumnPtr> partials, size_t first_row, std::span<char* const> records,
              uint64_t& heap_bytes) const;
+
+  // Like Merge, from the first row and for any number of records.
+  void MergeAllRows(std::span<const ColumnPtr> partials, std::span<char* const> records, uint64_t& heap_bytes) const;
 
   void MergeRecord(const char* source, char* target, uint64_t& heap_bytes) const;
 
   // Appends one column of partials for each spec. It takes any number of records, none of which is nullptr.
   void Export(std::span<char* const> records, std::vector<ColumnPtr>& columns) const;
+
+  // Like Export, for the specs with the numbers `accumulators`.
+  void Export(std::span<char* const> records, std::span<const int> accumulators, std::vector<ColumnPtr>& columns) const;
 
   // Frees what the record owns and makes it initial.
   void Reset(char* record, uint64_t& heap_bytes) const;
@@ -47,13 +53,14 @@ class RecordLayout {
     size_t offset = 0;
   };
 
-  std::vector<std::shared_ptr<Column>> CreatePartialColumns(size_t row_count) const;
-  void ExportChunk(std::span<char* const> records, std::span<const std::shared_ptr<Column>> partials,
-                   size_t first_row) const;
+  std::vector<std::shared_ptr<Column>> CreatePartialColumns(std::span<const int> accumulators, size_t row_count) const;
+  void ExportChunk(std::span<char* const> records, std::span<const int> accumulators,
+                   std::span<const std::shared_ptr<Column>> partials, size_t first_row) const;
 
   std::vector<AccumulatorSpec> specs_;
   std::vector<Field> fields_;
-  std::vector<size_t> update_order_;  // Indexes of `fields_`, with equal filters adjacent.
+  std::vector<int> all_accumulators_;
+  std::vector<int> update_order_;  // Indexes of `fields_`, with equal filters adjacent.
   std::string initial_record_;
   bool owns_heap_memory_ = false;
 };

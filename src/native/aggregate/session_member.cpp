@@ -19,34 +19,17 @@ uint32_t ComputeMergeBucket(int64_t start, int64_t end) {
   return (hash ^ hash >> 16) & 15;
 }
 
-// Adds `change` to the number of members that have a session for the key.
-void CountKeySession(SessionKeys& keys, uint32_t slot, int change) {
-  char* record = keys.table.GetRecord(slot);
-  const auto old_count = LoadUnaligned<uint32_t>(record);
-  const uint32_t count = old_count + change;
-  std::memcpy(record, &count, sizeof(count));
-  if (old_count == 0 || count == 0) keys.live_key_count += change;
-}
-
 }  // namespace
 
-std::string SessionMember::GetInitialSession(const AggregateMember& member) {
-  std::string session;
-  ByteWriter(session).Write(Session{0, kNoSession});
-  return session + member.layout.initial_record();
+SessionMember::SessionMember(AggregateMemberPtr member, SessionKeys& keys)
+    : member_(std::move(member)), layout_(member_->layout), keys_(keys), gap_(member_->definition.window().size) {
+  ByteWriter(initial_session_).Write(Session{0, kNoSession});
+  offset_ = keys.AddToRecord(initial_session_ += layout_.initial_record());
 }
-
-SessionMember::SessionMember(AggregateMemberPtr member, SessionKeys& keys, size_t offset)
-    : member_(std::move(member)),
-      layout_(member_->layout),
-      keys_(keys),
-      offset_(offset),
-      gap_(member_->definition.window().size),
-      initial_session_(GetInitialSession(*member_)) {}
 
 SessionMember::~SessionMember() {
   if (!layout_.owns_heap_memory()) return;
-  for (size_t slot = 0; slot < keys_.table.size(); ++slot) {
+  for (size_t slot = 0; slot < keys_.table().size(); ++slot) {
     layout_.Reset(GetNewest(slot).GetAccumulators(), heap_bytes_);
   }
   for (auto& [key, storage] : older_sessions_) layout_.Reset(AsSession(storage.get()).GetAccumulators(), heap_bytes_);
@@ -70,15 +53,7 @@ void SessionMember::Fold(const SessionChunk& chunk, std::vector<uint32_t>& late_
     }
     accumulators[index] = session->GetAccumulators();
   };
-  if (member_->filter_column < 0) {
-    for (size_t index = 0, count = chunk.row_count; index < count; ++index) assign_row(index);
-  } else {
-    ChunkSelection selection;
-    selection.Select(chunk.input.columns[member_->filter_column]->data<uint8_t>() + chunk.first_row, nullptr,
-                     chunk.row_count);
-    std::fill_n(accumulators.begin(), chunk.row_count, nullptr);
-    for (const uint16_t index : selection.rows()) assign_row(index);
-  }
+  ForEachSelectedRow(chunk, member_->filter_column, accumulators.data(), assign_row);
   ApplyUpdates(pending, chunk.row_count);
 }
 
@@ -157,14 +132,14 @@ void SessionMember::BridgeSessions(Session& earlier, Session& later) {
 void SessionMember::OpenNewest(uint32_t slot, int64_t start, int64_t end) {
   GetNewest(slot) = {start, end};
   newest_timers_.Push({end, slot});
-  CountKeySession(keys_, slot, 1);
+  keys_.CountSession(slot, 1);
   ++newest_count_;
 }
 
 // Leaves the accumulators as they are.
 void SessionMember::CloseNewest(uint32_t slot) {
   GetNewest(slot) = {0, kNoSession};
-  CountKeySession(keys_, slot, -1);
+  keys_.CountSession(slot, -1);
   --newest_count_;
 }
 
@@ -183,9 +158,7 @@ std::unique_ptr<char[]> SessionMember::CopySession(const void* session) const {
 }
 
 std::optional<int64_t> SessionMember::GetNextEnd() const {
-  const std::optional<int64_t> newest_end = newest_timers_.GetNextTime();
-  const std::optional<int64_t> older_end = older_timers_.GetNextTime();
-  return newest_end && older_end ? std::min(newest_end, older_end) : std::max(newest_end, older_end);
+  return GetEarlierEnd(newest_timers_.GetNextTime(), older_timers_.GetNextTime());
 }
 
 Batch SessionMember::Fire(int64_t min_open_end, size_t row_budget) {
@@ -226,8 +199,8 @@ Batch SessionMember::Fire(int64_t min_open_end, size_t row_budget) {
   }
   if (slots.empty()) return {};
 
-  keys_.change_log.MarkChanged(std::span(slots).subspan(older_count));
-  Batch groups{.row_count = slots.size(), .columns = keys_.table.ExportKeys(slots)};
+  keys_.change_log().MarkChanged(std::span(slots).subspan(older_count));
+  Batch groups{.row_count = slots.size(), .columns = keys_.table().ExportKeys(slots)};
   layout_.Export(accumulators, groups.columns);
   for (char* record : accumulators) layout_.Reset(record, heap_bytes_);
   return member_->definition.ComputeResults(groups, {starts, ends});
@@ -260,16 +233,9 @@ void SessionMember::SnapshotOlder(const std::string& header, uint64_t& next_bloc
       slots.push_back(entry->first.first);
       sessions.push_back(&AsSession(entry->second.get()));
     }
-    Batch rows{.row_count = slots.size(), .columns = keys_.table.ExportKeys(slots)};
+    Batch rows{.row_count = slots.size(), .columns = keys_.table().ExportKeys(slots)};
     ExportSessions(sessions, rows.columns);
     writer.Add(next_block_id++, {header, std::move(rows)});
-  }
-}
-
-void SessionMember::MergePartials(std::span<const ColumnPtr> sessions, std::span<char* const> accumulators) {
-  for (size_t begin = 0; begin < accumulators.size(); begin += kChunkRowCount) {
-    const size_t count = std::min(kChunkRowCount, accumulators.size() - begin);
-    layout_.Merge(sessions.subspan(2), begin, accumulators.subspan(begin, count), heap_bytes_);
   }
 }
 
@@ -288,7 +254,7 @@ void SessionMember::RestoreNewest(std::span<const uint32_t> slots, std::span<con
     session = restored;
     accumulators[row] = session.GetAccumulators();
   }
-  MergePartials(sessions, accumulators);
+  layout_.MergeAllRows(sessions.subspan(2), accumulators, heap_bytes_);
 }
 
 void SessionMember::RestoreOlder(std::span<const uint32_t> slots, std::span<const ColumnPtr> sessions) {
@@ -298,7 +264,7 @@ void SessionMember::RestoreOlder(std::span<const uint32_t> slots, std::span<cons
     AsSession(storage.get()) = {sessions[0]->data<int64_t>()[row], sessions[1]->data<int64_t>()[row]};
     accumulators[row] = AddOlder(slots[row], std::move(storage)).GetAccumulators();
   }
-  MergePartials(sessions, accumulators);
+  layout_.MergeAllRows(sessions.subspan(2), accumulators, heap_bytes_);
 }
 
 void SessionMember::RenumberSlots(std::span<const uint32_t> new_slots) {

@@ -11,44 +11,21 @@
 #include <vector>
 
 #include "native/aggregate/aggregate_member.h"
+#include "native/aggregate/session_keys.h"
 #include "native/operator.h"
-#include "state/change_log.h"
-#include "state/key_table.h"
 #include "state/timer_wheel.h"
 
 namespace lockstep {
-
-// The keys that all members of a session operator share. A key's record starts with a uint32_t, the number of members
-// that have a session for it, and continues with each member's newest session.
-struct SessionKeys {
-  explicit SessionKeys(std::string_view initial_record) : table(initial_record) {}
-
-  KeyTable table;
-  ChangeLog change_log;
-  size_t live_key_count = 0;  // The keys that have a session.
-};
-
-// Consecutive input rows with their keys looked up. The arrays start at `first_row`.
-struct SessionChunk {
-  const Batch& input;
-  size_t first_row = 0;
-  size_t row_count = 0;
-  const int64_t* times = nullptr;
-  const int64_t* min_open_ends = nullptr;  // The least end of a session that has not fired at the row's watermark.
-  const uint32_t* slots = nullptr;
-  char* const* key_records = nullptr;
-};
 
 // The sessions of one aggregate (docs/flink-semantics.md, section 4). A key's newest session is in the key's record,
 // and the rare older ones are in a tree. A session that has fired at a row's watermark is ignored by that row, whether
 // or not it has been emitted. Batches of sessions have the columns start and end, then the partials. Not thread-safe.
 class SessionMember {
  public:
-  // Returns the bytes that the member adds to an initial key record.
-  static std::string GetInitialSession(const AggregateMember& member);
+  static constexpr int64_t kNoSession = std::numeric_limits<int64_t>::min();
 
-  // The newest session is at `offset` in each record of `keys`, which must outlive this object.
-  SessionMember(AggregateMemberPtr member, SessionKeys& keys, size_t offset);
+  // Adds the newest session to the records of `keys`, which must outlive this object.
+  SessionMember(AggregateMemberPtr member, SessionKeys& keys);
   SessionMember(const SessionMember&) = delete;
   SessionMember& operator=(const SessionMember&) = delete;
   ~SessionMember();
@@ -78,8 +55,6 @@ class SessionMember {
   OperatorMetrics GetMetrics() const;
 
  private:
-  static constexpr int64_t kNoSession = std::numeric_limits<int64_t>::min();
-
   // Followed by a record of accumulators.
   struct [[gnu::packed]] Session {
     int64_t start;
@@ -99,7 +74,7 @@ class SessionMember {
   };
 
   static Session& AsSession(char* address) { return *reinterpret_cast<Session*>(address); }
-  Session& GetNewest(uint32_t slot) const { return AsSession(keys_.table.GetRecord(slot) + offset_); }
+  Session& GetNewest(uint32_t slot) const { return AsSession(keys_.table().GetRecord(slot) + offset_); }
 
   // Returns the session of the chunk's row `index`, or nullptr if it is late.
   Session* AssignSession(size_t index, PendingUpdates& pending);
@@ -113,7 +88,6 @@ class SessionMember {
   std::unique_ptr<char[]> CopySession(const void* session) const;
 
   void ExportSessions(std::span<Session* const> sessions, std::vector<ColumnPtr>& columns) const;
-  void MergePartials(std::span<const ColumnPtr> sessions, std::span<char* const> accumulators);
 
   AggregateMemberPtr member_;
   const RecordLayout& layout_;

@@ -11,6 +11,6 @@ namespace lockstep {
 // SESSION aggregates with one key, event time and time zone. They share one input of InputForm::kRows in canonical
 // order, and one key lookup for each row. Output i belongs to members[i]. A restore ignores the state of unknown
 // members, and members without state start empty.
-std::unique_ptr<Operator> CreateSessionOperator(const std::vector<AggregateMemberPtr>& members);
+OperatorFactory CompileSessionOperator(const std::vector<AggregateMemberPtr>& members);
 
 }  // namespace lockstep

@@ -1,0 +1,108 @@
+#include "native/aggregate/session_keys.h"
+
+#include <algorithm>
+#include <array>
+
+#include "native/aggregate/slice_tables.h"
+#include "state/prefetch.h"
+
+namespace lockstep {
+namespace {
+
+// The key records of a chunk should stay in the L1 cache while every owner visits them.
+constexpr size_t kSessionChunkRowCount = 256;
+static_assert(kSessionChunkRowCount <= kChunkRowCount);
+
+constexpr size_t kTimesPerCacheLine = 8;
+
+bool IsLive(const char* record) { return LoadUnaligned<uint32_t>(record) != 0; }
+
+}  // namespace
+
+SessionKeys::SessionKeys(size_t key_count, const TimeZone& time_zone)
+    : key_count_(key_count),
+      ends_({.size = 1, .step = 1, .time_zone = time_zone}),
+      initial_record_(sizeof(uint32_t), '\0') {}
+
+size_t SessionKeys::AddToRecord(const std::string& initial_session) {
+  table_ = KeyTable(initial_record_ += initial_session);
+  return initial_record_.size() - initial_session.size();
+}
+
+KeyColumns SessionKeys::GetKeyColumns(const Batch& batch) const {
+  return {{batch.columns.begin(), batch.columns.begin() + key_count_}, batch.row_count};
+}
+
+void SessionKeys::ForEachChunk(const Batch& input, const std::function<void(const SessionChunk&)>& fold) {
+  const int64_t* times = GetLocalTimes(input);
+  const KeyColumns keys = GetKeyColumns(input);
+  std::array<int64_t, kSessionChunkRowCount> min_open_ends;
+  std::array<uint32_t, kSessionChunkRowCount> slots;
+  std::array<char*, kSessionChunkRowCount> records;
+  for (size_t begin = 0; begin < input.row_count; begin += kSessionChunkRowCount) {
+    const size_t count = std::min(kSessionChunkRowCount, input.row_count - begin);
+    for (size_t row = begin; row < begin + count; row += kTimesPerCacheLine) PrefetchAhead(times[row], count);
+    ComputeMinOpenEnds(input, begin, {min_open_ends.data(), count});
+    table_.FindOrInsert(keys, {begin, count}, slots.data(), records.data());
+    change_log_.MarkChanged({slots.data(), count});
+    fold({input, begin, count, times + begin, min_open_ends.data(), slots.data(), records.data()});
+  }
+}
+
+void SessionKeys::ComputeMinOpenEnds(const Batch& input, size_t first_row, std::span<int64_t> min_open_ends) {
+  if (!input.order.watermarks) {
+    std::ranges::fill(min_open_ends, WindowAssigner::kBeforeAllWindows);
+    return;
+  }
+  const std::span watermarks(input.order.watermarks->data<int64_t>() + first_row, min_open_ends.size());
+  for (size_t index = 0; index < watermarks.size(); index += kTimesPerCacheLine) {
+    PrefetchAhead(watermarks[index], watermarks.size());
+  }
+  for (auto run = watermarks.begin(); run != watermarks.end();) {
+    if (*run != last_watermark_) {
+      last_watermark_ = *run;
+      last_min_open_end_ = ends_.GetFirstUnfiredEnd(last_watermark_);
+    }
+    const auto run_end = std::find_if(run, watermarks.end(), [first = *run](int64_t other) { return other != first; });
+    std::fill_n(min_open_ends.begin() + (run - watermarks.begin()), run_end - run, last_min_open_end_);
+    run = run_end;
+  }
+}
+
+std::vector<uint32_t> SessionKeys::FindOrInsertKeys(const Batch& batch) {
+  std::vector<uint32_t> slots(batch.row_count);
+  table_.FindOrInsert(GetKeyColumns(batch), slots.data());
+  return slots;
+}
+
+void SessionKeys::FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8_t> is_live) const {
+  std::vector<uint32_t> slots(rows.size());
+  table_.Find(GetKeyColumns(batch), rows, slots.data());
+  std::ranges::transform(slots, is_live.begin(),
+                         [&](uint32_t slot) { return slot != KeyTable::kNoSlot && IsLive(table_.GetRecord(slot)); });
+}
+
+void SessionKeys::CountSession(uint32_t slot, int change) {
+  char* record = table_.GetRecord(slot);
+  const auto old_count = LoadUnaligned<uint32_t>(record);
+  const uint32_t count = old_count + change;
+  std::memcpy(record, &count, sizeof(count));
+  if (old_count == 0 || count == 0) live_key_count_ += change;
+}
+
+std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
+  if (table_.size() - live_key_count_ <= live_key_count_ / 4) return std::nullopt;
+  std::vector<uint32_t> kept_slots;
+  kept_slots.reserve(live_key_count_);
+  std::vector<uint32_t> new_slots(table_.size(), KeyTable::kNoSlot);
+  for (uint32_t slot = 0; slot < new_slots.size(); ++slot) {
+    if (!IsLive(table_.GetRecord(slot))) continue;
+    new_slots[slot] = kept_slots.size();
+    kept_slots.push_back(slot);
+  }
+  table_.Compact(kept_slots);
+  change_log_.Clear();
+  return new_slots;
+}
+
+}  // namespace lockstep

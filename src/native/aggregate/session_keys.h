@@ -1,0 +1,94 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "native/window_assigner.h"
+#include "state/change_log.h"
+#include "state/key_table.h"
+#include "types/batch.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+
+// Consecutive input rows with their keys looked up. The arrays start at `first_row`.
+struct SessionChunk {
+  const Batch& input;
+  size_t first_row = 0;
+  size_t row_count = 0;
+  const int64_t* times = nullptr;
+  const int64_t* min_open_ends = nullptr;  // The least end of a session that has not fired at the row's watermark.
+  const uint32_t* slots = nullptr;
+  char* const* key_records = nullptr;
+};
+
+// Calls `function(index)` for the rows of `chunk` for which `filter_column`, unless it is -1, is TRUE. Sets
+// accumulators[index] to nullptr for the others.
+template <typename Function>
+[[gnu::always_inline]] inline void ForEachSelectedRow(const SessionChunk& chunk, int filter_column, char** accumulators, Function function) {
+  if (filter_column < 0) {
+    for (size_t index = 0, count = chunk.row_count; index < count; ++index) function(index);
+    return;
+  }
+  std::fill_n(accumulators, chunk.row_count, nullptr);
+  ForEachFlag({chunk.input.columns[filter_column]->data<uint8_t>() + chunk.first_row, chunk.row_count}, function);
+}
+
+// The keys of sessions, each with one record in which several owners keep a session. A key is live while any of them has
+// one. Not thread-safe.
+class SessionKeys {
+ public:
+  SessionKeys(size_t key_count, const TimeZone& time_zone);
+  SessionKeys(const SessionKeys&) = delete;
+  SessionKeys& operator=(const SessionKeys&) = delete;
+
+  // Extends the record of every future key by `initial_session`, and returns its offset. There must be no keys yet.
+  size_t AddToRecord(const std::string& initial_session);
+
+  // A session can end at any millisecond.
+  const WindowAssigner& ends() const { return ends_; }
+  const KeyTable& table() const { return table_; }
+  ChangeLog& change_log() { return change_log_; }
+  size_t key_count() const { return key_count_; }
+
+  // Looks up the rows of `input`, which has InputForm::kRows, and marks their keys as changed.
+  void ForEachChunk(const Batch& input, const std::function<void(const SessionChunk&)>& fold);
+
+  // These take batches that start with the key columns.
+  std::vector<uint32_t> FindOrInsertKeys(const Batch& batch);
+  void FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8_t> is_live) const;
+
+  // Adds `change` to the number of owners that have a session for the key.
+  void CountSession(uint32_t slot, int change);
+
+  // Frees the keys that are not live if they are many, at a cost proportional to their number. Then returns each key's
+  // new slot, which is KeyTable::kNoSlot for those.
+  std::optional<std::vector<uint32_t>> CompactIfSparse();
+
+  size_t GetByteSize() const { return table_.GetByteSize() + change_log_.GetByteSize(); }
+
+ private:
+  KeyColumns GetKeyColumns(const Batch& batch) const;
+  void ComputeMinOpenEnds(const Batch& input, size_t first_row, std::span<int64_t> min_open_ends);
+
+  size_t key_count_;
+  WindowAssigner ends_;
+  std::string initial_record_;  // Starts with the uint32_t that CountSession changes.
+  KeyTable table_;
+  ChangeLog change_log_;
+  size_t live_key_count_ = 0;
+  int64_t last_watermark_ = kMinWatermark;
+  int64_t last_min_open_end_ = WindowAssigner::kBeforeAllWindows;
+};
+
+// Returns the lesser of the ends that exist.
+inline std::optional<int64_t> GetEarlierEnd(std::optional<int64_t> left, std::optional<int64_t> right) {
+  return left && right ? std::min(left, right) : std::max(left, right);
+}
+
+}  // namespace lockstep
