@@ -74,7 +74,8 @@ size_t EncodeShortStrings(const StringRef* strings, RowList rows, uint64_t* __re
       const char* bytes = text.data();
       const uint8_t* mask = &kByteMasks[kMaskCenter - std::min(size, kMaskCenter)];
       for (size_t word = 0; word < kWordCount; ++word) {
-        field[word] = LoadUnaligned<uint64_t>(bytes + word * kWordSize) & LoadUnaligned<uint64_t>(mask + word * kWordSize);
+        field[word] =
+            LoadUnaligned<uint64_t>(bytes + word * kWordSize) & LoadUnaligned<uint64_t>(mask + word * kWordSize);
       }
       size_bound = std::max(size_bound, size);
     }
@@ -110,8 +111,9 @@ void CompareLongStrings(const StringRef* input, RowList rows, std::span<const St
     });
   };
   visit_candidates([](size_t, const StringRef&, const StringRef& candidate) { candidate.Prefetch(); });
-  visit_candidates(
-      [&](size_t index, const StringRef& text, const StringRef& candidate) { is_different[index] = text != candidate; });
+  visit_candidates([&](size_t index, const StringRef& text, const StringRef& candidate) {
+    is_different[index] = text != candidate;
+  });
 }
 
 }  // namespace
@@ -217,14 +219,15 @@ std::vector<ColumnPtr> KeyCodec::Decode(RowList slots, std::span<char* const> ad
       if constexpr (std::is_same_v<T, StringRef>) {
         DecodeStrings(field, slots, addresses, *column);
       } else {
-        std::ranges::transform(addresses, column->mutable_data<T>(), [offset = field.first_word * kWordSize](
-                                                                         const char* address) {
-          return LoadUnaligned<T>(address + offset);
-        });
+        std::ranges::transform(addresses, column->mutable_data<T>(),
+                               [offset = field.first_word * kWordSize](const char* address) {
+                                 return LoadUnaligned<T>(address + offset);
+                               });
       }
     });
     if (!field.nulls.empty()) {
-      slots.ForEach([&, nulls = column->GetMutableNulls()](size_t index, size_t slot) { nulls[index] = field.IsNull(slot); });
+      slots.ForEach(
+          [&, nulls = column->GetMutableNulls()](size_t index, size_t slot) { nulls[index] = field.IsNull(slot); });
     }
     columns.push_back(std::move(column));
   }

@@ -50,8 +50,8 @@ LOCKSTEP_INLINE inline bool HasEqualWords(const void* left, const void* right, s
 
 size_t GetHomePosition(uint32_t hash, uint32_t mask) { return hash & mask & ~(kBucketSize - 1); }
 
-// Sets slots[i] to the least slot in the home bucket whose entry has the bits of hashes[i], or to `last_slot` for the key
-// comparison to refute. Without those bits and the 1, such an entry is its slot, and any other is at least `mask`.
+// Sets slots[i] to the least slot in the home bucket whose entry has the bits of hashes[i], or to `last_slot` for the
+// key comparison to refute. Without those bits and the 1, such an entry is its slot, and any other is at least `mask`.
 void ChooseCandidateSlots(std::span<const uint32_t> index_entries, std::span<const uint32_t> hashes, uint32_t last_slot,
                           uint32_t* slots) {
   RunVectorized([=]() LOCKSTEP_INLINE {

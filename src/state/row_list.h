@@ -40,8 +40,8 @@ class RowList {
   size_t size_ = 0;
 };
 
-// Calls `function(index)` for each of `flags` that is 1, in ascending order. The memory after `flags` must be readable up
-// to a multiple of 64 bytes.
+// Calls `function(index)` for each of `flags` that is 1, in ascending order. The memory after `flags` must be readable
+// up to a multiple of 64 bytes.
 template <typename Function>
 void ForEachFlag(std::span<const uint8_t> flags, Function function) {
   for (size_t begin = 0; begin < flags.size(); begin += 64) {
@@ -49,7 +49,8 @@ void ForEachFlag(std::span<const uint8_t> flags, Function function) {
     for (size_t offset = 0; offset < 64; offset += 16) {
       bits |= ByteBlock<16>(reinterpret_cast<const char*>(flags.data()) + begin + offset).FindEqual(1) << offset;
     }
-    for (bits &= MakeLowMask(flags.size() - begin); bits != 0; bits &= bits - 1) function(begin + std::countr_zero(bits));
+    for (bits &= MakeLowMask(flags.size() - begin); bits != 0; bits &= bits - 1)
+      function(begin + std::countr_zero(bits));
   }
 }
 

@@ -210,7 +210,8 @@ TEST(AggregateTest, EqualsReferenceWhenKeysDoNotRepeat) {
 // Most keys pause between the two gaps, so the operator stops sharing while it has shared sessions.
 TEST(AggregateTest, EqualsReferenceWhenSessionsStopBeingShared) {
   std::mt19937_64 random(6);
-  const Stream stream = DrawStream({.row_count = 200000, .key_count = 20000, .time_unit = 1000, .unit_count = 400}, random);
+  const Stream stream =
+      DrawStream({.row_count = 200000, .key_count = 20000, .time_unit = 1000, .unit_count = 400}, random);
   std::vector requests = {MakeSumRequest({WindowKind::kSession, 2000, 2000}, kDoubleColumn, 0),
                           MakeSumRequest({WindowKind::kSession, 40000, 40000}, kDoubleColumn, 1),
                           MakeSumRequest({WindowKind::kSession, 2000, 2000}, kIntColumn, 2),

@@ -25,8 +25,8 @@ Value DrawValue(const DataType& type, int cardinality, bool is_nullable, std::mt
     case TypeKind::kTimestamp:
       return {Timestamp{number / 2, number % 2}};
     case TypeKind::kString:
-      return {std::string(number % 23 * (number % 101 == 7 ? 3 : 1), 'x') + (number == 0 ? "" : std::to_string(number)) +
-              std::string(number % 7, 'y')};
+      return {std::string(number % 23 * (number % 101 == 7 ? 3 : 1), 'x') +
+              (number == 0 ? "" : std::to_string(number)) + std::string(number % 7, 'y')};
     default:
       return {number << 20};
   }

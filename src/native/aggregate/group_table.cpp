@@ -81,8 +81,7 @@ void GroupTable::SnapshotSuffix(size_t begin_slot, const std::string& header, ui
 }
 
 void GroupTable::UpdateMetrics() {
-  const OperatorMetrics metrics{
-      size(), sizeof(*this) + keys_.GetByteSize() + change_log_.GetByteSize()};
+  const OperatorMetrics metrics{size(), sizeof(*this) + keys_.GetByteSize() + change_log_.GetByteSize()};
   context_.metrics.open_group_count += metrics.open_group_count - reported_metrics_.open_group_count;
   context_.metrics.state_bytes += metrics.state_bytes - reported_metrics_.state_bytes;
   reported_metrics_ = metrics;

@@ -110,7 +110,8 @@ void RecordLayout::MergeRecord(const char* source, char* target, uint64_t& heap_
   }
 }
 
-std::vector<std::shared_ptr<Column>> RecordLayout::CreatePartialColumns(std::span<const int> accumulators, size_t row_count) const {
+std::vector<std::shared_ptr<Column>> RecordLayout::CreatePartialColumns(std::span<const int> accumulators,
+                                                                        size_t row_count) const {
   std::vector<std::shared_ptr<Column>> partials;
   partials.reserve(accumulators.size());
   for (const int accumulator : accumulators) {
@@ -131,10 +132,12 @@ void RecordLayout::Export(std::span<char* const> records, std::vector<ColumnPtr>
   Export(records, all_accumulators_, columns);
 }
 
-void RecordLayout::Export(std::span<char* const> records, std::span<const int> accumulators, std::vector<ColumnPtr>& columns) const {
+void RecordLayout::Export(std::span<char* const> records, std::span<const int> accumulators,
+                          std::vector<ColumnPtr>& columns) const {
   const std::vector<std::shared_ptr<Column>> partials = CreatePartialColumns(accumulators, records.size());
   for (size_t begin = 0; begin < records.size(); begin += kChunkRowCount) {
-    ExportChunk(records.subspan(begin, std::min(kChunkRowCount, records.size() - begin)), accumulators, partials, begin);
+    ExportChunk(records.subspan(begin, std::min(kChunkRowCount, records.size() - begin)), accumulators, partials,
+                begin);
   }
   columns.insert(columns.end(), partials.begin(), partials.end());
 }

@@ -15,7 +15,8 @@ constexpr size_t kBypassRowCount = 32 << 20;
 constexpr size_t kSessionColumnCount = 3;  // Of SharedSessionColumns, before the partials.
 
 std::vector<SessionOutput> SortByGap(std::vector<SessionOutput> outputs) {
-  std::ranges::stable_sort(outputs, {}, [](const SessionOutput& output) { return output.member->definition.window().size; });
+  std::ranges::stable_sort(outputs, {},
+                           [](const SessionOutput& output) { return output.member->definition.window().size; });
   return outputs;
 }
 
@@ -169,7 +170,8 @@ std::optional<int64_t> SessionFamily::SetMembers(uint32_t slot, HasSession has_s
     if (has_member && !earliest_end) earliest_end = session.last_time + plan_.gaps[member_index];
   }
   member_session_count_ += member_count;
-  if ((session.status == Status::kNoMembers) != (member_count == 0)) keys_.CountSession(slot, member_count > 0 ? 1 : -1);
+  if ((session.status == Status::kNoMembers) != (member_count == 0))
+    keys_.CountSession(slot, member_count > 0 ? 1 : -1);
   session.status = member_count == flags.size() ? Status::kAllMembers : Status::kSomeMembers;
   if (member_count == 0) session.status = Status::kNoMembers;
   return earliest_end;
@@ -292,7 +294,8 @@ void SessionFamily::Export(std::span<const uint32_t> slots, StateBlock& block) c
     writer.Write(plan_.outputs[member_index].member->member_id);
     writer.WriteVarint(kSessionColumnCount + plan_.accumulators[member_index].size());
     for (const size_t column : {start_column, start_column + 1, columns.size()}) writer.WriteVarint(column);
-    for (const int accumulator : plan_.accumulators[member_index]) writer.WriteVarint(first_partial_column + accumulator);
+    for (const int accumulator : plan_.accumulators[member_index])
+      writer.WriteVarint(first_partial_column + accumulator);
     columns.push_back(MakeColumn(TypeKind::kBoolean, slots.size(), [&](size_t row) {
       return static_cast<uint8_t>(GetMemberFlags(*sessions[row])[member_index]);
     }));
@@ -301,13 +304,15 @@ void SessionFamily::Export(std::span<const uint32_t> slots, StateBlock& block) c
 
 SharedSessionColumns ReadSharedSessionColumns(const StateBlock& block) {
   SharedSessionColumns columns_by_member;
-  for (ByteReader reader(std::string_view(block.header).substr(sizeof(SessionBlockKind))); !reader.remaining().empty();) {
+  for (ByteReader reader(std::string_view(block.header).substr(sizeof(SessionBlockKind)));
+       !reader.remaining().empty();) {
     std::vector<ColumnPtr>& columns = columns_by_member[reader.Read<uint64_t>()];
     columns.clear();
     for (size_t count = reader.ReadVarint(); count > 0; --count) {
       const size_t column = reader.ReadVarint();
       if (column >= block.rows.columns.size()) {
-        throw JobError("a session state block has {} columns, and its header names column {}", block.rows.columns.size(), column);
+        throw JobError("a session state block has {} columns, and its header names column {}",
+                       block.rows.columns.size(), column);
       }
       columns.push_back(block.rows.columns[column]);
     }

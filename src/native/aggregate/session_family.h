@@ -31,8 +31,8 @@ using SharedSessionColumns = std::map<uint64_t, std::vector<ColumnPtr>>;
 // No key is in both. Not thread-safe.
 class SessionFamily {
  public:
-  // The shared sessions are in the records of `keys`. The arguments must outlive this object. Unless `is_sharing_useful`,
-  // every new session is separate.
+  // The shared sessions are in the records of `keys`. The arguments must outlive this object. Unless
+  // `is_sharing_useful`, every new session is separate.
   SessionFamily(const SessionFamilyPlan& plan, SessionKeys& keys, bool is_sharing_useful);
   SessionFamily(const SessionFamily&) = delete;
   SessionFamily& operator=(const SessionFamily&) = delete;

@@ -30,7 +30,8 @@ struct SessionChunk {
 // Calls `function(index)` for the rows of `chunk` for which `filter_column`, unless it is -1, is TRUE. Sets
 // accumulators[index] to nullptr for the others.
 template <typename Function>
-[[gnu::always_inline]] inline void ForEachSelectedRow(const SessionChunk& chunk, int filter_column, char** accumulators, Function function) {
+[[gnu::always_inline]] inline void ForEachSelectedRow(const SessionChunk& chunk, int filter_column, char** accumulators,
+                                                      Function function) {
   if (filter_column < 0) {
     for (size_t index = 0, count = chunk.row_count; index < count; ++index) function(index);
     return;
@@ -39,8 +40,8 @@ template <typename Function>
   ForEachFlag({chunk.input.columns[filter_column]->data<uint8_t>() + chunk.first_row, chunk.row_count}, function);
 }
 
-// The keys of sessions, each with one record in which several owners keep a session. A key is live while any of them has
-// one. Not thread-safe.
+// The keys of sessions, each with one record in which several owners keep a session. A key is live while any of them
+// has one. Not thread-safe.
 class SessionKeys {
  public:
   SessionKeys(size_t key_count, const TimeZone& time_zone);
