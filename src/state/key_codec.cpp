@@ -68,7 +68,7 @@ size_t EncodeShortStrings(const StringRef* strings, RowList rows, uint64_t* __re
     const size_t size = text.size();
     std::array<uint64_t, kWordCount> field;
     if constexpr (kWordCount == 1) {
-      field[0] = text.first_word();
+      field[0] = text.head() >> 32 | text.tail() << 32;
       size_bound |= size;
     } else {
       const char* bytes = text.data();
@@ -130,12 +130,17 @@ KeyCodec::KeyCodec(Columns columns, RowList sample_rows) {
   }
 }
 
-bool KeyCodec::Encode(Columns columns, RowList rows, uint64_t* words) const {
+KeyCodec::EncodedKeys KeyCodec::Encode(Columns columns, RowList rows, uint64_t* words) const {
   bool has_remainder = false;
   for (size_t index = 0; index < fields_.size(); ++index) {
     const KeyField& field = fields_[index];
     const Column& column = *columns[index];
     has_remainder |= column.nulls() != nullptr || !field.nulls.empty();
+    if (fields_.size() == 1 && column.storage() == Storage::kInt64 && rows.IsRange()) {
+      const std::span integers(column.data<uint64_t>() + rows[0], rows.size());
+      PrefetchRangeAhead(integers, kInputPrefetchDistance);
+      return {integers.data(), has_remainder};
+    }
     VisitStorage(column.storage(), [&]<typename T>() {
       if constexpr (std::is_same_v<T, StringRef>) {
         has_remainder |= EncodeStrings(column.data<T>(), rows, field.word_count, words + field.first_word, word_count_);
@@ -144,7 +149,7 @@ bool KeyCodec::Encode(Columns columns, RowList rows, uint64_t* words) const {
       }
     });
   }
-  return has_remainder;
+  return {words, has_remainder};
 }
 
 void KeyCodec::CompareRemainders(Columns columns, RowList rows, const uint32_t* slots, uint8_t* is_different) const {

@@ -28,15 +28,19 @@ class KeyCodec {
 
   size_t word_count() const { return word_count_; }
 
-  // Writes word_count() words for each row. Returns false if comparing the words with those of stored keys decides
-  // equality, and true if the remainders must be compared too.
-  bool Encode(Columns columns, RowList rows, uint64_t* words) const;
+  struct EncodedKeys {
+    const uint64_t* words = nullptr;  // word_count() for each row.
+    bool has_remainders = false;      // If false, the words alone decide equality with the stored keys.
+  };
+
+  // The result points to `words`, which has room for it, or into `columns`. `rows` is not empty.
+  EncodedKeys Encode(Columns columns, RowList rows, uint64_t* words) const;
 
   // Sets is_different[i] to 1 if the remainder of row rows[i] differs from that of slots[i]. Unless is_different[i] is
   // 1 already, their words must be equal.
   void CompareRemainders(Columns columns, RowList rows, const uint32_t* slots, uint8_t* is_different) const;
 
-  // Required if Encode returned true for the row. `slot` is above all earlier slots.
+  // Required if the row was encoded with `has_remainders`. `slot` is above all earlier slots.
   void StoreRemainder(Columns columns, size_t row, uint32_t slot);
 
   // Returns the keys of `slots`, whose words are at `addresses`, as columns that do not depend on this object.

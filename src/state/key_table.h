@@ -38,8 +38,10 @@ class KeyTable {
   explicit KeyTable(std::string_view initial_record) : initial_record_(initial_record) {}
 
   // Sets slots[i] to the slot of the key in row rows[i], and records[i] to its record unless `records` is nullptr. A
-  // new key gets the slot size().
-  void FindOrInsert(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records = nullptr);
+  // new key gets the slot size(). If there is `is_selected`, the rows with is_selected[i] == 0, which are not all,
+  // insert nothing and get the slot of any key; that is faster than a list if they are few.
+  void FindOrInsert(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records = nullptr,
+                    const uint8_t* is_selected = nullptr);
   void FindOrInsert(const KeyColumns& keys, std::span<const uint32_t> rows, uint32_t* slots) {
     FindOrInsert(keys, RowList(rows), slots);
   }
@@ -82,7 +84,8 @@ class KeyTable {
 
   // Calls `resolve_miss(chunk, index)` for the slot of each row whose key is not the candidate in its home bucket.
   template <typename ResolveMiss>
-  void Probe(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records, ResolveMiss resolve_miss) const;
+  void Probe(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records, const uint8_t* is_selected,
+             ResolveMiss resolve_miss) const;
   template <size_t kWordCount>
   void FindCandidates(Chunk& chunk) const;
   // Returns the position in `index_` of the entry of the chunk's key `index`, or of the empty entry for it.

@@ -28,8 +28,10 @@ class RowList {
   [[gnu::always_inline]] void ForEach(Function function) const {
     const auto [rows, first_row, size] = *this;
     if (rows == nullptr) {
+#pragma clang loop unroll_count(2)
       for (size_t index = 0; index < size; ++index) function(index, first_row + index);
     } else {
+#pragma clang loop unroll_count(2)
       for (size_t index = 0; index < size; ++index) function(index, size_t{rows[index]});
     }
   }
@@ -40,14 +42,14 @@ class RowList {
   size_t size_ = 0;
 };
 
-// Calls `function(index)` for each of `flags` that is 1, in ascending order. The memory after `flags` must be readable
-// up to a multiple of 64 bytes.
+// Calls `function(index)` for each of `flags` that equals `value`, in ascending order. The memory after `flags` must be
+// readable up to a multiple of 64 bytes.
 template <typename Function>
-void ForEachFlag(std::span<const uint8_t> flags, Function function) {
+void ForEachFlag(std::span<const uint8_t> flags, Function function, char value = 1) {
   for (size_t begin = 0; begin < flags.size(); begin += 64) {
     uint64_t bits = 0;
     for (size_t offset = 0; offset < 64; offset += 16) {
-      bits |= ByteBlock<16>(reinterpret_cast<const char*>(flags.data()) + begin + offset).FindEqual(1) << offset;
+      bits |= ByteBlock<16>(reinterpret_cast<const char*>(flags.data()) + begin + offset).FindEqual(value) << offset;
     }
     for (bits &= MakeLowMask(flags.size() - begin); bits != 0; bits &= bits - 1)
       function(begin + std::countr_zero(bits));
