@@ -60,6 +60,39 @@ struct ExactDecimalSumRule {
   static Partial GetPartial(State state) { return state >> 1; }
 };
 
+// The same for arguments of at most 18 digits, which change only the low word unless that overflows. Twice the sum is
+// low + high * 2^64, where both are signed.
+template <typename High>
+struct NarrowDecimalSumRule {
+#pragma pack(push, 1)
+  struct State {
+    int64_t low;
+    High high;
+  };
+#pragma pack(pop)
+  using Partial = Int128;
+  static State GetInitialState() { return {0, 0}; }
+  static void AddInPlace(char* address, int64_t value) {
+    int64_t low = 0;
+    if (__builtin_add_overflow(LoadUnaligned<int64_t>(address), value * 2, &low)) [[unlikely]] {
+      const High high = LoadUnaligned<High>(address + sizeof(low)) + (value < 0 ? -1 : 1);
+      std::memcpy(address + sizeof(low), &high, sizeof(high));
+    }
+    low |= 1;
+    std::memcpy(address, &low, sizeof(low));
+  }
+  static void Add(State& state, Int128 value) {
+    const Int128 doubled_sum = (GetPartial(state) + value) * 2 + 1;
+    const auto low = static_cast<int64_t>(doubled_sum);
+    state = {low, static_cast<High>((doubled_sum - low) >> 64)};
+  }
+  static bool HasPartial(State state) { return state.low != 0; }
+  static Partial GetPartial(State state) { return (Int128{state.high} * (Int128{1} << 64) + state.low) >> 1; }
+};
+
+// 96 bits hold twice the sum of 2^54 values with this many digits.
+constexpr int kMaxShortSumPrecision = 12;
+
 Int128 AddOrOverflow(Int128 left, Int128 right) {
   Int128 sum = 0;
   const bool has_wrapped = __builtin_add_overflow(left, right, &sum);
@@ -113,9 +146,13 @@ struct ConstantReplacement {
 
 template <typename Rule, typename T>
 void AddToState(char* address, T value) {
-  auto state = LoadUnaligned<typename Rule::State>(address);
-  Rule::Add(state, value);
-  std::memcpy(address, &state, sizeof(state));
+  if constexpr (std::is_same_v<T, int64_t> && requires { Rule::AddInPlace; }) {
+    Rule::AddInPlace(address, value);
+  } else {
+    auto state = LoadUnaligned<typename Rule::State>(address);
+    Rule::Add(state, value);
+    std::memcpy(address, &state, sizeof(state));
+  }
 }
 
 // `Argument` is the element type of the argument column, or void if every row adds 1.
@@ -200,7 +237,8 @@ std::unique_ptr<ColumnAccumulator> CreateSum(const AccumulatorSpec& spec) {
   if (type.kind != TypeKind::kDecimal) return CreateWithRule<WrappingSumRule>({TypeKind::kBigInt});
   const DataType sum_type{TypeKind::kDecimal, kMaxDecimalPrecision, type.scale};
   if (spec.kind == AccumulatorKind::kDecimalSum) return CreateWithRule<DecimalSumRule>(sum_type);
-  if (GetStorage(type) == Storage::kInt64) return CreateWithRule<ExactDecimalSumRule, int64_t>(sum_type);
+  if (type.precision <= kMaxShortSumPrecision) return CreateWithRule<NarrowDecimalSumRule<int32_t>, int64_t>(sum_type);
+  if (GetStorage(type) == Storage::kInt64) return CreateWithRule<NarrowDecimalSumRule<int64_t>, int64_t>(sum_type);
   if (type.precision <= kMaxExactSumPrecision) return CreateWithRule<ExactDecimalSumRule>(sum_type);
   return CreateWithRule<RestartingDecimalSumRule>(sum_type);
 }

@@ -51,13 +51,14 @@ struct AccumulatorInput {
 
   // Calls `function(state, row)` in row order.
   template <typename Function>
-  void ForEachRow(Function function) const {
+  [[gnu::always_inline]] void ForEachRow(Function function) const {
     const auto visit = [function, records = records, offset = offset, first_row = first_row](size_t index) {
       if (records[index] != nullptr) function(records[index] + offset, first_row + index);
     };
     if (selection != nullptr) {
       for (const uint16_t index : selection->rows()) visit(index);
     } else {
+#pragma clang loop unroll_count(4)
       for (size_t index = 0, count = records.size(); index < count; ++index) visit(index);
     }
   }

@@ -1,0 +1,41 @@
+#include "native/aggregate/record_layout.h"
+
+#include <gtest/gtest.h>
+
+#include "types/decimal.h"
+
+namespace lockstep {
+namespace {
+
+Int128 ExportSum(const RecordLayout& layout, char* record) {
+  std::vector<ColumnPtr> partials;
+  layout.Export({&record, 1}, partials);
+  return partials[0]->data<Int128>()[0];
+}
+
+// The sum passes 2^64 upwards, and then -2^64 downwards.
+TEST(RecordLayoutTest, SumsOfNarrowDecimalsExceed64Bits) {
+  for (const int precision : {12, 13, 18}) {
+    SCOPED_TRACE(precision);
+    const DataType type{TypeKind::kDecimal, precision, 2};
+    const RecordLayout layout({{AccumulatorKind::kSum, type, 0}});
+    std::string record = layout.initial_record();
+    const std::vector<char*> records(kChunkRowCount, record.data());
+    Int128 expected_sum = 0;
+    uint64_t heap_bytes = 0;
+    for (const int sign : {1, -1}) {
+      const Int128 value = sign * (GetPowerOfTen(precision) - 1);
+      const Batch batch = MakeBatch({&type, 1}, std::vector<Row>(kChunkRowCount, Row{{value}}));
+      for (; expected_sum * sign <= Int128{1} << 64; expected_sum += value * Int128{kChunkRowCount}) {
+        layout.Update(batch.columns, 0, records, heap_bytes);
+      }
+      EXPECT_TRUE(ExportSum(layout, record.data()) == expected_sum);
+      std::string merged_record = layout.initial_record();
+      for (int count = 0; count < 3; ++count) layout.MergeRecord(record.data(), merged_record.data(), heap_bytes);
+      EXPECT_TRUE(ExportSum(layout, merged_record.data()) == 3 * expected_sum);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace lockstep
