@@ -58,9 +58,6 @@ class alignas(8) StringRef {
   uint64_t head() const { return LoadUnaligned<uint64_t>(this); }
   uint64_t tail() const { return LoadUnaligned<uint64_t>(bytes_ + kPrefixSize); }
 
-  // The first 8 bytes of an inline string, padded with zeros.
-  uint64_t first_word() const { return LoadUnaligned<uint64_t>(bytes_); }
-
   bool operator==(const StringRef& other) const {
     if (head() != other.head()) return false;
     return tail() == other.tail() || (!IsInline() && std::memcmp(data(), other.data(), size_) == 0);

@@ -12,13 +12,14 @@ GroupTable::~GroupTable() {
   context_.metrics.state_bytes -= reported_metrics_.state_bytes;
 }
 
-void GroupTable::FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records) {
+void GroupTable::FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records,
+                                     const uint8_t* is_selected) {
   std::array<uint32_t, kChunkRowCount> slots;
   if (rows.IsRange()) {
-    keys_.FindOrInsert(keys, rows, slots.data(), records + (rows[0] - first_row));
+    keys_.FindOrInsert(keys, rows, slots.data(), records + (rows[0] - first_row), is_selected);
   } else {
     std::array<char*, kChunkRowCount> found_records;
-    keys_.FindOrInsert(keys, rows, slots.data(), found_records.data());
+    keys_.FindOrInsert(keys, rows, slots.data(), found_records.data(), is_selected);
     rows.ForEach([&](size_t index, size_t row) { records[row - first_row] = found_records[index]; });
   }
   if (size() != reported_metrics_.open_group_count) UpdateMetrics();

@@ -30,8 +30,9 @@ class GroupTable {
   size_t size() const { return keys_.size(); }
 
   // For up to kChunkRowCount `rows`, sets records[row - first_row] to the record of the row's key, for the caller to
-  // change. The addresses are valid until the next call that adds groups.
-  void FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records);
+  // change. The addresses are valid until the next call that adds groups. See KeyTable for `is_selected`.
+  void FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records,
+                           const uint8_t* is_selected = nullptr);
 
   void Merge(const Batch& groups) { Load(groups, false); }
 

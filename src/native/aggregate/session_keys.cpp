@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kSessionChunkRowCount = 256;
 static_assert(kSessionChunkRowCount <= kChunkRowCount);
 
-constexpr size_t kTimesPerCacheLine = 8;
-
 bool IsLive(const char* record) { return LoadUnaligned<uint32_t>(record) != 0; }
 
 }  // namespace
@@ -41,7 +39,7 @@ void SessionKeys::ForEachChunk(const Batch& input, const std::function<void(cons
   std::array<char*, kSessionChunkRowCount> records;
   for (size_t begin = 0; begin < input.row_count; begin += kSessionChunkRowCount) {
     const size_t count = std::min(kSessionChunkRowCount, input.row_count - begin);
-    for (size_t row = begin; row < begin + count; row += kTimesPerCacheLine) PrefetchAhead(times[row], count);
+    PrefetchRangeAhead(std::span(times + begin, count), 2 * count);
     ComputeMinOpenEnds(input, begin, {min_open_ends.data(), count});
     table_.FindOrInsert(keys, {begin, count}, slots.data(), records.data());
     change_log_.MarkChanged({slots.data(), count});
@@ -55,9 +53,7 @@ void SessionKeys::ComputeMinOpenEnds(const Batch& input, size_t first_row, std::
     return;
   }
   const std::span watermarks(input.order.watermarks->data<int64_t>() + first_row, min_open_ends.size());
-  for (size_t index = 0; index < watermarks.size(); index += kTimesPerCacheLine) {
-    PrefetchAhead(watermarks[index], watermarks.size());
-  }
+  PrefetchRangeAhead(watermarks, 2 * watermarks.size());
   for (auto run = watermarks.begin(); run != watermarks.end();) {
     if (*run != last_watermark_) {
       last_watermark_ = *run;

@@ -23,11 +23,17 @@ std::span<uint32_t> MoveRowsIf(std::span<uint32_t> rows, ShouldMove should_move,
   return rows.first(kept_count);
 }
 
-// Writes to `rows` the rows of a chunk whose byte in `flags` is 1.
-std::span<uint32_t> ListFlaggedRows(const uint8_t* flags, uint32_t first_row, size_t row_count, uint32_t* rows) {
-  ChunkSelection selection;
-  selection.Select(flags, nullptr, row_count);
-  return {rows, std::ranges::transform(selection.rows(), rows, [=](uint16_t index) { return first_row + index; }).out};
+// Writes to `rows` the `flagged_count` rows of a chunk whose byte in `flags` is 1.
+std::span<uint32_t> ListFlaggedRows(std::span<const uint8_t> flags, size_t flagged_count, uint32_t first_row,
+                                    uint32_t* rows) {
+  if (flagged_count <= flags.size() / 16) {
+    ForEachFlag(flags, [first_row, next_row = rows](size_t index) mutable { *next_row++ = first_row + index; });
+  } else {
+    ChunkSelection selection;
+    selection.Select(flags.data(), nullptr, flags.size());
+    std::ranges::transform(selection.rows(), rows, [=](uint16_t index) { return first_row + index; });
+  }
+  return {rows, flagged_count};
 }
 
 struct SliceBounds {
@@ -39,13 +45,19 @@ struct SliceBounds {
   uint64_t length;
 };
 
-// Moves the flags of the rows whose time is within `bounds` from `flags` to `slice_flags`.
-LOCKSTEP_INLINE inline void MoveSliceFlags(std::span<const int64_t> times, SliceBounds bounds,
-                                           uint8_t* __restrict flags, uint8_t* __restrict slice_flags) {
-  for (size_t index = 0; index < times.size(); ++index) {
-    slice_flags[index] = flags[index] & static_cast<uint8_t>(bounds.Contains(times[index]));
-    flags[index] ^= slice_flags[index];
-  }
+// Moves the flags of the rows whose time is within `bounds` from `flags` to `slice_flags`, and returns their number.
+size_t MoveSliceFlags(std::span<const int64_t> times, SliceBounds bounds, uint8_t* flags, uint8_t* slice_flags) {
+  const auto move_flags = [](std::span<const int64_t> times, SliceBounds bounds, uint8_t* __restrict source,
+                             uint8_t* __restrict target) LOCKSTEP_INLINE {
+    uint16_t count = 0;
+    for (size_t index = 0; index < times.size(); ++index) {
+      target[index] = source[index] & static_cast<uint8_t>(bounds.Contains(times[index]));
+      source[index] ^= target[index];
+      count += target[index];
+    }
+    return count;
+  };
+  return RunVectorized([&]() LOCKSTEP_INLINE { return move_flags(times, bounds, flags, slice_flags); });
 }
 
 int64_t FindMaxWatermark(std::span<const int64_t> watermarks) {
@@ -64,9 +76,11 @@ class SliceSplitter {
         times_(GetLocalTimes(input)),
         watermarks_(input.order.watermarks ? input.order.watermarks->data<int64_t>() : nullptr) {}
 
-  // Calls `consume(slice_end, rows)` once for each slice of a chunk, with its ascending `rows` that are not behind and
-  // for which `filter`, if not nullptr, is TRUE. Nearly all rows of a chunk lie in a few slices, which are extracted
-  // one by one without a division for each row: by vector comparisons of the whole chunk while many rows remain.
+  // Calls `consume(slice_end, rows, is_selected)` once for each slice of a chunk, with its ascending `rows` that are
+  // not behind and for which `filter`, if not nullptr, is TRUE. If the first call is for most rows, it instead gets
+  // all, and flags in `is_selected`, which is otherwise nullptr. Nearly all rows of a chunk lie in a few slices, which
+  // are extracted one by one without a division for each row: by vector comparisons of the whole chunk while many rows
+  // remain.
   template <typename Consume>
   void Split(const Column* filter, size_t first_row, size_t row_count, Consume consume) {
     constexpr size_t kMaxVectorPassCount = 8;
@@ -88,14 +102,17 @@ class SliceSplitter {
       auto flag = std::find(flags.begin() + row_count / 2, flags.end(), 1);
       if (flag == flags.end()) flag = std::ranges::find(flags, 1);
       const SliceBounds bounds = GetSliceBounds(first_row + (flag - flags.begin()));
-      RunVectorized([&]() LOCKSTEP_INLINE {
-        MoveSliceFlags({times_ + first_row, row_count}, bounds, flags.data(), slice_flags.data());
-      });
-      const std::span slice_rows = ListFlaggedRows(slice_flags.data(), first_row, row_count, rows.data());
-      remaining_count -= slice_rows.size();
-      ConsumeSlice(bounds.end, slice_rows, consume);
+      const size_t count = MoveSliceFlags({times_ + first_row, row_count}, bounds, flags.data(), slice_flags.data());
+      remaining_count -= count;
+      if (pass == 0 && count >= row_count - row_count / 8 &&
+          assigner_.spec().GetFireTime(bounds.end) > max_watermark_) {
+        consume(bounds.end, RowList(first_row, row_count), slice_flags.data());
+      } else {
+        ConsumeSlice(bounds.end, ListFlaggedRows({slice_flags.data(), row_count}, count, first_row, rows.data()),
+                     consume);
+      }
     }
-    if (remaining_count > 0) SplitRowList(ListFlaggedRows(flags.data(), first_row, row_count, rows.data()), consume);
+    if (remaining_count > 0) SplitRowList(ListFlaggedRows(flags, remaining_count, first_row, rows.data()), consume);
   }
 
   std::vector<uint32_t> TakeRowsBehind() {
@@ -105,11 +122,8 @@ class SliceSplitter {
 
  private:
   void PrefetchNextChunk(size_t first_row, size_t row_count) const {
-    constexpr size_t kTimesPerCacheLine = 8;
-    for (size_t row = first_row; row < first_row + row_count; row += kTimesPerCacheLine) {
-      PrefetchAhead(times_[row], kChunkRowCount);
-      if (watermarks_ != nullptr) PrefetchAhead(watermarks_[row], kChunkRowCount);
-    }
+    PrefetchRangeAhead(std::span(times_ + first_row, row_count), kChunkRowCount);
+    if (watermarks_ != nullptr) PrefetchRangeAhead(std::span(watermarks_ + first_row, row_count), kChunkRowCount);
   }
 
   SliceBounds GetSliceBounds(size_t row) const {
@@ -151,7 +165,7 @@ class SliceSplitter {
       rows = MoveRowsIf(rows, [&](uint32_t row) { return watermarks_[row] >= fire_time; }, &rows_behind_[behind_count]);
       rows_behind_.resize(rows_behind_.size() - rows.size());
     }
-    if (!rows.empty()) consume(slice_end, rows);
+    if (!rows.empty()) consume(slice_end, RowList(rows), nullptr);
   }
 
   const WindowAssigner& assigner_;
@@ -183,7 +197,7 @@ std::vector<uint32_t> FindRowsBehind(const Batch& input, const WindowAssigner& a
   SliceSplitter splitter(input, assigner);
   for (size_t begin = 0; input.order.watermarks && begin < input.row_count; begin += kChunkRowCount) {
     const size_t count = std::min(kChunkRowCount, input.row_count - begin);
-    splitter.Split(nullptr, begin, count, [](int64_t, std::span<const uint32_t>) {});
+    splitter.Split(nullptr, begin, count, [](int64_t, RowList, const uint8_t*) {});
   }
   return splitter.TakeRowsBehind();
 }
@@ -212,11 +226,12 @@ std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int 
   for (size_t begin = 0; begin < input.row_count; begin += kChunkRowCount) {
     const std::span records(all_records.data(), std::min(kChunkRowCount, input.row_count - begin));
     std::ranges::fill(records, nullptr);
-    splitter.Split(filter, begin, records.size(), [&](int64_t slice_end, std::span<const uint32_t> slice_rows) {
+    splitter.Split(filter, begin, records.size(), [&](int64_t slice_end, RowList rows, const uint8_t* is_selected) {
       // A HOP whose slide exceeds its size has slices without a window.
       if (assigner_.GetFirstWindowEnd(slice_end) > assigner_.GetLastWindowEnd(slice_end)) return;
-      const RowList rows = slice_rows.size() == records.size() ? RowList(begin, records.size()) : RowList(slice_rows);
-      FindOrCreateTable(slice_end).FindOrCreateRecords(keys, rows, begin, records.data());
+      FindOrCreateTable(slice_end).FindOrCreateRecords(keys, rows, begin, records.data(), is_selected);
+      if (is_selected != nullptr)
+        ForEachFlag({is_selected, rows.size()}, [&](size_t index) { records[index] = nullptr; }, 0);
     });
     if (form == InputForm::kRows) {
       context_.layout.Update(input.columns, begin, records, context_.metrics.state_bytes);
