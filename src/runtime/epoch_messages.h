@@ -13,7 +13,30 @@ inline constexpr OrderKey kFirstOrderKey{};
 inline constexpr OrderKey kLastOrderKey{kMaxWatermark, kMaxWatermark, 0};
 
 // The first byte of every frame between engines.
-enum class FrameKind : uint8_t { kReport, kPlan, kData, kRingState };
+enum class FrameKind : uint8_t {
+  kReport,
+  kPlan,
+  kData,
+  kRingState,
+  kReportRequest,  // In place of a plan: asks for a newer report.
+  kReplay,         // Wraps a frame to or from the replay of a lost node (cluster/replay). No engine receives it.
+};
+
+// One step of the exchange in front of one stage.
+struct HopId {
+  int stage = 0;
+  int hop_index = 0;
+
+  auto operator<=>(const HopId& other) const = default;
+};
+
+// A data frame is the kind, the parcels, one input watermark for each operator of the stage, and this trailer.
+struct FrameTrailer {
+  uint64_t epoch_number = 0;
+  HopId hop;
+  // From this epoch on, the sender has made no override and spilled no state so far, both of which depend on timing.
+  uint64_t first_reproducible_epoch = 0;
+};
 
 struct PipelineReport {
   OrderKey max_cut = kLastOrderKey;  // Every row below it is buffered, and they are not too many for one epoch.
@@ -59,6 +82,7 @@ struct EpochPlan {
   bool is_checkpoint = false;
   bool rewrites_all_blocks = false;
   bool is_final = false;
+  bool is_exhaustive = false;  // See EngineOptions::has_exhaustive_epochs.
 
   std::string Serialize() const;
   static EpochPlan Parse(ByteReader& reader, size_t pipeline_count);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/epoch_messages.h"
 #include "runtime/execution/dataflow_graph.h"
 
 namespace lockstep {
@@ -14,14 +15,6 @@ struct Delivery {
   DataflowGraph::Consumer consumer;
   int shard_index = 0;  // Among all shards of the node; unused while the rows wait for another hop.
   Batch rows;
-};
-
-// One step of the exchange in front of one stage.
-struct HopId {
-  int stage = 0;
-  int hop_index = 0;
-
-  auto operator<=>(const HopId& other) const = default;
 };
 
 struct EncodedRows {
