@@ -20,8 +20,8 @@ using Json = nlohmann::ordered_json;
 constexpr size_t kSortKeySize = 33;
 
 int64_t GetPartitionId(const LogicalPlan& plan, const Json& record) {
-  const auto table = std::ranges::find(plan.tables, record.at("table").get<std::string>(), &TableDefinition::name);
-  // The job may have stopped reading a table.
+  const auto table = std::ranges::find(plan.tables, record.value("table", ""), &TableDefinition::name);
+  // The job may have stopped reading a table, and a late result has none.
   return table == plan.tables.end() ? -1 : MakePartitionId((*table)->table_index, record.at("partition"));
 }
 
@@ -58,9 +58,11 @@ void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& rec
   std::string key;
   Json record;
   std::set<std::string> sink_names;
+  uint64_t drop_count = 0;
   const auto finish_record = [&] {
     if (key.empty()) return;
     record["sinks"] = std::exchange(sink_names, {});
+    if (drop_count != 0) record["drops"] = std::exchange(drop_count, 0);
     consume(record);
   };
   std::move(sorter).Finish([&](std::string_view entry) {
@@ -70,6 +72,7 @@ void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& rec
     }
     record = Json::parse(entry.substr(kSortKeySize));
     sink_names.merge(record.value("sinks", std::set<std::string>()));
+    drop_count += record.value("drops", uint64_t{0});
   });
   finish_record();
 }
@@ -80,11 +83,15 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
                                               const std::function<void(const Json& record)>& consume,
                                               size_t memory_limit) {
   RecordSorter sorter(memory_limit);
+  uint64_t result_count = 0;
   ReadAuditTrail(store, job.record.job_id(), job.manifest, [&](std::string_view lines) {
     ForEachStagedLine(lines, [&](std::string_view line) {
       const Json record = Json::parse(line);
+      // Equal results are different rows, so each gets a sort key of its own.
+      const uint64_t position =
+          record.contains("offset") ? MakePosition(record["offset"], record.at("row")) : result_count++;
       sorter.Add(fmt::format("{:016x}{:016x}{:.1}{}", static_cast<uint64_t>(GetPartitionId(plan.logical_plan, record)),
-                             MakePosition(record.at("offset"), record.at("row")), record.at("kind").get<std::string>(),
+                             position, record.contains("offset") ? record.at("kind").get<std::string>() : "result",
                              line));
     });
   });
@@ -93,7 +100,7 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
   std::map<std::string, std::set<std::string>> sinks_by_table = FindSinksByTable(plan);
   ForEachMergedRecord(std::move(sorter), [&](Json& record) {
     const bool is_late = record["kind"] == "late";
-    if (!is_late) record["sinks"] = sinks_by_table[record["table"]];
+    if (!record.contains("drops")) record["sinks"] = sinks_by_table[record["table"]];
     if (const auto partition = totals.find(GetPartitionId(plan.logical_plan, record)); partition != totals.end()) {
       partition->second.late_count += is_late ? 1 : 0;
       partition->second.outlier_count += record["kind"] == "outlier" ? 1 : 0;

@@ -25,7 +25,8 @@ struct PartitionTotals {
 };
 
 // Calls `consume` with each retained late, malformed and outlier record of `job` once, by table, partition and offset,
-// in the form of docs/audit.md. Returns the totals in the same order. Sorts in about `memory_limit` bytes. Blocks.
+// and then with each late result, in the form of docs/audit.md. Returns the totals in the same order. Sorts in about
+// `memory_limit` bytes. Blocks.
 std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
                                               const std::function<void(const nlohmann::ordered_json& record)>& consume,
                                               size_t memory_limit = size_t{128} << 20);

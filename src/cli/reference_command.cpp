@@ -51,7 +51,9 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
     report["queries"].push_back({{"sink", plan.queries[query_index].sink->name},
                                  {"mode", "reference"},
                                  {"output_rows", query.output_row_count},
-                                 {"late_rows", query.late_row_count}});
+                                 {"late_rows", query.late_row_count},
+                                 {"late_records", query.late_record_count},
+                                 {"late_results", query.late_result_count}});
   }
   report["output_rows"] = output_row_count;
   report["late_rows"] = late_row_count;

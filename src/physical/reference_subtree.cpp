@@ -15,6 +15,7 @@ class ReferenceSubtree final : public SerialComputation, private RowCollector {
     const size_t old_row_count = rows_.size();
     tree_.ProcessRow(static_cast<int>(input_index), input.GetRow(row), *this);
     ReportLateRows(input, row, output);
+    ReportLateResults(output);
     ++step_count_;
     return rows_.size() - old_row_count;
   }
@@ -26,8 +27,7 @@ class ReferenceSubtree final : public SerialComputation, private RowCollector {
       if (std::get<ScanNode>(tree_.leaves()[index]->operation).table->table_index != table_index) continue;
       tree_.ProcessWatermark(index, watermark, *this);
     }
-    // A derived row that is late has no partition or offset.
-    ReportLateRows(Batch{.row_count = 1}, 0, output);
+    ReportLateResults(output);
     return rows_.size() - old_row_count;
   }
 
@@ -71,11 +71,20 @@ class ReferenceSubtree final : public SerialComputation, private RowCollector {
     }
   }
 
+  void ReportLateResult(const Row& row, const Schema& schema) override {
+    late_results_.push_back(MakeBatch(GetColumnTypes(schema), std::span(&row, 1)));
+  }
+
+  void ReportLateResults(OperatorOutput& output) {
+    for (const Batch& result : std::exchange(late_results_, {})) output.ReportLateRows(0, result, MakeRowRange(0, 1));
+  }
+
   OperatorTree tree_;
   std::vector<DataType> output_types_;
   std::vector<Row> rows_;
   std::vector<int64_t> row_watermarks_;
   size_t late_report_count_ = 0;
+  std::vector<Batch> late_results_;
   size_t step_count_ = 0;
   StateEstimate state_estimate_;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "reference/stateful_operator.h"
+
 namespace lockstep {
 namespace {
 
@@ -20,16 +22,31 @@ class NoOutputCollector final : public RowCollector {
 // Passes the rows of one node to its parent.
 class OperatorTree::NodeCollector final : public RowCollector {
  public:
-  NodeCollector(OperatorTree& tree, int node_index, RowCollector& output)
-      : tree_(tree), node_index_(node_index), output_(output) {}
+  // `input_result` is the row that the node is processing if a stateful operator produced it, and otherwise nullptr.
+  NodeCollector(OperatorTree& tree, int node_index, RowCollector& output, const Row* input_result = nullptr,
+                const Schema* input_schema = nullptr)
+      : tree_(tree),
+        node_index_(node_index),
+        output_(output),
+        input_result_(input_result),
+        input_schema_(input_schema) {}
 
-  void Emit(Row row, const Firing* firing) override { tree_.EmitRow(node_index_, std::move(row), firing, output_); }
-  void ReportLateRow() override { output_.ReportLateRow(); }
+  void Emit(Row row, const Firing* firing) override {
+    const bool is_result = input_result_ != nullptr || tree_.nodes_[node_index_].is_stateful;
+    tree_.EmitRow(node_index_, std::move(row), firing, is_result, output_);
+  }
+
+  void ReportLateRow() override {
+    if (input_result_ == nullptr) return output_.ReportLateRow();
+    output_.ReportLateResult(*input_result_, *input_schema_);
+  }
 
  private:
   OperatorTree& tree_;
   int node_index_;
   RowCollector& output_;
+  const Row* input_result_;
+  const Schema* input_schema_;
 };
 
 OperatorTree::OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf) { AddNode(root, -1, 0, is_leaf); }
@@ -37,13 +54,14 @@ OperatorTree::OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_l
 int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, int input_index,
                           const LeafPredicate& is_leaf) {
   const int node_index = static_cast<int>(nodes_.size());
-  nodes_.push_back({.parent_index = parent_index, .input_index = input_index});
+  nodes_.push_back({.logical_node = logical_node, .parent_index = parent_index, .input_index = input_index});
   if (std::holds_alternative<ScanNode>(logical_node->operation) || (is_leaf && is_leaf(*logical_node))) {
     leaves_.push_back(logical_node);
     leaf_node_indexes_.push_back(node_index);
     return node_index;
   }
   nodes_[node_index].row_operator = CreateRowOperator(logical_node);
+  nodes_[node_index].is_stateful = dynamic_cast<StatefulOperator*>(nodes_[node_index].row_operator.get()) != nullptr;
   for (size_t index = 0; index < logical_node->inputs.size(); ++index) {
     const int child_index = AddNode(logical_node->inputs[index], node_index, static_cast<int>(index), is_leaf);
     nodes_[node_index].child_indexes.push_back(child_index);
@@ -52,17 +70,17 @@ int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, 
 }
 
 void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {
-  EmitRow(leaf_node_indexes_[leaf_index], std::move(row), nullptr, output);
+  EmitRow(leaf_node_indexes_[leaf_index], std::move(row), nullptr, /*is_result=*/false, output);
 }
 
 void OperatorTree::ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output) {
   EmitWatermark(leaf_node_indexes_[leaf_index], watermark, output);
 }
 
-void OperatorTree::EmitRow(int node_index, Row row, const Firing* firing, RowCollector& output) {
+void OperatorTree::EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output) {
   const Node& node = nodes_[node_index];
   if (node.parent_index < 0) return output.Emit(std::move(row), firing);
-  NodeCollector collector(*this, node.parent_index, output);
+  NodeCollector collector(*this, node.parent_index, output, is_result ? &row : nullptr, &node.logical_node->schema);
   nodes_[node.parent_index].row_operator->ProcessRow(node.input_index, row, collector);
 }
 

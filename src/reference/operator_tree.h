@@ -42,6 +42,8 @@ class OperatorTree {
 
   struct Node {
     std::unique_ptr<RowOperator> row_operator;  // nullptr for a leaf.
+    bool is_stateful = false;
+    LogicalNodePtr logical_node;
     int parent_index = -1;
     int input_index = 0;  // In the parent.
     std::vector<int> child_indexes;
@@ -50,7 +52,7 @@ class OperatorTree {
   };
 
   int AddNode(const LogicalNodePtr& logical_node, int parent_index, int input_index, const LeafPredicate& is_leaf);
-  void EmitRow(int node_index, Row row, const Firing* firing, RowCollector& output);
+  void EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output);
   void EmitWatermark(int node_index, int64_t watermark, RowCollector& output);
 
   std::vector<Node> nodes_;  // In pre-order, so the root is first.

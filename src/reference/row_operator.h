@@ -28,6 +28,9 @@ class RowCollector {
 
   // The row that is being processed was dropped as late.
   virtual void ReportLateRow() = 0;
+
+  // An OperatorTree calls this instead if the dropped `row` is the result of an earlier stateful operator.
+  virtual void ReportLateResult(const Row& /*row*/, const Schema& /*schema*/) { ReportLateRow(); }
 };
 
 // The reference implementation of one logical node. Not thread-safe.

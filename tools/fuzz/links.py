@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 from typing import Any, Protocol
 
+from .audit import find_audit_difference
 from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job
@@ -103,6 +104,8 @@ class NativeLink:
         counts["jobs that spill"] += report.get("spilled_bytes", 0) > 0
         if difference is None and report and reference_fraction == 0:
             difference = find_unexpected_fallback(job, report)
+        if difference is None and report:
+            difference = find_audit_difference(case, report, reference_report, counts)
         if difference is not None:
             history = "".join(f"\n  lockstep {' '.join(command)} job.sql" for command in commands)
             difference = replace(difference, description=difference.description + history)

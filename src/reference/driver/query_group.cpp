@@ -32,12 +32,21 @@ class QueryRunner final : public RowCollector {
     if (output_rows_.size() == kOutputBatchRowCount) FlushOutput();
   }
 
-  void ReportLateRow() override { ++result_.late_row_count; }
+  void ReportLateRow() override {
+    ++result_.late_row_count;
+    result_.late_record_count += std::exchange(last_late_record_, current_record_) != current_record_ ? 1 : 0;
+  }
+
+  void ReportLateResult(const Row& /*row*/, const Schema& /*schema*/) override {
+    ++result_.late_row_count;
+    ++result_.late_result_count;
+  }
 
   void ProcessRow(int leaf_index, Row row, const OrderKey& order_key) {
     const auto start = start_positions_.find(order_key.partition_id);
     if (start != start_positions_.end() && order_key.position < start->second) return;
     if (options_.intercept_row) return options_.intercept_row(query_index_, leaf_index, row, order_key);
+    current_record_ = order_key;
     tree_.ProcessRow(leaf_index, std::move(row), *this);
   }
 
@@ -79,6 +88,8 @@ class QueryRunner final : public RowCollector {
   std::map<int64_t, int64_t> start_positions_;  // By partition id.
   int64_t complete_watermark_ = kMinWatermark;
   ReferenceQueryResult result_;
+  OrderKey current_record_;
+  std::optional<OrderKey> last_late_record_;
 };
 
 // Passes the rows and watermarks of one table to all its scans, in the order in which they were added.

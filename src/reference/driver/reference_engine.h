@@ -34,7 +34,9 @@ struct ReferenceQueryResult {
   // The first so many output rows are due at or before the query's entry in `complete_watermarks`. It excludes the rows
   // of a watermark that passes that entry.
   int64_t complete_row_count = 0;
-  int64_t late_row_count = 0;
+  int64_t late_row_count = 0;         // Drops.
+  int64_t late_record_count = 0;      // Source rows that were dropped at least once.
+  int64_t late_result_count = 0;      // Drops of rows that an earlier operator produced.
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };
 

@@ -152,7 +152,7 @@ void EpochExecutor::AddOutput(Epoch& epoch, RoutedOutput& output) {
     epoch.collector->AddRows(std::move(rows));
   }
   for (const LateRows& rows : output.late_rows) {
-    for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count;
+    for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count();
     epoch.collector->AddLateRows(rows);
   }
 }

@@ -26,7 +26,9 @@ OutputCollector::OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_i
       max_buffered_bytes_(max_buffered_bytes),
       host_(host),
       output_row_counts_(plan.logical_plan.queries.size()),
-      late_row_counts_(plan.logical_plan.queries.size()) {}
+      late_row_counts_(plan.logical_plan.queries.size()) {
+  for (const Query& query : plan.logical_plan.queries) quoted_sink_names_.push_back(QuoteJson(query.sink->name));
+}
 
 void OutputCollector::AddRows(EncodedRows rows) {
   output_row_counts_[rows.query_index] += rows.row_count;
@@ -57,33 +59,39 @@ void OutputCollector::FlushBuffers() {
 }
 
 void OutputCollector::AddLateRows(const LateRows& rows) {
-  for (const int query_index : *rows.query_indexes) late_row_counts_[query_index] += rows.row_count;
+  if (rows.query_indexes->empty()) return;
+  for (const int query_index : *rows.query_indexes) late_row_counts_[query_index] += rows.row_count();
+  for (const std::string& values : rows.results) {
+    Append(OutputSegment::kAuditIndex, fmt::format(R"({{"kind":"late_result","values":{},{}}})"
+                                                   "\n",
+                                                   values, FormatDrops(*rows.query_indexes)));
+  }
   for (const auto& record : rows.records) late_records_.emplace_back(record, rows.query_indexes);
   if (late_records_.size() >= kMaxPendingLateRecordCount) FlushLateRecords();
 }
 
 // A row that several operators drop gets one line if they report it at about the same time, on one node.
 void OutputCollector::FlushLateRecords() {
-  std::vector<std::string> sink_names;
-  sink_names.reserve(plan_.logical_plan.queries.size());
-  for (const Query& query : plan_.logical_plan.queries) sink_names.push_back(QuoteJson(query.sink->name));
   std::ranges::sort(late_records_, {}, [](const auto& entry) { return entry.first; });
-  std::vector<int> query_indexes;
-  std::string details;
   for (auto entry = late_records_.begin(); entry != late_records_.end();) {
     const auto record = entry->first;
-    query_indexes.clear();
+    std::vector<int> query_indexes;
     for (; entry != late_records_.end() && entry->first == record; ++entry) {
       query_indexes.insert(query_indexes.end(), entry->second->begin(), entry->second->end());
     }
-    std::ranges::sort(query_indexes);
-    query_indexes.erase(std::ranges::unique(query_indexes).begin(), query_indexes.end());
-    details = R"("sinks":[)";
-    for (const int query_index : query_indexes) (details += sink_names[query_index]) += ',';
-    details.back() = ']';
-    if (!query_indexes.empty()) AppendAuditLine("late", record.first, record.second, details);
+    AppendAuditLine("late", record.first, record.second, FormatDrops(std::move(query_indexes)));
   }
   late_records_.clear();
+}
+
+// `query_indexes` has an element for each drop, and is not empty.
+std::string OutputCollector::FormatDrops(std::vector<int> query_indexes) const {
+  std::string text = fmt::format(R"("drops":{},"sinks":[)", query_indexes.size());
+  std::ranges::sort(query_indexes);
+  query_indexes.erase(std::ranges::unique(query_indexes).begin(), query_indexes.end());
+  for (const int query_index : query_indexes) (text += quoted_sink_names_[query_index]) += ',';
+  text.back() = ']';
+  return text;
 }
 
 void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_override) {

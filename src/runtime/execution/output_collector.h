@@ -29,13 +29,15 @@ class OutputCollector {
   void Append(int query_index, std::string bytes);
   void AppendAuditLine(std::string_view kind, int64_t partition_id, int64_t position, std::string_view details);
   void FlushLateRecords();
+  std::string FormatDrops(std::vector<int> query_indexes) const;
   void FlushBuffers();
 
   const PhysicalPlan& plan_;
   const uint64_t checkpoint_id_;
   const size_t max_buffered_bytes_;
   EngineHost& host_;
-  std::map<int, std::string> buffers_;  // By query index.
+  std::vector<std::string> quoted_sink_names_;  // By query index.
+  std::map<int, std::string> buffers_;          // By query index.
   size_t buffered_bytes_ = 0;
   std::vector<std::pair<std::pair<int64_t, int64_t>, const std::vector<int>*>> late_records_;
   std::vector<WatermarkOverride> overrides_;

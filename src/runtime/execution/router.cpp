@@ -20,7 +20,10 @@ Batch MergeInput(const OperatorInput& input, std::span<Delivery> deliveries) {
   std::vector<Batch> runs;
   runs.reserve(deliveries.size());
   for (Delivery& delivery : deliveries) runs.push_back(std::move(delivery.rows));
-  if (!input.is_ordered) return ConcatenateBatches(runs);
+  if (!input.is_ordered) {
+    if (input.streams.size() > 1) FillMissingOffsets(runs);
+    return ConcatenateBatches(runs);
+  }
   // Within one stream, a partition's rows come from one node.
   return MergeByOrderKey(runs, deliveries.front().consumer.stream_rank != deliveries.back().consumer.stream_rank);
 }
@@ -66,14 +69,8 @@ void Router::Route(StreamId stream, const Batch& rows) {
 
 void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows) {
   if (rows.empty()) return;
-  LateRows& late = output_.late_rows.emplace_back();
-  late.query_indexes = &graph_.GetStep<OperatorStep>(stream.node_index).query_indexes.at(stream.output_index);
-  late.row_count = rows.size();
-  if (!input.order.partition_ids || !input.order.positions) return;
-  for (const uint32_t row : rows) {
-    const int64_t partition_id = input.order.partition_ids->data<int64_t>()[row];
-    if (partition_id >= 0) late.records.emplace_back(partition_id, input.order.positions->data<int64_t>()[row]);
-  }
+  const OperatorStep& step = graph_.GetStep<OperatorStep>(stream.node_index);
+  output_.late_rows.push_back(DescribeLateRows(input, rows, step.query_indexes.at(stream.output_index)));
 }
 
 std::vector<Batch> Router::Split(const DataflowGraph::Consumer& consumer, const Batch& rows,

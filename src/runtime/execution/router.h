@@ -7,6 +7,7 @@
 
 #include "runtime/epoch_messages.h"
 #include "runtime/execution/dataflow_graph.h"
+#include "runtime/execution/late_rows.h"
 
 namespace lockstep {
 
@@ -21,12 +22,6 @@ struct EncodedRows {
   int query_index = 0;
   size_t row_count = 0;
   std::string staged_bytes;
-};
-
-struct LateRows {
-  const std::vector<int>* query_indexes = nullptr;
-  size_t row_count = 0;
-  std::vector<std::pair<int64_t, int64_t>> records;  // The partition id and position of those that are source rows.
 };
 
 // Everything that one task produced, already in the form that its destination needs.
