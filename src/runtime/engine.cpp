@@ -67,6 +67,8 @@ class EpochProtocol {
     } else if (kind == FrameKind::kReport) {
       subtree_report_.Merge(EpochReport::Parse(reader, pipeline_count));
       ++child_report_count_;
+    } else if (kind == FrameKind::kReportRequest) {
+      has_reported_ = false;
     } else if (kind == FrameKind::kPlan && has_reported_) {
       StartEpoch(EpochPlan::Parse(reader, pipeline_count));
     } else {
@@ -159,7 +161,8 @@ class EpochProtocol {
       return;
     }
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
-    if (const std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
+    if (std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
+      plan->is_exhaustive = options_.has_exhaustive_epochs;
       StartEpoch(*plan);
     } else {
       scheduler_.WakeAt(coordinator_.next_epoch_time());

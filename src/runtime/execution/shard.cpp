@@ -84,7 +84,12 @@ void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row
   UpdateMetrics();
   metrics_before_firing_ = metrics_;
   if (plan.fires_windows) Advance(row_budget, now, output);
-  if (plan.is_checkpoint && context_.step.distribution == Distribution::kLocal) fragments_.front().Flush(output);
+  while (plan.is_exhaustive && plan.fires_windows && context_.memory->written_bytes == 0 && HasDueWork(now)) {
+    Advance(row_budget, now, output);
+  }
+  if ((plan.is_checkpoint || plan.is_exhaustive) && context_.step.distribution == Distribution::kLocal) {
+    fragments_.front().Flush(output);
+  }
   UpdateMetrics();
   if (NeedsMemoryReleased()) ReleaseMemory(now, output);
   ThrowIfPagingFailed();
