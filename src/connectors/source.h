@@ -33,10 +33,12 @@ struct RecordChunk {
   std::string resume_token;  // Resumes at or before this chunk's first record and validates the partition's identity.
 };
 
+inline constexpr Duration kMaxCaughtUpAge = std::chrono::seconds(1);
+
 enum class ReadStatus {
   kData,      // There is a chunk.
   kPending,   // Records may be unread: a fetch is in flight or has failed.
-  kCaughtUp,  // The broker has confirmed, within about the last second, that nothing is unread.
+  kCaughtUp,  // The broker has confirmed, at most kMaxCaughtUpAge ago, that nothing is unread.
   kFinished,  // A bounded partition has no more records.
 };
 

@@ -192,8 +192,7 @@ class SerialOperator final : public Operator {
       const int64_t partition_id = watermark_changes.columns[0]->data<int64_t>()[row];
       Table& table = FindTable(partition_id);
       if (static_cast<size_t>(GetPartitionIndex(partition_id)) != table.joined_partition_count) continue;
-      table.partitions.RaiseWatermark(table.joined_partition_count++,
-                                      watermark_changes.columns[1]->data<int64_t>()[row]);
+      table.partitions.SetWatermark(table.joined_partition_count++, watermark_changes.columns[1]->data<int64_t>()[row]);
     }
   }
 
@@ -223,8 +222,8 @@ class SerialOperator final : public Operator {
     }
     const int64_t partition_id = input.batch().columns[0]->data<int64_t>()[input.row()];
     Table& table = FindTable(partition_id);
-    table.partitions.RaiseWatermark(GetPartitionIndex(partition_id),
-                                    input.batch().columns[1]->data<int64_t>()[input.row()]);
+    table.partitions.SetWatermark(GetPartitionIndex(partition_id),
+                                  input.batch().columns[1]->data<int64_t>()[input.row()]);
     return PublishWatermark(table, output);
   }
 
@@ -257,7 +256,7 @@ class SerialOperator final : public Operator {
       table.watermark = reader.Read<int64_t>();
       table.joined_partition_count = reader.ReadVarint();
       for (size_t index = 0; index < table.joined_partition_count; ++index) {
-        table.partitions.RaiseWatermark(index, reader.Read<int64_t>());
+        table.partitions.SetWatermark(index, reader.Read<int64_t>());
       }
     }
     UpdateMinWatermark();

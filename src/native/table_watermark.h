@@ -19,10 +19,10 @@ class TableWatermark {
   int64_t GetMinimum() const { return tree_[1]; }
 
   // Adds partitions up to `partition_index` if it is new.
-  void RaiseWatermark(size_t partition_index, int64_t watermark) {
+  void SetWatermark(size_t partition_index, int64_t watermark) {
     if (partition_index >= partition_count_) AddPartitions(partition_index + 1);
     size_t index = tree_.size() / 2 + partition_index;
-    tree_[index] = std::max(tree_[index], watermark);
+    tree_[index] = watermark;
     for (index /= 2; index > 0; index /= 2) tree_[index] = std::min(tree_[2 * index], tree_[2 * index + 1]);
   }
 

@@ -29,7 +29,9 @@ struct SourceStep {
   static constexpr int kRowOutput = 0;
   // One row for each change of a partition's watermark, with the BIGINT columns (partition id, new watermark) and the
   // order key of the row or override that caused it. The end of a partition is a second change, to kMaxWatermark, after
-  // that of its last row; for an empty partition it has partition id -1 in its order key. Computed only if consumed.
+  // that of its last row; for an empty partition it has partition id -1 in its order key. A change can lower a
+  // watermark, to take back a provisional one, but that has no lasting effect on the minimum. Computed only if
+  // consumed.
   static constexpr int kWatermarkOutput = 1;
 
   TablePtr table;

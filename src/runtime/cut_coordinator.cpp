@@ -32,7 +32,8 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
                  .fires_windows = !is_blocked,
                  .is_checkpoint = checkpoint_request_.has_value(),
                  .rewrites_all_blocks = checkpoint_request_.value_or(false),
-                 .is_final = !report.Has(EpochReport::kIsUnfinished)};
+                 .is_final = !report.Has(EpochReport::kIsUnfinished),
+                 .table_watermarks = report.table_watermarks};
   bool has_ended = true;
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {
     const PipelineReport& reported = report.pipelines[index];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,10 @@ struct FrameTrailer {
   uint64_t first_reproducible_epoch = 0;
 };
 
+// The minimum of a table's partition watermarks after the previous cut, by the index of its SourceStep. Only for tables
+// whose watermark changes an operator consumes.
+using TableWatermarks = std::map<int, int64_t>;
+
 struct PipelineReport {
   OrderKey max_cut = kLastOrderKey;  // Every row below it is buffered, and they are not too many for one epoch.
   int64_t min_active_watermark = kMaxWatermark;  // Over the partitions that are neither idle nor finished.
@@ -59,8 +64,10 @@ struct EpochReport {
 
   std::vector<PipelineReport> pipelines;
   uint8_t flags = 0;  // Each is set if it holds for any node.
+  TableWatermarks table_watermarks;
 
   bool Has(Flag flag) const { return (flags & flag) != 0; }
+  void LowerTableWatermark(int source_index, int64_t watermark);
   void Merge(const EpochReport& other);
   std::string Serialize() const;
   static EpochReport Parse(ByteReader& reader, size_t pipeline_count);
@@ -83,6 +90,7 @@ struct EpochPlan {
   bool rewrites_all_blocks = false;
   bool is_final = false;
   bool is_exhaustive = false;  // See EngineOptions::has_exhaustive_epochs.
+  TableWatermarks table_watermarks;
 
   std::string Serialize() const;
   static EpochPlan Parse(ByteReader& reader, size_t pipeline_count);

@@ -9,12 +9,6 @@ constexpr size_t kScanBytes = size_t{1} << 20;
 constexpr uint64_t kMaxBurstCount = 12;
 constexpr int64_t kIdleTimeoutMs = 1500;
 
-// The records below `end_offset` exist from `time` on.
-struct Burst {
-  Duration time{};
-  int64_t end_offset = 0;
-};
-
 class PacedReader final : public PartitionReader {
  public:
   PacedReader(SourceSession& session, int partition_index, PartitionInfo partition, ReadPosition position,
@@ -67,8 +61,6 @@ class PacedReader final : public PartitionReader {
   Duration wake_time_{};
 };
 
-using BurstTable = std::vector<std::vector<Burst>>;  // By partition index, then by time.
-
 class PacedSession final : public SourceSession {
  public:
   PacedSession(std::unique_ptr<SourceSession> session, std::shared_ptr<const BurstTable> bursts, Scheduler& scheduler)
@@ -103,7 +95,10 @@ class PacedSource final : public Source {
       : table_(table),
         scheduler_(scheduler),
         is_live_(options.is_live),
-        first_partition_count_(table.partitions.size()) {
+        idle_timeout_ms_(options.is_live && options.bursts.empty() ? kIdleTimeoutMs : 0),
+        first_partition_count_(table.partitions.size()),
+        bursts_(std::make_shared<BurstTable>(std::move(options.bursts))) {
+    if (!bursts_->empty()) return;
     for (const int64_t end_offset : table.end_offsets)
       bursts_->push_back(DrawBursts(scheduler, end_offset, options.end_time));
     if (!is_live_ || table.partitions.empty()) return;
@@ -116,7 +111,7 @@ class PacedSource final : public Source {
 
   WatermarkOptions GetWatermarkOptions() const override {
     WatermarkOptions options = table_.source->GetWatermarkOptions();
-    options.idle_timeout_ms = is_live_ ? kIdleTimeoutMs : 0;
+    options.idle_timeout_ms = idle_timeout_ms_;
     return options;
   }
 
@@ -138,9 +133,10 @@ class PacedSource final : public Source {
   const RecordedTable& table_;
   Scheduler& scheduler_;
   bool is_live_;
+  int64_t idle_timeout_ms_;
   size_t first_partition_count_;
   Duration growth_time_{};
-  std::shared_ptr<BurstTable> bursts_ = std::make_shared<BurstTable>();
+  std::shared_ptr<BurstTable> bursts_;
 };
 
 }  // namespace
@@ -161,7 +157,7 @@ RecordedTable RecordTable(std::shared_ptr<const Source> source) {
 
 std::shared_ptr<const Source> CreatePacedSource(const RecordedTable& table, Scheduler& scheduler,
                                                 PacingOptions options) {
-  return std::make_shared<PacedSource>(table, scheduler, options);
+  return std::make_shared<PacedSource>(table, scheduler, std::move(options));
 }
 
 }  // namespace lockstep

@@ -136,15 +136,20 @@ void PartitionBuffer::AcceptSuspect() {
   StampRows();
 }
 
-void PartitionBuffer::RejectSuspect(const OrderKey& cut) {
+void PartitionBuffer::RejectSuspect(const OrderKey& cut, int64_t table_watermark) {
   const Suspect suspect = *suspect_;
   if (!is_provisional_) StampSuspect(suspect.watermark_before);
   watermark_ = suspect.watermark_before;
+  if (stamped_chunk_count_ < chunks_.size()) chunks_[stamped_chunk_count_].watermark_after = watermark_;
+  // Both overrides have the suspect's key, so that no checkpoint has only the first.
+  const OrderKey key{watermark_, partition_id_, suspect.position};
   overrides_.push_back(
-      {{watermark_, partition_id_, suspect.position},
-       {WatermarkOverride::Kind::kOutlier, partition_id_, suspect.position, suspect.proposed_watermark}});
-  // While the watermark was provisional, cuts may have passed the one that it returns to.
-  if (OrderKey{watermark_, partition_id_, next_position_} < cut) AdvanceWatermark(GetWatermarkAbove(cut.watermark));
+      {key, {WatermarkOverride::Kind::kOutlier, partition_id_, suspect.position, suspect.proposed_watermark}});
+  // While the watermark was provisional, the job may have passed the one that it returns to.
+  if (OrderKey{watermark_, partition_id_, next_position_} < cut || table_watermark > watermark_) {
+    AdvanceWatermark(std::max(GetWatermarkAbove(cut.watermark), table_watermark));
+    overrides_.back().first = key;
+  }
   suspect_.reset();
   is_provisional_ = false;
   StampRows();
@@ -225,9 +230,10 @@ void PartitionBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
   for (; !overrides_.empty() && overrides_.front().first < cut; overrides_.pop_front()) {
     const auto& [key, watermark_override] = overrides_.front();
     epoch.overrides.push_back(watermark_override);
-    if (options_.reports_watermark_changes && watermark_override.kind == WatermarkOverride::Kind::kAdvance) {
-      epoch.watermark_changes.push_back({key, partition_id_, watermark_override.watermark});
-    }
+    if (!options_.reports_watermark_changes) continue;
+    // An outlier takes back the change that it made while it was provisional.
+    const bool is_outlier = watermark_override.kind == WatermarkOverride::Kind::kOutlier;
+    epoch.watermark_changes.push_back({key, partition_id_, is_outlier ? key.watermark : watermark_override.watermark});
   }
   if (state_.is_finished || !IsFullyStamped() || !IsEmpty()) return;
   state_.is_finished = true;

@@ -78,9 +78,10 @@ class PartitionBuffer {
   void AcceptProvisionally();
   bool is_provisional() const { return is_provisional_; }
 
-  // Both resume stamping. No order key that RejectSuspect gives is below `cut`.
+  // Both resume stamping. No order key that RejectSuspect gives is below `cut`, and it does not take back the
+  // `table_watermark` that an operator may have acted on.
   void AcceptSuspect();
-  void RejectSuspect(const OrderKey& cut);
+  void RejectSuspect(const OrderKey& cut, int64_t table_watermark);
 
   // The least order key that is not stamped yet, and the least that is not consumed yet.
   OrderKey GetFrontier() const;

@@ -5,26 +5,13 @@
 #include <optional>
 
 #include "runtime/engine.h"
-#include "runtime/input/partition_buffer.h"
+#include "runtime/input/outlier_judge.h"
 #include "runtime/task_scheduler.h"
 
 namespace lockstep {
 
-// What the partitions of one table in one pipeline share.
-struct TableReading {
-  int node_index = 0;  // Of the SourceStep in the physical plan.
-  WatermarkOptions watermark_options;
-  PartitionBuffer::Options buffer_options;
-  bool has_deterministic_outliers = false;
-  const OverridesByPartition* replayed_overrides = nullptr;
-  std::optional<OrderKey> last_cut;  // Of this attempt.
-  std::unique_ptr<SourceSession> session;
-  std::unique_ptr<TableDecoder> row_decoder;
-  std::unique_ptr<TableDecoder> lookahead_decoder;
-};
-
-// Reads one partition into its buffer, and decides its suspects and its idleness. Every method requires the scheduler's
-// mutex. Destroy it without the mutex, after the scheduler has stopped.
+// Reads one partition into its buffer, and decides its idleness. Every method requires the scheduler's mutex. Destroy
+// it without the mutex, after the scheduler has stopped.
 class PartitionInput {
  public:
   // `on_change` runs after a task or the connector has changed what the methods return.
@@ -39,16 +26,8 @@ class PartitionInput {
   int64_t unread_byte_count() const { return unread_byte_count_; }
   int64_t unread_record_count() const { return unread_record_count_; }
   Duration last_advance_time() const { return last_advance_time_; }
-
-  // The buffer's frontier, or kFirstOrderKey while a provisional watermark is in doubt.
-  OrderKey GetClaimedFrontier() const;
-
-  // The same, but behind a provisional watermark that no later row supports yet, only as far as has been confirmed:
-  // rows that would refute it may be at the broker already, and would be late if the cut followed the other partitions.
-  OrderKey GetFrontier() const;
-
-  // Lets cuts pass `watermark` although the partition's own is provisional.
-  void ConfirmWatermark(int64_t watermark) { confirmed_watermark_ = std::max(confirmed_watermark_, watermark); }
+  const OutlierJudge& judge() const { return judge_; }
+  OutlierJudge& judge() { return judge_; }
 
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
@@ -70,35 +49,15 @@ class PartitionInput {
   std::optional<int64_t> EstimateWatermark(int read_count) const;
   void StartRead(size_t max_bytes, uint64_t priority);
 
-  // Makes the decisions that must wait until no cut is outstanding, and then consumes the rows below `cut`.
+  // Moves the rows below `cut` to `epoch`.
   void ApplyCut(const OrderKey& cut, int64_t claimed_watermark, TableEpoch& epoch);
 
   // Raises the watermark of a partition that is new or idle.
   void AdvanceWatermark(int64_t watermark);
 
  private:
-  // A second reader that scans the rows after a suspect without keeping them.
-  struct Lookahead {
-    OutlierEvidence evidence;
-    ReadPosition start;
-    int64_t first_position = 0;
-    std::unique_ptr<PartitionReader> reader;
-    bool is_readable = true;
-    bool is_running = false;
-    bool is_caught_up = false;
-    Duration last_row_time{};
-  };
-
   void FinishRead(ReadStatus status, int64_t unread_byte_count, int64_t unread_record_count);
   void AppendChunk(uint64_t sequence, std::shared_ptr<DecodedChunk> chunk);
-  void DecideSuspects();
-  std::optional<Verdict> JudgeSuspect();
-  bool IsAheadOfWallClock(int64_t watermark) const;
-  void StartLookahead();
-  ReadStatus ScanLookahead(Lookahead& lookahead, int64_t row_count, int worker_index, std::vector<int64_t>& proposals);
-  void ReleaseLookahead();
-  void CloseLookaheads();
-  bool HasTimedOut(Duration last_row_time) const;
   // `on_readable` runs with the mutex.
   std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
   void NotifyChange();
@@ -111,12 +70,6 @@ class PartitionInput {
   const Task on_change_;
 
   PartitionBuffer buffer_;
-  bool is_in_doubt_ = false;
-  bool needs_confirmation_ = buffer_.is_provisional();
-  int64_t confirmed_watermark_ = kMinWatermark;
-  // A watermark that the other partitions had reached at that time. A later read without rows confirms it.
-  std::optional<std::pair<int64_t, Duration>> pending_confirmation_;
-
   bool is_readable_ = true;
   bool is_deferred_ = false;
   bool is_reader_busy_ = false;
@@ -134,8 +87,7 @@ class PartitionInput {
   Duration last_advance_time_;
   int64_t last_watermark_ = kMinWatermark;
 
-  std::shared_ptr<Lookahead> lookahead_;
-  std::vector<std::shared_ptr<Lookahead>> released_lookaheads_;  // Their scans are still running.
+  OutlierJudge judge_;
   std::unique_ptr<PartitionReader> reader_;
 };
 

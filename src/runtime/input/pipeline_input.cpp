@@ -65,6 +65,9 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
     restored_states[state.partition_index] = &state;
     if (!state.is_finished) table_watermark = std::min(table_watermark, state.watermark);
   }
+  if (table.buffer_options.reports_watermark_changes && table_watermark != kMaxWatermark) {
+    table.watermark = table_watermark;
+  }
   for (int partition_index = 0; partition_index < static_cast<int>(partitions.size()); ++partition_index) {
     if (partitions[partition_index].node_index != node_index) continue;
     const auto restored = restored_states.find(partition_index);
@@ -75,7 +78,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
               table, partitions[partition_index].info,
               is_restored ? *restored->second : PartitionState{table_index, partition_index, is_ordered}, scheduler_,
               environment, [this, index] { UpdateEntry(index); }));
-    if (is_restored) input.ConfirmWatermark(table_watermark);
+    if (is_restored) input.judge().ConfirmWatermark(table_watermark);
     // A partition that joins a running job must start above every cut so far.
     if (!is_restored && step.watermark && table_watermark != kMaxWatermark) {
       entries_[index].has_joined_late = true;
@@ -88,7 +91,7 @@ void PipelineInput::UpdateEntry(size_t index) {
   Entry& entry = entries_[index];
   const PartitionInput& input = *entry.input;
   const PartitionBuffer& buffer = input.buffer();
-  if (const OrderKey frontier = input.GetFrontier(); frontier != entry.frontier) {
+  if (const OrderKey frontier = input.judge().GetFrontier(); frontier != entry.frontier) {
     frontiers_.erase({std::exchange(entry.frontier, frontier), index});
     frontiers_.insert({frontier, index});
   }
@@ -171,15 +174,29 @@ void PipelineInput::AddToReport(EpochReport& report) {
   for (const auto& [partition_frontier, index] : frontiers_) {
     if (partition_frontier.watermark >= pipeline.min_claimed_watermark) break;
     pipeline.min_claimed_watermark =
-        std::min(pipeline.min_claimed_watermark, entries_[index].input->GetClaimedFrontier().watermark);
+        std::min(pipeline.min_claimed_watermark, entries_[index].input->judge().GetClaimedFrontier().watermark);
   }
   if (pipeline.max_cut != frontier || IsBufferFull() ||
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
   }
+  ReportTableWatermarks(report);
+  ReportIdleness(report);
+}
+
+void PipelineInput::ReportTableWatermarks(EpochReport& report) const {
+  for (const Entry& entry : entries_) {
+    const TableReading& table = entry.input->table();
+    if (table.buffer_options.reports_watermark_changes)
+      report.LowerTableWatermark(table.node_index, entry.head.watermark);
+  }
+}
+
+void PipelineInput::ReportIdleness(EpochReport& report) const {
+  PipelineReport& pipeline = report.pipelines[pipeline_index_];
   if (std::ranges::none_of(tables_,
                            [](const TableReading& table) { return table.watermark_options.idle_timeout_ms; })) {
-    pipeline.min_active_watermark = frontier.watermark;
+    pipeline.min_active_watermark = GetFrontier().watermark;
     return;
   }
   for (const Entry& entry : entries_) {
@@ -244,7 +261,12 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   for (const Entry& entry : entries_) entry.input->ResumeReading();
   if (!plan.consumes_input) return last_cut_.watermark;
   last_cut_ = cut;
-  for (TableReading& table : tables_) table.last_cut = cut;
+  for (TableReading& table : tables_) {
+    table.last_cut = cut;
+    if (const auto found = plan.table_watermarks.find(table.node_index); found != plan.table_watermarks.end()) {
+      table.watermark = std::max(table.watermark, found->second);
+    }
+  }
   const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
   for (const Entry& entry : entries_) {
     PartitionInput& input = *entry.input;

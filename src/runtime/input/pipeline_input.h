@@ -71,6 +71,8 @@ class PipelineInput {
   size_t GetBatchSize() const;
   bool IsBufferFull() const;
   bool IsFarAhead(const Entry& entry) const;  // It must be readable.
+  void ReportTableWatermarks(EpochReport& report) const;
+  void ReportIdleness(EpochReport& report) const;
   size_t CountRowsBelow(const OrderKey& cut, size_t max_count) const;
   OrderKey LimitCut(const OrderKey& frontier);
   OrderKey LimitCutWithinWatermark(const OrderKey& cut) const;
