@@ -33,6 +33,15 @@ find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
+
+# Batches are allocated on one thread and freed on another (journal/engine-performance.md). Sanitizers have their own.
+add_library(lockstep_allocator INTERFACE)
+if(NOT LOCKSTEP_SANITIZER)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(lockstep_allocator INTERFACE PkgConfig::jemalloc)
+  target_compile_definitions(lockstep_allocator INTERFACE LOCKSTEP_USES_JEMALLOC)
+endif()
+
 include(cmake/Libraries.cmake)
 include(cmake/Protobuf.cmake)
 include(cmake/StatusPage.cmake)

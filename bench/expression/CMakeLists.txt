@@ -1,6 +1,2 @@
 add_executable(expression_benchmark EXCLUDE_FROM_ALL expression_benchmark.cpp)
-target_link_libraries(expression_benchmark PRIVATE lockstep_native)
-if(NOT LOCKSTEP_SANITIZER)
-  find_library(mimalloc_library mimalloc REQUIRED)
-  target_link_libraries(expression_benchmark PRIVATE ${mimalloc_library})
-endif()
+target_link_libraries(expression_benchmark PRIVATE lockstep_native lockstep_allocator)

@@ -1,6 +1,2 @@
 add_executable(kafka_client_bench EXCLUDE_FROM_ALL kafka_client_bench.cpp)
 target_link_libraries(kafka_client_bench PRIVATE lockstep_cli)
-if(NOT LOCKSTEP_SANITIZER)
-  find_library(mimalloc_library mimalloc REQUIRED)
-  target_link_libraries(kafka_client_bench PRIVATE ${mimalloc_library})
-endif()

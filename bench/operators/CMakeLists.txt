@@ -1,6 +1,2 @@
 add_executable(operator_benchmark EXCLUDE_FROM_ALL operator_benchmark.cpp)
-target_link_libraries(operator_benchmark PRIVATE lockstep_native)
-if(NOT LOCKSTEP_SANITIZER)
-  find_library(mimalloc_library mimalloc REQUIRED)
-  target_link_libraries(operator_benchmark PRIVATE ${mimalloc_library})
-endif()
+target_link_libraries(operator_benchmark PRIVATE lockstep_native lockstep_allocator)

@@ -26,10 +26,10 @@ INDIVISIBLE_JOBS = [
 
 
 def run_with_resource_limit(directory, resource_option, *options, memory_limit=MEMORY_LIMIT):
-    """The kernel refuses to give the job more. Stacks and the allocator's segments count in full, so both are small."""
+    """The kernel refuses to give the job more. Mappings count in full, so stacks are small and freed pages unmapped."""
     command = ["prlimit", f"--stack={512 << 10}", "--core=0", resource_option, BINARY, "run", "job.sql", *options]
     command += [f"--memory-limit={memory_limit}", "--parallelism=2", "--report=report.json"]
-    variables = {"LD_PRELOAD": str(BINARY.with_name("libstrict_decommit.so")), "MIMALLOC_EAGER_COMMIT": "0"}
+    variables = {"MALLOC_CONF": "retain:false"}
     return subprocess.run(
         command, cwd=directory, env=os.environ | variables, capture_output=True, text=True, timeout=600
     )
