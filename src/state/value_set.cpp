@@ -6,10 +6,11 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "common/simd.h"
+
 namespace lockstep {
 namespace {
 
-constexpr uint32_t kMaxUnindexedSize = 8;
 constexpr size_t kMaxByteSize = size_t{1} << 31;
 
 bool IsEqualValue(std::string_view left, std::string_view right) {
@@ -27,18 +28,28 @@ void ValueSet::Insert(std::string_view value, uint32_t hash) {
     if (entry != 0) return;
     entry = (hash & ~offset_mask_) | (bytes_.size() + 1);
   } else {
-    for (ByteReader reader(bytes_); !reader.remaining().empty();) {
-      if (IsEqualValue(reader.ReadString(), value)) return;
-    }
+    if (HasUnindexedValue(value, hash)) return;
+    if (size_ < kMaxUnindexedSize) tags_[size_] = static_cast<char>(hash);
   }
   Append(value);
   if (size_ > kMaxUnindexedSize && (size_ > index_size_ / 4 * 3 || bytes_.size() >= offset_mask_)) RebuildIndex();
 }
 
+bool ValueSet::HasUnindexedValue(std::string_view value, uint32_t hash) const {
+  const uint64_t candidates = ByteBlock<kMaxUnindexedSize>(tags_.data()).FindEqual(static_cast<char>(hash));
+  if ((candidates & MakeLowMask(size_)) == 0) return false;
+  bool has_value = false;
+  ForEachValue(bytes(), [&](std::string_view other) { has_value |= IsEqualValue(other, value); });
+  return has_value;
+}
+
 void ValueSet::InsertAll(std::string_view serialized_set) {
   if (size_ != 0) return ForEachValue(serialized_set, [&](std::string_view value) { Insert(value, HashValue(value)); });
-  bytes_ = serialized_set;
-  ForEachValue(serialized_set, [&](std::string_view) { ++size_; });
+  bytes_.assign(serialized_set.begin(), serialized_set.end());
+  ForEachValue(serialized_set, [&](std::string_view value) {
+    if (size_ < kMaxUnindexedSize) tags_[size_] = static_cast<char>(HashValue(value));
+    ++size_;
+  });
   if (size_ > kMaxUnindexedSize) RebuildIndex();
 }
 
@@ -55,7 +66,10 @@ void ValueSet::Append(std::string_view value) {
   if (bytes_.size() + value.size() > kMaxByteSize) {
     throw JobError("the {} DISTINCT values of one group exceed the limit of {} bytes", size_, kMaxByteSize);
   }
-  ByteWriter(bytes_).WriteString(value);
+  std::string length;
+  ByteWriter(length).WriteVarint(value.size());
+  for (const char byte : length) bytes_.push_back(byte);
+  bytes_.insert(bytes_.end(), value.begin(), value.end());
   ++size_;
 }
 
@@ -63,13 +77,14 @@ void ValueSet::RebuildIndex() {
   index_size_ = std::bit_ceil(size_ + size_ / 2);
   offset_mask_ = std::min<uint64_t>(std::bit_ceil(bytes_.size()) * 4 - 1, std::numeric_limits<uint32_t>::max());
   index_ = std::make_unique<uint32_t[]>(index_size_);
-  for (ByteReader reader(bytes_); !reader.remaining().empty();) {
-    const size_t offset = bytes_.size() - reader.remaining().size();
-    const uint32_t hash = HashValue(reader.ReadString());
+  size_t offset = 0;
+  ForEachValue(bytes(), [&](std::string_view value) {
+    const uint32_t hash = HashValue(value);
     uint32_t position = hash;
     while (index_[position & (index_size_ - 1)] != 0) ++position;
     index_[position & (index_size_ - 1)] = (hash & ~offset_mask_) | (offset + 1);
-  }
+    offset = value.data() + value.size() - bytes_.data();
+  });
 }
 
 }  // namespace lockstep

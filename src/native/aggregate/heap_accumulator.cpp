@@ -29,6 +29,7 @@ class HeapAccumulator : public ColumnAccumulator {
   }
 
   void Export(std::span<char* const> records, size_t offset, Column& partials, size_t first_row) const final {
+    for (const char* record : records) __builtin_prefetch(GetObject(record + offset));
     for (size_t index = 0; index < records.size(); ++index) {
       if (const Object* object = GetObject(records[index] + offset)) {
         partials.SetString(first_row + index, GetPartial(*object));
@@ -99,9 +100,12 @@ class DistinctAccumulator final : public HeapAccumulator<ValueSet> {
   DataType GetPartialType() const override { return {TypeKind::kBytes}; }
 
   void Update(const AccumulatorInput& arguments, uint64_t& heap_bytes) const override {
-    arguments.ForEachRow([](const char* state, size_t) { __builtin_prefetch(GetObject(state)); });
     VisitStorage(arguments.column->storage(), [&]<typename T>() {
       const T* elements = arguments.column->data<T>();
+      arguments.ForEachRow([=](const char* state, size_t row) {
+        __builtin_prefetch(GetObject(state));
+        if constexpr (std::is_same_v<T, StringRef>) elements[row].Prefetch();
+      });
       std::array<uint32_t, kChunkRowCount> hashes;
       arguments.ForEachRow([&](const char* state, size_t row) {
         const uint32_t hash = ValueSet::HashValue(GetElementBytes(elements[row]));
