@@ -133,6 +133,13 @@ std::vector<AccumulatorSpec> AggregateColumns::AddAccumulators(const BoundAggreg
   return specs;
 }
 
+int AggregateColumns::DeferFilter() {
+  const auto is_free = [](const ExpressionPtr& column) {
+    return column->kind == Expression::Kind::kColumn && FindTruncatedColumns({{"", column->type}}).empty();
+  };
+  return filter_ && std::ranges::all_of(columns_, is_free) ? AddColumn(std::exchange(filter_, nullptr)) : -1;
+}
+
 std::vector<StreamId> AggregateColumns::PlanInput(const std::vector<StreamId>& streams,
                                                   std::vector<PhysicalNode>& nodes) const {
   std::vector<ExpressionPtr> projections = columns_;

@@ -46,6 +46,10 @@ class AggregateColumns {
   // Returns the aggregate's accumulators over the input. With `applies_filter` they include the aggregate's filter.
   std::vector<AccumulatorSpec> AddAccumulators(const BoundAggregate& aggregate, bool applies_filter);
 
+  // Leaves the selection of the input's rows to the operator, if no column would be computed for the other rows.
+  // Returns the BOOLEAN column that selects them, or -1. Call it after all columns have been added.
+  int DeferFilter();
+
   // Appends the transforms that compute the input from `streams`, and returns their outputs.
   std::vector<StreamId> PlanInput(const std::vector<StreamId>& streams, std::vector<PhysicalNode>& nodes) const;
 

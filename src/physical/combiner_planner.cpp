@@ -127,7 +127,7 @@ CombinerPlan PlanCombiner(std::span<const BoundAggregate* const> aggregates, Agg
     outputs.back().output_index = static_cast<int>(outputs.size()) - 1;
   }
   const AggregateDefinition& first = aggregates[0]->definition;
-  CombinerPlan plan{.key_count = first.key_count()};
+  CombinerPlan plan{.key_count = first.key_count(), .filter_column = columns.DeferFilter()};
   plan.levels.push_back({.slices = MakeSlices(first.window(), ComputeCommonSliceLength(aggregates))});
   AddCoarserLevels(outputs, plan);
   for (const CombinerOutput& output : outputs)

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "native/aggregate/slice_tables.h"
+#include "native/expression/column_program.h"
 #include "native/row_store.h"
 
 namespace lockstep {
@@ -19,6 +20,8 @@ constexpr double kRelativeFoldCost = 0.4;
 // These bound a level's memory, which exists once for each thread.
 constexpr size_t kMaxGroupCount = 1 << 20;
 constexpr size_t kMaxHeldRowCount = 16 << 10;
+
+constexpr size_t kFilteredPieceRowCount = 8192;
 
 // Returns the keys, the given accumulators and the time of `partials`.
 Batch SelectAccumulators(const Batch& partials, size_t key_count, std::span<const int> accumulators) {
@@ -78,13 +81,14 @@ class Level {
 
   void AddChild(Level& child) { children_.push_back(&child); }
 
-  void Accept(const Batch& input, OperatorOutput& output) {
-    const std::vector<uint32_t> rows_behind = bypass_row_count_ > 0 ? Bypass(input, output) : Fold(input);
-    if (!rows_behind.empty()) HoldRows(input, rows_behind);
-    if (held_row_count_ > kMaxHeldRowCount) ForwardHeldRows(output);
-    if (created_group_count_ >= kSampleGroupCount) JudgeReduction(output);
-    if (metrics_.open_group_count > kMaxGroupCount) Flush(output);
-    UpdateDeadline();
+  void Accept(const Batch& input, OperatorOutput& output) { FinishBatch(input, FoldOrBypass(input, output), output); }
+
+  // Accepts only `rows`. Their partitions and positions are copied only for those that are behind.
+  void AcceptRows(const Batch& input, std::span<const uint32_t> rows, OperatorOutput& output) {
+    std::vector<uint32_t> rows_behind =
+        FoldOrBypass(TakeRows({input.row_count, input.columns, {.watermarks = input.order.watermarks}}, rows), output);
+    for (uint32_t& row : rows_behind) row = rows[row];
+    FinishBatch(input, rows_behind, output);
   }
 
   // Forwards what is due at `watermark`.
@@ -114,6 +118,19 @@ class Level {
   uint64_t GetByteSize() const { return metrics_.state_bytes + held_byte_size_; }
 
  private:
+  // Folds or forwards the rows that are not behind, and returns the others.
+  std::vector<uint32_t> FoldOrBypass(const Batch& input, OperatorOutput& output) {
+    return bypass_row_count_ > 0 ? Bypass(input, output) : Fold(input);
+  }
+
+  void FinishBatch(const Batch& input, std::span<const uint32_t> rows_behind, OperatorOutput& output) {
+    if (!rows_behind.empty()) HoldRows(input, rows_behind);
+    if (held_row_count_ > kMaxHeldRowCount) ForwardHeldRows(output);
+    if (created_group_count_ >= kSampleGroupCount) JudgeReduction(output);
+    if (metrics_.open_group_count > kMaxGroupCount) Flush(output);
+    UpdateDeadline();
+  }
+
   std::vector<uint32_t> Fold(const Batch& input) {
     const uint64_t group_count = metrics_.open_group_count;
     std::vector<uint32_t> rows_behind = slices_.Fold(input, form_);
@@ -223,7 +240,15 @@ class Combiner final : public Operator {
   }
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
-    if (inputs[0].row_count > 0) levels_[0]->Accept(inputs[0], output);
+    const Batch& input = inputs[0];
+    if (input.row_count == 0) return;
+    if (plan_->filter_column < 0) return levels_[0]->Accept(input, output);
+    const std::vector<uint32_t> rows =
+        SelectRows({input.columns[plan_->filter_column]->data<uint8_t>(), input.row_count});
+    for (size_t begin = 0; begin < rows.size(); begin += kFilteredPieceRowCount) {
+      levels_[0]->AcceptRows(
+          input, std::span(rows).subspan(begin, std::min(kFilteredPieceRowCount, rows.size() - begin)), output);
+    }
   }
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {

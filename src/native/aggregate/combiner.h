@@ -29,6 +29,9 @@ struct CombinerLevel {
 
 struct CombinerPlan {
   size_t key_count = 0;
+  // A BOOLEAN column that selects the input rows, or -1. The combiner copies a few of them at a time, which stay in
+  // cache.
+  int filter_column = -1;
   std::vector<CombinerLevel> levels;  // Parents precede their children.
 };
 
