@@ -103,6 +103,15 @@ bool EncodeStrings(const StringRef* strings, RowList rows, size_t word_count, ui
   return true;
 }
 
+// The field is zero after the string, as an inline StringRef is.
+StringRef DecodeInlineString(const char* field, size_t size, size_t word_count) {
+  const uint64_t first_word =
+      LoadUnaligned<uint64_t>(field) & (word_count == 1 ? MakeLowMask(kTagShift) : ~uint64_t{0});
+  const uint64_t last_bytes = word_count == 1 ? 0 : LoadUnaligned<uint32_t>(field + kWordSize);
+  return std::bit_cast<StringRef>(
+      std::array<uint64_t, 2>{first_word << 32 | size, last_bytes << 32 | first_word >> 32});
+}
+
 void CompareLongStrings(const StringRef* input, RowList rows, std::span<const StringRef> stored, const uint32_t* slots,
                         size_t capacity, uint8_t* is_different) {
   const auto visit_candidates = [&](auto function) {
@@ -208,7 +217,7 @@ void KeyCodec::DecodeStrings(const KeyField& field, RowList slots, std::span<cha
     if (size == kLongStringTag) {
       strings[index] = field.long_strings[slot];
     } else if (size <= StringRef::kInlineCapacity) {
-      strings[index] = StringRef::FromPaddedText({bytes, size});
+      strings[index] = DecodeInlineString(bytes, size, field.word_count);
     } else {
       column.SetString(index, {bytes, size});
     }

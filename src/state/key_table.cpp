@@ -225,6 +225,7 @@ void KeyTable::FindOrInsert(const KeyColumns& keys, RowList rows, uint32_t* slot
     InsertFirstKey(keys, rows.GetPart(first_index, rows.size() - first_index));
   }
   if (keys.columns.empty()) return Find(keys, rows, slots, records);
+  Reserve(size());
   const size_t relocation_count = entries_.relocation_count();
   Probe(keys, rows, slots, records, is_selected,
         [this](const Chunk& chunk, size_t index) { return FindOrInsertKey(chunk, index); });
@@ -239,23 +240,29 @@ void KeyTable::Find(const KeyColumns& keys, RowList rows, uint32_t* slots, char*
     if (records != nullptr) std::fill_n(records, rows.size(), size() == 0 ? nullptr : GetRecord(0));
     return;
   }
+  LOCKSTEP_CHECK(!index_.empty(), "Find on {} keys whose index was released", size());
   Probe(keys, rows, slots, records, nullptr, [this](const Chunk& chunk, size_t index) -> uint32_t {
     return (index_[FindPosition(chunk, index)] & (index_.size() - 1)) - 1;  // An empty entry gives kNoSlot.
   });
 }
 
 void KeyTable::Reserve(size_t key_count) {
-  if (key_count > index_key_limit_) RebuildIndex(key_count);
+  if (key_count > index_key_limit_) RebuildIndex(std::max(key_count, size()));
+}
+
+void KeyTable::ReleaseIndex() {
+  index_ = std::vector<uint32_t>();
+  index_key_limit_ = 0;
 }
 
 void KeyTable::RebuildIndex(size_t key_count) {
   // Small indexes are sparse because their memory does not matter and fewer rebuilds and collisions do.
-  const size_t min_index_size = key_count < kMaxSparseKeyCount ? key_count * 4 : key_count * 8 / 5 + 1;
+  const size_t min_index_size = key_count < kMaxSparseKeyCount ? key_count * 4 : key_count * 4 / 3 + 1;
   const size_t index_size = std::bit_ceil(std::max(min_index_size, kMinIndexSize));
   if (index_size > kMaxIndexSize) throw JobError("one shard of an operator holds {} keys, the maximum", size());
-  index_ = std::vector<uint32_t>();  // Frees the old index before the new one is allocated.
+  ReleaseIndex();  // Before the new one is allocated.
   index_.assign(index_size, 0);
-  index_key_limit_ = index_size / 8 * 5;
+  index_key_limit_ = index_size / 4 * 3;
   const auto mask = static_cast<uint32_t>(index_size - 1);
   std::array<uint32_t, kProbeChunkSize> hashes;
   for (size_t begin = 0; begin < size(); begin += kProbeChunkSize) {

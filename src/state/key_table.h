@@ -70,6 +70,10 @@ class KeyTable {
   // Makes the index large enough for `key_count` keys.
   void Reserve(size_t key_count);
 
+  // Frees the index of a table that is unlikely to get more lookups. FindOrInsert builds it again; Find must not be
+  // called before that.
+  void ReleaseIndex();
+
   size_t size() const { return entries_.size(); }
 
   // The allocated bytes, including unused capacity.

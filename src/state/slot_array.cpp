@@ -7,7 +7,7 @@ namespace lockstep {
 
 std::unique_ptr<char[]> SlotArray::CreatePage(size_t slot_count) const {
   const size_t byte_size = slot_count * initial_record_.size();
-  auto page = std::make_unique_for_overwrite<char[]>(byte_size + kPadding);
+  auto page = std::make_unique_for_overwrite<char[]>(byte_size);
   std::ranges::copy(initial_record_, page.get());
   // `slot_count` is a power of two.
   for (size_t filled_size = initial_record_.size(); filled_size < byte_size; filled_size *= 2) {

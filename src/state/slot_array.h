@@ -17,8 +17,7 @@ class SlotArray {
   // A new record is a copy of `initial_record`.
   explicit SlotArray(std::string initial_record = "") : initial_record_(std::move(initial_record)) {}
 
-  // The address is valid until Compact or a change of relocation_count(), and is never nullptr. 16 bytes can be read
-  // from any byte of a record.
+  // The address is valid until Compact or a change of relocation_count(), and is never nullptr.
   char* GetRecord(uint32_t slot) const {
     return pages_[slot / kPageSlotCount].get() + slot % kPageSlotCount * initial_record_.size();
   }
@@ -47,7 +46,6 @@ class SlotArray {
 
  private:
   static constexpr size_t kPageSlotCount = 512;
-  static constexpr size_t kPadding = 16;
 
   void AddCapacity(size_t size);
   std::unique_ptr<char[]> CreatePage(size_t slot_count) const;

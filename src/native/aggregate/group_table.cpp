@@ -22,8 +22,17 @@ void GroupTable::FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_
     keys_.FindOrInsert(keys, rows, slots.data(), found_records.data(), is_selected);
     rows.ForEach([&](size_t index, size_t row) { records[row - first_row] = found_records[index]; });
   }
-  if (size() != reported_metrics_.open_group_count) UpdateMetrics();
+  UpdateMetrics();
   change_log_.MarkChanged({slots.data(), rows.size()});
+}
+
+void GroupTable::Reserve(size_t group_count) {
+  if (context_.key_count > 0) keys_.Reserve(group_count);
+}
+
+void GroupTable::ReleaseIndex() {
+  keys_.ReleaseIndex();
+  UpdateMetrics();
 }
 
 KeyColumns GroupTable::GetKeyColumns(const Batch& groups) const {

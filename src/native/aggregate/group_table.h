@@ -34,6 +34,11 @@ class GroupTable {
   void FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_t first_row, char** records,
                            const uint8_t* is_selected = nullptr);
 
+  void Reserve(size_t group_count);
+
+  // Saves memory until the next change. ExportMatches must not be called before that.
+  void ReleaseIndex();
+
   void Merge(const Batch& groups) { Load(groups, false); }
 
   // Like Merge, but each group's previous state is discarded. The keys of `groups` must be distinct.

@@ -27,6 +27,7 @@ class MergeQueue {
   void PushSlices(const SliceTables& slices, int64_t start, int64_t end) {
     for (auto slice = slices.tables().upper_bound(start); slice != slices.tables().end() && slice->first <= end;
          ++slice) {
+      slice->second->ReleaseIndex();  // Only a late row can still change the slice.
       Push(slice->second, slice->second->size(), slice->first);
     }
   }
@@ -49,7 +50,10 @@ class MergeQueue {
     if (!target_ && sources_.size() == 1 && sources_[0].end_slot == sources_[0].table->size()) {
       return std::exchange(sources_, {})[0].table;
     }
-    if (!target_) target_ = std::make_shared<GroupTable>(context);
+    if (!target_) {
+      target_ = std::make_shared<GroupTable>(context);
+      for (const Source& source : sources_) target_->Reserve(source.end_slot);
+    }
     const bool is_done = Drain(row_budget, [&](const Batch& groups, int64_t) { target_->Merge(groups); });
     return is_done ? std::move(target_) : nullptr;
   }

@@ -87,7 +87,7 @@ void SessionKeys::CountSession(uint32_t slot, int change) {
 }
 
 std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
-  if (table_.size() - live_key_count_ <= live_key_count_ / 4) return std::nullopt;
+  if (table_.size() - live_key_count_ <= live_key_count_ / 8) return std::nullopt;
   std::vector<uint32_t> kept_slots;
   kept_slots.reserve(live_key_count_);
   std::vector<uint32_t> new_slots(table_.size(), KeyTable::kNoSlot);

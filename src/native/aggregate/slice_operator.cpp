@@ -176,7 +176,9 @@ class SliceOperator final : public Operator {
     } else if (kind() == WindowKind::kCumulate) {
       table = MergeCumulateWindow(window_end, row_budget);
     } else {
-      table = TakeFirstSlice();
+      const std::shared_ptr<GroupTable> slice = TakeFirstSlice();
+      slice->ReleaseIndex();
+      table = slice;
     }
     if (!table) return;
     result_ = {std::move(table), window_end};
