@@ -282,7 +282,7 @@ void KeyTable::RebuildIndex(size_t key_count) {
 std::vector<ColumnPtr> KeyTable::ExportKeys(RowList slots, char** records) const {
   absl::FixedArray<char*> own_addresses(records == nullptr ? slots.size() : 0);
   const std::span addresses(records == nullptr ? own_addresses.data() : records, slots.size());
-  entries_.VisitRecords(slots, [=](size_t index, char* entry) { addresses[index] = entry; });
+  entries_.VisitRecords(slots, [=](size_t index, char* entry) { __builtin_prefetch(addresses[index] = entry); });
   std::vector<ColumnPtr> columns = codec_.Decode(slots, addresses);
   for (const size_t key_size = GetKeySize(); char*& address : addresses) address += key_size;
   return columns;
