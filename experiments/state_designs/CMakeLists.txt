@@ -1,9 +1,5 @@
 add_library(plan_runner STATIC plan_runner.cpp)
-target_link_libraries(plan_runner PUBLIC lockstep_runtime lockstep_sql)
-if(NOT LOCKSTEP_SANITIZER)
-  find_library(mimalloc_library mimalloc REQUIRED)
-  target_link_libraries(plan_runner PUBLIC ${mimalloc_library})
-endif()
+target_link_libraries(plan_runner PUBLIC lockstep_runtime lockstep_sql lockstep_allocator)
 
 add_executable(work_ahead work_ahead.cpp)
 target_link_libraries(work_ahead PRIVATE plan_runner)
