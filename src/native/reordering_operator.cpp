@@ -68,8 +68,11 @@ Batch RestoreOrder(Batch batch, bool has_watermarks) {
 
 class ReorderingOperator final : public Operator {
  public:
-  ReorderingOperator(std::unique_ptr<Operator> inner_operator, std::vector<std::vector<int>> key_columns)
-      : inner_operator_(std::move(inner_operator)), key_columns_(std::move(key_columns)) {}
+  ReorderingOperator(std::unique_ptr<Operator> inner_operator, std::vector<std::vector<int>> key_columns,
+                     bool keeps_sort_keys)
+      : inner_operator_(std::move(inner_operator)),
+        key_columns_(std::move(key_columns)),
+        keeps_sort_keys_(keeps_sort_keys) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     std::vector<Batch> direct_inputs(inputs.size());
@@ -196,7 +199,7 @@ class ReorderingOperator final : public Operator {
     std::vector<uint32_t> source_rows(all_target_rows.size());
     for (uint32_t row = 0; row < source_rows.size(); ++row) source_rows[all_target_rows[row]] = row;
     Batch rows = ConcatenateSlices(slices, source_rows);
-    rows.order.sort_keys = nullptr;
+    if (!keeps_sort_keys_) rows.order.sort_keys = nullptr;
     return rows;
   }
 
@@ -213,6 +216,7 @@ class ReorderingOperator final : public Operator {
 
   std::unique_ptr<Operator> inner_operator_;
   std::vector<std::vector<int>> key_columns_;
+  bool keeps_sort_keys_;
   std::map<uint64_t, SortedRun> runs_;  // By run id, which is the order of arrival.
   std::vector<SortedRun*> heap_;
   uint64_t next_run_id_ = 0;
@@ -222,8 +226,8 @@ class ReorderingOperator final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inner_operator,
-                                                   std::vector<std::vector<int>> key_columns) {
-  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::move(key_columns));
+                                                   std::vector<std::vector<int>> key_columns, bool keeps_sort_keys) {
+  return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::move(key_columns), keeps_sort_keys);
 }
 
 }  // namespace lockstep

@@ -11,6 +11,7 @@ namespace lockstep {
 // It holds each row until the watermark reaches its fire time, and then passes it on in the order of the sort keys.
 // `key_columns` gives each input's distribution key. An input whose rows have no sort keys is passed on directly.
 std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inner_operator,
-                                                   std::vector<std::vector<int>> key_columns);
+                                                   std::vector<std::vector<int>> key_columns,
+                                                   bool keeps_sort_keys = false);
 
 }  // namespace lockstep

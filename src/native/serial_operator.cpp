@@ -4,6 +4,8 @@
 #include <deque>
 #include <numeric>
 
+#include "native/reordering_operator.h"
+#include "native/sort_key.h"
 #include "native/table_watermark.h"
 
 namespace lockstep {
@@ -23,6 +25,16 @@ Batch FlattenOrderKeys(const Batch& batch) {
   flattened.columns.insert(flattened.columns.end(),
                            {batch.order.watermarks, batch.order.partition_ids, batch.order.positions});
   return flattened;
+}
+
+// Returns the rows of timers with their fire time in each column of the order key.
+Batch StampFireTimes(Batch rows) {
+  std::vector<int64_t> fire_times(rows.row_count);
+  const auto* sort_keys = rows.order.sort_keys->data<StringRef>();
+  for (size_t row = 0; row < rows.row_count; ++row) fire_times[row] = DecodeFireTime(sort_keys[row].view());
+  const ColumnPtr column = MakeBigIntColumn(fire_times);
+  rows.order = {column, column, column};
+  return rows;
 }
 
 // The rows of one input that have not taken effect. They wait here, instead of their results, because a join's output
@@ -102,8 +114,12 @@ class StampingOutput final : public OperatorOutput {
 class SerialOperator final : public Operator {
  public:
   SerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
-                 const std::map<int, int>& partition_counts)
+                 const std::map<int, int>& partition_counts, const std::vector<size_t>& timer_input_indexes)
       : computation_(std::move(computation)), inputs_(row_input_count + 1) {
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      (std::ranges::binary_search(timer_input_indexes, index) ? timer_inputs_ : table_inputs_)
+          .push_back(&inputs_[index]);
+    }
     for (const auto& [table_index, count] : partition_counts) {
       tables_.push_back({table_index, TableWatermark(count), static_cast<size_t>(count)});
     }
@@ -111,7 +127,9 @@ class SerialOperator final : public Operator {
 
   void Process(std::span<const Batch> inputs, OperatorOutput& /*output*/) override {
     for (size_t index = 0; index < inputs.size(); ++index) {
-      if (inputs[index].row_count > 0) inputs_[index].AddRows(FlattenOrderKeys(inputs[index]));
+      const Batch& input = inputs[index];
+      if (input.row_count == 0) continue;
+      inputs_[index].AddRows(FlattenOrderKeys(input.order.sort_keys ? StampFireTimes(input) : input));
     }
     if (AwaitsNewPartition()) JoinNewPartitions(inputs.back());
   }
@@ -120,22 +138,26 @@ class SerialOperator final : public Operator {
     if (AwaitsNewPartition()) return;
     StampingOutput stamping_output(output, next_position_);
     size_t work_count = 0;
-    for (Table& table : tables_) work_count += PublishWatermark(table, stamping_output);
-    do {
+    for (Table& table : tables_) work_count += PublishWatermark(table, watermark, row_budget, stamping_output);
+    for (bool is_first = true; is_first || work_count < row_budget; is_first = false) {
       PendingRows* input = FindNextInput();
-      if (input == nullptr || IsAhead(watermark)) break;
-      work_count += 1 + RunStep(*input, stamping_output);
-      input->RemoveRow();
-    } while (work_count < row_budget);
+      if (input == nullptr || IsAhead(watermark) || AwaitsTimerRows()) break;
+      if (input == &inputs_.back()) {
+        work_count += 1 + PublishWatermark(RaiseWatermark(*input), watermark, row_budget, stamping_output);
+        input->RemoveRow();
+      } else {
+        work_count += ProcessNextRow(*input, stamping_output);
+      }
+    }
     computation_->FinishSteps(stamping_output);
   }
 
   bool HasDueWork(int64_t watermark) const override {
     if (AwaitsNewPartition()) return false;
+    if (AwaitsTimerRows()) return tables_.front().partitions.GetMinimum() <= watermark;
     // A table without partitions has ended although no row says so.
-    const auto is_unpublished = [](const Table& table) { return table.partitions.GetMinimum() > table.watermark; };
-    return std::ranges::any_of(tables_, is_unpublished) ||
-           (!IsAhead(watermark) && !std::ranges::all_of(inputs_, &PendingRows::IsEmpty));
+    return std::ranges::any_of(tables_, &Table::HasUnpublishedWatermark) ||
+           (!IsAhead(watermark) && !std::ranges::all_of(table_inputs_, &PendingRows::IsEmpty));
   }
 
   int64_t GetOutputWatermark(int64_t watermark) const override {
@@ -177,6 +199,8 @@ class SerialOperator final : public Operator {
     TableWatermark partitions;
     size_t joined_partition_count = 0;  // The others have appeared since the snapshot and have no watermark yet.
     int64_t watermark = kMinWatermark;  // As the computation knows it.
+
+    bool HasUnpublishedWatermark() const { return partitions.GetMinimum() > watermark; }
   };
 
   // In the canonical order a new partition's first override precedes every row. So the rows that a snapshot left
@@ -206,32 +230,48 @@ class SerialOperator final : public Operator {
   // watermark that its consumer has not been promised.
   bool IsAhead(int64_t watermark) const { return min_watermark_ > watermark; }
 
+  // The watermark has risen, and the rows that it fires must precede it and every later step.
+  bool AwaitsTimerRows() const { return !timer_inputs_.empty() && tables_.front().HasUnpublishedWatermark(); }
+
   PendingRows* FindNextInput() {
     PendingRows* next_input = nullptr;
-    for (PendingRows& input : inputs_) {
-      if (!input.IsEmpty() && (next_input == nullptr || input.order_key() < next_input->order_key())) {
-        next_input = &input;
+    for (PendingRows* input : table_inputs_) {
+      if (!input->IsEmpty() && (next_input == nullptr || input->order_key() < next_input->order_key())) {
+        next_input = input;
       }
     }
     return next_input;
   }
 
-  size_t RunStep(const PendingRows& input, OperatorOutput& output) {
-    if (&input != &inputs_.back()) {
-      return computation_->ProcessRow(&input - inputs_.data(), input.batch(), input.row(), output);
-    }
-    const int64_t partition_id = input.batch().columns[0]->data<int64_t>()[input.row()];
-    Table& table = FindTable(partition_id);
-    table.partitions.SetWatermark(GetPartitionIndex(partition_id),
-                                  input.batch().columns[1]->data<int64_t>()[input.row()]);
-    return PublishWatermark(table, output);
+  size_t ProcessNextRow(PendingRows& input, OperatorOutput& output) {
+    const size_t work_count = computation_->ProcessRow(&input - inputs_.data(), input.batch(), input.row(), output);
+    input.RemoveRow();
+    return work_count + 1;
   }
 
-  size_t PublishWatermark(Table& table, OperatorOutput& output) {
-    if (table.partitions.GetMinimum() <= table.watermark) return 0;
-    table.watermark = table.partitions.GetMinimum();
+  Table& RaiseWatermark(const PendingRows& changes) {
+    const int64_t partition_id = changes.batch().columns[0]->data<int64_t>()[changes.row()];
+    Table& table = FindTable(partition_id);
+    table.partitions.SetWatermark(GetPartitionIndex(partition_id),
+                                  changes.batch().columns[1]->data<int64_t>()[changes.row()]);
+    return table;
+  }
+
+  // With timer inputs it does nothing until `input_watermark` shows that all their due rows have arrived, and it stops
+  // among those rows after `row_budget`.
+  size_t PublishWatermark(Table& table, int64_t input_watermark, size_t row_budget, OperatorOutput& output) {
+    const int64_t new_watermark = table.partitions.GetMinimum();
+    if (new_watermark <= table.watermark || (!timer_inputs_.empty() && new_watermark > input_watermark)) return 0;
+    size_t work_count = 0;
+    for (PendingRows* input : timer_inputs_) {
+      while (!input->IsEmpty() && input->order_key().watermark <= new_watermark) {
+        if (work_count > row_budget) return work_count;
+        work_count += ProcessNextRow(*input, output);
+      }
+    }
+    table.watermark = new_watermark;
     UpdateMinWatermark();
-    return computation_->ProcessWatermark(table.table_index, table.watermark, min_watermark_, output);
+    return work_count + computation_->ProcessWatermark(table.table_index, table.watermark, min_watermark_, output);
   }
 
   void UpdateMinWatermark() { min_watermark_ = std::ranges::min_element(tables_, {}, &Table::watermark)->watermark; }
@@ -264,6 +304,8 @@ class SerialOperator final : public Operator {
 
   std::unique_ptr<SerialComputation> computation_;
   std::vector<PendingRows> inputs_;  // The last one has the changes of watermarks.
+  std::vector<PendingRows*> table_inputs_;
+  std::vector<PendingRows*> timer_inputs_;
   std::vector<Table> tables_;
   int64_t min_watermark_ = kMinWatermark;
   int64_t next_position_ = 0;
@@ -272,8 +314,13 @@ class SerialOperator final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> CreateSerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
-                                               const std::map<int, int>& partition_counts) {
-  return std::make_unique<SerialOperator>(std::move(computation), row_input_count, partition_counts);
+                                               const std::map<int, int>& partition_counts,
+                                               const std::vector<size_t>& timer_input_indexes) {
+  auto serial_operator =
+      std::make_unique<SerialOperator>(std::move(computation), row_input_count, partition_counts, timer_input_indexes);
+  if (timer_input_indexes.empty()) return serial_operator;
+  return CreateReorderingOperator(std::move(serial_operator), std::vector<std::vector<int>>(row_input_count + 1),
+                                  /*keeps_sort_keys=*/true);
 }
 
 }  // namespace lockstep

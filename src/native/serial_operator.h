@@ -37,7 +37,11 @@ class SerialComputation {
 // Returns the only instance of an operator that runs `computation`. Its ordered inputs are `row_input_count` inputs of
 // rows, and then the united SourceStep::kWatermarkOutput of the tables in `partition_counts`, which is by table index.
 // Its output has order keys, so that it looks like a source to its consumers.
+//
+// The inputs `timer_input_indexes`, which ascend, instead have rows from timers, in any order and with sort keys. Each
+// takes effect just before the watermark that fired it. There must then be only one table.
 std::unique_ptr<Operator> CreateSerialOperator(std::unique_ptr<SerialComputation> computation, size_t row_input_count,
-                                               const std::map<int, int>& partition_counts);
+                                               const std::map<int, int>& partition_counts,
+                                               const std::vector<size_t>& timer_input_indexes = {});
 
 }  // namespace lockstep

@@ -93,11 +93,25 @@ std::string FindInputSerialReason(const ReplacedNode& node, size_t input_index) 
   return "";
 }
 
+// Whether each row of each input of `join` takes effect at its own order key, or just before the first watermark that
+// reaches its fire time. Timers fire only when the cut reaches them. With a second table the join could wait for that
+// without limit, so it requires a single table.
+bool CanMergeTimerRows(const ReplacedNode& join) {
+  const auto is_mergeable = [](const ReplacedNode& input) {
+    return input.output.origin == RowOrigin::kTables ||
+           (input.output.origin == RowOrigin::kTimers && !input.output.has_serial_input);
+  };
+  const auto get_table = [](const LogicalNode* scan) { return std::get<ScanNode>(scan->operation).table->table_index; };
+  const std::vector<const LogicalNode*> scans = CollectScans(*join.logical);
+  return std::ranges::all_of(join.inputs, is_mergeable) && !ContainsUnorderedFireTimes(*join.logical) &&
+         std::ranges::count(scans, get_table(scans.front()), get_table) == std::ssize(scans);
+}
+
 std::string FindSerialReason(const ReplacedNode& node) {
   const StreamProperties united = UniteProperties(node.inputs);
   if (HasOperation<IntervalJoinNode>(*node.logical)) {
     if (node.mode == ExecutionMode::kReference) return node.fallback_reason;
-    if (united.origin == RowOrigin::kTables) return "";
+    if (united.origin == RowOrigin::kTables || CanMergeTimerRows(node)) return "";
     return "an interval join over derived rows depends on the exact sequence of watermarks";
   }
   for (size_t index = 0; index < node.inputs.size(); ++index) {

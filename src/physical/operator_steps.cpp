@@ -40,11 +40,17 @@ void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>&
   step.inputs.emplace_back();
   for (const auto& [table_index, stream] : watermarks_by_table) step.inputs.back().streams.push_back(stream);
   for (OperatorInput& input : step.inputs) input.is_ordered = true;
+  std::vector<size_t> timer_input_indexes;
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    if (node.inputs[index].output.origin != RowOrigin::kTimers) continue;
+    timer_input_indexes.push_back(index);
+    step.inputs[index].is_ordered = false;
+  }
   step.distribution = Distribution::kSingle;
   step.cost = node.mode == ExecutionMode::kNative ? kJoinCost : kReferenceCost;
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_root = node.has_native_root, keeps_timer_order = node.needs_ordered_output,
-                          row_input_count, watermarks_by_table](const OperatorContext& context) {
+                          row_input_count, watermarks_by_table, timer_input_indexes](const OperatorContext& context) {
     std::map<int, int> partition_counts;
     for (const auto& [table_index, stream] : watermarks_by_table) {
       partition_counts[table_index] = context.partition_counts.at(table_index);
@@ -54,7 +60,7 @@ void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>&
     }
     return CreateSerialOperator(
         is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateReferenceSubtree(logical), row_input_count,
-        partition_counts);
+        partition_counts, timer_input_indexes);
   };
 }
 

@@ -44,9 +44,16 @@ def format_first_rows(table, key):
     return f"SELECT k, x, ts FROM ({numbered_rows}) WHERE n = 1"
 
 
-def format_interval_join(left):
+def format_outer_interval_join(left, right):
     return (
-        f"SELECT l.k, l.x * r.x AS x, l.ts FROM {left} l JOIN b r "
+        f"SELECT CAST(l.ts AS TIMESTAMP(3)), r.k, l.x FROM {left} l FULL JOIN {right} r "
+        "ON l.k = r.k AND l.ts BETWEEN r.ts - INTERVAL '1' SECOND AND r.ts"
+    )
+
+
+def format_interval_join(left, right="b"):
+    return (
+        f"SELECT l.k, l.x * r.x AS x, l.ts FROM {left} l JOIN {right} r "
         "ON l.k = r.k AND l.ts BETWEEN r.ts - INTERVAL '2' SECOND AND r.ts + INTERVAL '1' SECOND"
     )
 
@@ -60,6 +67,7 @@ VIEWS = {
     "first_derived": format_first_rows("derived", "k, c"),
     "paired": format_interval_join("a"),
     "paired_derived": format_interval_join("derived"),
+    "paired_timers": format_interval_join("rekeyed", "first_rows"),
     "mixed": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM b",
     "timers": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM derived WHERE k < 5",
 }
@@ -77,6 +85,9 @@ NATIVE_QUERIES = {
     "join_with_first": format_count(format_join(format_window("b"), format_window("first_rows"))),
     "interval_then_hop": format_sum(format_window("paired", "HOP", (1, 4))),
     "interval_then_session": format_sum(format_window("paired", "SESSION", (1,), " PARTITION BY k")) + ", k",
+    "outer_interval_with_own_aggregate": format_outer_interval_join("a", "derived"),
+    "interval_of_own_first_rows": format_outer_interval_join("first_rows", "a"),
+    "interval_of_two_timers": format_sum(format_window("paired_timers")),
     "union_of_timers": format_count(format_window("timers")),
     "mixed_union_tumble": format_count(format_window("mixed")),
     "mixed_union_join": format_count(format_join(format_window("mixed"), format_window("a"))),
@@ -87,10 +98,6 @@ SERIAL_QUERIES = {
     "mixed_union_hop": format_count(format_window("mixed", "HOP", (1, 4))),
     "ordered_union_of_timers": format_sum(format_window("timers")),
     "interval_of_derived": format_sum(format_window("paired_derived")),
-    "outer_interval_with_own_aggregate": (
-        "SELECT CAST(l.ts AS TIMESTAMP(3)), r.c, l.x FROM a l FULL JOIN derived r "
-        "ON l.k = r.k AND l.ts BETWEEN r.ts - INTERVAL '1' SECOND AND r.ts"
-    ),
     "join_with_lagging_input": format_count(format_join(format_window("b"), format_window("paired"))),
 }
 
