@@ -63,6 +63,25 @@ ColumnPtr TakeRowsOrNulls(const Column& source, std::span<const uint32_t> rows) 
   return target;
 }
 
+size_t CopyStrings(Column& column, size_t first_row) {
+  if (column.storage() != Storage::kString) return 0;
+  const std::span texts = std::span(column.mutable_data<StringRef>(), column.size()).subspan(first_row);
+  size_t byte_size = 0;
+  for (const StringRef& text : texts) byte_size += text.IsInline() ? 0 : text.size();
+  if (byte_size == 0) return 0;
+  constexpr size_t kPrefetchDistance = 16;
+  char* target = column.AllocateString(byte_size);
+  for (size_t index = 0; index < texts.size(); ++index) {
+    if (index + kPrefetchDistance < texts.size()) texts[index + kPrefetchDistance].Prefetch();
+    if (texts[index].IsInline()) continue;
+    const std::string_view text = texts[index].view();
+    std::memcpy(target, text.data(), text.size());
+    texts[index] = std::bit_cast<StringRef>(std::array{texts[index].head(), reinterpret_cast<uint64_t>(target)});
+    target += text.size();
+  }
+  return byte_size;
+}
+
 RowStore::RowStore(std::span<const DataType> types) {
   for (const DataType& type : types) {
     columns_.push_back(std::make_shared<Column>(type));
@@ -84,7 +103,7 @@ void RowStore::Append(std::span<const ColumnPtr> columns, std::span<const uint32
     VisitStorage(target.storage(),
                  [&]<typename T>() { GatherElements(source.data<T>(), rows, target.mutable_data<T>() + first_row); });
     if (source.nulls() != nullptr) GatherElements(source.nulls(), rows, target.GetMutableNulls() + first_row);
-    if (target.storage() == Storage::kString) CopyStrings(target, first_row);
+    string_byte_size_ += CopyStrings(target, first_row);
   }
 }
 
@@ -94,15 +113,6 @@ void RowStore::Reserve(size_t row_count) {
   for (const std::shared_ptr<Column>& column : columns_) {
     column->Resize(row_count);
     column->Resize(size());
-  }
-}
-
-void RowStore::CopyStrings(Column& column, size_t first_row) {
-  for (size_t row = first_row; row < size(); ++row) {
-    const StringRef text = column.data<StringRef>()[row];
-    if (text.IsInline()) continue;
-    column.SetString(row, text.view());
-    string_byte_size_ += text.size();
   }
 }
 

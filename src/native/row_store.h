@@ -30,7 +30,8 @@ std::vector<T> SelectElements(const std::vector<T>& elements, std::span<const in
 // Moves element kept_indexes[i] to index i, and removes the others. `kept_indexes` ascend.
 template <typename T>
 void KeepElements(std::span<const uint32_t> kept_indexes, std::vector<T>& elements) {
-  for (size_t index = 0; index < kept_indexes.size(); ++index) elements[index] = elements[kept_indexes[index]];
+  for (size_t index = 0; index < kept_indexes.size(); ++index)
+    elements[index] = std::move(elements[kept_indexes[index]]);
   elements.resize(kept_indexes.size());
 }
 
@@ -44,6 +45,9 @@ bool HasMissingRow(std::span<const uint32_t> rows);
 
 // Like TakeRows, but kNoRow gives NULL.
 ColumnPtr TakeRowsOrNulls(const Column& source, std::span<const uint32_t> rows);
+
+// Makes `column` own the bytes of its strings from `first_row` on, and returns their size.
+size_t CopyStrings(Column& column, size_t first_row);
 
 // Numbers the blocks of one operator instance across its snapshots.
 class BlockIdSequence {
@@ -82,8 +86,6 @@ class RowStore {
     uint64_t block_id = 0;
     size_t row_count = 0;
   };
-
-  void CopyStrings(Column& column, size_t first_row);
 
   std::vector<std::shared_ptr<Column>> columns_;
   Batch rows_;

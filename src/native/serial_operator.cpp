@@ -46,14 +46,15 @@ class PendingRows {
     const size_t column_count = rows.columns.size() - kOrderKeyColumnCount;
     rows.order = {rows.columns[column_count], rows.columns[column_count + 1], rows.columns[column_count + 2]};
     rows.columns.resize(column_count);
-    byte_size_ += rows.ComputeByteSize();
+    byte_size_ += byte_sizes_.emplace_back(rows.ComputeByteSize());
     batches_.push_back(std::move(rows));
     LoadOrderKey();
   }
 
   void RemoveRow() {
     if (++row_ == batch().row_count) {
-      byte_size_ -= batch().ComputeByteSize();
+      byte_size_ -= byte_sizes_.front();
+      byte_sizes_.pop_front();
       batches_.pop_front();
       row_ = 0;
     }
@@ -83,6 +84,7 @@ class PendingRows {
   }
 
   std::deque<Batch> batches_;
+  std::deque<size_t> byte_sizes_;
   uint32_t row_ = 0;
   OrderKey order_key_;
   size_t byte_size_ = 0;
@@ -143,7 +145,7 @@ class SerialOperator final : public Operator {
       PendingRows* input = FindNextInput();
       if (input == nullptr || IsAhead(watermark) || AwaitsTimerRows()) break;
       if (input == &inputs_.back()) {
-        work_count += 1 + PublishWatermark(RaiseWatermark(*input), watermark, row_budget, stamping_output);
+        work_count += PublishWatermark(RaiseWatermark(*input), watermark, row_budget, stamping_output);
         input->RemoveRow();
       } else {
         work_count += ProcessNextRow(*input, stamping_output);
@@ -246,7 +248,7 @@ class SerialOperator final : public Operator {
   size_t ProcessNextRow(PendingRows& input, OperatorOutput& output) {
     const size_t work_count = computation_->ProcessRow(&input - inputs_.data(), input.batch(), input.row(), output);
     input.RemoveRow();
-    return work_count + 1;
+    return work_count;
   }
 
   Table& RaiseWatermark(const PendingRows& changes) {

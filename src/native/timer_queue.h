@@ -41,6 +41,9 @@ class TimerQueue {
   // Removes up to `max_count` timers of the next time, in no particular order, and appends their ids.
   void PopTimers(size_t max_count, std::vector<uint32_t>& ids);
 
+  // For prefetching: returns some or none of the ids of the timers at `time`, which is shortly after the last popped.
+  std::span<const uint32_t> PeekTimers(int64_t time) const { return open_ids_[time & (kOffsetCount - 1)]; }
+
   // Calls `visit(time, id)` for every timer, in no particular order.
   void VisitTimers(const std::function<void(int64_t time, uint32_t id)>& visit) const;
 

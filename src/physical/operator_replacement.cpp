@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "physical/derived_interval_join.h"
 #include "physical/node_properties.h"
+#include "physical/serial_subtree.h"
 #include "plan/fire_time_order.h"
 
 namespace lockstep {
@@ -140,7 +140,7 @@ void ReplaceStatefulNode(ReplacedNode& node) {
     for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
   }
   if (std::string reason = FindSerialReason(node); !reason.empty()) {
-    node.has_native_root = node.mode == ExecutionMode::kNative && CanCreateDerivedIntervalJoin(*node.logical);
+    node.has_native_stages = node.mode == ExecutionMode::kNative;
     node.mode = ExecutionMode::kReferenceSubtree;
     node.fallback_reason = std::move(reason);
     node.inputs.clear();
@@ -192,7 +192,9 @@ void AddToReport(const LogicalNode& node, QueryReport& report) {
 }
 
 void AddToReport(const ReplacedNode& node, QueryReport& report) {
-  if (report.is_native && node.mode != ExecutionMode::kNative) report = {false, node.fallback_reason};
+  const bool is_native =
+      node.mode == ExecutionMode::kNative || (node.has_native_stages && HasOnlyNativeStages(*node.logical));
+  if (report.is_native && !is_native) report = {false, node.fallback_reason};
   for (const ReplacedNode& input : node.inputs) AddToReport(input, report);
 }
 

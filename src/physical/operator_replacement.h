@@ -43,8 +43,8 @@ struct ReplacedNode {
   bool needs_ordered_output = false;
   // The rows of an input come from timers, and must wait in CreateReorderingOperator.
   bool needs_reordering = false;
-  // For kReferenceSubtree: the node itself is a native interval join, and only its inputs use reference operators.
-  bool has_native_root = false;
+  // For kReferenceSubtree: its stateless nodes and interval joins are native (physical/serial_subtree.h).
+  bool has_native_stages = false;
   // The greatest number of operators between the scans and the node's output.
   int depth = 0;
 };

@@ -8,10 +8,9 @@
 #include "native/reordering_operator.h"
 #include "native/timestamp_truncation.h"
 #include "native/windowed_input.h"
-#include "physical/derived_interval_join.h"
 #include "physical/node_properties.h"
-#include "physical/reference_subtree.h"
 #include "physical/row_operator_adapter.h"
+#include "physical/serial_subtree.h"
 #include "physical/state_id.h"
 
 namespace lockstep {
@@ -49,18 +48,15 @@ void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>&
   step.distribution = Distribution::kSingle;
   step.cost = node.mode == ExecutionMode::kNative ? kJoinCost : kReferenceCost;
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
-                          has_native_root = node.has_native_root, keeps_timer_order = node.needs_ordered_output,
+                          has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
                           row_input_count, watermarks_by_table, timer_input_indexes](const OperatorContext& context) {
     std::map<int, int> partition_counts;
     for (const auto& [table_index, stream] : watermarks_by_table) {
       partition_counts[table_index] = context.partition_counts.at(table_index);
     }
-    if (has_native_root) {
-      return CreateSerialOperator(CreateDerivedIntervalJoin(*logical), row_input_count, partition_counts);
-    }
     return CreateSerialOperator(
-        is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateReferenceSubtree(logical), row_input_count,
-        partition_counts, timer_input_indexes);
+        is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateSerialSubtree(logical, has_native_stages),
+        row_input_count, partition_counts, timer_input_indexes);
   };
 }
 
@@ -119,7 +115,7 @@ std::string_view GetModeName(ExecutionMode mode) {
 std::string GetOperatorIdentity(const ReplacedNode& node) {
   return fmt::format("{}{}{} {}", GetModeName(node.mode), node.needs_ordered_input ? ", ordered" : "",
                      node.needs_reordering ? ", reordered" : "",
-                     node.has_native_root ? "native root " + node.signature : node.signature);
+                     node.has_native_stages ? "native stages " + node.signature : node.signature);
 }
 
 bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == RowOrigin::kSerial; }

@@ -68,6 +68,7 @@ VIEWS = {
     "paired": format_interval_join("a"),
     "paired_derived": format_interval_join("derived"),
     "paired_timers": format_interval_join("rekeyed", "first_rows"),
+    "paired_twice": format_interval_join("paired", "(SELECT * FROM a WHERE id < 500 UNION ALL SELECT * FROM b WHERE id < 99)"),
     "mixed": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM b",
     "timers": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM derived WHERE k < 5",
 }
@@ -88,6 +89,8 @@ NATIVE_QUERIES = {
     "outer_interval_with_own_aggregate": format_outer_interval_join("a", "derived"),
     "interval_of_own_first_rows": format_outer_interval_join("first_rows", "a"),
     "interval_of_two_timers": format_sum(format_window("paired_timers")),
+    "interval_chain": format_sum(format_window("paired_twice")),
+    "outer_interval_of_chain": format_outer_interval_join("b", "paired_twice"),
     "union_of_timers": format_count(format_window("timers")),
     "mixed_union_tumble": format_count(format_window("mixed")),
     "mixed_union_join": format_count(format_join(format_window("mixed"), format_window("a"))),

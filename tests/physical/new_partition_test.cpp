@@ -14,7 +14,7 @@ class WatermarkRecorder final : public SerialComputation {
   size_t ProcessRow(size_t, const Batch&, uint32_t, OperatorOutput&) override { return 0; }
   size_t ProcessWatermark(int, int64_t watermark, int64_t, OperatorOutput&) override {
     watermarks_.push_back(watermark);
-    return 0;
+    return 1;
   }
   void FinishSteps(OperatorOutput&) override {}
   int64_t GetOutputWatermark() const override { return kMinWatermark; }

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "native/join/interval_join.h"
-#include "physical/reference_subtree.h"
+#include "physical/serial_subtree.h"
 #include "physical/shard_group.h"
 #include "reference/operator_tree.h"
 
@@ -96,7 +96,7 @@ std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_n
                                            std::span<const SourceEvent> events, int64_t max_epoch_size,
                                            RandomSource& random) {
   const auto create_operator = [&] {
-    return CreateSerialOperator(is_native ? CreateIntervalJoin(*node, true) : CreateReferenceSubtree(node), 2,
+    return CreateSerialOperator(is_native ? CreateIntervalJoin(*node, true) : CreateSerialSubtree(node, false), 2,
                                 {{0, kPartitionCount}});
   };
   ShardGroup shards(create_operator, {{}, {}, {}}, random);
@@ -154,6 +154,23 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {
   const LogicalNodePtr node = CreateJoinNode({JoinType::kFull, {{kInteger, kInteger}}}, -5, 5);
   const std::vector<SourceEvent> events = CreateEvents(rows, random);
   EXPECT_EQ(RunSerialOperator(node, true, events, 20000, random), RunOperatorTree(node, events));
+}
+
+// Key 0 is hot and disordered, so its rows move to a B-tree. The other rows are too late to be cached, which leaves the
+// blocks mostly empty.
+TEST(SerialOperatorTest, IntervalJoinEqualsReferenceWithHotKeyAndSparseBlocks) {
+  RandomSource random(2);
+  std::vector<TestRow> rows(60000, GenerateRows(1, random).front());
+  for (int64_t id = 0; id < std::ssize(rows); ++id) {
+    const bool is_hot = random.DrawInteger(12) == 0;
+    rows[id].input_index = random.DrawInteger(50) == 0;
+    rows[id].values[kInteger] = {is_hot ? 0 : id};
+    rows[id].values[kId] = {id};
+    rows[id].values[kTime] = {Timestamp{is_hot ? 10000 + id / 10 - random.DrawInteger(2500) : 0}};
+  }
+  const LogicalNodePtr node = CreateJoinNode({JoinType::kLeft, {{kInteger, kInteger}}}, -3000, -2990);
+  const std::vector<SourceEvent> events = CreateEvents(rows, random);
+  EXPECT_EQ(RunSerialOperator(node, true, events, 40000, random), RunOperatorTree(node, events));
 }
 
 // The timer of key 2 raises `expiration` beyond a row of key 1 that is still cached, so the late row must not match it.

@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "native/join/join_predicate.h"
-#include "native/join/row_time_index.h"
+#include "native/join/row_cache.h"
+#include "native/join/row_time_list.h"
 #include "native/sort_key.h"
 #include "native/timer_queue.h"
 #include "state/key_table.h"
@@ -17,8 +18,10 @@ constexpr char kTimersTag = 't';  // The key columns and the timer.
 constexpr char kRowsTag = 'r';    // The input columns and whether the row has matched.
 
 constexpr uint32_t kLookupRowCount = 1024;
+constexpr size_t kMaxPrefetchedTimerCount = 256;
 constexpr size_t kMaxPairCount = 4096;
-constexpr size_t kMinCompactedRowCount = 8192;
+constexpr size_t kMinCompactedKeyCount = 8192;
+constexpr size_t kSnapshotBlockRowCount = 16384;
 
 struct SideDefinition {
   std::vector<DataType> types;
@@ -36,34 +39,13 @@ SideDefinition DefineSide(const LogicalNode& node, size_t side) {
 }
 
 struct SideCache {
-  explicit SideCache(const SideDefinition& definition) : store(definition.types) {}
-
-  std::vector<uint32_t> CollectCachedRows() const {
-    std::vector<uint32_t> rows(index.size() + 1);
-    size_t row_count = 0;
-    for (uint32_t row = 0; row < store.size(); ++row) {
-      rows[row_count] = row;
-      row_count += index.ContainsRow(row);
-    }
-    rows.pop_back();
-    return rows;
-  }
-
-  void Compact(std::span<const uint32_t> kept_slots, std::span<const uint32_t> new_slots) {
-    const std::vector<uint32_t> kept_rows = CollectCachedRows();
-    store.Compact(kept_rows);
-    KeepElements(kept_rows, is_matched);
-    KeepElements(kept_slots, has_timer);
-    index.Compact(kept_slots, kept_rows);
-    timers.RenumberIds(new_slots);
-  }
-
-  RowStore store;                   // Includes evicted rows until the next compaction.
-  std::vector<uint8_t> is_matched;  // By row.
-  std::vector<uint8_t> has_timer;   // By slot.
-  RowTimeIndex index;
+  RowCache rows;
   TimerQueue timers;  // For slots.
+  size_t timer_count = 0;
 };
+
+// By side. Both share a cache line.
+struct alignas(32) KeyRows : std::array<RowTimeList, 2> {};
 
 // Consecutive rows of an input batch that have been stored and whose keys have been looked up.
 struct PreparedRows {
@@ -82,13 +64,16 @@ class IntervalJoin final : public SerialComputation {
       : definitions_{DefineSide(node, kLeftSide), DefineSide(node, kRightSide)},
         predicate_(node, std::get<IntervalJoinNode>(node.operation).condition),
         keeps_timer_order_(keeps_timer_order),
-        caches_{SideCache(definitions_[kLeftSide]), SideCache(definitions_[kRightSide])} {}
+        caches_{{{RowCache(definitions_[kLeftSide].types)}, {RowCache(definitions_[kRightSide].types)}}} {}
 
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
+    ++step_index_;
     PreparedRows& prepared = prepared_rows_[side];
     if (row == 0 || row - prepared.begin >= prepared.slots.size()) PrepareRows(side, input, row);
     const uint32_t index = row - prepared.begin;
+    PrefetchKeys(prepared.slots, index);
     const uint32_t slot = prepared.slots[index];
+    KeyRows& key_rows = key_rows_[slot];
     const uint32_t stored_row = prepared.first_stored_row + index;
     const size_t other_side = 1 - side;
     const int64_t time = input.columns[definitions_[side].time_column]->data<Timestamp>()[row].millis;
@@ -96,15 +81,16 @@ class IntervalJoin final : public SerialComputation {
 
     const size_t old_pair_count = pair_watermarks_.size();
     if (expirations_[other_side] < last_match_time) {
-      if (!predicate_.HasUnmatchableKey(prepared.keys, index)) {
-        caches_[other_side].index.VisitRows(slot, time - definitions_[other_side].reach, last_match_time,
-                                            [&](uint32_t other_row) { AddPair(side, stored_row, other_row); });
+      if (!key_rows[other_side].IsEmpty() && !predicate_.HasUnmatchableKey(prepared.keys, index)) {
+        key_rows[other_side].VisitRows(time - definitions_[other_side].reach, last_match_time,
+                                       [&](uint32_t other_row) { AddPair(side, stored_row, other_row); });
       }
       EvictRows(other_side, slot);
     }
     if (GetOperatorTime() < last_match_time) {
-      caches_[side].index.InsertRow(slot, time, stored_row);
-      if (caches_[side].has_timer[slot] == 0) SetTimer(side, slot, last_match_time + 1);
+      key_rows[side].InsertRow(time, stored_row, list_byte_size_);
+      caches_[side].rows.AddCachedRow(stored_row);
+      if (!key_rows[side].has_timer()) SetTimer(side, slot, last_match_time + 1);
     } else if (definitions_[side].is_outer) {
       AddPair(side, stored_row, kNoRow);
     }
@@ -115,6 +101,7 @@ class IntervalJoin final : public SerialComputation {
 
   size_t ProcessWatermark(int /*table_index*/, int64_t /*watermark*/, int64_t min_watermark,
                           OperatorOutput& output) override {
+    ++step_index_;
     watermark_ = min_watermark;
     size_t work_count = 0;
     while (true) {
@@ -131,10 +118,13 @@ class IntervalJoin final : public SerialComputation {
 
   void FinishSteps(OperatorOutput& output) override {
     FlushPairs(output);
+    step_index_ = -1;
     prepared_rows_ = {};
-    const size_t stored_count = caches_[kLeftSide].store.size() + caches_[kRightSide].store.size();
-    const size_t cached_count = caches_[kLeftSide].index.size() + caches_[kRightSide].index.size();
-    if (stored_count >= 2 * cached_count + kMinCompactedRowCount) RemoveEvictedRows();
+    for (const size_t side : {kLeftSide, kRightSide}) FreeEvictedRows(side);
+    if (keys_.size() >=
+        2 * (caches_[kLeftSide].timer_count + caches_[kRightSide].timer_count) + kMinCompactedKeyCount) {
+      RemoveUnusedKeys();
+    }
   }
 
   int64_t GetOutputWatermark() const override { return output_watermark_; }
@@ -148,13 +138,12 @@ class IntervalJoin final : public SerialComputation {
       const Batch timers = ExportTimers(side);
       WriteBlocks(header_prefix + kTimersTag + static_cast<char>(side), timers, MakeRowRange(0, timers.row_count),
                   block_ids, writer);
-      const SideCache& cache = caches_[side];
-      auto is_matched = std::make_shared<Column>(DataType{TypeKind::kBoolean}, cache.is_matched.size());
-      std::ranges::copy(cache.is_matched, is_matched->mutable_data<uint8_t>());
-      Batch rows = cache.store.rows();
-      rows.columns.push_back(std::move(is_matched));
-      WriteBlocks(header_prefix + kRowsTag + static_cast<char>(side), rows, cache.CollectCachedRows(), block_ids,
-                  writer);
+      const std::vector<uint32_t> rows = ListCachedRows(side);
+      for (size_t begin = 0; begin < rows.size(); begin += kSnapshotBlockRowCount) {
+        const auto block_rows = std::span(rows).subspan(begin, std::min(kSnapshotBlockRowCount, rows.size() - begin));
+        writer.Add(block_ids.GenerateId(),
+                   {header_prefix + kRowsTag + static_cast<char>(side), caches_[side].rows.ExportRows(block_rows)});
+      }
     }
   }
 
@@ -172,11 +161,10 @@ class IntervalJoin final : public SerialComputation {
   }
 
   OperatorMetrics GetMetrics() const override {
-    OperatorMetrics metrics{.state_bytes = keys_.GetByteSize()};
+    OperatorMetrics metrics{.state_bytes =
+                                keys_.GetByteSize() + key_rows_.capacity() * sizeof(KeyRows) + list_byte_size_};
     for (const SideCache& cache : caches_) {
-      metrics.open_group_count += cache.index.size();
-      metrics.state_bytes += cache.store.GetByteSize() + cache.is_matched.capacity() + cache.index.GetByteSize() +
-                             cache.timers.GetByteSize();
+      metrics += {cache.rows.cached_row_count(), cache.rows.byte_size() + cache.timers.GetByteSize()};
     }
     return metrics;
   }
@@ -190,63 +178,88 @@ class IntervalJoin final : public SerialComputation {
         watermark_ - (has_lag ? std::max(definitions_[kLeftSide].reach, definitions_[kRightSide].reach) : 0);
   }
 
-  // Also makes every array large enough for the stored rows.
   std::vector<uint32_t> FindOrInsertKeys(std::vector<ColumnPtr> keys, size_t row_count) {
     std::vector<uint32_t> slots(row_count);
     keys_.FindOrInsert({std::move(keys), row_count}, slots.data());
-    for (SideCache& cache : caches_) {
-      cache.is_matched.resize(cache.store.size());
-      cache.has_timer.resize(keys_.size());
-      cache.index.Resize(keys_.size(), cache.store.size());
-    }
+    key_rows_.resize(keys_.size());
     return slots;
   }
 
   void PrepareRows(size_t side, const Batch& input, uint32_t begin) {
-    const std::vector<uint32_t> rows = MakeRowRange(begin, std::min<size_t>(begin + kLookupRowCount, input.row_count));
+    RowCache& cache = caches_[side].rows;
+    const uint32_t row_count =
+        std::min<size_t>(std::min(kLookupRowCount, cache.GetFreeRowCount()), input.row_count - begin);
+    const std::vector<uint32_t> rows = MakeRowRange(begin, begin + row_count);
     PreparedRows& prepared = prepared_rows_[side];
-    prepared = {begin, static_cast<uint32_t>(caches_[side].store.size())};
-    caches_[side].store.Append(input.columns, rows);
+    prepared = {begin, cache.Append(input.columns, begin, row_count)};
     for (const int column : definitions_[side].key_columns) {
       prepared.keys.push_back(TakeRows(*input.columns[column], rows));
     }
     prepared.slots = FindOrInsertKeys(prepared.keys, rows.size());
-    for (const SideCache& cache : caches_) cache.index.PrefetchSlots(prepared.slots);
+  }
+
+  // A loop over `slots` calls this at each `index`. It loads the lists ahead of it, and their arrays at half the
+  // distance.
+  void PrefetchKeys(std::span<const uint32_t> slots, size_t index) const {
+    constexpr size_t kDistance = 32;
+    if (index == 0) {
+      for (const uint32_t slot : slots.first(std::min(kDistance, slots.size()))) __builtin_prefetch(&key_rows_[slot]);
+    }
+    if (index + kDistance < slots.size()) __builtin_prefetch(&key_rows_[slots[index + kDistance]]);
+    if (index + kDistance / 2 >= slots.size()) return;
+    for (const RowTimeList& list : key_rows_[slots[index + kDistance / 2]]) list.Prefetch();
   }
 
   void AddPair(size_t side, uint32_t row, uint32_t other_row) {
     pairs_[side].push_back(row);
     pairs_[1 - side].push_back(other_row);
     pair_watermarks_.push_back(output_watermark_);
+    pair_steps_.push_back(step_index_);
   }
 
   void SetTimer(size_t side, uint32_t slot, int64_t time) {
-    caches_[side].has_timer[slot] = 1;
+    key_rows_[slot][side].SetHasTimer(true);
+    ++caches_[side].timer_count;
     caches_[side].timers.AddTimer(time, slot);
   }
 
   void EvictRows(size_t side, uint32_t slot) {
     expirations_[side] = watermark_ == kMaxWatermark ? kMaxWatermark : GetOperatorTime() - definitions_[side].reach - 1;
-    caches_[side].index.RemoveRows(slot, expirations_[side], [&](uint32_t row) {
+    key_rows_[slot][side].RemoveRows(expirations_[side], list_byte_size_, [&](uint32_t row) {
+      caches_[side].rows.RemoveCachedRow(row);
       if (definitions_[side].is_outer) AddPair(side, row, kNoRow);
     });
   }
 
-  // Fires the side's timers of one time, and returns their number.
+  // One millisecond has too few timers to overlap their cache misses, so this loads the keys of the next two.
+  void PrefetchTimers(size_t side, int64_t time) const {
+    const auto peek_timers = [&](int64_t distance) {
+      const std::span<const uint32_t> slots = caches_[side].timers.PeekTimers(time + distance);
+      return slots.first(std::min(slots.size(), kMaxPrefetchedTimerCount));
+    };
+    for (const uint32_t slot : peek_timers(2)) __builtin_prefetch(&key_rows_[slot]);
+    for (const uint32_t slot : peek_timers(1)) key_rows_[slot][side].Prefetch();
+  }
+
+  // Fires the side's timers of one time, and returns their number if they can emit rows.
   size_t FireTimers(size_t side, OperatorOutput& output) {
     SideCache& cache = caches_[side];
     fired_slots_.clear();
+    const int64_t time = cache.timers.GetNextTime();
     cache.timers.PopTimers(kNoRow, fired_slots_);
+    PrefetchTimers(side, time);
     if (keeps_timer_order_ && definitions_[side].is_outer && fired_slots_.size() > 1) SortByKey(fired_slots_);
-    cache.index.PrefetchSlots(fired_slots_);
-    for (const uint32_t slot : fired_slots_) {
+    cache.timer_count -= fired_slots_.size();
+    for (size_t index = 0; index < fired_slots_.size(); ++index) {
+      if (fired_slots_.size() > kMaxPrefetchedTimerCount) PrefetchKeys(fired_slots_, index);
+      const uint32_t slot = fired_slots_[index];
       EvictRows(side, slot);
-      cache.has_timer[slot] = 0;
-      if (!cache.index.IsEmpty(slot))
-        SetTimer(side, slot, cache.index.GetFirstTime(slot) + definitions_[side].reach + 1);
+      RowTimeList& list = key_rows_[slot][side];
+      list.SetHasTimer(false);
+      if (!list.IsEmpty()) SetTimer(side, slot, list.GetFirstTime() + definitions_[side].reach + 1);
       if (pair_watermarks_.size() >= kMaxPairCount) FlushPairs(output);
     }
-    return fired_slots_.size();
+    return definitions_[side].is_outer ? fired_slots_.size() : 0;
   }
 
   void SortByKey(std::vector<uint32_t>& slots) const {
@@ -259,35 +272,38 @@ class IntervalJoin final : public SerialComputation {
   }
 
   bool IsResult(uint32_t left_row, uint32_t right_row, bool is_match) {
-    if (right_row == kNoRow) return caches_[kLeftSide].is_matched[left_row] == 0;
-    if (left_row == kNoRow) return caches_[kRightSide].is_matched[right_row] == 0;
-    if (is_match && definitions_[kLeftSide].is_outer) caches_[kLeftSide].is_matched[left_row] = 1;
-    if (is_match && definitions_[kRightSide].is_outer) caches_[kRightSide].is_matched[right_row] = 1;
+    if (right_row == kNoRow) return !caches_[kLeftSide].rows.IsMatched(left_row);
+    if (left_row == kNoRow) return !caches_[kRightSide].rows.IsMatched(right_row);
+    if (is_match && definitions_[kLeftSide].is_outer) caches_[kLeftSide].rows.MarkMatched(left_row);
+    if (is_match && definitions_[kRightSide].is_outer) caches_[kRightSide].rows.MarkMatched(right_row);
     return is_match;
   }
 
   void FlushPairs(OperatorOutput& output) {
     const std::vector<uint8_t> matches =
         predicate_.MatchPairs(pairs_, [&](size_t side, int column, std::span<const uint32_t> rows) {
-          return TakeRows(*caches_[side].store.rows().columns[column], rows);
+          return caches_[side].rows.TakeRows(column, rows);
         });
     Batch batch;
     for (size_t index = 0; index < matches.size(); ++index) {
       if (!IsResult(pairs_[kLeftSide][index], pairs_[kRightSide][index], matches[index] != 0)) continue;
       for (std::vector<uint32_t>& rows : pairs_) rows[batch.row_count] = rows[index];
+      pair_steps_[batch.row_count] = pair_steps_[index];
       pair_watermarks_[batch.row_count++] = pair_watermarks_[index];
     }
     if (batch.row_count > 0) {
       for (const size_t side : {kLeftSide, kRightSide}) {
-        for (const ColumnPtr& column : caches_[side].store.rows().columns) {
-          batch.columns.push_back(TakeRowsOrNulls(*column, std::span(pairs_[side]).first(batch.row_count)));
+        for (size_t column = 0; column < definitions_[side].types.size(); ++column) {
+          batch.columns.push_back(caches_[side].rows.TakeRows(column, std::span(pairs_[side]).first(batch.row_count)));
         }
       }
       batch.order.watermarks = MakeBigIntColumn(std::span(pair_watermarks_).first(batch.row_count));
+      batch.order.positions = MakeBigIntColumn(std::span(pair_steps_).first(batch.row_count));
       output.Emit(0, std::move(batch));
     }
     for (std::vector<uint32_t>& rows : pairs_) rows.clear();
     pair_watermarks_.clear();
+    pair_steps_.clear();
   }
 
   Batch ExportTimers(size_t side) const {
@@ -310,26 +326,48 @@ class IntervalJoin final : public SerialComputation {
   }
 
   void ImportRows(size_t side, const Batch& rows) {
-    SideCache& cache = caches_[side];
-    const auto first_row = static_cast<uint32_t>(cache.store.size());
-    cache.store.Append(rows.columns, MakeRowRange(0, rows.row_count));
+    if (rows.row_count == 0) return;
+    const std::vector<uint32_t> stored_rows =
+        caches_[side].rows.ImportRows(CopyRows(rows.columns, MakeRowRange(0, rows.row_count)));
     const std::vector<uint32_t> slots =
         FindOrInsertKeys(SelectElements(rows.columns, definitions_[side].key_columns), rows.row_count);
     const auto* times = rows.columns[definitions_[side].time_column]->data<Timestamp>();
     for (uint32_t row = 0; row < slots.size(); ++row) {
-      cache.index.InsertRow(slots[row], times[row].millis, first_row + row);
-      cache.is_matched[first_row + row] = rows.columns.back()->data<uint8_t>()[row];
+      key_rows_[slots[row]][side].InsertRow(times[row].millis, stored_rows[row], list_byte_size_);
     }
   }
 
-  // A key has cached rows only while it has a timer.
-  void RemoveEvictedRows() {
-    std::vector<uint32_t> kept_slots;
-    for (uint32_t slot = 0; slot < keys_.size(); ++slot) {
-      if ((caches_[kLeftSide].has_timer[slot] | caches_[kRightSide].has_timer[slot]) != 0) kept_slots.push_back(slot);
+  // In order of arrival.
+  std::vector<uint32_t> ListCachedRows(size_t side) const {
+    std::vector<uint32_t> rows;
+    rows.reserve(caches_[side].rows.cached_row_count());
+    for (const KeyRows& key_rows : key_rows_) {
+      key_rows[side].VisitRows(kMinWatermark, kMaxWatermark, [&](uint32_t row) { rows.push_back(row); });
     }
+    caches_[side].rows.SortRows(rows);
+    return rows;
+  }
+
+  void FreeEvictedRows(size_t side) {
+    RowCache& cache = caches_[side].rows;
+    cache.FreeEvictedBlocks();
+    if (!cache.IsFragmented()) return;
+    const std::vector<uint32_t> new_rows = cache.Compact(ListCachedRows(side));
+    for (KeyRows& key_rows : key_rows_) key_rows[side].RenumberRows(new_rows);
+  }
+
+  // A key has cached rows only while it has a timer.
+  void RemoveUnusedKeys() {
+    std::vector<uint32_t> kept_slots(key_rows_.size());
+    size_t kept_count = 0;
+    for (uint32_t slot = 0; slot < key_rows_.size(); ++slot) {
+      kept_slots[kept_count] = slot;
+      kept_count += int{key_rows_[slot][kLeftSide].has_timer()} | int{key_rows_[slot][kRightSide].has_timer()};
+    }
+    kept_slots.resize(kept_count);
     const std::vector<uint32_t> new_slots = InvertSelection(kept_slots, keys_.size());
-    for (SideCache& cache : caches_) cache.Compact(kept_slots, new_slots);
+    for (SideCache& cache : caches_) cache.timers.RenumberIds(new_slots);
+    KeepElements(kept_slots, key_rows_);
     keys_.Compact(kept_slots);
     keys_.Reserve(new_slots.size());
   }
@@ -342,12 +380,16 @@ class IntervalJoin final : public SerialComputation {
   int64_t output_watermark_ = kMinWatermark;
   std::array<int64_t, 2> expirations_ = {};
   KeyTable keys_;
+  std::vector<KeyRows> key_rows_;  // By slot.
+  size_t list_byte_size_ = 0;
   std::array<SideCache, 2> caches_;
 
   std::array<PreparedRows, 2> prepared_rows_;
   std::vector<uint32_t> fired_slots_;
   RowPairs pairs_;
   std::vector<int64_t> pair_watermarks_;
+  std::vector<int64_t> pair_steps_;
+  int64_t step_index_ = -1;
 };
 
 }  // namespace

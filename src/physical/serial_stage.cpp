@@ -1,0 +1,234 @@
+#include "physical/serial_stage.h"
+
+#include <algorithm>
+
+#include "native/expression/column_evaluator.h"
+#include "native/join/interval_join.h"
+#include "native/timestamp_truncation.h"
+#include "native/window_assign_transform.h"
+#include "physical/node_properties.h"
+#include "physical/state_estimate.h"
+#include "physical/value_block.h"
+#include "reference/operator_tree.h"
+
+namespace lockstep {
+namespace {
+
+// Walks one input's trace.
+struct TraceCursor {
+  static constexpr int64_t kEnd = std::numeric_limits<int64_t>::max();
+
+  int64_t GetRowStep() const {
+    return row < trace->rows.row_count ? trace->rows.order.positions->data<int64_t>()[row] : kEnd;
+  }
+  int64_t GetWatermarkStep() const {
+    return change_index < trace->watermark_changes.size() ? trace->watermark_changes[change_index].step : kEnd;
+  }
+
+  const StepTrace* trace = nullptr;
+  int64_t watermark = kMinWatermark;
+  uint32_t row = 0;
+  size_t change_index = 0;
+  int64_t next_step = 0;
+};
+
+int64_t GetInitialWatermark(std::span<const StepTrace> inputs) {
+  return std::ranges::min_element(inputs, {}, &StepTrace::initial_watermark)->initial_watermark;
+}
+
+// In the order of the steps, calls `visit_row(step, input_index, row)` for each row, and
+// `visit_watermark(step, watermark)` whenever the minimum of the inputs' watermarks rises.
+template <typename VisitRow, typename VisitWatermark>
+void MergeTraces(std::span<const StepTrace> inputs, const VisitRow& visit_row, const VisitWatermark& visit_watermark) {
+  std::vector<TraceCursor> cursors;
+  for (const StepTrace& input : inputs) cursors.push_back({&input, input.initial_watermark});
+  const auto find_next_step = [](TraceCursor& cursor) {
+    cursor.next_step = std::min(cursor.GetRowStep(), cursor.GetWatermarkStep());
+  };
+  std::ranges::for_each(cursors, find_next_step);
+  for (int64_t watermark = GetInitialWatermark(inputs);;) {
+    TraceCursor& cursor = *std::ranges::min_element(cursors, {}, &TraceCursor::next_step);
+    const int64_t step = cursor.next_step;
+    if (step == TraceCursor::kEnd) return;
+    while (cursor.GetRowStep() == step) visit_row(step, &cursor - cursors.data(), cursor.row++);
+    if (cursor.GetWatermarkStep() == step) {
+      cursor.watermark = cursor.trace->watermark_changes[cursor.change_index++].watermark;
+      const int64_t minimum = std::ranges::min_element(cursors, {}, &TraceCursor::watermark)->watermark;
+      if (minimum > std::exchange(watermark, minimum)) visit_watermark(step, minimum);
+    }
+    find_next_step(cursor);
+  }
+}
+
+void TruncateAllTimestamps(Batch& rows) {
+  for (ColumnPtr& column : rows.columns) column = TruncateTimestamps(column);
+}
+
+class TransformStage final : public SerialStage {
+ public:
+  explicit TransformStage(std::shared_ptr<const Transform> transform) : transform_(std::move(transform)) {}
+
+  StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& /*report_late_row*/) override {
+    StepTrace output = std::move(inputs.front());
+    if (output.rows.row_count > 0) output.rows = transform_->Apply(output.rows);
+    return output;
+  }
+
+ private:
+  std::shared_ptr<const Transform> transform_;
+};
+
+class UnionStage final : public SerialStage {
+ public:
+  StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& /*report_late_row*/) override {
+    std::vector<BatchSlice> slices;
+    std::vector<uint32_t> first_rows = {0};
+    for (const StepTrace& input : inputs) {
+      if (input.rows.row_count > 0) slices.push_back({&input.rows, 0, input.rows.row_count});
+      first_rows.push_back(first_rows.back() + input.rows.row_count);
+    }
+    StepTrace output{.initial_watermark = GetInitialWatermark(inputs)};
+    std::vector<uint32_t> source_rows;
+    MergeTraces(
+        inputs,
+        [&](int64_t /*step*/, size_t input_index, uint32_t row) {
+          source_rows.push_back(first_rows[input_index] + row);
+        },
+        [&](int64_t step, int64_t watermark) { output.RaiseWatermark(step, watermark); });
+    if (!slices.empty()) output.rows = ConcatenateSlices(slices, source_rows);
+    TruncateAllTimestamps(output.rows);
+    return output;
+  }
+};
+
+class IntervalJoinStage final : public SerialStage, private OperatorOutput {
+ public:
+  explicit IntervalJoinStage(const LogicalNode& node) : join_(CreateIntervalJoin(node, /*keeps_timer_order=*/true)) {}
+
+  StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& /*report_late_row*/) override {
+    for (StepTrace& input : inputs) {
+      input.rows.columns = CopyRows(input.rows.columns, MakeRowRange(0, input.rows.row_count)).columns;
+      TruncateAllTimestamps(input.rows);
+    }
+    StepTrace output{.initial_watermark = join_->GetOutputWatermark()};
+    const auto process_row = [&](int64_t step, size_t side, uint32_t row) {
+      call_steps_.push_back(step);
+      join_->ProcessRow(side, inputs[side].rows, row, *this);
+    };
+    MergeTraces(inputs, process_row, [&](int64_t step, int64_t watermark) {
+      call_steps_.push_back(step);
+      join_->ProcessWatermark(/*table_index=*/-1, watermark, watermark, *this);
+      output.RaiseWatermark(step, join_->GetOutputWatermark());
+    });
+    join_->FinishSteps(*this);
+    output.rows = ConcatenateBatches(std::exchange(batches_, {}));
+    call_steps_.clear();
+    return output;
+  }
+
+  int64_t GetOutputWatermark(int64_t /*input_watermark*/) const override { return join_->GetOutputWatermark(); }
+
+  void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
+    join_->Snapshot(header_prefix, block_ids, writer);
+  }
+  void Restore(ByteReader& header, const Batch& rows) override { join_->Restore(header, rows); }
+  OperatorMetrics GetMetrics() const override { return join_->GetMetrics(); }
+
+ private:
+  void Emit(int /*output_index*/, Batch rows) override {
+    const auto* call_indexes = rows.order.positions->data<int64_t>();
+    std::vector<int64_t> steps(rows.row_count);
+    for (size_t row = 0; row < rows.row_count; ++row) steps[row] = call_steps_[call_indexes[row]];
+    rows.order = {.partition_ids = MakeBigIntColumn(std::vector(rows.row_count, StepTrace::kResultId)),
+                  .positions = MakeBigIntColumn(steps)};
+    batches_.push_back(std::move(rows));
+  }
+
+  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows) override {
+    throw InternalError("an interval join dropped {} rows as late", rows.size());
+  }
+
+  std::unique_ptr<SerialComputation> join_;
+  std::vector<int64_t> call_steps_;
+  std::vector<Batch> batches_;
+};
+
+class ReferenceStage final : public SerialStage, private RowCollector {
+ public:
+  explicit ReferenceStage(const LogicalNodePtr& node)
+      : tree_(node, [&](const LogicalNode& other) { return &other != node.get(); }),
+        output_types_(GetColumnTypes(node->schema)),
+        is_stateful_(IsStateful(*node)) {}
+
+  StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& report_late_row) override {
+    StepTrace output{.initial_watermark = tree_.GetOutputWatermark()};
+    std::vector<int64_t> row_steps;
+    std::vector<int64_t> partition_ids;
+    const auto label_rows = [&](int64_t step, int64_t partition_id) {
+      row_steps.resize(rows_.size(), step);
+      partition_ids.resize(rows_.size(), is_stateful_ ? StepTrace::kResultId : partition_id);
+    };
+    size_t input_row_count = 0;
+    const auto process_row = [&](int64_t step, size_t input_index, uint32_t row) {
+      const Batch& input = inputs[input_index].rows;
+      tree_.ProcessRow(static_cast<int>(input_index), input.GetRow(row), *this);
+      ++input_row_count;
+      label_rows(step, input.order.partition_ids->data<int64_t>()[row]);
+      for (; late_row_count_ > 0; --late_row_count_) report_late_row(input, row);
+    };
+    MergeTraces(inputs, process_row, [&](int64_t step, int64_t watermark) {
+      for (int index = 0; index < std::ssize(inputs); ++index) tree_.ProcessWatermark(index, watermark, *this);
+      label_rows(step, StepTrace::kResultId);
+      output.RaiseWatermark(step, tree_.GetOutputWatermark());
+    });
+    state_estimate_.RecordRows(input_row_count, rows_.size(),
+                               [&](const auto& count_entry) { tree_.ExportState(count_entry); });
+    output.rows = MakeBatch(output_types_, std::exchange(rows_, {}));
+    output.rows.order = {.partition_ids = MakeBigIntColumn(partition_ids), .positions = MakeBigIntColumn(row_steps)};
+    return output;
+  }
+
+  int64_t GetOutputWatermark(int64_t /*input_watermark*/) const override { return tree_.GetOutputWatermark(); }
+
+  void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
+    ValueBlockWriter block_writer(header_prefix, {}, block_ids, writer);
+    tree_.ExportState([&](const Value& entry) { block_writer.AddEntry({}, entry); });
+    block_writer.Flush();
+  }
+
+  void Restore(ByteReader& /*header*/, const Batch& rows) override {
+    ReadValueBlock(rows, [&](const Row& /*key*/, const Value& entry) {
+      tree_.ImportState(entry);
+      state_estimate_.AddEntry(entry);
+    });
+  }
+
+  OperatorMetrics GetMetrics() const override { return state_estimate_.metrics(); }
+
+ private:
+  void Emit(Row row, const Firing* /*firing*/) override { rows_.push_back(std::move(row)); }
+  void ReportLateRow() override { ++late_row_count_; }
+
+  OperatorTree tree_;
+  std::vector<DataType> output_types_;
+  bool is_stateful_;
+  std::vector<Row> rows_;
+  size_t late_row_count_ = 0;
+  StateEstimate state_estimate_;
+};
+
+}  // namespace
+
+bool HasNativeStage(const LogicalNode& node) { return !IsStateful(node) || HasOperation<IntervalJoinNode>(node); }
+
+std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native) {
+  if (!prefers_native || !HasNativeStage(*node)) return std::make_unique<ReferenceStage>(node);
+  if (HasOperation<IntervalJoinNode>(*node)) return std::make_unique<IntervalJoinStage>(*node);
+  if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
+  const auto* calc = std::get_if<CalcNode>(&node->operation);
+  return std::make_unique<TransformStage>(calc != nullptr
+                                              ? CreateCalcTransform(calc->filter, calc->projections)
+                                              : CreateWindowAssignTransform(*node, /*has_window_time=*/true));
+}
+
+}  // namespace lockstep

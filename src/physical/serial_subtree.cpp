@@ -1,0 +1,183 @@
+#include "physical/serial_subtree.h"
+
+#include <algorithm>
+
+#include "physical/serial_stage.h"
+
+namespace lockstep {
+namespace {
+
+// Bounds the work that the caller's row budget has not yet been charged for.
+constexpr size_t kMaxPendingStepCount = 2048;
+
+class SerialSubtree final : public SerialComputation {
+ public:
+  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages)
+      : step_cost_(has_native_stages && HasOnlyNativeStages(*root) ? 0 : 1) {
+    AddNode(root, has_native_stages);
+  }
+
+  size_t ProcessRow(size_t input_index, const Batch& input, uint32_t row, OperatorOutput& output) override {
+    Scan& scan = scans_[input_index];
+    const size_t work_count = row == 0 && !scan.row_steps.empty() ? RunSteps(output) : 0;
+    if (scan.row_steps.empty()) {
+      scan.input = input;
+      scan.first_row = row;
+    }
+    scan.row_steps.push_back(step_count_++);
+    return work_count + FinishStep(output);
+  }
+
+  size_t ProcessWatermark(int table_index, int64_t watermark, int64_t /*min_watermark*/,
+                          OperatorOutput& output) override {
+    for (Scan& scan : scans_) {
+      if (scan.table_index == table_index) scan.trace.RaiseWatermark(step_count_++, watermark);
+    }
+    return FinishStep(output);
+  }
+
+  void FinishSteps(OperatorOutput& output) override { RunSteps(output); }
+
+  int64_t GetOutputWatermark() const override { return GetWatermark(nodes_.back()); }
+
+  void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      std::string header = header_prefix;
+      ByteWriter(header).WriteVarint(index);
+      if (nodes_[index].stage) {
+        nodes_[index].stage->Snapshot(header, block_ids, writer);
+      } else {
+        ByteWriter(header).Write(GetWatermark(nodes_[index]));
+        writer.Add(block_ids.GenerateId(), {header});
+      }
+    }
+  }
+
+  void Restore(ByteReader& header, const Batch& rows) override {
+    const Node& node = nodes_.at(header.ReadVarint());
+    if (node.stage) return node.stage->Restore(header, rows);
+    scans_[node.scan_index].trace.initial_watermark = header.Read<int64_t>();
+  }
+
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics;
+    for (const Node& node : nodes_) {
+      if (node.stage) metrics += node.stage->GetMetrics();
+    }
+    return metrics;
+  }
+
+ private:
+  struct Node {
+    std::unique_ptr<SerialStage> stage;  // nullptr for a scan.
+    std::vector<size_t> input_indexes;
+    size_t scan_index = 0;
+  };
+
+  // The pending steps of one scan.
+  struct Scan {
+    int table_index = 0;
+    StepTrace trace;  // Without rows.
+    Batch input;
+    uint32_t first_row = 0;
+    std::vector<int64_t> row_steps;
+  };
+
+  size_t AddNode(const LogicalNodePtr& logical, bool has_native_stages) {
+    Node node{.scan_index = scans_.size()};
+    for (const LogicalNodePtr& input : logical->inputs) node.input_indexes.push_back(AddNode(input, has_native_stages));
+    if (const auto* scan = std::get_if<ScanNode>(&logical->operation)) {
+      scans_.push_back({scan->table->table_index});
+    } else {
+      node.stage = CreateSerialStage(logical, has_native_stages);
+    }
+    nodes_.push_back(std::move(node));
+    return nodes_.size() - 1;
+  }
+
+  // Excludes the pending steps.
+  int64_t GetWatermark(const Node& node) const {
+    if (!node.stage) return scans_[node.scan_index].trace.initial_watermark;
+    int64_t watermark = kMaxWatermark;
+    for (const size_t index : node.input_indexes) watermark = std::min(watermark, GetWatermark(nodes_[index]));
+    return node.stage->GetOutputWatermark(watermark);
+  }
+
+  size_t FinishStep(OperatorOutput& output) {
+    return step_cost_ + (std::cmp_less(step_count_, kMaxPendingStepCount) ? 0 : RunSteps(output));
+  }
+
+  // Returns the number of rows that it emits.
+  size_t RunSteps(OperatorOutput& output) {
+    StepTrace trace =
+        RunNode(nodes_.back(), [&](const Batch& rows, uint32_t row) { ReportLateRow(rows, row, output); });
+    for (Scan& scan : scans_) scan = {scan.table_index, {.initial_watermark = scan.trace.GetFinalWatermark()}};
+    step_count_ = 0;
+    const size_t row_count = trace.rows.row_count;
+    if (row_count == 0) return 0;
+    trace.rows.order = {.watermarks = ComputeRowWatermarks(trace)};
+    output.Emit(0, std::move(trace.rows));
+    return row_count;
+  }
+
+  StepTrace RunNode(const Node& node, const SerialStage::LateRowReporter& report_late_row) {
+    if (!node.stage) {
+      const Scan& scan = scans_[node.scan_index];
+      StepTrace trace = scan.trace;
+      const std::vector<uint32_t> rows = MakeRowRange(scan.first_row, scan.first_row + scan.row_steps.size());
+      trace.rows = TakeRows({scan.input.row_count, scan.input.columns}, rows);
+      trace.rows.order = {.partition_ids = MakeBigIntColumn(std::vector<int64_t>(rows.size())),
+                          .positions = MakeBigIntColumn(scan.row_steps)};
+      return trace;
+    }
+    std::vector<StepTrace> inputs;
+    inputs.reserve(node.input_indexes.size());
+    for (const size_t index : node.input_indexes) inputs.push_back(RunNode(nodes_[index], report_late_row));
+    return node.stage->Run(inputs, report_late_row);
+  }
+
+  static ColumnPtr ComputeRowWatermarks(const StepTrace& trace) {
+    const auto* steps = trace.rows.order.positions->data<int64_t>();
+    std::vector<int64_t> watermarks(trace.rows.row_count);
+    int64_t watermark = trace.initial_watermark;
+    auto change = trace.watermark_changes.begin();
+    for (size_t row = 0; row < watermarks.size(); ++row) {
+      for (; change != trace.watermark_changes.end() && change->step < steps[row]; ++change)
+        watermark = change->watermark;
+      watermarks[row] = watermark;
+    }
+    return MakeBigIntColumn(watermarks);
+  }
+
+  // A result is reported with its values, and any other row as the record of its step.
+  void ReportLateRow(const Batch& trace_rows, uint32_t row, OperatorOutput& output) const {
+    if (trace_rows.order.partition_ids->data<int64_t>()[row] == StepTrace::kResultId) {
+      return output.ReportLateRows(0, {trace_rows.row_count, trace_rows.columns}, std::array{row});
+    }
+    const int64_t step = trace_rows.order.positions->data<int64_t>()[row];
+    for (const Scan& scan : scans_) {
+      const auto found = std::ranges::lower_bound(scan.row_steps, step);
+      if (found == scan.row_steps.end() || *found != step) continue;
+      return output.ReportLateRows(
+          0, scan.input, std::array{static_cast<uint32_t>(scan.first_row + (found - scan.row_steps.begin()))});
+    }
+  }
+
+  const size_t step_cost_;   // A step of a reference operator takes about as long as emitting a row.
+  std::vector<Node> nodes_;  // Inputs precede their consumers.
+  std::vector<Scan> scans_;
+  int64_t step_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<SerialComputation> CreateSerialSubtree(const LogicalNodePtr& root, bool has_native_stages) {
+  return std::make_unique<SerialSubtree>(root, has_native_stages);
+}
+
+bool HasOnlyNativeStages(const LogicalNode& root) {
+  return HasNativeStage(root) &&
+         std::ranges::all_of(root.inputs, [](const LogicalNodePtr& input) { return HasOnlyNativeStages(*input); });
+}
+
+}  // namespace lockstep
