@@ -29,6 +29,15 @@ class ByteBlock {
   }
   LOCKSTEP_INLINE uint64_t FindDigits() const { return FindInRange('0', '9'); }
 
+  LOCKSTEP_INLINE friend ByteBlock operator|(ByteBlock left, const ByteBlock& right) {
+    left.bytes_ |= right.bytes_;
+    return left;
+  }
+  LOCKSTEP_INLINE friend ByteBlock operator^(ByteBlock left, const ByteBlock& right) {
+    left.bytes_ ^= right.bytes_;
+    return left;
+  }
+
   // Sets bit 5 of each byte, which maps upper-case letters to lower case and square brackets to braces.
   LOCKSTEP_INLINE ByteBlock FoldCase() const {
     ByteBlock folded = *this;
@@ -65,6 +74,18 @@ LOCKSTEP_INLINE inline uint64_t MakeLowMask(size_t count) {
   return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
 }
 
+// Writes `offset` plus the index of each set bit, and returns their number. The number is unpredictable, so it writes
+// whole groups, and at least one. The extra elements hold anything.
+template <int GroupSize, typename Index>
+LOCKSTEP_INLINE inline size_t WriteBitIndexes(uint64_t bits, size_t offset, Index* indexes) {
+  const size_t count = std::popcount(bits);
+  do {
+    for (int index = 0; index < GroupSize; ++index, bits &= bits - 1)
+      *indexes++ = static_cast<Index>(offset + std::countr_zero(bits));
+  } while (bits != 0);
+  return count;
+}
+
 enum class InstructionSet { kBaseline, kAvx2, kAvx512 };
 
 // The best that this CPU has, unless it was limited.
@@ -86,10 +107,10 @@ LOCKSTEP_INLINE inline auto CallWithInstructionSet(const Function& function) {
 // For a function with intrinsics. It must be `inline` instead of LOCKSTEP_INLINE. The tuning of x86-64-v2 would split
 // every unaligned 32-byte load.
 #define LOCKSTEP_AVX2 __attribute__((target("avx2,bmi,bmi2,lzcnt,pclmul,tune=znver3")))
-#define LOCKSTEP_AVX512                                                                                      \
-  __attribute__((                                                                                            \
-      target("avx512f,avx512bw,avx512vl,avx512dq,avx512vbmi,avx512vbmi2,bmi,bmi2,lzcnt,pclmul,tune=znver3"), \
-      min_vector_width(512)))
+#define LOCKSTEP_AVX512                                                                                             \
+  __attribute__((target("avx512f,avx512bw,avx512vl,avx512dq,avx512vbmi,avx512vbmi2,avx512vpopcntdq,bmi,bmi2,lzcnt," \
+                        "pclmul,tune=znver3"),                                                                      \
+                 min_vector_width(512)))
 
 template <typename Function>
 LOCKSTEP_AVX2 auto RunWithAvx2(const Function& function) {

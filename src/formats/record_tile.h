@@ -16,6 +16,7 @@ struct RecordCursor {
   const char* position;
   const char* end;
   uint32_t row;
+  size_t index;  // In the tile.
 };
 
 // A few records that fit in the L1 cache and are decoded together, one field of all of them at a time.
@@ -26,45 +27,99 @@ class RecordTile {
  public:
   static constexpr size_t kCapacity = 64;
 
+  // A position for each record of a tile.
+  struct alignas(64) Positions : std::array<const char*, kCapacity> {};
+
   // Returns how many of `records`, from the first, should form a tile.
   static size_t ChooseSize(std::span<const Record> records) {
     constexpr size_t kMaxByteCount = 24 << 10;
-    constexpr size_t kMinSize = 8;
-    const size_t size = std::clamp(kMaxByteCount / (records.front().payload.size() + 1), kMinSize, kCapacity);
-    return std::min(size, records.size());
+    constexpr size_t kGroupSize = 8;
+    const size_t size = std::clamp(kMaxByteCount / (records.front().payload.size() + 1), 2 * kGroupSize, kCapacity);
+    return std::min(size / kGroupSize * kGroupSize, records.size());
   }
+
+  size_t size() const { return size_; }
+  std::span<const char* const> positions() const { return {positions_.data(), size_}; }
+  std::span<const char* const> ends() const { return {ends_.data(), size_}; }
+  std::span<const uint32_t> rows() const { return {rows_.data(), size_}; }
 
   // Starts at the beginning of the records with the indexes `rows`.
   void Reset(std::span<const Record> records, std::span<const uint32_t> rows) {
-    size_ = 0;
-    for (const uint32_t row : rows) {
-      const std::string_view payload = records[row].payload;
-      cursors_[size_++] = {payload.data(), payload.data() + payload.size(), row};
-    }
+    Reset(rows.size(), [&](size_t index) {
+      const std::string_view payload = records[rows[index]].payload;
+      return RecordCursor{payload.begin(), payload.end(), rows[index]};
+    });
+  }
+
+  template <typename GetCursor>
+  LOCKSTEP_INLINE void Reset(size_t size, const GetCursor& get_cursor) {
+    size_ = size;
+    for (size_t index = 0; index < size; ++index) SetCursor(index, get_cursor(index));
   }
 
   // Moves each cursor to `read(cursor)`. If that is nullptr or past the record's end, the record leaves the tile, and
   // its row is appended to `failed_rows`.
   template <typename Read>
   LOCKSTEP_INLINE void Advance(std::vector<uint32_t>& failed_rows, const Read& read) {
-    RecordCursor* last = cursors_.data() + size_;
-    for (RecordCursor* cursor = cursors_.data(); cursor != last;) {
-      const RecordCursor current = *cursor;
-      const char* position = read(current);
-      if (position != nullptr && position <= current.end) [[likely]] {
-        cursor++->position = position;
-      } else {
-        failed_rows.push_back(cursor->row);
-        *cursor = *--last;
-      }
+    Positions new_positions;
+    for (size_t index = 0, size = size_; index < size; ++index) {
+      new_positions[index] = read(RecordCursor{positions_[index], ends_[index], rows_[index], index});
     }
-    size_ = last - cursors_.data();
+    if (!TryAdvance(new_positions)) RemoveFailedRecords(new_positions, failed_rows);
   }
 
-  std::span<const RecordCursor> cursors() const { return {cursors_.data(), size_}; }
+  // Moves all cursors, or none if any of `new_positions` is nullptr or past its record's end.
+  LOCKSTEP_INLINE bool TryAdvance(const Positions& new_positions) {
+    const size_t size = size_;
+    int64_t failures = 0;
+    for (size_t index = 0; index < size; ++index) failures |= ComputeFailureSign(new_positions[index], ends_[index]);
+    if (failures < 0) return false;
+    positions_ = new_positions;
+    return true;
+  }
+
+  // Moves all cursors by `byte_count`, or none if any record is too short.
+  LOCKSTEP_INLINE bool TrySkip(size_t byte_count) {
+    const size_t size = size_;
+    int64_t failures = 0;
+    for (size_t index = 0; index < size; ++index)
+      failures |= ends_[index] - positions_[index] - static_cast<int64_t>(byte_count);
+    if (failures < 0) return false;
+    for (size_t index = 0; index < size; ++index) positions_[index] += byte_count;
+    return true;
+  }
 
  private:
-  std::array<RecordCursor, kCapacity> cursors_;
+  // Negative for a failure.
+  LOCKSTEP_INLINE static int64_t ComputeFailureSign(const char* position, const char* end) {
+    const auto address = reinterpret_cast<int64_t>(position);
+    return (address - 1) | (reinterpret_cast<int64_t>(end) - address);
+  }
+
+  LOCKSTEP_INLINE void SetCursor(size_t index, const RecordCursor& cursor) {
+    positions_[index] = cursor.position;
+    ends_[index] = cursor.end;
+    rows_[index] = cursor.row;
+  }
+
+  // Which records fail is unpredictable, so each is written to both lists.
+  void RemoveFailedRecords(const Positions& new_positions, std::vector<uint32_t>& failed_rows) {
+    std::array<uint32_t, kCapacity> removed_rows;
+    const size_t size = size_;
+    size_t kept_count = 0;
+    for (size_t index = 0; index < size; ++index) {
+      const RecordCursor cursor{new_positions[index], ends_[index], rows_[index]};
+      removed_rows[index - kept_count] = cursor.row;
+      SetCursor(kept_count, cursor);
+      kept_count += ComputeFailureSign(cursor.position, cursor.end) >= 0;
+    }
+    failed_rows.insert(failed_rows.end(), removed_rows.data(), removed_rows.data() + (size - kept_count));
+    size_ = kept_count;
+  }
+
+  Positions positions_;
+  Positions ends_;
+  std::array<uint32_t, kCapacity> rows_;
   size_t size_ = 0;
 };
 

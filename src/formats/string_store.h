@@ -7,8 +7,8 @@
 
 namespace lockstep {
 
-// Column::SetString for `text` that has Record::kPadding. It copies whole blocks instead of calling memcpy.
-LOCKSTEP_INLINE inline void StorePaddedString(const char* text, size_t size, Column& column, StringRef& element) {
+// In this file, `text` has Record::kPadding.
+LOCKSTEP_INLINE inline StringRef MakeInlineString(const char* text, size_t size) {
   static constexpr auto kInlineMasks = [] {
     std::array<std::array<uint64_t, 2>, StringRef::kInlineCapacity + 1> masks{};
     for (size_t length = 0; length < masks.size(); ++length) {
@@ -16,15 +16,28 @@ LOCKSTEP_INLINE inline void StorePaddedString(const char* text, size_t size, Col
     }
     return masks;
   }();
+  const uint64_t words[] = {(uint64_t{LoadUnaligned<uint32_t>(text)} << 32 & kInlineMasks[size][0]) | size,
+                            LoadUnaligned<uint64_t>(text + 4) & kInlineMasks[size][1]};
+  return std::bit_cast<StringRef>(words);
+}
+
+// Copies whole blocks instead of calling memcpy. `copy` is in a column's arena.
+LOCKSTEP_INLINE inline void CopyPaddedString(const char* text, size_t size, char* copy) {
+  std::memcpy(copy, text, Column::kPadding);
+  for (size_t index = Column::kPadding; index < size; index += Column::kPadding) {
+    std::memcpy(copy + index, text + index, Column::kPadding);
+    asm("");  // Keeps the loop from becoming a call to memcpy.
+  }
+}
+
+// A faster Column::SetString.
+LOCKSTEP_INLINE inline void StorePaddedString(const char* text, size_t size, Column& column, StringRef& element) {
   if (size <= StringRef::kInlineCapacity) {
-    const uint64_t words[] = {(uint64_t{LoadUnaligned<uint32_t>(text)} << 32 & kInlineMasks[size][0]) | size,
-                              LoadUnaligned<uint64_t>(text + 4) & kInlineMasks[size][1]};
-    element = std::bit_cast<StringRef>(words);
+    element = MakeInlineString(text, size);
     return;
   }
   char* copy = column.AllocateString(size);
-  std::memcpy(copy, text, Column::kPadding);
-  if (size > Column::kPadding) std::memcpy(copy, text, size);
+  CopyPaddedString(text, size, copy);
   const uint64_t words[] = {uint64_t{LoadUnaligned<uint32_t>(text)} << 32 | size, reinterpret_cast<uint64_t>(copy)};
   element = std::bit_cast<StringRef>(words);
 }

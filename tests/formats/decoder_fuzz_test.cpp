@@ -6,6 +6,8 @@
 #include <set>
 
 #include "common/simd.h"
+#include "formats/avro/avro_binary.h"
+#include "formats/avro/avro_block_splitter.h"
 #include "formats/csv/csv_scanner.h"
 #include "formats/json/json_fast_path.h"
 #include "formats/json/json_index_reader.h"
@@ -44,20 +46,20 @@ std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded) {
   return descriptions;
 }
 
+RandomInput StartSeed(uint64_t seed) {
+  LimitInstructionSet(static_cast<InstructionSet>(seed % 3));
+  RandomInput input(seed);
+  input.unusual_value_rate = std::stod(input.Choose({"0", "0.01", "0.1"}));
+  input.layout_change_rate = std::stod(input.Choose({"0", "0.02", "0.3", "0.6"}));
+  return input;
+}
+
 class DecoderFuzzTest : public testing::Test {
  protected:
   void TearDown() override {
     LimitInstructionSet(InstructionSet::kAvx512);
     EXPECT_GT(row_count_, GetSeedCount() * 100);
     EXPECT_GT(malformed_count_, GetSeedCount());
-  }
-
-  static RandomInput StartSeed(uint64_t seed) {
-    LimitInstructionSet(static_cast<InstructionSet>(seed % 3));
-    RandomInput input(seed);
-    input.unusual_value_rate = std::stod(input.Choose({"0", "0.01", "0.1"}));
-    input.layout_change_rate = std::stod(input.Choose({"0", "0.02", "0.3", "0.6"}));
-    return input;
   }
 
   void CompareModes(RandomInput& input, const Format& format, const Schema& schema,
@@ -154,6 +156,56 @@ TEST_F(DecoderFuzzTest, AvroFastPathEqualsParser) {
   }
 }
 
+// Returns the size of each record, or std::nullopt if a block is malformed.
+std::optional<std::vector<size_t>> SplitAvroBySkipping(const AvroType& type, std::span<const AvroBlock> blocks) try {
+  std::vector<size_t> sizes;
+  for (const AvroBlock& block : blocks) {
+    AvroInput input(block.content);
+    for (int64_t index = 0; index < block.record_count; ++index) {
+      const char* start = input.position();
+      SkipAvroValue(type, input);
+      sizes.push_back(input.position() - start);
+    }
+    if (!input.remaining().empty()) return std::nullopt;
+  }
+  return sizes;
+} catch (const MalformedError&) {
+  return std::nullopt;
+}
+
+TEST(AvroBlockSplitterTest, EqualsSkippingEachRecord) {
+  for (uint64_t seed = 0; seed < GetSeedCount() * 5; ++seed) {
+    RandomInput input = StartSeed(seed);
+    const Schema schema = input.DrawSchema(1, true);
+    const auto decoder = MakeFormat("json", schema)->CreateDecoder(ListColumns(schema), DecodeMode::kPlain);
+    const auto encoder = MakeFormat("avro", schema, {{"timestamp_mapping.legacy", "false"}})->CreateEncoder();
+    std::vector<std::string> contents(1 + input.DrawIndex(7));
+    std::vector<AvroBlock> blocks(contents.size());
+    for (size_t index = input.DrawIndex(60); index > 0; --index) {
+      const Batch rows = decoder->Decode(PaddedRecords({input.DrawJsonObject(schema)}).get()).rows;
+      const size_t block_index = input.DrawIndex(blocks.size());
+      for (const std::string& payload : EncodePayloads(*encoder, rows)) contents[block_index] += payload;
+      blocks[block_index].record_count += static_cast<int64_t>(rows.row_count);
+    }
+    if (seed % 2 == 0) input.Mutate(contents.back());
+    const PaddedRecords padded_contents(contents, input.Choose({"\x02", "\xFF"}));
+    for (size_t index = 0; index < blocks.size(); ++index) blocks[index].content = padded_contents.get()[index].payload;
+
+    const AvroSchema avro_schema(DeriveAvroSchema(schema, false));
+    const auto expected_sizes = SplitAvroBySkipping(avro_schema.root(), blocks);
+    ASSERT_TRUE(expected_sizes || seed % 2 == 0) << seed;
+    std::vector<Record> records;
+    const auto split_blocks = [&] { AvroBlockSplitter(avro_schema.root()).Split(blocks, records); };
+    if (!expected_sizes) {
+      ASSERT_THROW(split_blocks(), MalformedError) << seed;
+      continue;
+    }
+    split_blocks();
+    const auto get_size = [](const Record& record) { return record.payload.size(); };
+    ASSERT_TRUE(std::ranges::equal(records, *expected_sizes, {}, get_size)) << seed;
+  }
+}
+
 TEST(NumberWriterTest, EqualsTheGeneralConversions) {
   std::mt19937_64 engine(1);
   for (int iteration = 0; iteration < 200'000; ++iteration) {
@@ -229,7 +281,7 @@ TEST(CsvSplitterTest, EqualsScannerAtAnyReadSize) {
   for (uint64_t seed = 0; seed < GetSeedCount() * 10; ++seed) {
     RandomInput input(seed);
     std::string text;
-    for (size_t count = input.DrawIndex(80); count > 0; --count) {
+    for (size_t count = input.DrawIndex(seed % 3 == 0 ? 2000 : 80); count > 0; --count) {
       text += input.Choose({"a", ",", ",", "\"", "\"x\",", "\n", "\r\n", "\r", "\\", " ", std::string(30, 'b')});
     }
     const bool has_escape = seed % 2 == 0;

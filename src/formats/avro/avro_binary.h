@@ -80,16 +80,17 @@ class AvroInput {
     while (const int64_t count = ReadLong()) {
       if (count < 0) ReadLong();
       for (uint64_t left = count < 0 ? -static_cast<uint64_t>(count) : count; left > 0; --left) {
-        CountValue();
+        CountValues();
         read_item();
       }
     }
   }
 
   // Some values take no bytes, so a few bytes could otherwise stand for any number of them.
-  void CountValue() {
-    if (value_budget_-- == 0)
+  void CountValues(size_t count = 1) {
+    if (count > value_budget_)
       throw MalformedError("the Avro data has over a million more values than its size explains");
+    value_budget_ -= count;
   }
 
  private:

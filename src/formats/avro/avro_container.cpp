@@ -3,7 +3,7 @@
 #include <isa-l/crc.h>
 #include <xxhash.h>
 
-#include "formats/avro/avro_schema.h"
+#include "formats/avro/avro_block_splitter.h"
 #include "formats/compression.h"
 
 namespace lockstep {
@@ -54,6 +54,7 @@ class AvroSplitter final : public RecordSplitter {
     try {
       header_ = ParseHeader(bytes);
       schema_ = std::make_unique<AvroSchema>(header_.schema_json);
+      block_splitter_ = std::make_unique<AvroBlockSplitter>(schema_->root());
     } catch (const AvroTruncatedError&) {
       if (!is_file_end) return std::nullopt;
       throw JobError("the file ends within its Avro header");
@@ -68,6 +69,7 @@ class AvroSplitter final : public RecordSplitter {
     if (bytes.empty() || !schema_) return {};
     try {
       std::vector<Block> blocks;
+      storage.reserve(bytes.size() + Record::kPadding);
       AvroInput input(bytes);
       // Compressed blocks are taken only until their content is as large as what was asked for.
       while (!input.remaining().empty() && storage.size() < bytes.size()) {
@@ -78,8 +80,11 @@ class AvroSplitter final : public RecordSplitter {
       }
       if (blocks.empty()) return {};
       storage.append(Record::kPadding, '\0');
+      std::vector<AvroBlock> contents;
+      contents.reserve(blocks.size());
       for (const Block& block : blocks)
-        SplitBlock(std::string_view(storage).substr(block.start, block.size), block.record_count, records);
+        contents.push_back({std::string_view(storage).substr(block.start, block.size), block.record_count});
+      block_splitter_->Split(contents, records);
       return {.byte_count = static_cast<size_t>(blocks.back().file_end - bytes.data())};
     } catch (const MalformedError& error) {
       throw JobError("an Avro block at or after this offset is corrupt: {}", error.what());
@@ -128,19 +133,9 @@ class AvroSplitter final : public RecordSplitter {
     }
   }
 
-  void SplitBlock(std::string_view content, int64_t record_count, std::vector<Record>& records) const {
-    AvroInput input(content);
-    for (; record_count > 0; --record_count) {
-      const char* start = input.position();
-      input.CountValue();
-      SkipAvroValue(schema_->root(), input);
-      records.push_back({.payload = {start, input.position()}});
-    }
-    if (!input.remaining().empty()) throw MalformedError("{} bytes follow its records", input.remaining().size());
-  }
-
   ContainerHeader header_;
   std::unique_ptr<AvroSchema> schema_;
+  std::unique_ptr<AvroBlockSplitter> block_splitter_;
 };
 
 class AvroBlockEncoder final : public Encoder {

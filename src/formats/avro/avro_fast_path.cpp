@@ -157,7 +157,7 @@ void DecodeAvroTile(const AvroReading& reading, std::span<const FieldPath> field
     if (!is_readable || cursor.position == cursor.end || (is_nullable && *cursor.position != 2)) return nullptr;
     return cursor.position + is_nullable;
   });
-  if (tile.cursors().empty()) return;
+  if (tile.size() == 0) return;
 
   const auto get_column_index = [](const FieldPath& field) { return static_cast<size_t>(field[0]); };
   std::vector<bool> is_written(columns.size());
@@ -170,7 +170,7 @@ void DecodeAvroTile(const AvroReading& reading, std::span<const FieldPath> field
   }
   for (size_t index = 0; index < columns.size(); ++index) {
     if (is_written[index]) continue;
-    for (const RecordCursor& cursor : tile.cursors()) columns[index].SetNull(cursor.row);
+    for (const uint32_t row : tile.rows()) columns[index].SetNull(row);
   }
 }
 

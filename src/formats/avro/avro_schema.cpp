@@ -105,7 +105,7 @@ LOCKSTEP_INLINE inline void SkipValue(const AvroType* type, AvroInput& input, in
 
 void SkipNestedValue(const AvroType& type, AvroInput& input, int depth) {
   if (depth > kMaxAvroDepth) throw MalformedError("the Avro data nests deeper than {} levels", kMaxAvroDepth);
-  input.CountValue();
+  input.CountValues();
   if (type.kind == AvroKind::kRecord) {
     for (const AvroType* field : type.children) SkipValue(field, input, depth);
     return;

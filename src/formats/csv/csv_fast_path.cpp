@@ -77,11 +77,14 @@ class CsvFastPath final : public FastPath {
   void DecodeColumn(size_t index, std::vector<uint32_t>& failed_rows) {
     RunVectorized([&]() LOCKSTEP_INLINE {
       ScalarReader reader = readers_[index];
+      RecordTile::Positions value_ends;
+      const bool has_value_ends = reader.ReadTile(tile_, /*has_quoted_timestamps=*/false, value_ends);
       const CsvCharacters characters = characters_;
       const bool is_last = index + 1 == schema_.size();
       const bool has_null_literal = options_.null_literal.has_value();
       tile_.Advance(failed_rows, [&](const RecordCursor& cursor) LOCKSTEP_INLINE {
-        const char* end = ReadUsualField<Kind>(reader, characters, cursor);
+        const char* end = has_value_ends ? value_ends[cursor.index] : nullptr;
+        if (end == nullptr) end = ReadUsualField<Kind>(reader, characters, cursor);
         const bool is_complete =
             end != nullptr && (is_last ? end == cursor.end : end < cursor.end && *end == characters.delimiter);
         if (is_complete && !(has_null_literal && MayBeNullLiteral(cursor.position, end))) [[likely]] {

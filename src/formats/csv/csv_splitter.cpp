@@ -1,6 +1,7 @@
 #include "formats/csv/csv_splitter.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/simd.h"
 #include "formats/csv/csv_scanner.h"
@@ -16,61 +17,96 @@ class CsvSplitter final : public LineSplitter {
 
   SplitResult Split(std::string_view bytes, bool is_file_end, std::vector<Record>& records,
                     std::string& /*storage*/) override {
-    return RunVectorized([&]() LOCKSTEP_INLINE {
-      SplitResult result;
-      while (result.byte_count < bytes.size()) {
-        std::string_view input = bytes.substr(result.byte_count);
-        const char* start = input.data();
-        if (options_.allows_comments) SkipCsvComments(options_, input);
-        const char* record_start = input.data();
-        const bool is_simple = SkipSimpleRecord(input);
-        if (!is_simple) SkipRecord(input);
-        // A final CR may be half of a CRLF.
-        if (!is_file_end && (input.empty() || input == "\r")) break;
-
-        const std::string_view payload(record_start, input.data() - record_start);
-        const bool is_blank = payload.empty() || (payload[0] == ' ' && options_.delimiter != ' ' &&
-                                                  payload.find_first_not_of(' ') == std::string_view::npos);
-        if (!is_blank || (keeps_blank_lines_ && !options_.allows_comments)) records.push_back({.payload = payload});
-        result.line_count += std::count(start, is_simple ? record_start : input.data(), '\n');
-        if (input.starts_with('\r')) input.remove_prefix(1);
-        if (input.starts_with('\n')) {
-          input.remove_prefix(1);
-          ++result.line_count;
-        }
-        result.byte_count = bytes.size() - input.size();
-      }
-      return result;
-    });
+    SplitResult result;
+    while (result.byte_count < bytes.size()) {
+      if (!options_.allows_comments && SplitSimpleLines(bytes, records, result)) continue;
+      if (!SplitNextRecord(bytes, is_file_end, records, result)) break;
+    }
+    return result;
   }
 
  private:
-  // Advances to the first line break if that certainly ends the record: no escape precedes it, and quotes only enclose
-  // whole fields.
-  LOCKSTEP_INLINE bool SkipSimpleRecord(std::string_view& input) const {
-    uint64_t is_in_quotes = 0;  // All bits are equal.
-    uint64_t may_open = 1;
-    for (size_t index = 0; index < input.size(); index += 64) {
-      const ByteBlock<64> block(input.data() + index);
-      const uint64_t line_breaks = block.FindAnyOf('\n', '\r') | ~MakeLowMask(input.size() - index);
-      const uint64_t content = (line_breaks - 1) & ~line_breaks;
-      const uint64_t quotes = options_.quote ? block.FindEqual(*options_.quote) & content : 0;
-      if (options_.escape && (block.FindEqual(*options_.escape) & content) != 0) return false;
-      uint64_t quoted = quotes;
-      for (int shift = 1; shift < 64; shift *= 2) quoted ^= quoted << shift;
-      quoted ^= is_in_quotes;
-      const uint64_t boundaries = block.FindEqual(options_.delimiter) | quotes;
-      if ((quotes & quoted & ~(boundaries << 1 | may_open)) != 0) return false;
-      // Text after a closing quote makes SkipRecord stop at the first line break as well.
-      is_in_quotes = -(quoted >> 63);
-      may_open = boundaries >> 63;
-      if (line_breaks != 0) {
-        if (is_in_quotes != 0) return false;
-        input.remove_prefix(index + std::countr_zero(line_breaks));
-        return true;
-      }
+  static constexpr size_t kBlockSize = 64;
+  static constexpr size_t kMaxLineCount = 256;
+
+  void AppendRecord(std::string_view payload, std::vector<Record>& records) const {
+    const bool is_blank = payload.empty() || (payload[0] == ' ' && options_.delimiter != ' ' &&
+                                              payload.find_first_not_of(' ') == std::string_view::npos);
+    if (!is_blank || (keeps_blank_lines_ && !options_.allows_comments)) records.push_back({.payload = payload});
+  }
+
+  // Returns false if the record may continue after `bytes`.
+  bool SplitNextRecord(std::string_view bytes, bool is_file_end, std::vector<Record>& records, SplitResult& result) {
+    std::string_view input = bytes.substr(result.byte_count);
+    const char* start = input.data();
+    if (options_.allows_comments) SkipCsvComments(options_, input);
+    const char* record_start = input.data();
+    std::array<uint32_t, kMaxLineCount + kBlockSize> line_feeds;
+    if (options_.allows_comments && FindSimpleLineFeeds(input, 1, line_feeds.data()) > 0) {
+      input.remove_prefix(RemoveCarriageReturn(input.substr(0, line_feeds[0])).size());
+    } else {
+      SkipRecord(input);
     }
-    return false;
+    // A final CR may be half of a CRLF.
+    if (!is_file_end && (input.empty() || input == "\r")) return false;
+    AppendRecord({record_start, input.data()}, records);
+    if (input.starts_with('\r')) input.remove_prefix(1);
+    if (input.starts_with('\n')) input.remove_prefix(1);
+    result.line_count += std::count(start, input.data(), '\n');
+    result.byte_count = bytes.size() - input.size();
+    return true;
+  }
+
+  // Returns whether it found any.
+  bool SplitSimpleLines(std::string_view bytes, std::vector<Record>& records, SplitResult& result) const {
+    const std::string_view input = bytes.substr(result.byte_count);
+    std::array<uint32_t, kMaxLineCount + kBlockSize> line_feeds;
+    const size_t line_count = FindSimpleLineFeeds(input, kMaxLineCount, line_feeds.data());
+    size_t start = 0;
+    for (const uint32_t line_feed : std::span(line_feeds).first(line_count)) {
+      AppendRecord(RemoveCarriageReturn({input.data() + start, line_feed - start}), records);
+      start = line_feed + 1;
+    }
+    result.byte_count += start;
+    result.line_count += static_cast<int64_t>(line_count);
+    return line_count > 0;
+  }
+
+  static std::string_view RemoveCarriageReturn(std::string_view line) {
+    line.remove_suffix(line.ends_with('\r'));
+    return line;
+  }
+
+  // Finds about `max_count` line feeds that certainly end a record, and returns their number. It stops at an escape, a
+  // lone CR, a line break in quotes, and a quote that does not enclose a whole field.
+  size_t FindSimpleLineFeeds(std::string_view input, size_t max_count, uint32_t* indexes) const {
+    return RunVectorized([=, this]() LOCKSTEP_INLINE {
+      size_t count = 0;
+      uint64_t is_in_quotes = 0;  // All bits are equal.
+      uint64_t may_open = 1;
+      uint64_t follows_return = 0;
+      for (uint32_t start = 0; start < input.size() && count < max_count; start += kBlockSize) {
+        const ByteBlock<kBlockSize> block(input.begin() + start);
+        uint64_t line_feeds = block.FindEqual('\n');
+        const uint64_t returns = block.FindEqual('\r');
+        const uint64_t quotes = options_.quote ? block.FindEqual(*options_.quote) : 0;
+        uint64_t quoted = quotes;
+        for (int shift = 1; shift < 64; shift *= 2) quoted ^= quoted << shift;
+        quoted ^= is_in_quotes;
+        // Text after a closing quote makes SkipRecord stop at the first line break as well.
+        const uint64_t boundaries = block.FindEqual(options_.delimiter) | quotes | line_feeds;
+        const uint64_t stops = (quotes & quoted & ~(boundaries << 1 | may_open)) | (quoted & (line_feeds | returns)) |
+                               ((returns << 1 | follows_return) & ~line_feeds) | ~MakeLowMask(input.size() - start) |
+                               (options_.escape ? block.FindEqual(*options_.escape) : 0);
+        line_feeds &= (stops - 1) & ~stops;
+        count += WriteBitIndexes<2>(line_feeds, start, indexes + count);
+        if (stops != 0) break;
+        is_in_quotes = -(quoted >> 63);
+        may_open = boundaries >> 63;
+        follows_return = returns >> 63;
+      }
+      return count;
+    });
   }
 
   void SkipRecord(std::string_view& input) {

@@ -58,7 +58,7 @@ class JsonFastPath final : public FastPath {
     failed_rows_.clear();
     tile_.Reset(records, rows);
     layout.layout.Decode(tile_, reader_, failed_rows_);
-    layout.score += tile_.cursors().size();
+    layout.score += tile_.size();
     reader_.ClearNulls(failed_rows_);
     rows.swap(failed_rows_);
   }

@@ -1,5 +1,7 @@
 #include "formats/json/json_index_reader.h"
 
+#include "formats/json/json_tile_reader.h"
+
 namespace lockstep {
 namespace {
 
@@ -26,6 +28,11 @@ struct Navigator : JsonIndex::Delimiters {
   template <typename Item>
   LOCKSTEP_INLINE TextRange GetValueText(const Item& value) const {
     return GetText(value.record, value.delimiter, FindValueEnd(value.delimiter));
+  }
+
+  template <typename Item>
+  LOCKSTEP_INLINE bool IsString(const Item& value) const {
+    return lengths[value.delimiter + 1] == 0 && GetText(value.record, value.delimiter, value.delimiter + 1).IsQuoted();
   }
 
   // Whether `value` is exactly a pair of the brackets that `opener` starts.
@@ -62,13 +69,6 @@ struct Navigator : JsonIndex::Delimiters {
     return __builtin_expect(static_cast<uint8_t>(character) <= ' ', 0) && IsJsonWhitespace(character);
   }
 };
-
-// Returns false if `text` is not a usual spelling of `Kind`.
-template <ScalarKind Kind>
-LOCKSTEP_INLINE inline bool ReadScalar(ScalarReader& reader, TextRange text, uint32_t row) {
-  if (Kind == ScalarKind::kString && reader.column() == nullptr) return text.IsQuoted();
-  return ReadUsualJsonValue<Kind>(reader, text.begin, text.end, row) == text.end;
-}
 
 }  // namespace
 
@@ -123,18 +123,25 @@ void JsonIndexReader::ReadValues(Node& node) {
 }
 
 void JsonIndexReader::ReadScalars(JsonField& field, std::span<const Item> values) {
-  VisitScalarKind(field.reader.kind(), [&]<ScalarKind Kind>() {
-    RunVectorized([&]() LOCKSTEP_INLINE {
-      const Navigator navigator{index_.GetDelimiters()};
-      ScalarReader scalar_reader = field.reader;
-      for (const Item& value : values) {
-        const TextRange text = navigator.GetText(value.record, value.delimiter, value.delimiter + 1);
-        const bool is_scalar = navigator.lengths[value.delimiter + 1] == 0;
-        if (!is_scalar || !ReadScalar<Kind>(scalar_reader, text, value.row)) ReadUnusualValue(&field, value);
-      }
-      if (Kind == ScalarKind::kTimestamp) field.reader = scalar_reader;
+  const Navigator navigator{index_.GetDelimiters()};
+  if (field.reader.kind() == ScalarKind::kString && field.reader.column() == nullptr) {
+    for (const Item& value : values) {
+      if (!navigator.IsString(value)) ReadUnusualValue(&field, value);
+    }
+    return;
+  }
+  RecordTile tile;
+  RecordTile::Positions value_ends;
+  for (; !values.empty(); values = values.subspan(tile.size())) {
+    tile.Reset(std::min(values.size(), RecordTile::kCapacity), [&](size_t index) {
+      const TextRange text = navigator.GetValueText(values[index]);
+      return RecordCursor{text.begin, text.end, values[index].row};
     });
-  });
+    ReadUsualJsonValues(field.reader, tile, value_ends);
+    for (size_t index = 0; index < tile.size(); ++index) {
+      if (value_ends[index] != tile.ends()[index]) ReadUnusualValue(&field, values[index]);
+    }
+  }
 }
 
 void JsonIndexReader::ReadRows(Node& node, std::span<const Item> objects) {
@@ -231,7 +238,7 @@ void JsonIndexReader::SkipUndeclaredValues() {
 
 void JsonIndexReader::ReadUnusualValue(JsonField* field, const Item& value) {
   const TextRange text = Navigator{index_.GetDelimiters()}.GetValueText(value);
-  if (reader_.ReadValue(field, text.begin, text.end, value.row) != text.end) DeclineRow(value.row);
+  if (reader_.ReadMember(field, text.begin, text.end, value.row) != text.end) DeclineRow(value.row);
 }
 
 }  // namespace lockstep

@@ -1,6 +1,31 @@
 #include "formats/json/json_layout.h"
 
+#include "formats/json/json_tile_reader.h"
+
 namespace lockstep {
+namespace {
+
+// For an undeclared field whose value has once started with `first_character`.
+ScalarReader CreateValidator(char first_character) {
+  if (first_character == '{' || first_character == '[') return {};
+  const TypeKind kind = first_character == '"'   ? TypeKind::kString
+                        : first_character <= '9' ? TypeKind::kDouble
+                                                 : TypeKind::kBoolean;
+  return {{kind}, /*uses_iso_8601=*/false};
+}
+
+LOCKSTEP_INLINE inline void ReadValues(JsonField* field, ScalarReader& scalar_reader, RecordTile& tile,
+                                       JsonValueReader& reader, std::vector<uint32_t>& failed_rows) {
+  RecordTile::Positions value_ends;
+  ReadUsualJsonValues(scalar_reader, tile, value_ends);
+  if (tile.TryAdvance(value_ends)) return;
+  tile.Advance(failed_rows, [&](const RecordCursor& cursor) LOCKSTEP_INLINE {
+    const char* value_end = value_ends[cursor.index];
+    return value_end != nullptr ? value_end : reader.ReadMember(field, cursor.position, cursor.end, cursor.row);
+  });
+}
+
+}  // namespace
 
 JsonLayout::JsonLayout(std::string_view payload, std::span<const JsonLeaf> leaves, size_t column_count) {
   std::vector<bool> is_present(column_count);
@@ -10,7 +35,10 @@ JsonLayout::JsonLayout(std::string_view payload, std::span<const JsonLeaf> leave
     steps_.back().has_value = true;
     steps_.back().field = leaf.field;
     position = leaf.end;
-    if (leaf.field == nullptr) continue;
+    if (leaf.field == nullptr) {
+      steps_.back().validator = CreateValidator(*leaf.begin);
+      continue;
+    }
     std::fill_n(is_present.begin() + static_cast<ptrdiff_t>(leaf.field->first_column), leaf.field->column_count, true);
   }
   // It includes the closing brace. Whatever follows that is ignored, so a longer record matches too.
@@ -27,44 +55,34 @@ void JsonLayout::AddLiteral(std::string_view text) {
   }
 }
 
-void JsonLayout::Decode(RecordTile& tile, JsonValueReader& reader, std::vector<uint32_t>& failed_rows) const {
-  for (const Step& step : steps_) {
-    // Calls `read_value(text, cursor)` for each record that continues with the step's literal.
-    const auto advance = [&](const auto& read_value) LOCKSTEP_INLINE {
-      const ByteBlock<kMaxLiteralSize> literal(step.literal);
-      const size_t literal_size = step.literal_size;
-      const uint64_t literal_mask = MakeLowMask(literal_size);
-      tile.Advance(failed_rows, [&](const RecordCursor& cursor) LOCKSTEP_INLINE -> const char* {
-        const uint64_t differences = ByteBlock<kMaxLiteralSize>(cursor.position).FindDifferences(literal);
-        const char* text = cursor.position + literal_size;
-        if ((differences & literal_mask) != 0 || text > cursor.end) [[unlikely]]
-          return nullptr;
-        return read_value(text, cursor);
-      });
-    };
-    JsonField* field = step.field;
-    if (!step.has_value) {
-      RunVectorized([&]() LOCKSTEP_INLINE { advance([](const char* text, const RecordCursor&) { return text; }); });
-    } else {
-      VisitScalarKind(field == nullptr ? ScalarKind::kOther : field->reader.kind(), [&]<ScalarKind Kind>() {
-        RunVectorized([&]() LOCKSTEP_INLINE {
-          ScalarReader scalar_reader = Kind == ScalarKind::kOther ? ScalarReader() : field->reader;
-          advance([&](const char* text, const RecordCursor& cursor) LOCKSTEP_INLINE {
-            const char* value_end = ReadUsualJsonValue<Kind>(scalar_reader, text, cursor.end, cursor.row);
-            if (value_end != nullptr) [[likely]]
-              return value_end;
-            return reader.ReadValue(field, text, cursor.end, cursor.row);
-          });
-          if (Kind == ScalarKind::kTimestamp) field->reader = scalar_reader;
-        });
-      });
-    }
-    if (tile.cursors().empty()) return;
+LOCKSTEP_INLINE inline void JsonLayout::MatchLiteral(const Step& step, RecordTile& tile,
+                                                     std::vector<uint32_t>& failed_rows) {
+  using Block = ByteBlock<kMaxLiteralSize>;
+  const Block literal(step.literal);
+  const size_t size = step.literal_size;
+  const std::span<const char* const> positions = tile.positions();
+  Block changed_bits = literal ^ literal;
+#pragma clang loop unroll_count(4)
+  for (const char* position : positions) changed_bits = changed_bits | (Block(position) ^ literal);
+  if ((~changed_bits.FindEqual(0) & MakeLowMask(size)) == 0) [[likely]] {
+    if (tile.TrySkip(size)) return;
   }
-  if (missing_columns_.empty()) return;
-  std::array<uint32_t, RecordTile::kCapacity> rows;
-  auto* rows_end = std::ranges::transform(tile.cursors(), rows.data(), &RecordCursor::row).out;
-  for (const size_t column_index : missing_columns_) reader.SetNulls(column_index, {rows.data(), rows_end});
+  tile.Advance(failed_rows, [&](const RecordCursor& cursor) LOCKSTEP_INLINE {
+    const bool is_match = (Block(cursor.position).FindDifferences(literal) & MakeLowMask(size)) == 0;
+    return __builtin_unpredictable(is_match) ? cursor.position + size : nullptr;
+  });
+}
+
+void JsonLayout::Decode(RecordTile& tile, JsonValueReader& reader, std::vector<uint32_t>& failed_rows) {
+  RunVectorized([&]() LOCKSTEP_INLINE {
+    for (Step& step : steps_) {
+      MatchLiteral(step, tile, failed_rows);
+      if (tile.size() == 0) return;
+      if (step.has_value)
+        ReadValues(step.field, step.field != nullptr ? step.field->reader : step.validator, tile, reader, failed_rows);
+    }
+  });
+  for (const size_t column_index : missing_columns_) reader.SetNulls(column_index, tile.rows());
 }
 
 }  // namespace lockstep

@@ -15,7 +15,7 @@ class JsonLayout {
   JsonLayout(std::string_view payload, std::span<const JsonLeaf> leaves, size_t column_count);
 
   // Decodes the records of `tile` that have this layout, and appends the rows of the others to `failed_rows`.
-  void Decode(RecordTile& tile, JsonValueReader& reader, std::vector<uint32_t>& failed_rows) const;
+  void Decode(RecordTile& tile, JsonValueReader& reader, std::vector<uint32_t>& failed_rows);
 
  private:
   static constexpr size_t kMaxLiteralSize = 32;
@@ -26,8 +26,10 @@ class JsonLayout {
     size_t literal_size = 0;
     bool has_value = false;
     JsonField* field = nullptr;
+    ScalarReader validator;  // Unless there is a field.
   };
 
+  static void MatchLiteral(const Step& step, RecordTile& tile, std::vector<uint32_t>& failed_rows);
   void AddLiteral(std::string_view text);
 
   std::vector<Step> steps_;

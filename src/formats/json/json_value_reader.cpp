@@ -34,13 +34,12 @@ bool JsonValueReader::ReadRecord(std::string_view payload, uint32_t row, std::ve
   return is_read;
 }
 
-LOCKSTEP_INLINE inline const char* JsonValueReader::ReadMember(JsonField* field, const char* text, const char* end,
-                                                               uint32_t row) {
+const char* JsonValueReader::ReadMember(JsonField* field, const char* text, const char* end, uint32_t row) {
   if (field != nullptr) {
     const char* value_end = VisitScalarKind(field->reader.kind(), [&]<ScalarKind Kind>() LOCKSTEP_INLINE {
       return ReadUsualJsonValue<Kind>(field->reader, text, end, row);
     });
-    if (value_end != nullptr && value_end < end && *value_end != '.' && (*value_end | 0x20) != 'e') return value_end;
+    if (value_end != nullptr && value_end <= end && *value_end != '.' && (*value_end | 0x20) != 'e') return value_end;
   }
   return ReadValue(field, text, end, row);
 }

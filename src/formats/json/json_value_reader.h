@@ -34,7 +34,7 @@ class JsonValueReader {
 
   // Reads any spelling of the value of `field` at `text`, or skips the value if `field` is nullptr. Returns its end,
   // which is not past `end`, or nullptr.
-  const char* ReadValue(JsonField* field, const char* text, const char* end, uint32_t row);
+  const char* ReadMember(JsonField* field, const char* text, const char* end, uint32_t row);
 
   // Both set the columns of `field` and of those below it.
   void SetNull(const JsonField& field, uint32_t row) { SetNulls(field, {&row, 1}); }
@@ -46,7 +46,7 @@ class JsonValueReader {
   void ClearNulls(std::span<const uint32_t> rows);
 
  private:
-  const char* ReadMember(JsonField* field, const char* text, const char* end, uint32_t row);
+  const char* ReadValue(JsonField* field, const char* text, const char* end, uint32_t row);
   const char* ReadObject(JsonField& field, const char* text, const char* end, uint32_t row);
   const char* ReadString(JsonField& field, const char* text, const char* end, uint32_t row);
   const char* ReadWithParser(JsonField& field, const char* text, const char* end, uint32_t row);

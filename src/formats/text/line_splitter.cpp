@@ -16,13 +16,7 @@ size_t FindLineFeeds(const char* bytes, size_t size, uint16_t* indexes) {
   return RunVectorized([=]() LOCKSTEP_INLINE {
     size_t count = 0;
     for (size_t start = 0; start < size; start += kBlockSize) {
-      uint64_t line_feeds = ByteBlock<kBlockSize>(bytes + start).FindEqual('\n');
-      // Whether a block has a line feed is unpredictable, so the first is written without a branch.
-      indexes[count] = static_cast<uint16_t>(start + std::countr_zero(line_feeds));
-      count += line_feeds != 0;
-      while ((line_feeds &= line_feeds - 1) != 0) {
-        indexes[count++] = static_cast<uint16_t>(start + std::countr_zero(line_feeds));
-      }
+      count += WriteBitIndexes<1>(ByteBlock<kBlockSize>(bytes + start).FindEqual('\n'), start, indexes + count);
     }
     while (count > 0 && indexes[count - 1] >= size) --count;
     return count;

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "common/simd.h"
+#include "formats/record_tile.h"
 #include "formats/string_store.h"
 #include "formats/text/digit_run.h"
 #include "formats/text/time_text.h"
@@ -70,7 +71,16 @@ class ScalarReader {
     if (elements_ != nullptr) StorePaddedString(text, size, *column_, static_cast<StringRef*>(elements_)[row]);
   }
 
+  // StoreString for each of `rows`.
+  void StoreStrings(std::span<const uint32_t> rows, const char* const* texts, const uint32_t* sizes);
+
+  // Read for each cursor of `tile`, several at once. It declines more spellings, and may store anything in their rows.
+  // Returns false, without any effect, if it has no code for this kind and processor.
+  bool ReadTile(const RecordTile& tile, bool has_quoted_timestamps, RecordTile::Positions& value_ends) const;
+
  private:
+  class LaneParser;
+
   // The text of the last date with the separator after it, as two overlapping words, and its midnight.
   struct CachedDate {
     uint64_t head = 0;
