@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "common/error.h"
+#include "store/curl_handle_pool.h"
 
 namespace lockstep {
 namespace {
@@ -168,7 +169,8 @@ S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_
 
   S3Response response;
   Upload upload{request.body};
-  Handle handle = TakeHandle();
+  const std::string server = BuildUrl({});
+  CurlHandle handle = TakeCurlHandle(server);
   SetConnectionOptions(handle.get(), options_);
   SetMethod(handle.get(), request, upload);
   curl_easy_setopt(handle.get(), CURLOPT_URL, BuildUrl(request).c_str());
@@ -190,9 +192,7 @@ S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_
   if (curl_easy_header(handle.get(), kS3WriterHeader, 0, CURLH_HEADER, -1, &writer) == CURLHE_OK) {
     response.writer_id = writer->value;
   }
-  curl_easy_reset(handle.get());
-  const std::scoped_lock lock(mutex_);
-  idle_handles_.push_back(std::move(handle));
+  ReturnCurlHandle(server, std::move(handle));
   return response;
 }
 
@@ -212,16 +212,6 @@ std::string S3Client::BuildUrl(const S3Request& request) const {
     url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, EncodeUrlComponent(value));
   }
   return url;
-}
-
-S3Client::Handle S3Client::TakeHandle() {
-  static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
-  const std::scoped_lock lock(mutex_);
-  if (idle_handles_.empty()) idle_handles_.emplace_back(curl_easy_init(), curl_easy_cleanup);
-  Handle handle = std::move(idle_handles_.back());
-  idle_handles_.pop_back();
-  if (initialization != CURLE_OK || !handle) throw JobError("cannot initialize libcurl");
-  return handle;
 }
 
 }  // namespace lockstep

@@ -2,8 +2,6 @@
 
 #include <chrono>
 #include <map>
-#include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -42,7 +40,7 @@ struct S3Response {
 
 inline constexpr const char* kS3WriterHeader = "x-amz-meta-lockstep-writer";
 
-// Sends signed requests for one bucket, and reuses connections. Thread-safe.
+// Sends signed requests for one bucket, over connections that all clients share. Thread-safe.
 class S3Client {
  public:
   S3Client(S3Options options, std::string bucket);
@@ -53,17 +51,12 @@ class S3Client {
   S3Response Send(const S3Request& request);
 
  private:
-  using Handle = std::unique_ptr<void, void (*)(void*)>;
-
   // Throws TransientError if there is no whole response.
   S3Response SendOnce(const S3Request& request, const std::string& body_digest);
   std::string BuildUrl(const S3Request& request) const;
-  Handle TakeHandle();
 
   const S3Options options_;
   const std::string bucket_;
-  std::mutex mutex_;
-  std::vector<Handle> idle_handles_;  // Each keeps its connection open.
 };
 
 }  // namespace lockstep

@@ -1,0 +1,57 @@
+#include "store/curl_handle_pool.h"
+
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <list>
+#include <mutex>
+
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxIdleHandleCount = 64;
+
+struct IdleHandle {
+  std::string server;
+  CurlHandle handle;
+};
+
+struct HandlePool {
+  const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
+  std::mutex mutex;
+  std::list<IdleHandle> idle_handles;  // The most recent first.
+};
+
+// It is never destroyed, because threads use it until the process exits.
+HandlePool& GetPool() {
+  static auto* const pool = new HandlePool;
+  return *pool;
+}
+
+}  // namespace
+
+CurlHandle TakeCurlHandle(const std::string& server) {
+  HandlePool& pool = GetPool();
+  const std::scoped_lock lock(pool.mutex);
+  const auto idle = std::ranges::find(pool.idle_handles, server, &IdleHandle::server);
+  if (idle != pool.idle_handles.end()) {
+    CurlHandle handle = std::move(idle->handle);
+    pool.idle_handles.erase(idle);
+    return handle;
+  }
+  CurlHandle handle(curl_easy_init(), curl_easy_cleanup);
+  if (pool.initialization != CURLE_OK || !handle) throw JobError("cannot initialize libcurl");
+  return handle;
+}
+
+void ReturnCurlHandle(std::string server, CurlHandle handle) {
+  curl_easy_reset(handle.get());
+  HandlePool& pool = GetPool();
+  const std::scoped_lock lock(pool.mutex);
+  pool.idle_handles.push_front({std::move(server), std::move(handle)});
+  if (pool.idle_handles.size() > kMaxIdleHandleCount) pool.idle_handles.pop_back();
+}
+
+}  // namespace lockstep
