@@ -3,6 +3,7 @@
 #include <asio/connect.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/control.pb.h"
@@ -12,11 +13,12 @@ namespace {
 
 constexpr size_t kMaxChunkSize = size_t{256} << 10;
 constexpr size_t kMaxChunksPerWrite = 16;
+constexpr size_t kMaxFirstRecordSize = 8192;  // Asio joins buffers of up to this total size into one TLS record.
 constexpr size_t kMaxHelloSize = 1024;
 constexpr size_t kMaxControlMessageSize = size_t{64} << 20;
 constexpr size_t kMaxFrameSize = size_t{2} << 30;
 constexpr size_t kMaxReservedSize = size_t{16} << 20;  // Beyond it, memory grows only as bytes arrive.
-constexpr std::chrono::seconds kHelloTimeout{10};
+constexpr std::chrono::seconds kHelloTimeout{60};  // A large cluster opens all its links at once.
 
 // The default condition of asio::async_read and async_write moves 64 KiB per system call.
 size_t GetTransferLimit(const std::error_code& error, size_t /*transferred_size*/) { return error ? 0 : SIZE_MAX; }
@@ -43,9 +45,21 @@ void SocketStream::Read(asio::mutable_buffer buffer, Handler handler) {
 }
 
 void SocketStream::Write(const std::vector<asio::const_buffer>& buffers, Handler handler) {
-  auto on_written = [handler = std::move(handler)](const std::error_code& error, size_t) { handler(error); };
+  // TLS writes each record by itself, and each would become a packet.
+  const bool is_corked = tls_stream_ && asio::buffer_size(buffers) > kMaxFirstRecordSize;
+  if (is_corked) SetCork(true);
+  auto on_written = [this, is_corked, handler = std::move(handler)](const std::error_code& error, size_t) {
+    if (is_corked) SetCork(false);
+    handler(error);
+  };
   tls_stream_ ? asio::async_write(*tls_stream_, buffers, GetTransferLimit, std::move(on_written))
               : asio::async_write(socket_, buffers, GetTransferLimit, std::move(on_written));
+}
+
+// A failure only leaves packets small, or concerns a closed socket.
+void SocketStream::SetCork(bool is_corked) {
+  const int value = is_corked;
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
 }
 
 void SocketStream::Close() {

@@ -42,6 +42,8 @@ class SocketStream {
   void Close();
 
  private:
+  void SetCork(bool is_corked);
+
   asio::ip::tcp::socket socket_;
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
 };

@@ -10,7 +10,7 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMinEpochInterval = milliseconds(10);
 constexpr Duration kMaxEpochInterval = milliseconds(150);
-constexpr Duration kEpochIntervalPerPeer = milliseconds(8);
+constexpr Duration kEpochIntervalPerPeer = milliseconds(20);
 
 }  // namespace
 
@@ -19,7 +19,7 @@ CutCoordinator::CutCoordinator(size_t pipeline_count, int node_count, Duration c
           // Output waits for a checkpoint anyway, and longer epochs cost less CPU per row.
           std::clamp(checkpoint_interval / 10, kMinEpochInterval, kMaxEpochInterval),
           // An epoch costs each node a frame for each of its peers.
-          kEpochIntervalPerPeer * std::lround(2 * (std::sqrt(node_count) - 1)))),
+          std::min(kEpochIntervalPerPeer * std::lround(2 * (std::sqrt(node_count) - 1)), checkpoint_interval / 4))),
       last_pipelines_(pipeline_count),
       current_interval_(epoch_interval_) {}
 
