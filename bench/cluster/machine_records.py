@@ -30,13 +30,20 @@ def read_records(path: Path) -> list[Record]:
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
 
 
+def is_tcp_socket(path: Path) -> bool:
+    try:
+        return os.getxattr(path, "system.sockprotoname").startswith(b"TCP")
+    except OSError:
+        return False
+
+
 def sample_process(pid: int) -> Record:
-    """Returns the process's CPU-seconds, resident bytes and sockets, and the whole machine's busy CPU-seconds."""
+    """Returns the process's CPU-seconds, resident bytes and TCP sockets, and the whole machine's busy CPU-seconds."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     user, nice, system, _, _, interrupt, soft_interrupt = map(int, Path("/proc/stat").read_text().split()[1:8])
     return {
         "cpu": (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND,
         "rss": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
-        "sockets": sum(entry.is_socket() for entry in Path(f"/proc/{pid}/fd").iterdir()),
+        "sockets": sum(map(is_tcp_socket, Path(f"/proc/{pid}/fd").iterdir())),
         "machine_cpu": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
     }

@@ -13,6 +13,7 @@ from store_machine import BUCKET
 
 MAX_LOG_RECORD_COUNT = 250
 RESTART_DELAY_SECONDS = 1
+IGNORED_PATTERN = re.compile(r"\[debug\]|the generator of|browsers get")
 SNAPSHOT_PATTERN = re.compile(r"the snapshot of checkpoint (\d+)")
 TRAFFIC_PATTERN = re.compile(r"sent (\d+) control bytes and (\d+) frame bytes")
 
@@ -44,7 +45,9 @@ class SupervisedNode:
             self._checkpoint_id = int(match[1])
         elif match := TRAFFIC_PATTERN.search(line):
             self._records.write("traffic", control_bytes=int(match[1]), frame_bytes=int(match[2]))
-        elif "saved checkpoint" in line or ("[debug]" not in line and self._log_record_count < MAX_LOG_RECORD_COUNT):
+        elif "saved checkpoint" in line or (
+            not IGNORED_PATTERN.search(line) and self._log_record_count < MAX_LOG_RECORD_COUNT
+        ):
             self._log_record_count += 1
             self._records.write("log", text=line[:160])
 

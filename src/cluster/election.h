@@ -46,6 +46,7 @@ class Election {
   void Poll();
 
  private:
+  void DelayNextPoll(Duration start_time);
   void HandleEntry();
   void StartTerm();
   void HandleFailure(const proto::Failure& failure);
@@ -57,6 +58,7 @@ class Election {
   int lease_tick_count_ = 0;  // Since `log_sequence_` changed.
   int deferral_tick_count_ = 0;
   int pause_tick_count_ = 0;
+  Duration next_poll_time_ = Duration::min();
   uint64_t dead_term_ = 0;
   bool is_busy_ = false;
   TaskScope scope_;

@@ -164,6 +164,7 @@ void Leader::AnnounceView(uint64_t view_id) {
   view_->set_view_id(view_id);
   view_->set_term(log_.entry().term());
   view_->mutable_members()->Add(membership_.members().begin(), membership_.members().end());
+  log_.entry().set_node_count(view_->members_size());
   view_->set_group_size(ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
   slow_node_detector_.emplace(context_, *view_, [this](const proto::Command& command) { host_.SendCommand(command); });
   spdlog::info("leading {} node(s) in term {}", view_->members_size(), view_->term());

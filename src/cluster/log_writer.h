@@ -27,7 +27,9 @@ class LogWriter {
   void HandleTick();
 
   bool IsSlow() const { return is_appending_ && tick_count_ > CountTicks(250); }
-  bool IsStalled() const { return is_appending_ && tick_count_ > kStoreTimeoutTicks; }
+  bool IsStalled() const {
+    return is_appending_ && tick_count_ > kStoreTimeoutTicks * GetTimeoutFactor(entry_.node_count());
+  }
 
  private:
   void StartAppend();

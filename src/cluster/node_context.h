@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -25,6 +27,12 @@ inline constexpr int kPeerSilenceTicks = CountTicks(750);    // Likewise, before
 inline constexpr int kLeaseRenewalTicks = CountTicks(1000);  // The leader appends an entry at least this often.
 inline constexpr int kLeaseTimeoutTicks = CountTicks(2000);  // Without a new entry, before another node starts a term.
 inline constexpr int kStoreTimeoutTicks = CountTicks(2250);  // For a request, before the node has lost the store.
+
+// The more nodes there are, the likelier it is that one of them stalls, and the more a needless restart costs. So these
+// timeouts are multiplied by a factor that is 1 up to 224 nodes, and 3 at 1,000.
+inline int GetTimeoutFactor(size_t node_count) {
+  return std::max(static_cast<int>(std::lround(std::sqrt(node_count) / 10)), 1);
+}
 
 // Compiles a job. Blocks, and may be called from several threads. Throws PlanError.
 using PlanProvider = std::function<std::shared_ptr<const PhysicalPlan>(const proto::JobSpec& spec)>;

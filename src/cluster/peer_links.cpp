@@ -2,22 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
-#include "cluster/node_context.h"
-
 namespace lockstep {
 namespace {
 
 constexpr int kIdleTimeoutTicks = CountTicks(10'000);
-constexpr size_t kMaxPingsPerTick = 8;  // Besides those to neighbours and to peers that owe a pong.
+constexpr size_t kMaxPingsPerTick = 4;  // Besides those to neighbours and to peers that owe a pong.
 constexpr uint64_t kTrafficLogPeriodTicks = std::chrono::seconds(10) / kTickInterval;
 
 }  // namespace
 
 Endpoint GetEndpoint(const proto::Member& member) { return {member.node_id(), member.address()}; }
-
-int GetTimeoutFactor(int node_count) { return std::max(static_cast<int>(std::lround(std::sqrt(node_count) / 10)), 1); }
 
 PeerLinks::Link& PeerLinks::UseLink(const Endpoint& peer) {
   const auto [entry, is_new] = links_.try_emplace(peer.node_id);
@@ -48,9 +42,10 @@ void PeerLinks::Watch(const Endpoint& peer, bool is_neighbour) {
   link.is_neighbour |= is_neighbour;
 }
 
-// A new link also waits for a TLS handshake, while all other nodes open theirs.
+// Only neighbours have to notice a failed node, and a new link waits for a handshake while all nodes open theirs.
 int PeerLinks::GetTimeoutTicks(const Link& link) const {
-  return kPeerTimeoutTicks * timeout_factor_ * (link.has_responded ? 1 : timeout_factor_);
+  return kPeerTimeoutTicks * timeout_factor_ * (link.is_neighbour ? 1 : timeout_factor_) *
+         (link.has_responded ? 1 : timeout_factor_);
 }
 
 void PeerLinks::UnwatchAll() {
@@ -71,7 +66,7 @@ void PeerLinks::HandlePong(uint64_t node_id) {
 
 bool PeerLinks::IsSilent(uint64_t node_id) const {
   const auto link = links_.find(node_id);
-  return link == links_.end() || link->second.missed_pong_count >= kPeerSilenceTicks;
+  return link == links_.end() || link->second.missed_pong_count >= kPeerSilenceTicks * timeout_factor_;
 }
 
 std::vector<uint64_t> PeerLinks::HandleTick() {

@@ -5,15 +5,12 @@
 #include <vector>
 
 #include "cluster/control.pb.h"
+#include "cluster/node_context.h"
 #include "cluster/transport.h"
 
 namespace lockstep {
 
 Endpoint GetEndpoint(const proto::Member& member);
-
-// The more nodes there are, the likelier it is that one of them stalls, and the more a needless restart costs. So
-// timeouts are multiplied by this: 1 up to 224 nodes, and 3 at 1,000.
-int GetTimeoutFactor(int node_count);
 
 // A node's outgoing links. It pings the watched ones, and closes those that are no longer used. Use it on the executor.
 class PeerLinks {

@@ -1,7 +1,6 @@
 #include "cluster/store_probe.h"
 
 #include "checkpoint/store_layout.h"
-#include "cluster/peer_links.h"
 
 namespace lockstep {
 namespace {
