@@ -34,6 +34,9 @@ class JsonField {
     }
   }
 
+  // A copy of the hash table's parameters, which a loop can keep in registers.
+  class NameTable;
+
   // Returns the index of the child of this ARRAY or MAP that describes the value at `position`, from 0.
   LOCKSTEP_INLINE uint32_t FindElement(size_t position) const {
     auto index = static_cast<uint32_t>(children.size() - 1);
@@ -57,7 +60,7 @@ class JsonField {
   uint64_t last_object_id = 0;  // Of the last object that had this field.
 
  private:
-  struct Slot {
+  struct alignas(32) Slot {
     uint64_t head = 0;
     uint64_t tail = 0;
     uint32_t size = 0;
@@ -70,8 +73,11 @@ class JsonField {
   LOCKSTEP_INLINE static uint64_t LoadTail(const char* text, size_t size) {
     return LoadUnaligned<uint64_t>(text + std::max<size_t>(size, 8) - 8) & MakeLowMask(size * 8);
   }
+  LOCKSTEP_INLINE static uint64_t MixName(uint64_t head, uint64_t tail, size_t size) {
+    return head + std::rotl(tail, 29) + size;
+  }
   LOCKSTEP_INLINE size_t HashName(uint64_t head, uint64_t tail, size_t size) const {
-    return (head + std::rotl(tail, 29) + size) * multiplier_ >> shift_;
+    return MixName(head, tail, size) * multiplier_ >> shift_;
   }
 
   void AddElements(const FieldPath& path, std::span<const FieldPath> decoded_fields, bool uses_iso_8601);
@@ -81,6 +87,30 @@ class JsonField {
   uint64_t multiplier_ = 0x9e3779b97f4a7c15;
   int shift_ = 0;
   std::vector<Slot> slots_;
+};
+
+class JsonField::NameTable {
+ public:
+  explicit NameTable(const JsonField& field)
+      : slots_(field.slots_.data()), multiplier_(field.multiplier_), shift_(field.shift_) {}
+
+  // FindChild without a branch. It returns kNoChild also for a name that is longer than 16 bytes or has collided.
+  LOCKSTEP_INLINE uint32_t FindUsualChild(const char* text, size_t size) const {
+    const uint64_t mask = kByteMasks[std::min<size_t>(size, 8)];
+    const uint64_t head = LoadUnaligned<uint64_t>(text) & mask;
+    const uint64_t tail = LoadUnaligned<uint64_t>(text + std::max<size_t>(size, 8) - 8) & mask;
+    const Slot& slot = slots_[MixName(head, tail, size) * multiplier_ >> shift_];
+    const uint64_t differences = (slot.head ^ head) | (slot.tail ^ tail) | (slot.size ^ size) | (size - 1) >> 4;
+    return slot.child_index | -uint32_t{differences != 0};
+  }
+
+ private:
+  static constexpr uint64_t kByteMasks[] = {
+      0, 0xff, 0xffff, 0xffffff, 0xffffffff, 0xffffffffff, 0xffffffffffff, 0xffffffffffffff, ~uint64_t{0}};
+
+  const Slot* slots_;
+  uint64_t multiplier_;
+  int shift_;
 };
 
 }  // namespace lockstep

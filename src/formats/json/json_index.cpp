@@ -72,94 +72,158 @@ LOCKSTEP_INLINE inline void WriteDelimiters(const char* payload, size_t start, u
   } while (delimiters != 0);
 }
 
-// Classifies the consecutive blocks of one record with arithmetic on bit masks.
-template <InstructionSet Set>
-class BlockScanner {
- public:
-  bool HasError() const { return errors_ != 0; }
-  bool HasNonAscii() const { return non_ascii_ != 0; }
+// Arrays with one bit for each byte, and one element for each block of the records. Each has an element before the
+// first block. Separate passes over them keep the chains of dependent instructions short, and let the compiler
+// vectorize the arithmetic across blocks.
+struct BlockMasks {
+  static constexpr size_t kArrayCount = 8;
 
-  // Returns the delimiters among the bytes of `block` that `content` selects.
-  LOCKSTEP_INLINE uint64_t FindDelimiters(const ByteBlock<kBlockSize>& block, uint64_t content) {
-    const uint64_t backslashes = block.FindEqual('\\') & content;
-    const uint64_t all_quotes = block.FindEqual('"');
-    uint64_t quotes = all_quotes & content;
-    // Once a record has an escape, whether the next block has one is unpredictable.
-    has_escapes_ |= backslashes != 0;
-    if (has_escapes_) quotes &= ~CheckEscapes(block, backslashes, all_quotes);
-
-    // An opening quote counts as inside, and a closing quote as outside.
-    const uint64_t inside = ComputePrefixParity<Set>(quotes) ^ inside_carry_;
-    inside_carry_ = static_cast<int64_t>(inside) >> 63;
-    const uint64_t delimiters = (block.FindAnyOf(',', ':') | block.FoldCase().FindAnyOf('{', '}')) & content & ~inside;
-
-    // A carry runs from each closing quote to the next delimiter or opening quote.
-    const uint64_t opening_quotes = quotes & inside;
-    const uint64_t stops =
-        __builtin_addcll(~(delimiters | opening_quotes), quotes & ~inside, stop_carry_, &stop_carry_);
-    errors_ |= (stops & opening_quotes) | (backslashes & ~inside);
-    non_ascii_ |= block.FindNonAscii();
-    return delimiters;
+  BlockMasks(std::vector<uint64_t>& storage, size_t block_count) {
+    storage.resize(std::max(storage.size(), (block_count + 1) * kArrayCount));
+    uint64_t* next = storage.data();
+    for (uint64_t** array :
+         {&quotes, &backslashes, &delimiters, &spaces, &escape_letters, &letters_u, &hex_digits, &errors}) {
+      *next = 0;
+      *array = next + 1;
+      next += block_count + 1;
+    }
   }
 
- private:
-  // Returns the bytes that are escaped, other than backslashes.
-  LOCKSTEP_INLINE uint64_t CheckEscapes(const ByteBlock<kBlockSize>& block, uint64_t backslashes, uint64_t quotes) {
-    // Adding a run's first bit carries to the byte after it, which is escaped if its index has the other parity.
-    const uint64_t runs = backslashes & ~escape_carry_;
-    const uint64_t starts = runs & ~(runs << 1);
-    const uint64_t after_even_starts = runs + (starts & kEvenBits);
-    const uint64_t after_odd_starts = runs + (starts & ~kEvenBits);
-    const uint64_t escaped =
-        ((after_even_starts & ~kEvenBits) | (after_odd_starts & kEvenBits) | escape_carry_) & ~backslashes;
-    escape_carry_ = after_odd_starts < runs;
-
-    const uint64_t unicode_escapes = escaped & block.FindEqual('u');
-    const UInt128 digit_positions = UInt128{unicode_escapes} * 0b11110 | digit_carry_;
-    digit_carry_ = digit_positions >> 64;
-    errors_ |= static_cast<uint64_t>(digit_positions) & ~(block.FindDigits() | block.FoldCase().FindInRange('a', 'f'));
-    errors_ |= escaped & ~(unicode_escapes | quotes | block.FindAnyOf('/', 'b', 'f', 'n', 'r', 't'));
-    return escaped;
-  }
-
-  bool has_escapes_ = false;
-  uint64_t escape_carry_ = 0;
-  uint64_t digit_carry_ = 0;
-  uint64_t inside_carry_ = 0;
-  unsigned long long stop_carry_ = 0;  // NOLINT(google-runtime-int): the type of __builtin_addcll.
-  uint64_t non_ascii_ = 0;
-  uint64_t errors_ = 0;
+  uint64_t* quotes = nullptr;
+  uint64_t* backslashes = nullptr;
+  uint64_t* delimiters = nullptr;  // Also within strings.
+  uint64_t* spaces = nullptr;
+  // These three are set only for a record that has a backslash.
+  uint64_t* escape_letters = nullptr;
+  uint64_t* letters_u = nullptr;
+  uint64_t* hex_digits = nullptr;
+  uint64_t* errors = nullptr;
 };
 
-// Returns the number of delimiters, or 0 if the record is invalid.
+size_t CountBlocks(std::string_view payload) { return (payload.size() + kBlockSize - 1) / kBlockSize; }
+
+bool IsIndexable(std::string_view payload) {
+  return payload.size() <= kMaxIndexedRecordSize && payload.starts_with('{');
+}
+
+// Fills the masks from `first` on. Returns false unless `payload` is UTF-8.
+LOCKSTEP_INLINE inline bool ClassifyBytes(std::string_view payload, const BlockMasks masks, size_t first) {
+  const size_t last = first + CountBlocks(payload) - 1;
+  ByteBlock<kBlockSize> all_bits(payload.begin());
+  const char* text = payload.begin();
+  for (size_t index = first; index <= last; ++index, text += kBlockSize) {
+    const ByteBlock<kBlockSize> block(text);
+    masks.quotes[index] = block.FindEqual('"');
+    masks.backslashes[index] = block.FindEqual('\\');
+    masks.delimiters[index] = block.FindAnyOf(',', ':') | block.FoldCase().FindAnyOf('{', '}');
+    masks.spaces[index] = block.FindBelowOrAnyOf(' ' + 1);
+    all_bits = all_bits | block;
+  }
+  const uint64_t content = MakeLowMask(payload.size() - (last - first) * kBlockSize);
+  masks.quotes[last] &= content;
+  masks.backslashes[last] &= content;
+  masks.delimiters[last] &= content;
+  masks.spaces[last] &= content;
+
+  if (std::any_of(masks.backslashes + first, masks.backslashes + last + 1, std::identity())) {
+    text = payload.begin();
+    for (size_t index = first; index <= last; ++index, text += kBlockSize) {
+      const ByteBlock<kBlockSize> block(text);
+      masks.escape_letters[index] = block.FindAnyOf('/', 'b', 'f', 'n', 'r', 't');
+      masks.letters_u[index] = block.FindEqual('u');
+      masks.hex_digits[index] = block.FindDigits() | block.FoldCase().FindInRange('a', 'f');
+    }
+  }
+  return all_bits.FindNonAscii() == 0 || simdjson::validate_utf8(payload.data(), payload.size());
+}
+
+// Adding the first bit of a run of backslashes carries to the byte after the run.
+LOCKSTEP_INLINE inline uint64_t SkipRuns(uint64_t backslashes, uint64_t start_positions) {
+  return backslashes + (backslashes & ~(backslashes << 1) & start_positions);
+}
+
+// Removes the escaped quotes, and sets `errors` for the invalid escapes. An escape that a record leaves unfinished can
+// only add errors to the next one, whose first byte is a brace.
+LOCKSTEP_INLINE inline void ResolveEscapes(const BlockMasks masks, ptrdiff_t block_count) {
+  for (ptrdiff_t index = 0; index < block_count; ++index) {
+    // The carry does not depend on earlier blocks unless the previous one has only backslashes, which is declined.
+    const uint64_t previous = masks.backslashes[index - 1];
+    const uint64_t carry = SkipRuns(previous, ~kEvenBits) < previous;
+    const uint64_t backslashes = masks.backslashes[index];
+    const uint64_t runs = backslashes & ~carry;
+    // The byte after a run is escaped if its index has the other parity than the run's start.
+    const uint64_t escaped =
+        ((SkipRuns(runs, kEvenBits) & ~kEvenBits) | (SkipRuns(runs, ~kEvenBits) & kEvenBits) | carry) & ~backslashes;
+    masks.errors[index] = (escaped & ~(masks.escape_letters[index] | masks.letters_u[index] | masks.quotes[index])) |
+                          uint64_t{backslashes == ~uint64_t{0}};
+    masks.letters_u[index] &= escaped;
+    masks.quotes[index] &= ~escaped;
+  }
+  for (ptrdiff_t index = 0; index < block_count; ++index) {
+    uint64_t digit_positions = 0;
+    for (int distance = 1; distance <= 4; ++distance) {
+      digit_positions |= masks.letters_u[index] << distance | masks.letters_u[index - 1] >> (64 - distance);
+    }
+    masks.errors[index] |= digit_positions & ~masks.hex_digits[index];
+  }
+}
+
+// Writes the delimiters of the record whose blocks start at `first`. Returns their number, or 0 if it is invalid.
 template <InstructionSet Set>
-LOCKSTEP_INLINE inline uint32_t ScanRecord(std::string_view payload, DelimiterOutput output) {
-  BlockScanner<Set> scanner;
+LOCKSTEP_INLINE inline uint32_t FindDelimiters(std::string_view payload, const BlockMasks masks, size_t first,
+                                               DelimiterOutput output, uint64_t& spacing) {
   uint32_t count = 0;
-  for (size_t start = 0; start < payload.size(); start += kBlockSize) {
-    const uint64_t delimiters =
-        scanner.FindDelimiters(ByteBlock<kBlockSize>(payload.data() + start), MakeLowMask(payload.size() - start));
+  uint64_t errors = 0;
+  uint64_t inside = 0;
+  unsigned long long carry = 0;  // NOLINT(google-runtime-int): the type of __builtin_addcll.
+  for (size_t start = 0, index = first; start < payload.size(); start += kBlockSize, ++index) {
+    // An opening quote counts as inside, and a closing quote as outside.
+    const uint64_t quotes = masks.quotes[index];
+    inside = ComputePrefixParity<Set>(quotes) ^ static_cast<int64_t>(inside) >> 63;
+    const uint64_t delimiters = masks.delimiters[index] & ~inside;
+    // A carry runs from each closing quote to the next delimiter or opening quote.
+    const uint64_t opening_quotes = quotes & inside;
+    const uint64_t stops = __builtin_addcll(~(delimiters | opening_quotes), quotes & ~inside, carry, &carry);
+    errors |= masks.errors[index] | (stops & opening_quotes) | (masks.backslashes[index] & ~inside);
+    spacing |= masks.spaces[index] & ~inside;
     WriteDelimiters<Set>(payload.begin(), start, delimiters, {output.symbols + count, output.offsets + count});
     count += std::popcount(delimiters);
   }
-  if (scanner.HasError()) return 0;
-  return !scanner.HasNonAscii() || simdjson::validate_utf8(payload.data(), payload.size()) ? count : 0;
+  return errors == 0 ? count : 0;
 }
 
 }  // namespace
 
-bool JsonIndex::AddRecord(std::string_view payload) {
-  if (payload.size() > kMaxIndexedRecordSize || !payload.starts_with('{')) return false;
-  if (const size_t capacity = size_ + payload.size() + 2 * kBlockSize; symbols_.size() < capacity) {
-    symbols_.resize(capacity * 2);
-    offsets_.resize(capacity * 2);
-    lengths_.resize(capacity * 2);
+void JsonIndex::Build(std::span<const std::string_view> payloads, uint32_t* openers) {
+  size_t block_count = 0;
+  for (const std::string_view payload : payloads) block_count += IsIndexable(payload) ? CountBlocks(payload) : 0;
+  if (const size_t capacity = (block_count + 2) * kBlockSize; symbols_.size() < capacity) {
+    symbols_.resize(capacity);
+    offsets_.resize(capacity);
+    lengths_.resize(capacity);
   }
-  return RunVectorized([&]<InstructionSet Set>() LOCKSTEP_INLINE {
-    const uint32_t end = size_ + ScanRecord<Set>(payload, {&symbols_[size_], &offsets_[size_]});
-    if (!PairBrackets(size_, end) || symbols_[size_ + lengths_[size_] - 1] != '}') return false;
-    size_ += lengths_[size_];
-    return true;
+  const BlockMasks masks(mask_storage_, block_count);
+  size_ = 0;
+  RunVectorized([=]() LOCKSTEP_INLINE {
+    for (size_t index = 0, first = 0; index < payloads.size(); ++index) {
+      openers[index] = kDeclined;
+      if (!IsIndexable(payloads[index])) continue;
+      if (ClassifyBytes(payloads[index], masks, first)) openers[index] = first;
+      first += CountBlocks(payloads[index]);
+    }
+    ResolveEscapes(masks, static_cast<ptrdiff_t>(block_count));
+  });
+  RunVectorized([&, masks]<InstructionSet Set>() LOCKSTEP_INLINE {
+    uint64_t spacing = 0;
+    for (size_t index = 0; index < payloads.size(); ++index) {
+      const uint32_t first_block = std::exchange(openers[index], kDeclined);
+      if (first_block == kDeclined) continue;
+      const uint32_t count =
+          FindDelimiters<Set>(payloads[index], masks, first_block, {&symbols_[size_], &offsets_[size_]}, spacing);
+      if (!PairBrackets(size_, size_ + count) || symbols_[size_ + lengths_[size_] - 1] != '}') continue;
+      openers[index] = std::exchange(size_, size_ + lengths_[size_]);
+    }
+    has_spacing_ = spacing != 0;
   });
 }
 

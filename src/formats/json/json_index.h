@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -21,18 +22,25 @@ class JsonIndex {
     uint32_t FindValueEnd(uint32_t delimiter) const { return delimiter + 1 + lengths[delimiter + 1]; }
   };
 
-  void Clear() { size_ = 0; }
+  static constexpr uint32_t kDeclined = ~uint32_t{0};
+
   uint32_t size() const { return size_; }
   Delimiters GetDelimiters() const { return {symbols_.data(), offsets_.data(), lengths_.data()}; }
 
-  // Appends the delimiters of `payload`, which has Record::kPadding. It returns true only if the record starts with a
-  // pair of braces, is valid UTF-8, has only valid escapes and none outside strings, and has at most one string between
-  // two delimiters. It does not check what else lies between them, or that inner brackets pair with their own kind.
-  bool AddRecord(std::string_view payload);
+  // Indexes `payloads`, which have Record::kPadding, and sets each of `openers` to its record's first delimiter or to
+  // kDeclined. An accepted record starts with a pair of braces, is valid UTF-8, has only valid escapes and none outside
+  // strings, and has at most one string between two delimiters. What else lies between them is not checked, nor that
+  // inner brackets pair with their own kind.
+  void Build(std::span<const std::string_view> payloads, uint32_t* openers);
+
+  // If false, no record has whitespace outside its strings.
+  bool has_spacing() const { return has_spacing_; }
 
  private:
   bool PairBrackets(uint32_t first, uint32_t end);
 
+  std::vector<uint64_t> mask_storage_;
+  bool has_spacing_ = false;
   uint32_t size_ = 0;
   std::vector<char> symbols_;
   std::vector<uint16_t> offsets_;

@@ -18,8 +18,10 @@ struct TextRange {
 
 // Navigates the index. It is copied into each loop, so that its pointers stay in registers.
 struct Navigator : JsonIndex::Delimiters {
+  template <bool HasSpacing = true>
   LOCKSTEP_INLINE TextRange GetText(const char* record, uint32_t before, uint32_t after) const {
     TextRange text{record + offsets[before] + 1, record + offsets[after]};
+    if constexpr (!HasSpacing) return text;
     while (IsWhitespace(*text.begin)) ++text.begin;
     while (IsWhitespace(text.end[-1]) && text.end > text.begin) --text.end;
     return text;
@@ -45,7 +47,7 @@ struct Navigator : JsonIndex::Delimiters {
 
   // Calls `visit(name, delimiter)` with the delimiter before each value of `container`. An array has no names.
   // Returns false if its commas, colons or names are malformed.
-  template <bool HasNames, typename Item, typename Visit>
+  template <bool HasNames, bool HasSpacing = true, typename Item, typename Visit>
   LOCKSTEP_INLINE bool VisitMembers(const Item& container, const Visit& visit) const {
     uint32_t delimiter = container.delimiter;
     const uint32_t closer = delimiter + lengths[delimiter] - 1;
@@ -55,7 +57,7 @@ struct Navigator : JsonIndex::Delimiters {
     do {
       TextRange name{};
       if constexpr (HasNames) {
-        name = GetText(container.record, delimiter, delimiter + 1);
+        name = GetText<HasSpacing>(container.record, delimiter, delimiter + 1);
         if (symbols[++delimiter] != ':' || !name.IsQuoted()) return false;
       }
       visit(name, delimiter);
@@ -85,16 +87,19 @@ JsonIndexReader::Node JsonIndexReader::CreateNode(JsonField& field) {
 void JsonIndexReader::Decode(std::span<const Record> records, std::vector<uint32_t>& rows) {
   if (has_escaped_name_) return;
   declined_rows_ = 0;
-  index_.Clear();
+  std::array<std::string_view, RecordTile::kCapacity> payloads;
+  std::array<uint32_t, RecordTile::kCapacity> openers;
+  for (size_t index = 0; index < rows.size(); ++index) payloads[index] = records[rows[index]].payload;
+  index_.Build(std::span(payloads).first(rows.size()), openers.data());
   root_.values.Reset(rows.size());
-  for (const uint32_t row : rows) {
-    const uint32_t opener = index_.size();
-    if (index_.AddRecord(records[row].payload)) {
-      *root_.values.end++ = {records[row].payload.begin(), opener, row};
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (openers[index] == JsonIndex::kDeclined) {
+      DeclineRow(rows[index]);
     } else {
-      DeclineRow(row);
+      *root_.values.end++ = {payloads[index].begin(), openers[index], rows[index]};
     }
   }
+  other_members_.resize(std::max<size_t>(other_members_.size(), index_.size()));
   undeclared_values_.Reset(index_.size());
   ReadRows(root_, root_.values.GetItems());
   SkipUndeclaredValues();
@@ -145,37 +150,82 @@ void JsonIndexReader::ReadScalars(JsonField& field, std::span<const Item> values
 }
 
 void JsonIndexReader::ReadRows(Node& node, std::span<const Item> objects) {
-  for (Node& child : node.children) {
-    child.values.Reset(objects.size());
-    child.last_object = 0;
-  }
-  RunVectorized([&]() LOCKSTEP_INLINE {
-    const Navigator navigator{index_.GetDelimiters()};
-    const JsonField& field = *node.field;
-    Node* children = node.children.data();
-    uint32_t object_count = 0;
-    for (const Item object : objects) {
-      ++object_count;
-      const auto add_member = [&](TextRange name, uint32_t delimiter) LOCKSTEP_INLINE {
-        const uint32_t index = field.FindChild(name.begin + 1, name.end - name.begin - 2);
-        if (index == JsonField::kNoChild) {
-          // With an escape it could be another spelling of a declared name.
-          if (FindPlainStringEnd(name.begin + 1, name.end) != name.end - 1) DeclineRow(object.row);
-          *undeclared_values_.end++ = {object.record, delimiter, object.row};
-        } else if (std::exchange(children[index].last_object, object_count) != object_count) [[likely]] {
-          *children[index].values.end++ = {object.record, delimiter, object.row};
-        } else {
-          DeclineRow(object.row);
-        }
-      };
-      if (!navigator.VisitMembers<true>(object, add_member)) DeclineRow(object.row);
+  for (Node& child : node.children) child.values.Reset(objects.size() + 1);
+  // `colons_` stays small, however many elements an array has.
+  for (std::span<const Item> rest = objects; !rest.empty();) {
+    const std::span<const Item> group = rest.first(std::min(rest.size(), RecordTile::kCapacity));
+    rest = rest.subspan(group.size());
+    colons_.assign((node.children.size() + 1) * group.size(), 0);
+    size_t member_count =
+        index_.has_spacing() ? SortMembers<true>(*node.field, group) : SortMembers<false>(*node.field, group);
+    const uint32_t* colon = colons_.data() + group.size();
+    for (Node& child : node.children) {
+      Item* end = child.values.end;
+      for (const Item& object : group) {
+        const uint32_t delimiter = *colon++;
+        *end = {object.record, delimiter, object.row};
+        end += delimiter != 0;
+      }
+      member_count -= end - std::exchange(child.values.end, end);
     }
-  });
+    // A repeated field has overwritten its colon.
+    if (member_count != 0) declined_rows_ = ~uint64_t{0};
+  }
   for (Node& child : node.children) {
     if (fails_on_missing_field_ && child.values.GetItems().size() < objects.size()) declined_rows_ = ~uint64_t{0};
     SetMissingToNull(child, objects);
     ReadValues(child);
   }
+}
+
+// Fills `colons_`, and returns the number of members that are declared fields.
+template <bool HasSpacing>
+size_t JsonIndexReader::SortMembers(const JsonField& field, std::span<const Item> objects) {
+  size_t member_count = 0;
+  const uint64_t* others_end = RunVectorized([&, objects]() LOCKSTEP_INLINE {
+    const Navigator navigator{index_.GetDelimiters()};
+    const JsonField::NameTable names(field);
+    const size_t object_count = objects.size();
+    uint64_t* others = other_members_.data();
+    size_t count = 0;
+    for (size_t object_index = 0; object_index < object_count; ++object_index) {
+      uint32_t* colons = colons_.data() + object_index;
+      const auto add_member = [&](TextRange name, uint32_t colon) LOCKSTEP_INLINE {
+        // kNoChild selects the unused row.
+        const uint32_t table_row = names.FindUsualChild(name.begin + 1, name.end - name.begin - 2) + 1;
+        colons[table_row * object_count] = colon;
+        *others = object_index << 32 | colon;
+        others += table_row == 0;
+        ++count;
+      };
+      const Item object = objects[object_index];
+      if (!navigator.VisitMembers<true, HasSpacing>(object, add_member)) DeclineRow(object.row);
+    }
+    member_count = count;
+    return others;
+  });
+  return member_count - SortOtherMembers(field, objects, {other_members_.data(), others_end});
+}
+
+// Handles the members that the first lookup has missed, and returns how many are undeclared.
+size_t JsonIndexReader::SortOtherMembers(const JsonField& field, std::span<const Item> objects,
+                                         std::span<const uint64_t> members) {
+  const Navigator navigator{index_.GetDelimiters()};
+  const Item* first_undeclared = undeclared_values_.end;
+  for (const uint64_t member : members) {
+    const Item& object = objects[member >> 32];
+    const auto colon = static_cast<uint32_t>(member);
+    const TextRange name = navigator.GetText(object.record, colon - 1, colon);
+    const uint32_t child_index = field.FindChild(name.begin + 1, name.end - name.begin - 2);
+    if (child_index != JsonField::kNoChild) {
+      colons_[(child_index + 1) * objects.size() + (member >> 32)] = colon;
+      continue;
+    }
+    // With an escape it could be another spelling of a declared name.
+    if (FindPlainStringEnd(name.begin + 1, name.end) != name.end - 1) DeclineRow(object.row);
+    *undeclared_values_.end++ = {object.record, colon, object.row};
+  }
+  return undeclared_values_.end - first_undeclared;
 }
 
 void JsonIndexReader::ReadCollections(Node& node, std::span<const Item> containers) {

@@ -43,13 +43,15 @@ class JsonIndexReader {
     JsonField* field = nullptr;
     std::vector<Node> children;  // As in the field.
     ItemList values;
-    uint32_t last_object = 0;  // The index, plus 1, of the last object that had this field.
   };
 
   Node CreateNode(JsonField& field);
   void ReadValues(Node& node);
   void ReadScalars(JsonField& field, std::span<const Item> values);
   void ReadRows(Node& node, std::span<const Item> objects);
+  template <bool HasSpacing>
+  size_t SortMembers(const JsonField& field, std::span<const Item> objects);
+  size_t SortOtherMembers(const JsonField& field, std::span<const Item> objects, std::span<const uint64_t> members);
   void ReadCollections(Node& node, std::span<const Item> containers);
   void SetMissingToNull(Node& node, std::span<const Item> parents);
   void SkipUndeclaredValues();
@@ -62,6 +64,9 @@ class JsonIndexReader {
   bool has_escaped_name_ = false;  // A declared name cannot be compared with the text of a record.
   Node root_;
   JsonIndex index_;
+  // For the objects of one ROW: the colon of each field, or 0, by field and then by object, after one unused row.
+  std::vector<uint32_t> colons_;
+  std::vector<uint64_t> other_members_;  // The object's index in the high half, and the colon in the low half.
   ItemList undeclared_values_;
   uint64_t declined_rows_ = 0;
 };

@@ -12,12 +12,12 @@ namespace lockstep {
 inline constexpr size_t kMaxSkippedJsonDepth = 64;
 
 // Returns the first quote, backslash or byte outside ASCII from `text`, or a position at or after `end`.
+template <int Width = 32>
 LOCKSTEP_INLINE inline const char* FindPlainStringEnd(const char* text, const char* end) {
-  constexpr int kWidth = 32;
-  for (;; text += kWidth) {
-    const uint64_t special = ByteBlock<kWidth>(text).FindBelowOrAnyOf(0, '"', '\\');
+  for (;; text += Width) {
+    const uint64_t special = ByteBlock<Width>(text).FindBelowOrAnyOf(0, '"', '\\');
     if (special != 0) return text + std::countr_zero(special);
-    if (text + kWidth >= end) return end;
+    if (text + Width >= end) return end;
   }
 }
 

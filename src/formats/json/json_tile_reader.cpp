@@ -1,44 +1,61 @@
 #include "formats/json/json_tile_reader.h"
 
+#include <utility>
+
 #include "formats/json/json_syntax.h"
 
 namespace lockstep {
 namespace {
 
-// Returns the size of the string's content if it is ASCII without escapes and closes before `end`, and otherwise -1.
-LOCKSTEP_INLINE inline int64_t MeasurePlainString(const char* text, const char* end) {
-  const ByteBlock<64> block(text);
-  const uint64_t quotes = block.FindEqual('"');
-  const uint64_t stops = (block.FindBelowOrAnyOf(0, '\\') | quotes) >> 1;
-  if (stops == 0) [[unlikely]] {
-    const char* stop = end - text > 64 && *text == '"' ? FindPlainStringEnd(text + 64, end) : end;
-    return stop < end && *stop == '"' ? stop - text - 1 : -1;
-  }
-  const int64_t size = std::countr_zero(stops);
-  return (quotes & quotes >> 1 >> size & uint64_t{size + 1 < end - text}) != 0 ? size : -1;
-}
+constexpr size_t kBlockSize = 64;
 
-void ReadStrings(ScalarReader& reader, const RecordTile& tile, RecordTile::Positions& value_ends) {
+// Accepts ASCII without escapes. It stores two masks for each string, so that the arithmetic on them is vectorized.
+LOCKSTEP_INLINE inline void ReadStrings(ScalarReader& reader, const RecordTile& tile,
+                                        RecordTile::Positions& value_ends) {
+  const size_t count = tile.size();
+  const char* const* positions = tile.positions().data();
+  const char* const* ends = tile.ends().data();
+  std::array<uint64_t, RecordTile::kCapacity> quotes;
+  std::array<uint64_t, RecordTile::kCapacity> other_stops;
+#pragma clang loop unroll_count(4)
+  for (size_t index = 0; index < count; ++index) {
+    const ByteBlock<kBlockSize> block(positions[index]);
+    quotes[index] = block.FindEqual('"');
+    other_stops[index] = block.FindBelowOrAnyOf(0, '\\');
+  }
   RecordTile::Positions texts;
+  RecordTile::Positions string_ends;
   std::array<uint32_t, RecordTile::kCapacity> sizes;
-  RunVectorized([&, positions = tile.positions(), ends = tile.ends()]() LOCKSTEP_INLINE {
-    std::array<int64_t, RecordTile::kCapacity> results;
-    for (size_t index = 0; index < positions.size(); ++index)
-      results[index] = MeasurePlainString(positions[index], ends[index]);
-    for (size_t index = 0; index < positions.size(); ++index) {
-      const bool is_plain = results[index] >= 0;
-      sizes[index] = is_plain ? results[index] : 0;
-      texts[index] = positions[index] + is_plain;
-      value_ends[index] = is_plain ? positions[index] + results[index] + 2 : nullptr;
-    }
-  });
+  uint64_t long_strings = 0;
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t stops = (quotes[index] | other_stops[index]) >> 1;
+    const int64_t size = std::countr_zero(stops);
+    const bool is_plain = (quotes[index] & uint64_t{(stops & -stops & quotes[index] >> 1) != 0} &
+                           uint64_t{size + 1 < ends[index] - positions[index]}) != 0;
+    sizes[index] = is_plain ? size : 0;
+    texts[index] = positions[index] + is_plain;
+    string_ends[index] = is_plain ? positions[index] + size + 2 : nullptr;
+    long_strings |= (quotes[index] & uint64_t{stops == 0}) << index;
+  }
+  for (; long_strings != 0; long_strings &= long_strings - 1) {
+    const int index = std::countr_zero(long_strings);
+    if (std::cmp_less_equal(ends[index] - positions[index], kBlockSize)) continue;
+    const char* stop = FindPlainStringEnd<kBlockSize>(positions[index] + kBlockSize, ends[index]);
+    if (stop >= ends[index] || *stop != '"') continue;
+    texts[index] = positions[index] + 1;
+    sizes[index] = stop - texts[index];
+    string_ends[index] = stop + 1;
+  }
+  value_ends = string_ends;
   reader.StoreStrings(tile.rows(), texts.data(), sizes.data());
 }
 
 }  // namespace
 
 void ReadUsualJsonValues(ScalarReader& reader, const RecordTile& tile, RecordTile::Positions& value_ends) {
-  if (reader.kind() == ScalarKind::kString) return ReadStrings(reader, tile, value_ends);
+  if (reader.kind() == ScalarKind::kString) {
+    return RunVectorized([&]() LOCKSTEP_INLINE { ReadStrings(reader, tile, value_ends); });
+  }
   if (reader.ReadTile(tile, /*has_quoted_timestamps=*/true, value_ends)) return;
   VisitScalarKind(reader.kind(), [&]<ScalarKind Kind>() {
     RunVectorized([&, positions = tile.positions(), ends = tile.ends(), rows = tile.rows()]() LOCKSTEP_INLINE {
