@@ -27,12 +27,12 @@ from tools.promise_check.store_observer import get_time_ms
 # isort: split
 from kafka_cluster import KafkaCluster
 from minio_server import BUCKET, MinioServer
-from run_kafka_job import SINK_NAMES, write_kafka_job
+from run_kafka_job import SINK_NAMES, read_cpu_seconds, write_kafka_job
 from server_process import LOOPBACK_HOST, find_free_port, wait_until
 from workload_definitions import PROJECT_DIRECTORY
 
 ACTIONS = ["kill", "restart", "pause", "leave", "slow"]
-FAULT_KINDS = ["join", *(f"{action}-{role}" for action in ACTIONS for role in ("leader", "follower"))]
+FAULT_KINDS = ["none", "join", *(f"{action}-{role}" for action in ACTIONS for role in ("leader", "follower"))]
 FIRST_FAULT_DELAY_SECONDS = 15
 SLOW_PERIOD_SECONDS = 0.1
 SLOW_SPEED = 0.1
@@ -49,9 +49,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--node-option", action="append", default=[], help="an option for `lockstep node`")
     parser.add_argument("--fault-seconds", type=int, default=9, help="the time until a fault is undone")
     parser.add_argument("--period-seconds", type=int, default=23, help="the time from one fault to the next")
+    parser.add_argument("--idle-timeout-ms", type=int, default=1000, help="the source's idle timeout; positive")
     parser.add_argument("--check", action="store_true", help="also check every promise, with the reference")
     parser.set_defaults(topic_prefix="", store=f"s3://{BUCKET}/cluster", preparation_seconds=20)
-    parser.set_defaults(checkpoint_interval_ms=10_000, idle_timeout_ms=1000)
+    parser.set_defaults(checkpoint_interval_ms=10_000)
     arguments = parser.parse_args()
     arguments.seconds = FIRST_FAULT_DELAY_SECONDS + len(arguments.faults) * arguments.period_seconds
     return arguments
@@ -78,10 +79,19 @@ class LocalNodes:
         command = [self._arguments.binary, "status", "--json", f"--store={self._arguments.store}"]
         return [node["address"] for node in json.loads(subprocess.check_output(command))["nodes"]]
 
+    def _read_cpu_seconds(self) -> float:
+        return sum(read_cpu_seconds(process.pid) for process in self._processes.values() if process.poll() is None)
+
     @contextmanager
     def inject_fault(self, kind: str) -> Iterator[record.Fault]:
         """The cluster has its earlier size again after the block, except after `join`."""
         action, _, role = kind.partition("-")
+        if action == "none":
+            start_seconds = self._read_cpu_seconds()
+            yield record.Fault(get_time_ms(), kind, is_outage=False)
+            million_events = self._arguments.rate * self._arguments.fault_seconds / 1e6
+            print(f"CPU-seconds per million events: {(self._read_cpu_seconds() - start_seconds) / million_events:.2f}")
+            return
         if action == "join":
             yield record.Fault(get_time_ms(), kind, self.start_node())
             return

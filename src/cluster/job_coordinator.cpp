@@ -13,6 +13,7 @@
 #include "cluster/assignment.h"
 #include "cluster/backoff.h"
 #include "cluster/partition_discovery.h"
+#include "cluster/replay/frame_log.h"
 
 namespace lockstep {
 namespace {
@@ -138,6 +139,8 @@ void JobCoordinator::LaunchAttempt() {
   *start.mutable_job() = GetRecord();
   start.set_job_count(callbacks_.count_active_jobs());
   start.set_manifest(job_.manifest->SerializeAsString());
+  start.set_batch_size(job_.manifest->spec().batch_size());
+  start.set_logs_frames(SupportsReplay(context_.options, *view_));
   AssignWork(*job_.plan, *job_.manifest, *view_, start);
   callbacks_.send_command(command);
 
@@ -170,6 +173,20 @@ void JobCoordinator::RestartAfterCheckpoint() {
   attempt_->RequestCheckpoint([this] {
     GetRecord().set_has_unsaved_work(false);
     PrepareAttempt();
+  });
+}
+
+void JobCoordinator::ReplayNode(int node_index, uint64_t part_attempt_id) {
+  if (attempt_ == nullptr) return;
+  proto::Command command;
+  command.set_attempt_id(attempt_->attempt_id());
+  command.mutable_replay_node()->set_node_index(node_index);
+  command.mutable_replay_node()->set_manifest(job_.manifest->SerializeAsString());
+  command.mutable_replay_node()->set_part_attempt_id(part_attempt_id);
+  callbacks_.send_command(command);
+  attempt_->RequestCheckpoint([this] {
+    spdlog::info("job '{}': saved a checkpoint without rolling back", job_.name);
+    GetRecord().set_recovery_count(GetRecord().recovery_count() + 1);
   });
 }
 

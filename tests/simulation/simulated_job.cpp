@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
@@ -38,6 +39,16 @@ std::string DescribeDifference(const std::vector<std::string>& rows, const std::
   const bool is_unexpected = expected_row == expected_rows.end() || (row != rows.end() && *row < *expected_row);
   return fmt::format("{} rows instead of {}; {} {}", rows.size(), expected_rows.size(),
                      is_unexpected ? "unexpected" : "missing", is_unexpected ? *row : *expected_row);
+}
+
+// A replay writes its part under an attempt id of its own.
+bool HasReplayedPart(const proto::Manifest& manifest) {
+  std::set<std::string> attempt_ids;
+  for (const proto::PartReference& part : manifest.parts()) {
+    const std::string name = std::filesystem::path(part.index().key()).filename();
+    attempt_ids.insert(name.substr(0, name.find('-')));
+  }
+  return attempt_ids.size() > 1;
 }
 
 }  // namespace
@@ -92,8 +103,10 @@ void SimulatedJob::ObserveLog() {
     const std::string previous_key = record_.manifest_key();
     record_ = record != nullptr ? *record : proto::JobRecord();
     if (record_.manifest_key() == previous_key) return;
-    saved_checkpoint_id_ =
-        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()).checkpoint_id() : 0;
+    const proto::Manifest manifest =
+        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()) : proto::Manifest();
+    saved_checkpoint_id_ = manifest.checkpoint_id();
+    replay_count_ += HasReplayedPart(manifest);
     if (saved_checkpoint_id_ >= released_checkpoint_id_) return;
     RecordViolation(fmt::format("P2: the log is back at checkpoint {}, after checkpoint {} was acknowledged",
                                 saved_checkpoint_id_, released_checkpoint_id_));
