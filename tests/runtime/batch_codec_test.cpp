@@ -55,6 +55,18 @@ TEST(BatchCodecTest, WritesSelectedRowsAsIfTheyWereTaken) {
   }
 }
 
+TEST(BatchCodecTest, OmitsLowBitsThatAllValuesShare) {
+  for (int shift = 0; shift <= 56; shift += 4) {
+    std::vector<Row> rows;
+    for (int64_t value = -128; value < 128; ++value) rows.push_back({{value * (int64_t{1} << shift) + (shift > 0)}});
+    std::string bytes;
+    WriteBatch(MakeBatch(std::array{DataType{TypeKind::kBigInt}}, rows), bytes);
+    EXPECT_LT(bytes.size(), rows.size() + 32);
+    const Batch actual = DecodeBatch(bytes);
+    for (size_t row = 0; row < rows.size(); ++row) ASSERT_TRUE(CompareKeys(actual.GetRow(row), rows[row]) == 0);
+  }
+}
+
 TEST(BatchCodecTest, RoundTripsEveryStorageAndWidth) {
   std::mt19937_64 random(1);
   for (int iteration = 0; iteration < 500; ++iteration) {

@@ -29,23 +29,34 @@ char* AppendWithSlack(std::string& output, size_t size) {
 }
 void TrimSlack(std::string& output) { output.resize(output.size() - kSlackSize); }
 
+struct LaneSummary {
+  int64_t min_value;
+  int64_t max_value;
+  uint64_t varying_bits;
+};
+
 // Writes a lane: a sequence of integers, stored as its minimum and each one's distance from it in the fewest whole
-// bytes.
+// bytes. Low bits that are equal in all of them, such as the row index in positions, are shifted out four at a time.
 void WriteLane(std::span<const int64_t> values, std::string& output) {
-  const auto [min_value, max_value] = RunVectorized([values]() LOCKSTEP_INLINE {
-    std::pair bounds(values.front(), values.front());
-    for (const int64_t value : values) bounds = {std::min(bounds.first, value), std::max(bounds.second, value)};
-    return bounds;
+  const auto [min_value, max_value, varying_bits] = RunVectorized([values]() LOCKSTEP_INLINE {
+    const int64_t first = values.front();
+    LaneSummary summary{first, first, 0};
+    for (const int64_t value : values) {
+      summary = {std::min(summary.min_value, value), std::max(summary.max_value, value),
+                 summary.varying_bits | (value ^ first)};
+    }
+    return summary;
   });
   const auto base = static_cast<uint64_t>(min_value);
-  const size_t width = (std::bit_width(static_cast<uint64_t>(max_value) - base) + 7) / 8;
+  const int shift = std::countr_zero(varying_bits) % 64 / 4 * 4;
+  const size_t width = (std::bit_width((static_cast<uint64_t>(max_value) - base) >> shift) + 7) / 8;
   ByteWriter writer(output);
-  writer.Write(static_cast<uint8_t>(width));
+  writer.Write(static_cast<uint8_t>(shift / 4 << 4 | width));
   writer.Write(base);
   if (width == 0) return;
   char* cursor = AppendWithSlack(output, values.size() * width);
   for (const int64_t value : values) {
-    const uint64_t distance = static_cast<uint64_t>(value) - base;
+    const uint64_t distance = (static_cast<uint64_t>(value) - base) >> shift;
     std::memcpy(std::exchange(cursor, cursor + width), &distance, kWordSize);
   }
   TrimSlack(output);
@@ -53,13 +64,15 @@ void WriteLane(std::span<const int64_t> values, std::string& output) {
 
 template <typename SetValue>
 void ReadLane(ByteReader& reader, size_t count, SetValue set_value) {
-  const size_t width = reader.Read<uint8_t>();
+  const auto header = reader.Read<uint8_t>();
+  const size_t width = header & 15;
+  const int shift = (header >> 4) * 4;
   if (width > kWordSize) throw JobError("malformed data: a lane is {} bytes wide", width);
   const auto base = reader.Read<uint64_t>();
   const char* cursor = reader.ReadBytes(count * width).data();
   const uint64_t mask = GetByteMask(width);
   for (size_t index = 0; index < count; ++index, cursor += width) {
-    set_value(index, static_cast<int64_t>(base + (LoadUnaligned<uint64_t>(cursor) & mask)));
+    set_value(index, static_cast<int64_t>(base + ((LoadUnaligned<uint64_t>(cursor) & mask) << shift)));
   }
 }
 
