@@ -1,1 +1,1 @@
-lockstep_add_test(runtime lockstep_runtime)
+lockstep_add_test(runtime lockstep_runtime lockstep_sql)
