@@ -40,6 +40,11 @@ class Stream:
         return HOUR_BOUNDARY_MS - self.seconds * 2 // 3 * 1000
 
     @property
+    def linger_ms(self) -> int:
+        """The broker gets as many batches per second from any number of partitions as from 256."""
+        return max(20, 20 * self.partition_count // 256)
+
+    @property
     def sample_divisor(self) -> int:
         """There are about rate / 5 users at a time, and each stays for 40 s."""
         return max(1, self.rate // 5 * self.seconds // 40 // MIN_SAMPLED_KEY_COUNT)
@@ -60,6 +65,7 @@ class Stream:
             *self.build_generate_command(binary),
             f"--kafka={servers}",
             f"--property=compression.type={codec}",
+            f"--property=linger.ms={self.linger_ms}",
             *live_options,
         ]
 
@@ -97,6 +103,7 @@ class Output:
             return [line.split() for line in (directory / name).read_text().splitlines()]
 
         self.digests = {(row[0], int(row[1])): Digest(*map(int, row[2:])) for row in read_fields("digests.txt")}
+        self.row_count = sum(digest.row_count for digest in self.digests.values())
         self.sampled_key_count = len(read_fields("sampled-keys.txt"))
         self.sparse_bids = [SparseBid(*map(int, row)) for row in read_fields("sparse-bids.txt")]
 
@@ -125,11 +132,20 @@ def compute_output(directory: Path, stream: Stream, sql: str, command: list[str]
     return Output(directory)
 
 
-def build_reference_command(binary: Path, directory: Path, overrides: list[str]) -> list[str]:
+def build_replay_command(binary: Path, subcommand: str, directory: Path, overrides: list[str]) -> list[str]:
     directory.mkdir(exist_ok=True)
     (directory / "overrides.jsonl").write_text("".join(f"{line}\n" for line in overrides))
-    thread_count = len(os.sched_getaffinity(0))
-    return [str(binary), "reference", "--overrides=overrides.jsonl", f"--parallelism={thread_count}"]
+    thread_count = min(len(os.sched_getaffinity(0)), 16)
+    return [str(binary), subcommand, "--overrides=overrides.jsonl", f"--parallelism={thread_count}"]
+
+
+def compute_single_node_output(binary: Path, directory: Path, stream: Stream, overrides: list[str]) -> Output:
+    command = [
+        *build_replay_command(binary, "run", directory, overrides),
+        "--checkpoint-interval=5s",
+        "--report=report.json",
+    ]
+    return compute_output(directory, stream, stream.build_generator_job(), command)
 
 
 def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrides: list[str]) -> Output:
@@ -139,7 +155,7 @@ def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrid
     # Only these offsets mean the same in the sample. The others lie at the end of the stream, or fail the check.
     overrides = [line for line in overrides if (item := json.loads(line))["partition"] % 64 == 63 or not item["offset"]]
     sinks = re.findall(r"CREATE TABLE (\w+) \(window_start[^\n]*(?:user_id|bidder_id)", VIREO_JOB)
-    command = [*build_reference_command(binary, directory, overrides), *(f"--sink={sink}" for sink in sinks)]
+    command = [*build_replay_command(binary, "reference", directory, overrides), *(f"--sink={sink}" for sink in sinks)]
     return compute_output(directory, stream, VIREO_JOB, command)
 
 
@@ -156,39 +172,20 @@ def compare_digests(actual: Output, expected: Output, watermarks: Mapping[str, i
     return sum(actual_fields[0] for actual_fields, _ in pairs.values())
 
 
-def find_order_sensitive_sinks(binary: Path) -> set[str]:
-    text = subprocess.check_output([binary, "explain", PROJECT_DIRECTORY / "workloads/vireo/job.sql"], text=True)
-    return set(re.findall(r"(\w+) \(line \d+\): native\n +depends on order", text))
-
-
 def check_output(
     binary: Path, directory: Path, stream: Stream, actual: Output, watermarks: Mapping[str, int], overrides: list[str]
 ) -> None:
     """Raises ValueError unless every sink has exactly the expected rows up to its entry of `watermarks`."""
     if stream.rate * stream.seconds <= MAX_REFERENCE_EVENT_COUNT:
-        command = build_reference_command(binary, directory / "reference", overrides)
+        command = build_replay_command(binary, "reference", directory / "reference", overrides)
         expected = compute_output(directory / "reference", stream, stream.build_generator_job(), command)
         print(f"{compare_digests(actual, expected, watermarks)} rows equal the reference's")
         return
     sample = compute_sample_output(binary, directory / "sample", stream, overrides)
     row_count = compare_digests(actual, sample, watermarks, is_sample=True)
     print(f"{row_count} rows of {actual.sampled_key_count} sampled keys equal the reference's")
-    # Only the reference replays overrides. They reorder the sparse partitions' bids, and can make one of them late.
-    if overrides:
-        sensitive_sinks = find_order_sensitive_sinks(binary)
-        watermarks = {sink: watermark for sink, watermark in watermarks.items() if sink not in sensitive_sinks}
-    if any(is_made_late(json.loads(line), actual) for line in overrides):
-        print("an override puts a bid behind the watermark, so a run without overrides cannot be compared")
-        return
-    command = [str(binary), "run", "--checkpoint-interval=2s", f"--parallelism={min(len(os.sched_getaffinity(0)), 8)}"]
-    expected = compute_output(directory / "single-node", stream, stream.build_generator_job(), command)
-    row_count = compare_digests(actual, expected, watermarks)
-    print(f"{row_count} rows of {len(watermarks)} sinks equal those of one node that reads the generator")
-
-
-def is_made_late(override: Mapping[str, int], output: Output) -> bool:
-    bids = [bid for bid in output.sparse_bids if bid.partition == override["partition"]]
-    return any(bid.event_time_ms <= override["watermark"] for bid in bids[override["offset"] :])
+    expected = compute_single_node_output(binary, directory / "single-node", stream, overrides)
+    print(f"{compare_digests(actual, expected, watermarks)} rows equal those of one node that reads the generator")
 
 
 class ClosingTimes:

@@ -2,11 +2,14 @@
 """Runs the main job live on a cluster and brokers that exist already, and records it while you cause faults.
 
 It takes the cluster's token and the store's credentials from the environment. Run it with PYTHONPATH=tools/servers.
-DIRECTORY/status.jsonl gets the job's progress twice a second.
+DIRECTORY/status.jsonl gets the job's progress twice a second. If one machine cannot send the whole stream, give
+--start-at, and run the command that this prints on several, each with its --only-partitions.
 """
 
 import argparse
+import contextlib
 import json
+import shlex
 import subprocess
 import time
 from pathlib import Path
@@ -25,6 +28,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("directory", type=Path, help="for the record")
     parser.add_argument("--kafka", required=True, help="the brokers, as HOST:PORT")
     parser.add_argument("--store", required=True, help="the cluster's store")
+    parser.add_argument(
+        "--start-at", type=int, help="the Unix time at which producers that you start send the first bid"
+    )
     add_stream_arguments(parser)
     return parser.parse_args()
 
@@ -56,11 +62,11 @@ def main() -> None:
     write_kafka_job(directory, arguments.kafka, f"'scan.watermark.idle-timeout' = '{arguments.idle_timeout_ms} ms'")
     with digest_output(directory / "actual", stream, "kafka", arguments.kafka, "", *SINK_NAMES):
         subprocess.run([binary, "submit", directory / "kafka.sql", f"--name={JOB_NAME}", store], check=True)
-        start_time = time.time() + STARTUP_SECONDS
+        start_time = arguments.start_at or time.time() + STARTUP_SECONDS
         clock_offset_ms = int(start_time * 1000) - stream.start_ms
-        print(f"seed {stream.seed}, clock offset {clock_offset_ms} ms", flush=True)
         produce = stream.build_produce_command(binary, arguments.kafka, arguments.compression, clock_offset_ms)
-        with start_process(produce, directory):
+        print(shlex.join(produce), flush=True)
+        with contextlib.nullcontext() if arguments.start_at else start_process(produce, directory):
             watermarks = record_status(arguments, start_time + stream.seconds + DRAIN_SECONDS)
         subprocess.run([binary, "stop", JOB_NAME, store], check=False)
     (directory / "watermarks.json").write_text(json.dumps(watermarks))

@@ -189,8 +189,8 @@ class MainJob:
             flush=True,
         )
         output = Output(self._directory / "actual")
-        if (row_count := sum(digest.row_count for digest in output.digests.values())) != report["output_rows"]:
-            raise ValueError(f"the consumer saw {row_count} rows, but the job reports {report['output_rows']}")
+        if output.row_count != report["output_rows"]:
+            raise ValueError(f"the consumer saw {output.row_count} rows, but the job reports {report['output_rows']}")
         if not arguments.backlog:
             print_commit_delays(
                 output, ClosingTimes(self._stream, output.sparse_bids, self._clock_offset_ms, arguments.idle_timeout_ms)

@@ -84,7 +84,7 @@ public class OutputDigest {
       for (String sink : sinks) {
         consumer.partitionsFor(prefix + sink).forEach(info -> partitions.add(new TopicPartition(info.topic(), info.partition())));
       }
-      String source = prefix + "bid";
+      String source = "bid";
       for (int index = 63; index < consumer.partitionsFor(source).size(); index += 64) {
         partitions.add(new TopicPartition(source, index));
       }
@@ -97,13 +97,14 @@ public class OutputDigest {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(50));
         long nowMs = System.currentTimeMillis();
         for (TopicPartition partition : records.partitions()) {
-          String table = partition.topic().substring(prefix.length());
+          boolean isSource = partition.topic().equals(source);
+          String sink = isSource ? null : partition.topic().substring(prefix.length());
           for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
             String row = new String(record.value(), ISO_8859_1);
-            if (partition.topic().equals(source)) {
+            if (isSource) {
               sparseBids.add(partition.partition() + " " + record.timestamp() + " " + parseTimestamp(row, "\"event_time\":\""));
             } else {
-              addRow(table, row, nowMs);
+              addRow(sink, row, nowMs);
             }
           }
         }

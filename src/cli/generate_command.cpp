@@ -87,6 +87,10 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--seed", parameters.seed, "Seed of all random draws");
   command->add_option("--partitions", parameters.partition_count, "Number of files or partitions")
       ->check(CLI::Range(1, 1 << kPartitionIndexBits));
+  command
+      ->add_option("--only-partitions", parameters.selected_partitions,
+                   "Indexes with commas, to divide a stream among machines")
+      ->delimiter(',');
   command->add_option("--start-time", arguments->start_time, "First arrival in UTC; with --live the default is now");
   command->add_option("--threads", arguments->thread_count, "0 chooses by the core count")->check(CLI::Range(0, 1024));
 

@@ -29,6 +29,7 @@ ProducerOptions::ProducerOptions(std::string topic_name, const std::map<std::str
   for (const auto& [key, value] : properties) table.options["properties." + key].value = value;
   OptionReader options(table);
   codec = ReadCompressionOption(options);
+  linger_ms = std::clamp<int64_t>(options.GetInteger("properties.linger.ms", linger_ms), 1, 60'000);
   connection_context = std::make_shared<ConnectionContext>(ReadKafkaClientOptions(options, "."));
   options.RefuseUnknownOptions();
 }

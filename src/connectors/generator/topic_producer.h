@@ -18,6 +18,7 @@ struct ProducerOptions {
   std::string topic_name;
   std::shared_ptr<ConnectionContext> connection_context;
   KafkaCodec codec = KafkaCodec::kNone;
+  int64_t linger_ms = 20;  // For the caller: the time between two calls of Flush.
 };
 
 // An idempotent producer of messages without keys, which has one request in flight. Its methods block, and throw

@@ -13,8 +13,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kBufferSize = 256 << 10;
-// The arrival times in one batch. The live value is a producer's usual `linger.ms`.
-constexpr int64_t kLiveBatchDurationMs = 20;
+// The arrival times in one batch, when the producer does not wait for the clock.
 constexpr int64_t kBacklogBatchDurationMs = 200;
 
 struct IndexedPartition {
@@ -28,8 +27,11 @@ int64_t GenerateInParallel(const VireoParameters& parameters, int thread_count, 
   const std::vector<double> rates = ComputePartitionRates(parameters);
   std::vector<int> indexes(rates.size());
   std::iota(indexes.begin(), indexes.end(), 0);
+  if (const std::set<int>& selected = parameters.selected_partitions; !selected.empty()) {
+    std::erase_if(indexes, [&](int index) { return !selected.contains(index); });
+  }
   std::ranges::sort(indexes, std::greater(), [&](int index) { return rates[index]; });
-  std::vector<std::vector<IndexedPartition>> shares(std::min(thread_count, parameters.partition_count));
+  std::vector<std::vector<IndexedPartition>> shares(std::min<size_t>(thread_count, indexes.size()));
   std::vector<double> share_rates(shares.size());
   for (const int index : indexes) {
     const size_t share = std::ranges::min_element(share_rates) - share_rates.begin();
@@ -111,7 +113,7 @@ int64_t DiscardVireoBids(const VireoParameters& parameters, int thread_count) {
 
 int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& topic, int thread_count) {
   const ProducerOptions options(topic.name, topic.properties);
-  const int64_t step_ms = topic.is_live ? kLiveBatchDurationMs : kBacklogBatchDurationMs;
+  const int64_t step_ms = std::max(options.linger_ms, topic.is_live ? 0 : kBacklogBatchDurationMs);
   return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
     TopicProducer producer(options, parameters.partition_count);
     char bid[VireoPartition::kMaxBidSize];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct VireoParameters {
   int partition_count = 256;
   int64_t start_ms = 0;  // Bids arrive from here until before `end_ms`.
   int64_t end_ms = 0;
+  std::set<int> selected_partitions;  // Those that vireo_producer.h writes; empty for all.
 };
 
 // Whether the partition gets a bid only every few seconds, at any scale.

@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Runs Vireo from one Kafka backlog to Kafka sinks on Lockstep, with each of its clients, and on tuned Flink.
+
+It needs 32 GB of memory. Run it with PYTHONPATH=tools/servers.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+from engines import TOOLS_DIRECTORY, install_flink
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver
+from kafka_output import SINK_NAMES, Output, Stream, check_output, compare_digests, digest_output
+from run_kafka_job import (
+    BROKER_SETTINGS,
+    MAX_WATERMARK,
+    SINK_PARTITION_COUNT,
+    SOURCE_TOPIC,
+    add_stream_arguments,
+    build_stream,
+    write_kafka_job,
+)
+from server_process import run_installer
+
+BACKLOG_OPTIONS = "'scan.bounded.mode' = 'latest-offset'"
+FINAL_WATERMARKS = dict.fromkeys(SINK_NAMES, MAX_WATERMARK)
+
+
+def prepare_run(directory: Path, servers: str, source_options: str) -> str:
+    """Writes kafka.sql with sink topics of its own, creates those, and returns their prefix."""
+    prefix = f"{directory.name}-"
+    directory.mkdir()
+    write_kafka_job(directory, servers, source_options, prefix)
+    path = directory / "kafka.sql"
+    path.write_text(path.read_text().replace(f"'{prefix}{SOURCE_TOPIC}'", f"'{SOURCE_TOPIC}'"))
+    with KafkaDriver(servers) as driver:
+        for sink in SINK_NAMES:
+            driver.create_topic(prefix + sink, SINK_PARTITION_COUNT)
+    return prefix
+
+
+def read_output(directory: Path, stream: Stream, servers: str, prefix: str) -> Output:
+    with digest_output(directory / "actual", stream, "kafka", servers, prefix, *SINK_NAMES):
+        pass
+    return Output(directory / "actual")
+
+
+def run_lockstep(binary: Path, directory: Path, stream: Stream, servers: str, client: str) -> tuple[int, Output]:
+    """Returns the event count and the output."""
+    prefix = prepare_run(directory, servers, f"{BACKLOG_OPTIONS}, 'scan.client' = '{client}'")
+    options = ["--nodes=3", "--parallelism=2", "--report=report.json"]
+    subprocess.run([binary, "run", "kafka.sql", *options], cwd=directory, check=True, capture_output=True)
+    report = json.loads((directory / "report.json").read_text())
+    cost = report["cpu_seconds"] / report["input_events"] * 1e6
+    print(f"Lockstep, {client} client: {cost:.3f} CPU-s per million events, {report['wall_seconds']:.1f} s", flush=True)
+    return report["input_events"], read_output(directory, stream, servers, prefix)
+
+
+def run_flink(directory: Path, stream: Stream, servers: str, source_options: str) -> tuple[float, Output]:
+    """Returns the CPU-seconds and the output."""
+    prefix = prepare_run(directory, servers, source_options)
+    sink_options = (
+        r"\g<0>, 'sink.delivery-guarantee' = 'exactly-once', 'sink.transactional-id-prefix' = '\1', "
+        "'properties.transaction.timeout.ms' = '900000'"
+    )
+    sql = re.sub(rf"'topic' = '({prefix}\w+)'", sink_options, (directory / "kafka.sql").read_text())
+    (directory / "job.sql").write_text(sql)
+    (directory / "input").mkdir()
+    environment = install_flink(needs_avro=False)
+    environment |= {"EXTRA_CLASSPATH": f"{run_installer('install_flink_kafka.sh')}/*", "STARTUP_CPU_S": "0"}
+    log = subprocess.check_output(
+        [TOOLS_DIRECTORY / "flink-baseline/run", directory, "tuned"], env=environment, text=True
+    )
+    figures = {name: float(value) for name, value in re.findall(r"(\w+)=([\d.]+)", log)}
+    return figures["user_s"] + figures["system_s"], read_output(directory, stream, servers, prefix)
+
+
+def measure_flink(directory: Path, stream: Stream, servers: str, event_count: int) -> int:
+    """Returns Flink's output row count. A run on each partition's first record measures its start-up."""
+    offsets = ";".join(f"partition:{index},offset:1" for index in range(stream.partition_count))
+    startup_options = f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{offsets}'"
+    startup_seconds, _ = run_flink(directory / "flink-startup", stream, servers, startup_options)
+    cpu_seconds, output = run_flink(directory / "flink", stream, servers, BACKLOG_OPTIONS)
+    print(
+        f"Flink: {(cpu_seconds - startup_seconds) / event_count * 1e6:.1f} CPU-s per million events, "
+        f"without {startup_seconds:.0f} CPU-s of start-up"
+    )
+    return output.row_count
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_stream_arguments(parser)
+    arguments = parser.parse_args()
+    binary, stream = arguments.binary.resolve(), build_stream(arguments)
+    with tempfile.TemporaryDirectory(prefix="lockstep-bench-") as temporary_directory:
+        directory = Path(temporary_directory)
+        with KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS, java_options=("-Xmx2g",)) as cluster:
+            servers = cluster.get_bootstrap_servers()
+            subprocess.run(stream.build_produce_command(binary, servers, arguments.compression), check=True)
+            runs = [
+                run_lockstep(binary, directory / f"{client}-{index}", stream, servers, client)
+                for index in range(3)
+                for client in ("native", "librdkafka")
+            ]
+            event_count, output = runs[0]
+            for _, other_output in runs[1:]:
+                compare_digests(other_output, output, FINAL_WATERMARKS)
+            flink_row_count = measure_flink(directory, stream, servers, event_count)
+            print(f"seed {stream.seed}: Lockstep wrote {output.row_count} rows, and Flink {flink_row_count}")
+        if not arguments.no_check:
+            check_output(binary, directory, stream, output, FINAL_WATERMARKS, [])
+
+
+if __name__ == "__main__":
+    main()
