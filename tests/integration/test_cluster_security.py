@@ -4,6 +4,7 @@ import json
 import random
 import socket
 import struct
+from pathlib import Path
 
 import pytest
 from api_requests import TOKEN, send_request, write_certificate, write_token
@@ -46,6 +47,19 @@ def is_closed_after(address, payload):
         except TimeoutError:
             return False
         return True
+
+
+def list_listening_hosts(process_id):
+    """Returns the local hosts of the process's listening TCP sockets, in the hexadecimal form of /proc."""
+    targets = {str(path.resolve()).rpartition("/")[2] for path in Path(f"/proc/{process_id}/fd").iterdir()}
+    sockets = [line.split() for path in Path("/proc/net").glob("tcp*") for line in path.read_text().splitlines()]
+    return [fields[1].split(":")[0] for fields in sockets if fields[3] == "0A" and f"socket:[{fields[9]}]" in targets]
+
+
+def test_ports_bind_to_loopback_by_default(tmp_path):
+    with start_node(tmp_path) as node:
+        wait_for_nodes(tmp_path, 1)
+        assert list_listening_hosts(node.process.pid) == ["0100007F", "0100007F"]
 
 
 @pytest.mark.parametrize("option", ["--listen", "--api"])

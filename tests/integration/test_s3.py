@@ -8,11 +8,15 @@ import subprocess
 import time
 import uuid
 import xml.etree.ElementTree as ElementTree
+from urllib.parse import quote
 
 import pytest
+from api_requests import TOKEN, write_token
 from background_process import RunningJob
+from cluster_client import start_cluster, submit_job
 from fault_proxies import run_s3_proxy
 from kafka_jobs import write_job
+from live_job import compute_expected_rows, write_live_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 
@@ -47,7 +51,7 @@ def download(minio, path):
 
 
 def list_keys(minio, prefix):
-    listing = ElementTree.fromstring(download(minio, f"?list-type=2&prefix={prefix}"))
+    listing = ElementTree.fromstring(download(minio, f"?list-type=2&prefix={quote(prefix, safe='')}"))
     return [key.text for key in listing.iterfind("{*}Contents/{*}Key")]
 
 
@@ -60,9 +64,28 @@ def write_s3_job(directory, row_count):
     return prefix, ["--store", f"s3://{BUCKET}/{prefix}/store"]
 
 
+def read_output_rows(minio, sink_path):
+    keys = list_keys(minio, f"{sink_path}/part-")
+    return sorted(line for key in keys for line in download(minio, key).splitlines())
+
+
 def read_output_ids(minio, prefix):
-    keys = [key for key in list_keys(minio, prefix) if key.startswith(f"{prefix}/output/part-")]
-    return sorted(json.loads(line)["id"] for key in keys for line in download(minio, key).splitlines())
+    return sorted(json.loads(row)["id"] for row in read_output_rows(minio, f"{prefix}/output"))
+
+
+def write_live_s3_job(directory):
+    """Like write_s3_job, for a job whose input arrives in real time."""
+    prefix = uuid.uuid4().hex
+    write_live_job(directory / "job.sql", output=f"s3://{BUCKET}/{prefix}/output")
+    return prefix, ["--store", f"s3://{BUCKET}/{prefix}/store"]
+
+
+def finish_live_s3_job(minio, directory, prefix, arguments):
+    """Resumes the job to the end of its input, and compares its output with the reference's."""
+    write_live_job(directory / "job.sql", is_real_time=False, output=f"s3://{BUCKET}/{prefix}/output")
+    run_lockstep(directory, "run", "job.sql", *arguments)
+    rows = {sink: read_output_rows(minio, f"{prefix}/output/{sink}") for sink in ("scores", "users")}
+    assert rows == compute_expected_rows()
 
 
 def run_contract_tests():
@@ -96,6 +119,44 @@ def test_job_publishes_each_row_once_through_kills_and_faults(minio, use_endpoin
                 time.sleep(generator.uniform(0.5, 1.2))
         run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, *arguments)
     assert read_output_ids(minio, prefix) == list(range(ROW_COUNT))
+
+
+@pytest.mark.usefixtures("use_endpoint")
+def test_outage_of_the_server_only_delays_output(minio, tmp_path):
+    prefix, arguments = write_live_s3_job(tmp_path)
+    with RunningJob(tmp_path, *arguments, "--nodes", 3) as job:
+        job.wait_until(lambda: read_output_rows(minio, f"{prefix}/output/scores"), "output")
+        minio.process.stop()
+        time.sleep(6)  # Longer than a node's timeout for the store, and than the leader's lease.
+        minio.start()
+        job.wait_for_checkpoints(2)
+        job.stop()
+    finish_live_s3_job(minio, tmp_path, prefix, arguments)
+
+
+@pytest.mark.usefixtures("use_endpoint")
+def test_second_process_is_fenced_and_second_store_is_refused(minio, tmp_path):
+    prefix, arguments = write_live_s3_job(tmp_path)
+    with RunningJob(tmp_path, *arguments) as first:
+        first.wait_until(lambda: read_output_rows(minio, f"{prefix}/output/scores"), "output")
+        error = run_lockstep(tmp_path, "run", "job.sql", "--store", "other", expected_status=FAILED_STATUS).stderr
+        assert "belongs to another job" in error
+        with RunningJob(tmp_path, *arguments) as second:
+            assert "taken over" in first.wait_for_exit(FAILED_STATUS)
+            second.wait_for_checkpoints(2)
+    finish_live_s3_job(minio, tmp_path, prefix, arguments)
+
+
+@pytest.mark.usefixtures("use_endpoint")
+def test_secret_key_and_token_reach_neither_store_nor_log(minio, tmp_path):
+    prefix, arguments = write_s3_job(tmp_path, 10)
+    arguments += write_token(tmp_path / "token")
+    with start_cluster(tmp_path, 2, *arguments, "--log-level", "debug") as cluster:
+        submit_job(tmp_path, "job.sql", "--wait", *arguments)
+    assert read_output_ids(minio, prefix) == list(range(10))
+    contents = [cluster.read_log().encode(), *(download(minio, key) for key in list_keys(minio, prefix))]
+    assert any(b"CREATE TABLE" in content for content in contents)
+    assert not any(secret.encode() in content for secret in (SECRET_ACCESS_KEY, TOKEN) for content in contents)
 
 
 def test_hanging_request_times_out_and_connections_are_reused(minio, use_endpoint, tmp_path):

@@ -5,6 +5,7 @@ import resource
 import shutil
 import signal
 import subprocess
+from datetime import datetime, timedelta
 
 import pytest
 from background_process import RunningJob
@@ -28,17 +29,29 @@ def kill_job_with_state(directory):
         job.wait_for_checkpoints(2)
 
 
+def write_counting_job(directory, lines):
+    """Returns the path of the input file."""
+    (directory / "job.sql").write_text(COUNTING_JOB)
+    (directory / "input").mkdir()
+    input_path = directory / "input" / "events.json"
+    input_path.write_text("".join(lines))
+    return input_path
+
+
+def make_event_lines(row_count):
+    start_time = datetime(2024, 1, 1)
+    return [json.dumps({"ts": str(start_time + timedelta(seconds=id_)), "id": id_}) + "\n" for id_ in range(row_count)]
+
+
+def check_counts(directory, row_count):
+    assert read_committed_rows(directory / "output") == {"counts": sorted(b"%d,1" % id_ for id_ in range(row_count))}
+
+
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_malformed_record_fails_the_job_until_it_is_fixed(node_count, tmp_path):
     row_count = 20_000
-    lines = [
-        json.dumps({"ts": f"2024-01-01 {index // 3600:02}:{index // 60 % 60:02}:{index % 60:02}", "id": index}) + "\n"
-        for index in range(row_count)
-    ]
-    (tmp_path / "job.sql").write_text(COUNTING_JOB)
-    (tmp_path / "input").mkdir()
-    input_path = tmp_path / "input" / "events.json"
-    input_path.write_text("".join(lines[:-5]) + '{"id": oops}\n' + "".join(lines[-5:]))
+    lines = make_event_lines(row_count)
+    input_path = write_counting_job(tmp_path, [*lines[:-5], '{"id": oops}\n', *lines[-5:]])
     arguments = ["run", "job.sql", "--nodes", node_count, "--parallelism", 1, "--checkpoint-interval", "1ms"]
     # Small batches let checkpoints complete before the record is read.
     error = run_lockstep(tmp_path, *arguments, "--batch-size", 1, expected_status=FAILED_STATUS).stderr
@@ -47,7 +60,38 @@ def test_malformed_record_fails_the_job_until_it_is_fixed(node_count, tmp_path):
 
     input_path.write_text("".join(lines))
     run_lockstep(tmp_path, *arguments)
-    assert read_committed_rows(tmp_path / "output") == {"counts": sorted(b"%d,1" % index for index in range(row_count))}
+    check_counts(tmp_path, row_count)
+
+
+INPUT_CHANGES = {
+    "first_line_removed": lambda path, lines: path.write_text("".join(lines[1:])),
+    "line_inserted": lambda path, lines: path.write_text("".join([lines[-1], *lines])),
+    "first_line_edited": lambda path, lines: path.write_text("".join([lines[0].replace(": 0}", ": 7}"), *lines[1:]])),
+    "truncated": lambda path, lines: path.write_text(lines[0]),
+    "deleted": lambda path, _: path.unlink(),
+    "renamed": lambda path, _: path.rename(path.with_name("other.json")),
+}
+
+
+@pytest.mark.parametrize("change_name", INPUT_CHANGES)
+def test_changed_input_file_fails_the_job_until_it_is_restored(change_name, tmp_path):
+    row_count = 200_000
+    lines = make_event_lines(row_count)
+    input_path = write_counting_job(tmp_path, lines)
+    with RunningJob(tmp_path, "--batch-size", 1, "--checkpoint-interval", "5ms") as job:
+        job.wait_until(lambda: read_committed_rows(tmp_path / "output"), "output")
+        job.stop()
+    committed_rows = read_committed_rows(tmp_path / "output")
+    assert len(committed_rows["counts"]) < row_count
+
+    INPUT_CHANGES[change_name](input_path, lines)
+    assert "events.json" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert read_committed_rows(tmp_path / "output") == committed_rows
+
+    input_path.with_name("other.json").unlink(missing_ok=True)
+    input_path.write_text("".join(lines))
+    run_lockstep(tmp_path, "run", "job.sql")
+    check_counts(tmp_path, row_count)
 
 
 def flip_bits(path):

@@ -36,6 +36,13 @@ class MinioServer:
         self.process = ServerProcess(command, directory / "minio.log", "API:", environment)
 
     def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.process.stop()
+
+    def start(self) -> None:
         self.process.start()
         try:
             self.process.wait_until_ready()
@@ -43,10 +50,6 @@ class MinioServer:
         except BaseException:
             self.process.stop()
             raise
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.process.stop()
 
     def get_environment(self, port: int | None = None) -> dict[str, str]:
         """Returns the variables that direct s3:// locations to this server, or to a proxy of it on `port`."""
