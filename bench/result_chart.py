@@ -3,9 +3,9 @@
 import math
 import statistics
 
-from result_table import DUCKDB, FLINK, LOCKSTEP
+from result_table import DUCKDB, FLINK, JET, LOCKSTEP
 
-COLORS = {LOCKSTEP: "#0072b2", DUCKDB: "#e69f00", FLINK: "#cc3311"}
+COLORS = {LOCKSTEP: "#0072b2", DUCKDB: "#e69f00", JET: "#009e73", FLINK: "#cc3311"}
 AXIS_EXPONENTS = range(-2, 3)
 AXIS_LEFT = 110
 DECADE_WIDTH = 110
@@ -29,7 +29,7 @@ def draw_chart(costs: dict[str, dict[str, list[float]]]) -> str:
         f'<text x="{WIDTH - 10}" y="42" text-anchor="end">{FLINK} / {LOCKSTEP}</text>',
     ]
     for index, (engine, color) in enumerate(COLORS.items()):
-        elements.append(f'<text x="{280 + 90 * index}" y="22" fill="{color}">&#9679; {engine}</text>')
+        elements.append(f'<text x="{250 + 90 * index}" y="22" fill="{color}">&#9679; {engine}</text>')
     for exponent in AXIS_EXPONENTS:
         x = compute_x(10**exponent)
         elements.append(f'<path d="M{x} {HEADER_HEIGHT - 12}V{bottom}" stroke="#ddd"/>')

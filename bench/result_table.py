@@ -8,6 +8,7 @@ from engines import Measurement
 LOCKSTEP = "Lockstep"
 BASELINE = "baseline"
 FLINK = "Flink"
+JET = "Jet"
 DUCKDB = "DuckDB"
 REFERENCE = "reference"
 
@@ -26,23 +27,23 @@ class WorkloadResult:
 
     def compute_costs(self, engine: str, thread_count: int) -> list[float]:
         """Returns the CPU-seconds per million events of each run."""
-        return [run.cpu_seconds * 1e6 / self.get_event_count() for run in self.runs.get((engine, thread_count), [])]
+        runs = self.runs.get((engine, thread_count), [])
+        return [run.cpu_seconds * 1e6 / (self.get_event_count() - run.excluded_event_count) for run in runs]
 
 
 def describe_run(result: WorkloadResult, run: Measurement) -> str:
     """Returns the figures that only some engines report. Row counts are compared with the reference's."""
     notes = [f"{run.excluded_cpu_seconds:.0f} CPU-s excluded"] if run.excluded_cpu_seconds else []
     if group_count := run.peak_open_groups:
-        notes.append(
-            f"{group_count} groups, {run.peak_state_bytes / group_count:.0f} B of state "
-            f"and {run.peak_rss_bytes / group_count:.0f} B of RSS each"
-        )
+        notes.append(f"{group_count} groups of {run.peak_state_bytes / group_count:.0f} B")
     if run.sink_row_counts is not None and (REFERENCE, 0) in result.runs:
         expected_counts = result.runs[REFERENCE, 0][0].sink_row_counts or {}
         expected_count = sum(expected_counts[sink] for sink in run.sink_row_counts)
         notes.append(f"{sum(run.sink_row_counts.values())} of {expected_count} rows")
         if len(run.sink_row_counts) < len(expected_counts):
             notes.append(f"{len(run.sink_row_counts)} of {len(expected_counts)} queries")
+    elif run.sink_row_counts is not None:
+        notes.append(f"{sum(run.sink_row_counts.values())} rows")
     return ", ".join(notes)
 
 

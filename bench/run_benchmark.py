@@ -14,12 +14,22 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from engines import Measurement, check_output, run_duckdb, run_lockstep, run_reference, run_tuned_flink
+from engines import (
+    Measurement,
+    check_output,
+    run_duckdb,
+    run_jet,
+    run_lockstep,
+    run_reference,
+    run_tuned_flink,
+)
 from result_chart import COLORS, draw_chart
-from result_table import BASELINE, DUCKDB, FLINK, LOCKSTEP, REFERENCE, WorkloadResult, format_results
+from result_table import BASELINE, DUCKDB, FLINK, JET, LOCKSTEP, REFERENCE, WorkloadResult, format_results
 from workload_definitions import PROJECT_DIRECTORY, WORKLOADS, InputOptions, InputWriter
 
-# The parallelism of tuned Flink and DuckDB, and of the runs in the chart.
+# A JVM engine also runs on this share of the input, and that run's cost is subtracted.
+WARM_UP_SHARE = 1 / 3
+# The parallelism of the other engines, and of the runs in the chart.
 COMPARISON_THREAD_COUNT = 4
 
 
@@ -28,19 +38,20 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--workload", nargs="+", choices=[*WORKLOADS, "all"], default=["vireo"], help="queries and input")
     add("--scale", type=float, default=0.1, help="for Vireo, 1 is 2 million events per second")
-    add("--seconds", type=int, default=90, help="length of the input in event time")
+    add("--seconds", type=int, default=90, help="length of the input in event time; doubled for light jobs")
     add("--seed", type=int, default=secrets.randbelow(10**6) + 2, help="new for each invocation")
     add("--generator-source", action="store_true", help="run Vireo without files, and subtract the generator's CPU")
     add("--parallelism", nargs="+", type=int, default=[COMPARISON_THREAD_COUNT], help="thread counts of Lockstep")
-    add("--repeats", type=int, choices=range(1, 11), default=3, help="timed runs of each binary")
+    add("--repeats", type=int, choices=range(11), default=3, help="timed runs of each binary")
     add("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="binary to measure")
     add("--baseline-binary", type=Path, help="another build to run alternately, at the first thread count")
-    add("--flink", action="store_true", help="also run tuned Flink once; needs 26 GB of memory")
+    add("--flink", action="store_true", help="also run tuned Flink; needs 26 GB of memory")
+    add("--jet", action="store_true", help="also run Hazelcast Jet on the workloads that it has pipelines for")
     add("--duckdb", action="store_true", help="also run DuckDB once; needs the interpreter in .venv")
     add("--jobs", type=int, default=1, help="concurrent runs of the other engines; Lockstep always runs alone")
     add("--no-check", action="store_true", help="skip the reference engine, which takes the longest")
     add("--chart", type=Path, help="write an SVG chart to this file")
-    add("--scratch-directory", type=Path, help="needs 10 GB for Vireo and 30 GB for all; default: the temporary one")
+    add("--directory", type=Path, help="keep input and expected rows here, for later calls with the same seed")
     arguments = parser.parse_args()
     if "all" in arguments.workload:
         arguments.workload = list(WORKLOADS)
@@ -50,47 +61,71 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def prepare_workloads(root: Path, arguments: argparse.Namespace) -> None:
-    """Writes job.sql and input/ to root/WORKLOAD, and to root/WORKLOAD/flink if Flink is to run."""
-    options = InputOptions(arguments.binary, arguments.scale, arguments.seconds, arguments.seed)
-    input_directories: dict[InputWriter, Path] = {}
+def prepare_job(root: Path, name: str, arguments: argparse.Namespace, engine: str = LOCKSTEP, share: float = 1) -> Path:
+    """Returns a directory with the workload's job.sql and input/, which has `share` of the full length."""
+    workload = WORKLOADS[name]
+    write_input = (engine == FLINK and workload.write_flink_input) or workload.write_input
+    seconds = round(arguments.seconds * workload.duration_factor * share)
+    options = InputOptions(arguments.binary, arguments.scale, seconds, arguments.seed)
+    directory = root / f"{name}-{engine}-{options.scale}-{seconds}s-{options.seed}"
+    if (directory / "job.sql").exists():
+        return directory
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir()
+    job_sql = workload.job_sql
+    if arguments.generator_source:
+        source = f"'scale' = '{options.scale}', 'seed' = '{options.seed}', 'duration' = '{seconds} s'"
+        file_source = "'filesystem', 'path' = 'input/bid', 'format' = 'json'"
+        job_sql = job_sql.replace(file_source, f"'vireo-generator', {source}")
+    else:
+        (directory / "input").symlink_to(prepare_input(root, write_input, options))
+    (directory / "job.sql").write_text(job_sql)
+    return directory
 
-    def prepare_job(directory: Path, job_sql: str, write_input: InputWriter) -> None:
-        directory.mkdir()
-        if arguments.generator_source:
-            source = f"'scale' = '{options.scale}', 'seed' = '{options.seed}', 'duration' = '{options.seconds} s'"
-            file_source = "'filesystem', 'path' = 'input/bid', 'format' = 'json'"
-            job_sql = job_sql.replace(file_source, f"'vireo-generator', {source}")
-        elif write_input in input_directories:
-            (directory / "input").symlink_to(input_directories[write_input])
-        else:
-            write_input(directory, options)
-            input_directories[write_input] = directory / "input"
-        (directory / "job.sql").write_text(job_sql)
 
-    for name in arguments.workload:
-        workload = WORKLOADS[name]
-        prepare_job(root / name, workload.job_sql, workload.write_input)
-        if arguments.flink:
-            prepare_job(root / name / "flink", workload.job_sql, workload.write_flink_input or workload.write_input)
+def prepare_input(root: Path, write_input: InputWriter, options: InputOptions) -> Path:
+    """Returns the input directory, which it writes unless another workload or an earlier call has."""
+    name = getattr(write_input, "generate_events", write_input).__name__
+    directory = root / f"{name}-{options.scale}-{options.seconds}s-{options.seed}"
+    if not directory.exists():
+        partial_directory = Path(tempfile.mkdtemp(dir=root))
+        write_input(partial_directory, options)
+        partial_directory.rename(directory)
+    return directory / "input"
+
+
+def plan_jvm_runs(root: Path, name: str, arguments: argparse.Namespace, engine: str) -> Callable[[], Measurement]:
+    """Prepares a short and a full input, and returns a function that measures the difference between their runs."""
+    short_directory = prepare_job(root, name, arguments, engine, WARM_UP_SHARE)
+    directory = prepare_job(root, name, arguments, engine)
+
+    def run_engine(job_directory: Path) -> Measurement:
+        if engine == FLINK:
+            return run_tuned_flink(job_directory, WORKLOADS[name].flink_heap_gib)
+        return run_jet(job_directory, name, COMPARISON_THREAD_COUNT)
+
+    return lambda: run_engine(directory).subtract_warm_up(run_engine(short_directory))
 
 
 def run_other_engines(root: Path, arguments: argparse.Namespace, results: dict[str, WorkloadResult]) -> None:
-    """Runs the reference, Flink and DuckDB once on each workload. A failure of the last two is only reported."""
+    """Measures the reference and the compared engines on each workload. A failure of the latter is only reported."""
     tasks: dict[tuple[str, str], Callable[[], Measurement]] = {}
     for name in arguments.workload:
         workload = WORKLOADS[name]
+        directory = prepare_job(root, name, arguments)
         if not arguments.no_check:
-            tasks[name, REFERENCE] = partial(run_reference, arguments.binary, root / name)
+            tasks[name, REFERENCE] = partial(run_reference, arguments.binary, directory)
         if arguments.flink:
-            tasks[name, FLINK] = partial(run_tuned_flink, root / name / "flink", workload.flink_heap_gib)
+            tasks[name, FLINK] = plan_jvm_runs(root, name, arguments, FLINK)
+        if arguments.jet and workload.supports_jet:
+            tasks[name, JET] = plan_jvm_runs(root, name, arguments, JET)
         if arguments.duckdb and workload.supports_duckdb:
-            tasks[name, DUCKDB] = partial(run_duckdb, root / name, COMPARISON_THREAD_COUNT)
+            tasks[name, DUCKDB] = partial(run_duckdb, directory, COMPARISON_THREAD_COUNT)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         for (name, engine), future in {key: executor.submit(task) for key, task in tasks.items()}.items():
             try:
                 results[name].add_run(engine, 0 if engine == REFERENCE else COMPARISON_THREAD_COUNT, future.result())
-                print(f"{engine} has run {name} in {future.result().wall_seconds:.0f} s", flush=True)
+                print(f"{engine} has run {name}", flush=True)
             except subprocess.CalledProcessError as error:
                 if engine == REFERENCE:
                     raise
@@ -107,7 +142,7 @@ def measure_lockstep(directory: Path, arguments: argparse.Namespace, result: Wor
         if not arguments.no_check:
             check_output(arguments.binary, directory)
         result.add_run(engine, thread_count, measurement)
-    for name in ("output", "expected", ".lockstep"):
+    for name in ("output", ".lockstep"):
         shutil.rmtree(directory / name, ignore_errors=True)
 
 
@@ -126,16 +161,16 @@ def report_results(results: dict[str, WorkloadResult], arguments: argparse.Names
 
 
 def main() -> None:
-    """Runs the benchmark in a temporary directory. After a failure, it still reports the completed runs."""
+    """Runs the benchmark. After a failure, it still reports the completed runs."""
     arguments = parse_arguments()
     results = {name: WorkloadResult() for name in arguments.workload}
-    with tempfile.TemporaryDirectory(prefix="lockstep-bench-", dir=arguments.scratch_directory) as directory:
-        root = Path(directory).resolve()
+    with tempfile.TemporaryDirectory(prefix="lockstep-bench-") as temporary_directory:
+        root = Path(arguments.directory or temporary_directory).resolve()
+        root.mkdir(exist_ok=True)
         try:
-            prepare_workloads(root, arguments)
             run_other_engines(root, arguments, results)
             for name, result in results.items():
-                measure_lockstep(root / name, arguments, result)
+                measure_lockstep(prepare_job(root, name, arguments), arguments, result)
         except subprocess.CalledProcessError as error:
             sys.exit(f"The benchmark failed with seed {arguments.seed}: {error}\n{error.stderr or ''}")
         finally:

@@ -43,7 +43,7 @@ class SyntheticInput:
     generate_events: EventGenerator
     events_per_second: int
     # Spreads the same records over this many times the event time.
-    duration_factor: int = 1
+    time_stretch: int = 1
 
     def __call__(self, directory: Path, options: InputOptions) -> None:
         table_directory = directory / "input/events"
@@ -54,7 +54,7 @@ class SyntheticInput:
     def write_partition(self, directory: Path, options: InputOptions, partition_index: int) -> None:
         random = Random(options.seed * PARTITION_COUNT + partition_index)
         event_count = max(1, round(self.events_per_second * options.scale * options.seconds / PARTITION_COUNT))
-        step_ms = options.seconds * self.duration_factor * 1000 / event_count
+        step_ms = options.seconds * self.time_stretch * 1000 / event_count
         times_ms = (
             START_TIME_MS + int(index * step_ms + random.random() * MAX_DISORDER_MS) for index in range(event_count)
         )
@@ -72,6 +72,9 @@ class Workload:
     write_flink_input: InputWriter | None = None
     flink_heap_gib: int = 10
     supports_duckdb: bool = True
+    supports_jet: bool = False
+    # Lengthens the input of a light job, so that the JVM engines run mostly compiled code.
+    duration_factor: int = 2
 
 
 def read_sql(*relative_paths: str) -> str:
@@ -107,22 +110,31 @@ NEXMARK_INPUT = SyntheticInput(event_generators.generate_nexmark_events, 1_000_0
 ORDER_INPUT = SyntheticInput(event_generators.generate_order_events, 600_000)
 
 WORKLOADS = {
-    "vireo": Workload(read_sql("vireo/job.sql"), write_vireo_input, flink_heap_gib=20),
+    "vireo": Workload(read_sql("vireo/job.sql"), write_vireo_input, flink_heap_gib=20, duration_factor=1),
     "unshared": Workload(
         create_unshared_sql(),
-        SyntheticInput(event_generators.generate_unshared_events, 600_000, duration_factor=40),
+        SyntheticInput(event_generators.generate_unshared_events, 600_000, time_stretch=40),
         flink_heap_gib=20,
         supports_duckdb=False,
+        duration_factor=1,
     ),
     **{
-        f"nexmark-{query}": Workload(read_sql("nexmark/tables.sql", f"nexmark/{query}.sql"), NEXMARK_INPUT)
+        f"nexmark-{query}": Workload(
+            read_sql("nexmark/tables.sql", f"nexmark/{query}.sql"), NEXMARK_INPUT, supports_jet=query != "q7"
+        )
         for query in ("q5", "q7", "q8", "q11")
     },
-    "nested": Workload(read_sql("nested/job.sql"), SyntheticInput(event_generators.generate_nested_events, 400_000)),
-    "window-join": Workload(read_sql("joins/tables.sql", "joins/window.sql"), ORDER_INPUT),
+    "nested": Workload(
+        read_sql("nested/job.sql"), SyntheticInput(event_generators.generate_nested_events, 400_000), supports_jet=True
+    ),
+    "window-join": Workload(read_sql("joins/tables.sql", "joins/window.sql"), ORDER_INPUT, supports_jet=True),
     "interval-join": Workload(read_sql("joins/tables.sql", "joins/interval.sql"), ORDER_INPUT),
-    "sessions": Workload(read_sql("sessions/job.sql"), SyntheticInput(event_generators.generate_page_views, 600_000)),
-    "csv": Workload(read_sql("trades/job.sql"), SyntheticInput(event_generators.generate_csv_trades, 1_000_000)),
+    "sessions": Workload(
+        read_sql("sessions/job.sql"), SyntheticInput(event_generators.generate_page_views, 600_000), supports_jet=True
+    ),
+    "csv": Workload(
+        read_sql("trades/job.sql"), SyntheticInput(event_generators.generate_csv_trades, 1_000_000), supports_jet=True
+    ),
     "avro": Workload(
         read_sql("trades/job.sql").replace("'format' = 'csv'", "'format' = 'avro'"),
         SyntheticInput(avro_trades.generate_avro_container, 1_000_000),
