@@ -96,7 +96,7 @@ class EpochProtocol {
 
   EngineMetrics GetMetrics() const {
     EngineMetrics metrics = executor_.GetMetrics();
-    metrics.busy_time = scheduler_.busy_time();
+    metrics.busy_time = scheduler_.GetBusyTime();
     metrics.blocked_time = blocked_time_ + (block_time_ ? scheduler_.GetTime() - *block_time_ : Duration{});
     if (!are_pipelines_open_) return metrics;
     for (const auto& pipeline : pipelines_) pipeline->AddMetrics(metrics);
@@ -216,19 +216,19 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
         [&host](std::exception_ptr error) { host.ReportFailure(std::move(error)); });
     protocol_ = std::make_unique<EpochProtocol>(std::move(plan), std::move(assignment), options, *scheduler_,
                                                 environment, host);
-    scheduler_->HandleEvent([&] { protocol_->Restore(std::move(state)); });
+    scheduler_->PostEvent([this, state = std::move(state)]() mutable { protocol_->Restore(std::move(state)); });
   }
 
   void ReceiveFrame(int /*node_index*/, std::string frame) override {
-    scheduler_->HandleEvent([&] { protocol_->ReceiveFrame(std::move(frame)); });
+    scheduler_->PostEvent([this, frame = std::move(frame)]() mutable { protocol_->ReceiveFrame(std::move(frame)); });
   }
 
   void RequestCheckpoint(bool rewrites_all_blocks) override {
-    scheduler_->HandleEvent([&] { protocol_->RequestCheckpoint(rewrites_all_blocks); });
+    scheduler_->PostEvent([this, rewrites_all_blocks] { protocol_->RequestCheckpoint(rewrites_all_blocks); });
   }
 
   void SetOutputBlocked(bool is_blocked) override {
-    scheduler_->HandleEvent([&] { protocol_->SetOutputBlocked(is_blocked); });
+    scheduler_->PostEvent([this, is_blocked] { protocol_->SetOutputBlocked(is_blocked); });
   }
 
   EngineMetrics GetMetrics() const override {

@@ -10,7 +10,7 @@ namespace {
 // A worker then returns its thread, so that jobs on one node take turns.
 constexpr int kMaxTasksPerTurn = 32;
 
-// The mutex is held for about a microsecond, and a sleep in the kernel costs several.
+// The queues are locked for less than a microsecond, and a sleep in the kernel costs several.
 constexpr int kLockAttemptCount = 200;
 
 }  // namespace
@@ -24,24 +24,23 @@ TaskScheduler::TaskScheduler(Environment& environment, int parallelism, Task on_
   std::iota(free_worker_indexes_.begin(), free_worker_indexes_.end(), 0);
 }
 
-std::unique_lock<std::mutex> TaskScheduler::Lock() {
+TaskScheduler::QueueLock TaskScheduler::LockQueues() {
   for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
-    if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
+    if (queue_mutex_.try_lock()) return {queue_mutex_, std::adopt_lock};
   }
-  return std::unique_lock(mutex_);
+  return QueueLock(queue_mutex_);
 }
 
 void TaskScheduler::Schedule(uint64_t priority, Work work) {
-  queue_.push_back({priority, next_sequence_++, std::move(work)});
-  std::push_heap(queue_.begin(), queue_.end());
+  scheduled_entries_.push_back({priority, next_sequence_++, std::move(work)});
 }
 
 void TaskScheduler::ScheduleBlocking(std::function<Task()> work) {
   environment_.PostBlocking([self = shared_from_this(), work = std::move(work)] {
-    std::unique_lock lock = self->Lock();
+    QueueLock lock = self->LockQueues();
     if (self->is_halted_) return;
     self->Execute(work, lock);
-    self->StartWorkers();
+    self->UnlockAndStartWorkers(lock);
   });
 }
 
@@ -50,28 +49,33 @@ void TaskScheduler::WakeAt(Duration time) {
   wake_time_ = time;
   environment_.PostDelayed(std::max(time - GetTime(), Duration::zero()), [weak_self = weak_from_this(), time] {
     if (const auto self = weak_self.lock()) {
-      self->HandleEvent([&] {
-        if (self->wake_time_ == time) self->wake_time_ = Duration::max();
+      self->PostEvent([&wake_time = self->wake_time_, time] {
+        if (wake_time == time) wake_time = Duration::max();
       });
     }
   });
 }
 
-void TaskScheduler::HandleEvent(const Task& event) {
-  const std::unique_lock lock = Lock();
-  Dispatch(event);
-  StartWorkers();
+Duration TaskScheduler::GetBusyTime() {
+  const QueueLock lock = LockQueues();
+  return busy_time_;
+}
+
+void TaskScheduler::PostEvent(Task event) {
+  QueueLock lock = LockQueues();
+  AddEvent(std::move(event), lock);
+  UnlockAndStartWorkers(lock);
 }
 
 void TaskScheduler::Stop(Task on_stopped) {
-  const std::unique_lock lock = Lock();
+  const QueueLock lock = LockQueues();
   is_halted_ = true;
   on_stopped_ = std::move(on_stopped);
   NotifyIfStopped();
 }
 
 void TaskScheduler::RunWorker() {
-  std::unique_lock lock = Lock();
+  QueueLock lock = LockQueues();
   --posted_worker_count_;
   const int worker_index = free_worker_indexes_.back();
   free_worker_indexes_.pop_back();
@@ -79,52 +83,73 @@ void TaskScheduler::RunWorker() {
     std::pop_heap(queue_.begin(), queue_.end());
     Work work = std::move(queue_.back().work);
     queue_.pop_back();
-    StartWorkers();
     const Duration start_time = GetTime();
-    // The work's captures, which can be large, are freed without the mutex too.
+    // The work's captures, which can be large, are freed without a lock too.
     Execute([&] { return std::exchange(work, nullptr)(worker_index); }, lock);
     busy_time_ += GetTime() - start_time;
   }
   free_worker_indexes_.push_back(worker_index);
-  StartWorkers();
+  UnlockAndStartWorkers(lock);
 }
 
-void TaskScheduler::Execute(const std::function<Task()>& work, std::unique_lock<std::mutex>& lock) {
+void TaskScheduler::Execute(const std::function<Task()>& work, QueueLock& lock) {
   ++running_task_count_;
-  lock.unlock();
-  Task completion;
+  UnlockAndStartWorkers(lock);
+  Task event;
   try {
-    completion = work();
+    event = work();
   } catch (...) {
-    completion = [error = std::current_exception()] { std::rethrow_exception(error); };
+    event = [error = std::current_exception()] { std::rethrow_exception(error); };
   }
-  lock = Lock();
-  Dispatch(completion);
-  completion = nullptr;
+  lock = LockQueues();
   --running_task_count_;
+  AddEvent(std::move(event), lock);
+}
+
+void TaskScheduler::AddEvent(Task event, QueueLock& lock) {
+  events_.push_back(std::move(event));
+  if (std::exchange(is_running_events_, true)) return;
+  while (!events_.empty() && !is_halted_) {
+    std::vector<Task> events = std::exchange(events_, {});
+    UnlockAndStartWorkers(lock);
+    const bool has_failed = !RunEvents(std::move(events));
+    lock = LockQueues();
+    is_halted_ |= has_failed;
+    for (Entry& entry : scheduled_entries_) {
+      queue_.push_back(std::move(entry));
+      std::push_heap(queue_.begin(), queue_.end());
+    }
+    scheduled_entries_.clear();
+  }
+  events_.clear();
+  is_running_events_ = false;
   NotifyIfStopped();
 }
 
-void TaskScheduler::Dispatch(const Task& event) {
-  if (is_halted_) return;
+bool TaskScheduler::RunEvents(std::vector<Task> events) {
+  const std::unique_lock lock = Lock();
   try {
-    event();
+    for (const Task& event : events) event();
     on_progress_();
+    return true;
   } catch (...) {
-    is_halted_ = true;
     on_failure_(std::current_exception());
+    return false;
   }
 }
 
-void TaskScheduler::StartWorkers() {
-  while (!is_halted_ && posted_worker_count_ < std::min(queue_.size(), free_worker_indexes_.size())) {
-    ++posted_worker_count_;
-    environment_.PostCompute([self = shared_from_this()] { self->RunWorker(); });
-  }
+void TaskScheduler::UnlockAndStartWorkers(QueueLock& lock) {
+  const size_t needed_count = is_halted_ ? 0 : std::min(queue_.size(), free_worker_indexes_.size());
+  const size_t added_count = needed_count - std::min(needed_count, posted_worker_count_);
+  posted_worker_count_ += added_count;
+  // The engine may stop and release this scheduler as soon as the lock is free.
+  const std::shared_ptr<TaskScheduler> self = added_count != 0 ? shared_from_this() : nullptr;
+  lock.unlock();
+  for (size_t count = 0; count < added_count; ++count) environment_.PostCompute([self] { self->RunWorker(); });
 }
 
 void TaskScheduler::NotifyIfStopped() {
-  if (!on_stopped_ || running_task_count_ != 0) return;
+  if (!on_stopped_ || running_task_count_ != 0 || is_running_events_) return;
   queue_.clear();
   environment_.PostBlocking(std::exchange(on_stopped_, nullptr));
 }

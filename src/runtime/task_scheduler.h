@@ -12,34 +12,38 @@
 namespace lockstep {
 
 // Runs an engine's work on the node's threads, and owns the one mutex that guards the engine's control state.
-// Data is processed without the mutex; only the decisions between tasks hold it.
+// Data is processed without the mutex; only events, the decisions between tasks, hold it. No worker waits for it: a
+// thread that finds another one running events leaves its own event to that thread.
 class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
  public:
-  // Runs without the mutex, and returns a function that then runs with it. No two tasks have the same `worker_index`
-  // at once, and it is below the parallelism.
+  // Runs without the mutex, and returns an event. No two tasks have the same `worker_index` at once, and it is below
+  // the parallelism.
   using Work = std::function<Task(int worker_index)>;
 
-  // Both callbacks run with the mutex: `on_progress` after every piece of work or event, and `on_failure` for the first
+  // Both callbacks run with the mutex: `on_progress` after one or more events, and `on_failure` for the first
   // exception, after which nothing more starts.
   TaskScheduler(Environment& environment, int parallelism, Task on_progress,
                 std::function<void(std::exception_ptr)> on_failure);
 
-  // These require the mutex. The least `priority` runs first. Blocking work has no worker index.
+  // These are for events. The least `priority` runs first. Blocking work has no worker index.
   void Schedule(uint64_t priority, Work work);
   void ScheduleBlocking(std::function<Task()> work);
   void WakeAt(Duration time);  // Makes `on_progress` run then, unless it is to run earlier.
+
   Duration GetTime() const { return environment_.GetMonotonicTime(); }
-  Duration busy_time() const { return busy_time_; }
+  Duration GetBusyTime();
 
-  // Runs `event` with the mutex, unless the scheduler has stopped.
-  void HandleEvent(const Task& event);
+  // Runs `event` with the mutex, after the earlier events and possibly after returning, unless the scheduler stops.
+  void PostEvent(Task event);
 
-  // Starts nothing more, and runs `on_stopped` as a blocking task once no work is running.
+  // Starts nothing more, and runs `on_stopped` as a blocking task once no work or event is running.
   void Stop(Task on_stopped);
 
-  std::unique_lock<std::mutex> Lock();
+  std::unique_lock<std::mutex> Lock() { return std::unique_lock(control_mutex_); }
 
  private:
+  using QueueLock = std::unique_lock<std::mutex>;
+
   struct Entry {
     uint64_t priority;
     uint64_t sequence;
@@ -50,24 +54,31 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
     }
   };
 
+  QueueLock LockQueues();
   void RunWorker();
-  // Runs `work` with `lock` released, and then its completion.
-  void Execute(const std::function<Task()>& work, std::unique_lock<std::mutex>& lock);
-  void Dispatch(const Task& event);
-  void StartWorkers();
+  // These release `lock` in between.
+  void Execute(const std::function<Task()>& work, QueueLock& lock);
+  void AddEvent(Task event, QueueLock& lock);
+  void UnlockAndStartWorkers(QueueLock& lock);
+  bool RunEvents(std::vector<Task> events);  // Returns false after a failure.
   void NotifyIfStopped();
 
   Environment& environment_;
   const Task on_progress_;
   const std::function<void(std::exception_ptr)> on_failure_;
 
-  std::mutex mutex_;
-  std::vector<Entry> queue_;  // A heap.
+  std::mutex control_mutex_;
+  std::vector<Entry> scheduled_entries_;  // By the events that are running.
   uint64_t next_sequence_ = 0;
+  Duration wake_time_ = Duration::max();
+
+  std::mutex queue_mutex_;    // Guards the rest.
+  std::vector<Entry> queue_;  // A heap.
+  std::vector<Task> events_;
+  bool is_running_events_ = false;
   std::vector<int> free_worker_indexes_;
   size_t posted_worker_count_ = 0;  // Posted and not yet running.
   int running_task_count_ = 0;
-  Duration wake_time_ = Duration::max();
   Duration busy_time_{};
   bool is_halted_ = false;
   Task on_stopped_;

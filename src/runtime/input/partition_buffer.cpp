@@ -175,7 +175,9 @@ OrderKey PartitionBuffer::GetHead() const {
   OrderKey head = GetFrontier();
   if (!overrides_.empty()) head = std::min(head, overrides_.front().first);
   for (const BufferedChunk& buffered : chunks_) {
-    if (buffered.consumed_end < buffered.stamped_end) return std::min(head, GetKey(buffered, buffered.consumed_end));
+    if (buffered.consumed_end == buffered.stamped_end) continue;
+    if (!buffered.head) buffered.head = GetKey(buffered, buffered.consumed_end);
+    return std::min(head, *buffered.head);
   }
   return head;
 }
@@ -187,7 +189,7 @@ OrderKey PartitionBuffer::GetKey(const BufferedChunk& buffered, size_t row) cons
 size_t PartitionBuffer::FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const {
   size_t begin = buffered.consumed_end;
   size_t end = buffered.stamped_end;
-  if (begin == end || GetKey(buffered, end - 1) < cut) return end;
+  if (buffered.watermark_after < cut.watermark) return end;
   const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
@@ -246,6 +248,7 @@ void PartitionBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
 void PartitionBuffer::ConsumeRows(BufferedChunk& buffered, size_t end, TableEpoch& epoch) {
   const size_t begin = std::exchange(buffered.consumed_end, end);
   if (begin == end) return;
+  buffered.head.reset();
   epoch.slices.push_back({buffered.chunk, partition_id_, begin, end});
   row_count_ -= end - begin;
   state_.row_count += end - begin;

@@ -103,6 +103,7 @@ class PartitionBuffer {
     size_t stamped_end = 0;
     int64_t watermark_after = kMinWatermark;  // After the last stamped row.
     size_t reported_malformed_count = 0;
+    mutable std::optional<OrderKey> head;  // Of the row at `consumed_end`, whose memory has left the cache.
   };
 
   OrderKey GetKey(const BufferedChunk& buffered, size_t row) const;

@@ -63,16 +63,13 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
   is_readable_ = false;
   is_reader_busy_ = true;
   ++running_read_count_;
-  scheduler_.Schedule(priority, [this, max_bytes](int worker_index) -> Task {
+  scheduler_.Schedule(priority, [this, max_bytes, sequence = next_read_sequence_++](int worker_index) -> Task {
     if (!reader_) reader_ = OpenReader(start_, [this] { RefreshStatus(); });
     const ReadResult result = reader_->Read(max_bytes);
     if (result.status == ReadStatus::kFinished) reader_.reset();
     // Another worker may read on while this one decodes, so that one busy partition can use every thread.
-    uint64_t sequence = 0;
-    scheduler_.HandleEvent([&] {
-      sequence = next_read_sequence_++;
-      FinishRead(result.status, result.unread_byte_count, result.unread_record_count);
-    });
+    scheduler_.PostEvent([this, status = result.status, byte_count = result.unread_byte_count,
+                          record_count = result.unread_record_count] { FinishRead(status, byte_count, record_count); });
     std::shared_ptr<DecodedChunk> chunk;
     if (result.chunk) chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*result.chunk, worker_index));
     return [this, sequence, chunk = std::move(chunk)] { AppendChunk(sequence, chunk); };
@@ -131,7 +128,7 @@ void PartitionInput::RefreshStatus() {
 }
 
 std::unique_ptr<PartitionReader> PartitionInput::OpenReader(const ReadPosition& position, Task on_readable) {
-  Task notify = [this, on_readable = std::move(on_readable)] { scheduler_.HandleEvent(on_readable); };
+  Task notify = [this, on_readable = std::move(on_readable)] { scheduler_.PostEvent(on_readable); };
   return table_.session->OpenPartition(GetPartitionIndex(buffer_.partition_id()), info_, position, std::move(notify));
 }
 

@@ -8,6 +8,8 @@ namespace {
 // Large epochs let a busy key's state stay in the cache for many rows (journal/engine-performance.md).
 constexpr size_t kDefaultBatchSize = 131072;
 constexpr size_t kMinBatchRowsPerPartition = 64;
+// Queued reads keep the threads busy while one of them makes a cut.
+constexpr size_t kReadsPerThread = 3;
 constexpr size_t kMinReadSize = 2 << 10;
 constexpr size_t kMaxReadSize = 256 << 10;
 
@@ -137,7 +139,7 @@ bool PipelineInput::IsFarAhead(const Entry& entry) const {
 }
 
 void PipelineInput::StartReads(uint64_t priority) {
-  while (!read_queue_.empty() && running_read_count_ < static_cast<size_t>(limits_.parallelism)) {
+  while (!read_queue_.empty() && running_read_count_ < kReadsPerThread * limits_.parallelism) {
     size_t index = read_queue_.begin()->second;
     if (IsFarAhead(entries_[index])) return;
     // A full buffer must not stop a partition that the next cut waits for, or one that may turn out to be idle.
