@@ -17,7 +17,7 @@
 // thread. Large thread caches keep its lock uncontended. Freed pages stay for two minutes, so that neither epochs nor
 // checkpoints fault them in again.
 const char* malloc_conf =
-    "narenas:1,oversize_threshold:0,cache_oblivious:false,tcache_nslots_small_min:128,tcache_gc_incr_bytes:4194304,"
+    "narenas:1,oversize_threshold:0,tcache_nslots_small_min:128,tcache_gc_incr_bytes:4194304,"
     "dirty_decay_ms:120000,thp:always";
 #endif
 
