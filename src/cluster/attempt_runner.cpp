@@ -14,23 +14,17 @@ namespace lockstep {
 
 // What a node reads from the store before its attempt runs.
 struct AttemptRunner::Restoration {
-  struct UnpublishedPart {
-    uint64_t checkpoint_id = 0;
-    proto::PartReference reference;
-    proto::PartIndex index;
-  };
-
   CompiledPlan compiled_plan;
   proto::Manifest manifest;
   Assignment assignment;
   RestoredState state;
-  std::vector<UnpublishedPart> unpublished_parts;
+  std::map<uint64_t, PartIndexes> unpublished_parts;  // Of the shards that the node owns, by checkpoint id.
 
   void ReadUnpublishedParts(ObjectStore& store, int node_index, int node_count) {
     for (const proto::PendingCheckpoint& pending : manifest.pending()) {
       for (const proto::PartReference& part : pending.parts()) {
         if (!OwnsShard(part.shard_index(), node_index, node_count)) continue;
-        unpublished_parts.push_back({pending.checkpoint_id(), part, ReadPartIndex(store, part)});
+        unpublished_parts[pending.checkpoint_id()][part.shard_index()] = ReadPartIndex(store, part);
       }
     }
   }
@@ -110,13 +104,17 @@ void AttemptRunner::Launch(Restoration restoration) {
   committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
   collector_.emplace(context_, start_.job(), channel_.node_index(), channel_.node_count());
   publisher_.emplace(
-      context_, compiled_plan_.plan, start_.job(), [this] { HandlePublishProgress(); },
-      [this](const proto::Failure& failure) { Fail(failure); });
-  for (const Restoration::UnpublishedPart& part : restoration.unpublished_parts) {
-    collector_->RetainOutput(part.checkpoint_id, part.reference, part.index);
-    publisher_->AddPart(part.checkpoint_id, static_cast<int>(part.reference.shard_index()), part.index);
+      context_, compiled_plan_.plan, start_.job(), channel_.node_index(), channel_.node_count(),
+      [this] { HandlePublishProgress(); }, [this](const proto::Failure& failure) { Fail(failure); });
+  for (const proto::PendingCheckpoint& pending : restoration.manifest.pending()) {
+    PartIndexes& indexes = restoration.unpublished_parts[pending.checkpoint_id()];
+    for (const proto::PartReference& part : pending.parts()) {
+      const auto index = indexes.find(part.shard_index());
+      if (index != indexes.end()) collector_->RetainOutput(pending.checkpoint_id(), part, index->second);
+    }
+    publisher_->AddCheckpoint(pending, std::move(indexes));
   }
-  if (awaits_first_output_ && !restoration.manifest.is_final()) publisher_->PrepareSinks(channel_.node_index());
+  if (awaits_first_output_ && !restoration.manifest.is_final()) publisher_->PrepareSinks();
   try {
     // After the final checkpoint only its output remains to be published.
     if (!restoration.manifest.is_final()) LaunchEngine(restoration);
@@ -251,7 +249,10 @@ void AttemptRunner::HandleCommit(const proto::CheckpointCommit& commit) {
   LOCKSTEP_CHECK(!entry.empty(), "checkpoint {} was committed without this node's part", commit.checkpoint_id());
   SavedPart& part = entry.mapped();
   committed_checkpoint_id_ = commit.checkpoint_id();
-  publisher_->AddPart(commit.checkpoint_id(), channel_.node_index(), part.index);
+  proto::PendingCheckpoint checkpoint;
+  checkpoint.set_checkpoint_id(commit.checkpoint_id());
+  *checkpoint.mutable_parts() = commit.parts();
+  publisher_->AddCheckpoint(std::move(checkpoint), {{channel_.node_index(), part.index}});
   collector_->RetainOutput(commit.checkpoint_id(), part.reference, part.index);
   collector_->Collect(commit, std::move(part.state_keys));
   HandlePublishProgress();

@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/backoff.h"
 #include "cluster/ownership_check.h"
+#include "cluster/publisher_assignment.h"
 
 namespace lockstep {
 namespace {
@@ -31,10 +33,13 @@ std::vector<int> GetDestinations(const PhysicalPlan& plan) {
 }
 
 OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
-                                 const proto::JobRecord& job, Task on_progress, FailureHandler on_failure)
+                                 const proto::JobRecord& job, int node_index, int node_count, Task on_progress,
+                                 FailureHandler on_failure)
     : context_(context),
       plan_(std::move(plan)),
       job_id_(job.job_id()),
+      node_index_(node_index),
+      node_count_(node_count),
       confirm_ownership_([check = std::make_shared<OwnershipCheck>(context.store, context.environment, job)] {
         check->ConfirmOwnership();
       }),
@@ -42,42 +47,96 @@ OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const Phy
       on_failure_(std::move(on_failure)),
       scope_(context.executor) {
   for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
-}
-
-void OutputPublisher::AddPart(uint64_t checkpoint_id, int shard_index, const proto::PartIndex& index) {
-  for (const proto::StagedOutput& output : index.outputs()) {
-    QueuedUnit queued{.shard_index = shard_index, .unit = {.checkpoint_id = checkpoint_id}};
-    for (const proto::Extent& segment : output.segments()) {
-      queued.byte_count += segment.size();
-      queued.unit.segment_loaders.emplace_back(
-          [store = context_.store, segment] { return ReadExtent(*store, segment); });
-    }
-    Destination& destination = destinations_.at(output.destination());
-    destination.units.push_back(std::move(queued));
-    ++unit_count_;
-    if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(output.destination());
+  for (const auto& [table_index, sink] : plan_->connectors.sinks) {
+    destinations_.at(table_index).shard_count = sink->GetMaxShardCount();
   }
 }
 
-void OutputPublisher::PrepareSinks(int shard_index) {
+std::optional<int> OutputPublisher::FindOwnShard(int destination_id, uint32_t part_index) const {
+  const int shard_count = destinations_.at(destination_id).shard_count;
+  const int shard_index = static_cast<int>(part_index) % shard_count;
+  if (GetPublisherIndex(destination_id, shard_index, shard_count, node_count_) != node_index_) return std::nullopt;
+  return shard_index;
+}
+
+void OutputPublisher::AddCheckpoint(proto::PendingCheckpoint checkpoint, PartIndexes indexes) {
+  const auto is_unneeded = [&](const proto::PartReference& part) {
+    return indexes.contains(part.shard_index()) || std::ranges::none_of(destinations_, [&](const auto& item) {
+             return FindOwnShard(item.first, part.shard_index()).has_value();
+           });
+  };
+  auto& parts = *checkpoint.mutable_parts();
+  parts.erase(std::remove_if(parts.begin(), parts.end(), is_unneeded), parts.end());
+  if (parts.empty() && unread_checkpoints_.empty()) return AddUnits(checkpoint.checkpoint_id(), indexes);
+  unread_checkpoints_.emplace_back(std::move(checkpoint), std::move(indexes));
+  if (unread_checkpoints_.size() == 1) ReadIndexes();
+}
+
+void OutputPublisher::ReadIndexes() {
+  scope_.RunBlocking(
+      [store = context_.store, unread = unread_checkpoints_.front()]() mutable {
+        auto& [checkpoint, indexes] = unread;
+        for (const proto::PartReference& part : checkpoint.parts()) {
+          indexes[part.shard_index()] = ReadPartIndex(*store, part);
+        }
+        return std::move(indexes);
+      },
+      [this](const PartIndexes& indexes) {
+        AddUnits(unread_checkpoints_.front().first.checkpoint_id(), indexes);
+        unread_checkpoints_.pop_front();
+        if (!unread_checkpoints_.empty()) ReadIndexes();
+        on_progress_();
+      },
+      on_failure_);
+}
+
+// A unit has the same segments in the same order in every attempt, which its progress marker relies on.
+void OutputPublisher::AddUnits(uint64_t checkpoint_id, const PartIndexes& indexes) {
+  std::map<std::pair<int, int>, QueuedUnit> units;  // By destination id and shard index.
+  for (const auto& [part_index, index] : indexes) {
+    for (const proto::StagedOutput& output : index.outputs()) {
+      const std::optional<int> shard_index = FindOwnShard(output.destination(), part_index);
+      if (!shard_index) continue;
+      QueuedUnit& queued = units[{output.destination(), *shard_index}];
+      queued.shard_index = *shard_index;
+      queued.unit.checkpoint_id = checkpoint_id;
+      for (const proto::Extent& segment : output.segments()) {
+        queued.byte_count += segment.size();
+        queued.unit.segment_loaders.emplace_back(
+            [store = context_.store, segment] { return ReadExtent(*store, segment); });
+      }
+    }
+  }
+  for (auto& [key, queued] : units) {
+    Destination& destination = destinations_.at(key.first);
+    destination.units.push_back(std::move(queued));
+    ++unit_count_;
+    if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(key.first);
+  }
+}
+
+void OutputPublisher::PrepareSinks() {
   for (auto& [destination_id, destination] : destinations_) {
-    if (destination_id < 0 || !destination.units.empty()) continue;
+    const std::optional<int> shard_index = FindOwnShard(destination_id, node_index_);
+    if (destination_id < 0 || !shard_index || !destination.units.empty()) continue;
     destination.is_preparing = true;
     const Task finish_preparation = [this, destination_id, &destination] {
       destination.is_preparing = false;
       if (!destination.units.empty()) EnqueueDestination(destination_id);
     };
     // Publish meets a lasting error again, and reports it.
-    scope_.RunBlocking([plan = plan_, publisher = GetPublisher(destination_id, shard_index)] { publisher->Prepare(); },
+    scope_.RunBlocking([plan = plan_, publisher = GetPublisher(destination_id, *shard_index)] { publisher->Prepare(); },
                        finish_preparation, [finish_preparation](const proto::Failure&) { finish_preparation(); });
   }
 }
 
 proto::PublishProgress OutputPublisher::GetProgress(uint64_t committed_checkpoint_id) const {
+  const uint64_t queued_id =
+      unread_checkpoints_.empty() ? committed_checkpoint_id : unread_checkpoints_.front().first.checkpoint_id() - 1;
   proto::PublishProgress progress;
   for (const auto& [destination_id, destination] : destinations_) {
     const std::deque<QueuedUnit>& units = destination.units;
-    progress.add_checkpoint_ids(units.empty() ? committed_checkpoint_id : units.front().unit.checkpoint_id - 1);
+    progress.add_checkpoint_ids(units.empty() ? queued_id : units.front().unit.checkpoint_id - 1);
   }
   return progress;
 }

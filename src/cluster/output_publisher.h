@@ -1,8 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <memory>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/node_context.h"
@@ -12,24 +15,28 @@ namespace lockstep {
 // The destinations of a job's staged output: the overrides, the audit trail and the sinks' table indexes, ascending.
 std::vector<int> GetDestinations(const PhysicalPlan& plan);
 
+using PartIndexes = std::map<uint32_t, proto::PartIndex>;  // By the index of the node that wrote the part.
+
 // Publishes the committed output of the shards that one node owns in one attempt: each destination in checkpoint order,
 // and different destinations concurrently. It retries transient failures until it is destroyed. Use it on the executor.
 class OutputPublisher {
  public:
   // `on_progress` runs after each published unit, and `on_failure` after an error that ends the attempt.
   OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
-                  Task on_progress, FailureHandler on_failure);
+                  int node_index, int node_count, Task on_progress, FailureHandler on_failure);
 
-  // The part's checkpoint must be saved. Call it by ascending `checkpoint_id`.
-  void AddPart(uint64_t checkpoint_id, int shard_index, const proto::PartIndex& index);
+  // The checkpoint must be saved. Call it by ascending id. `indexes` are those at hand; it reads the others that it
+  // needs.
+  void AddCheckpoint(proto::PendingCheckpoint checkpoint, PartIndexes indexes);
 
-  // Takes over `shard_index` of each sink that has nothing to publish, so that its first output does not wait for that.
-  void PrepareSinks(int shard_index);
+  // Takes over this node's shard of each sink that has nothing to publish, so that its first output does not wait for
+  // that.
+  void PrepareSinks();
 
-  // All parts up to `committed_checkpoint_id` must have been added.
+  // All checkpoints up to `committed_checkpoint_id` must have been added.
   proto::PublishProgress GetProgress(uint64_t committed_checkpoint_id) const;
 
-  bool IsIdle() const { return unit_count_ == 0; }
+  bool IsIdle() const { return unit_count_ == 0 && unread_checkpoints_.empty(); }
   uint64_t GetUnpublishedBytes(uint64_t before_checkpoint_id = UINT64_MAX) const;
 
   // Whether a sink is so far behind `committed_checkpoint_id` that the node should produce no more output.
@@ -43,12 +50,17 @@ class OutputPublisher {
   };
 
   struct Destination {
+    int shard_count = std::numeric_limits<int>::max();
     std::deque<QueuedUnit> units;                              // The first is being published.
     std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
     int failure_count = 0;
     bool is_preparing = false;
   };
 
+  // Returns the destination's shard for the output of a part, if this node publishes it.
+  std::optional<int> FindOwnShard(int destination_id, uint32_t part_index) const;
+  void ReadIndexes();
+  void AddUnits(uint64_t checkpoint_id, const PartIndexes& indexes);
   std::shared_ptr<SinkPublisher> GetPublisher(int destination_id, int shard_index);
   void EnqueueDestination(int destination_id);
   void StartWaitingDestinations();
@@ -58,10 +70,13 @@ class OutputPublisher {
   NodeContext& context_;
   std::shared_ptr<const PhysicalPlan> plan_;
   std::string job_id_;
+  int node_index_;
+  int node_count_;
   Task confirm_ownership_;
   Task on_progress_;
   FailureHandler on_failure_;
   std::map<int, Destination> destinations_;
+  std::deque<std::pair<proto::PendingCheckpoint, PartIndexes>> unread_checkpoints_;  // The first is being read.
   size_t unit_count_ = 0;
   std::deque<int> waiting_destination_ids_;  // Their first units wait for memory.
   uint64_t reserved_bytes_ = 0;

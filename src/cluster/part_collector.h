@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/node_context.h"
+#include "cluster/publisher_assignment.h"
 
 namespace lockstep {
 
@@ -31,10 +32,5 @@ class PartCollector {
   bool is_collecting_ = false;
   TaskScope scope_;
 };
-
-// Shards of earlier, larger attempts are divided among the nodes.
-inline bool OwnsShard(uint32_t shard_index, int node_index, int node_count) {
-  return static_cast<int>(shard_index) % node_count == node_index;
-}
 
 }  // namespace lockstep

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -59,6 +60,9 @@ class Sink {
   // Records that `job_id` writes here. Blocks. Throws JobError if the destination belongs to another job, or if it has
   // output of this job from after `checkpoint_id`, which the job would publish again.
   virtual void Claim(const std::string& job_id, uint64_t checkpoint_id) const = 0;
+
+  // A larger cluster merges the output of several nodes into each shard. It must not change while a job exists.
+  virtual int GetMaxShardCount() const { return std::numeric_limits<int>::max(); }
 
   // Performs no I/O.
   virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;

@@ -82,10 +82,11 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
   for (const auto& [table_index, format] : workload_.connectors.sinks) {
     OptionReader table_options(*workload_.plan.tables[table_index]);
     const bool is_file_sink = table_options.FindString("connector") == "filesystem" && scheduler.DrawChance(0.3);
+    const int max_shard_count = options.is_ordinary ? 32 : scheduler.DrawChoice<int>({1, 2, 3, 32, 32});
     std::shared_ptr<const Sink> sink =
         is_file_sink ? CreateFileSinkOnStore(table_options,
                                              cluster_.storage().OpenStore(fmt::format("{}-{}", name(), table_index)))
-                     : CreateTransactionalSink(format, cluster_.sink_service());
+                     : CreateTransactionalSink(format, cluster_.sink_service(), max_shard_count);
     connectors.sinks[table_index] = CreateCheckedSink(std::move(sink), [this](uint64_t id) { CheckRelease(id); });
   }
   plan_ = std::make_shared<const PhysicalPlan>(

@@ -52,8 +52,10 @@ struct Topic {
 
 class TransactionalSink final : public ForwardingSink {
  public:
-  TransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service)
-      : ForwardingSink(std::move(format)), service_(service) {}
+  TransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service, int max_shard_count)
+      : ForwardingSink(std::move(format)), service_(service), max_shard_count_(max_shard_count) {}
+
+  int GetMaxShardCount() const override { return max_shard_count_; }
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
     bool is_valid = true;
@@ -66,6 +68,10 @@ class TransactionalSink final : public ForwardingSink {
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
+    if (options.shard_index >= max_shard_count_) {
+      service_.scheduler().RecordViolation(
+          fmt::format("shard {} of {} is used", options.shard_index, max_shard_count_));
+    }
     // As in the Kafka sink, a takeover serves later transactions until one fails.
     auto producer = std::make_shared<std::optional<Topic::Shard>>();
     const Task prepare = [this, options, producer] {
@@ -120,6 +126,7 @@ class TransactionalSink final : public ForwardingSink {
   }
 
   RemoteService& service_;
+  int max_shard_count_;
   std::shared_ptr<Topic> topic_ = std::make_shared<Topic>();
 };
 
@@ -129,6 +136,7 @@ class CheckedSink final : public ForwardingSink {
       : ForwardingSink(std::move(sink)), check_release_(std::move(check_release)) {}
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override { sink().Claim(job_id, checkpoint_id); }
+  int GetMaxShardCount() const override { return sink().GetMaxShardCount(); }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     const std::shared_ptr<SinkPublisher> publisher = sink().CreatePublisher(std::move(options));
@@ -152,8 +160,9 @@ class CheckedSink final : public ForwardingSink {
 
 }  // namespace
 
-std::shared_ptr<const Sink> CreateTransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service) {
-  return std::make_shared<TransactionalSink>(std::move(format), service);
+std::shared_ptr<const Sink> CreateTransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service,
+                                                    int max_shard_count) {
+  return std::make_shared<TransactionalSink>(std::move(format), service, max_shard_count);
 }
 
 std::shared_ptr<const Sink> CreateCheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release) {

@@ -82,6 +82,9 @@ class KafkaSink final : public Sink {
     SinkLedger(options_, job_id).Claim(checkpoint_id);
   }
 
+  // Each shard has a transactional id, connections, and a marker that every takeover of the sink reads.
+  int GetMaxShardCount() const override { return 32; }
+
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     return CreateKafkaPublisher(options_, std::move(options));
   }
