@@ -50,3 +50,61 @@ records at each wake-up, and the cost per chunk (allocating and freeing its colu
 | Before | 20.0 | |
 | Read a partition that has caught up once per epoch, not at every wake-up | 14.5 | Kept. A node's report for an epoch is made at that time anyway. |
 | Also keep freed pages for 1 s instead of 25 ms | 14.6 | Rejected: half the page faults, the same CPU, 100 MB more RSS. |
+
+## Threads, the allocator, and a second attempt at the cache
+
+These runs were on a 32-core AMD EPYC (Zen 5) virtual machine that other work kept busy, on cores reserved for them.
+One binary varied by 15%, so variants ran alternately or at the same time, and were compared function by function
+in ns per event. One core copies about 6.5 GB/s there, and a page that the host has taken back costs ten times as much to
+zero as one that it has not.
+
+### The mutex
+
+On 12 threads a trace of the tasks showed them 90% busy, but the process used 8.3 cores. Of 18,000 context switches,
+14,500 were workers asleep on the engine's mutex. It was held for only 4% of the CPU time, but that is half of the wall
+time on 12 threads, and finding and applying a cut holds it for over a millisecond.
+
+| Change | Wall time, s | CPU ns | Decision |
+|---|---|---|---|
+| Wake threads after releasing the mutex, and cache each chunk's first key | 1.98, 2.06, 2.41 | 847 to 1,001 | Kept, but no visible gain |
+| Also no extra epochs for firing while two are in flight | 2.09, 2.09, 2.15 | 859 to 892 | Rejected. The guess that they crowd out epochs with input was wrong: 25% fewer epochs, the same time, 80 MB more. |
+| Also read further ahead with more threads | 2.03, 2.04, 2.10 | 852 to 892 | Rejected |
+| A worker leaves its event to the thread that holds the mutex | 1.61, 1.65, 1.77 | 772 to 803 | Kept |
+| Three queued reads per thread instead of one, measured with the limit on firing epochs | 1.48, 1.55, 1.65 against 1.64, 1.66, 1.70 | 723 to 798 | Kept |
+
+### The allocator
+
+mimalloc gives each thread a heap. Chunks and epochs are allocated by whichever worker is free, so every heap grew to the
+peak, and returned and refaulted its pages in between.
+
+| Allocator | Peak RSS, 4 threads | Page faults | In the allocator, ns | Peak RSS and CPU ns, 16 threads |
+|---|---|---|---|---|
+| mimalloc 2.0.9 | 600 to 640 MB | 80,000 | 44 | 1,100 MB; 1,122 and 1,307 |
+| tcmalloc (gperftools), which does not request huge pages | 380 MB | 95,000 | 60 | |
+| jemalloc 5.3, an arena for each thread | 520 MB | 42,000 | 40 | |
+| jemalloc, one arena | 355 MB | 20,000 | 52 | |
+| **The same with large thread caches and a slow decay** | 390 MB | 2,200 to 25,000 | 35 | 645 MB; 1,002 and 1,003 |
+| The same with larger slabs | 430 MB | 12,000 | 25 | |
+| The same with larger slabs and still larger caches | 590 MB | 22,000 | 17 | |
+
+The last two buy 1 to 2% of the CPU with memory that a node at a limit of 128 MiB does not have.
+
+### Cache-sized batches within a large epoch: failed
+
+Assembling an epoch costs 80 ns per row, and its transforms read and write columns that are in no cache. The idea was to
+gather 4,096 rows at a time, run the transforms on them while they are in L2, and give each operator its batches one after
+another, so that its state would stay cached as it does with a large epoch.
+
+| Variant | CPU ns, four runs on a separate 8-core machine |
+|---|---|
+| One batch for each epoch | 762, 785, 838, 1,017 |
+| 16,384 rows, gathered straight from the chunks | 819 to 887. At 4,096 rows the gather alone took 135 ns. |
+| 4,096 rows, through a scratch buffer | 793 to 918 |
+| 8,192 rows | 812 to 853 |
+| 16,384 rows | 798 to 818 |
+| 32,768 rows | 709 to 926 |
+
+The transforms gained a few ns, and the allocator and the short copies lost more. A row's 190 bytes must come from
+memory once and return to it once, which is 58 ns at this machine's bandwidth, so only narrower rows could gain much.
+Non-temporal stores in the gather gained 7 ns and were not worth code for one instruction set. Epochs of 262,144 rows
+gained about 3%, within the noise, for 110 MB.

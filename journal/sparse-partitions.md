@@ -45,3 +45,15 @@ scale 0.1 is unchanged, at 15.7 to 17.0 CPU-s against 16.3 to 18.9. A hot key co
 The tests of outliers and of empty, idle, added and blocked partitions, on files and on Kafka, found no wrong row in the
 engine. Writing `verify` found one fault in the reference: with a stop position it cut the outlier rule's lookahead short,
 so it could have accepted an outlier just before a checkpoint that the engine had rejected.
+
+## Taking back a jump in front of an interval join
+
+An interval join acts on every change of its tables' watermarks, so a jump at the end of a live partition used to be
+final there, and an outlier made the partition's later rows late.
+
+- Treating the jump as an outlier and following the other partitions with overrides would be exact, but would report
+  ordinary records of a sparse partition as outliers.
+- Holding the change back until it is confirmed gives the join another sequence of watermarks than the reference.
+- Chosen: the join sees the provisional watermark. Reports carry the table's minimum, and a rejection returns the partition
+  to at least that value. The minimum, which is all that the join acts on, is then the same as if the jump had never
+  happened. Returning only to the cut, as for other operators, failed 20 of 4,000 simulated schedules on 60 random joins.
