@@ -9,6 +9,8 @@ void TimerWheel::Push(Timer timer) {
   const auto time_offset = static_cast<uint32_t>(timer.time & (kBucketLength - 1));
   Bucket& bucket = buckets_[timer.time - time_offset];
   capacity_ -= bucket.entries.capacity();
+  if (bucket.entries.size() == bucket.entries.capacity())
+    bucket.entries.reserve(bucket.entries.size() + bucket.entries.size() / 4 + 8);
   bucket.entries.push_back({timer.slot, time_offset});
   capacity_ += bucket.entries.capacity();
   bucket.min_time_offset = std::min(bucket.min_time_offset, time_offset);

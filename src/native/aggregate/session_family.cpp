@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kSampleSessionCount = 16 << 10;
 constexpr size_t kBypassRowCount = 32 << 20;
 
+constexpr size_t kMaxTimerPieceSize = 256;
+constexpr size_t kTimersPerResult = 8;  // That cost about as much.
+
 constexpr size_t kSessionColumnCount = 3;  // Of SharedSessionColumns, before the partials.
 
 std::vector<SessionOutput> SortByGap(std::vector<SessionOutput> outputs) {
@@ -217,32 +220,47 @@ std::optional<int64_t> SessionFamily::GetNextEnd() const {
   return GetEarlierEnd(timers_.GetNextTime(), separate_.GetNextEnd());
 }
 
+// Most timers only find that their session has been extended, which costs far less than a result.
 void SessionFamily::Fire(int64_t min_open_end, size_t row_budget, OperatorOutput& output) {
   separate_.Fire(min_open_end, row_budget, output);
-  const std::vector<TimerWheel::Timer> timers = timers_.PopBefore(min_open_end, row_budget / plan_.gaps.size() + 1);
-  for (const TimerWheel::Timer& timer : timers) {
-    __builtin_prefetch(&GetSession(timer.slot));
-    __builtin_prefetch(GetMemberFlags(GetSession(timer.slot)).data());
-  }
   std::vector<std::vector<uint32_t>> fired_slots(plan_.gaps.size());
-  for (const auto [time, slot] : timers) {
-    Session& session = GetSession(slot);
-    const std::optional<int64_t> end = SetMembers(slot, [&, slot = slot](size_t member_index) {
-      if (GetMemberFlags(session)[member_index] == 0) return false;
-      const bool is_due = session.last_time + plan_.gaps[member_index] < min_open_end;
-      if (is_due) fired_slots[member_index].push_back(slot);
-      return !is_due;
-    });
-    if (end) timers_.Push({*end, slot});
+  std::vector<uint32_t> closed_slots;
+  const size_t old_session_count = member_session_count_;
+  const size_t piece_size = std::min(row_budget / plan_.gaps.size() + 1, kMaxTimerPieceSize);
+  for (size_t timer_count = 0;
+       timer_count / kTimersPerResult + old_session_count - member_session_count_ <= row_budget;) {
+    const std::vector<TimerWheel::Timer> timers = timers_.PopBefore(min_open_end, piece_size);
+    if (timers.empty()) break;
+    timer_count += timers.size();
+    for (const auto [time, slot] : timers) {
+      __builtin_prefetch(&GetSession(slot));
+      __builtin_prefetch(GetMemberFlags(GetSession(slot)).data());
+    }
+    for (const auto [time, slot] : timers) {
+      if (!RemoveDueMembers(slot, min_open_end, fired_slots)) closed_slots.push_back(slot);
+    }
   }
   for (size_t member_index = 0; member_index < fired_slots.size(); ++member_index) {
     keys_.change_log().MarkChanged(fired_slots[member_index]);
     if (!fired_slots[member_index].empty()) EmitSessions(member_index, fired_slots[member_index], output);
   }
-  for (const auto [time, slot] : timers) {
-    Session& session = GetSession(slot);
-    if (session.status == Status::kNoMembers) plan_.layout.Reset(session.GetAccumulators(), heap_bytes_);
+  for (const uint32_t slot : closed_slots) plan_.layout.Reset(GetSession(slot).GetAccumulators(), heap_bytes_);
+}
+
+bool SessionFamily::RemoveDueMembers(uint32_t slot, int64_t min_open_end,
+                                     std::span<std::vector<uint32_t>> fired_slots) {
+  Session& session = GetSession(slot);
+  std::optional<int64_t> end = session.last_time + plan_.gaps.front();
+  if (session.status != Status::kAllMembers || *end < min_open_end) {
+    end = SetMembers(slot, [&](size_t member_index) {
+      if (GetMemberFlags(session)[member_index] == 0) return false;
+      const bool is_due = session.last_time + plan_.gaps[member_index] < min_open_end;
+      if (is_due) fired_slots[member_index].push_back(slot);
+      return !is_due;
+    });
   }
+  if (end) timers_.Push({*end, slot});
+  return end.has_value();
 }
 
 void SessionFamily::EmitSessions(size_t member_index, std::span<const uint32_t> slots, OperatorOutput& output) const {

@@ -94,6 +94,10 @@ class SessionFamily {
   template <typename HasSession>
   std::optional<int64_t> SetMembers(uint32_t slot, HasSession has_session);
 
+  // Adds `slot` to the list of each member whose session is due, and sets the next timer. Returns whether a member
+  // remains.
+  bool RemoveDueMembers(uint32_t slot, int64_t min_open_end, std::span<std::vector<uint32_t>> fired_slots);
+
   void SeparateKeys();
   void JudgeSharing();
   void EmitSessions(size_t member_index, std::span<const uint32_t> slots, OperatorOutput& output) const;
