@@ -23,15 +23,16 @@ void WriteSlotRange(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFa
   }
 }
 
-void SuffixLog::Write(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFactory& create_block,
+void SuffixLog::Write(size_t begin_slot, size_t end_slot, const BlockFactory& create_block, bool is_deferrable,
                       uint64_t& next_block_id, StateWriter& writer) {
   block_ids_.erase(block_ids_.begin(), block_ids_.lower_bound(begin_slot));
   for (size_t slot = begin_slot; slot < end_slot;) {
     const size_t block_end_slot = std::min(end_slot, (slot / kBlockRowCount + 1) * kBlockRowCount);
     const auto [entry, is_new] = block_ids_.try_emplace(slot);
     if (is_new || !writer.Reuse(entry->second)) {
-      entry->second = next_block_id;
-      WriteSlotRange(slot, block_end_slot, create_block, next_block_id, writer);
+      entry->second = next_block_id++;
+      const auto create_range = std::bind_front(create_block, RowList(slot, block_end_slot - slot));
+      is_deferrable ? writer.AddDeferred(entry->second, create_range) : writer.Add(entry->second, create_range());
     }
     slot = block_end_slot;
   }

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "state/row_list.h"
 #include "state/state_block.h"
 
 namespace lockstep {
@@ -53,8 +54,11 @@ class ChangeLog {
 // that has the first remaining slot is written again. Not thread-safe.
 class SuffixLog {
  public:
-  void Write(size_t begin_slot, size_t end_slot, const ChangeLog::BlockFactory& create_block, uint64_t& next_block_id,
-             StateWriter& writer);
+  using BlockFactory = std::function<StateBlock(RowList slots)>;
+
+  // With `is_deferrable`, copies of `create_block` meet the requirements of StateWriter::AddDeferred.
+  void Write(size_t begin_slot, size_t end_slot, const BlockFactory& create_block, bool is_deferrable,
+             uint64_t& next_block_id, StateWriter& writer);
 
  private:
   std::map<size_t, uint64_t> block_ids_;  // By first slot.

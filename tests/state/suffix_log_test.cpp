@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <numeric>
 
 #include "state/change_log.h"
 
@@ -30,22 +29,22 @@ class RecordingWriter final : public StateWriter {
   std::map<uint64_t, std::string> blocks_;
 };
 
-StateBlock ListSlots(std::span<const uint32_t> slots) {
-  return {std::string(reinterpret_cast<const char*>(slots.data()), slots.size_bytes())};
+StateBlock ListSlots(RowList slots) {
+  StateBlock block;
+  slots.ForEach([&](size_t, size_t slot) { ByteWriter(block.header).Write(static_cast<uint32_t>(slot)); });
+  return block;
 }
 
 TEST(SuffixLogTest, WritesOnlyTheBlockOfTheFirstRemainingSlot) {
   constexpr size_t kSlotCount = 200000;
-  std::vector<uint32_t> slots(kSlotCount);
-  std::iota(slots.begin(), slots.end(), 0);
   SuffixLog log;
   RecordingWriter writer;
   uint64_t next_block_id = 0;
   const auto count_added_slots = [&](size_t begin_slot) {
     writer.added_slot_count = 0;
     writer.slot_bytes.clear();
-    log.Write(begin_slot, kSlotCount, ListSlots, next_block_id, writer);
-    EXPECT_TRUE(writer.slot_bytes == ListSlots(std::span(slots).subspan(begin_slot)).header) << begin_slot;
+    log.Write(begin_slot, kSlotCount, ListSlots, false, next_block_id, writer);
+    EXPECT_TRUE(writer.slot_bytes == ListSlots({begin_slot, kSlotCount - begin_slot}).header) << begin_slot;
     return writer.added_slot_count;
   };
 

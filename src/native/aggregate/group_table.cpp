@@ -3,10 +3,20 @@
 #include <array>
 
 namespace lockstep {
+namespace {
+
+Batch ExportGroups(const KeyTable& keys, const RecordLayout& layout, RowList slots) {
+  const auto records = std::make_unique_for_overwrite<char*[]>(slots.size());
+  Batch groups{.row_count = slots.size(), .columns = keys.ExportKeys(slots, records.get())};
+  layout.Export({records.get(), slots.size()}, groups.columns);
+  return groups;
+}
+
+}  // namespace
 
 GroupTable::~GroupTable() {
   for (size_t slot = 0; context_.layout.owns_heap_memory() && slot < size(); ++slot) {
-    context_.layout.Reset(keys_.GetRecord(slot), context_.metrics.state_bytes);
+    context_.layout.Reset(keys_->GetRecord(slot), context_.metrics.state_bytes);
   }
   context_.metrics.open_group_count -= reported_metrics_.open_group_count;
   context_.metrics.state_bytes -= reported_metrics_.state_bytes;
@@ -16,10 +26,10 @@ void GroupTable::FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_
                                      const uint8_t* is_selected) {
   std::array<uint32_t, kChunkRowCount> slots;
   if (rows.IsRange()) {
-    keys_.FindOrInsert(keys, rows, slots.data(), records + (rows[0] - first_row), is_selected);
+    keys_->FindOrInsert(keys, rows, slots.data(), records + (rows[0] - first_row), is_selected);
   } else {
     std::array<char*, kChunkRowCount> found_records;
-    keys_.FindOrInsert(keys, rows, slots.data(), found_records.data(), is_selected);
+    keys_->FindOrInsert(keys, rows, slots.data(), found_records.data(), is_selected);
     rows.ForEach([&](size_t index, size_t row) { records[row - first_row] = found_records[index]; });
   }
   UpdateMetrics();
@@ -27,11 +37,11 @@ void GroupTable::FindOrCreateRecords(const KeyColumns& keys, RowList rows, size_
 }
 
 void GroupTable::Reserve(size_t group_count) {
-  if (context_.key_count > 0) keys_.Reserve(group_count);
+  if (context_.key_count > 0) keys_->Reserve(group_count);
 }
 
 void GroupTable::ReleaseIndex() {
-  keys_.ReleaseIndex();
+  keys_->ReleaseIndex();
   UpdateMetrics();
 }
 
@@ -54,11 +64,10 @@ void GroupTable::Load(const Batch& groups, bool should_replace) {
   }
 }
 
-Batch GroupTable::Export(RowList slots) const {
-  const auto records = std::make_unique_for_overwrite<char*[]>(slots.size());
-  Batch groups{.row_count = slots.size(), .columns = keys_.ExportKeys(slots, records.get())};
-  context_.layout.Export({records.get(), slots.size()}, groups.columns);
-  return groups;
+Batch GroupTable::Export(RowList slots) const { return ExportGroups(*keys_, context_.layout, slots); }
+
+std::function<Batch(RowList slots)> GroupTable::ShareExport() const {
+  return [keys = keys_, &layout = context_.layout](RowList slots) { return ExportGroups(*keys, layout, slots); };
 }
 
 Batch GroupTable::ExportNext(size_t& next_slot, size_t end_slot, size_t& row_budget) const {
@@ -71,7 +80,7 @@ Batch GroupTable::ExportNext(size_t& next_slot, size_t end_slot, size_t& row_bud
 
 Batch GroupTable::ExportMatches(const Batch& groups) const {
   std::vector<uint32_t> slots(groups.row_count);
-  keys_.Find(GetKeyColumns(groups), slots.data());
+  keys_->Find(GetKeyColumns(groups), slots.data());
   std::erase(slots, KeyTable::kNoSlot);
   return Export(RowList(slots));
 }
@@ -91,7 +100,8 @@ void GroupTable::SnapshotSuffix(size_t begin_slot, const std::string& header, ui
 }
 
 void GroupTable::UpdateMetrics() {
-  const OperatorMetrics metrics{size(), sizeof(*this) + keys_.GetByteSize() + change_log_.GetByteSize()};
+  const OperatorMetrics metrics{size(),
+                                sizeof(*this) + sizeof(KeyTable) + keys_->GetByteSize() + change_log_.GetByteSize()};
   context_.metrics.open_group_count += metrics.open_group_count - reported_metrics_.open_group_count;
   context_.metrics.state_bytes += metrics.state_bytes - reported_metrics_.state_bytes;
   reported_metrics_ = metrics;

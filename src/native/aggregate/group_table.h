@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -22,12 +24,13 @@ struct GroupContext {
 // columns. Not thread-safe.
 class GroupTable {
  public:
-  explicit GroupTable(const GroupContext& context) : context_(context), keys_(context.layout.initial_record()) {}
+  explicit GroupTable(const GroupContext& context)
+      : context_(context), keys_(std::make_shared<KeyTable>(context.layout.initial_record())) {}
   GroupTable(const GroupTable&) = delete;
   GroupTable& operator=(const GroupTable&) = delete;
   ~GroupTable();
 
-  size_t size() const { return keys_.size(); }
+  size_t size() const { return keys_->size(); }
 
   // For up to kChunkRowCount `rows`, sets records[row - first_row] to the record of the row's key, for the caller to
   // change. The addresses are valid until the next call that adds groups. See KeyTable for `is_selected`.
@@ -45,6 +48,10 @@ class GroupTable {
   void Replace(const Batch& groups) { Load(groups, true); }
 
   Batch Export(RowList slots) const;
+
+  // Returns Export as a function. If the table never changes again and its layout owns no heap memory, any thread may
+  // call that while the layout exists, even after the table is destroyed.
+  std::function<Batch(RowList slots)> ShareExport() const;
 
   // Returns the groups from `next_slot` on that are below `end_slot`: at least one, and at most `row_budget`. Advances
   // `next_slot` and reduces `row_budget` by their number.
@@ -65,7 +72,7 @@ class GroupTable {
   void UpdateMetrics();
 
   GroupContext context_;
-  KeyTable keys_;
+  std::shared_ptr<KeyTable> keys_;
   ChangeLog change_log_;
   std::string snapshot_header_;
   OperatorMetrics reported_metrics_;

@@ -30,14 +30,25 @@ class MemberStateWriter final : public StateWriter {
     ByteWriter(header_prefix_).Write(member_id);
   }
 
-  bool Reuse(uint64_t block_id) override { return writer_.Reuse(block_id * member_count_ + member_index_); }
+  bool Reuse(uint64_t block_id) override { return writer_.Reuse(InterleaveId(block_id)); }
 
   void Add(uint64_t block_id, StateBlock block) override {
-    block.header.insert(0, header_prefix_);
-    writer_.Add(block_id * member_count_ + member_index_, std::move(block));
+    writer_.Add(InterleaveId(block_id), AddPrefix(header_prefix_, std::move(block)));
+  }
+
+  void AddDeferred(uint64_t block_id, const std::function<StateBlock()>& create_block) override {
+    writer_.AddDeferred(InterleaveId(block_id),
+                        [prefix = header_prefix_, create_block] { return AddPrefix(prefix, create_block()); });
   }
 
  private:
+  uint64_t InterleaveId(uint64_t block_id) const { return block_id * member_count_ + member_index_; }
+
+  static StateBlock AddPrefix(const std::string& prefix, StateBlock block) {
+    block.header.insert(0, prefix);
+    return block;
+  }
+
   StateWriter& writer_;
   size_t member_index_;
   size_t member_count_;

@@ -81,12 +81,7 @@ class SliceOperator final : public Operator {
       writer.Add(next_block_id_++, {MakeHeader(BlockKind::kLateRows, window_end), ConcatenateBatches(batches)});
     }
     if (running_) running_->Snapshot(MakeHeader(BlockKind::kRunning, 0), next_block_id_, writer);
-    if (result_.table) {
-      const auto create_block = [&](std::span<const uint32_t> slots) {
-        return StateBlock{MakeHeader(BlockKind::kResult, result_.window_end), result_.table->Export(RowList(slots))};
-      };
-      result_.log.Write(result_.next_slot, result_.table->size(), create_block, next_block_id_, writer);
-    }
+    if (result_.table) SnapshotResult(writer);
   }
 
   void Restore(const StateBlock& block) override {
@@ -222,6 +217,16 @@ class SliceOperator final : public Operator {
     const int64_t window_start = assigner_.GetWindowStart(result_.window_end);
     output.Emit(0, member_->definition.ComputeResults(groups, {{&window_start, 1}, {&result_.window_end, 1}}));
     if (result_.next_slot == result_.table->size()) result_ = {};
+  }
+
+  // Copying a large result would delay the checkpoint, so that is deferred unless something else can change its table.
+  void SnapshotResult(StateWriter& writer) {
+    const auto create_block = [layout_owner = member_, header = MakeHeader(BlockKind::kResult, result_.window_end),
+                               export_groups = result_.table->ShareExport()](RowList slots) {
+      return StateBlock{header, export_groups(slots)};
+    };
+    const bool is_deferrable = result_.table.use_count() == 1 && !context_.layout.owns_heap_memory();
+    result_.log.Write(result_.next_slot, result_.table->size(), create_block, is_deferrable, next_block_id_, writer);
   }
 
   void RestoreRows(BlockKind block_kind, int64_t time, const Batch& rows) {

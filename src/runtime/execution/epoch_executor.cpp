@@ -8,7 +8,7 @@ namespace lockstep {
 namespace {
 
 // Small enough that a step of firing delays a checkpoint by only a few milliseconds.
-constexpr size_t kMaxRowBudget = 16384;
+constexpr size_t kMaxRowBudget = 8192;
 constexpr size_t kMinRowBudget = 16;
 constexpr size_t kMinResultBytes = 256;
 constexpr size_t kMaxRecentOutlierCount = 16;

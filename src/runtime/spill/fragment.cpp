@@ -25,15 +25,22 @@ constexpr Duration kMinLoadInterval = std::chrono::milliseconds(500);
 
 class CallbackStateWriter : public StateWriter {
  public:
-  CallbackStateWriter(std::function<bool(uint64_t)> reuse, std::function<void(uint64_t, StateBlock)> add)
-      : reuse_(std::move(reuse)), add_(std::move(add)) {}
+  using AddDeferredFunction = std::function<void(uint64_t, const std::function<StateBlock()>&)>;
+
+  CallbackStateWriter(std::function<bool(uint64_t)> reuse, std::function<void(uint64_t, StateBlock)> add,
+                      AddDeferredFunction add_deferred = nullptr)
+      : reuse_(std::move(reuse)), add_(std::move(add)), add_deferred_(std::move(add_deferred)) {}
 
   bool Reuse(uint64_t block_id) override { return reuse_(block_id); }
   void Add(uint64_t block_id, StateBlock block) override { add_(block_id, std::move(block)); }
+  void AddDeferred(uint64_t block_id, const std::function<StateBlock()>& create_block) override {
+    add_deferred_ ? add_deferred_(block_id, create_block) : Add(block_id, create_block());
+  }
 
  private:
   std::function<bool(uint64_t)> reuse_;
   std::function<void(uint64_t, StateBlock)> add_;
+  AddDeferredFunction add_deferred_;
 };
 
 // What consumes a paged operator's rows is not part of its state.
@@ -254,10 +261,20 @@ ShardState<SnapshotBlock> Fragment::Snapshot(int64_t watermark, bool rewrites_al
       state.blocks.push_back({stored_ids_[block_id] = previous->second});
       return true;
     };
-    CallbackStateWriter writer(reuse, [&](uint64_t block_id, StateBlock block) {
-      state.blocks.push_back({stored_ids_[block_id] = context_->memory->next_block_id++,
-                              DeferSerialization(std::move(block), context_->memory)});
-    });
+    StateMemory& memory = *context_->memory;
+    const auto add = [&](uint64_t block_id, StateBlock block) {
+      state.blocks.push_back(
+          {stored_ids_[block_id] = memory.next_block_id++, DeferSerialization(std::move(block), context_->memory)});
+    };
+    // A deferred block keeps state alive that no budget covers any more.
+    const auto add_deferred = [&](uint64_t block_id, const std::function<StateBlock()>& create_block) {
+      if (memory.written_bytes != 0 || memory.resident_bytes > memory.budget.state / 2)
+        return add(block_id, create_block());
+      state.blocks.push_back({stored_ids_[block_id] = memory.next_block_id++, [create = create_block]() mutable {
+                                return SerializeState(std::exchange(create, nullptr)());
+                              }});
+    };
+    CallbackStateWriter writer(reuse, add, add_deferred);
     operator_->Snapshot(writer);
   }
   FlushLog();
