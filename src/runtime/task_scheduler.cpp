@@ -112,7 +112,8 @@ void TaskScheduler::AddEvent(Task event, QueueLock& lock) {
   while (!events_.empty() && !is_halted_) {
     std::vector<Task> events = std::exchange(events_, {});
     UnlockAndStartWorkers(lock);
-    const bool has_failed = !RunEvents(std::move(events));
+    const bool has_failed = !RunEvents(events);
+    events.clear();  // Their captures are freed without a lock.
     lock = LockQueues();
     is_halted_ |= has_failed;
     for (Entry& entry : scheduled_entries_) {
@@ -126,7 +127,7 @@ void TaskScheduler::AddEvent(Task event, QueueLock& lock) {
   NotifyIfStopped();
 }
 
-bool TaskScheduler::RunEvents(std::vector<Task> events) {
+bool TaskScheduler::RunEvents(const std::vector<Task>& events) {
   const std::unique_lock lock = Lock();
   try {
     for (const Task& event : events) event();

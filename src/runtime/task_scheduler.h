@@ -60,7 +60,7 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   void Execute(const std::function<Task()>& work, QueueLock& lock);
   void AddEvent(Task event, QueueLock& lock);
   void UnlockAndStartWorkers(QueueLock& lock);
-  bool RunEvents(std::vector<Task> events);  // Returns false after a failure.
+  bool RunEvents(const std::vector<Task>& events);  // Returns false after a failure.
   void NotifyIfStopped();
 
   Environment& environment_;
