@@ -9,6 +9,7 @@
 #include "checkpoint/store_layout.h"
 #include "cluster/assignment.h"
 #include "cluster/attempt_metrics.h"
+#include "formats/compression.h"
 
 namespace lockstep {
 
@@ -78,7 +79,9 @@ void AttemptRunner::Start() {
       [store = context_.store, plan_provider = context_.plan_provider, start = start_, previous_plan = compiled_plan_,
        node_index = channel_.node_index(), node_count = channel_.node_count()] {
         Restoration restoration{previous_plan};
-        if (!restoration.manifest.ParseFromString(start.manifest())) {
+        std::string manifest_bytes;
+        AppendDecompressed(Codec::kZstd, start.manifest(), INT32_MAX, manifest_bytes);
+        if (!restoration.manifest.ParseFromString(manifest_bytes)) {
           throw JobError("malformed data: the manifest of attempt {} cannot be parsed", start.job().attempt_id());
         }
         const proto::Manifest& manifest = restoration.manifest;

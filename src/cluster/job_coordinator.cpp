@@ -14,6 +14,7 @@
 #include "cluster/backoff.h"
 #include "cluster/partition_discovery.h"
 #include "cluster/replay/frame_log.h"
+#include "formats/compression.h"
 
 namespace lockstep {
 namespace {
@@ -138,9 +139,9 @@ void JobCoordinator::LaunchAttempt() {
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
   start.set_job_count(callbacks_.count_active_jobs());
-  start.set_manifest(job_.manifest->SerializeAsString());
   start.set_batch_size(job_.manifest->spec().batch_size());
   start.set_logs_frames(SupportsReplay(context_.options, *view_));
+  start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
   AssignWork(*job_.plan, *job_.manifest, *view_, start);
   callbacks_.send_command(command);
 

@@ -90,7 +90,9 @@ void Leader::HandleReport(const proto::Report& report) {
 
 void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed) {
   if (reporter_id == suspect_id || !membership_.Contains(reporter_id) || !membership_.Contains(suspect_id)) return;
-  if (is_link_closed && view_ && view_->group_size() > 1 && membership_.joining_count() == 0) WaitForReplacement();
+  const bool may_return = is_link_closed && view_ && view_->group_size() > 1 && membership_.joining_count() == 0;
+  // A very large cluster always waits, so that failures share a restart: each restart's load could cause the next.
+  if (may_return || GetTimeoutFactor(membership_.members().size()) > 1) WaitForReplacement();
   ExcludeNode(membership_.ChooseFaultyNode(reporter_id, suspect_id),
               fmt::format("node {:016x} cannot reach node {:016x}", reporter_id, suspect_id));
 }

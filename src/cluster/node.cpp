@@ -122,9 +122,9 @@ void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage
 
 void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& message) {
   if (channel_ != nullptr) {
-    if (message.view_id() != last_view_.view_id()) return;
-    links_.HandlePong(sender.node_id);
-    election_.ObserveSequence(message.pong().log_sequence());
+    const bool is_in_view = message.view_id() == last_view_.view_id();
+    links_.HandlePong(sender.node_id, is_in_view);
+    if (is_in_view) election_.ObserveSequence(message.pong().log_sequence());
   } else if (leader_ == nullptr && sender.node_id == election_.latest_entry().leader().node_id()) {
     // The node has just read the store, and reached the leader in both directions.
     if (message.view_id() != 0) {

@@ -6,7 +6,9 @@ namespace lockstep {
 namespace {
 
 constexpr int kIdleTimeoutTicks = CountTicks(10'000);
-constexpr size_t kMaxPingsPerTick = 4;  // Besides those to neighbours and to peers that owe a pong.
+constexpr int kMaxRecentViewCount = 6;
+constexpr int kViewExpiryTicks = CountTicks(20'000);
+constexpr size_t kMaxPingsPerTick = 4;  // Besides those to neighbours.
 constexpr uint64_t kTrafficLogPeriodTicks = std::chrono::seconds(10) / kTickInterval;
 
 }  // namespace
@@ -42,14 +44,24 @@ void PeerLinks::Watch(const Endpoint& peer, bool is_neighbour) {
   link.is_neighbour |= is_neighbour;
 }
 
+void PeerLinks::BeginView(int node_count) {
+  timeout_factor_ = GetTimeoutFactor(node_count);
+  recent_view_count_ = std::min(recent_view_count_ + 1, kMaxRecentViewCount);
+}
+
 // Only neighbours have to notice a failed node, and a new link waits for a handshake while all nodes open theirs.
 int PeerLinks::GetTimeoutTicks(const Link& link) const {
-  return kPeerTimeoutTicks * timeout_factor_ * (link.is_neighbour ? 1 : timeout_factor_) *
-         (link.has_responded ? 1 : timeout_factor_);
+  if (timeout_factor_ == 1) return kPeerTimeoutTicks;
+  const int link_factor = link.is_neighbour && link.has_responded ? 1 : timeout_factor_;
+  return kPeerTimeoutTicks * timeout_factor_ * link_factor * std::max(recent_view_count_, 1);
 }
 
 void PeerLinks::UnwatchAll() {
-  for (auto& [node_id, link] : links_) link.is_watched = link.is_neighbour = false;
+  for (auto& [node_id, link] : links_) {
+    link.is_watched = link.is_neighbour = false;
+    // A peer that responds gets the full timeout to enter the next view, however quickly views change.
+    link.missed_pong_count = link.silent_tick_count;
+  }
 }
 
 bool PeerLinks::IsWatched(uint64_t node_id) const {
@@ -57,10 +69,11 @@ bool PeerLinks::IsWatched(uint64_t node_id) const {
   return link != links_.end() && link->second.is_watched;
 }
 
-void PeerLinks::HandlePong(uint64_t node_id) {
+void PeerLinks::HandlePong(uint64_t node_id, bool is_in_view) {
   const auto link = links_.find(node_id);
   if (link == links_.end()) return;
-  link->second.missed_pong_count = 0;
+  link->second.silent_tick_count = 0;
+  if (is_in_view) link->second.missed_pong_count = 0;
   link->second.has_responded = true;
 }
 
@@ -75,15 +88,23 @@ std::vector<uint64_t> PeerLinks::HandleTick() {
   if (++tick_count_ % kTrafficLogPeriodTicks == 0) {
     spdlog::debug("sent {} control bytes and {} frame bytes so far", control_byte_count_, frame_byte_count_);
   }
+  if (tick_count_ % kViewExpiryTicks == 0 && recent_view_count_ > 0) --recent_view_count_;
   const size_t ping_period = (links_.size() + kMaxPingsPerTick - 1) / kMaxPingsPerTick;
   uint64_t turn = tick_count_;
   for (auto& [node_id, link] : links_) {
-    const bool has_turn = turn++ % ping_period == 0;
+    const bool has_turn = turn++ % (link.is_neighbour ? timeout_factor_ : ping_period) == 0;
     if (!link.is_watched) {
-      link.missed_pong_count = 0;
+      link.missed_pong_count = link.silent_tick_count = 0;
       if (++link.idle_tick_count > kIdleTimeoutTicks) idle_ids.push_back(node_id);
-    } else if (has_turn || link.is_neighbour || link.missed_pong_count > 0) {
-      ++link.missed_pong_count > GetTimeoutTicks(link) ? timed_out_ids.push_back(node_id) : SendPing(link.peer);
+    } else if (has_turn || link.missed_pong_count > 0) {
+      // Repeating a ping that has no response yet would only add to an overload.
+      const bool is_ping_due = has_turn || link.silent_tick_count == 0;
+      ++link.silent_tick_count;
+      if (++link.missed_pong_count > GetTimeoutTicks(link)) {
+        timed_out_ids.push_back(node_id);
+      } else if (is_ping_due) {
+        SendPing(link.peer);
+      }
     }
   }
   for (const uint64_t node_id : idle_ids) Disconnect(node_id);

@@ -33,7 +33,7 @@ ViewChannel::ViewChannel(NodeContext& context, PeerLinks& links, proto::View vie
     node_indexes_[endpoints_.back().node_id] = index;
     if (index > 0 && GetParentIndex(index, group_size) == node_index_) child_indexes_.push_back(index);
   }
-  links_.SetNodeCount(node_count());
+  links_.BeginView(node_count());
   for (const int index : child_indexes_) links_.Watch(endpoints_[index], true);
   if (node_index_ > 0) {
     const Endpoint& parent = endpoints_[GetParentIndex(node_index_, group_size)];
