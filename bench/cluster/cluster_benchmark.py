@@ -14,6 +14,7 @@ from pathlib import Path
 
 from node_machine import run_nodes
 from run_summary import ClusterRun
+from scaling_chart import draw_chart
 from store_machine import digest_store, run_store
 from vireo_job import compute_expected_digests, run_job
 
@@ -23,6 +24,10 @@ def print_summary(arguments: argparse.Namespace) -> None:
     comparisons = run.compare_output()
     print(json.dumps(run.summarize() | comparisons))
     sys.exit(any(comparison["differing_sinks"] for comparison in comparisons.values()))
+
+
+def print_chart(arguments: argparse.Namespace) -> None:
+    print(draw_chart([json.loads(path.read_text()) for path in arguments.summaries]))
 
 
 def add_job_arguments(command: argparse.ArgumentParser) -> None:
@@ -75,6 +80,9 @@ def parse_arguments() -> argparse.Namespace:
     for command in [digest, expected]:
         command.add_argument("--sample", type=int, default=0, help="check one in this many keys against the reference")
     add_command("summarize", print_summary, "print the figures from all records; exit with status 1 if a sink differs")
+    chart = commands.add_parser("chart", help="print an SVG chart of runs on different numbers of machines")
+    chart.set_defaults(run=print_chart)
+    chart.add_argument("summaries", type=Path, nargs="+", help="files with the output of 'summarize'")
     return parser.parse_args()
 
 

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import re
 import statistics
 from pathlib import Path
@@ -66,14 +67,17 @@ class ClusterRun:
         }
         if self._kill_times:
             summary["with_kills"] = self._describe_interval((first_kill_time, self._end))
-            summary["seconds_from_kill_to_commit"] = [self._measure_recovery(time) for time in self._kill_times]
+            recoveries = [self._measure_recovery(time) for time in self._kill_times]
+            summary["seconds_from_kill_to_commit"] = describe_values(recoveries) | {"series": recoveries}
         return summary
 
-    def _measure_recovery(self, kill_time: float) -> float | None:
+    def _measure_recovery(self, kill_time: float) -> float:
         """Returns the time until an attempt that started after the kill has saved a checkpoint."""
         texts = ((record["time"], record["text"]) for record in self._logs if record["time"] > kill_time)
         texts_from_restart = itertools.dropwhile(lambda item: "starting attempt" not in item[1], texts)
-        return next((round(time - kill_time, 1) for time, text in texts_from_restart if "saved check" in text), None)
+        return next(
+            (round(time - kill_time, 1) for time, text in texts_from_restart if "saved check" in text), math.inf
+        )
 
     def _measure_lags(self, statuses: list[Record]) -> list[float]:
         """Returns how far the least completeness marker is behind the generator's clock."""
