@@ -95,7 +95,8 @@ std::vector<uint64_t> PeerLinks::HandleTick() {
     const bool has_turn = turn++ % (link.is_neighbour ? timeout_factor_ : ping_period) == 0;
     if (!link.is_watched) {
       link.missed_pong_count = link.silent_tick_count = 0;
-      if (++link.idle_tick_count > kIdleTimeoutTicks) idle_ids.push_back(node_id);
+      // Links must outlast a slow restart, which their handshakes would make slower still.
+      if (++link.idle_tick_count > kIdleTimeoutTicks * timeout_factor_ * timeout_factor_) idle_ids.push_back(node_id);
     } else if (has_turn || link.missed_pong_count > 0) {
       // Repeating a ping that has no response yet would only add to an overload.
       const bool is_ping_due = has_turn || link.silent_tick_count == 0;

@@ -6,6 +6,7 @@
 
 #include "cluster/backoff.h"
 #include "cluster/replay/replay_frames.h"
+#include "formats/compression.h"
 
 namespace lockstep {
 namespace {
@@ -23,7 +24,7 @@ proto::StartAttempt CreateReplayStart(proto::StartAttempt start, const proto::Re
   proto::Manifest manifest;
   LOCKSTEP_CHECK(manifest.ParseFromString(request.manifest()), "the leader's own manifest cannot be parsed");
   manifest.clear_pending();
-  start.set_manifest(manifest.SerializeAsString());
+  start.set_manifest(Compress(Codec::kZstd, manifest.SerializeAsString()));
   start.set_batch_size(kUnlimitedBatchSize);
   start.mutable_job()->set_attempt_id(request.part_attempt_id());
   return start;
