@@ -1,6 +1,7 @@
 #include "store/curl_handle_pool.h"
 
 #include <curl/curl.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <list>
@@ -26,7 +27,9 @@ struct HandlePool {
 
 // It is never destroyed, because threads use it until the process exits.
 HandlePool& GetPool() {
-  static auto* const pool = new HandlePool;
+  static auto* pool = new HandlePool;
+  // A forked child must neither use nor shut down its parent's connections: it could receive another's response.
+  [[maybe_unused]] static const int status = pthread_atfork(nullptr, nullptr, [] { pool = new HandlePool; });
   return *pool;
 }
 
