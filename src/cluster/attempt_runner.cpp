@@ -135,7 +135,7 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
           [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
   EngineOptions options = context_.options.engine;
   options.node_index = channel_.node_index();
-  options.batch_size = start_.batch_size();
+  options.batch_size = restoration.manifest.spec().batch_size();
   options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
   options.memory_limit = GetMemoryLimit();
   options.has_exhaustive_epochs = start_.logs_frames();

@@ -139,7 +139,6 @@ void JobCoordinator::LaunchAttempt() {
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
   start.set_job_count(callbacks_.count_active_jobs());
-  start.set_batch_size(job_.manifest->spec().batch_size());
   start.set_logs_frames(SupportsReplay(context_.options, *view_));
   start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
   AssignWork(*job_.plan, *job_.manifest, *view_, start);
@@ -185,10 +184,6 @@ void JobCoordinator::ReplayNode(int node_index, uint64_t part_attempt_id) {
   command.mutable_replay_node()->set_manifest(job_.manifest->SerializeAsString());
   command.mutable_replay_node()->set_part_attempt_id(part_attempt_id);
   callbacks_.send_command(command);
-  attempt_->RequestCheckpoint([this] {
-    spdlog::info("job '{}': saved a checkpoint without rolling back", job_.name);
-    GetRecord().set_recovery_count(GetRecord().recovery_count() + 1);
-  });
 }
 
 void JobCoordinator::ScheduleDiscovery() {

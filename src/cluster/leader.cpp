@@ -141,7 +141,8 @@ void Leader::RescaleAfterCheckpoint() {
   const auto rescale = [this](bool is_planned) { membership_.IsLeaderLeaving() ? Resign() : ChangeView(is_planned); };
   const Task count_checkpoint = rescale_scope_.Guard([=, this] {
     if (--*remaining_count > 0) return;
-    SuspendJobs(true);
+    if (is_replaying_) spdlog::info("saved a checkpoint without rolling back");
+    SuspendJobs(!is_replaying_);  // A replay counts as a recovery.
     rescale(true);
   });
   for (auto& [name, job] : jobs_) job->RequestCheckpoint(count_checkpoint);

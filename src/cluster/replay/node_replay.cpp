@@ -11,7 +11,6 @@
 namespace lockstep {
 namespace {
 
-// The recorded cuts limit the epochs, so the engine must report all that it has buffered.
 constexpr uint64_t kUnlimitedBatchSize = uint64_t{1} << 40;
 
 // The lost node can have passed a cut that the replay never reaches, with more memory or an override that it had not
@@ -20,14 +19,18 @@ constexpr int kMaxReportRequestCount = 25;
 constexpr Duration kFirstReportRequestDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxReportRequestDelay = std::chrono::milliseconds(50);
 
-proto::StartAttempt CreateReplayStart(proto::StartAttempt start, const proto::ReplayRequest& request) {
+std::shared_ptr<AttemptRunner> CreateRunner(NodeContext& context, AttemptChannel& channel, proto::StartAttempt start,
+                                            const proto::ReplayRequest& request, CompiledPlan plan) {
   proto::Manifest manifest;
   LOCKSTEP_CHECK(manifest.ParseFromString(request.manifest()), "the leader's own manifest cannot be parsed");
   manifest.clear_pending();
+  // The recorded cuts set the size and the pace of epochs, so the engine must report all that it has, without waiting.
+  manifest.mutable_spec()->set_batch_size(kUnlimitedBatchSize);
+  manifest.mutable_spec()->set_checkpoint_interval_ms(1);
+  plan.spec_bytes = manifest.spec().SerializeAsString();
   start.set_manifest(Compress(Codec::kZstd, manifest.SerializeAsString()));
-  start.set_batch_size(kUnlimitedBatchSize);
   start.mutable_job()->set_attempt_id(request.part_attempt_id());
-  return start;
+  return std::make_shared<AttemptRunner>(context, channel, std::move(start), std::move(plan));
 }
 
 }  // namespace
@@ -40,8 +43,7 @@ NodeReplay::NodeReplay(NodeContext& context, const proto::StartAttempt& start, c
       pipeline_count_(plan.plan->pipelines.size()),
       epochs_(epochs),
       callbacks_(std::move(callbacks)),
-      runner_(std::make_shared<AttemptRunner>(context, static_cast<AttemptChannel&>(*this),
-                                              CreateReplayStart(start, request), plan)),
+      runner_(CreateRunner(context, *this, start, request, plan)),
       next_epoch_(epochs.first),
       scope_(context.executor) {
   spdlog::info("job '{}': replaying {} epochs of node {}", start.job().name(), epochs.first_unplanned - epochs.first,
