@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "state/key_codec.h"
+
 namespace lockstep {
 namespace {
 
@@ -93,9 +95,10 @@ RowStore::RowStore(std::span<const DataType> types) {
 void RowStore::Append(std::span<const ColumnPtr> columns, std::span<const uint32_t> rows) {
   if (rows.empty()) return;
   const size_t first_row = size();
-  rows_.row_count += rows.size();
-  if (size() >= kNoRow) throw JobError("one shard of an operator cannot hold {} rows", size());
-  if (size() > capacity_) capacity_ = std::max(size(), capacity_ * 2);
+  const size_t row_count = first_row + rows.size();
+  if (row_count >= kNoRow) throw JobError("one shard of an operator cannot hold {} rows", row_count);
+  if (row_count > capacity_) Reserve(std::max(row_count, GetGrownCapacity(capacity_)));
+  rows_.row_count = row_count;
   for (size_t index = 0; index < columns_.size(); ++index) {
     const Column& source = *columns[index];
     Column& target = *columns_[index];
@@ -109,16 +112,22 @@ void RowStore::Append(std::span<const ColumnPtr> columns, std::span<const uint32
 
 void RowStore::Reserve(size_t row_count) {
   if (row_count <= capacity_) return;
-  capacity_ = std::max(row_count, capacity_ * 2);
+  capacity_ = row_count;
+  // Column::Resize would double the capacity.
   for (const std::shared_ptr<Column>& column : columns_) {
-    column->Resize(row_count);
-    column->Resize(size());
+    Column grown(column->type(), capacity_);
+    grown.Resize(size());
+    VisitStorage(grown.storage(),
+                 [&]<typename T>() { std::copy_n(column->data<T>(), size(), grown.mutable_data<T>()); });
+    if (column->nulls() != nullptr) std::copy_n(column->nulls(), size(), grown.GetMutableNulls());
+    grown.ShareStrings(*column);
+    *column = std::move(grown);
   }
 }
 
 void RowStore::Compact(std::span<const uint32_t> kept_rows) {
   RowStore compacted(GetColumnTypes(rows_.columns));
-  compacted.Reserve(std::min(size(), kept_rows.size() * 9 / 4));  // The next compaction is due at twice the size.
+  compacted.Reserve(std::min(size(), GetGrownCapacity(kept_rows.size())));
   compacted.Append(rows_.columns, kept_rows);
   *this = std::move(compacted);
 }

@@ -35,8 +35,8 @@ struct RankProgram {
 };
 
 // Appends each row that outranks its key's threshold, the row that was last in the result when it was last computed.
-// Outranked rows are removed once they are half of all rows, so a row costs constant time and snapshots mostly append.
-// The threshold of a Top-1 is always its best row, which is all that it keeps for a key.
+// Outranked rows are removed once they are a third of all rows, so a row costs constant time and snapshots mostly
+// append. The threshold of a Top-1 is always its best row, which is all that it keeps for a key.
 class RankBuffer final : public WindowBuffer {
  public:
   RankBuffer(const RankProgram& program, const FiringWindow& window)
@@ -64,14 +64,11 @@ class RankBuffer final : public WindowBuffer {
     const auto first_row = static_cast<uint32_t>(store_.size());
     store_.Append(columns, std::span(candidates).first(candidate_count));
     for (uint32_t index = 0; index < candidate_count; ++index) AddCandidate(slots[index], first_row + index);
-    if (outranked_count_ >= kMinCompactedRowCount && outranked_count_ * 2 >= store_.size()) RemoveOutrankedRows();
+    if (outranked_count_ >= kMinCompactedRowCount && outranked_count_ * 3 >= store_.size()) RemoveOutrankedRows();
   }
 
-  void Reserve(size_t key_count) override {
-    keys_.Reserve(key_count);
-    store_.Reserve(store_.size() * key_count / keys_.size());
-    threshold_rows_.reserve(key_count);
-  }
+  // Reserving the rows too would hold a third more memory while two windows are open.
+  void Reserve(size_t key_count) override { keys_.Reserve(key_count); }
 
   size_t EmitRows(size_t row_budget, OperatorOutput& output) override {
     if (next_slot_ == 0) grouped_rows_ = GroupCandidates();
