@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
+#include <functional>
+
 #include "native/aggregate/time_transform.h"
 #include "native/expression/column_evaluator.h"
 #include "native/row_store.h"
@@ -32,6 +35,54 @@ std::vector<TimeColumn> ListTimeColumns(const AggregateRequest& request) {
   }
   return {{TimeColumn::Kind::kWindowStart, request.projections[window.start_column]},
           {TimeColumn::Kind::kWindowEnd, request.projections[window.end_column]}};
+}
+
+// Whether `expression` is a test of columns and literals that costs about as little as reading them.
+bool IsComparison(const Expression& expression) {
+  static constexpr std::array<std::string_view, 7> kNames = {"=", "<>", "<", "<=", ">", ">=", "IN"};
+  return expression.kind == Expression::Kind::kCall && std::ranges::count(kNames, expression.function_name) != 0 &&
+         std::ranges::none_of(expression.arguments,
+                              [](const ExpressionPtr& argument) { return argument->kind == Expression::Kind::kCall; });
+}
+
+// The order of strings depends on `is_serialized`, which ToString omits.
+std::string IdentifyComparison(const ExpressionPtr& comparison) {
+  std::string text = ToString(*comparison);
+  for (const ExpressionPtr& argument : comparison->arguments) text += argument->is_serialized ? 's' : 'o';
+  return text;
+}
+
+// Returns `filter` with `replace(comparison)` for each comparison that it combines with AND and OR.
+ExpressionPtr ReplaceComparisons(const ExpressionPtr& filter,
+                                 const std::function<ExpressionPtr(const ExpressionPtr&)>& replace) {
+  if (IsComparison(*filter)) return replace(filter);
+  if (filter->function_name != "AND" && filter->function_name != "OR") return filter;
+  std::vector<ExpressionPtr> arguments;
+  for (const ExpressionPtr& argument : filter->arguments) arguments.push_back(ReplaceComparisons(argument, replace));
+  return MakeCall(filter->function_name, std::move(arguments));
+}
+
+// Returns the comparisons that the filters of several aggregates have.
+std::vector<ExpressionPtr> FindCommonComparisons(const std::vector<AggregateRequest>& requests) {
+  std::map<std::string, int> counts;
+  std::vector<ExpressionPtr> comparisons;
+  const auto count = [&](const ExpressionPtr& comparison) {
+    if (++counts[IdentifyComparison(comparison)] == 2) comparisons.push_back(comparison);
+    return comparison;
+  };
+  for (const AggregateRequest& request : requests) {
+    if (request.filter) ReplaceComparisons(request.filter, count);
+  }
+  return comparisons;
+}
+
+// Returns `filter` over the output of the time transform, which has `comparisons` from `first_column` on.
+ExpressionPtr BindFilter(const ExpressionPtr& filter, std::span<const ExpressionPtr> comparisons, int first_column) {
+  return ReplaceComparisons(filter, [&](const ExpressionPtr& comparison) {
+    const auto found = std::ranges::find(comparisons, IdentifyComparison(comparison), IdentifyComparison);
+    if (found == comparisons.end()) return comparison;
+    return MakeColumnReference(first_column + static_cast<int>(found - comparisons.begin()), comparison->type);
+  });
 }
 
 }  // namespace
@@ -71,18 +122,26 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
     timed_input.aggregates.push_back(std::move(aggregate));
   }
 
+  const std::vector<ExpressionPtr> comparisons = FindCommonComparisons(requests);
   const auto shift_column = [&](const Expression& column) {
-    return MakeColumnReference(column.column_index + std::ssize(time_columns), column.type, column.is_serialized);
+    return MakeColumnReference(column.column_index + std::ssize(time_columns) + std::ssize(comparisons), column.type,
+                               column.is_serialized);
   };
+  std::vector<ExpressionPtr> shifted_comparisons;
+  for (const ExpressionPtr& comparison : comparisons)
+    shifted_comparisons.push_back(ReplaceColumns(comparison, shift_column));
   for (BoundAggregate& aggregate : timed_input.aggregates) {
-    if (aggregate.request->filter) aggregate.filter = ReplaceColumns(aggregate.request->filter, shift_column);
+    if (const ExpressionPtr& filter = aggregate.request->filter) {
+      aggregate.filter =
+          BindFilter(ReplaceColumns(filter, shift_column), shifted_comparisons, static_cast<int>(time_columns.size()));
+    }
     for (const ExpressionPtr& projection : aggregate.request->projections) {
       aggregate.projections.push_back(ReplaceColumns(projection, shift_column));
     }
     const auto keys = SelectElements(aggregate.projections, aggregate.definition.aggregate().key_columns);
     aggregate.keys.insert(aggregate.keys.begin(), keys.begin(), keys.end());
   }
-  const std::shared_ptr<const Transform> transform = CreateTimeTransform(time_columns);
+  const std::shared_ptr<const Transform> transform = CreateTimeTransform(time_columns, comparisons);
   for (const StreamId stream : input.streams) {
     timed_input.streams.push_back(AddTransformNode(stream, "Convert times for aggregates", transform, nodes));
   }

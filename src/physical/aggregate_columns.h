@@ -22,7 +22,7 @@ struct BoundAggregate {
 };
 
 struct TimedInput {
-  std::vector<StreamId> streams;  // The input with its times converted once for all aggregates.
+  std::vector<StreamId> streams;  // The input with times and common conditions computed once for all aggregates.
   std::vector<BoundAggregate> aggregates;
 };
 

@@ -37,17 +37,20 @@ ColumnPtr ConvertTimestamps(const Column& timestamps, const TimeColumn& conversi
 
 class TimeTransform final : public Transform {
  public:
-  explicit TimeTransform(std::vector<TimeColumn> time_columns) : time_columns_(std::move(time_columns)) {
+  TimeTransform(std::vector<TimeColumn> time_columns, const std::vector<ExpressionPtr>& conditions)
+      : time_columns_(std::move(time_columns)) {
     for (const TimeColumn& column : time_columns_) evaluators_.push_back(CompileColumnEvaluator(column.timestamp));
+    std::ranges::transform(conditions, std::back_inserter(conditions_), CompileColumnEvaluator);
   }
 
   Batch Apply(const Batch& input) const override {
     if (input.row_count == 0) return {};
     Batch output{.row_count = input.row_count, .order = input.order};
-    output.columns.reserve(time_columns_.size() + input.columns.size());
+    output.columns.reserve(time_columns_.size() + conditions_.size() + input.columns.size());
     for (size_t index = 0; index < time_columns_.size(); ++index) {
       output.columns.push_back(ConvertTimestamps(*evaluators_[index](input), time_columns_[index]));
     }
+    for (const ColumnEvaluator& condition : conditions_) output.columns.push_back(condition(input));
     output.columns.insert(output.columns.end(), input.columns.begin(), input.columns.end());
     return output;
   }
@@ -55,12 +58,14 @@ class TimeTransform final : public Transform {
  private:
   std::vector<TimeColumn> time_columns_;
   std::vector<ColumnEvaluator> evaluators_;
+  std::vector<ColumnEvaluator> conditions_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns) {
-  return std::make_shared<TimeTransform>(std::move(time_columns));
+std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns,
+                                                     const std::vector<ExpressionPtr>& conditions) {
+  return std::make_shared<TimeTransform>(std::move(time_columns), conditions);
 }
 
 }  // namespace lockstep

@@ -23,7 +23,8 @@ struct TimeColumn {
   std::vector<int64_t> unordered_clock_changes;  // Ascending. A row near one fails the job (plan/fire_time_order.h).
 };
 
-// Outputs `time_columns`, then the input's columns.
-std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns);
+// Outputs `time_columns`, then `conditions` over the input, then the input's columns.
+std::shared_ptr<const Transform> CreateTimeTransform(std::vector<TimeColumn> time_columns,
+                                                     const std::vector<ExpressionPtr>& conditions);
 
 }  // namespace lockstep
