@@ -59,23 +59,21 @@ class AggregatePlanner {
       : input_(input), nodes_(nodes), timed_input_(BindAggregates(input, requests, nodes)), outputs_(requests.size()) {}
 
   std::vector<StreamId> Plan() {
-    std::map<std::pair<Strategy, std::string>, AggregateList> groups;
+    AggregateList combined;
+    std::map<std::pair<Strategy, std::string>, AggregateList> ordered_groups;
     for (const BoundAggregate& aggregate : timed_input_.aggregates) {
-      groups[{ChooseStrategy(input_, aggregate), aggregate.grouping_signature}].push_back(&aggregate);
+      const Strategy strategy = ChooseStrategy(input_, aggregate);
+      (strategy == Strategy::kCombine ? combined : ordered_groups[{strategy, aggregate.grouping_signature}])
+          .push_back(&aggregate);
     }
-    for (const auto& [key, aggregates] : groups) {
-      if (key.first == Strategy::kCombine) {
-        for (const AggregateList& combined : GroupByCombiner(aggregates)) PlanCombined(combined);
-      } else {
-        PlanOrdered(aggregates, key.first == Strategy::kSessions);
-      }
-    }
+    for (const CombinerGroup& group : GroupByCombiner(combined)) PlanCombined(group);
+    for (const auto& [key, aggregates] : ordered_groups) PlanOrdered(aggregates, key.first == Strategy::kSessions);
     return outputs_;
   }
 
   // For a single request that is known to be order-insensitive.
   StreamId PlanUnordered() {
-    PlanCombined({&timed_input_.aggregates.front()});
+    PlanCombined({.aggregates = {&timed_input_.aggregates.front()}});
     return outputs_.front();
   }
 
@@ -87,18 +85,22 @@ class AggregatePlanner {
 
   StreamId& GetOutput(const BoundAggregate* aggregate) { return outputs_[aggregate - timed_input_.aggregates.data()]; }
 
-  void PlanCombined(const AggregateList& aggregates) {
+  void PlanCombined(const CombinerGroup& group) {
+    const AggregateList aggregates = group.ListAll();
     AggregateColumns columns(aggregates);
-    const auto plan = std::make_shared<const CombinerPlan>(PlanCombiner(aggregates, columns));
+    const auto plan = std::make_shared<CombinerPlan>(PlanCombiner(group, columns));
     OperatorStep step = CreateKeyedStep(aggregates, columns.PlanInput(timed_input_.streams, nodes_));
     step.distribution = Distribution::kLocal;
     step.inputs[0].key_columns.clear();
+    // One stream is in order at no cost.
+    plan->has_ordered_input = step.inputs[0].is_ordered = input_.has_order_keys && input_.streams.size() == 1;
     step.create_operator = [plan](const OperatorContext&) { return CreateCombiner(plan); };
     std::vector<int64_t> lengths;
     for (const CombinerLevel& level : plan->levels) lengths.push_back(level.slices.slice_length());
-    const int node_index = AddOperator(fmt::format("Combine {} accumulators in slices of {} ms",
-                                                   plan->levels[0].layout->specs().size(), fmt::join(lengths, ", ")),
-                                       std::move(step));
+    const int node_index =
+        AddOperator(fmt::format("Combine {} accumulators in slices of {} ms{}", plan->levels[0].layout->specs().size(),
+                                fmt::join(lengths, ", "), group.roll_ups.empty() ? "" : ", and roll up to fewer keys"),
+                    std::move(step));
     for (int index = 0; index < std::ssize(aggregates); ++index) PlanFinal(aggregates[index], {node_index, index});
   }
 
@@ -133,8 +135,9 @@ class AggregatePlanner {
                                                       input_.signature, aggregates.front()->grouping_signature));
     const auto member_count = static_cast<double>(members.size());
     step.cost = has_sessions ? kSessionLookupCost + kSessionMemberCost * member_count : kSliceMemberCost * member_count;
-    const OperatorFactory create_instance =
-        has_sessions ? CompileSessionOperator(members) : [members] { return CreateSharedSliceOperator(members); };
+    const OperatorFactory create_instance = has_sessions ? CompileSessionOperator(members) : [=] {
+      return CreateSharedSliceOperator(members, !needs_reordering);
+    };
     step.create_operator = [=, key_columns = step.inputs[0].key_columns](const OperatorContext&) {
       auto instance = create_instance();
       return needs_reordering ? CreateReorderingOperator(std::move(instance), {key_columns}) : std::move(instance);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 
 #include "native/row_store.h"
 
@@ -17,6 +18,8 @@ constexpr int64_t kMinLevelRatio = 4;
 constexpr int64_t kMinLevelAggregateCount = 3;
 // Every checkpoint empties the combiner, so a longer slice would hold memory and reduce nothing.
 constexpr int64_t kMaxLevelSliceLength = kMillisPerMinute;
+// Checkpoints end slices about this often anyway, so a roll-up may shorten the slices of the finer key to this length.
+constexpr int64_t kMinRollUpSliceLength = 10 * kMillisPerSecond;
 
 int64_t GetSliceLength(const BoundAggregate* aggregate) {
   return WindowAssigner(aggregate->definition.window()).slice_length();
@@ -61,7 +64,7 @@ bool CanRollUp(const WindowAssigner& fine, const WindowAssigner& coarse) {
          (coarse.spec().offset - fine.spec().offset) % fine.slice_length() == 0;
 }
 
-// Returns the coarsest level that can roll up into `target`. The levels ascend by slice length.
+// Returns the coarsest level that can roll up into `target`. The last levels have its keys, and ascend by slice length.
 int FindSourceLevel(const CombinerPlan& plan, const WindowAssigner& target) {
   int index = static_cast<int>(plan.levels.size()) - 1;
   while (!CanRollUp(plan.levels[index].slices, target)) --index;
@@ -81,7 +84,9 @@ void AddCoarserLevels(std::vector<CombinerOutput> outputs, CombinerPlan& plan) {
         std::ranges::count_if(outputs, [&](const CombinerOutput& output) { return CanRollUp(slices, output.windows); });
     if (aggregate_count >= kMinLevelAggregateCount && slices.slice_length() <= kMaxLevelSliceLength &&
         slices.slice_length() / plan.levels[parent_level].slices.slice_length() >= kMinLevelRatio) {
-      plan.levels.push_back({.slices = slices, .parent_level = parent_level});
+      std::vector<int> keys(plan.levels[parent_level].parent_keys.size());
+      std::iota(keys.begin(), keys.end(), 0);
+      plan.levels.push_back({.slices = slices, .parent_keys = std::move(keys), .parent_level = parent_level});
     }
   }
 }
@@ -105,33 +110,90 @@ void AssignAccumulators(const std::vector<AccumulatorSpec>& specs, CombinerPlan&
   }
 }
 
+// Returns the index of each key of `coarse` among the keys of `fine`, if it has them all.
+std::optional<std::vector<int>> FindKeys(const BoundAggregate& coarse, const BoundAggregate& fine) {
+  const auto get_text = [](const ExpressionPtr& key) { return ToString(*key); };
+  std::vector<int> indexes;
+  for (const ExpressionPtr& key : coarse.keys) {
+    const auto found = &coarse == &fine ? fine.keys.begin() + std::ssize(indexes)
+                                        : std::ranges::find(fine.keys, get_text(key), get_text);
+    if (found == fine.keys.end()) return std::nullopt;
+    indexes.push_back(static_cast<int>(found - fine.keys.begin()));
+  }
+  return indexes;
+}
+
+// A roll-up saves a lookup for each row if both groups read every row. The values of a COUNT(DISTINCT), which belong to
+// no query, are unlikely to repeat enough.
+bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine) {
+  const auto reads_all_rows = [](const CombinerGroup& group) {
+    return group.roll_ups.empty() && std::ranges::any_of(group.aggregates, [](const BoundAggregate* aggregate) {
+             return !aggregate->filter && !aggregate->request->query_indexes.empty();
+           });
+  };
+  if (!reads_all_rows(coarse) || !reads_all_rows(fine)) return false;
+  const BoundAggregate& coarse_first = *coarse.aggregates.front();
+  const BoundAggregate& fine_first = *fine.aggregates.front();
+  if (coarse_first.keys.size() >= fine_first.keys.size() ||
+      ToString(*coarse_first.time) != ToString(*fine_first.time) || !FindKeys(coarse_first, fine_first)) {
+    return false;
+  }
+  const std::vector<const BoundAggregate*> all = CombinerGroup{fine.aggregates, coarse.aggregates}.ListAll();
+  return ComputeCommonSliceLength(all) >= std::min(ComputeCommonSliceLength(fine.aggregates), kMinRollUpSliceLength) &&
+         CanShareCombiner(all);
+}
+
+// Adds `first_level`, coarser levels with its keys, and their `outputs`.
+void AddLevels(CombinerLevel first_level, std::span<const CombinerOutput> outputs, CombinerPlan& plan) {
+  plan.levels.push_back(std::move(first_level));
+  AddCoarserLevels({outputs.begin(), outputs.end()}, plan);
+  for (const CombinerOutput& output : outputs)
+    plan.levels[FindSourceLevel(plan, output.windows)].outputs.push_back(output);
+}
+
 }  // namespace
 
-std::vector<std::vector<const BoundAggregate*>> GroupByCombiner(std::span<const BoundAggregate* const> aggregates) {
-  std::vector<std::vector<const BoundAggregate*>> groups;
+std::vector<const BoundAggregate*> CombinerGroup::ListAll() const {
+  std::vector<const BoundAggregate*> all = aggregates;
+  all.insert(all.end(), roll_ups.begin(), roll_ups.end());
+  return all;
+}
+
+std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates) {
+  std::vector<CombinerGroup> groups;
   for (const BoundAggregate* aggregate : aggregates) {
-    const auto group = std::ranges::find_if(groups, [&](std::vector<const BoundAggregate*> candidate) {
-      candidate.push_back(aggregate);
-      return CanShareCombiner(candidate);
+    const auto group = std::ranges::find_if(groups, [&](const CombinerGroup& candidate) {
+      return candidate.aggregates.front()->grouping_signature == aggregate->grouping_signature &&
+             CanShareCombiner(CombinerGroup{candidate.aggregates, {aggregate}}.ListAll());
     });
-    (group == groups.end() ? groups.emplace_back() : *group).push_back(aggregate);
+    (group == groups.end() ? groups.emplace_back() : *group).aggregates.push_back(aggregate);
   }
+  for (CombinerGroup& coarse : groups) {
+    const auto fine =
+        std::ranges::find_if(groups, [&](const CombinerGroup& other) { return ShouldRollUp(coarse, other); });
+    if (fine != groups.end()) fine->roll_ups = std::exchange(coarse.aggregates, {});
+  }
+  std::erase_if(groups, [](const CombinerGroup& group) { return group.aggregates.empty(); });
   return groups;
 }
 
-CombinerPlan PlanCombiner(std::span<const BoundAggregate* const> aggregates, AggregateColumns& columns) {
+CombinerPlan PlanCombiner(const CombinerGroup& group, AggregateColumns& columns) {
+  const std::vector<const BoundAggregate*> all = group.ListAll();
   std::vector<AccumulatorSpec> specs;
   std::vector<CombinerOutput> outputs;
-  for (const BoundAggregate* aggregate : aggregates) {
+  for (const BoundAggregate* aggregate : all) {
     outputs.push_back(BindOutput(*aggregate, columns, specs));
     outputs.back().output_index = static_cast<int>(outputs.size()) - 1;
   }
-  const AggregateDefinition& first = aggregates[0]->definition;
-  CombinerPlan plan{.key_count = first.key_count(), .filter_column = columns.DeferFilter()};
-  plan.levels.push_back({.slices = MakeSlices(first.window(), ComputeCommonSliceLength(aggregates))});
-  AddCoarserLevels(outputs, plan);
-  for (const CombinerOutput& output : outputs)
-    plan.levels[FindSourceLevel(plan, output.windows)].outputs.push_back(output);
+  const auto make_level = [&](std::span<const BoundAggregate* const> aggregates, int parent_level) {
+    return CombinerLevel{.slices = MakeSlices(aggregates[0]->definition.window(), ComputeCommonSliceLength(aggregates)),
+                         .parent_keys = *FindKeys(*aggregates[0], *all[0]),
+                         .parent_level = parent_level};
+  };
+  CombinerPlan plan{.filter_column = columns.DeferFilter()};
+  AddLevels(make_level(all, -1), std::span(outputs).first(group.aggregates.size()), plan);
+  if (!group.roll_ups.empty())
+    AddLevels(make_level(group.roll_ups, 0), std::span(outputs).last(group.roll_ups.size()), plan);
   AssignAccumulators(specs, plan);
   return plan;
 }

@@ -8,10 +8,19 @@
 
 namespace lockstep {
 
-// Divides order-insensitive aggregates with one grouping signature into the sets that share a combiner.
-std::vector<std::vector<const BoundAggregate*>> GroupByCombiner(std::span<const BoundAggregate* const> aggregates);
+// The order-insensitive aggregates that share a combiner. Each list has one grouping signature.
+struct CombinerGroup {
+  std::vector<const BoundAggregate*> aggregates;
+  std::vector<const BoundAggregate*> roll_ups;  // By some of the keys of `aggregates`.
 
-// Plans the combiner of one such set, whose output i belongs to aggregates[i], and adds its input to `columns`.
-CombinerPlan PlanCombiner(std::span<const BoundAggregate* const> aggregates, AggregateColumns& columns);
+  // The combiner's output i belongs to element i.
+  std::vector<const BoundAggregate*> ListAll() const;
+};
+
+// Divides order-insensitive aggregates among combiners.
+std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates);
+
+// Also adds the combiner's input to `columns`, which are those of group.ListAll().
+CombinerPlan PlanCombiner(const CombinerGroup& group, AggregateColumns& columns);
 
 }  // namespace lockstep

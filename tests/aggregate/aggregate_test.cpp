@@ -207,6 +207,24 @@ TEST(AggregateTest, EqualsReferenceWhenKeysDoNotRepeat) {
   run.FinishAndCompare(stream);
 }
 
+// The slices are also large enough to leave the combiner before they are due.
+TEST(AggregateTest, EqualsReferenceWhenRollingUpToFewerKeys) {
+  std::mt19937_64 random(7);
+  const Stream stream =
+      DrawStream({.row_count = 200000, .key_count = 40000, .time_unit = 1000, .unit_count = 30}, random);
+  const AggregateRequest fine_request =
+      MakeRequest({.window = {{WindowKind::kTumble, 20000, 20000}},
+                   .time_column = kTimeColumn,
+                   .key_columns = {kFirstFlagColumn, kBigIntColumn},
+                   .aggregates = {MakeAggregateCall(AggregateFunction::kMax, kIntColumn)}},
+                  -1, 0);
+  NativeRun run({fine_request, MakeSumRequest({WindowKind::kHop, 30000, 10000}, kNarrowDecimalColumn, 1)}, 0);
+  for (size_t begin = 0; begin < stream.rows.size(); begin += 2000) {
+    run.RunEpoch(stream.MakeRowBatch(begin, begin + 2000), stream.watermarks[begin + 2000], 5000);
+  }
+  run.FinishAndCompare(stream);
+}
+
 // Most keys pause between the two gaps, so the operator stops sharing while it has shared sessions.
 TEST(AggregateTest, EqualsReferenceWhenSessionsStopBeingShared) {
   std::mt19937_64 random(6);

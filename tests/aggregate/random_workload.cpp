@@ -155,9 +155,14 @@ AggregateRequest MakeRequest(WindowAggregateNode aggregate, int filter_column, i
 AggregateRequest DrawRequest(const WorkloadShape& shape, int query_index, std::mt19937_64& random) {
   WindowAggregateNode aggregate{.window = {DrawWindow(shape, random), kWindowStartColumn, kWindowEndColumn},
                                 .time_column = random() % 8 == 0 ? -1 : kTimeColumn};
-  aggregate.key_columns = Choose<std::vector<int>>(
-      {{kBigIntColumn}, {kBigIntColumn}, {kBigIntColumn}, {kStringColumn}, {}, {kTimestampColumn, kFirstFlagColumn}},
-      random);
+  aggregate.key_columns = Choose<std::vector<int>>({{kBigIntColumn},
+                                                    {kBigIntColumn},
+                                                    {kBigIntColumn},
+                                                    {kStringColumn},
+                                                    {},
+                                                    {kTimestampColumn, kFirstFlagColumn},
+                                                    {kStringColumn, kBigIntColumn}},
+                                                   random);
   const bool can_select_by_order = aggregate.time_column < 0 || aggregate.window.spec.kind == WindowKind::kTumble;
   const bool may_be_sensitive = random() % 3 == 0;
   for (size_t count = random() % 4; count > 0; --count) {

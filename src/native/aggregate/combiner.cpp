@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <optional>
 
 #include "native/aggregate/slice_tables.h"
@@ -19,13 +20,15 @@ constexpr size_t kBypassRowCount = 32 * kSampleGroupCount;
 constexpr double kRelativeFoldCost = 0.4;
 // These bound a level's memory, which exists once for each thread.
 constexpr size_t kMaxGroupCount = 1 << 20;
+constexpr size_t kMinSupersededGroupCount = 32 << 10;
 constexpr size_t kMaxHeldRowCount = 16 << 10;
 
 constexpr size_t kFilteredPieceRowCount = 8192;
 
-// Returns the keys, the given accumulators and the time of `partials`.
-Batch SelectAccumulators(const Batch& partials, size_t key_count, std::span<const int> accumulators) {
-  Batch selection{partials.row_count, {partials.columns.begin(), partials.columns.begin() + key_count}, partials.order};
+// Returns the `keys`, the `accumulators` and the time of `partials`, which has `key_count` keys.
+Batch SelectColumns(const Batch& partials, size_t key_count, std::span<const int> keys,
+                    std::span<const int> accumulators) {
+  Batch selection{partials.row_count, SelectElements(partials.columns, keys), partials.order};
   for (const int accumulator : accumulators) selection.columns.push_back(partials.columns[key_count + accumulator]);
   selection.columns.push_back(partials.columns.back());
   return selection;
@@ -58,7 +61,9 @@ void RemoveLateRows(const CombinerOutput& target, const Batch& partials, std::ve
 }
 
 void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t key_count, OperatorOutput& output) {
-  Batch selection = SelectAccumulators(partials, key_count, target.accumulators);
+  std::vector<int> keys(key_count);
+  std::iota(keys.begin(), keys.end(), 0);
+  Batch selection = SelectColumns(partials, key_count, keys, target.accumulators);
   selection.order = {.watermarks = partials.order.watermarks};
   if (target.presence_accumulator >= 0 || partials.order.watermarks) {
     std::vector<uint32_t> rows = target.presence_accumulator >= 0
@@ -73,11 +78,11 @@ void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t ke
 
 class Level {
  public:
-  Level(const CombinerLevel& plan, size_t key_count)
+  Level(const CombinerLevel& plan, bool has_ordered_input)
       : plan_(plan),
         form_(plan.parent_level < 0 ? InputForm::kRows : InputForm::kPartials),
-        context_{*plan.layout, key_count, metrics_},
-        slices_(plan.slices, context_) {}
+        context_{*plan.layout, plan.parent_keys.size(), metrics_},
+        slices_(plan.slices, context_, has_ordered_input) {}
 
   void AddChild(Level& child) { children_.push_back(&child); }
 
@@ -91,14 +96,17 @@ class Level {
     FinishBatch(input, rows_behind, output);
   }
 
-  // Forwards what is due at `watermark`.
+  // Forwards what is due at `watermark`, and superseded slices.
   void Advance(int64_t watermark, size_t& row_budget, OperatorOutput& output) {
     if (held_deadline_ && *held_deadline_ <= watermark) ForwardHeldRows(output);
-    for (UpdateDeadline(); row_budget > 0 && deadline_ && *deadline_ <= watermark; UpdateDeadline()) {
+    for (UpdateDeadline(); row_budget > 0; UpdateDeadline()) {
       if (!closing_table_) {
-        auto slice = slices_.tables().extract(slices_.tables().begin());
+        const auto next_slice = deadline_ && *deadline_ <= watermark ? slices_.tables().begin() : FindSupersededSlice();
+        if (next_slice == slices_.tables().end()) return;
+        auto slice = slices_.tables().extract(next_slice);
         closing_end_ = slice.key();
         closing_table_ = std::move(slice.mapped());
+        closing_table_->ReleaseIndex();
         next_slot_ = 0;
       }
       Batch partials = closing_table_->ExportNext(next_slot_, closing_table_->size(), row_budget);
@@ -153,6 +161,15 @@ class Level {
     return rows_behind;
   }
 
+  // Returns a large slice from which most traffic has moved to the next one. Keeping it until it is due would double
+  // the level's memory and save little.
+  SliceTables::TableMap::iterator FindSupersededSlice() {
+    if (metrics_.open_group_count < kMinSupersededGroupCount) return slices_.tables().end();
+    return std::ranges::adjacent_find(slices_.tables(), [](const auto& slice, const auto& next_slice) {
+      return slice.second->size() >= kMinSupersededGroupCount && next_slice.second->size() * 2 >= slice.second->size();
+    });
+  }
+
   void JudgeReduction(OperatorOutput& output) {
     const auto saved_row_count = static_cast<double>(folded_row_count_ - created_group_count_);
     const auto consumer_count = static_cast<double>(children_.size() + plan_.outputs.size());
@@ -194,7 +211,9 @@ class Level {
 
   void Forward(const Batch& partials, OperatorOutput& output) {
     for (Level* child : children_) {
-      child->Accept(SelectAccumulators(partials, context_.key_count, child->plan_.parent_accumulators), output);
+      child->Accept(
+          SelectColumns(partials, context_.key_count, child->plan_.parent_keys, child->plan_.parent_accumulators),
+          output);
     }
     for (const CombinerOutput& target : plan_.outputs) EmitPartials(target, partials, context_.key_count, output);
   }
@@ -234,7 +253,7 @@ class Combiner final : public Operator {
  public:
   explicit Combiner(std::shared_ptr<const CombinerPlan> plan) : plan_(std::move(plan)) {
     for (const CombinerLevel& level : plan_->levels) {
-      levels_.push_back(std::make_unique<Level>(level, plan_->key_count));
+      levels_.push_back(std::make_unique<Level>(level, plan_->has_ordered_input && level.parent_level < 0));
       if (level.parent_level >= 0) levels_[level.parent_level]->AddChild(*levels_.back());
     }
   }

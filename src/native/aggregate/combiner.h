@@ -18,9 +18,10 @@ struct CombinerOutput {
   bool reports_late_rows = true;
 };
 
-// Groups by one slice length, which divides the slice lengths of its outputs and of its children.
+// Groups by some of its parent's keys, and by one slice length, which divides those of its outputs and of its children.
 struct CombinerLevel {
   WindowAssigner slices;
+  std::vector<int> parent_keys;  // For each key, its column in the parent or the input.
   std::shared_ptr<const RecordLayout> layout;
   int parent_level = -1;                 // -1 for the first level, which folds the input rows.
   std::vector<int> parent_accumulators;  // For each accumulator, its number in the parent.
@@ -28,17 +29,18 @@ struct CombinerLevel {
 };
 
 struct CombinerPlan {
-  size_t key_count = 0;
+  bool has_ordered_input = false;
   // A BOOLEAN column that selects the input rows, or -1. The combiner copies a few of them at a time, which stay in
   // cache.
   int filter_column = -1;
   std::vector<CombinerLevel> levels;  // Parents precede their children.
 };
 
-// Pre-aggregates, ahead of the exchange, for order-insensitive aggregates with one key. The input has InputForm::kRows
-// and each output InputForm::kPartials. A row costs one lookup, however many aggregates there are; a closed slice rolls
-// up into coarser levels. A row that is behind its slice stays a partial of its own with its watermark, and is reported
-// if it is late for an output. A level that does not reduce its input is bypassed. It has no snapshot (see Flush).
+// Pre-aggregates, ahead of the exchange, for order-insensitive aggregates with one key or part of it. The input has
+// InputForm::kRows and each output InputForm::kPartials. A row costs one lookup, however many aggregates there are; a
+// closed slice rolls up into coarser levels. A row that is behind its slice stays a partial of its own with its
+// watermark, and is reported if it is late for an output. A level that does not reduce its input is bypassed. It has no
+// snapshot (see Flush).
 std::unique_ptr<Operator> CreateCombiner(std::shared_ptr<const CombinerPlan> plan);
 
 }  // namespace lockstep

@@ -57,10 +57,10 @@ class MemberStateWriter final : public StateWriter {
 
 class SharedSliceOperator final : public Operator {
  public:
-  explicit SharedSliceOperator(const std::vector<AggregateMemberPtr>& members) {
+  SharedSliceOperator(const std::vector<AggregateMemberPtr>& members, bool has_ordered_input) {
     for (const AggregateMemberPtr& member : members) {
       member_ids_.push_back(member->member_id);
-      operators_.push_back(CreateSliceOperator(member, InputForm::kRows));
+      operators_.push_back(CreateSliceOperator(member, InputForm::kRows, has_ordered_input));
     }
   }
 
@@ -117,8 +117,9 @@ class SharedSliceOperator final : public Operator {
 
 }  // namespace
 
-std::unique_ptr<Operator> CreateSharedSliceOperator(const std::vector<AggregateMemberPtr>& members) {
-  return std::make_unique<SharedSliceOperator>(members);
+std::unique_ptr<Operator> CreateSharedSliceOperator(const std::vector<AggregateMemberPtr>& members,
+                                                    bool has_ordered_input) {
+  return std::make_unique<SharedSliceOperator>(members, has_ordered_input);
 }
 
 }  // namespace lockstep

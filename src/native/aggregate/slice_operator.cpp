@@ -34,12 +34,12 @@ std::string MakeHeader(BlockKind kind, int64_t time) {
 // window that had fired at its watermark has been emitted, so results do not depend on how far emission lags.
 class SliceOperator final : public Operator {
  public:
-  SliceOperator(AggregateMemberPtr member, InputForm form)
+  SliceOperator(AggregateMemberPtr member, InputForm form, bool has_ordered_input)
       : member_(std::move(member)),
         form_(form),
         assigner_(member_->definition.window()),
         context_{member_->layout, member_->definition.key_count(), metrics_},
-        slices_(assigner_, context_) {}
+        slices_(assigner_, context_, has_ordered_input) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     const std::vector<uint32_t> rows_behind = slices_.Fold(inputs[0], form_, member_->filter_column);
@@ -262,8 +262,8 @@ class SliceOperator final : public Operator {
 
 }  // namespace
 
-std::unique_ptr<Operator> CreateSliceOperator(AggregateMemberPtr member, InputForm form) {
-  return std::make_unique<SliceOperator>(std::move(member), form);
+std::unique_ptr<Operator> CreateSliceOperator(AggregateMemberPtr member, InputForm form, bool has_ordered_input) {
+  return std::make_unique<SliceOperator>(std::move(member), form, has_ordered_input);
 }
 
 }  // namespace lockstep

@@ -71,8 +71,9 @@ int64_t FindMaxWatermark(std::span<const int64_t> watermarks) {
 // Divides the rows of one batch by slice, one chunk at a time.
 class SliceSplitter {
  public:
-  SliceSplitter(const Batch& input, const WindowAssigner& assigner)
+  SliceSplitter(const Batch& input, const WindowAssigner& assigner, bool is_ordered)
       : assigner_(assigner),
+        is_ordered_(is_ordered),
         times_(GetLocalTimes(input)),
         watermarks_(input.order.watermarks ? input.order.watermarks->data<int64_t>() : nullptr) {}
 
@@ -85,8 +86,12 @@ class SliceSplitter {
   void Split(const Column* filter, size_t first_row, size_t row_count, Consume consume) {
     constexpr size_t kMaxVectorPassCount = 8;
     const size_t max_list_size = row_count / 4;
-    PrefetchNextChunk(first_row, row_count);
-    if (watermarks_ != nullptr) max_watermark_ = FindMaxWatermark({watermarks_ + first_row, row_count});
+    PrefetchRangeAhead(std::span(times_ + first_row, row_count), kChunkRowCount);
+    if (watermarks_ != nullptr) {
+      const std::span watermarks = std::span(watermarks_ + first_row, row_count).last(is_ordered_ ? 1 : row_count);
+      PrefetchRangeAhead(watermarks, kChunkRowCount);
+      max_watermark_ = FindMaxWatermark(watermarks);
+    }
     std::array<uint8_t, kChunkRowCount> all_flags;
     const std::span flags(all_flags.data(), row_count);  // 1 for the rows that remain.
     size_t remaining_count = row_count;
@@ -121,11 +126,6 @@ class SliceSplitter {
   }
 
  private:
-  void PrefetchNextChunk(size_t first_row, size_t row_count) const {
-    PrefetchRangeAhead(std::span(times_ + first_row, row_count), kChunkRowCount);
-    if (watermarks_ != nullptr) PrefetchRangeAhead(std::span(watermarks_ + first_row, row_count), kChunkRowCount);
-  }
-
   SliceBounds GetSliceBounds(size_t row) const {
     return {assigner_.GetSliceEnd(times_[row]), static_cast<uint64_t>(assigner_.slice_length())};
   }
@@ -169,6 +169,7 @@ class SliceSplitter {
   }
 
   const WindowAssigner& assigner_;
+  bool is_ordered_;
   const int64_t* times_;
   const int64_t* watermarks_;
   int64_t max_watermark_ = kMinWatermark;
@@ -194,7 +195,7 @@ Batch ConvertToPartials(const Batch& input, InputForm form, const GroupContext& 
 }
 
 std::vector<uint32_t> FindRowsBehind(const Batch& input, const WindowAssigner& assigner) {
-  SliceSplitter splitter(input, assigner);
+  SliceSplitter splitter(input, assigner, false);
   for (size_t begin = 0; input.order.watermarks && begin < input.row_count; begin += kChunkRowCount) {
     const size_t count = std::min(kChunkRowCount, input.row_count - begin);
     splitter.Split(nullptr, begin, count, [](int64_t, RowList, const uint8_t*) {});
@@ -221,7 +222,7 @@ std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int 
   if (input.row_count == 0) return {};
   const KeyColumns keys({input.columns.begin(), input.columns.begin() + context_.key_count}, input.row_count);
   const Column* filter = filter_column >= 0 ? input.columns[filter_column].get() : nullptr;
-  SliceSplitter splitter(input, assigner_);
+  SliceSplitter splitter(input, assigner_, has_ordered_input_);
   std::array<char*, kChunkRowCount> all_records;
   for (size_t begin = 0; begin < input.row_count; begin += kChunkRowCount) {
     const std::span records(all_records.data(), std::min(kChunkRowCount, input.row_count - begin));

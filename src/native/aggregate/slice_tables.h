@@ -38,8 +38,10 @@ class SliceTables {
  public:
   using TableMap = absl::btree_map<int64_t, std::shared_ptr<GroupTable>>;
 
-  // `assigner` must outlive this object.
-  SliceTables(const WindowAssigner& assigner, const GroupContext& context) : assigner_(assigner), context_(context) {}
+  // `assigner` must outlive this object. `has_ordered_input` promises that the watermarks of each batch ascend, which
+  // saves reading most of them.
+  SliceTables(const WindowAssigner& assigner, const GroupContext& context, bool has_ordered_input = false)
+      : assigner_(assigner), context_(context), has_ordered_input_(has_ordered_input) {}
 
   // Folds the rows of `input` into their slices, in row order. Skips the rows for which `filter_column`, unless it is
   // -1, is not TRUE. Skips and returns those that are behind, in ascending order.
@@ -57,6 +59,7 @@ class SliceTables {
  private:
   const WindowAssigner& assigner_;
   GroupContext context_;
+  bool has_ordered_input_;
   TableMap tables_;
 };
 
