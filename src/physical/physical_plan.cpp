@@ -18,7 +18,7 @@ namespace {
 // The stateful nodes of all queries that have one identity.
 struct SharedOperator {
   ReplacedNode node;
-  std::set<int> query_indexes;
+  std::multiset<int> query_indexes;  // One element for each use, so that late rows are counted as without sharing.
   StreamId output;
 };
 
