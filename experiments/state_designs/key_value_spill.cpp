@@ -96,6 +96,7 @@ void AppendOperands(const Batch& rows, rocksdb::DB& /*database*/, rocksdb::Write
 void PrintTimes(std::string_view name, const PlanRunner& runner, double start_seconds) {
   const double seconds = GetProcessCpuSeconds() - start_seconds - runner.harness_seconds();
   fmt::print("{:26}: {:.2f} CPU-s, {:.2f} without decoding\n", name, seconds, seconds - runner.decode_seconds());
+  std::fflush(stdout);
 }
 
 void RunEngine(std::string_view name, PlanRunner& runner) {

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "cli/resident_memory.h"
 #include "runtime/spill/heap_paging.h"
 
 namespace {
@@ -16,9 +17,21 @@ void* ThrowIfNull(void* pointer) {
   return pointer;
 }
 
+// Only a thread itself can empty its cache. Every busy thread makes large allocations, so the small ones need no check.
+constexpr size_t kMinCheckedSize = 16 << 10;
+
+void FlushThreadCacheIfRequested() {
+  thread_local uint64_t flushed_generation = 0;
+  if (flushed_generation == lockstep::thread_cache_generation.load(std::memory_order_relaxed)) return;
+  flushed_generation = lockstep::thread_cache_generation;
+  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+}
+
 }  // namespace
 
 void* operator new(size_t size) {
+  if (size >= kMinCheckedSize) [[unlikely]]
+    FlushThreadCacheIfRequested();
   void* pointer = lockstep::AllocateIfPaged(size, __STDCPP_DEFAULT_NEW_ALIGNMENT__);
   return pointer != nullptr ? pointer : ThrowIfNull(malloc(size));
 }

@@ -11,13 +11,14 @@
 #include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/node.h"
-#include "runtime/spill/heap_paging.h"
 
 namespace lockstep {
 namespace {
 
 // The rest is left for the page cache, the allocator's slack, network buffers and other programs.
 constexpr size_t kMemoryShareDivisor = 2;
+// Each thread has a task in progress and a cache of freed objects.
+constexpr size_t kMemoryPerThread = size_t{32} << 20;
 constexpr size_t kPartCacheShareDivisor = 32;
 constexpr int kSignalStatusBase = 128;
 
@@ -107,10 +108,12 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
   spdlog::set_level(spdlog::level::from_str(arguments.log_level));
   NodeConfiguration configuration{.store_location = arguments.store};
   EngineOptions& engine = configuration.node.engine;
-  engine.parallelism =
-      arguments.parallelism > 0 ? arguments.parallelism : std::max(GetAvailableCpuCount() / local_node_count, 1);
   engine.memory_limit = arguments.memory_limit > 0 ? arguments.memory_limit
                                                    : GetAvailableMemoryBytes() / kMemoryShareDivisor / local_node_count;
+  const int affordable_count = static_cast<int>(std::clamp<size_t>(engine.memory_limit / kMemoryPerThread, 2, INT_MAX));
+  engine.parallelism = arguments.parallelism > 0
+                           ? arguments.parallelism
+                           : std::clamp(GetAvailableCpuCount() / local_node_count, 1, affordable_count);
   ConfigureAllocator(engine.memory_limit);
   engine.spill_directory = arguments.spill_directory.empty() ? std::filesystem::temp_directory_path()
                                                              : std::filesystem::absolute(arguments.spill_directory);
@@ -133,8 +136,7 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
-  StartResidentMemoryControl(configuration.node.engine.memory_limit);
-  StartHeapPaging(configuration.node.engine.memory_limit, configuration.node.engine.spill_directory);
+  StartResidentMemoryControl(configuration.node.engine.memory_limit, configuration.node.engine.spill_directory);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;

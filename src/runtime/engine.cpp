@@ -13,6 +13,9 @@ namespace {
 // A row in a reference operator's state is many times its size in a column, and state spills only between epochs.
 constexpr size_t kReferenceExpansion = 8;
 
+// The epochs in flight share one budget, so with little memory more of them would only be smaller.
+constexpr size_t kMemoryPerEpoch = size_t{128} << 20;
+
 // One node's side of the epoch protocol. For each epoch, reports travel up the tree of nodes and the plan travels down:
 //
 //   report -> cut -> slice the partitions -> stages of operators, with exchanges between them -> staged output
@@ -31,7 +34,8 @@ class EpochProtocol {
         topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
         graph_(std::move(plan), topology_, options.parallelism),
         // One epoch for each stage to work on, and more for threads that assemble several epochs at once.
-        max_epochs_in_flight_(3 + options.parallelism / 2),
+        max_epochs_in_flight_(3 +
+                              std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerEpoch)),
         executor_(graph_, topology_, MakeOperatorContext(), options, max_epochs_in_flight_, scheduler, host),
         coordinator_(graph_.plan().pipelines.size(), topology_.node_count, options.checkpoint_interval) {}
 

@@ -7,12 +7,12 @@ namespace lockstep {
 
 // Divides a node's memory limit. What is not listed here is left for staged output, frames and the allocator.
 struct MemoryBudget {
-  // The program's code and the threads' stacks and heaps, whatever the job.
-  static constexpr size_t kFixedBytes = size_t{32} << 20;
+  // The program's code and the threads' stacks and caches, and the allocator's own structures, whatever the job.
+  static constexpr size_t kFixedBytes = size_t{48} << 20;
 
   explicit MemoryBudget(size_t limit)
       : limit(limit),
-        divided(limit - std::min(limit / 4, kFixedBytes)),
+        divided(limit - std::min(limit / 2, kFixedBytes)),
         state(divided / 20 * 7),
         snapshots(std::min(divided / 10, size_t{64} << 20)),
         prefetch(std::min(divided / 16, size_t{256} << 20)),

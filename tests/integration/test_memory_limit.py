@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from event_jobs import ObservedJob, verify_job
-from large_state_jobs import QUERIES, format_large_state_job
+from large_state_jobs import QUERIES, SOURCE, format_large_state_job
 from lockstep_command import BINARY
 
 MEMORY_LIMIT = 128 << 20
@@ -68,6 +68,20 @@ def test_wide_computed_keys_stay_within_the_limit(name, tmp_path):
     (tmp_path / "job.sql").write_text(format_large_state_job(name, 100000, 3000))
     run_capped_job(tmp_path)
     verify_job(tmp_path)
+
+
+def test_blocked_sink_stops_the_input(tmp_path):
+    """The 1.5 GB of rows exceed what may wait in the store, and nothing reads them until the job is blocked."""
+    sink = "CREATE TABLE results (id STRING) WITH ('connector' = 'print'); INSERT INTO results SELECT id FROM bid;"
+    (tmp_path / "job.sql").write_text(SOURCE.format(scale=0.0075, key_count=1000, key_size=1000) + sink)
+    options = ("--memory-limit", MEMORY_LIMIT, "--report", "report.json")
+    with ObservedJob(tmp_path, *options, stdout=subprocess.PIPE) as job:
+        status = job.wait_for_status(lambda status: status["attempt"]["blocked_seconds"] >= 1, "backpressure")
+        row_count = sum(line.startswith(b'{"id"') for line in job.process.stdout)
+        job.wait_for_exit(0)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert status["input_events"] < report["input_events"] == row_count
+    assert report["peak_rss_bytes"] <= MAX_RESIDENT_BYTES
 
 
 @pytest.mark.parametrize("name", ["interval_join", "hot_session"])

@@ -66,15 +66,17 @@ bool Shard::HasDueWork(Duration now) const {
   });
 }
 
-// Shards that are at least as large as the average release memory; there is always one.
+// Shards that are at least as large as the average of their kind release memory; there is always one. Combiners keep up
+// to half of the budget, because a flush sends every group to each of their spilled consumers.
 bool Shard::NeedsMemoryReleased() const {
   const StateMemory& memory = *context_.memory;
-  if (context_.step.distribution == Distribution::kLocal &&
-      resident_bytes_ > std::max(memory.budget.state / kLocalShareDivisor, released_resident_bytes_)) {
-    return true;
+  if (resident_bytes_ <= released_resident_bytes_) return false;
+  const size_t total_bytes_if_average = resident_bytes_ * memory.shard_count;
+  if (context_.step.distribution != Distribution::kLocal) {
+    return memory.IsOverBudget() && total_bytes_if_average + memory.combiner_bytes >= memory.resident_bytes;
   }
-  return memory.IsOverBudget() && resident_bytes_ * memory.shard_count >= memory.resident_bytes &&
-         resident_bytes_ > released_resident_bytes_;
+  return resident_bytes_ > memory.budget.state / kLocalShareDivisor ||
+         (memory.combiner_bytes > memory.budget.state / 2 && total_bytes_if_average >= memory.combiner_bytes);
 }
 
 void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row_budget, Duration now,
@@ -191,7 +193,9 @@ void Shard::UpdateMetrics() {
     metrics_.state_bytes += metrics.state_bytes;
     resident_bytes += fragment.GetChargedBytes();
   }
-  context_.memory->resident_bytes += resident_bytes - std::exchange(resident_bytes_, resident_bytes);
+  const size_t added_bytes = resident_bytes - std::exchange(resident_bytes_, resident_bytes);
+  context_.memory->resident_bytes += added_bytes;
+  if (context_.step.distribution == Distribution::kLocal) context_.memory->combiner_bytes += added_bytes;
   released_resident_bytes_ = std::min(released_resident_bytes_, resident_bytes);
 }
 

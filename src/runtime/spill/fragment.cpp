@@ -145,7 +145,10 @@ void Fragment::AppendToLog(int input_index, Batch rows) {
   log_row_count_ += rows.row_count;
   WriteEntry(input_index, {.rows = std::move(rows)}, log_buffer_);
   log_size_ += log_buffer_.size() - old_size;
-  if (log_buffer_.size() >= std::min(kMaxLogBufferSize, context_->memory->fragment_bytes / 64)) FlushLog();
+  // The buffers of all fragments together stay near an eighth of the budget, however much state has spilled.
+  const StateMemory& memory = *context_->memory;
+  const size_t divisor = std::max<size_t>(64, 8 * memory.spilled_bytes / (memory.budget.state + 1));
+  if (log_buffer_.size() >= std::min(kMaxLogBufferSize, memory.fragment_bytes / divisor)) FlushLog();
 }
 
 void Fragment::FlushLog() {

@@ -27,28 +27,39 @@ constexpr size_t kMinPagingIntervalMs = 1;  // Mapping cached pages is faster th
 constexpr size_t kMinSampleIntervalMs = 4;
 constexpr size_t kMaxSampleIntervalMs = 500;
 
+// Freed pages leave less room for paged ones, so they are also released after this many samples with eviction.
+constexpr int kMaxEvictingSampleCount = 100;
+
+// The program's code. The kernel counts it together with the pages of the paged heap.
+constexpr size_t kProgramBytes = size_t{26} << 20;
+
 struct ResidentMemory {
   size_t total_bytes = 0;
-  size_t anonymous_bytes = 0;
+  size_t unpaged_bytes = 0;
 };
 
+// As unpaged memory reaches the limit, its free pages are released. At 105% of it, every allocation is paged. Paged
+// memory gets what is left of the limit, and at least 3% of it.
 class Pager {
  public:
   Pager(size_t memory_limit, std::filesystem::path directory)
-      : directory_(std::move(directory)),
-        max_resident_bytes_(std::max(memory_limit, kMinResidentLimit)),
-        max_anonymous_bytes_(max_resident_bytes_ - kProgramBytes) {}
+      : directory_(std::move(directory)), limit_(std::max(memory_limit, kMinResidentLimit)) {}
 
-  [[noreturn]] void Run() {
-    while (true) {
-      const ResidentMemory memory = EvictExcessPages();
-      const size_t free_bytes = max_anonymous_bytes_ - std::min(max_anonymous_bytes_, memory.anonymous_bytes);
+  [[noreturn]] void Run(const AllocatorControl& allocator) {
+    for (int evicting_sample_count = 0;;) {
+      ResidentMemory memory = ReadResidentMemory();
+      allocator.observe_resident_bytes(memory.total_bytes);
+      if (memory.unpaged_bytes > limit_ ||
+          (HasExcessPages(memory) && ++evicting_sample_count > kMaxEvictingSampleCount)) {
+        allocator.release_free_pages();
+        evicting_sample_count = 0;
+      }
+      memory = EvictExcessPages();
       // An allocation is counted only once it has been written, so several may be under way.
-      heap_paging::min_paged_size = free_bytes / 4;
-      const size_t room_bytes = max_resident_bytes_ - std::min(max_resident_bytes_, memory.total_bytes);
+      heap_paging::min_paged_size = SubtractOrZero(limit_ / 20 * 21, memory.unpaged_bytes) / 4;
       const size_t min_interval_ms = heap_paging::heap != nullptr ? kMinPagingIntervalMs : kMinSampleIntervalMs;
-      std::this_thread::sleep_for(std::chrono::milliseconds(
-          std::clamp(room_bytes / kMaxGrowthBytesPerMs, min_interval_ms, kMaxSampleIntervalMs)));
+      std::this_thread::sleep_for(std::chrono::milliseconds(std::clamp(
+          SubtractOrZero(limit_, memory.total_bytes) / kMaxGrowthBytesPerMs, min_interval_ms, kMaxSampleIntervalMs)));
     }
   }
 
@@ -65,13 +76,12 @@ class Pager {
     }
   }
 
-  // Stops after one pass over the heap, because the excess may be ordinary memory. Async-signal-safe.
+  // Stops after one pass over the heap. Async-signal-safe.
   ResidentMemory EvictExcessPages() const {
     ResidentMemory memory = ReadResidentMemory();
     PagedHeap* heap = heap_paging::heap;
-    const size_t step_bytes = max_resident_bytes_ / 8;
-    for (size_t size = 0; heap != nullptr && size < heap->file_size() && memory.total_bytes > max_resident_bytes_;
-         size += step_bytes) {
+    const size_t step_bytes = limit_ / 8;
+    for (size_t size = 0; heap != nullptr && size < heap->file_size() && HasExcessPages(memory); size += step_bytes) {
       heap->EvictPages(step_bytes);
       memory = ReadResidentMemory();
     }
@@ -85,7 +95,11 @@ class Pager {
   }
 
  private:
-  static constexpr size_t kProgramBytes = size_t{28} << 20;
+  static size_t SubtractOrZero(size_t left, size_t right) { return left - std::min(left, right); }
+
+  bool HasExcessPages(ResidentMemory memory) const {
+    return memory.total_bytes > std::max(limit_, memory.unpaged_bytes + limit_ / 32);
+  }
 
   ResidentMemory ReadResidentMemory() const {
     std::array<char, 128> text;
@@ -93,12 +107,11 @@ class Pager {
     const char* const end = position + std::max<ssize_t>(pread(statm_.get(), text.data(), text.size(), 0), 0);
     std::array<size_t, 3> page_counts = {};  // Virtual, resident, and resident with a file.
     for (size_t& count : page_counts) position = std::min(std::from_chars(position, end, count).ptr + 1, end);
-    return {page_counts[1] * page_size_, (page_counts[1] - page_counts[2]) * page_size_};
+    return {page_counts[1] * page_size_, (page_counts[1] - page_counts[2]) * page_size_ + kProgramBytes};
   }
 
   const std::filesystem::path directory_;
-  const size_t max_resident_bytes_;
-  const size_t max_anonymous_bytes_;
+  const size_t limit_;
   const size_t page_size_ = sysconf(_SC_PAGE_SIZE);
   const FileDescriptor statm_{open("/proc/self/statm", O_RDONLY | O_CLOEXEC)};
   std::once_flag heap_flag_;
@@ -140,13 +153,13 @@ void StartEvictionTimer() {
 
 }  // namespace
 
-void StartHeapPaging(size_t memory_limit, std::filesystem::path spill_directory) {
+void StartHeapPaging(size_t memory_limit, std::filesystem::path spill_directory, AllocatorControl allocator) {
   pager = new Pager(memory_limit, std::move(spill_directory));
   struct sigaction action = {};
   action.sa_handler = HandleEvictionSignal;
   action.sa_flags = SA_RESTART;
   sigaction(SIGRTMIN, &action, nullptr);
-  std::thread([] { pager.load()->Run(); }).detach();
+  std::thread([allocator = std::move(allocator)] { pager.load()->Run(allocator); }).detach();
 }
 
 PagingScope::PagingScope(bool is_paged) : was_paged_(std::exchange(heap_paging::is_thread_paged, is_paged)) {}

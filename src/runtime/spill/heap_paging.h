@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <limits>
 
 #include "runtime/spill/paged_heap.h"
@@ -14,8 +15,14 @@
 // It has an effect only in a program whose operator new calls AllocateIfPaged. Thread-safe.
 namespace lockstep {
 
+// The ordinary allocator, which the pager's thread calls.
+struct AllocatorControl {
+  std::function<void(size_t resident_bytes)> observe_resident_bytes;  // For each sample.
+  std::function<void()> release_free_pages;
+};
+
 // Starts a thread that runs until the process exits, so the process must not fork afterwards.
-void StartHeapPaging(size_t memory_limit, std::filesystem::path spill_directory);
+void StartHeapPaging(size_t memory_limit, std::filesystem::path spill_directory, AllocatorControl allocator);
 
 // While it exists, the calling thread's allocations are paged, or with `is_paged` false only if memory has run out.
 class PagingScope {

@@ -10,9 +10,12 @@ namespace lockstep {
 
 // What the shards of one node share to keep their state within its budget. Thread-safe.
 struct StateMemory {
+  // More fragments at once would each be so small that their log entries have only a few rows.
+  static constexpr size_t kMinLoadBytes = size_t{8} << 20;
+
   StateMemory(MemoryBudget budget, int parallelism, int shard_count, std::filesystem::path spill_directory)
       : budget(budget),
-        max_loaded_count(std::max(2, parallelism)),
+        max_loaded_count(std::max(2, static_cast<int>(std::min<size_t>(parallelism, budget.state / kMinLoadBytes)))),
         fragment_bytes(budget.state / (4 * max_loaded_count) + 1),
         max_unpaged_bytes(budget.state / 2),
         shard_count(shard_count),
@@ -34,8 +37,9 @@ struct StateMemory {
   const std::shared_ptr<SpillFile> spill_file;
 
   std::atomic<size_t> resident_bytes = 0;
-  std::atomic<size_t> spilled_bytes = 0;  // As it was when resident.
-  std::atomic<int> loaded_count = 0;      // Fragments that were loaded and still have due work.
+  std::atomic<size_t> combiner_bytes = 0;  // Part of `resident_bytes`.
+  std::atomic<size_t> spilled_bytes = 0;   // As it was when resident.
+  std::atomic<int> loaded_count = 0;       // Fragments that were loaded and still have due work.
   std::atomic<uint64_t> written_bytes = 0;
   std::atomic<size_t> snapshot_bytes = 0;
   std::atomic<uint64_t> next_block_id = 1;
