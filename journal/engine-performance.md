@@ -108,3 +108,9 @@ The transforms gained a few ns, and the allocator and the short copies lost more
 memory once and return to it once, which is 58 ns at this machine's bandwidth, so only narrower rows could gain much.
 Non-temporal stores in the gather gained 7 ns and were not worth code for one instruction set. Epochs of 262,144 rows
 gained about 3%, within the noise, for 110 MB.
+
+### No sort for combiners and sinks
+
+If a table's rows only reach combiners and sinks, each decoded chunk is routed as it is. Copying JSON to JSON fell from
+1,700-2,700 to 1,480-1,810 ns and from 560 to 365 MB. In Nexmark q5 the sort and the gather, 5% of the profile, disappeared,
+but five runs each did not separate the totals (264 to 299 ns against 261 to 292).

@@ -25,7 +25,8 @@ struct StreamId {
 
 // Reads one table for one pipeline.
 struct SourceStep {
-  // The requested fields, with watermarks, partition ids and positions, in canonical order.
+  // The requested fields, with watermarks, partition ids and positions. They are in canonical order if an ordered
+  // input consumes them.
   static constexpr int kRowOutput = 0;
   // One row for each change of a partition's watermark, with the BIGINT columns (partition id, new watermark) and the
   // order key of the row or override that caused it. The end of a partition is a second change, to kMaxWatermark, after

@@ -32,6 +32,13 @@ std::span<const DataflowGraph::Consumer> DataflowGraph::GetConsumers(StreamId st
   return outputs[stream.output_index];
 }
 
+bool DataflowGraph::ReachesExchange(StreamId stream) const {
+  return std::ranges::any_of(GetConsumers(stream), [&](const Consumer& consumer) {
+    const auto* step = std::get_if<OperatorStep>(&plan_->nodes[consumer.node_index].step);
+    return step != nullptr ? step->distribution != Distribution::kLocal : ReachesExchange({consumer.node_index});
+  });
+}
+
 bool DataflowGraph::HasOperators(int pipeline_index) const {
   return std::ranges::any_of(operator_indexes_, [&](int operator_index) {
     return std::ranges::any_of(layouts_[operator_index].producer_indexes, [&](int producer_index) {

@@ -49,6 +49,7 @@ class DataflowGraph {
   const std::vector<int>& GetQueryProducers(int query_index) const { return query_producers_[query_index]; }
   std::span<const Consumer> GetConsumers(StreamId stream) const;
   bool IsConsumed(StreamId stream) const { return !GetConsumers(stream).empty(); }
+  bool ReachesExchange(StreamId stream) const;  // Whether its rows go to an operator that is not local.
   bool HasOperators(int pipeline_index) const;
 
  private:

@@ -104,7 +104,7 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
   if (table.slices.empty() && table.watermark_changes.empty()) return;
   ++epoch.unfinished_count;
   ScheduleRouting(epoch, 0, [this, &epoch, watermark_stream, table = std::move(table)](Router& router) mutable -> Task {
-    router.Route({watermark_stream.node_index, SourceStep::kRowOutput}, AssembleRows(std::exchange(table.slices, {})));
+    RouteSourceRows(watermark_stream.node_index, std::exchange(table.slices, {}), router);
     if (!table.watermark_changes.empty()) {
       router.Route(watermark_stream, AssembleWatermarkChanges(std::move(table.watermark_changes)));
     }
@@ -113,6 +113,14 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
       --epoch.unfinished_count;
     };
   });
+}
+
+// Runs without the mutex.
+void EpochExecutor::RouteSourceRows(int source_index, std::vector<ChunkSlice> slices, Router& router) const {
+  const StreamId stream{source_index, SourceStep::kRowOutput};
+  // Combiners and sinks need no order. Filters in front of an exchange keep the fewer rows, the larger the batch is.
+  if (graph_.ReachesExchange(stream)) return router.Route(stream, AssembleRows(std::exchange(slices, {})));
+  ForEachUnorderedBatch(slices, [&](const Batch& rows) { router.Route(stream, rows); });
 }
 
 void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route) {

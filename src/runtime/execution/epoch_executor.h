@@ -97,6 +97,7 @@ class EpochExecutor {
   void ScheduleRouting(Epoch& epoch, int stage, RouteFunction route);
   void AddOutput(Epoch& epoch, RoutedOutput& output);
   void StartSource(Epoch& epoch, int source_index, TableEpoch table);
+  void RouteSourceRows(int source_index, std::vector<ChunkSlice> slices, Router& router) const;
   bool AdvanceEpoch(Epoch& epoch);
   bool AdvanceExchange(Epoch& epoch);
   void SendFrames(Epoch& epoch, HopId hop);

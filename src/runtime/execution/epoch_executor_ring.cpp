@@ -59,7 +59,7 @@ void EpochExecutor::StartRingTurn(Epoch& epoch, int shard_index) {
     ScheduleRouting(epoch, epoch.stage,
                     [&step, &slot, &deliveries, runs = std::exchange(deliveries, {})](Router&) mutable {
                       Delivery merged{runs.front().consumer, runs.front().shard_index};
-                      merged.rows = MergeDeliveries(step, std::move(runs)).front();
+                      merged.rows = MergeDeliveries(step, std::move(runs)).front().front();
                       return [&slot, &deliveries, merged = std::move(merged)] {
                         deliveries = {merged};
                         slot.is_running = false;

@@ -7,6 +7,7 @@
 #include "runtime/exchange/batch_order.h"
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/row_width.h"
+#include "runtime/row_runs.h"
 
 namespace lockstep {
 namespace {
@@ -168,7 +169,14 @@ void Router::Relay(std::vector<Delivery> deliveries) {
   });
 }
 
-std::vector<Batch> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries) {
+std::vector<std::vector<Batch>> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries) {
+  if (step.distribution == Distribution::kLocal) {
+    std::vector<std::vector<Batch>> calls;
+    const auto count_rows = [](const Delivery& delivery) { return delivery.rows.row_count; };
+    ForEachRun(std::span(deliveries), count_rows,
+               [&](std::span<Delivery> run) { calls.push_back({MergeInput(step.inputs.at(0), run)}); });
+    return calls;
+  }
   std::vector<Batch> inputs(step.inputs.size());
   const auto is_same_input = [](const Delivery& left, const Delivery& right) {
     return left.consumer.input_index == right.consumer.input_index;
@@ -177,7 +185,7 @@ std::vector<Batch> MergeDeliveries(const OperatorStep& step, std::vector<Deliver
     const int input_index = group.front().consumer.input_index;
     inputs[input_index] = MergeInput(step.inputs[input_index], group);
   });
-  return inputs;
+  return {inputs};
 }
 
 }  // namespace lockstep

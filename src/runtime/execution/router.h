@@ -93,7 +93,8 @@ class RoutingOutput : public OperatorOutput {
   int operator_index_;
 };
 
-// Returns one batch for each input of the operator that all `deliveries` are for.
-std::vector<Batch> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries);
+// Returns the inputs of successive calls of Operator::Process for the operator that all `deliveries` are for.
+// There is one call unless the operator is local.
+std::vector<std::vector<Batch>> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries);
 
 }  // namespace lockstep

@@ -79,10 +79,10 @@ bool Shard::NeedsMemoryReleased() const {
          (memory.combiner_bytes > memory.budget.state / 2 && total_bytes_if_average >= memory.combiner_bytes);
 }
 
-void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row_budget, Duration now,
+void Shard::Run(std::span<const std::vector<Batch>> calls, const EpochPlan& plan, size_t row_budget, Duration now,
                 OperatorOutput& output) {
   const EvictionScope eviction_scope;
-  Process(inputs, output);
+  for (const std::vector<Batch>& inputs : calls) Process(inputs, output);
   UpdateMetrics();
   metrics_before_firing_ = metrics_;
   if (plan.fires_windows) Advance(row_budget, now, output);
@@ -102,7 +102,9 @@ void Shard::Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row
     const bool is_short_of_memory = context_.memory->spilled_bytes != 0;
     max_overdue_row_count_ = (is_short_of_memory ? 0 : metrics_.open_group_count) + 16 * row_budget;
   } else {
-    for (const Batch& input : inputs) overdue_row_count_ += input.row_count;
+    for (const std::vector<Batch>& inputs : calls) {
+      for (const Batch& input : inputs) overdue_row_count_ += input.row_count;
+    }
   }
 }
 

@@ -27,8 +27,8 @@ class Shard {
   bool HasDueWork(Duration now) const;
   bool NeedsMemoryReleased() const;
 
-  // Emits results for at most about `row_budget` groups.
-  void Run(std::span<const Batch> inputs, const EpochPlan& plan, size_t row_budget, Duration now,
+  // `calls` is a result of MergeDeliveries. Emits results for at most about `row_budget` groups.
+  void Run(std::span<const std::vector<Batch>> calls, const EpochPlan& plan, size_t row_budget, Duration now,
            OperatorOutput& output);
 
   std::vector<ShardState<SnapshotBlock>> Snapshot(bool rewrites_all_blocks);

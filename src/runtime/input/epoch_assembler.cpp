@@ -3,16 +3,18 @@
 #include <algorithm>
 
 #include "runtime/exchange/batch_order.h"
+#include "runtime/row_runs.h"
 
 namespace lockstep {
 
-Batch AssembleRows(std::span<const ChunkSlice> slices) {
-  if (slices.empty()) return {};
+namespace {
+
+Batch ConcatenateChunks(std::span<const ChunkSlice> slices, bool sorts_rows) {
   std::vector<BatchSlice> batch_slices;
   batch_slices.reserve(slices.size());
   for (const ChunkSlice& slice : slices) batch_slices.push_back({&slice.chunk->rows, slice.begin, slice.end});
   // The slices are in the order of the rest of the order key, so a stable sort by watermark is enough.
-  const std::vector<uint32_t> sorted_rows = SortByWatermark(batch_slices);
+  const std::vector<uint32_t> sorted_rows = sorts_rows ? SortByWatermark(batch_slices) : std::vector<uint32_t>();
   Batch rows = ConcatenateSlices(batch_slices, sorted_rows);
 
   auto partition_ids = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
@@ -29,6 +31,21 @@ Batch AssembleRows(std::span<const ChunkSlice> slices) {
   GatherElements(unsorted_ids.data(), sorted_rows, values);
   rows.order.partition_ids = std::move(partition_ids);
   return rows;
+}
+
+}  // namespace
+
+Batch AssembleRows(std::span<const ChunkSlice> slices) {
+  return slices.empty() ? Batch{} : ConcatenateChunks(slices, true);
+}
+
+void ForEachUnorderedBatch(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume) {
+  // Successive batches then mostly belong to the same windows.
+  std::ranges::stable_sort(slices, {}, [](const ChunkSlice& slice) {
+    return slice.chunk->rows.order.watermarks->data<int64_t>()[slice.begin];
+  });
+  const auto count_rows = [](const ChunkSlice& slice) { return slice.end - slice.begin; };
+  ForEachRun(slices, count_rows, [&](std::span<ChunkSlice> run) { consume(ConcatenateChunks(run, false)); });
 }
 
 Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes) {

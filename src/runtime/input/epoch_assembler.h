@@ -1,11 +1,16 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "runtime/input/partition_buffer.h"
 
 namespace lockstep {
 
 // Returns SourceStep::kRowOutput: the rows of the slices in canonical order.
 Batch AssembleRows(std::span<const ChunkSlice> slices);
+
+// Gives `consume` the same rows in no order, without copying a whole chunk unless it is small.
+void ForEachUnorderedBatch(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume);
 
 // Returns SourceStep::kWatermarkOutput.
 Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes);
