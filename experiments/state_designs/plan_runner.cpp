@@ -144,13 +144,13 @@ bool PlanRunner::RunOperator(int node_index, bool is_ahead) {
   for (size_t index = 0; index < inputs.size(); ++index) {
     for (Batch& rows : std::exchange(waiting_rows_[{node_index, index}], {})) {
       inputs[index] = std::move(rows);
-      shard.Run(inputs, {.fires_windows = false}, kRowBudget, now, output);
+      shard.Run({&inputs, 1}, {.fires_windows = false}, kRowBudget, now, output);
       inputs[index] = {};
     }
     for (const StreamId stream : step.inputs[index].streams) watermark = std::min(watermark, GetWatermark(stream));
   }
   shard.SetWatermark(watermark);
-  shard.Run(inputs, {}, kRowBudget, now, output);
+  shard.Run({&inputs, 1}, {}, kRowBudget, now, output);
   return shard.HasDueWork(now);
 }
 
