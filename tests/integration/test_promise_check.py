@@ -23,7 +23,7 @@ SECOND_ROW = '{"window_end":"1970-01-01 00:00:20"}'
 
 
 def make_save(time, attempt_id, watermark, row_count, state="running"):
-    checkpoint = Checkpoint(time, watermark, {"counts": row_count})
+    checkpoint = Checkpoint(time, watermark, {"counts": row_count}, next_offsets=[watermark], record_counts=[watermark])
     return LogEntry(time - 20, time, "first:7470", state, attempt_id, checkpoint=checkpoint)
 
 
@@ -81,6 +81,15 @@ def postpone_second_row(run, sink):
     change_row(sink, 1, receive_time=35_050)
 
 
+def rewind_second_checkpoint(run, _):
+    run.log[1].checkpoint.next_offsets = run.log[1].checkpoint.record_counts = [10_000]
+
+
+def stall_watermark(run, _):
+    run.faults[0].time = 24_500
+    run.log[1].checkpoint.watermark = 20_000
+
+
 ALTERATIONS = {
     "changed_row": ("equality", lambda _, sink: change_row(sink, 1, text="other")),
     "lost_row": ("equality", lambda _, sink: sink.expected_rows.update(['{"window_end":"1970-01-01 00:00:30"}'])),
@@ -96,12 +105,16 @@ ALTERATIONS = {
     "missing_marker": ("completeness", lambda _, sink: sink.markers.pop()),
     "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, 17_000))),
     "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
+    "slow_producer": ("input_rate", lambda run, _: run.partitions[0].steps.append((40_100, 35_099))),
+    "rewound_checkpoint": ("durability", rewind_second_checkpoint),
+    "recounted_record": ("durability", lambda run, _: setattr(run.log[1].checkpoint, "record_counts", [23_001])),
     "failed_job": ("finished", lambda run, _: setattr(run.log[-1], "state", "failed")),
     "slow_recovery": ("recovery_time", lambda run, _: setattr(run.faults[0], "time", 17_050)),
     "no_new_attempt": ("recovery_time", lambda run, _: setattr(run.log[0], "attempt_id", 2)),
     "stalled_commit": ("recovery_time", lambda _, sink: change_row(sink, 2, receive_time=48_000)),
     "long_log": ("store_size", lambda run, _: run.listings[0].sizes.update({f"log/{n}": 90 for n in range(99)})),
     "obsolete_part": ("store_size", keep_obsolete_part),
+    "stalled_watermark": ("recovery_time", stall_watermark),
     "no_new_rows": ("recovery_time", postpone_second_row),
 }
 
@@ -120,6 +133,12 @@ def test_altered_record_fails_only_its_check(name):
     run, sink = make_record()
     alter_record(run, sink)
     assert check_record(run, [sink]).get_failed_checks() == {check_name}
+
+
+def test_saved_row_beyond_the_last_marker_must_arrive():
+    run, sink = make_record()
+    run.log[-1].checkpoint.row_counts["counts"] += 1
+    assert check_record(run, [sink]).get_failed_checks() == {"durability", "recovery_time"}
 
 
 def test_bounded_job_may_leave_no_part_and_no_override():

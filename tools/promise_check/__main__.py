@@ -10,9 +10,10 @@ from pathlib import Path
 from run_kafka_job import SINK_NAMES
 from workload_definitions import PROJECT_DIRECTORY
 
-from .record import load_run, load_sink
+from .expected_output import select_reference_sinks, write_expected_output, write_input_files
+from .record import load_run, load_settings, load_sink
 from .recording import record_run
-from .report import check_record, run_reference
+from .report import check_record
 
 
 def parse_path(text: str) -> Path:
@@ -37,6 +38,9 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--preparation-seconds", type=int, default=25, help="the time until the first bid")
     record.add_argument("--checkpoint-interval-ms", type=int, default=10_000, help="the time between checkpoints")
     record.add_argument("--idle-timeout-ms", type=int, default=0, help="the source's idle timeout; 0: a bounded job")
+    check.add_argument(
+        "--reference-sinks", type=int, default=8, help="above 20 million events, the sinks that the reference computes"
+    )
     return parser.parse_args()
 
 
@@ -45,10 +49,13 @@ def main() -> int:
     if arguments.command == "record":
         record_run(arguments)
         return 0
+    write_input_files(arguments.binary, arguments.directory, load_settings(arguments.directory))
     run = load_run(arguments.directory)
-    run_reference(arguments.binary, arguments.directory, run)
+    reference_sinks = select_reference_sinks(run.settings, arguments.reference_sinks)
+    write_expected_output(arguments.binary, arguments.directory, run.overrides, reference_sinks)
     report = check_record(run, (load_sink(arguments.directory, name) for name in SINK_NAMES))
-    print(json.dumps(dataclasses.asdict(run.settings) | dataclasses.asdict(report), indent=2))
+    settings = dataclasses.asdict(run.settings) | {"reference_sinks": reference_sinks}
+    print(json.dumps(settings | dataclasses.asdict(report), indent=2))
     return 1 if report.get_failed_checks() else 0
 
 

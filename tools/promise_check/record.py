@@ -58,6 +58,8 @@ class Checkpoint:
     checkpoint_id: int
     watermark: int  # The least of its partitions' watermarks.
     row_counts: dict[str, int]  # By sink, since the job began.
+    next_offsets: list[int]  # By partition.
+    record_counts: list[int]  # By partition: the records that the job has counted.
 
 
 @dataclasses.dataclass
@@ -110,9 +112,13 @@ class Settings:
         return self.idle_timeout_ms == 0
 
     @property
+    def end_time(self) -> int:
+        return self.start_time + self.seconds * 1000
+
+    @property
     def final_watermark(self) -> int:
         """The output must become complete up to here."""
-        return MAX_WATERMARK if self.is_bounded else self.start_time + (self.seconds - 1) * 1000 - WATERMARK_DELAY_MS
+        return MAX_WATERMARK if self.is_bounded else self.end_time - 1000 - WATERMARK_DELAY_MS
 
 
 @dataclasses.dataclass
@@ -189,9 +195,13 @@ def load_partitions(directory: Path) -> list[InputPartition]:
     return partitions
 
 
+def load_settings(directory: Path) -> Settings:
+    return Settings(**json.loads((directory / "settings.json").read_text()))
+
+
 def load_run(directory: Path) -> RunRecord:
     return RunRecord(
-        Settings(**json.loads((directory / "settings.json").read_text())),
+        load_settings(directory),
         load_partitions(directory),
         log=[
             LogEntry(**fields | {"checkpoint": fields["checkpoint"] and Checkpoint(**fields["checkpoint"])})

@@ -2,13 +2,10 @@
 
 import argparse
 import contextlib
-import json
 import subprocess
 import time
-import zlib
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
 from pathlib import Path
 
 from kafka_cluster import build_java_command
@@ -22,6 +19,7 @@ from run_kafka_job import (
     write_kafka_job,
 )
 
+from .expected_output import build_generate_command, write_input_files
 from .record import Settings, write_json_lines
 from .store_observer import StoreObserver, get_time_ms
 
@@ -65,21 +63,12 @@ def run_recorder(arguments: argparse.Namespace, mode: str, directory_name: str) 
         raise RuntimeError(f"the recorder of {directory_name} exited with status {process.returncode}")
 
 
-def build_generate_command(binary: Path, settings: Settings) -> list[str]:
-    start_time = datetime.fromtimestamp(settings.start_time // 1000, UTC)
-    options = f"--rate={settings.rate} --seconds={settings.seconds} --seed={settings.seed}"
-    return [str(binary), "generate", *options.split(), f"--start-time={start_time:%Y-%m-%d %H:%M:%S}"]
-
-
-def prepare_input(arguments: argparse.Namespace, settings: Settings) -> None:
-    """Writes the input to files, which give the job its end offsets and are the reference's input."""
-    directory = arguments.directory
-    subprocess.run([*build_generate_command(arguments.binary, settings), f"--directory={directory}"], check=True)
-    checksums = [zlib.crc32(path.read_bytes()) for path in sorted((directory / "input/bid").iterdir())]
-    (directory / "input_checksums.json").write_text(json.dumps(checksums))
-    idle_option = f"'scan.watermark.idle-timeout' = '{settings.idle_timeout_ms}ms'"
-    source_options = build_bounded_options(directory) if settings.is_bounded else idle_option
-    write_kafka_job(directory, arguments.kafka, source_options, arguments.topic_prefix)
+def write_job(arguments: argparse.Namespace, settings: Settings) -> None:
+    source_options = f"'scan.watermark.idle-timeout' = '{settings.idle_timeout_ms}ms'"
+    if settings.is_bounded:
+        write_input_files(arguments.binary, arguments.directory, settings)
+        source_options = build_bounded_options(arguments.directory)
+    write_kafka_job(arguments.directory, arguments.kafka, source_options, arguments.topic_prefix)
 
 
 def run_job(arguments: argparse.Namespace, settings: Settings) -> None:
@@ -93,7 +82,7 @@ def run_job(arguments: argparse.Namespace, settings: Settings) -> None:
     with contextlib.ExitStack() as processes:
         processes.enter_context(run_process(produce))
         processes.enter_context(run_process(submit))
-        input_end_time = max(settings.start_time + settings.seconds * 1000, get_time_ms())
+        input_end_time = max(settings.end_time, get_time_ms())
         deadline = input_end_time + DRAIN_TIMEOUT_SECONDS * 1000
         if not settings.is_bounded:
             observer.observe_job(deadline, settings.final_watermark)
@@ -119,7 +108,7 @@ def record_run(arguments: argparse.Namespace) -> None:
     )
     write_json_lines(arguments.directory / "settings.json", [settings])
     with contextlib.ExitStack() as recorders, ThreadPoolExecutor() as executor:
-        preparation = executor.submit(prepare_input, arguments, settings)
+        preparation = executor.submit(write_job, arguments, settings)
         create_topics(arguments.kafka, arguments.topic_prefix)
         recorders.enter_context(run_recorder(arguments, "input", "sent"))
         recorders.enter_context(run_recorder(arguments, "output", "received"))

@@ -5,7 +5,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .record import Fault, RunRecord, SinkRecord
+from .record import WATERMARK_DELAY_MS, Fault, RunRecord, SinkRecord
 
 MAX_RECOVERY_MS = 10_000
 MAX_PUBLISH_MS = 1000
@@ -21,6 +21,7 @@ class Recovery:
     save_ms: float  # Until such an attempt saved a checkpoint.
     commit_ms: float  # Until the consumer had every row of that checkpoint.
     output_ms: float  # The same for the first such checkpoint that has new rows.
+    catch_up_ms: float  # The same for the first that has every window that the input had closed before the fault.
 
 
 class CommitTimes:
@@ -47,11 +48,13 @@ class CommitTimes:
             if entry.seen_time > fault.time and (entry.attempt_id > previous.attempt_id or not fault.is_outage)
         ]
         row_counts = [0, *(sum(checkpoint.row_counts.values()) for _, checkpoint in self._saves)]
+        due_watermark = fault.time - WATERMARK_DELAY_MS
         times = (
             next(restart_times, math.inf),
             next((self._saves[index][0].seen_time for index in indexes), math.inf),
             next((self.times[index] for index in indexes), math.inf),
             next((self.times[index] for index in indexes if row_counts[index + 1] > row_counts[index]), math.inf),
+            next((self.times[i] for i in indexes if self._saves[i][1].watermark >= due_watermark), math.inf),
         )
         was_leader = fault.node in (previous.leader_address, previous.leader_address.rpartition(":")[0])
         return Recovery(fault, was_leader, *(time - fault.time for time in times))
@@ -61,7 +64,9 @@ class CommitTimes:
         for recovery in map(self.measure_recovery, self._run.faults):
             limit_ms = MAX_RECOVERY_MS if recovery.fault.is_outage else interval_ms + MAX_PUBLISH_MS
             # Without an idle timeout, a sparse partition can hold back all rows for any length of time.
-            delay_ms = recovery.output_ms if self._run.settings.idle_timeout_ms else recovery.commit_ms
+            delay_ms = recovery.commit_ms
+            if self._run.settings.idle_timeout_ms:
+                delay_ms = max(recovery.output_ms, recovery.catch_up_ms)
             if delay_ms > limit_ms:
                 yield f"commits resumed {delay_ms} ms after {recovery.fault}; the limit is {limit_ms} ms"
         # This covers what the list of faults omits, such as a node's return.

@@ -1,14 +1,8 @@
 """Applies every check to a record."""
 
 import dataclasses
-import json
-import os
-import subprocess
 from collections import Counter
 from collections.abc import Iterable
-from pathlib import Path
-
-from run_kafka_job import VIREO_JOB
 
 from . import safety
 from .input_timeline import InputTimeline
@@ -42,21 +36,6 @@ class Report:
         return set(+Counter(self.violation_counts))
 
 
-def run_reference(binary: Path, directory: Path, run: RunRecord) -> None:
-    """Writes directory/expected, unless an earlier check has."""
-    if (directory / "reference.json").exists():
-        return
-    (directory / "job.sql").write_text(VIREO_JOB)
-    overrides = [
-        {"kind": "outlier" if override.is_outlier else "advance", "table": "bid", **dataclasses.asdict(override)}
-        for override in run.overrides
-    ]
-    (directory / "replay.jsonl").write_text("".join(json.dumps(override) + "\n" for override in overrides))
-    options = "--overrides=replay.jsonl --output-directory=expected --report=reference.json"
-    command = [str(binary), "reference", "job.sql", *options.split(), f"--parallelism={len(os.sched_getaffinity(0))}"]
-    subprocess.run(command, cwd=directory, check=True)
-
-
 def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
     report = Report(
         event_count=sum(partition.record_count for partition in run.partitions),
@@ -66,6 +45,8 @@ def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
     )
     report.add_violations("finished", safety.check_job_finished(run))
     report.add_violations("input", safety.check_input(run))
+    report.add_violations("input_rate", safety.check_input_rate(run))
+    report.add_violations("durability", safety.check_checkpoint_sequence(run))
     report.add_violations("overrides", safety.check_overrides(run))
     report.add_violations("store_size", safety.check_store_size(run))
     timeline, commit_times = InputTimeline(run), CommitTimes(run)
@@ -78,6 +59,7 @@ def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
         report.add_violations("after_watermark", safety.check_after_watermark(sink, timeline), sink.name)
         report.add_violations("after_checkpoint", safety.check_after_checkpoint(sink, run), sink.name)
         report.add_violations("completeness", safety.check_completeness(sink, run), sink.name)
+        report.add_violations("durability", safety.check_saved_rows_received(sink, run), sink.name)
         commit_times.add_sink(sink)
     report.add_violations("recovery_time", commit_times.check_recoveries())
     report.recoveries = [commit_times.measure_recovery(fault) for fault in run.faults]

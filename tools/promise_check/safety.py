@@ -1,7 +1,9 @@
 """The promises that hold however slow the machines are. Each function yields one text per violation."""
 
 import bisect
+import itertools
 import math
+import statistics
 from collections import Counter
 from collections.abc import Iterator
 
@@ -9,6 +11,7 @@ from .input_timeline import InputTimeline, find_idle_period
 from .record import RunRecord, SinkRecord, parse_due_time
 
 LOOKAHEAD_RECORD_COUNT = 16_384
+MAX_PRODUCER_LAG_MS = 5000
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
 MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
@@ -25,6 +28,37 @@ def check_input(run: RunRecord) -> Iterator[str]:
     for index, partition in enumerate(run.partitions):
         if partition.checksum != partition.expected_checksum:
             yield f"the {partition.record_count} records of partition {index} differ from the reference's input"
+
+
+def check_input_rate(run: RunRecord) -> Iterator[str]:
+    """A producer that falls behind its schedule tests a lower rate than the record states."""
+    # The median, because the first record after a sparse partition's pause can be a delayed one.
+    lag_ms = statistics.median_high(
+        max((append_time - event_time for append_time, event_time in partition.steps), default=0)
+        for partition in run.partitions
+    )
+    if lag_ms > MAX_PRODUCER_LAG_MS:
+        yield f"the producer was {lag_ms} ms behind its schedule; the limit is {MAX_PRODUCER_LAG_MS} ms"
+
+
+def check_checkpoint_sequence(run: RunRecord) -> Iterator[str]:
+    """No checkpoint is behind an earlier one, and each has counted every record below its offsets once."""
+    checkpoints = [checkpoint for _, checkpoint in run.get_saves()]
+    for checkpoint in checkpoints:
+        for index, counts in enumerate(zip(checkpoint.record_counts, checkpoint.next_offsets, strict=True)):
+            if counts[0] != counts[1]:
+                yield f"checkpoint {checkpoint.checkpoint_id} has (record count, offset) {counts} in partition {index}"
+    for earlier, later in itertools.pairwise(checkpoints):
+        values = ([item.watermark, *item.row_counts.values(), *item.next_offsets] for item in (earlier, later))
+        if any(earlier_value > later_value for earlier_value, later_value in zip(*values, strict=True)):
+            yield f"checkpoint {later.checkpoint_id} is behind checkpoint {earlier.checkpoint_id}"
+
+
+def check_saved_rows_received(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
+    """Unlike check_equality, this also covers the rows beyond the last marker."""
+    for _, checkpoint in run.get_saves()[-1:]:
+        if len(sink.rows) < checkpoint.row_counts[sink.name]:
+            yield f"received {len(sink.rows)} of the last checkpoint's {checkpoint.row_counts[sink.name]} rows"
 
 
 def check_overrides(run: RunRecord) -> Iterator[str]:

@@ -24,14 +24,22 @@ def get_time_ms() -> int:
     return time.time_ns() // 10**6
 
 
+def get_next_offset(position: int) -> int:
+    """A saved position is either that of the next record, or one row past the last row that was read."""
+    return (position + (1 << ROW_INDEX_BITS) - 1) >> ROW_INDEX_BITS
+
+
 def parse_checkpoint(manifest: Fields) -> Checkpoint:
     sinks = [get_bytes(parse_fields(query), 1).decode() for query in parse_fields(get_bytes(manifest, 2))[1]]
     row_counts = get_packed_numbers(parse_fields(get_bytes(manifest, 9)), 1)
-    watermarks = [
-        MAX_WATERMARK if get_number(progress, 7) else get_signed_number(progress, 6)
-        for progress in map(parse_fields, manifest[6])
-    ]
-    return Checkpoint(get_number(manifest, 4), min(watermarks), dict(zip(sinks, row_counts, strict=True)))
+    partitions = sorted(map(parse_fields, manifest[6]), key=lambda progress: get_number(progress, 2))
+    return Checkpoint(
+        get_number(manifest, 4),
+        min(MAX_WATERMARK if get_number(progress, 7) else get_signed_number(progress, 6) for progress in partitions),
+        dict(zip(sinks, row_counts, strict=True)),
+        next_offsets=[get_next_offset(get_number(progress, 5)) for progress in partitions],
+        record_counts=[get_number(progress, 8) for progress in partitions],
+    )
 
 
 class StoreObserver:
