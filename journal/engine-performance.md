@@ -114,3 +114,5 @@ gained about 3%, within the noise, for 110 MB.
 If a table's rows only reach combiners and sinks, each decoded chunk is routed as it is. Copying JSON to JSON fell from
 1,700-2,700 to 1,480-1,810 ns and from 560 to 365 MB. In Nexmark q5 the sort and the gather, 5% of the profile, disappeared,
 but five runs each did not separate the totals (264 to 299 ns against 261 to 292).
+The first version concatenated small chunks without sorting them. Combiners had just begun to take a batch's last
+watermark for its greatest, and 8 of 1,000 simulated schedules gave wrong rows. Each batch is now sorted.

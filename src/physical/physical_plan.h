@@ -25,8 +25,7 @@ struct StreamId {
 
 // Reads one table for one pipeline.
 struct SourceStep {
-  // The requested fields, with watermarks, partition ids and positions. They are in canonical order if an ordered
-  // input consumes them.
+  // The requested fields, with watermarks, partition ids and positions, in canonical order.
   static constexpr int kRowOutput = 0;
   // One row for each change of a partition's watermark, with the BIGINT columns (partition id, new watermark) and the
   // order key of the row or override that caused it. The end of a partition is a second change, to kMaxWatermark, after
@@ -60,6 +59,7 @@ struct OperatorInput {
   std::vector<int> key_columns;  // For kHash: at least one, with the same types in every input.
   // Whether Process needs rows by ascending order key, and for equal keys in the order of `streams`. The streams must
   // then have order keys. Otherwise rows arrive in any order, with whichever order columns they have.
+  // For kLocal the order holds only within each batch.
   bool is_ordered = false;
 };
 

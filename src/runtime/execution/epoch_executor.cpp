@@ -118,9 +118,9 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
 // Runs without the mutex.
 void EpochExecutor::RouteSourceRows(int source_index, std::vector<ChunkSlice> slices, Router& router) const {
   const StreamId stream{source_index, SourceStep::kRowOutput};
-  // Combiners and sinks need no order. Filters in front of an exchange keep the fewer rows, the larger the batch is.
+  // Combiners and sinks need no order between batches. Filters in front of an exchange work best on one large batch.
   if (graph_.ReachesExchange(stream)) return router.Route(stream, AssembleRows(std::exchange(slices, {})));
-  ForEachUnorderedBatch(slices, [&](const Batch& rows) { router.Route(stream, rows); });
+  AssembleSmallBatches(slices, [&](const Batch& rows) { router.Route(stream, rows); });
 }
 
 void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route) {

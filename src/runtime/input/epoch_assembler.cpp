@@ -7,14 +7,13 @@
 
 namespace lockstep {
 
-namespace {
-
-Batch ConcatenateChunks(std::span<const ChunkSlice> slices, bool sorts_rows) {
+Batch AssembleRows(std::span<const ChunkSlice> slices) {
+  if (slices.empty()) return {};
   std::vector<BatchSlice> batch_slices;
   batch_slices.reserve(slices.size());
   for (const ChunkSlice& slice : slices) batch_slices.push_back({&slice.chunk->rows, slice.begin, slice.end});
   // The slices are in the order of the rest of the order key, so a stable sort by watermark is enough.
-  const std::vector<uint32_t> sorted_rows = sorts_rows ? SortByWatermark(batch_slices) : std::vector<uint32_t>();
+  const std::vector<uint32_t> sorted_rows = SortByWatermark(batch_slices);
   Batch rows = ConcatenateSlices(batch_slices, sorted_rows);
 
   auto partition_ids = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
@@ -33,19 +32,16 @@ Batch ConcatenateChunks(std::span<const ChunkSlice> slices, bool sorts_rows) {
   return rows;
 }
 
-}  // namespace
-
-Batch AssembleRows(std::span<const ChunkSlice> slices) {
-  return slices.empty() ? Batch{} : ConcatenateChunks(slices, true);
-}
-
-void ForEachUnorderedBatch(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume) {
+void AssembleSmallBatches(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume) {
   // Successive batches then mostly belong to the same windows.
   std::ranges::stable_sort(slices, {}, [](const ChunkSlice& slice) {
     return slice.chunk->rows.order.watermarks->data<int64_t>()[slice.begin];
   });
   const auto count_rows = [](const ChunkSlice& slice) { return slice.end - slice.begin; };
-  ForEachRun(slices, count_rows, [&](std::span<ChunkSlice> run) { consume(ConcatenateChunks(run, false)); });
+  ForEachRun(slices, count_rows, [&](std::span<ChunkSlice> run) {
+    std::ranges::stable_sort(run, {}, &ChunkSlice::partition_id);
+    consume(AssembleRows(run));
+  });
 }
 
 Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes) {

@@ -9,8 +9,9 @@ namespace lockstep {
 // Returns SourceStep::kRowOutput: the rows of the slices in canonical order.
 Batch AssembleRows(std::span<const ChunkSlice> slices);
 
-// Gives `consume` the same rows in no order, without copying a whole chunk unless it is small.
-void ForEachUnorderedBatch(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume);
+// Gives `consume` the same rows, in canonical order only within each batch. A whole chunk is not copied unless it is
+// small.
+void AssembleSmallBatches(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume);
 
 // Returns SourceStep::kWatermarkOutput.
 Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes);
