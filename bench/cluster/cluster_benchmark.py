@@ -39,7 +39,7 @@ def add_job_arguments(command: argparse.ArgumentParser) -> None:
 
 def add_node_arguments(command: argparse.ArgumentParser) -> None:
     command.add_argument("--host", required=True, help="this machine's address")
-    command.add_argument("--first-port", type=int, default=7470, help="each process takes two ports")
+    command.add_argument("--first-port", type=int, default=7470, help="each process takes two ports; 0 for free ones")
     command.add_argument("--first-node-index", type=int, required=True, help="from 0; unique in the cluster")
     command.add_argument("--process-count", type=int, default=1, help="more than 1 rehearses a larger cluster")
     command.add_argument("--node-count", type=int, required=True, help="the processes of all machines")

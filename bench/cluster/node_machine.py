@@ -24,8 +24,9 @@ class SupervisedNode:
         self._node_index = arguments.first_node_index + offset
         self._records = RecordWriter(arguments.records / f"node-{self._node_index}.jsonl")
         self._command = [arguments.binary, "node", "--store", f"s3://{BUCKET}/{arguments.name}/store"]
-        self._command += ["--listen", f"{arguments.host}:{arguments.first_port + 2 * offset}"]
-        self._command += ["--api", f"{arguments.host}:{arguments.first_port + 2 * offset + 1}"]
+        for index, option in enumerate(["--listen", "--api"]):
+            port = arguments.first_port + 2 * offset + index if arguments.first_port else 0
+            self._command += [option, f"{arguments.host}:{port}"]
         self._command += ["--parallelism", "1", "--log-level", "debug", *arguments.node_options]
         self._process: subprocess.Popen[str] | None = None
         self._checkpoint_id = 0
