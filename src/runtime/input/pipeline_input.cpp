@@ -138,6 +138,13 @@ bool PipelineInput::IsFarAhead(const Entry& entry) const {
   return horizon && *entry.read_priority > *horizon;
 }
 
+// A buffer can be full of rows far above the frontier. If any row below it were enough, each epoch would pass only one
+// of the cluster's partitions (journal/large-clusters.md). Reading on adds at most a chunk for each partition.
+bool PipelineInput::HasRowsForEpoch() const {
+  const size_t max_row_count = byte_size_ < limits_.read_ahead_bytes ? GetBatchSize() / 2 : 0;
+  return CountRowsBelow(GetFrontier(), max_row_count) > max_row_count;
+}
+
 void PipelineInput::StartReads(uint64_t priority) {
   while (!read_queue_.empty() && running_read_count_ < kReadsPerThread * limits_.parallelism) {
     size_t index = read_queue_.begin()->second;
@@ -147,7 +154,7 @@ void PipelineInput::StartReads(uint64_t priority) {
       if (!has_cuts_) return;
       index = frontiers_.begin()->second;
       const Entry& entry = entries_[index];
-      if (!entry.read_priority || entry.running_read_count != 0 || CountRowsBelow(entry.frontier, 0) != 0) return;
+      if (!entry.read_priority || entry.running_read_count != 0 || HasRowsForEpoch()) return;
     }
     ++read_count_;
     entries_[index].input->StartRead(read_size_, priority);

@@ -70,6 +70,7 @@ class PipelineInput {
   OrderKey GetFrontier() const;
   size_t GetBatchSize() const;
   bool IsBufferFull() const;
+  bool HasRowsForEpoch() const;
   bool IsFarAhead(const Entry& entry) const;  // It must be readable.
   void ReportTableWatermarks(EpochReport& report) const;
   void ReportIdleness(EpochReport& report) const;
