@@ -41,8 +41,9 @@ std::vector<uint32_t> AssignPartitions(const std::vector<double>& partition_weig
     const auto get_finish_time = [&](size_t node) {
       return (node_loads[node] + partition_weights[partition]) / node_weights[node];
     };
-    size_t best_node = 0;
-    for (size_t node = 1; node < node_weights.size(); ++node) {
+    // Ties go to the last node, so that the leader does not get the busiest partition.
+    size_t best_node = node_weights.size() - 1;
+    for (size_t node = best_node; node-- > 0;) {
       if (get_finish_time(node) < get_finish_time(best_node)) best_node = node;
     }
     node_indexes[partition] = best_node;
