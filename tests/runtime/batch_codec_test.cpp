@@ -93,6 +93,27 @@ TEST(BatchCodecTest, StoresCloseIntegersInOneByteEach) {
   EXPECT_LT(bytes.size(), 1032);
 }
 
+TEST(BatchCodecTest, ShortensDecimalDoublesAndKeepsEveryBit) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  for (const double other : {0.25, -0.0, 0.1 + 0.2, 1e-7, 1e15, 1e300, 5e-324, kInfinity, -kInfinity, std::nan("1")}) {
+    for (const size_t other_row : {0, 999}) {
+      std::vector<Row> rows(1000);
+      for (size_t row = 0; row < rows.size(); ++row) rows[row] = {{(static_cast<double>(row) * 997 - 997) / 1e6}};
+      rows[other_row] = {{other}};
+      const Batch expected = MakeBatch(std::array{DataType{TypeKind::kDouble}}, rows);
+      std::string bytes;
+      WriteBatch(expected, bytes);
+      if (other == 0.25) EXPECT_LT(bytes.size(), 3 * rows.size() + 32);
+      const Batch actual = DecodeBatch(bytes);
+      for (size_t row = 0; row < rows.size(); ++row) {
+        ASSERT_EQ(std::bit_cast<int64_t>(actual.columns[0]->data<double>()[row]),
+                  std::bit_cast<int64_t>(expected.columns[0]->data<double>()[row]))
+            << other;
+      }
+    }
+  }
+}
+
 TEST(BatchCodecTest, RejectsEveryTruncation) {
   std::mt19937_64 random(2);
   std::string bytes;

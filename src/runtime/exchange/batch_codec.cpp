@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <numeric>
+#include <optional>
 #include <ranges>
 
 #include "common/simd.h"
@@ -74,6 +76,53 @@ void ReadLane(ByteReader& reader, size_t count, SetValue set_value) {
   for (size_t index = 0; index < count; ++index, cursor += width) {
     set_value(index, static_cast<int64_t>(base + ((LoadUnaligned<uint64_t>(cursor) & mask) << shift)));
   }
+}
+
+// A DOUBLE that came from short decimal text is the quotient of a small integer and a power of ten. A lane of such
+// integers is preceded by a byte with the exponent and this marker, which is no valid width.
+constexpr uint8_t kDecimalMarker = 15;
+constexpr std::array kPowersOfTen = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+
+// The result is meaningful only if IsDecimal.
+LOCKSTEP_INLINE inline double ScaleToInteger(int64_t bits, double power) {
+  const double scaled = std::nearbyint(std::bit_cast<double>(bits) * power);
+  return std::abs(scaled) < 0x1p47 ? scaled + 0.0 : 0;  // The addition removes the sign of a zero.
+}
+
+LOCKSTEP_INLINE inline bool IsDecimal(int64_t bits, double power) {
+  return std::bit_cast<int64_t>(ScaleToInteger(bits, power) / power) == bits;
+}
+
+// Replaces the bits of each DOUBLE in `values` with its integer and returns the exponent, if that loses nothing.
+std::optional<size_t> ConvertToDecimals(std::span<int64_t> values) {
+  constexpr size_t kSampleCount = 8;
+  if (values.size() < kSampleCount) return std::nullopt;
+  size_t exponent = 0;
+  for (const int64_t bits : values.first(kSampleCount)) {
+    while (!IsDecimal(bits, kPowersOfTen[exponent])) {
+      if (++exponent == kPowersOfTen.size()) return std::nullopt;
+    }
+  }
+  return RunVectorized([values, exponent, power = kPowersOfTen[exponent]]() LOCKSTEP_INLINE -> std::optional<size_t> {
+    size_t decimal_count = 0;
+    for (const int64_t bits : values) decimal_count += IsDecimal(bits, power);
+    if (decimal_count != values.size()) return std::nullopt;
+    for (int64_t& value : values) value = static_cast<int64_t>(ScaleToInteger(value, power));
+    return exponent;
+  });
+}
+
+void ReadDoubles(ByteReader& reader, std::span<double> values) {
+  const auto header = ByteReader(reader.remaining()).Read<uint8_t>();
+  if ((header & 15) != kDecimalMarker) {
+    return ReadLane(reader, values.size(),
+                    [values](size_t row, int64_t bits) { values[row] = std::bit_cast<double>(bits); });
+  }
+  const size_t exponent = reader.Read<uint8_t>() >> 4;
+  if (exponent >= kPowersOfTen.size()) throw JobError("malformed data: a lane has the exponent {}", exponent);
+  ReadLane(reader, values.size(), [values, power = kPowersOfTen[exponent]](size_t row, int64_t integer) {
+    values[row] = static_cast<double>(integer) / power;
+  });
 }
 
 void WriteType(const DataType& type, ByteWriter& writer) {
@@ -152,6 +201,16 @@ class BatchWriter {
     }
   }
 
+  void WriteElements(const double* numbers) {
+    const std::span values(values_.get(), count_);
+    std::ranges::transform(rows_, values.begin(),
+                           [numbers](size_t row) { return std::bit_cast<int64_t>(numbers[row]); });
+    if (const std::optional<size_t> exponent = ConvertToDecimals(values)) {
+      ByteWriter(output_).Write(static_cast<uint8_t>(*exponent << 4 | kDecimalMarker));
+    }
+    WriteLane(values, output_);
+  }
+
   void WriteElements(const StringRef* strings) {
     GatherLane([strings](size_t row) { return static_cast<int64_t>(strings[row].size()); });
     char* cursor = AppendWithSlack(output_, std::reduce(values_.get(), values_.get() + count_));
@@ -194,6 +253,8 @@ ColumnPtr ReadColumn(ByteReader& reader, size_t count, const std::shared_ptr<con
     if constexpr (std::is_same_v<T, StringRef>) {
       ReadStrings(reader, {elements, count});
       column->RetainBuffer(buffer);
+    } else if constexpr (std::is_same_v<T, double>) {
+      ReadDoubles(reader, {elements, count});
     } else if constexpr (sizeof(T) == 1) {
       read_flags(elements);
     } else {
