@@ -17,23 +17,18 @@ void* ThrowIfNull(void* pointer) {
   return pointer;
 }
 
-// Only a thread itself can empty its cache. Every busy thread makes large allocations, so the small ones need no check.
-constexpr size_t kMinCheckedSize = 16 << 10;
+// jemalloc's own tcache_max is fixed before the memory limit is known.
+constexpr size_t kMaxSmallCacheObjectSize = 1024;
 
-void FlushThreadCacheIfRequested() {
-  thread_local uint64_t flushed_generation = 0;
-  if (flushed_generation == lockstep::thread_cache_generation.load(std::memory_order_relaxed)) return;
-  flushed_generation = lockstep::thread_cache_generation;
-  mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
-}
+bool HasSmallCaches() { return lockstep::has_small_thread_caches.load(std::memory_order_relaxed); }
+bool BypassesCache(size_t size) { return HasSmallCaches() && size > kMaxSmallCacheObjectSize; }
 
 }  // namespace
 
 void* operator new(size_t size) {
-  if (size >= kMinCheckedSize) [[unlikely]]
-    FlushThreadCacheIfRequested();
   void* pointer = lockstep::AllocateIfPaged(size, __STDCPP_DEFAULT_NEW_ALIGNMENT__);
-  return pointer != nullptr ? pointer : ThrowIfNull(malloc(size));
+  if (pointer != nullptr) return pointer;
+  return ThrowIfNull(BypassesCache(size) ? mallocx(size, MALLOCX_TCACHE_NONE) : malloc(size));
 }
 
 void* operator new(size_t size, std::align_val_t alignment) {
@@ -45,12 +40,16 @@ void* operator new[](size_t size) { return operator new(size); }
 void* operator new[](size_t size, std::align_val_t alignment) { return operator new(size, alignment); }
 
 void operator delete(void* pointer) noexcept {
-  if (!lockstep::FreeIfPaged(pointer)) free(pointer);
+  if (pointer == nullptr || lockstep::FreeIfPaged(pointer)) return;
+  if (HasSmallCaches() && BypassesCache(sallocx(pointer, 0))) return dallocx(pointer, MALLOCX_TCACHE_NONE);
+  free(pointer);
 }
 
 // The size saves the allocator a lookup.
 void operator delete(void* pointer, size_t size) noexcept {
-  if (pointer != nullptr && !lockstep::FreeIfPaged(pointer)) sdallocx(pointer, size, 0);
+  if (pointer == nullptr || lockstep::FreeIfPaged(pointer)) return;
+  if (BypassesCache(size)) return sdallocx(pointer, size, MALLOCX_TCACHE_NONE);
+  sdallocx(pointer, size, 0);
 }
 
 void operator delete(void* pointer, std::align_val_t /*alignment*/) noexcept { operator delete(pointer); }

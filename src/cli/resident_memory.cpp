@@ -40,7 +40,7 @@ void SetHugePages(bool is_enabled) { prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 
 
 // Returning each freed page at once while near the limit would double the CPU time (journal/spilling.md).
 void ReleaseFreePages() {
-  ++thread_cache_generation;
+  has_small_thread_caches = true;
   mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
 }
 
