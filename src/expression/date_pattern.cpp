@@ -10,6 +10,7 @@
 #include "expression/date_fields.h"
 #include "expression/numeric_conversion.h"
 #include "expression/text_parsing.h"
+#include "expression/utf8.h"
 #include "types/timestamp_text.h"
 
 namespace lockstep {
@@ -198,6 +199,8 @@ void DatePattern::Format(Timestamp local_time, std::string& output) const {
 
 std::optional<Timestamp> DatePattern::Parse(std::string_view text) const {
   const bool is_legacy = dialect_ == Dialect::kLegacy;
+  const std::string converted_text = is_legacy && !IsAscii(text) ? ConvertDigitsToAscii(text) : "";
+  if (!converted_text.empty()) text = converted_text;
   DateTimeFields fields;
   for (size_t index = 0; index < tokens_.size(); ++index) {
     const Token& token = tokens_[index];

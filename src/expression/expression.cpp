@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "expression/function_call.h"
 #include "expression/kernel.h"
 #include "types/decimal.h"
 #include "types/number_text.h"
@@ -113,7 +114,9 @@ ExpressionPtr ReplaceColumns(const ExpressionPtr& expression,
   auto copy = std::make_shared<Expression>(*expression);
   copy->node_count = 1;
   for (ExpressionPtr& argument : copy->arguments) {
+    const bool was_not_null_column = argument->kind == Expression::Kind::kColumn && argument->is_not_null;
     argument = ReplaceColumns(argument, get_replacement);
+    if (was_not_null_column) argument = GuardAgainstOverflow(argument, copy->type);
     copy->node_count += argument->node_count;
   }
   return copy;

@@ -55,19 +55,12 @@ bool IsNotNull(const FunctionCall& call, const DataType& type) {
   return type.IsNumeric() && kStrictFunctions.contains(call.name) && std::ranges::all_of(call.arguments, is_not_null);
 }
 
-// Where a NOT NULL DECIMAL overflows, Flink's cast to another kind gives a placeholder such as -1 or ''.
-ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument) {
-  const auto require_value = [](std::optional<Int128> value) {
-    if (!value) throw JobError("a NOT NULL DECIMAL expression overflows, for which Flink's result is undefined");
-    return *value;
-  };
-  return FunctionCall{"REQUIRE_NOT_NULL", {argument}}.Bind(argument->type, require_value, kCanFail);
-}
-
 ExpressionPtr FinishCall(FunctionCall call, DataType type, KernelPtr kernel) {
-  if (call.name == "CAST" && type.kind != TypeKind::kDecimal && call.GetType(0).kind == TypeKind::kDecimal &&
-      call.arguments[0]->is_not_null && call.arguments[0]->kind == Expression::Kind::kCall) {
-    call.arguments[0] = GuardAgainstOverflow(call.arguments[0]);
+  // A direct test for NULL does see the overflow, as does IN when it converts a constant.
+  for (ExpressionPtr& argument : call.arguments) {
+    const bool is_converted_candidate = call.name == "=" && argument->function_name == "CAST" &&
+                                        argument->arguments[0]->kind == Expression::Kind::kLiteral;
+    if (!call.name.ends_with(" NULL") && !is_converted_candidate) argument = GuardAgainstOverflow(argument, type);
   }
   const bool is_not_null = IsNotNull(call, type);
   size_t node_count = 1;
@@ -171,6 +164,18 @@ ExpressionPtr FunctionCall::BindKernel(KernelPtr kernel) const {
 }
 
 ExpressionPtr FunctionCall::BindControlFlow(DataType type) const { return FinishCall(*this, std::move(type), nullptr); }
+
+ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType& result_type) {
+  if (result_type.kind == TypeKind::kDecimal || result_type.IsNested() || argument->type.kind != TypeKind::kDecimal ||
+      !argument->is_not_null || argument->kind != Expression::Kind::kCall) {
+    return argument;
+  }
+  const auto require_value = [](std::optional<Int128> value) {
+    if (!value) throw JobError("a NOT NULL DECIMAL expression overflows, for which Flink's result is undefined");
+    return *value;
+  };
+  return FunctionCall{"REQUIRE_NOT_NULL", {argument}}.Bind(argument->type, require_value, kCanFail);
+}
 
 DataType MakeArrayType(DataType element_type) {
   return {.kind = TypeKind::kArray, .fields = {{"", std::move(element_type)}}};

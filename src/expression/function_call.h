@@ -75,6 +75,10 @@ struct FunctionCall {
 
 inline constexpr bool kCanFail = true;
 
+// Where a NOT NULL DECIMAL overflows, a call of another type gives a placeholder in Flink, such as -1, '' or FALSE.
+// Returns `argument` of such a call, wrapped so that its overflow fails the job.
+ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType& result_type);
+
 DataType MakeArrayType(DataType element_type);
 ExpressionPtr MakeStringLiteral(std::string text);
 

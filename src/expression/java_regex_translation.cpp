@@ -14,6 +14,21 @@ namespace {
 
 constexpr std::string_view kLineTerminators = R"(\n\r\x{85}\x{2028}\x{2029})";
 
+// Java also counts a nonspacing mark as a word character if only such marks separate it from a letter or digit of any
+// script. A lookbehind needs fixed lengths, so this looks as far as Unicode's stream-safe text can need.
+std::string FormatWordBoundary(bool is_negated) {
+  constexpr int kMaxMarkCount = 30;
+  constexpr std::string_view kBase = R"((?![\x{10000}-\x{10FFFF}])[\p{L}\p{Nd}])";
+  constexpr std::string_view kMark = R"([^\P{Mn}\x{10000}-\x{10FFFF}])";
+  std::string follows_base = fmt::format("(?<={}", kBase);
+  for (int count = 1; count <= kMaxMarkCount; ++count) follows_base += fmt::format("|{}{}{{{}}}", kBase, kMark, count);
+  follows_base += ')';
+  const std::string follows_word = fmt::format(R"((?<=\w)|(?<=\p{{Mn}}){})", follows_base);
+  const std::string precedes_word = fmt::format(R"(\w|(?=\p{{Mn}}){})", follows_base);
+  return fmt::format("(?(?={0})(?{2}{1})|(?{3}{1}))", follows_word, precedes_word, is_negated ? '=' : '!',
+                     is_negated ? '!' : '=');
+}
+
 // Parses the whole Java syntax instead of passing text through, since PCRE2 reads many constructs differently: its '.'
 // and '$' know other line terminators, its case folding is not limited to ASCII, and its classes do not nest.
 class RegexTranslator {
@@ -185,10 +200,13 @@ class RegexTranslator {
       output_ += fmt::format(R"((?=\z|\r\n\z|{}[{}]\z))", kNotInsideCrLf, kLineTerminators);
     } else if (Consume("$")) {
       output_ += fmt::format(R"((?=\z|{}[{}]))", kNotInsideCrLf, kLineTerminators);
+    } else if (Consume("\\z")) {
+      output_ += "\\z";
+    } else if (Consume("\\b")) {
+      output_ += FormatWordBoundary(/*is_negated=*/false);
+    } else if (Consume("\\B")) {
+      output_ += FormatWordBoundary(/*is_negated=*/true);
     } else {
-      for (const char* escape : {"\\z", "\\b", "\\B"}) {
-        if (Consume(escape)) return output_ += escape, true;
-      }
       return false;
     }
     return true;

@@ -155,7 +155,8 @@ std::optional<std::string_view> JsonPath::Find(std::string_view document) const 
   return JsonScanner(document).Find(steps_);
 }
 
-void AppendUnescapedJsonString(std::string_view token, std::string& output) {
+bool AppendUnescapedJsonString(std::string_view token, std::string& output) {
+  bool is_well_formed = true;
   std::string_view text = token.substr(1, token.size() - 2);
   for (size_t offset = 0; (offset = text.find('\\')) != std::string_view::npos;) {
     output.append(text, 0, offset);
@@ -172,9 +173,11 @@ void AppendUnescapedJsonString(std::string_view token, std::string& output) {
         text = rest;
       }
     }
-    AppendCodePoint(U16_IS_SURROGATE(code_point) ? '?' : code_point, output);
+    is_well_formed &= !U16_IS_SURROGATE(code_point);
+    AppendCodePoint(U16_IS_SURROGATE(code_point) ? 0xFFFD : code_point, output);
   }
   output += text;
+  return is_well_formed;
 }
 
 }  // namespace lockstep

@@ -28,7 +28,7 @@ class JsonPath {
   std::vector<Step> steps_;
 };
 
-// Appends the content of a valid JSON string, given with its quotes. An unpaired surrogate becomes '?'.
-void AppendUnescapedJsonString(std::string_view token, std::string& output);
+// Appends the content of a valid JSON string, given with its quotes. Returns false if it has an unpaired surrogate.
+bool AppendUnescapedJsonString(std::string_view token, std::string& output);
 
 }  // namespace lockstep

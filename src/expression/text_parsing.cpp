@@ -9,6 +9,7 @@
 #include <span>
 
 #include "expression/numeric_conversion.h"
+#include "expression/utf8.h"
 #include "types/calendar.h"
 #include "types/number_text.h"
 
@@ -132,7 +133,8 @@ std::optional<Int128> ParseDecimalText(std::string_view text, int precision, int
     return ParseShortDecimal(text, precision, scale);
   }
   Int128 value = 0;
-  if (ParseDecimal(TrimCharacters(text, " \n\t"), precision, scale, value) != DecimalParseStatus::kOk)
+  if (ParseDecimal(ConvertDigitsToAscii(TrimCharacters(text, " \n\t")), precision, scale, value) !=
+      DecimalParseStatus::kOk)
     return std::nullopt;
   return value;
 }

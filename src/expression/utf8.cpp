@@ -1,6 +1,9 @@
 #include "expression/utf8.h"
 
+#include <unicode/uchar.h>
 #include <unicode/utf8.h>
+
+#include "common/error.h"
 
 namespace lockstep {
 
@@ -18,11 +21,30 @@ void AppendCodePoint(int32_t code_point, std::string& output) {
   output.append(bytes, size);
 }
 
+void FailOnHalfSurrogatePair(std::string_view text) {
+  throw JobError(
+      "a function would return half of a surrogate pair for '{}', which Flink outputs inconsistently; cut strings with "
+      "SUBSTRING or LEFT, which count whole characters",
+      GetPrefix(text, 200));
+}
+
+std::string ConvertDigitsToAscii(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view character = ConsumeCodePoint(text);
+    const int32_t digit =
+        IsSupplementaryLeadByte(character.front()) ? -1 : u_charDigitValue(DecodeCodePoint(character));
+    digit < 0 ? result.append(character) : result.append(1, static_cast<char>('0' + digit));
+  }
+  return result;
+}
+
 void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output) {
   for (int64_t unit = 0; unit < end && !text.empty();) {
     const std::string_view code_point = ConsumeCodePoint(text);
     const int64_t next_unit = unit + 1 + IsSupplementaryLeadByte(code_point.front());
-    if (next_unit > begin) output.append(unit >= begin && next_unit <= end ? code_point : "?");
+    if (next_unit > begin && (unit < begin || next_unit > end)) FailOnHalfSurrogatePair(code_point);
+    if (next_unit > begin) output += code_point;
     unit = next_unit;
   }
 }

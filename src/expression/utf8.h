@@ -65,7 +65,13 @@ int32_t DecodeCodePoint(std::string_view text);
 // Requires a code point that is not a surrogate.
 void AppendCodePoint(int32_t code_point, std::string& output);
 
-// Appends the UTF-16 code units from `begin` up to `end`. Half of a surrogate pair becomes '?', as in Java's encoder.
+// Throws JobError. Flink outputs such a half as an escape or as '?', depending on the operators that follow.
+[[noreturn]] void FailOnHalfSurrogatePair(std::string_view text);
+
+// Replaces each decimal digit of the Basic Multilingual Plane by its ASCII form, as Java's number parsers accept all.
+std::string ConvertDigitsToAscii(std::string_view text);
+
+// Appends the UTF-16 code units from `begin` up to `end`. Calls FailOnHalfSurrogatePair if that cuts a pair.
 void AppendUtf16Range(std::string_view text, int64_t begin, int64_t end, std::string& output);
 
 // String.compareTo. Returns a negative number, zero or a positive number.

@@ -85,6 +85,7 @@ struct WindowTopNNode {
   std::vector<SortColumn> sort_columns;
   int64_t first_rank = 1;
   int64_t last_rank = 1;
+  bool sorts_by_event_time = false;  // And by nothing else. It does not affect the result.
 };
 
 // Section 7, per window. Outputs the input columns.

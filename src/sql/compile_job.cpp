@@ -90,17 +90,23 @@ class JobCompiler {
  private:
   void AddQuery(const RelationPtr& query, const InsertStatement& insert) {
     const BoundTable& sink = catalog_.GetTable(insert.sink);
-    RelationPtr relation = PushFilters(BindSinkColumns(query, sink, insert.column_names, insert.location));
+    RelationPtr relation = BindSinkColumns(query, sink, insert.column_names, insert.location);
+    const bool has_sink_cast =
+        std::ranges::any_of(std::get<ProjectRelation>(relation->operation).expressions,
+                            [](const ExpressionPtr& output) { return !IsColumn(*output) && !IsLiteral(*output); });
+    relation = PushFilters(relation);
     catalog_.ChargeSize(relation->size, insert.location);
     std::vector<int> columns(relation->columns.size());
     std::iota(columns.begin(), columns.end(), 0);
-    relation = ReduceAggregates(PruneColumns(relation, columns, PruningPhase::kBeforeReduction));
+    relation = ReduceAggregates(PruneColumns(relation, columns, PruningPhase::kBeforeReduction), has_sink_cast);
     relation = PruneColumns(relation, columns, PruningPhase::kAfterReduction);
 
     const LogicalNodePtr root = AttachLocation(insert.location, [&] {
       return PushFieldAccess(
           SelectStringOrder(EnforceNotNull(CreateOperators(*relation), sink, DropsNullViolations(settings_))));
     });
+    RefuseRemovableRelations(relation);
+    RefuseUnrecognizedRanks(*root);
     ValidateClockChanges(*root);
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(root, *sink.definition);

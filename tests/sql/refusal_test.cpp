@@ -35,6 +35,33 @@ PlanError CatchRefusal(const std::string& sql) {
   return PlanError("the job was accepted");
 }
 
+TEST(Refusals, OperatorsThatFlinkMayReplace) {
+  const std::string window_join =
+      "SELECT b.id FROM tumbled b ^LEFT JOIN {} a ON a.window_start = b.window_start AND a.window_end = b.window_end "
+      "AND a.qty = b.qty{}";
+  const std::string rollup =
+      "(SELECT tag, SUM(qty) AS total, window_start, window_end FROM tumbled_asks GROUP BY window_start, window_end, "
+      "ROLLUP (tag))";
+  const auto format_join = [&](const std::string& input, const std::string& condition) {
+    return fmt::format(fmt::runtime(window_join), input, condition);
+  };
+  ExpectQueryRefusals({
+      {format_join("tumbled_asks", " AND b.qty < a.qty"), "never true"},
+      {format_join("(SELECT * FROM tumbled_asks WHERE qty IS NULL)", ""), "never true"},
+      {format_join("(SELECT * FROM tumbled_asks WHERE id > 2 AND id < 1)", ""), "never true"},
+      {format_join("(SELECT * FROM tumbled_asks WHERE id IN (1, 2) AND id > 2)", ""), "never true"},
+      {"SELECT SUM(total) FROM " + rollup + " ^GROUP BY window_start, window_end, tag", "select COUNT(*) as well"},
+      {"SELECT id FROM tumbled b WHERE ^EXISTS (SELECT * FROM " + rollup +
+           " a WHERE a.window_start = b.window_start AND a.window_end = b.window_end)",
+       "drops the subtotals"},
+      {"SELECT id + 1 AS next_id FROM (SELECT *, ^ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM bids) "
+       "WHERE n = 1 AND tag LIKE 'a%'",
+       "as an OVER aggregate"},
+      {"SELECT VAR_POP(score) AS spread FROM hopped ^GROUP BY window_start, window_end, ROLLUP (tag)",
+       "each grouping set as a query of its own"},
+  });
+}
+
 TEST(Refusals, Syntax) {
   ExpectQueryRefusals({
       {"SELECT id, ^FROM bids", "found the keyword FROM"},

@@ -146,8 +146,8 @@ Row Split(std::string_view text, std::string_view separator) {
   Row fields;
   while (separator.empty() && !text.empty()) {
     const std::string_view code_point = ConsumeCodePoint(text);
-    const bool is_pair = IsSupplementaryLeadByte(code_point.front());
-    fields.insert(fields.end(), is_pair ? 2 : 1, Value{std::string(is_pair ? "?" : code_point)});
+    if (IsSupplementaryLeadByte(code_point.front())) FailOnHalfSurrogatePair(code_point);
+    fields.push_back({std::string(code_point)});
   }
   for (size_t begin = 0, end = 0; !text.empty() && end != std::string_view::npos; begin = end + separator.size()) {
     end = text.find(separator, begin);
@@ -158,7 +158,7 @@ Row Split(std::string_view text, std::string_view separator) {
 
 ExpressionPtr ResolveSplit(FunctionCall& call) {
   call.RequireArguments({kString, kString});
-  return call.Bind(MakeArrayType({TypeKind::kString}), Split);
+  return call.Bind(MakeArrayType({TypeKind::kString}), Split, kCanFail);
 }
 
 }  // namespace

@@ -191,8 +191,13 @@ ExpressionPtr ResolveDistinctness(FunctionCall& call) {
   const bool is_distinct = call.name == "IS DISTINCT FROM";
   if (IsFloatingPointSelfComparison(call)) return MakeLiteral({!is_distinct}, {TypeKind::kBoolean});
   const bool has_floating_point = call.GetType(0).IsFloatingPoint() || call.GetType(1).IsFloatingPoint();
-  if (has_floating_point && call.GetType(0) != call.GetType(1)) {
-    // Unlike =, it does not convert its arguments, so it compares as <= and >= do.
+  const bool has_decimal = call.GetType(0).kind == TypeKind::kDecimal || call.GetType(1).kind == TypeKind::kDecimal;
+  const auto is_call = [](const ExpressionPtr& argument) { return argument->kind == Expression::Kind::kCall; };
+  const bool are_numbers = call.GetType(0).IsNumeric() && call.GetType(1).IsNumeric();
+  const bool is_mixed = call.GetType(0) != call.GetType(1);
+  if (are_numbers && ((has_floating_point && is_mixed) ||
+                      (has_decimal && (is_mixed || std::ranges::any_of(call.arguments, is_call))))) {
+    // Unlike =, it does not convert its arguments, so it compares as <= and >= do. Its tests for NULL miss an overflow.
     const auto test_null = [&](size_t index) { return call.Resolve("IS NULL", {call.arguments[index]}); };
     const ExpressionPtr is_equal =
         call.Resolve("AND", {call.Resolve("<=", call.arguments), call.Resolve(">=", call.arguments)});

@@ -25,9 +25,13 @@ void AppendNumberToken(std::string_view token, std::string& output) {
 }
 
 void AppendScalarToken(std::string_view token, std::string& output) {
-  if (token[0] == '"') return AppendUnescapedJsonString(token, output);
-  if (IsNumberToken(token)) return AppendNumberToken(token, output);
-  output += token;
+  if (IsNumberToken(token)) {
+    AppendNumberToken(token, output);
+  } else if (token[0] != '"') {
+    output += token;
+  } else if (!AppendUnescapedJsonString(token, output)) {
+    FailOnHalfSurrogatePair(token);
+  }
 }
 
 // Flink casts the Java object instead of converting it, so the token must have exactly the RETURNING type.
@@ -51,8 +55,6 @@ class JsonValueFunction {
         path_(path_text_),
         on_empty_(ReadBehavior(call, 2)),
         on_error_(ReadBehavior(call, 4)) {}
-
-  bool can_fail() const { return !on_empty_ || !on_error_; }
 
   std::optional<std::string_view> FindScalar(std::string_view document) const {
     const std::optional<std::string_view> token = path_.Find(document);
@@ -99,7 +101,7 @@ ExpressionPtr ResolveJsonValue(FunctionCall& call) {
       if (!fallback.IsNull()) output += fallback.Get<std::string>();
       return !fallback.IsNull();
     };
-    return call.BindKernel(CreateTypedKernel(type, function.can_fail(), extract_text));
+    return call.BindKernel(CreateTypedKernel(type, kCanFail, extract_text));
   }
   if (type.kind != TypeKind::kBoolean && type.kind != TypeKind::kInt && type.kind != TypeKind::kDouble) {
     throw PlanError("JSON_VALUE can return STRING, BOOLEAN, INT or DOUBLE, but not {}", type.ToString());

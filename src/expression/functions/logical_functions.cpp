@@ -39,6 +39,10 @@ ExpressionPtr ResolveNullTest(FunctionCall& call) {
                                                          "=", "<>", "<", "<=", ">",      ">="};
   call.RequireCount(1, 1);
   const Expression& argument = *call.arguments[0];
+  if (argument.function_name == "$REQUIRE_SAME") {
+    const auto test_null = [&](size_t index) { return call.Resolve(call.name, {argument.arguments[index]}); };
+    return call.Resolve(argument.function_name, {test_null(0), test_null(1), argument.arguments[2]});
+  }
   if (kStrictOperators.contains(argument.function_name)) {
     std::vector<ExpressionPtr> tests;
     tests.reserve(argument.arguments.size());
@@ -157,6 +161,19 @@ ExpressionPtr ResolveNotNullConstraint(FunctionCall& call) {
   return call.BindKernel(std::make_shared<NotNullConstraintKernel>(call.GetType(0), call.GetConstantString(1, "name")));
 }
 
+// Returns the first of two values, and fails with the third argument as the message unless the second is the same.
+ExpressionPtr ResolveAgreementCheck(FunctionCall& call) {
+  call.RequireArguments({TypeFamily::kAny, TypeFamily::kAny, TypeFamily::kString});
+  if (call.GetType(0) != call.GetType(1)) call.RefuseArgumentTypes();
+  const auto require_same = [type = call.GetType(0), message = call.GetConstantString(2, "message")](
+                                const Value& first, const Value& second, const Value& /*message*/) {
+    if (CompareKeys(first, second) == 0) return first;
+    const auto format_value = [&](const Value& value) { return ToString(*MakeLiteral(value, type)); };
+    throw JobError("cannot decide between {} and {}: {}", format_value(first), format_value(second), message);
+  };
+  return call.Bind(call.GetType(0), require_same, kCanFail);
+}
+
 }  // namespace
 
 void RegisterLogicalFunctions(FunctionRegistry& registry) {
@@ -165,6 +182,7 @@ void RegisterLogicalFunctions(FunctionRegistry& registry) {
   registry["IS NULL"] = registry["IS NOT NULL"] = ResolveNullTest;
   for (const char* name : {"IS TRUE", "IS NOT TRUE", "IS FALSE", "IS NOT FALSE"}) registry[name] = ResolveTruthTest;
   registry["$ENFORCE_NOT_NULL"] = ResolveNotNullConstraint;
+  registry["$REQUIRE_SAME"] = ResolveAgreementCheck;
   registry["CASE"] = ResolveCase;
   registry["IF"] = ResolveIf;
   registry["NULLIF"] = ResolveNullIf;

@@ -122,8 +122,8 @@ void ReplaceAll(std::string_view text, std::string_view target, std::string_view
     // Java inserts the replacement around every UTF-16 unit, also between those of a surrogate pair.
     for (output += replacement; !text.empty(); output += replacement) {
       const std::string_view code_point = ConsumeCodePoint(text);
-      const bool is_split = IsSupplementaryLeadByte(code_point.front()) && !replacement.empty();
-      is_split ? output.append("?").append(replacement).append("?") : output.append(code_point);
+      if (IsSupplementaryLeadByte(code_point.front()) && !replacement.empty()) FailOnHalfSurrogatePair(code_point);
+      output += code_point;
     }
     return;
   }
@@ -132,6 +132,12 @@ void ReplaceAll(std::string_view text, std::string_view target, std::string_view
     output.append(text, 0, index).append(replacement);
   }
   output += text;
+}
+
+ExpressionPtr ResolveReplace(FunctionCall& call) {
+  call.RequireArguments({kString, kString, kString});
+  const Value* target = call.FindConstant(1);
+  return call.Bind(TypeKind::kString, ReplaceAll, /*can_fail=*/target == nullptr || target->Get<std::string>().empty());
 }
 
 void Repeat(std::string_view text, int64_t count, std::string& output) {
@@ -163,11 +169,13 @@ void Overlay(std::string_view text, std::string_view part, int64_t start, int64_
 
 ExpressionPtr ResolveOverlay(FunctionCall& call) {
   call.RequireArguments({kString, kString, kInteger, kInt}, 1);
-  if (call.size() == 4) return call.Bind(TypeKind::kString, Overlay);
-  return call.Bind(TypeKind::kString,
-                   [](std::string_view text, std::string_view part, int64_t start, std::string& output) {
-                     Overlay(text, part, start, CountUtf16Units(part), output);
-                   });
+  if (call.size() == 4) return call.Bind(TypeKind::kString, Overlay, kCanFail);
+  return call.Bind(
+      TypeKind::kString,
+      [](std::string_view text, std::string_view part, int64_t start, std::string& output) {
+        Overlay(text, part, start, CountUtf16Units(part), output);
+      },
+      kCanFail);
 }
 
 void AppendLatin1Character(int64_t code, std::string& output) {
@@ -190,6 +198,17 @@ bool Translate(std::string_view text, std::optional<std::string_view> from, std:
   return true;
 }
 
+// Returns `result` unless one of its '?' may stand for an unpaired surrogate, which `source` has in WTF-8.
+std::string_view RequireNoSurrogate(std::string_view result, std::string_view source) {
+  const auto is_surrogate = [](char first, char second) {
+    return first == '\xED' && static_cast<uint8_t>(second) >= 0xA0;
+  };
+  if (result.find('?') != std::string_view::npos && std::ranges::adjacent_find(source, is_surrogate) != source.end()) {
+    FailOnHalfSurrogatePair(result);
+  }
+  return result;
+}
+
 }  // namespace
 
 void RegisterStringFunctions(FunctionRegistry& registry) {
@@ -198,11 +217,13 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   registry["LOWER"] = ResolveCaseConversion<false>;
   registry["INITCAP"] = CreateResolver({kString}, TypeKind::kString, CapitalizeWords);
   registry["REVERSE"] = ResolveReverse;
-  registry["REPLACE"] = CreateResolver({kString, kString, kString}, TypeKind::kString, ReplaceAll);
+  registry["REPLACE"] = ResolveReplace;
   registry["REPEAT"] = CreateResolver({kString, kInt}, TypeKind::kString, Repeat, kCanFail);
   registry["LPAD"] = CreateResolver({kString, kInt, kString}, TypeKind::kString, Pad<true>, kCanFail);
   registry["RPAD"] = CreateResolver({kString, kInt, kString}, TypeKind::kString, Pad<false>, kCanFail);
   registry["OVERLAY"] = ResolveOverlay;
+  registry["$REQUIRE_NO_SURROGATE"] =
+      CreateResolver({kString, kString}, TypeKind::kString, RequireNoSurrogate, kCanFail);
   registry["CHR"] = CreateResolver({kInteger}, TypeKind::kString, AppendLatin1Character);
   registry["TRANSLATE"] = CreateResolver({kString, kString, kString}, TypeKind::kString, Translate);
 }

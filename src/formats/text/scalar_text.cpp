@@ -7,6 +7,7 @@
 #include <charconv>
 #include <limits>
 
+#include "expression/utf8.h"
 #include "types/decimal.h"
 #include "types/number_text.h"
 
@@ -50,6 +51,9 @@ int64_t GetMaxInteger(TypeKind kind) {
 }
 
 std::optional<Value> ParseScalarText(std::string_view text, const DataType& type) {
+  const bool has_other_digits = (type.IsInteger() || type.kind == TypeKind::kDecimal) && !IsAscii(text);
+  const std::string converted_text = has_other_digits ? ConvertDigitsToAscii(text) : "";
+  if (has_other_digits) text = converted_text;
   switch (type.kind) {
     case TypeKind::kNull:
       return Value{};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sql/binder/aggregate_binder.h"
+#include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
 
@@ -39,6 +40,8 @@ ExpressionPtr GroupingBinder::BindTerm(const SyntaxExpression& syntax) {
   if (IsAggregateCall(syntax)) {
     if (key_sets_.empty()) location_ = syntax.location;
     AggregateTerm term = BindAggregateCall(syntax, binder_);
+    // Flink appends IS TRUE to a nullable filter.
+    if (term.filter && !IsNotNull(*term.filter, input_->columns)) term.filter = SimplifyCondition(term.filter);
     const bool counts_every_row = term.function == AggregateFunction::kCount && term.argument && !term.is_distinct &&
                                   IsNotNull(*term.argument, input_->columns);
     if (counts_every_row) term.argument = nullptr;
@@ -97,11 +100,11 @@ RelationPtr GroupingBinder::CreateRelation() const {
   std::vector<RelationPtr> aggregates;
   aggregates.reserve(key_sets_.size());
   for (const std::vector<int>& key_indexes : key_sets_) aggregates.push_back(CreateAggregate(key_indexes));
-  return MakeRelation(UnionRelation{}, std::move(aggregates), location_);
+  return MakeRelation(UnionRelation{.joins_grouping_sets = true}, std::move(aggregates), location_);
 }
 
 RelationPtr GroupingBinder::CreateAggregate(const std::vector<int>& key_indexes) const {
-  AggregateRelation operation;
+  AggregateRelation operation{.expanded_key_count = key_sets_.size() > 1 ? keys_.size() : 0};
   for (const int index : key_indexes) operation.keys.push_back(keys_.expressions()[index]);
   for (const Term& term : terms_) {
     if (const auto* aggregate = std::get_if<AggregateTerm>(&term)) operation.terms.push_back(*aggregate);

@@ -4,6 +4,7 @@
 
 #include "sql/binder/select_binder.h"
 #include "sql/binder/window_binder.h"
+#include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
 namespace {
@@ -63,6 +64,18 @@ void RefuseNullSafeCorrelation(const Expression& condition, int outer_column_cou
   }
   for (const ExpressionPtr& argument : condition.arguments)
     RefuseNullSafeCorrelation(*argument, outer_column_count, location);
+}
+
+// In WHERE, Flink overlooks that a column compared with itself can be NULL. Returns nullptr for other syntax.
+ExpressionPtr FoldSelfComparison(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
+  const auto is_name = [](const SyntaxExpressionPtr& operand) {
+    return operand->kind == SyntaxExpression::Kind::kName;
+  };
+  if (syntax.kind != SyntaxExpression::Kind::kCall || syntax.arguments.size() != 2 ||
+      !std::ranges::all_of(syntax.arguments, is_name))
+    return nullptr;
+  const ExpressionPtr call = binder.Bind(syntax);
+  return IsComparison(*call) ? SimplifyCondition(call, [](int /*column*/) { return true; }) : call;
 }
 
 }  // namespace
@@ -169,8 +182,8 @@ QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocatio
   std::ranges::move(left.scope.columns, std::back_inserter(scope.columns));
   std::ranges::move(right.scope.columns, std::back_inserter(scope.columns));
   if (join.condition) {
-    operation.conjuncts =
-        SplitOperands(ExpressionBinder(scope, catalog_.time_zone()).BindCondition(*join.condition), "AND");
+    const ExpressionPtr condition = ExpressionBinder(scope, catalog_.time_zone()).BindCondition(*join.condition);
+    operation.conjuncts = SplitOperands(SimplifyCondition(condition), "AND");
   }
   return {MakeRelation(std::move(operation), {left.relation, right.relation}, location), std::move(scope)};
 }
@@ -179,7 +192,10 @@ RelationPtr QueryBinder::BindWhere(const SyntaxExpressionPtr& where, const Bound
   if (!where) return from.relation;
   SyntaxExpressions conjuncts;
   CollectConjuncts(where, conjuncts);
-  const ExpressionBinder binder(from.scope, catalog_.time_zone());
+  const ExpressionBinder plain_binder(from.scope, catalog_.time_zone());
+  const ExpressionBinder binder(from.scope, catalog_.time_zone(), [&](const SyntaxExpression& syntax) {
+    return FoldSelfComparison(syntax, plain_binder);
+  });
   Expressions conditions;
   std::vector<std::pair<const SyntaxExpression*, bool>> subquery_tests;
   for (const SyntaxExpressionPtr& conjunct : conjuncts) {
@@ -190,7 +206,7 @@ RelationPtr QueryBinder::BindWhere(const SyntaxExpressionPtr& where, const Bound
     if (test->kind == SyntaxExpression::Kind::kSubquery) {
       subquery_tests.emplace_back(test, is_negated);
     } else {
-      conditions.push_back(binder.BindCondition(*conjunct));
+      conditions.push_back(SimplifyCondition(binder.BindCondition(*conjunct)));
     }
   }
   RelationPtr relation = MakeFilter(from.relation, std::move(conditions), where->location);

@@ -5,6 +5,7 @@
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/grouping_binder.h"
 #include "sql/plan_limits.h"
+#include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
 namespace {
@@ -131,7 +132,7 @@ class SelectBinder {
   }
 
   void ApplyFilter(const ExpressionPtr& condition, SqlLocation location) {
-    relation_ = MakeFilter(relation_, SplitOperands(Rewrite(condition, location), "AND"), location);
+    relation_ = MakeFilter(relation_, SplitOperands(SimplifyCondition(Rewrite(condition, location)), "AND"), location);
   }
 
   // Returns RankRelation::selected_columns.

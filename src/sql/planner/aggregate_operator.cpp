@@ -7,6 +7,9 @@
 namespace lockstep {
 namespace {
 
+// An overflow, which depends on the order, needs over 10^10 values of such a DECIMAL.
+constexpr int kMaxOrderFreePrecision = 28;
+
 void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
   using enum AggregateFunction;
   if (!MergesAccumulators(node)) return;
@@ -15,14 +18,17 @@ void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
                     "FIRST_VALUE and LAST_VALUE cannot merge partial results, so they need a TUMBLE window");
   }
   if (!term.is_distinct || term.function == kCount) return;
-  if (term.function == kSum && node.window.spec.kind == WindowKind::kHop && !node.window.spec.is_legacy) {
+  if (term.function == kSum && !term.is_rewritten && node.window.spec.kind == WindowKind::kHop &&
+      !node.window.spec.is_legacy) {
     throw PlanError(term.location, "Flink does not support SUM(DISTINCT ...) in a HOP window");
   }
-  if (term.function == kListAgg || term.argument->type.IsFloatingPoint()) {
+  const DataType& type = term.argument->type;
+  if (term.function == kListAgg || type.IsFloatingPoint() || type.precision > kMaxOrderFreePrecision) {
     throw PlanError(
         term.location,
-        "DISTINCT in LISTAGG or in a floating-point sum needs a TUMBLE window: in other windows Flink's result "
-        "depends on the iteration order of a hash table");
+        "DISTINCT in LISTAGG, or in a sum of floating-point numbers or of DECIMAL with more than {} digits, needs a "
+        "TUMBLE window: in other windows Flink's result depends on the iteration order of a hash table",
+        kMaxOrderFreePrecision);
   }
 }
 
@@ -79,6 +85,29 @@ LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions co
   return MakeCalc(source, calc.filter, columns, {}, location);
 }
 
+// Whether the result depends on who assigns the windows: slices merge in another order, and sessions see other rows.
+bool DependsOnSlicing(const AggregateRelation& aggregate, const StreamWindow& window) {
+  const auto depends_on_order = [](const AggregateTerm& term) {
+    using enum AggregateFunction;
+    if (term.function == kCount) return false;
+    const bool is_extremum = term.function == kMin || term.function == kMax;
+    const DataType& type = term.argument->type;
+    return type.IsFloatingPoint() || (!is_extremum && (!type.IsNumeric() || type.precision > kMaxOrderFreePrecision));
+  };
+  return window.spec.kind == WindowKind::kSession ||
+         (window.spec.kind != WindowKind::kTumble && std::ranges::any_of(aggregate.terms, depends_on_order));
+}
+
+void RefuseUncertainSlicing(const AggregateRelation& aggregate, const StreamWindow& window, SqlLocation location) {
+  if ((!aggregate.has_uncertain_slicing && !window.has_unstable_filter) || !DependsOnSlicing(aggregate, window)) return;
+  throw PlanError(
+      location,
+      "Flink's cost estimates decide whether this aggregate merges partial results, which changes its values; {}",
+      window.has_unstable_filter         ? "move the filter into the input of the window function"
+      : aggregate.expanded_key_count > 0 ? "write each grouping set as a query of its own"
+                                         : "select the window column itself instead of an aggregate of it");
+}
+
 // Returns the operator's input, which starts with `columns`, and completes the window of `node`.
 LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const PlannedStream& input, ExpressionSet columns,
                              WindowAggregateNode& node, SqlLocation location) {
@@ -90,6 +119,9 @@ LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const PlannedSt
     ValidateWindowKeys(aggregate, input, location);
     node.window.spec = input.window->spec;
     const bool has_calc = !aggregate.has_lost_projection || NeedsCalc(aggregate, input, columns.expressions());
+    if (std::holds_alternative<WindowAssignNode>(ViewAsCalc(input.node).input->operation)) {
+      RefuseUncertainSlicing(aggregate, *input.window, location);
+    }
     if (LogicalNodePtr source = has_calc ? AbsorbWindowAssignment(input, columns.expressions(), location) : nullptr) {
       node.time_column = columns.size();
       return source;

@@ -1,14 +1,20 @@
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <set>
 
+#include "sql/planner/aggregate_forms.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/selectivity.h"
+#include "sql/relation/predicate_simplification.h"
 
-// Flink's planner may rewrite all calls of an aggregate at once: a variance and AVG to SUM and COUNT, and SUM to $SUM0
-// and COUNT. It may do so twice, and keeps the form that its cost model rates cheapest. The forms differ in overflow,
-// FLOAT rounding and the sign of zero, so this file makes the same choice. See journal/planner-model.md.
+// Flink keeps the form of an aggregate that its cost model rates cheapest. This file makes the same choice where the
+// costs are known, and otherwise computes every form that can be the cheapest. See journal/planner-model.md.
 namespace lockstep {
 namespace {
+
+// Flink casts every column of a query if any has another type than the sink's.
+enum class SinkCast { kAbsent, kPresent, kUnknown };
 
 // What the projections and filters directly above a relation do with it.
 struct Consumer {
@@ -16,127 +22,44 @@ struct Consumer {
   double selectivity = 1;
   std::set<int> operand_columns;  // Those that a filter or a computed output reads.
 
+  SinkCast sink_cast = SinkCast::kAbsent;  // Also kAbsent if another operator precedes the sink.
+  bool precedes_sink = false;
+  bool has_known_selectivity = true;
+
   void AddOperands(const Expression& expression) {
     for (const int column : CollectColumns(expression)) operand_columns.insert(column);
   }
 };
 
-// One form of an aggregate: its calls, and its original outputs as expressions over the keys and those calls.
-struct AggregateForm {
-  std::vector<AggregateTerm> terms;
-  Expressions outputs;
-};
-
-ExpressionPtr MakeBigInt(int64_t value) { return MakeLiteral({value}, {TypeKind::kBigInt}); }
-
-// Returns NULL if `count` equals `excluded_count`, and otherwise `value`.
-ExpressionPtr MakeNullForCount(const ExpressionPtr& count, int64_t excluded_count, const ExpressionPtr& value) {
-  return MakeCall("CASE", {MakeCall("=", {count, MakeBigInt(excluded_count)}), MakeLiteral({}, value->type), value});
-}
-
-bool TriggersRewrite(const AggregateTerm& term) {
-  return term.function == AggregateFunction::kSum || term.function == AggregateFunction::kAvg;
-}
-
-// Applies the rewrite once.
-class TermReducer {
- public:
-  TermReducer(const Expressions& keys, const RelationColumns& input_columns) : input_columns_(input_columns) {
-    for (const ExpressionPtr& key : keys) {
-      key_indexes_.emplace(ToString(*key), replacements_.size());
-      replacements_.push_back(MakeColumnReference(static_cast<int>(replacements_.size()), key->type));
-    }
-    key_count_ = static_cast<int>(keys.size());
-  }
-
-  AggregateForm Reduce(const AggregateForm& form, SqlLocation location) {
-    for (const AggregateTerm& term : form.terms) {
-      replacements_.push_back(AttachLocation(term.location, [&] { return ReduceTerm(term); }));
-    }
-    Expressions outputs;
-    for (const ExpressionPtr& output : form.outputs)
-      outputs.push_back(SubstituteColumns(output, replacements_, location));
-    return {std::move(terms_), std::move(outputs)};
-  }
-
- private:
-  ExpressionPtr ReduceTerm(const AggregateTerm& term) {
-    using enum AggregateFunction;
-    if (term.variance) return ReduceVariance(term);
-    if (term.function == kSum) {
-      ExpressionPtr sum = AddCall(term, kSumZero, term.argument);
-      if (!term.filter && IsNotNull(*term.argument, input_columns_)) return sum;
-      return MakeNullForCount(AddCall(term, kCount, term.argument), 0, sum);
-    }
-    if (term.function != kCount && term.function != kSumZero && term.function != kListAgg && !term.filter) {
-      const auto key = key_indexes_.find(ToString(*term.argument));
-      if (key != key_indexes_.end()) return MakeCast(replacements_[key->second], term.InferType());
-    }
-    if (term.function != kAvg) return AddCall(term, term.function, term.argument);
-    const ExpressionPtr sum = MakeCast(AddCall(term, kSum, term.argument), term.InferType());
-    return MakeCast(MakeCall("/", {sum, AddCall(term, kCount, term.argument)}), term.InferType());
-  }
-
-  ExpressionPtr ReduceVariance(const AggregateTerm& term) {
-    const DataType type = term.InferType();
-    const ExpressionPtr value = MakeCast(term.argument, type);
-    const ExpressionPtr square_sum = AddCall(term, AggregateFunction::kSum, MakeCall("*", {value, value}));
-    const ExpressionPtr sum = MakeCast(AddCall(term, AggregateFunction::kSum, term.argument), type);
-    const ExpressionPtr count = AddCall(term, AggregateFunction::kCount, term.argument);
-    const ExpressionPtr deviation = MakeCall("-", {square_sum, MakeCall("/", {MakeCall("*", {sum, sum}), count})});
-    const ExpressionPtr divisor =
-        term.variance->is_sample ? MakeNullForCount(count, 1, MakeCall("-", {count, MakeBigInt(1)})) : count;
-    ExpressionPtr result = MakeCall("/", {deviation, divisor});
-    if (term.variance->is_standard_deviation) {
-      result = MakeCall("POWER", {result, MakeLiteral({Int128{5}}, {TypeKind::kDecimal, 2, 1})});
-    }
-    return MakeCast(result, type);
-  }
-
-  // Returns the column of a call that has the FILTER and DISTINCT of `term`.
-  ExpressionPtr AddCall(AggregateTerm term, AggregateFunction function, const ExpressionPtr& argument) {
-    const bool counts_every_row =
-        function == AggregateFunction::kCount && argument && !term.is_distinct && IsNotNull(*argument, input_columns_);
-    term.function = function;
-    term.variance.reset();
-    term.argument = counts_every_row ? nullptr : argument;
-    const auto [entry, is_new] = term_indexes_.emplace(term.ComputeIdentity(), terms_.size());
-    if (is_new) terms_.push_back(term);
-    return MakeColumnReference(key_count_ + entry->second, term.InferType());
-  }
-
-  const RelationColumns& input_columns_;
-  int key_count_ = 0;
-  std::map<std::string, int> key_indexes_;
-  Expressions replacements_;  // For the columns of the previous form.
-  std::vector<AggregateTerm> terms_;
-  std::map<std::string, int> term_indexes_;
-};
-
 // Flink's estimate of the rows that an aggregate without statistics outputs per input row.
 double EstimateOutputRatio(const AggregateRelation& aggregate) {
-  const double ratio = 1 - std::exp(-0.1 * static_cast<double>(aggregate.keys.size()));
+  // Grouping sets share one aggregate, with the index of the set as a further key.
+  const auto key_count =
+      aggregate.expanded_key_count > 0 ? aggregate.expanded_key_count + 1 : std::ssize(aggregate.keys);
+  const double ratio = 1 - std::exp(-0.1 * static_cast<double>(key_count));
   if (!aggregate.legacy_time) return ratio;
   const WindowSpec& window = aggregate.legacy_window;
   return window.kind == WindowKind::kHop && window.size > window.step ? 4 * ratio : std::min(2 * ratio, 1.0);
 }
 
+bool HasVariance(const std::vector<AggregateTerm>& terms) {
+  return std::ranges::any_of(terms, [](const AggregateTerm& term) { return term.variance.has_value(); });
+}
+
 // Flink's CPU cost per input row: one unit per call, and one per output row for each expression other than a cast.
-double ComputeCost(const AggregateForm& form, const Consumer& consumer, double output_ratio) {
-  if (std::ranges::any_of(form.terms, [](const AggregateTerm& term) { return term.variance.has_value(); }))
-    return INFINITY;
+double ComputeCost(const AggregateForm& form, const Consumer& consumer, double expression_weight) {
   double cost = static_cast<double>(form.terms.size());
   for (size_t i = 0; i < form.outputs.size(); ++i) {
     const Expression& output = *form.outputs[i];
     if (!IsColumn(output) && output.function_name != "CAST") {
-      cost += consumer.forward_counts[i] * output_ratio * consumer.selectivity;
+      cost += consumer.forward_counts[i] * expression_weight;
     }
   }
   return cost;
 }
 
-// Flink types the sample variance of a NOT NULL argument as NOT NULL, and so outputs -1 instead of NULL for one row.
-// What an expression makes of that value depends on the generated code, so such a use is refused.
+// Flink types the sample variance of a NOT NULL argument as NOT NULL, and so outputs -1 instead of NULL for one row,
+// unless it casts the value for the sink first. What another expression makes of it depends on the generated code.
 void ReplaceNullVariances(const AggregateRelation& aggregate, const Relation& input, const Consumer& consumer,
                           Expressions& outputs) {
   int column = static_cast<int>(aggregate.keys.size()) - 1;
@@ -145,49 +68,120 @@ void ReplaceNullVariances(const AggregateRelation& aggregate, const Relation& in
     if (!term.variance || !term.variance->is_sample || term.filter || !IsNotNull(*term.argument, input.columns))
       continue;
     if (output->type.kind == TypeKind::kDecimal) continue;
-    if (consumer.operand_columns.contains(column)) {
+    if (consumer.operand_columns.contains(column) || consumer.sink_cast == SinkCast::kUnknown) {
       throw PlanError(term.location,
                       "Flink computes wrong values from the sample variance of a NOT NULL argument for a group of one "
-                      "row; select it unchanged, or use a nullable argument");
+                      "row; use a nullable argument, such as NULLIF(argument, -1)");
     }
-    output = MakeCall("COALESCE", {output, MakeCast(MakeBigInt(-1), output->type)});
+    if (consumer.sink_cast == SinkCast::kAbsent)
+      output = MakeCall("COALESCE", {output, MakeCast(MakeLiteral({int64_t{-1}}, {TypeKind::kBigInt}), output->type)});
   }
+}
+
+bool IsStateless(const RelationPtr& relation) {
+  const RelationOperation& operation = relation->operation;
+  return !std::holds_alternative<AggregateRelation>(operation) && !std::holds_alternative<RankRelation>(operation) &&
+         !std::holds_alternative<JoinRelation>(operation) && std::ranges::all_of(relation->inputs, IsStateless);
+}
+
+// Otherwise the order of Flink's rules decides between equal costs, and its row estimates are unknown.
+bool IsPlain(const AggregateRelation& aggregate, const RelationPtr& input) {
+  return aggregate.expanded_key_count == 0 && !aggregate.has_unused_terms && IsStateless(input);
+}
+
+bool ReadsKey(const AggregateTerm& term, const AggregateRelation& aggregate) {
+  return term.argument && std::ranges::any_of(aggregate.keys, [&](const ExpressionPtr& key) {
+           return ToString(*key) == ToString(*term.argument);
+         });
+}
+
+// Above such a filter, Flink can estimate fewer input rows for the earliest form than for the others.
+bool EndsWithUnstableFilter(const Relation& relation) {
+  const RelationOperation& operation = relation.operation;
+  const auto* filter = std::get_if<FilterRelation>(&operation);
+  if (filter != nullptr && std::ranges::any_of(filter->conjuncts, HasUnstableSelectivity)) return true;
+  return (filter != nullptr || std::holds_alternative<ProjectRelation>(operation) ||
+          std::holds_alternative<WindowRelation>(operation)) &&
+         EndsWithUnstableFilter(*relation.inputs[0]);
+}
+
+// Returns the forms that Flink may choose.
+std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Consumer& consumer) {
+  const auto& aggregate = std::get<AggregateRelation>(relation.operation);
+  std::vector<AggregateForm> forms = ListAggregateForms(relation);
+  std::erase_if(forms, [](const AggregateForm& form) { return HasVariance(form.terms); });
+  // Once the rewrite has replaced a call by a key, a filter on it moves below the aggregate and changes all estimates.
+  const bool may_move_filter =
+      consumer.selectivity < 1 &&
+      std::ranges::any_of(aggregate.terms, [&](const AggregateTerm& term) { return ReadsKey(term, aggregate); });
+  if (aggregate.may_keep_unused_terms || may_move_filter) return forms;
+
+  const bool is_plain = IsPlain(aggregate, relation.inputs[0]);
+  const double weight = EstimateOutputRatio(aggregate) * consumer.selectivity;
+  const bool is_weight_known = is_plain && consumer.precedes_sink && consumer.has_known_selectivity &&
+                               std::ranges::none_of(consumer.forward_counts, [](int count) { return count > 1; });
+  const std::array weight_range = {is_weight_known ? weight : 1e-6, is_weight_known ? weight : 1};
+  // Of equally cheap forms of a plain aggregate, Flink keeps the earliest.
+  const auto is_preferred = [&](const AggregateForm& form, const AggregateForm& other) {
+    return std::ranges::all_of(weight_range, [&](double bound) {
+      const double saving = ComputeCost(other, consumer, bound) - ComputeCost(form, consumer, bound);
+      return saving > 0 || (saving == 0 && is_plain && &form < &other);
+    });
+  };
+  std::vector<AggregateForm> candidates;
+  std::ranges::copy_if(forms, std::back_inserter(candidates), [&](const AggregateForm& form) {
+    return (&form == forms.data() && EndsWithUnstableFilter(*relation.inputs[0])) ||
+           std::ranges::none_of(forms, [&](const AggregateForm& other) { return is_preferred(other, form); });
+  });
+  return candidates;
+}
+
+// The rewrites add and remove projections between a window and its aggregate, and reads of window columns.
+bool HasUncertainSlicing(const AggregateRelation& aggregate, const RelationPtr& input, size_t candidate_count) {
+  const auto reads_key = [&](const AggregateTerm& term) { return ReadsKey(term, aggregate); };
+  const auto reads_time_key = [&](const AggregateTerm& term) {
+    return reads_key(term) && term.argument->type.IsTimestamp();
+  };
+  if (aggregate.expanded_key_count == 0) {
+    return (aggregate.has_unused_terms || candidate_count > 1) && std::ranges::any_of(aggregate.terms, reads_time_key);
+  }
+  return aggregate.has_unused_terms || HasVariance(aggregate.terms) ||
+         std::ranges::any_of(aggregate.terms, reads_key) || !IsStateless(input);
 }
 
 RelationPtr ChooseAggregateForm(const Relation& relation, const RelationPtr& input, const Consumer& consumer) {
   AggregateRelation aggregate = std::get<AggregateRelation>(relation.operation);
-  ProjectRelation project = MakeIdentityProjection(relation);
-  project.expressions.resize(aggregate.keys.size() + aggregate.terms.size());
-  std::vector<AggregateForm> forms = {{aggregate.terms, project.expressions}};
-  while (std::ranges::any_of(forms.back().terms, TriggersRewrite))
-    forms.push_back(TermReducer(aggregate.keys, input->columns).Reduce(forms.back(), relation.location));
-  const double output_ratio = EstimateOutputRatio(aggregate);
-  const auto cheapest = std::ranges::min_element(
-      forms, {}, [&](const AggregateForm& form) { return ComputeCost(form, consumer, output_ratio); });
+  const std::vector<AggregateForm> candidates = ListCandidateForms(relation, consumer);
+  AggregateForm form = CombineAggregateForms(aggregate, candidates);
+  ReplaceNullVariances(aggregate, *input, consumer, form.outputs);
+  aggregate.has_uncertain_slicing |= HasUncertainSlicing(aggregate, input, candidates.size());
 
-  const int first_window_column = static_cast<int>(aggregate.keys.size() + cheapest->terms.size());
-  ReplaceNullVariances(aggregate, *input, consumer, cheapest->outputs);
-  aggregate.terms = cheapest->terms;
+  const int first_window_column = static_cast<int>(aggregate.keys.size() + form.terms.size());
+  aggregate.terms = std::move(form.terms);
   RelationPtr result = MakeRelation(std::move(aggregate), {input}, relation.location);
-  if (cheapest == forms.begin()) return result;
-  project.expressions = cheapest->outputs;
+  ProjectRelation project = MakeIdentityProjection(relation);
+  project.expressions = std::move(form.outputs);
   for (int i = first_window_column; i < result->column_count(); ++i)
     project.expressions.push_back(result->MakeReference(i));
   return MakeRelation(std::move(project), {std::move(result)}, relation.location);
 }
 
-double EstimateSelectivity(const Expression& conjunct) {
-  const std::string& name = conjunct.function_name;
-  if (name == "=") return 0.15;
-  if (name == "IS NOT NULL") return 0.9;
-  return name.starts_with('<') || name.starts_with('>') ? 0.5 : 0.25;
+// Flink casts a CHAR to a STRING column, and Lockstep has one type for both.
+bool MayBeFixedLengthString(const Expression& output) {
+  const std::string& name = output.function_name;
+  return output.type.kind == TypeKind::kString && (IsLiteral(output) || name == "CASE" || name == "LEFT");
 }
 
 Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Consumer consumer) {
   if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
-    Consumer result{std::vector<int>(input.columns.size()), consumer.selectivity};
+    Consumer result = consumer;
+    result.forward_counts.assign(input.columns.size(), 0);
+    result.operand_columns.clear();
     for (int i = 0; i < relation.column_count(); ++i) {
       const Expression& output = *project->expressions[i];
+      if (result.sink_cast == SinkCast::kAbsent && consumer.precedes_sink && MayBeFixedLengthString(output)) {
+        result.sink_cast = SinkCast::kUnknown;
+      }
       if (IsColumn(output)) result.forward_counts[output.column_index] += consumer.forward_counts[i];
       if (!IsColumn(output) || consumer.operand_columns.contains(i)) result.AddOperands(output);
     }
@@ -195,12 +189,34 @@ Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Co
   }
   if (const auto* filter = std::get_if<FilterRelation>(&relation.operation)) {
     for (const ExpressionPtr& conjunct : filter->conjuncts) {
+      // One comparison of a column with a constant is all that the estimate has been checked for.
+      consumer.has_known_selectivity &= consumer.selectivity == 1 && IsComparison(*conjunct) &&
+                                        conjunct->function_name != "<>" && IsColumn(*conjunct->arguments[0]) &&
+                                        IsLiteral(*conjunct->arguments[1]);
       consumer.selectivity *= EstimateSelectivity(*conjunct);
       consumer.AddOperands(*conjunct);
     }
     return consumer;
   }
+  const auto* union_relation = std::get_if<UnionRelation>(&relation.operation);
+  if (union_relation != nullptr && union_relation->joins_grouping_sets) return consumer;
   return {std::vector<int>(input.columns.size(), 1)};
+}
+
+// Flink simplifies a filter again over the rewritten outputs, where a test for NULL then misses a DECIMAL overflow.
+RelationPtr FilterBelowProjections(Expressions conjuncts, const RelationPtr& input, SqlLocation location) {
+  const auto* project = std::get_if<ProjectRelation>(&input->operation);
+  if (project == nullptr) return MakeFilter(input, std::move(conjuncts), location);
+  for (ExpressionPtr& conjunct : conjuncts) {
+    conjunct = SimplifyCondition(SubstituteColumns(conjunct, project->expressions, location));
+  }
+  return MakeRelation(*project, {FilterBelowProjections(std::move(conjuncts), input->inputs[0], location)},
+                      input->location);
+}
+
+bool ProjectsAggregate(const Relation& relation) {
+  return std::holds_alternative<AggregateRelation>(relation.operation) ||
+         (std::holds_alternative<ProjectRelation>(relation.operation) && ProjectsAggregate(*relation.inputs[0]));
 }
 
 RelationPtr ReduceForConsumer(const RelationPtr& relation, const Consumer& consumer) {
@@ -208,14 +224,20 @@ RelationPtr ReduceForConsumer(const RelationPtr& relation, const Consumer& consu
   for (RelationPtr& input : inputs) input = ReduceForConsumer(input, DeriveInputConsumer(*relation, *input, consumer));
   if (std::holds_alternative<AggregateRelation>(relation->operation))
     return ChooseAggregateForm(*relation, inputs[0], consumer);
+  const auto* filter = std::get_if<FilterRelation>(&relation->operation);
+  if (filter != nullptr && ProjectsAggregate(*inputs[0])) {
+    return FilterBelowProjections(filter->conjuncts, inputs[0], relation->location);
+  }
   return inputs == relation->inputs ? relation
                                     : MakeRelation(relation->operation, std::move(inputs), relation->location);
 }
 
 }  // namespace
 
-RelationPtr ReduceAggregates(const RelationPtr& relation) {
-  return ReduceForConsumer(relation, {std::vector<int>(relation->columns.size(), 1)});
+RelationPtr ReduceAggregates(const RelationPtr& relation, bool has_sink_cast) {
+  return ReduceForConsumer(relation, {.forward_counts = std::vector<int>(relation->columns.size(), 1),
+                                      .sink_cast = has_sink_cast ? SinkCast::kPresent : SinkCast::kAbsent,
+                                      .precedes_sink = true});
 }
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/planner/contradiction.h"
 #include "sql/planner/rewrites.h"
 
 namespace lockstep {
@@ -51,8 +52,30 @@ bool LosesProjection(const AggregateRelation& aggregate, const AggregateTerm& un
   const auto [argument, window] =
       TraceToWindow(unused_term.argument ? unused_term.argument : unused_term.filter, input);
   if (window == nullptr || window->has_moved_filter) return false;
-  if (unused_term.filter || argument->kind == Expression::Kind::kCall) return true;
+  if (unused_term.filter) return !IsLiteral(*unused_term.filter) && !HasContradiction({unused_term.filter});
+  if (argument->kind == Expression::Kind::kCall) return true;
   return argument->column_index == window->time->column_index && ReadsWindowTime(aggregate.keys, input);
+}
+
+// Whether `term` forces Flink to rewrite the aggregate, or could share a call with the rewritten form of another term.
+bool CanFavorRewrite(const AggregateRelation& aggregate, const AggregateTerm& term, const Relation& input) {
+  const auto describe_count = [&](const AggregateTerm& other) {
+    return !other.argument || IsNotNull(*other.argument, input.columns) ? "*" : ToString(*other.argument);
+  };
+  const auto is_argument = [&](const ExpressionPtr& key) {
+    return term.argument && ToString(*key) == ToString(*term.argument);
+  };
+  return term.variance || std::ranges::count(aggregate.terms, describe_count(term), describe_count) > 1 ||
+         std::ranges::any_of(aggregate.keys, is_argument);
+}
+
+PruningPhase DeriveInputPhase(const Relation& relation, PruningPhase phase) {
+  const RelationOperation& operation = relation.operation;
+  const bool is_modelled = std::holds_alternative<ProjectRelation>(operation) ||
+                           std::holds_alternative<RankRelation>(operation) ||
+                           (std::holds_alternative<FilterRelation>(operation) &&
+                            std::holds_alternative<AggregateRelation>(relation.inputs[0]->operation));
+  return phase == PruningPhase::kBeforeReduction && !is_modelled ? PruningPhase::kUnknown : phase;
 }
 
 // Removes from `operation` the outputs that it computes and nothing uses. Returns the computed outputs that remain.
@@ -76,7 +99,11 @@ std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector
   std::vector<int> used_terms;
   for (int column = CountForwardedColumns(relation); column < relation.column_count(); ++column) {
     const bool is_term = column >= first_term && column < first_term + term_count;
-    if (is_term && phase == PruningPhase::kBeforeReduction && !std::ranges::binary_search(used, column)) {
+    if (is_term && phase != PruningPhase::kAfterReduction && !std::ranges::binary_search(used, column)) {
+      aggregate->has_unused_terms = true;
+      aggregate->may_keep_unused_terms |=
+          phase == PruningPhase::kUnknown &&
+          CanFavorRewrite(*aggregate, aggregate->terms[column - first_term], *relation.inputs[0]);
       aggregate->has_lost_projection |=
           LosesProjection(*aggregate, aggregate->terms[column - first_term], *relation.inputs[0]);
       continue;
@@ -97,7 +124,7 @@ std::vector<RelationPtr> PruneInputs(const Relation& relation, const std::vector
     for (const int column : columns) {
       if (column >= offset && column < offset + input->column_count()) input_columns.push_back(column - offset);
     }
-    inputs.push_back(PruneColumns(input, input_columns, phase));
+    inputs.push_back(PruneColumns(input, input_columns, DeriveInputPhase(relation, phase)));
     offset += input->column_count();
   }
   return inputs;
@@ -143,7 +170,7 @@ RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& co
   RelationOperation operation = relation->operation;
   if (std::holds_alternative<UnionRelation>(operation)) {
     std::vector<RelationPtr> inputs = relation->inputs;
-    for (RelationPtr& input : inputs) input = PruneColumns(input, columns, phase);
+    for (RelationPtr& input : inputs) input = PruneColumns(input, columns, DeriveInputPhase(*relation, phase));
     return MakeRelation(std::move(operation), std::move(inputs), relation->location);
   }
 

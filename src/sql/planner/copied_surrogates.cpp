@@ -24,9 +24,18 @@ bool ContainsString(const DataType& type) {
 }
 
 bool IsCopiedArgument(const Expression& call, size_t index) {
-  static const std::set<std::string_view> kCopiesAll = {"CASE", "COALESCE", "IFNULL", "ROW"};
-  static const std::set<std::string_view> kCopiesFirst = {"FIELD", "ITEM", "$ENFORCE_NOT_NULL", "LOWER", "UPPER"};
+  static const std::set<std::string_view> kCopiesAll = {"CASE", "COALESCE", "IFNULL", "ROW", "||", "GREATEST", "LEAST"};
+  static const std::set<std::string_view> kCopiesFirst = {
+      "FIELD",   "ITEM",   "$ENFORCE_NOT_NULL", "LOWER",       "UPPER",    "INITCAP", "LPAD", "RPAD",
+      "OVERLAY", "REPEAT", "REPLACE",           "SPLIT_INDEX", "TRANSLATE"};
   return kCopiesAll.contains(call.function_name) || (index == 0 && kCopiesFirst.contains(call.function_name));
+}
+
+// Flink's function keeps a surrogate of its first argument, but Lockstep's reads only valid UTF-8.
+bool LosesSurrogates(const Expression& call) {
+  static const std::set<std::string_view> kNames = {"JSON_VALUE",     "PARSE_URL",     "REGEXP_EXTRACT",
+                                                    "REGEXP_REPLACE", "REGEXP_SUBSTR", "URL_DECODE"};
+  return kNames.contains(call.function_name);
 }
 
 // Makes the copied columns refer to an input whose marked columns follow its `column_count` own ones, in the order of
@@ -34,6 +43,10 @@ bool IsCopiedArgument(const Expression& call, size_t index) {
 ExpressionPtr ReferToMarkedColumns(const ExpressionPtr& expression, size_t column_count,
                                    std::vector<int>& marked_columns) {
   if (!ContainsString(expression->type)) return expression;
+  if (LosesSurrogates(*expression)) {
+    return MakeCall("$REQUIRE_NO_SURROGATE",
+                    {expression, ReferToMarkedColumns(expression->arguments[0], column_count, marked_columns)});
+  }
   Expression result = *expression;
   if (IsColumn(result)) {
     const size_t index = std::ranges::find(marked_columns, result.column_index) - marked_columns.begin();

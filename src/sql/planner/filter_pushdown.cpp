@@ -1,8 +1,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/planner/contradiction.h"
 #include "sql/planner/join_filters.h"
 #include "sql/planner/rewrites.h"
+#include "sql/planner/selectivity.h"
+#include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
 namespace {
@@ -18,9 +21,101 @@ Expressions ExtractConjuncts(Expressions& conjuncts, int column_count) {
   return result;
 }
 
-Expressions SubstituteConjuncts(const Expressions& conjuncts, const Expressions& replacements, SqlLocation location) {
+// Returns the projection of `relation` if Flink merges it with one above. A watermark separates the two.
+const ProjectRelation* FindMergeableProjection(const Relation& relation) {
+  const auto* project = std::get_if<ProjectRelation>(&relation.operation);
+  return project != nullptr && project->event_time_column < 0 ? project : nullptr;
+}
+
+// Whether `column` is still a column after Flink has merged the projections at the top of `relation`.
+bool IsForwarded(const Relation& relation, int column) {
+  const ProjectRelation* project = FindMergeableProjection(relation);
+  if (project == nullptr) return true;
+  const Expression& source = *project->expressions[column];
+  return IsColumn(source) && IsForwarded(*relation.inputs[0], source.column_index);
+}
+
+// Returns `conjuncts` over `input`, whose columns `replacements` read.
+Expressions SubstituteConjuncts(const Expressions& conjuncts, const Expressions& replacements, const Relation& input,
+                                SqlLocation location) {
   if (conjuncts.empty()) return {};
-  return SplitOperands(SubstituteColumns(CombineOperands(conjuncts, "AND"), replacements, location), "AND");
+  const ExpressionPtr condition = SubstituteColumns(CombineOperands(conjuncts, "AND"), replacements, location);
+  return SplitOperands(SimplifyCondition(condition, [&](int column) { return IsForwarded(input, column); }), "AND");
+}
+
+// Flink simplifies a projection or the arguments of an aggregate after it has merged the projections below them.
+RelationPtr MakeSimplifiedRelation(RelationOperation operation, const RelationPtr& input, SqlLocation location) {
+  RelationOperation merged = operation;
+  RelationPtr merged_input = input;
+  const auto has_predicate = [](const ExpressionPtr* expression) { return ContainsPredicate(**expression); };
+  std::vector<ExpressionPtr*> expressions = CollectExpressions(merged);
+  if (std::ranges::none_of(expressions, has_predicate)) return MakeRelation(std::move(operation), {input}, location);
+  while (const ProjectRelation* project = FindMergeableProjection(*merged_input)) {
+    for (ExpressionPtr* expression : expressions)
+      *expression = SubstituteColumns(*expression, project->expressions, location);
+    merged_input = merged_input->inputs[0];
+  }
+  bool has_changed = false;
+  for (ExpressionPtr* expression : expressions) {
+    const ExpressionPtr original = std::exchange(*expression, SimplifyPredicates(*expression));
+    has_changed |= ToString(*original) != ToString(**expression);
+  }
+  return has_changed ? MakeRelation(std::move(merged), {merged_input}, location)
+                     : MakeRelation(std::move(operation), {input}, location);
+}
+
+bool IsSessionKey(const Relation& relation, int column) {
+  if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
+    const Expression& source = *project->expressions[column];
+    return IsColumn(source) && IsSessionKey(*relation.inputs[0], source.column_index);
+  }
+  const auto* window = std::get_if<WindowRelation>(&relation.operation);
+  return window != nullptr &&
+         std::ranges::any_of(window->keys, [&](const ExpressionPtr& key) { return key->column_index == column; });
+}
+
+// Above the conjunct `column = 0`, Flink replaces the column by the constant, and so -0.0 by 0.0. Whether it does so
+// if another conjunct reads the column too depends on the order of its rules.
+RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, const Expressions& conjuncts) {
+  // Flink moves no filter below the computed columns of a table with a watermark.
+  const auto* scan = std::get_if<ScanRelation>(&source.operation);
+  if (scan != nullptr && scan->table->watermark) return relation;
+  std::optional<ProjectRelation> project;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (conjunct->function_name != "=") continue;
+    const ExpressionPtr& constant = conjunct->arguments[1];
+    const Expression& operand = *conjunct->arguments[0];
+    const Expression& value = operand.function_name == "CAST" ? *operand.arguments[0] : operand;
+    const auto* number = std::get_if<double>(&constant->literal.data);
+    if (!IsColumn(value) || !value.type.IsFloatingPoint() || number == nullptr || *number != 0) continue;
+    if (IsSessionKey(source, value.column_index)) continue;
+    const auto reads_value = [&](const ExpressionPtr& other) {
+      return std::ranges::binary_search(CollectColumns(*other), value.column_index);
+    };
+    if (!project) project = MakeIdentityProjection(*relation);
+    ExpressionPtr& output = project->expressions[value.column_index];
+    // Unlike a literal, it keeps the nullability of the column.
+    const ExpressionPtr zero = MakeCall("ABS", {output});
+    output = std::ranges::count_if(conjuncts, reads_value) == 1
+                 ? zero
+                 : MakeAgreementCheck({output, zero},
+                                      "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; "
+                                      "select the constant 0 instead");
+  }
+  return project ? MakeRelation(std::move(*project), {relation}, relation->location) : relation;
+}
+
+// Whether only projections and filters lie between a table and `relation`, and none computes a column of `expression`.
+bool ReadsOnlyStoredColumns(const ExpressionPtr& expression, const Relation& relation) {
+  if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
+    const auto is_forwarded = [&](int column) { return IsColumn(*project->expressions[column]); };
+    return std::ranges::all_of(CollectColumns(*expression), is_forwarded) &&
+           ReadsOnlyStoredColumns(SubstituteColumns(expression, project->expressions, relation.location),
+                                  *relation.inputs[0]);
+  }
+  return std::holds_alternative<ScanRelation>(relation.operation) ||
+         (std::holds_alternative<FilterRelation>(relation.operation) &&
+          ReadsOnlyStoredColumns(expression, *relation.inputs[0]));
 }
 
 // Narrows the range of `rank` and returns true if `conjunct` compares `rank_column` with an integer constant.
@@ -44,10 +139,17 @@ bool ApplyRankBound(const Expression& conjunct, int rank_column, RankRelation& r
 
 // Flink projects before a UNION ALL serializes the rows, which drops digits of timestamps and changes string order.
 RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location) {
-  if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeRelation(project, {input}, location);
+  if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeSimplifiedRelation(project, input, location);
   std::vector<RelationPtr> branches = input->inputs;
   for (RelationPtr& branch : branches) branch = ProjectBelowUnions(project, branch, location);
-  return MakeRelation(UnionRelation{}, std::move(branches), input->location);
+  return MakeRelation(input->operation, std::move(branches), input->location);
+}
+
+// Flink removes such an input from a union, as when a filter selects one input by a constant column.
+bool HasFalseFilter(const RelationPtr& relation) {
+  const auto* filter = std::get_if<FilterRelation>(&relation->operation);
+  return (filter != nullptr && std::ranges::any_of(filter->conjuncts, IsNeverTrue)) ||
+         (relation->inputs.size() == 1 && HasFalseFilter(relation->inputs[0]));
 }
 
 // Each overload returns the relation with its new inputs, and leaves in `conjuncts_` what must stay above it.
@@ -58,13 +160,14 @@ class FilterPusher {
   RelationPtr operator()(const ScanRelation& /*scan*/) const { return relation_; }
 
   RelationPtr operator()(const ProjectRelation& project) const {
-    Expressions conjuncts =
-        SubstituteConjuncts(std::exchange(conjuncts_, {}), project.expressions, relation_->location);
+    Expressions conjuncts = SubstituteConjuncts(std::exchange(conjuncts_, {}), project.expressions,
+                                                *relation_->inputs[0], relation_->location);
     return ProjectBelowUnions(project, PushConjuncts(relation_->inputs[0], std::move(conjuncts)), relation_->location);
   }
 
   RelationPtr operator()(const FilterRelation& filter) const {
     conjuncts_.insert(conjuncts_.begin(), filter.conjuncts.begin(), filter.conjuncts.end());
+    conjuncts_ = SplitOperands(CombineOperands(conjuncts_, "AND"), "AND");
     return PushConjuncts(relation_->inputs[0], std::exchange(conjuncts_, {}));
   }
 
@@ -73,6 +176,9 @@ class FilterPusher {
     inputs.reserve(relation_->inputs.size());
     for (const RelationPtr& input : relation_->inputs) inputs.push_back(PushConjuncts(input, conjuncts_));
     conjuncts_.clear();
+    if (!union_relation.joins_grouping_sets && !std::ranges::all_of(inputs, HasFalseFilter))
+      std::erase_if(inputs, HasFalseFilter);
+    if (inputs.size() == 1) return inputs[0];
     return MakeRelation(union_relation, std::move(inputs), relation_->location);
   }
 
@@ -80,6 +186,10 @@ class FilterPusher {
   // effect, but moving it further could change the operators there.
   RelationPtr operator()(WindowRelation window) const {
     const RelationPtr& input = relation_->inputs[0];
+    window.has_unstable_filter = std::ranges::any_of(conjuncts_, [&](const ExpressionPtr& conjunct) {
+      return HasUnstableSelectivity(conjunct) && ReadsOnlyColumns(*conjunct, 0, input->column_count()) &&
+             !ReadsOnlyStoredColumns(conjunct, *input);
+    });
     const bool can_move =
         window.window.kind != WindowKind::kSession &&
         std::ranges::none_of(conjuncts_, [](const ExpressionPtr& conjunct) { return CanFail(*conjunct); });
@@ -89,16 +199,20 @@ class FilterPusher {
                         relation_->location);
   }
 
-  RelationPtr operator()(const AggregateRelation& aggregate) const {
+  RelationPtr operator()(AggregateRelation aggregate) const {
     const Expressions key_conjuncts = ExtractConjuncts(conjuncts_, static_cast<int>(aggregate.keys.size()));
-    return PushIntoInput(aggregate, SubstituteConjuncts(key_conjuncts, aggregate.keys, relation_->location));
+    aggregate.has_uncertain_slicing = aggregate.expanded_key_count > 0 && !key_conjuncts.empty();
+    const RelationPtr& input = relation_->inputs[0];
+    Expressions conjuncts = SubstituteConjuncts(key_conjuncts, aggregate.keys, *input, relation_->location);
+    return MakeSimplifiedRelation(std::move(aggregate), PushConjuncts(input, std::move(conjuncts)),
+                                  relation_->location);
   }
 
   RelationPtr operator()(RankRelation rank) const {
     std::erase_if(conjuncts_, [&](const ExpressionPtr& conjunct) {
       return ApplyRankBound(*conjunct, relation_->column_count() - 1, rank, relation_->location);
     });
-    return PushIntoInput(std::move(rank), {});
+    return MakeRelation(std::move(rank), {PushFilters(relation_->inputs[0])}, relation_->location);
   }
 
   RelationPtr operator()(const JoinRelation& join) const {
@@ -111,33 +225,19 @@ class FilterPusher {
   }
 
  private:
-  RelationPtr PushIntoInput(RelationOperation operation, Expressions conjuncts) const {
-    return MakeRelation(std::move(operation), {PushConjuncts(relation_->inputs[0], std::move(conjuncts))},
-                        relation_->location);
-  }
-
   const RelationPtr& relation_;
   Expressions& conjuncts_;
 };
 
-bool IsSelfComparison(const Expression& conjunct, std::initializer_list<std::string_view> operators) {
-  return std::ranges::find(operators, conjunct.function_name) != operators.end() && !CollectColumns(conjunct).empty() &&
-         ToString(*conjunct.arguments[0]) == ToString(*conjunct.arguments[1]);
-}
-
-// Flink decides a conjunct that compares an expression with itself at plan time, whatever NULL or NaN would give.
-void FoldSelfComparisons(Expressions& conjuncts) {
-  std::erase_if(conjuncts,
-                [](const ExpressionPtr& conjunct) { return IsSelfComparison(*conjunct, {"=", "<=", ">="}); });
-  for (ExpressionPtr& conjunct : conjuncts) {
-    if (IsSelfComparison(*conjunct, {"<>"})) conjunct = MakeLiteral({false}, {TypeKind::kBoolean});
-  }
+bool IsTrueLiteral(const Expression& conjunct) {
+  return IsLiteral(conjunct) && !conjunct.literal.IsNull() && conjunct.literal.Get<bool>();
 }
 
 RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts) {
-  FoldSelfComparisons(conjuncts);
-  RelationPtr result = std::visit(FilterPusher(relation, conjuncts), relation->operation);
-  return MakeFilter(std::move(result), std::move(conjuncts), relation->location);
+  std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return IsTrueLiteral(*conjunct); });
+  Expressions remaining = conjuncts;
+  RelationPtr result = std::visit(FilterPusher(relation, remaining), relation->operation);
+  return PropagateZeros(*relation, MakeFilter(std::move(result), std::move(remaining), relation->location), conjuncts);
 }
 
 }  // namespace

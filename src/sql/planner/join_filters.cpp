@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/relation/predicate_simplification.h"
+
 namespace lockstep {
 namespace {
 
@@ -12,11 +14,6 @@ struct ColumnRange {
 
   bool Covers(const Expression& expression) const { return ReadsOnlyColumns(expression, begin, end); }
 };
-
-bool IsComparison(const Expression& expression) {
-  static const std::set<std::string_view> kNames = {"=", "<>", "<", "<=", ">", ">="};
-  return kNames.contains(expression.function_name);
-}
 
 // Whether `expression` is certainly NULL when the columns of `padded` are.
 bool IsNullWhenPadded(const ExpressionPtr& expression, ColumnRange padded) {

@@ -29,8 +29,8 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   const ExpressionPtr end = input.FindRole(rank.keys, WindowRole::kEnd);
   const bool has_window = start && end;
   const RankKey& first_key = rank.order[0];
-  const bool deduplicates =
-      rank.last_rank == 1 && rank.order.size() == 1 && input.GetTraits(*first_key.expression).is_event_time;
+  const bool sorts_by_event_time = rank.order.size() == 1 && input.GetTraits(*first_key.expression).is_event_time;
+  const bool deduplicates = rank.last_rank == 1 && sorts_by_event_time;
   if (!has_window && (!deduplicates || first_key.is_descending)) {
     throw PlanError(
         location,
@@ -53,6 +53,7 @@ PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, S
   } else {
     WindowTopNNode top = MakeTopN(rank, columns, location);
     top.window = window;
+    top.sorts_by_event_time = sorts_by_event_time;
     top.key_columns = std::move(key_columns);
     node.operation = std::move(top);
   }

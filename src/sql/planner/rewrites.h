@@ -13,13 +13,19 @@ namespace lockstep {
 RelationPtr PushFilters(const RelationPtr& relation);
 
 // Flink prunes the input of a ROW_NUMBER only after it has reduced the aggregates, and then removes no aggregate call.
-enum class PruningPhase { kBeforeReduction, kAfterReduction };
+// Below most other operators, the order of its rules decides which comes first.
+enum class PruningPhase { kBeforeReduction, kUnknown, kAfterReduction };
 
 // Returns a relation that outputs exactly `columns`, which ascend, and computes only what Flink keeps in `phase`.
 RelationPtr PruneColumns(const RelationPtr& relation, const std::vector<int>& columns, PruningPhase phase);
 
 // Expresses variances in sums and counts, and also averages and sums where Flink's cost model prefers that.
-RelationPtr ReduceAggregates(const RelationPtr& relation);
+// `has_sink_cast` tells whether any column of the query has another type than the sink's.
+RelationPtr ReduceAggregates(const RelationPtr& relation, bool has_sink_cast);
+
+// Both throw PlanError for a query whose operators Flink's optimizer may replace by others with different results.
+void RefuseRemovableRelations(const RelationPtr& relation);
+void RefuseUnrecognizedRanks(const LogicalNode& node);
 
 // Chooses the stream operator for each relation. Throws PlanError where there is none that only appends rows.
 LogicalNodePtr CreateOperators(const Relation& relation);

@@ -68,9 +68,10 @@ class StreamBuilder {
       node.key_columns.push_back(key->column_index);
     }
     std::ranges::copy(MakeWindowTraits(), std::back_inserter(traits));
-    return {MakeNode(std::move(node)), std::move(traits),
-            StreamWindow{window.window, window.time->type.kind, static_cast<int>(window.keys.size()),
-                         relation_.inputs[0]->columns[window.time->column_index].is_not_null}};
+    return {
+        MakeNode(std::move(node)), std::move(traits),
+        StreamWindow{window.window, window.time->type.kind, static_cast<int>(window.keys.size()),
+                     relation_.inputs[0]->columns[window.time->column_index].is_not_null, window.has_unstable_filter}};
   }
 
   PlannedStream operator()(const AggregateRelation& aggregate) const {

@@ -24,6 +24,7 @@ struct StreamWindow {
   TypeKind time_kind = TypeKind::kTimestamp;
   int session_key_count = 0;
   bool is_time_not_null = false;
+  bool has_unstable_filter = false;
 
   bool operator==(const StreamWindow& other) const {
     return IsSameWindow(spec, other.spec) && time_kind == other.time_kind &&

@@ -23,6 +23,7 @@ struct AggregateTerm {
   std::string delimiter;
   SqlLocation location;
   bool has_delimiter_argument = false;  // Flink computes it as an input column.
+  bool is_rewritten = false;            // The query has another function.
 
   DataType InferType() const;
 

@@ -1,6 +1,7 @@
 #include "sql/relation/expression_rewrite.h"
 
 #include <algorithm>
+#include <span>
 
 #include "expression/row_evaluator.h"
 #include "sql/plan_limits.h"
@@ -44,7 +45,8 @@ ExpressionPtr SubstituteColumns(const ExpressionPtr& expression, const Expressio
 
 ExpressionPtr RenumberColumns(const ExpressionPtr& expression, const std::function<int(int)>& get_new_index) {
   return ReplaceColumns(expression, [&](const Expression& column) {
-    return MakeColumnReference(get_new_index(column.column_index), column.type);
+    return MakeColumnReference(get_new_index(column.column_index), column.type, /*is_serialized=*/false,
+                               column.is_not_null);
   });
 }
 
@@ -86,6 +88,15 @@ ExpressionPtr FindMaterializedColumn(const Expression& expression) {
   const bool is_identity = expression.function_name == "COALESCE" && arguments.size() == 2 && IsColumn(*arguments[0]) &&
                            arguments[0]->column_index == arguments[1]->column_index;
   return is_identity ? arguments[0] : nullptr;
+}
+
+ExpressionPtr MakeAgreementCheck(const Expressions& candidates, std::string_view message) {
+  ExpressionPtr result = candidates.at(0);
+  const ExpressionPtr text = MakeLiteral({std::string(message)}, {TypeKind::kString});
+  for (const ExpressionPtr& candidate : std::span(candidates).subspan(1)) {
+    result = MakeCall("$REQUIRE_SAME", {result, candidate, text});
+  }
+  return result;
 }
 
 int ExpressionSet::FindOrAdd(const ExpressionPtr& expression) {

@@ -45,6 +45,10 @@ Value EvaluateConstant(const ExpressionPtr& expression, SqlLocation location);
 ExpressionPtr MaterializeEventTime(const ExpressionPtr& column);
 ExpressionPtr FindMaterializedColumn(const Expression& expression);
 
+// Returns the common value of `candidates`, which are the results under the plans that Flink may choose. The job fails
+// with `message` at the first row for which they differ in a bit.
+ExpressionPtr MakeAgreementCheck(const Expressions& candidates, std::string_view message);
+
 // Runs `function`, and gives `location` to a PlanError that has none.
 template <typename Function>
 auto AttachLocation(SqlLocation location, const Function& function) {

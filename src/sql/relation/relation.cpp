@@ -163,8 +163,10 @@ std::vector<ExpressionPtr*> CollectExpressions(RelationOperation& operation) {
 
 bool IsNotNull(const Expression& expression, const RelationColumns& columns) {
   static const std::set<std::string_view> kNullOnlyForNullArguments = {
-      "+", "-", "*",  "/",  "%",   "MOD", "NEGATE", "ABS",  "ROUND", "FLOOR", "CEIL", "CAST",     "=",    "<>",
-      "<", ">", "<=", ">=", "AND", "OR",  "NOT",    "LIKE", "IN",    "||",    "SIGN", "GREATEST", "LEAST"};
+      "+",    "-",     "*",     "/",    "%",        "MOD",   "NEGATE",
+      "ABS",  "ROUND", "FLOOR", "CEIL", "CAST",     "=",     "<>",
+      "<",    ">",     "<=",    ">=",   "AND",      "OR",    "NOT",
+      "LIKE", "IN",    "||",    "SIGN", "GREATEST", "LEAST", "REQUIRE_NOT_NULL"};
   if (IsColumn(expression)) return columns.at(expression.column_index).is_not_null;
   if (IsLiteral(expression)) return !expression.literal.IsNull();
   const std::string& name = expression.function_name;

@@ -44,14 +44,17 @@ struct FilterRelation {
   Expressions conjuncts;
 };
 
-struct UnionRelation {};
+struct UnionRelation {
+  bool joins_grouping_sets = false;  // Flink has one aggregate instead.
+};
 
 // A window table function. Appends window_start, window_end and window_time.
 struct WindowRelation {
   WindowSpec window;
-  ExpressionPtr time;             // A column.
-  Expressions keys;               // Columns.
-  bool has_moved_filter = false;  // A filter that Flink evaluates above the window is now below it.
+  ExpressionPtr time;                // A column.
+  Expressions keys;                  // Columns.
+  bool has_moved_filter = false;     // A filter that Flink evaluates above the window is now below it.
+  bool has_unstable_filter = false;  // Flink may estimate fewer rows for a filter above the window than below it.
 };
 
 // Outputs the keys, the terms and, for a legacy group window, its start, end and time.
@@ -62,6 +65,10 @@ struct AggregateRelation {
   ExpressionPtr legacy_time;  // nullptr without a legacy group window.
   // Whether removing unused terms has made Flink drop the projection between a window and this aggregate.
   bool has_lost_projection = false;
+  bool has_unused_terms = false;       // Pruning has removed some.
+  bool may_keep_unused_terms = false;  // Flink may keep one that changes the cheapest form of the others.
+  bool has_uncertain_slicing = false;  // Flink's cost estimates decide whether this aggregate assigns its windows.
+  int expanded_key_count = 0;          // For one of several grouping sets: the number of keys in all of them.
 };
 
 struct RankKey {

@@ -1,0 +1,151 @@
+#include "sql/planner/aggregate_forms.h"
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+ExpressionPtr MakeBigInt(int64_t value) { return MakeLiteral({value}, {TypeKind::kBigInt}); }
+
+// Returns NULL if `count` equals `excluded_count`, and otherwise `value`.
+ExpressionPtr MakeNullForCount(const ExpressionPtr& count, int64_t excluded_count, const ExpressionPtr& value) {
+  return MakeCall("CASE", {MakeCall("=", {count, MakeBigInt(excluded_count)}), MakeLiteral({}, value->type), value});
+}
+
+bool TriggersRewrite(const AggregateTerm& term) {
+  return term.function == AggregateFunction::kSum || term.function == AggregateFunction::kAvg;
+}
+
+// Applies the rewrite once.
+class TermReducer {
+ public:
+  TermReducer(const AggregateRelation& aggregate, const RelationColumns& input_columns)
+      : input_columns_(input_columns) {
+    for (const ExpressionPtr& key : aggregate.keys) {
+      if (aggregate.expanded_key_count == 0) key_indexes_.emplace(ToString(*key), replacements_.size());
+      replacements_.push_back(MakeColumnReference(static_cast<int>(replacements_.size()), key->type));
+    }
+    key_count_ = static_cast<int>(aggregate.keys.size());
+  }
+
+  AggregateForm Reduce(const AggregateForm& form, SqlLocation location) {
+    for (const AggregateTerm& term : form.terms) {
+      replacements_.push_back(AttachLocation(term.location, [&] { return ReduceTerm(term); }));
+    }
+    Expressions outputs;
+    for (const ExpressionPtr& output : form.outputs)
+      outputs.push_back(SubstituteColumns(output, replacements_, location));
+    return {std::move(terms_), std::move(outputs)};
+  }
+
+ private:
+  ExpressionPtr ReduceTerm(const AggregateTerm& term) {
+    using enum AggregateFunction;
+    if (term.variance) return ReduceVariance(term);
+    if (term.function == kSum) {
+      ExpressionPtr sum = AddCall(term, kSumZero, term.argument);
+      if (!term.filter && IsNotNull(*term.argument, input_columns_)) return sum;
+      return MakeNullForCount(AddCall(term, kCount, term.argument), 0, sum);
+    }
+    if (term.function != kCount && term.function != kSumZero && term.function != kListAgg && !term.filter) {
+      const auto key = key_indexes_.find(ToString(*term.argument));
+      if (key != key_indexes_.end()) return MakeCast(replacements_[key->second], term.InferType());
+    }
+    if (term.function != kAvg) return AddCall(term, term.function, term.argument);
+    const ExpressionPtr sum = MakeCast(AddCall(term, kSum, term.argument), term.InferType());
+    return MakeCast(MakeCall("/", {sum, AddCall(term, kCount, term.argument)}), term.InferType());
+  }
+
+  ExpressionPtr ReduceVariance(const AggregateTerm& term) {
+    const DataType type = term.InferType();
+    const ExpressionPtr value = MakeCast(term.argument, type);
+    const ExpressionPtr square_sum = AddCall(term, AggregateFunction::kSum, MakeCall("*", {value, value}));
+    const ExpressionPtr sum = MakeCast(AddCall(term, AggregateFunction::kSum, term.argument), type);
+    const ExpressionPtr count = AddCall(term, AggregateFunction::kCount, term.argument);
+    const ExpressionPtr deviation = MakeCall("-", {square_sum, MakeCall("/", {MakeCall("*", {sum, sum}), count})});
+    const ExpressionPtr divisor =
+        term.variance->is_sample ? MakeNullForCount(count, 1, MakeCall("-", {count, MakeBigInt(1)})) : count;
+    ExpressionPtr result = MakeCall("/", {deviation, divisor});
+    if (term.variance->is_standard_deviation) {
+      result = MakeCall("POWER", {result, MakeLiteral({Int128{5}}, {TypeKind::kDecimal, 2, 1})});
+    }
+    return MakeCast(result, type);
+  }
+
+  // Returns the column of a call that has the FILTER and DISTINCT of `term`.
+  ExpressionPtr AddCall(AggregateTerm term, AggregateFunction function, const ExpressionPtr& argument) {
+    const bool counts_every_row =
+        function == AggregateFunction::kCount && argument && !term.is_distinct && IsNotNull(*argument, input_columns_);
+    term.is_rewritten |= term.function != function;
+    term.function = function;
+    term.variance.reset();
+    term.argument = counts_every_row ? nullptr : argument;
+    const auto [entry, is_new] = term_indexes_.emplace(term.ComputeIdentity(), terms_.size());
+    if (is_new) terms_.push_back(term);
+    return MakeColumnReference(key_count_ + entry->second, term.InferType());
+  }
+
+  const RelationColumns& input_columns_;
+  int key_count_ = 0;
+  std::map<std::string, int> key_indexes_;
+  Expressions replacements_;  // For the columns of the previous form.
+  std::vector<AggregateTerm> terms_;
+  std::map<std::string, int> term_indexes_;
+};
+
+bool DependsOnForm(const AggregateTerm& term) {
+  // No group is large enough to overflow a sum of such values, and both forms of their average round alike.
+  constexpr int kMaxSafePrecision = 18;
+  constexpr int kMaxSafeScale = 6;
+  if (!TriggersRewrite(term)) return false;
+  const DataType& type = term.argument->type;
+  if (type.IsFloatingPoint()) return true;
+  const bool is_sum = term.function == AggregateFunction::kSum;
+  if (type.IsInteger()) return !is_sum && !term.variance && type.kind != TypeKind::kBigInt;
+  return term.variance || type.precision > kMaxSafePrecision || (!is_sum && type.scale > kMaxSafeScale);
+}
+
+// Returns `output`, which reads the keys and `terms`, over the keys and the terms of `target`, to which it appends.
+ExpressionPtr ImportOutput(const ExpressionPtr& output, const std::vector<AggregateTerm>& terms, int key_count,
+                           AggregateForm& target) {
+  return RenumberColumns(output, [&](int column) {
+    if (column < key_count) return column;
+    const AggregateTerm& term = terms[column - key_count];
+    const auto index =
+        std::ranges::find(target.terms, term.ComputeIdentity(), &AggregateTerm::ComputeIdentity) - target.terms.begin();
+    if (index == std::ssize(target.terms)) target.terms.push_back(term);
+    return key_count + static_cast<int>(index);
+  });
+}
+
+}  // namespace
+
+std::vector<AggregateForm> ListAggregateForms(const Relation& relation) {
+  const auto& aggregate = std::get<AggregateRelation>(relation.operation);
+  Expressions outputs = MakeIdentityProjection(relation).expressions;
+  outputs.resize(aggregate.keys.size() + aggregate.terms.size());
+  std::vector<AggregateForm> forms = {{aggregate.terms, std::move(outputs)}};
+  while (std::ranges::any_of(forms.back().terms, TriggersRewrite)) {
+    forms.push_back(TermReducer(aggregate, relation.inputs[0]->columns).Reduce(forms.back(), relation.location));
+  }
+  return forms;
+}
+
+AggregateForm CombineAggregateForms(const AggregateRelation& aggregate, const std::vector<AggregateForm>& candidates) {
+  const auto key_count = static_cast<int>(aggregate.keys.size());
+  AggregateForm result = candidates.at(0);
+  for (size_t index = 0; index < aggregate.terms.size(); ++index) {
+    if (!DependsOnForm(aggregate.terms[index])) continue;
+    ExpressionSet values;
+    for (const AggregateForm& form : candidates) {
+      values.FindOrAdd(ImportOutput(form.outputs[key_count + index], form.terms, key_count, result));
+    }
+    result.outputs[key_count + index] = MakeAgreementCheck(
+        values.expressions(),
+        "Flink's value of a SUM, AVG or variance in this query depends on its cost estimates; cast an integer argument "
+        "to BIGINT, a FLOAT to DOUBLE and a DECIMAL to at most 18 digits, and replace -0.0 by 0.0");
+  }
+  return result;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,117 @@
+#include "sql/planner/contradiction.h"
+
+#include <algorithm>
+#include <span>
+
+#include "sql/relation/predicate_simplification.h"
+
+namespace lockstep {
+namespace {
+
+// The search is quadratic.
+constexpr size_t kMaxConjunctCount = 64;
+
+ExpressionPtr ReplaceOperand(const ExpressionPtr& expression, const std::string& operand, const ExpressionPtr& value) {
+  if (expression->type == value->type && ToString(*expression) == operand) return value;
+  Expression call = *expression;
+  for (ExpressionPtr& argument : call.arguments) argument = ReplaceOperand(argument, operand, value);
+  return std::make_shared<Expression>(std::move(call));
+}
+
+bool IsNullLiteral(const ExpressionPtr& expression) { return IsLiteral(*expression) && expression->literal.IsNull(); }
+
+// Whether `first` allows only a few values of its operand, and `second` rejects each.
+bool ExcludesAllValues(const Expression& first, const ExpressionPtr& second) {
+  const std::string& name = first.function_name;
+  if (name != "=" && name != "IN" && name != "IS NULL") return false;
+  const ExpressionPtr& operand = first.arguments[0];
+  const Expressions values = name == "IS NULL" ? Expressions{MakeLiteral({}, operand->type)}
+                                               : Expressions(first.arguments.begin() + 1, first.arguments.end());
+  return std::ranges::all_of(values, [&, text = ToString(*operand)](const ExpressionPtr& value) {
+    if (!IsLiteral(*value) || (value->type != operand->type && !operand->type.IsNumeric())) return false;
+    return IsNeverTrue(ReplaceOperand(second, text, MakeCast(value, operand->type)));
+  });
+}
+
+// Returns the outcomes that a comparison operator accepts, as bits for less, equal and greater.
+int GetOutcomes(const std::string& name, bool is_mirrored) {
+  const auto accepts = [&](char symbol) { return name.find(symbol) != std::string::npos; };
+  return accepts(is_mirrored ? '>' : '<') << 2 | accepts('=') << 1 | accepts(is_mirrored ? '<' : '>');
+}
+
+// Only = and <> cast their operands.
+std::string DescribeOperand(const Expression& comparison, size_t index) {
+  const Expression& operand = *comparison.arguments[index];
+  return ToString(operand.function_name == "CAST" ? *operand.arguments[0] : operand);
+}
+
+bool AreDisjointComparisons(const Expression& first, const Expression& second) {
+  if (!IsComparison(first) || !IsComparison(second)) return false;
+  for (const size_t index : {0, 1}) {
+    if (DescribeOperand(first, 0) == DescribeOperand(second, index) &&
+        DescribeOperand(first, 1) == DescribeOperand(second, 1 - index)) {
+      return (GetOutcomes(first.function_name, false) & GetOutcomes(second.function_name, index == 1)) == 0;
+    }
+  }
+  const Expressions bounds = {first.arguments[1], second.arguments[1]};
+  const bool is_range = first.function_name.starts_with('>') && second.function_name.starts_with('<') &&
+                        second.function_name != "<>" && IsLiteral(*bounds[0]) && IsLiteral(*bounds[1]) &&
+                        ToString(*first.arguments[0]) == ToString(*second.arguments[0]);
+  const bool is_closed = first.function_name == ">=" && second.function_name == "<=";
+  return is_range && IsNeverTrue(MakeCall(is_closed ? "<=" : "<", bounds, first.time_zone));
+}
+
+// Returns those of `conjuncts` whose columns `outputs` forwards, over these outputs, and one for each constant.
+Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& outputs) {
+  Expressions result;
+  std::map<int, int> output_indexes;
+  for (int index = 0; index < std::ssize(outputs); ++index) {
+    if (IsColumn(*outputs[index])) output_indexes[outputs[index]->column_index] = index;
+    if (IsNullLiteral(outputs[index]))
+      result.push_back(MakeCall("IS NULL", {MakeColumnReference(index, outputs[index]->type)}));
+    else if (IsLiteral(*outputs[index]) && !outputs[index]->type.IsNested())
+      result.push_back(MakeCall("=", {MakeColumnReference(index, outputs[index]->type), outputs[index]}));
+  }
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (std::ranges::all_of(CollectColumns(*conjunct), [&](int column) { return output_indexes.contains(column); })) {
+      result.push_back(RenumberColumns(conjunct, [&](int column) { return output_indexes.at(column); }));
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+Expressions CollectKnownConjuncts(const Relation& relation) {
+  if (relation.inputs.size() != 1) return {};
+  Expressions conjuncts = CollectKnownConjuncts(*relation.inputs[0]);
+  if (const auto* project = std::get_if<ProjectRelation>(&relation.operation))
+    return ForwardConjuncts(conjuncts, project->expressions);
+  if (const auto* aggregate = std::get_if<AggregateRelation>(&relation.operation))
+    return ForwardConjuncts(conjuncts, aggregate->keys);
+  if (const auto* filter = std::get_if<FilterRelation>(&relation.operation))
+    conjuncts.insert(conjuncts.end(), filter->conjuncts.begin(), filter->conjuncts.end());
+  return conjuncts;
+}
+
+bool IsNeverTrue(const ExpressionPtr& condition) {
+  const Expressions& arguments = condition->arguments;
+  if (condition->function_name == "AND") return std::ranges::any_of(arguments, IsNeverTrue);
+  if (condition->function_name == "OR") return std::ranges::all_of(arguments, IsNeverTrue);
+  if (IsComparison(*condition) && std::ranges::any_of(arguments, IsNullLiteral)) return true;
+  if (!ReadsOnlyColumns(*condition, 0, 0) || CanFail(*condition)) return false;
+  const Value value = EvaluateConstant(condition, {});
+  return value.IsNull() || !value.Get<bool>();
+}
+
+bool HasContradiction(const Expressions& conjuncts) {
+  if (std::ranges::any_of(conjuncts, IsNeverTrue)) return true;
+  const std::span<const ExpressionPtr> checked(conjuncts.data(), std::min(conjuncts.size(), kMaxConjunctCount));
+  return std::ranges::any_of(checked, [&](const ExpressionPtr& first) {
+    return std::ranges::any_of(checked, [&](const ExpressionPtr& second) {
+      return first != second && (ExcludesAllValues(*first, second) || AreDisjointComparisons(*first, *second));
+    });
+  });
+}
+
+}  // namespace lockstep

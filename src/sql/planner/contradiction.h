@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sql/relation/relation.h"
+
+namespace lockstep {
+
+// Whether the constants in `condition` show that it is FALSE or NULL.
+bool IsNeverTrue(const ExpressionPtr& condition);
+
+// Returns conditions that hold for every row of `relation`, from its filters and constant columns.
+Expressions CollectKnownConjuncts(const Relation& relation);
+
+// Whether no row can satisfy all of `conjuncts`, as far as a constant or two of them show it.
+bool HasContradiction(const Expressions& conjuncts);
+
+}  // namespace lockstep

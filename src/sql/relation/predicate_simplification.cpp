@@ -1,0 +1,73 @@
+#include "sql/relation/predicate_simplification.h"
+
+#include <algorithm>
+#include <set>
+
+namespace lockstep {
+namespace {
+
+bool AreEqual(const Expression& left, const Expression& right) {
+  return left.node_count == right.node_count && left.type == right.type && ToString(left) == ToString(right);
+}
+
+ExpressionPtr SimplifySelfComparison(const Expression& comparison, const ColumnPredicate& ignores_null) {
+  const ExpressionPtr& value = comparison.arguments[0];
+  ExpressionPtr result = MakeLiteral({comparison.function_name.ends_with('=')}, comparison.type);
+  if (IsColumn(*value) && ignores_null && ignores_null(value->column_index)) return result;
+  const ExpressionPtr null = MakeLiteral({}, comparison.type);
+  return result->literal.Get<bool>() ? MakeCall("OR", {null, MakeCall("IS NOT NULL", {value})})
+                                     : MakeCall("AND", {null, MakeCall("IS NULL", {value})});
+}
+
+bool IsConditionArgument(const Expression& call, size_t index, bool is_condition) {
+  const std::string& name = call.function_name;
+  if (name == "CASE") return is_condition || (index % 2 == 0 && index + 1 < call.arguments.size());
+  return name == "IS TRUE" || (is_condition && (name == "AND" || name == "OR"));
+}
+
+// Flink turns such a test into NOT, which it then moves into a comparison.
+bool ActsAsNegation(const Expression& call, bool is_condition) {
+  if (call.function_name != "IS FALSE" && call.function_name != "IS NOT TRUE") return false;
+  const Expression& operand = *call.arguments[0];
+  return (is_condition && call.function_name == "IS FALSE") ||
+         (IsComparison(operand) && operand.arguments[0]->is_not_null && operand.arguments[1]->is_not_null);
+}
+
+ExpressionPtr Simplify(const ExpressionPtr& expression, bool is_condition, const ColumnPredicate& ignores_null) {
+  static const std::set<std::string_view> kSimplifiedNames = {"AND", "OR", "NOT", "IS NULL", "IS NOT NULL"};
+  if (expression->kind != Expression::Kind::kCall) return expression;
+  Expression call = *expression;
+  call.node_count = 1;
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    ExpressionPtr& argument = call.arguments[index];
+    argument = Simplify(argument, IsConditionArgument(call, index, is_condition), ignores_null);
+    call.node_count += argument->node_count;
+  }
+  if (IsComparison(call) && AreEqual(*call.arguments[0], *call.arguments[1])) {
+    return SimplifySelfComparison(call, ignores_null);
+  }
+  if (ActsAsNegation(call, is_condition)) return MakeCall("NOT", call.arguments);
+  if (kSimplifiedNames.contains(call.function_name)) return MakeCall(call.function_name, call.arguments);
+  return std::make_shared<Expression>(std::move(call));
+}
+
+}  // namespace
+
+bool IsComparison(const Expression& expression) {
+  static const std::set<std::string_view> kNames = {"=", "<>", "<", "<=", ">", ">="};
+  return kNames.contains(expression.function_name);
+}
+
+bool ContainsPredicate(const Expression& expression) {
+  return (expression.kind == Expression::Kind::kCall && expression.type.kind == TypeKind::kBoolean) ||
+         std::ranges::any_of(expression.arguments,
+                             [](const ExpressionPtr& argument) { return ContainsPredicate(*argument); });
+}
+
+ExpressionPtr SimplifyPredicates(const ExpressionPtr& expression) { return Simplify(expression, false, nullptr); }
+
+ExpressionPtr SimplifyCondition(const ExpressionPtr& condition, const ColumnPredicate& ignores_null) {
+  return Simplify(condition, true, ignores_null);
+}
+
+}  // namespace lockstep

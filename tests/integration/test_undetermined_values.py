@@ -1,0 +1,73 @@
+"""Where Flink's value depends on a plan that Lockstep cannot predict, only a row that shows the difference fails."""
+
+import json
+
+import pytest
+from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
+
+WINDOWED = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))"
+FILTERED_RANK = f"""
+    SELECT average FROM (
+      SELECT *, ROW_NUMBER() OVER (PARTITION BY id, window_start, window_end ORDER BY average) AS row_rank
+      FROM (
+        SELECT id, AVG(qty) AS average, VAR_POP(qty) AS spread, window_start, window_end
+        FROM {WINDOWED} GROUP BY id, window_start, window_end))
+    WHERE row_rank <= 3 AND id = 1"""
+ROLLUP_SUM = f"""
+    SELECT SUM(COALESCE(score, 1E0)) FROM {WINDOWED} GROUP BY window_start, window_end, ROLLUP (id)"""
+# Query, an ordinary record, its results, a record for which Flink's plans disagree, and the message.
+QUERIES = {
+    "unused_variance": (FILTERED_RANK, {"qty": 3}, [3], {"qty": 2**31 - 1}, "between 2147483647 and -1"),
+    "grouping_sets": (ROLLUP_SUM, {"score": 1.5}, [3.0, 3.0], {"score": -0.0}, "cost estimates"),
+    "filtered_zero": (
+        "SELECT score FROM events WHERE score = 0 AND score < id",
+        {"score": 0.0},
+        [0.0, 0.0],
+        {"score": -0.0},
+        "may replace this -0.0",
+    ),
+    "decimal_overflow": (
+        "SELECT price > 0 FROM (SELECT CAST(COALESCE(qty, 0) AS DECIMAL(2, 0)) AS price FROM events)",
+        {"qty": 99},
+        [True, True],
+        {"qty": 100},
+        "NOT NULL DECIMAL",
+    ),
+    "cut_pair": (
+        "SELECT LPAD(word, 2, '*') FROM events",
+        {"word": "😀a"},
+        ["😀"] * 2,
+        {"word": "a😀"},
+        "surrogate pair",
+    ),
+    "extracted_surrogate": (
+        "SELECT REGEXP_EXTRACT(word, 'a(.)', 1) FROM events",
+        {"word": "a?"},
+        ["?", "?"],
+        {"word": "a\ud83d"},
+        "surrogate pair",
+    ),
+}
+
+
+def run_query(directory, command, query, record, expected_status):
+    """Runs `query` on two copies of `record`."""
+    (directory / "input").mkdir(parents=True)
+    line = json.dumps({"ts": "2024-01-01 00:00:00", "id": 1, **record}) + "\n"
+    (directory / "input" / "events.json").write_text(line * 2)
+    (directory / "job.sql").write_text(f"""
+        CREATE TABLE events (ts TIMESTAMP(3), id INT, qty INT, score DOUBLE, word STRING, WATERMARK FOR ts AS ts)
+        WITH ('connector' = 'filesystem', 'path' = 'input', 'format' = 'json');
+        CREATE TABLE results WITH ('connector' = 'filesystem', 'path' = 'output/results', 'format' = 'json')
+        AS {query};""")
+    return run_lockstep(directory, command, "job.sql", expected_status=expected_status)
+
+
+@pytest.mark.parametrize("command", ["reference", "run"])
+@pytest.mark.parametrize("name", QUERIES)
+def test_fails_only_for_a_value_on_which_plans_disagree(tmp_path, name, command):
+    query, ordinary_record, expected_values, ambiguous_record, message = QUERIES[name]
+    run_query(tmp_path / "ordinary", command, query, ordinary_record, 0)
+    rows = read_committed_rows(tmp_path / "ordinary" / "output")["results"]
+    assert [value for row in rows for value in json.loads(row).values()] == expected_values
+    assert message in run_query(tmp_path / "ambiguous", command, query, ambiguous_record, FAILED_STATUS).stderr
