@@ -63,15 +63,13 @@ const char* JsonParser::ParseValue(std::string_view input, const DataType& type,
   } catch (const MalformedError&) {
     return nullptr;
   }
-  return tokenizer_.depth() == 0 ? tokenizer_.cursor() : nullptr;
+  return tokenizer_.depth() == 0 && !tokenizer_.has_syntax_error() ? tokenizer_.cursor() : nullptr;
 }
 
 Value JsonParser::ConvertNullable(const DataType& type) {
-  if (tokenizer_.token() == JsonToken::kNull) return {};
+  if (tokenizer_.token() == JsonToken::kNull || tokenizer_.token() == JsonToken::kMissing) return {};
   try {
     return Convert(type);
-  } catch (const JsonSyntaxError&) {
-    throw;
   } catch (const MalformedError&) {
     if (!options_.ignores_parse_errors) throw;
     return {};
@@ -98,6 +96,7 @@ Row JsonParser::ConvertRow(const DataType& type) {
       AdvanceWithinRecord();
     }
     if (index == row.size()) {
+      if (tokenizer_.token() == JsonToken::kMissing) throw JsonSyntaxError("a nested field has invalid JSON");
       tokenizer_.SkipChildren();
       continue;
     }

@@ -3,6 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <utility>
+
+#include "formats/json/json_error_position.h"
 #include "formats/json/json_string.h"
 
 namespace lockstep {
@@ -36,10 +39,15 @@ void JsonTokenizer::Reset(std::string_view input, size_t max_depth) {
   begin_ = cursor_ = input.data();
   end_ = begin_ + input.size();
   token_ = JsonToken::kEnd;
+  invalid_string_ = nullptr;
+  expects_comma_ = expects_value_ = has_syntax_error_ = false;
   closers_.clear();
 }
 
-JsonToken JsonTokenizer::Advance() { return token_ = ReadToken(); }
+JsonToken JsonTokenizer::Advance() {
+  ReportInvalidString();
+  return token_ = ReadToken();
+}
 
 void JsonTokenizer::SkipChildren() {
   if (token_ != JsonToken::kBeginObject && token_ != JsonToken::kBeginArray) return;
@@ -59,6 +67,7 @@ JsonToken JsonTokenizer::ReadToken() {
     return is_first_token && cursor_ != end_ ? ReadValue() : TakeText(JsonToken::kEnd, 0);
   }
   if (token_ == JsonToken::kName) {
+    if (!std::exchange(expects_value_, false)) return TakeText(JsonToken::kMissing, 0);
     if (PeekCharacter() != ':') ThrowUnexpected("':'");
     ++cursor_;
     return ReadValue();
@@ -66,15 +75,22 @@ JsonToken JsonTokenizer::ReadToken() {
   const bool is_in_object = closers_.back() == '}';
   if (PeekCharacter() == closers_.back()) {
     closers_.pop_back();
+    expects_comma_ = true;
     return TakeText(is_in_object ? JsonToken::kEndObject : JsonToken::kEndArray, 1);
   }
-  if (token_ != JsonToken::kBeginObject && token_ != JsonToken::kBeginArray) {
+  // Jackson rejects these before it counts an entry.
+  if (const char next = PeekCharacter(); next == ']' || next == '}' || next == '/') {
+    ThrowUnexpected(is_in_object ? "a field or '}'" : "a value or ']'");
+  }
+  if (std::exchange(expects_comma_, true)) {
     if (PeekCharacter() != ',') ThrowUnexpected(is_in_object ? "',' or '}'" : "',' or ']'");
     ++cursor_;
   }
   if (!is_in_object) return ReadValue();
   if (PeekCharacter() != '"') ThrowUnexpected("a field name in double quotes");
   ReadString();
+  ReportInvalidString();
+  expects_value_ = true;
   return JsonToken::kName;
 }
 
@@ -85,18 +101,26 @@ JsonToken JsonTokenizer::ReadValue() {
     return JsonToken::kString;
   }
   if (first == '{' || first == '[') {
-    if (closers_.size() == max_depth_) throw JsonSyntaxError("JSON nests deeper than {} levels", max_depth_);
+    if (closers_.size() == max_depth_) {
+      has_syntax_error_ = true;
+      cursor_ = end_;
+      throw JsonSyntaxError("JSON nests deeper than {} levels", max_depth_);
+    }
+    expects_comma_ = false;
     closers_.push_back(first == '{' ? '}' : ']');
     return TakeText(first == '{' ? JsonToken::kBeginObject : JsonToken::kBeginArray, 1);
   }
   const std::string_view rest(cursor_, end_);
-  if (rest.starts_with("null")) return TakeText(JsonToken::kNull, 4);
-  if (rest.starts_with("true")) return TakeText(JsonToken::kBoolean, 4);
-  if (rest.starts_with("false")) return TakeText(JsonToken::kBoolean, 5);
+  const std::string_view word(
+      cursor_, absl::ascii_isalpha(first) ? std::ranges::find_if_not(rest, IsJavaIdentifierCharacter) : cursor_);
+  const bool is_complete = word.end() == end_ || absl::ascii_isascii(*word.end());
+  if (is_complete && word == "null") return TakeText(JsonToken::kNull, word.size());
+  if (is_complete && (word == "true" || word == "false")) return TakeText(JsonToken::kBoolean, word.size());
   const char* number_end = FindJsonNumberEnd(cursor_, end_);
   if (number_end == nullptr) {
     const bool is_number = first == '-' || absl::ascii_isdigit(first);
-    ThrowUnexpected(is_number ? "a number without leading zeros and of at most 1000 digits" : "a value");
+    ThrowUnexpected(is_number ? "a number without leading zeros and of at most 1000 digits" : "a value",
+                    MeasureInvalidJsonValue(rest));
   }
   const bool is_integer = std::all_of(cursor_ + 1, number_end, absl::ascii_isdigit);
   return TakeText(is_integer ? JsonToken::kInteger : JsonToken::kFraction, number_end - cursor_);
@@ -111,16 +135,26 @@ JsonToken JsonTokenizer::TakeText(JsonToken token, size_t size) {
 void JsonTokenizer::ReadString() {
   const char* string_end = DecodeJsonString(cursor_ + 1, end_, decoded_text_);
   if (string_end == nullptr) {
-    throw JsonSyntaxError("the JSON string at byte {} is not closed, or has an invalid escape or invalid UTF-8",
-                          cursor_ - begin_);
+    invalid_string_ = cursor_;
+    has_syntax_error_ = true;
+    string_end = cursor_ + 1 + MeasureInvalidJsonString({cursor_ + 1, end_});
   }
   cursor_ = string_end;
   text_ = decoded_text_.view();
 }
 
-void JsonTokenizer::ThrowUnexpected(std::string_view expected) const {
-  throw JsonSyntaxError("invalid JSON at byte {}: expected {}, found {}", cursor_ - begin_, expected,
-                        cursor_ == end_ ? "the end of the record" : "'" + absl::CHexEscape({cursor_, 1}) + "'");
+void JsonTokenizer::ReportInvalidString() {
+  if (invalid_string_ == nullptr) return;
+  throw JsonSyntaxError("the JSON string at byte {} is not closed, or has an invalid escape or invalid UTF-8",
+                        std::exchange(invalid_string_, nullptr) - begin_);
+}
+
+void JsonTokenizer::ThrowUnexpected(std::string_view expected, size_t skipped_size) {
+  const char* position = cursor_;
+  cursor_ += std::min<size_t>(skipped_size, end_ - cursor_);
+  has_syntax_error_ = true;
+  throw JsonSyntaxError("invalid JSON at byte {}: expected {}, found {}", position - begin_, expected,
+                        position == end_ ? "the end of the record" : "'" + absl::CHexEscape({position, 1}) + "'");
 }
 
 }  // namespace lockstep

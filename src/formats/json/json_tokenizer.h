@@ -25,10 +25,11 @@ enum class JsonToken {
   kInteger,
   kFraction,
   kBoolean,
-  kNull
+  kNull,
+  kMissing,  // Follows a name whose value had a syntax error.
 };
 
-// The record is not JSON. Unlike an invalid value, 'ignore-parse-errors' does not turn this into NULL.
+// The record is not JSON.
 class JsonSyntaxError : public MalformedError {
  public:
   using MalformedError::MalformedError;
@@ -47,15 +48,21 @@ class JsonTokenizer {
   // `input` has Record::kPadding and outlives the tokens.
   void Reset(std::string_view input, size_t max_depth = kMaxJsonDepth);
 
-  // Returns kEnd after the first whole value, whatever follows it. Throws JsonSyntaxError.
+  // Returns kEnd after the first whole value, whatever follows it. Throws JsonSyntaxError, after which it continues
+  // where Jackson does.
   JsonToken Advance();
 
   // If the token opens an object or an array, advances to the token that closes it.
   void SkipChildren();
 
   JsonToken token() const { return token_; }
-  // The decoded name or string, or else the source text. Valid until the next token.
-  std::string_view text() const { return text_; }
+  // The decoded name or string, or else the source text. Valid until the next token. As in Jackson, an invalid string
+  // throws JsonSyntaxError here or in the next Advance, whichever comes first.
+  std::string_view text() {
+    ReportInvalidString();
+    return text_;
+  }
+  bool has_syntax_error() const { return has_syntax_error_; }
   const char* cursor() const { return cursor_; }
   size_t depth() const { return closers_.size(); }
 
@@ -65,7 +72,8 @@ class JsonTokenizer {
   JsonToken ReadValue();
   JsonToken TakeText(JsonToken token, size_t size);
   void ReadString();
-  [[noreturn]] void ThrowUnexpected(std::string_view expected) const;
+  void ReportInvalidString();
+  [[noreturn]] void ThrowUnexpected(std::string_view expected, size_t skipped_size = 1);
 
   const char* begin_ = nullptr;
   const char* cursor_ = nullptr;
@@ -73,6 +81,10 @@ class JsonTokenizer {
   size_t max_depth_ = 0;
   JsonToken token_ = JsonToken::kEnd;
   std::string_view text_;
+  const char* invalid_string_ = nullptr;  // The opening quote of a string whose error is not yet reported.
+  bool expects_comma_ = false;
+  bool expects_value_ = false;  // After a name.
+  bool has_syntax_error_ = false;
   std::string closers_;  // The bracket that closes each open level.
   OutputBuffer decoded_text_;
 };
