@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from engines import TOOLS_DIRECTORY, install_flink
+from flink_job import KAFKA_CONNECTOR_ARTIFACT
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from kafka_output import SINK_NAMES, Output, Stream, check_output, compare_digests, digest_output
@@ -71,7 +72,8 @@ def run_flink(directory: Path, stream: Stream, servers: str, source_options: str
     (directory / "job.sql").write_text(sql)
     (directory / "input").mkdir()
     environment = install_flink(needs_avro=False)
-    environment |= {"EXTRA_CLASSPATH": f"{run_installer('install_flink_kafka.sh')}/*", "STARTUP_CPU_S": "0"}
+    connector_directory = run_installer("install_maven_artifact.sh", KAFKA_CONNECTOR_ARTIFACT)
+    environment |= {"EXTRA_CLASSPATH": f"{connector_directory}/*", "STARTUP_CPU_S": "0"}
     log = subprocess.check_output(
         [TOOLS_DIRECTORY / "flink-baseline/run", directory, "tuned"], env=environment, text=True
     )

@@ -1,9 +1,12 @@
 #include "formats/map_order.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <unicode/utf16.h>
 
-#include <algorithm>
 #include <bit>
+
+#include "expression/utf8.h"
+#include "formats/java_hash_table.h"
 
 namespace lockstep {
 namespace {
@@ -23,6 +26,21 @@ uint32_t HashString(std::string_view text) {
   return hash ^ hash >> 16;
 }
 
+uint32_t ComputeHashCode(std::string_view text, JavaKeyClass key_class) {
+  if (key_class == JavaKeyClass::kStringData) return HashString(text);
+  uint32_t hash = 0;
+  if (key_class == JavaKeyClass::kAvroUtf8) {
+    for (const char byte : text) hash = hash * 31 + static_cast<int8_t>(byte);
+    return hash;
+  }
+  while (!text.empty()) {
+    const int32_t code_point = DecodeCodePoint(ConsumeCodePoint(text));
+    hash =
+        U_IS_BMP(code_point) ? hash * 31 + code_point : (hash * 31 + U16_LEAD(code_point)) * 31 + U16_TRAIL(code_point);
+  }
+  return hash;
+}
+
 }  // namespace
 
 uint32_t FindHashMapBucket(std::string_view key, size_t key_count) {
@@ -32,29 +50,25 @@ uint32_t FindHashMapBucket(std::string_view key, size_t key_count) {
   return (hash ^ hash >> 16) & (bucket_count - 1);
 }
 
-void ApplyHashMapOrder(Row& entries) {
+void ApplyHashMapOrder(Row& entries, JavaKeyClass key_class, size_t initial_capacity) {
   if (entries.size() <= 2) return;
-  struct Entry {
-    std::string_view key;
-    uint32_t bucket;
-    size_t key_index;
-    size_t value_index;
-  };
-  std::vector<Entry> unique_entries;
+  JavaHashTable table(initial_capacity);
+  std::vector<std::pair<size_t, size_t>> key_and_value_indexes;
   absl::flat_hash_map<std::string_view, size_t> entry_indexes;
   for (size_t index = 0; index < entries.size(); index += 2) {
     const std::string_view key = entries[index].IsNull() ? std::string_view() : entries[index].Get<std::string>();
-    const auto [iterator, is_new] = entry_indexes.try_emplace(key, unique_entries.size());
-    if (is_new) unique_entries.push_back({key, 0, index, 0});
-    unique_entries[iterator->second].value_index = index + 1;
+    const auto [iterator, is_new] = entry_indexes.try_emplace(key, key_and_value_indexes.size());
+    if (is_new) {
+      table.Insert(key, entries[index].IsNull() ? 0 : ComputeHashCode(key, key_class));
+      key_and_value_indexes.emplace_back(index, 0);
+    }
+    key_and_value_indexes[iterator->second].second = index + 1;
   }
-  for (Entry& entry : unique_entries) entry.bucket = FindHashMapBucket(entry.key, unique_entries.size());
-  std::ranges::sort(unique_entries, {}, [](const Entry& entry) { return std::pair(entry.bucket, entry.key_index); });
   Row ordered;
-  ordered.reserve(unique_entries.size() * 2);
-  for (const Entry& entry : unique_entries) {
-    ordered.push_back(std::move(entries[entry.key_index]));
-    ordered.push_back(std::move(entries[entry.value_index]));
+  ordered.reserve(key_and_value_indexes.size() * 2);
+  for (const int entry_index : table.ListKeys()) {
+    ordered.push_back(std::move(entries[key_and_value_indexes[entry_index].first]));
+    ordered.push_back(std::move(entries[key_and_value_indexes[entry_index].second]));
   }
   entries = std::move(ordered);
 }

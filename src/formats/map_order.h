@@ -4,11 +4,15 @@
 
 namespace lockstep {
 
-// Flink decodes a MAP into a java.util.HashMap, whose order shows in the output. Given STRING keys and values in
-// alternation, this keeps the last value of each key and puts the entries in that order.
-void ApplyHashMapOrder(Row& entries);
+// The Java class of the keys, which determines their hash codes.
+enum class JavaKeyClass { kStringData, kAvroUtf8, kString };
 
-// That order is by this bucket in a map of `key_count` keys, and then by first insertion.
+// Flink passes a MAP through a java.util.HashMap, whose order shows in the output. Given STRING keys and values in
+// alternation, this keeps the last value of each key and puts the entries in that order.
+void ApplyHashMapOrder(Row& entries, JavaKeyClass key_class = JavaKeyClass::kStringData, size_t initial_capacity = 16);
+
+// With the default arguments, that order is by this bucket in a map of `key_count` keys, and then by first insertion,
+// unless more than 8 keys share one of the first 16 buckets.
 uint32_t FindHashMapBucket(std::string_view key, size_t key_count);
 
 }  // namespace lockstep

@@ -9,6 +9,7 @@ import org.apache.flink.table.api.TableEnvironment;
 /**
  * Runs a SQL script in an in-process Flink cluster. Usage: FlinkJob JOB_SQL [FLINK_OPTION=VALUE]...
  * A line on the standard input stops the job with a savepoint in that directory, whose path is then printed.
+ * An empty line waits for the job to finish.
  */
 public final class FlinkJob {
   public static void main(String[] arguments) throws Exception {
@@ -35,7 +36,9 @@ public final class FlinkJob {
               return null;
             });
     String directory = new BufferedReader(new InputStreamReader(System.in)).readLine();
-    if (directory != null) {
+    if ("".equals(directory)) {
+      job.getJobExecutionResult().get();
+    } else if (directory != null) {
       System.out.println(job.stopWithSavepoint(false, directory, SavepointFormatType.CANONICAL).get());
     }
     System.exit(0);

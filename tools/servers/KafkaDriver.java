@@ -116,7 +116,9 @@ public class KafkaDriver {
   private List<Map<String, Object>> consume(String topic, JsonNode request) throws IOException {
     List<Map<String, Object>> messages = new ArrayList<>();
     String path = request.get("path").textValue();
-    try (var consumer = new KafkaConsumer<>(readClientSettings(request), new StringDeserializer(), new StringDeserializer());
+    Map<String, Object> settings = readClientSettings(request);
+    settings.putAll(Map.of("key.deserializer", StringDeserializer.class, "value.deserializer", StringDeserializer.class));
+    try (var consumer = new KafkaConsumer<String, String>(settings);
         Writer file = path == null ? null : Files.newBufferedWriter(Path.of(path))) {
       var partitions = consumer.partitionsFor(topic).stream().map(info -> new TopicPartition(topic, info.partition())).toList();
       consumer.assign(partitions);

@@ -1,4 +1,4 @@
-"""Runs a SQL job on unmodified Flink with its Kafka connector, on loopback."""
+"""Runs a SQL job on unmodified Flink with its Kafka connector and Avro formats, on loopback."""
 
 import subprocess
 from pathlib import Path
@@ -6,6 +6,8 @@ from typing import Self
 
 from server_process import LOOPBACK_HOST, run_installer
 
+KAFKA_CONNECTOR_ARTIFACT = "org.apache.flink:flink-sql-connector-kafka:4.0.1-2.0"
+ARTIFACTS = (KAFKA_CONNECTOR_ARTIFACT, "org.apache.flink:flink-sql-avro-confluent-registry:2.2.0")
 HOST_OPTIONS = (
     "rest.bind-address",
     "rest.address",
@@ -18,15 +20,17 @@ HOST_OPTIONS = (
 class FlinkJob:
     """A context manager that kills the job at the end."""
 
-    def __init__(self, sql_path: Path, savepoint: str | None = None) -> None:
+    def __init__(self, sql_path: Path, savepoint: str | None = None, parallelism: int = 2) -> None:
         options = dict.fromkeys(HOST_OPTIONS, LOOPBACK_HOST) | {
-            "parallelism.default": "2",
+            "parallelism.default": str(parallelism),
             "execution.checkpointing.interval": "500ms",
             "restart-strategy.type": "none",
         }
         if savepoint is not None:
             options["execution.state-recovery.path"] = savepoint
-        class_path = f"{run_installer('install_flink.sh')}/stock/*:{run_installer('install_flink_kafka.sh')}/*"
+        directories = [run_installer("install_flink.sh") / "stock"]
+        directories += [run_installer("install_maven_artifact.sh", artifact) for artifact in ARTIFACTS]
+        class_path = ":".join(f"{directory}/*" for directory in directories)
         command = [
             str(run_installer("install_jdk.sh") / "bin/java"),
             *("-Xmx2g", "-XX:TieredStopAtLevel=1", "-Dlog4j2.level=OFF", f"-Djava.io.tmpdir={sql_path.parent}"),
@@ -42,9 +46,16 @@ class FlinkJob:
         self._process.kill()
         self._process.wait()
 
+    def wait_until_finished(self) -> None:
+        """For a job with bounded input."""
+        self._finish("")
+
     def stop_with_savepoint(self, directory: Path) -> str:
         """Returns the savepoint's location."""
-        output, _ = self._process.communicate(directory.as_uri() + "\n", timeout=120)
+        return self._finish(directory.as_uri()).splitlines()[-1]
+
+    def _finish(self, command: str) -> str:
+        output, _ = self._process.communicate(command + "\n", timeout=300)
         if self._process.returncode != 0:
             raise RuntimeError(f"Flink exited with status {self._process.returncode}")
-        return output.splitlines()[-1]
+        return output

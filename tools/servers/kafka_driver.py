@@ -77,9 +77,20 @@ class KafkaDriver:
         settings = {"metadata.max.age.ms": 1000, **(settings or {})}
         return list(self._call("produce", topic, messages=fields, settings=settings, outcome=outcome))
 
-    def consume(self, topic: str, isolation_level: str = "read_committed", path: Path | None = None) -> list[Message]:
+    def consume(
+        self,
+        topic: str,
+        isolation_level: str = "read_committed",
+        path: Path | None = None,
+        settings: Mapping[str, object] | None = None,
+    ) -> list[Message]:
         """Returns the messages that are visible now, or writes their values to `path` as lines."""
-        settings = {"isolation.level": isolation_level, "fetch.max.wait.ms": 20, "allow.auto.create.topics": False}
+        settings = {
+            **(settings or {}),
+            "isolation.level": isolation_level,
+            "fetch.max.wait.ms": 20,
+            "allow.auto.create.topics": False,
+        }
         settings["request.timeout.ms"] = 3000  # So that a paused broker is soon replaced by another.
         return [
             Message(**fields) for fields in self._call("consume", topic, settings=settings, path=path and str(path))

@@ -15,9 +15,9 @@ _assigned_ports: set[int] = set()
 
 
 @functools.cache
-def run_installer(script_name: str) -> Path:
+def run_installer(script_name: str, *arguments: str) -> Path:
     """Runs a script of tools/ and returns the path that it prints."""
-    return Path(subprocess.check_output([TOOLS_DIRECTORY / script_name], text=True).strip())
+    return Path(subprocess.check_output([TOOLS_DIRECTORY / script_name, *arguments], text=True).strip())
 
 
 def find_free_port() -> int:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "formats/map_order.h"
+
 namespace lockstep {
 namespace {
 
@@ -62,12 +64,19 @@ class AvroEncoder final : public Encoder {
         }
         return;
       case AvroKind::kArray:
-      case AvroKind::kMap:
         return AppendCollection(value.Get<Row>(), field, avro);
+      case AvroKind::kMap:
+        return AppendMap(value.Get<Row>(), field, avro);
       default:
         throw JobError("as in Flink, field '{}' cannot be written as an Avro {}", field.name,
                        GetAvroKindName(avro.kind));
     }
+  }
+
+  // Flink copies the entries into a hash table that has just enough capacity for them.
+  void AppendMap(Row entries, const Field& field, const AvroType& avro) {
+    ApplyHashMapOrder(entries, JavaKeyClass::kString, (entries.size() / 2 * 4 + 2) / 3);
+    AppendCollection(entries, field, avro);
   }
 
   void AppendCollection(const Row& items, const Field& field, const AvroType& avro) {

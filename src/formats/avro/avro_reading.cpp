@@ -166,7 +166,10 @@ Row AvroReading::ReadCollection(AvroInput& input) const {
     }
     items.push_back(children[0].Read(input));
   });
-  if (writer->kind == AvroKind::kMap) ApplyHashMapOrder(items);
+  if (writer->kind != AvroKind::kMap) return items;
+  // Flink copies Avro's hash table into its own.
+  ApplyHashMapOrder(items, JavaKeyClass::kAvroUtf8, items.size() / 2);
+  ApplyHashMapOrder(items);
   return items;
 }
 
