@@ -3,6 +3,7 @@
 import argparse
 import multiprocessing
 import os
+import resource
 import shutil
 import statistics
 import sys
@@ -10,17 +11,20 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
 
-from .engines import PROJECT_ROOT
+from .declared_stops import find_declared_reason
+from .engines import PROJECT_ROOT, run_reference
 from .job import Job
 from .links import CaseResult, FlinkLink, Link, NativeLink, SimulationLink
 from .shrink import Shrinker
 
 LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink, "simulation": SimulationLink}
 PROGRESS_INTERVAL_SECONDS = 60.0
+# An engine that exceeds it is killed, which counts as a difference.
+MAX_FILE_BYTES = 1 << 30
 CASE_ENTRIES = ("job.sql", "input", "expected", "overrides.jsonl", "outliers.jsonl")
 
 
@@ -53,6 +57,21 @@ def check_job(arguments: argparse.Namespace, job: Job, failure_directory: Path |
         return result
 
 
+def remove_stopped_queries(arguments: argparse.Namespace, job: Job, counts: Counter[str]) -> Job:
+    """Removes and counts the queries that Lockstep refuses or fails for a documented reason."""
+    queries = []
+    for query in job.queries:
+        with tempfile.TemporaryDirectory(dir=arguments.scratch_directory) as directory:
+            case = Path(directory) / "case"
+            replace(job, queries=(query,)).write_case(case)
+            outcome, _ = run_reference(case)
+        if reason := find_declared_reason(outcome.message):
+            counts[f"queries {outcome.status} by Lockstep: {reason}"] += 1
+        else:
+            queries.append(query)
+    return replace(job, queries=tuple(queries))
+
+
 def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
     rows = result.outcome.rows
     counts = result.counts + Counter(["jobs", f"jobs {result.outcome.status}"])
@@ -74,6 +93,11 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
         return SeedResult(counts)
     failure_directory = arguments.failure_directory / f"{arguments.link}_{seed}"
     result = check_job(arguments, job, failure_directory)
+    if result.difference is None and find_declared_reason(result.outcome.message):
+        job = remove_stopped_queries(arguments, job, counts)
+        if not job.queries:
+            return SeedResult(counts)
+        result = check_job(arguments, job, failure_directory)
     counts += count_coverage(job, result)
     if (difference := result.difference) is None:
         return SeedResult(counts, result.reference_report.get("input_events"))
@@ -106,12 +130,15 @@ def main() -> int:
     first_seed = int(time.time()) * 1000 if arguments.first_seed is None else arguments.first_seed
     seeds = range(first_seed, first_seed + arguments.jobs)
     print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (MAX_FILE_BYTES, MAX_FILE_BYTES))
     start_time = time.monotonic()
     counts: Counter[str] = Counter()
     input_row_counts = []
     difference_count = 0
     next_progress_seconds = PROGRESS_INTERVAL_SECONDS
-    with tempfile.TemporaryDirectory(prefix="lockstep-fuzz-", dir=arguments.scratch_directory) as scratch_directory:
+    with tempfile.TemporaryDirectory(
+        prefix="lockstep-fuzz-", dir=arguments.scratch_directory, ignore_cleanup_errors=True
+    ) as scratch_directory:
         arguments.scratch_directory = scratch_directory
         with multiprocessing.Pool(arguments.workers) as pool:
             for result in pool.imap_unordered(partial(check_seed, arguments), seeds):

@@ -6,6 +6,7 @@ from random import Random
 
 from .columns import NUMERIC_KINDS, SCALAR_KINDS, Column, Kind
 from .expressions import generate_condition
+from .relations import Window
 
 VARIANCE_FUNCTIONS = ("VAR_POP", "VAR_SAMP", "STDDEV_POP", "STDDEV_SAMP")
 FIRST_AND_LAST = ("FIRST_VALUE", "LAST_VALUE")
@@ -20,6 +21,8 @@ FUNCTIONS = {
     **dict.fromkeys(FIRST_AND_LAST, (1.0, (*NUMERIC_KINDS, Kind.STRING, Kind.BOOLEAN))),
     **dict.fromkeys(VARIANCE_FUNCTIONS, (0.15, NUMERIC_KINDS)),
 }
+# Flink's planner rewrites these functions into each other if that saves calls.
+RELATED_WEIGHTS = {"COUNT": 3.0, "SUM": 4.0, "AVG": 4.0, "MAX": 1.0, **dict.fromkeys(VARIANCE_FUNCTIONS, 0.25)}
 
 
 @dataclass(frozen=True)
@@ -38,23 +41,41 @@ def check_order_sensitivity(function: str, argument: Column) -> bool:
     return argument.kind == Kind.FLOATING or (can_overflow and function not in ("MIN", "MAX"))
 
 
-def generate_aggregate(random: Random, columns: Sequence[Column], name: str, merges: bool) -> AggregateCall:
-    """`merges` tells whether the window merges accumulators, which Flink refuses for some functions."""
-    (function,) = random.choices(list(FUNCTIONS), [weight for weight, _ in FUNCTIONS.values()])
+def get_distinct_fraction(function: str, merged_window: Window | None) -> float:
+    if merged_window is None:
+        return {"COUNT": 0.4, "LISTAGG": 0.3, "SUM": 0.15, "AVG": 0.1}.get(function, 0)
+    # Flink refuses SUM(DISTINCT) in HOP.
+    return {"COUNT": 0.4, "AVG": 0.04, "SUM": 0 if merged_window.kind == "HOP" else 0.04}.get(function, 0)
+
+
+def generate_aggregates(
+    random: Random, columns: Sequence[Column], names: Sequence[str], merged_window: Window | None, are_related: bool
+) -> list[AggregateCall]:
+    """`merged_window` is the window if it merges accumulators, which Flink refuses for some functions."""
+    numbers = [column for column in columns if column.kind in NUMERIC_KINDS]
+    if are_related and numbers:
+        arguments, weights = random.choices(numbers, k=random.randint(1, 3)), RELATED_WEIGHTS
+    else:
+        arguments, weights = list(columns), {function: weight for function, (weight, _) in FUNCTIONS.items()}
+    calls = []
+    for name, function in zip(names, random.choices(list(weights), list(weights.values()), k=len(names)), strict=True):
+        has_filter = random.random() < (0.05 if are_related else 0.2)
+        suffix = f" FILTER (WHERE {generate_condition(random, columns)})" if has_filter else ""
+        calls.append(generate_call(random, function, arguments, name, suffix, merged_window))
+    return calls
+
+
+def generate_call(
+    random: Random, function: str, columns: Sequence[Column], name: str, suffix: str, merged_window: Window | None
+) -> AggregateCall:
     arguments = [column for column in columns if column.kind in FUNCTIONS[function][1]]
-    if function.endswith("_SAMP"):
-        # Lockstep refuses to compute with the sample variance of a NOT NULL argument.
-        arguments = [column for column in arguments if column.is_stored]
-    suffix = f" FILTER (WHERE {generate_condition(random, columns)})" if random.random() < 0.2 else ""
     count_column = Column(name, Kind.INTEGER, "BIGINT")
-    if not arguments or (merges and function in FIRST_AND_LAST) or (function == "COUNT" and random.random() < 0.4):
+    is_invalid = not arguments or (merged_window is not None and function in FIRST_AND_LAST)
+    if is_invalid or (function == "COUNT" and random.random() < 0.3):
         return AggregateCall("COUNT(*)" + suffix, "COUNT", count_column)
 
     argument = random.choice(arguments)
-    if function == "LISTAGG" and not (argument.is_stored or argument.is_key):
-        suffix = ""  # Lockstep refuses a FILTER on the LISTAGG of a NOT NULL argument.
-    distinct_fraction = {"COUNT": 0.7, **({} if merges else {"LISTAGG": 0.3, "SUM": 0.15, "AVG": 0.1})}
-    is_distinct = random.random() < distinct_fraction.get(function, 0)
+    is_distinct = random.random() < get_distinct_fraction(function, merged_window)
     delimiter = ", '; '" if function == "LISTAGG" and not is_distinct and random.random() < 0.4 else ""
     sql = f"{function}({'DISTINCT ' if is_distinct else ''}{argument.name}{delimiter}){suffix}"
     if function == "COUNT":

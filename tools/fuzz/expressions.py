@@ -76,6 +76,8 @@ TEMPLATES = {
         ),
         *("({INTEGER} NOT IN (1, 3))", "({FLOATING} < 10)", "({DECIMAL} >= 0.5)", "({INTEGER} < {DECIMAL})"),
         *("({STRING} LIKE '%a%')", "({STRING} NOT LIKE 'k_y-1%')", "({STRING} > 'a')", "REGEXP({STRING}, '[a-c0-4]')"),
+        *("({INTEGER} = 1)", "({STRING} = 'key-0')", "({FLOATING} = 0)", "({FLOATING} >= 0.5)", "({FLOATING} <> 1)"),
+        *("({DECIMAL} IS NULL)", "({DECIMAL} IS DISTINCT FROM {DECIMAL})", "({FLOATING} IS NOT NULL)"),
         *("({INTEGER} IS NULL)", "({STRING} IS NOT NULL)", "({INTEGER} IS DISTINCT FROM {INTEGER})"),
     ),
     Kind.DATE: ("CAST({TIMESTAMP} AS DATE)", "CAST({INSTANT} AS DATE)", "({=} + INTERVAL '1' MONTH)"),
@@ -98,8 +100,8 @@ def generate_expression(random: Random, columns: Sequence[Column], kind: Kind, d
             generate_expression(random, columns, kind if name == "=" else Kind[name], random.randrange(depth))
             for name in parts[1::2]
         ]
-        # Flink's optimizer rewrites a call with equal arguments, such as x = x, by rules that ignore NaN.
-        if None not in arguments and len(set(arguments)) == len(arguments):
+        # With few columns, most calls would otherwise have equal arguments.
+        if None not in arguments and (len(set(arguments)) == len(arguments) or random.random() < 0.1):
             parts[1::2] = [str(argument) for argument in arguments]
             return "".join(parts)
     return random.choice(names) if names else None

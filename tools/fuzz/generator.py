@@ -12,27 +12,30 @@ from .tables import TableGenerator, generate_timeline
 ROW_COUNTS = (30, 300, 1020, 1020, 1020, 1500, 2500)
 # Spans several chunks and epochs, and the lookahead of the outlier rule.
 LARGE_ROW_COUNT = 40_000
+PLANNER_JOB_FRACTION = 0.25
 
 
 def generate_job(seed: int, allows_overrides: bool) -> Job:
     random = Random(seed)
     timeline = generate_timeline(random)
-    table_generators = [TableGenerator(random, timeline, f"t{index}") for index in range(random.choice((1, 2, 2, 3)))]
+    stresses_planner = random.random() < PLANNER_JOB_FRACTION
+    table_names = [f"t{index}" for index in range(random.choice((1, 2, 2, 3)))]
+    table_generators = [TableGenerator(random, timeline, name, stresses_planner) for name in table_names]
     relations = [Relation(table.name, tuple(table.columns), frozenset({table.name})) for table in table_generators]
     windows = [generate_window(random, timeline.unit) for _ in range(random.randint(1, 4))]
     name_numbers = itertools.count(1)
     # Many aggregates of one table have common keys, slices and accumulators.
     is_shared = random.random() < 0.15
     queries = tuple(
-        QueryGenerator(random, timeline, relations, windows, name_numbers).generate_query(is_shared)
+        QueryGenerator(random, timeline, relations, windows, name_numbers, stresses_planner).generate_query(is_shared)
         for _ in range(8 if is_shared else random.choice((1, 2, 3, 4, 6)))
     )
 
     used_names = frozenset().union(*(query.table_names for query in queries))
     row_count = random.choice(ROW_COUNTS) // len(used_names)
-    # A join's output grows with the square of its input.
-    if random.random() < 0.01 and not any("join" in operator for query in queries for operator in query.operators):
+    if random.random() < 0.01:
         row_count = LARGE_ROW_COUNT
+    row_count = min(row_count, *(query.max_table_row_count for query in queries))
     has_advances = random.random() < 0.2 and allows_overrides
     tables = tuple(
         table.generate_table(row_count, has_advances) for table in table_generators if table.name in used_names

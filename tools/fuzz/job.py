@@ -45,6 +45,9 @@ class Query:
     operators: frozenset[str]
     # The constructs of section 14 of docs/flink-semantics.md on which the result depends.
     open_constructs: frozenset[str]
+    # The number of times that the generator chose an order-insensitive form because Flink leaves the order open.
+    avoided_order_count: int
+    max_table_row_count: int  # Bounds the size of its relations.
 
     def format_definitions(self) -> str:
         columns = ",\n".join(f"  {output.name} {output.sql_type}" for output in self.outputs)

@@ -8,16 +8,19 @@ from random import Random
 from typing import Any, Protocol
 
 from .audit import find_audit_difference
+from .declared_stops import find_declared_reason
 from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job
-from .outcome import CRASHED, REFUSED, Difference, Outcome, compare_outcomes
-from .queries import DERIVED_STREAM
+from .outcome import FAILED, FINISHED, REFUSED, Difference, Outcome, compare_outcomes
+from .queries import ATTACHED_SESSION, DERIVED_STREAM
 
 # Only queries with one of these may need a reference operator.
-FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, "SESSION table function", "ROLLUP or CUBE"})
-# Lockstep refuses a Top-N that can have no row, which Flink runs.
-EMPTY_RANK_MESSAGE = "no ROW_NUMBER satisfies the filter on it"
+FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "SESSION table function", "ROLLUP or CUBE"})
+# Flink does not fail with this if its optimizer has removed or restructured the aggregate.
+NULL_EVENT_TIME_MESSAGE = "the event time of a row in a window aggregate is NULL"
+# Flink's message for a NULL time attribute in a sink, which Lockstep writes.
+NULL_SINK_TIME_MESSAGE = 'RowData.getTimestamp(int, int)" is null'
 
 
 @dataclass(frozen=True)
@@ -42,19 +45,23 @@ class FlinkLink:
         """Leaves out the queries whose result Flink does not determine, and counts them."""
         job = generate_job(seed, allows_overrides=True)
         for query in job.queries:
-            counts["excluded queries"] += bool(query.open_constructs)
-            counts.update(f"excluded queries: {construct}" for construct in query.open_constructs)
+            counts["section 14, choices of an order-insensitive form"] += query.avoided_order_count
+            counts["section 14, excluded queries"] += bool(query.open_constructs)
+            counts.update(f"section 14, excluded queries: {construct}" for construct in query.open_constructs)
         return replace(job, queries=tuple(query for query in job.queries if not query.open_constructs))
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)
-        counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
+        if find_declared_reason(outcome.message):
+            return CaseResult(None, outcome, report)
         expected = self.oracle.run_case(case)
-        if expected.status == REFUSED and outcome.status != CRASHED:
-            # Flink refuses a few nested queries that Lockstep accepts. There is then no result to compare.
-            return CaseResult(None, expected, {})
-        if outcome.status == REFUSED and EMPTY_RANK_MESSAGE in outcome.message:
-            return CaseResult(None, outcome, {})
+        if outcome.status in (FINISHED, FAILED) and (
+            expected.status == REFUSED or NULL_SINK_TIME_MESSAGE in expected.message
+        ):
+            return CaseResult(None, expected, {}, Counter([f"jobs {expected.status} by Flink only"]))
+        if expected.status != FAILED and NULL_EVENT_TIME_MESSAGE in outcome.message:
+            return CaseResult(None, outcome, {}, Counter(["jobs failed by Lockstep only: NULL event time"]))
+        counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
         return CaseResult(compare_outcomes(expected, outcome), outcome, report, counts)
 
 

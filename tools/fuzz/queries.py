@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from random import Random
 
-from .aggregates import generate_aggregate
+from .aggregates import AggregateCall, generate_aggregates
 from .columns import SCALAR_KINDS, Column, Kind
 from .expressions import generate_condition, generate_expression
 from .job import Output, Query
@@ -13,7 +13,11 @@ from .tables import Timeline, format_interval
 
 TIMER_ORDER = "order of equal timers or of two paths"
 DERIVED_STREAM = "a stream derived by a stateful operator"
+ATTACHED_SESSION = "a SESSION that may be assigned before its aggregate"
 JOIN_TYPES = ("INNER", "INNER", "LEFT", "RIGHT", "FULL")
+MAX_RELATION_ROW_COUNT = 2_000_000
+# The assumed ratio of output to input rows of an operator that emits a few rows for each key.
+GROUPING_FACTOR = 0.1
 
 
 def join_names(columns: Sequence[Column], *more_names: str) -> str:
@@ -21,7 +25,10 @@ def join_names(columns: Sequence[Column], *more_names: str) -> str:
 
 
 class QueryGenerator:
-    """Generates one query. The queries of a job draw on the same `windows`, so that they can share work."""
+    """Generates one query. The queries of a job draw on the same `windows`, so that they can share work.
+
+    `stresses_planner` favors what Flink's optimizer rewrites: related aggregate calls, HAVING and unused columns.
+    """
 
     def __init__(
         self,
@@ -30,6 +37,7 @@ class QueryGenerator:
         tables: Sequence[Relation],
         windows: Sequence[Window],
         name_numbers: Iterator[int],
+        stresses_planner: bool,
     ) -> None:
         self.random = random
         self.timeline = timeline
@@ -39,9 +47,15 @@ class QueryGenerator:
         self.steps: list[tuple[str, str]] = []
         self.operators: set[str] = set()
         self.open_constructs: set[str] = set()
+        self.stresses_planner = stresses_planner
+        self.avoided_order_count = 0
+        self.max_table_row_count = MAX_RELATION_ROW_COUNT
 
     def draw_flag(self, probability: float) -> bool:
         return self.random.random() < probability
+
+    def draw_planner_flag(self, probability: float) -> bool:
+        return self.draw_flag(probability * (4 if self.stresses_planner else 1))
 
     def create_name(self, prefix: str) -> str:
         return f"{prefix}{next(self.name_numbers)}"
@@ -49,12 +63,15 @@ class QueryGenerator:
     def add_step(self, select: str, relation: Relation) -> Relation:
         name = self.create_name("v")
         self.steps.append((name, select))
+        max_row_count = relation.size.compute_max_table_rows(MAX_RELATION_ROW_COUNT)
+        self.max_table_row_count = min(self.max_table_row_count, max_row_count)
         return replace(relation, name=name)
 
     def check_order_use(self, relation: Relation) -> bool:
         """Decides whether a consumer may depend on the order of `relation`, which is rare where that order is open."""
         if relation.has_open_order:
             if self.draw_flag(0.75):
+                self.avoided_order_count += 1
                 return False
             self.open_constructs.add(TIMER_ORDER)
         return True
@@ -80,13 +97,21 @@ class QueryGenerator:
         expression = generate_expression(self.random, columns, kind, self.random.choice((1, 2, 3)))
         return expression or "1", Column(self.create_name("e"), kind if expression else Kind.INTEGER)
 
+    def drop_columns(self, columns: Sequence[Column]) -> tuple[Column, ...]:
+        """Returns all of `columns`, or sometimes a part that is not empty."""
+        if not self.draw_planner_flag(0.1):
+            return tuple(columns)
+        self.operators.update([ATTACHED_SESSION] if "SESSION aggregate" in self.operators else [])
+        return tuple(column for column in columns if column.is_key or self.draw_flag(0.6)) or tuple(columns)
+
     def add_calculation(self, source: Relation) -> Relation:
         self.operators.add("calculation")
         projections = [self.generate_projection(source.columns) for _ in range(self.random.randint(0, 3))]
         expressions = [f"{expression} AS {column.name}" for expression, column in projections]
         where = f" WHERE {generate_condition(self.random, source.columns)}" if self.draw_flag(0.6) else ""
-        select = f"SELECT {join_names(source.columns, *expressions, source.format_time_columns())} FROM {source.name}"
-        columns = (*source.columns, *(column for _, column in projections))
+        forwarded = self.drop_columns(source.columns)
+        select = f"SELECT {join_names(forwarded, *expressions, source.format_time_columns())} FROM {source.name}"
+        columns = (*forwarded, *(column for _, column in projections))
         return self.add_step(select + where, replace(source, columns=columns))
 
     def combine_inputs(self, left: Relation, right: Relation, columns: Sequence[Column]) -> Relation:
@@ -102,6 +127,7 @@ class QueryGenerator:
             has_open_order=shares_table or left.has_open_order or right.has_open_order,
             may_be_late=left.may_be_late or right.may_be_late,
             has_watermark_lag=has_watermark_lag,
+            size=left.size.multiply(right.size),
         )
 
     def add_union(self, left: Relation, right: Relation) -> Relation:
@@ -115,7 +141,8 @@ class QueryGenerator:
                 columns.append(Column(column.name, column.kind, is_key=column.is_key))
         selects = [f"SELECT {', '.join([*left_names, 'ts'])} FROM {left.name}"]
         selects.append(f"SELECT {', '.join([*right_names, 'ts'])} FROM {right.name}")
-        return self.add_step(" UNION ALL ".join(selects), self.combine_inputs(left, right, columns))
+        result = replace(self.combine_inputs(left, right, columns), size=left.size.add(right.size))
+        return self.add_step(" UNION ALL ".join(selects), result)
 
     def add_ranking(self, source: Relation, select_list: str, over: str, condition: str, result: Relation) -> Relation:
         ranked = f"SELECT *, ROW_NUMBER() OVER ({over}) AS row_rank FROM {source.name}"
@@ -139,12 +166,10 @@ class QueryGenerator:
         key_pairs = [(a, b) for a, b in pairs if a.is_key and b.is_key]
         candidates = key_pairs if key_pairs and self.draw_flag(0.9) else pairs
         for a, b in self.random.sample(candidates, min(len(candidates), self.random.choice((1, 1, 2)))):
-            # Flink removes a join whose condition is a contradiction, and then keeps the late rows of an outer side.
-            pairs.remove((a, b))
             self.check_nan_keys((a, b))
-            matches_null = (
-                self.draw_flag(0.2) and join_type in JOIN_TYPES and a.sql_type != "" and a.sql_type == b.sql_type
-            )
+            # Flink refuses IS NOT DISTINCT FROM on keys of two types.
+            has_one_type = a.sql_type != "" and a.sql_type == b.sql_type
+            matches_null = has_one_type and self.draw_flag(0.2 if join_type in JOIN_TYPES else 0.05)
             conditions.append(f"l.{a.name} {'IS NOT DISTINCT FROM' if matches_null else '='} r.{b.name}")
         if pairs and self.draw_flag(0.4):
             a, b = self.random.choice(pairs)
@@ -161,7 +186,9 @@ class QueryGenerator:
         """Keeps a part of a table's rows, because a join's output is quadratic in the rows of a key."""
         if all(column.name != "id" for column in source.columns):
             return source
-        return self.add_step(f"SELECT * FROM {source.name} WHERE MOD(id, {self.random.randint(3, 9)}) = 0", source)
+        modulus = self.random.randint(3, 9)
+        result = replace(source, size=source.size.scale(1 / modulus))
+        return self.add_step(f"SELECT * FROM {source.name} WHERE MOD(id, {modulus}) = 0", result)
 
     def add_interval_join(self, left: Relation, right: Relation, is_final: bool) -> Relation:
         left, right = self.add_sample(left), self.add_sample(right)
@@ -217,7 +244,13 @@ class QueryGenerator:
     def add_window_assignment(self, source: Relation, window: Window, keys: Sequence[Column] = ()) -> Relation:
         table_function = window.format_table_function(source, join_names(keys))
         select = f"SELECT {join_names(source.columns, 'window_start, window_end, window_time')} FROM {table_function}"
-        return self.add_step(select, replace(source, window=window))
+        return self.add_step(select, replace(source, window=window, size=source.size.scale(window.count_copies())))
+
+    def generate_having(self, calls: Sequence[AggregateCall], keys: Sequence[Column]) -> str:
+        if not self.draw_planner_flag(0.1):
+            return ""
+        operands = [*keys, *(replace(call.result, name=call.sql) for call in calls)]
+        return f" HAVING {'COUNT(*) > 1' if self.draw_flag(0.4) else generate_condition(self.random, operands)}"
 
     def add_aggregate(self, source: Relation, window: Window, is_legacy: bool = False) -> Relation:
         """Aggregates a stream by `window`, or a windowed relation by the window that its rows carry."""
@@ -246,29 +279,34 @@ class QueryGenerator:
         if is_session and source.has_open_order and source.may_be_late:
             self.open_constructs.add(TIMER_ORDER)
 
-        count = self.random.randint(1, 5)
-        calls = [generate_aggregate(self.random, source.columns, self.create_name("a"), merges) for _ in range(count)]
+        columns = source.columns
+        if not is_legacy and self.draw_planner_flag(0.02):
+            columns += (Column("window_end", Kind.TIMESTAMP, "TIMESTAMP(3)"),)
+            self.operators.update([ATTACHED_SESSION] if is_session else [])
+        names = [self.create_name("a") for _ in range(self.random.randint(1, 5))]
+        are_related = self.draw_planner_flag(0.2)
+        calls = generate_aggregates(self.random, columns, names, window if merges else None, are_related)
         if any(call.is_order_sensitive for call in calls) and not self.check_order_use(source):
             calls = [call for call in calls if not call.is_order_sensitive]
         self.operators.update(call.function + (" DISTINCT" if call.is_distinct else "") for call in calls)
         select_list = join_names(keys, *(f"{call.sql} AS {call.result.name}" for call in calls), time_columns)
-        having = " HAVING COUNT(*) > 1" if self.draw_flag(0.1) else ""
+        having = self.generate_having(calls, keys)
         grouping = join_names(keys, group_list)
-        if keys and source.window is None and not is_legacy and not is_session and self.draw_flag(0.05):
+        if keys and source.window is None and not is_legacy and not is_session and self.draw_planner_flag(0.04):
             self.operators.add("ROLLUP or CUBE")
             grouping = f"{group_list}, {self.random.choice(('ROLLUP', 'CUBE'))} ({join_names(keys)})"
         select = f"SELECT {select_list} FROM {from_clause} GROUP BY {grouping}{having}"
         columns = (*keys, *(call.result for call in calls))
         has_open_order = bool(keys) or self.timeline.time_kind == Kind.INSTANT
-        return self.add_step(
-            select, replace(source, columns=columns, window=window, has_open_order=has_open_order, may_be_late=False)
-        )
+        size = source.size.scale(GROUPING_FACTOR * (1 if source.window else window.count_copies()))
+        result = replace(source, columns=columns, window=window, has_open_order=has_open_order, may_be_late=False)
+        return self.add_step(select, replace(result, size=size))
 
     def add_top_n(self, source: Relation) -> Relation:
         keys = self.choose_keys(source)
         candidates = [column for column in source.columns if column.kind in SCALAR_KINDS and column not in keys]
         sort_columns = self.random.sample(candidates, min(len(candidates), self.random.randint(1, 3)))
-        columns = source.columns
+        columns = self.drop_columns(source.columns)
         if not self.check_order_use(source):
             # Rows that tie are then indistinguishable.
             sort_columns = [column for column in sort_columns if column.kind != Kind.FLOATING]
@@ -282,6 +320,8 @@ class QueryGenerator:
         order = ", ".join(column.name + self.random.choice(directions) for column in sort_columns)
         over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY {order}"
         condition = self.random.choice(("= 1", "<= 1", "<= 3", "< 6", "<= 50", "BETWEEN 2 AND 4"))
+        if keys and self.draw_planner_flag(0.05):
+            condition += f" AND {generate_condition(self.random, keys)}"
         rank = Column(self.create_name("r"), Kind.INTEGER, "BIGINT")
         select_list = join_names(columns, f"row_rank AS {rank.name}", source.format_time_columns())
         result = replace(source, columns=(*columns, rank), has_open_order=True, may_be_late=False)
@@ -294,7 +334,8 @@ class QueryGenerator:
         source = replace(stream, name=window.format_table_function(stream), window=window)
         direction = self.random.choice(("ASC", "DESC"))
         over = f"PARTITION BY {join_names(keys, 'window_start, window_end')} ORDER BY ts {direction}"
-        result = replace(source, columns=columns, has_open_order=True, may_be_late=False)
+        size = stream.size.scale(GROUPING_FACTOR * window.count_copies())
+        result = replace(source, columns=columns, has_open_order=True, may_be_late=False, size=size)
         return self.add_ranking(
             source, join_names(columns, source.format_time_columns()), over, "row_rank <= 1", result
         )
@@ -326,7 +367,8 @@ class QueryGenerator:
             sides = f"{left.name} l {join_type} JOIN {right.name} r"
             select = f"SELECT {', '.join([*select_list, time_columns])} FROM {sides} ON {condition}"
         result = self.combine_inputs(left, right, columns)
-        return self.add_step(select, replace(result, window=window, has_open_order=True, may_be_late=False))
+        size = left.size if join_type in ("SEMI", "ANTI") else result.size.scale(1 / window.count_copies())
+        return self.add_step(select, replace(result, window=window, has_open_order=True, may_be_late=False, size=size))
 
     def generate_windowed(self, depth: int, is_final: bool = False) -> Relation:
         choice = self.random.random()
@@ -344,12 +386,10 @@ class QueryGenerator:
             relation = self.add_window_deduplication(self.generate_stream(depth), window)
         else:
             return self.add_window_join(window, depth, is_final)
-        if self.draw_flag(0.1):
+        if self.draw_planner_flag(0.1):
             relation = self.add_calculation(relation)
-        if window.kind != "SESSION" and self.draw_flag(0.25):
-            # Flink takes the keys of a ROLLUP for unique, although a subtotal and a NULL key collide.
-            is_ranked = self.draw_flag(0.6) or "ROLLUP or CUBE" in self.operators
-            return self.add_top_n(relation) if is_ranked else self.add_aggregate(relation, window)
+        if window.kind != "SESSION" and self.draw_flag(0.45 if self.stresses_planner else 0.25):
+            return self.add_top_n(relation) if self.draw_flag(0.6) else self.add_aggregate(relation, window)
         return relation
 
     def generate_root(self) -> Relation:
@@ -385,13 +425,14 @@ class QueryGenerator:
 
     def generate_query(self, is_table_aggregate: bool) -> Query:
         root = self.generate_table_aggregate() if is_table_aggregate else self.generate_root()
-        projections = [(column.name, column) for column in root.columns]
+        projections = [(column.name, column) for column in self.drop_columns(root.columns)]
         projections += [self.generate_projection(root.columns) for _ in range(self.random.choice((0, 0, 1)))]
         outputs = [self.describe_output(column.name, expression, column) for expression, column in projections]
         for name in root.format_time_columns().split(", "):
             sql_type = self.timeline.get_time_type() if name in ("ts", "window_time") else "TIMESTAMP(3)"
-            # Flink fails on a NULL time attribute in a sink, so the cast makes it an ordinary column.
-            outputs.append(Output(name, f"CAST({name} AS {sql_type})", sql_type))
+            # Flink fails on a NULL time attribute in a sink, which a FULL JOIN nearly always gives.
+            is_cast = self.draw_flag(0.9 if any("FULL" in operator for operator in self.operators) else 0.5)
+            outputs.append(Output(name, f"CAST({name} AS {sql_type})" if is_cast else name, sql_type))
         return Query(
             sink_name=self.create_name("sink"),
             steps=tuple(self.steps),
@@ -401,4 +442,6 @@ class QueryGenerator:
             table_names=root.table_names,
             operators=frozenset(self.operators),
             open_constructs=frozenset(self.open_constructs),
+            avoided_order_count=self.avoided_order_count,
+            max_table_row_count=self.max_table_row_count,
         )

@@ -14,6 +14,10 @@ class Window:
     step: int = 0  # HOP and CUMULATE only.
     offset: int = 0
 
+    def count_copies(self) -> int:
+        """Returns the greatest number of windows that contain one row."""
+        return self.size // self.step if self.step else 1
+
     def format_intervals(self) -> str:
         return ", ".join(format_interval(millis) for millis in (self.step, self.size, self.offset) if millis)
 
@@ -35,6 +39,26 @@ def generate_window(random: Random, unit: int) -> Window:
 
 
 @dataclass(frozen=True)
+class SizeEstimate:
+    """A relation has at most about `factor * n ** degree` rows if each table has n rows, all with one key."""
+
+    factor: float = 1
+    degree: int = 1
+
+    def scale(self, factor: float) -> "SizeEstimate":
+        return SizeEstimate(self.factor * factor, self.degree)
+
+    def add(self, other: "SizeEstimate") -> "SizeEstimate":
+        return SizeEstimate(self.factor + other.factor, max(self.degree, other.degree))
+
+    def multiply(self, other: "SizeEstimate") -> "SizeEstimate":
+        return SizeEstimate(self.factor * other.factor, self.degree + other.degree)
+
+    def compute_max_table_rows(self, max_row_count: int) -> int:
+        return int((max_row_count / self.factor) ** (1 / self.degree))
+
+
+@dataclass(frozen=True)
 class Relation:
     """A table or a named SELECT.
 
@@ -49,6 +73,7 @@ class Relation:
     has_open_order: bool = False  # Flink does not determine the order of its rows.
     may_be_late: bool = True  # A row can be behind the watermark.
     has_watermark_lag: bool = False
+    size: SizeEstimate = SizeEstimate()
 
     def format_time_columns(self) -> str:
         return "ts" if self.window is None else "window_start, window_end, window_time"

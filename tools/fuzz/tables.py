@@ -100,12 +100,12 @@ def generate_columns(random: Random, is_flat: bool) -> list[Column]:
     return columns
 
 
-def generate_fields(random: Random, column: Column, count: int) -> list[str]:
+def generate_fields(random: Random, column: Column, count: int, extreme_fraction: float) -> list[str]:
     """Returns `count` JSON values, of which a few are far more frequent than the rest."""
     if column.is_key:
         pool = generate_key_values(random, column, random.choice((1, 3, 8, 30, max(300, count // 4))))
     else:
-        is_extreme = random.random() < 0.4
+        is_extreme = random.random() < extreme_fraction
         pool = [generate_value(random, column, is_extreme) for _ in range(random.choice((3, 12, 40)))]
     weights = [1 / (rank + 1) for rank in range(len(pool))]
     null_weight = sum(weights) * random.choice((0, 0.05, 0.05, 0.8))
@@ -120,10 +120,11 @@ def convert_to_csv(json_value: str) -> str:
 class TableGenerator:
     """Generates one table. Its event time column is `ts`."""
 
-    def __init__(self, random: Random, timeline: Timeline, name: str) -> None:
+    def __init__(self, random: Random, timeline: Timeline, name: str, favors_extremes: bool) -> None:
         self.random = random
         self.timeline = timeline
         self.name = name
+        self.extreme_fraction = 0.9 if favors_extremes else 0.4
         self.is_csv = random.random() < 0.1
         self.has_computed_time = timeline.time_kind == Kind.INSTANT and random.random() < 0.5
         self.has_sub_millisecond_digits = random.random() < 0.1
@@ -153,7 +154,9 @@ class TableGenerator:
 
     def format_records(self, times: list[int]) -> list[str]:
         fields = [list(map(str, range(len(times)))), list(map(self.format_time, times))]
-        fields += [generate_fields(self.random, column, len(times)) for column in self.stored_columns]
+        fields += [
+            generate_fields(self.random, column, len(times), self.extreme_fraction) for column in self.stored_columns
+        ]
         if self.is_csv:
             return [",".join(map(convert_to_csv, values)) for values in zip(*fields, strict=True)]
         names = ["id", "ms" if self.has_computed_time else "ts", *(column.name for column in self.stored_columns)]

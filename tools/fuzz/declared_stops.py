@@ -1,0 +1,22 @@
+"""The documented cases in which Lockstep refuses or fails a query for which Flink may return rows."""
+
+# Maps a part of Lockstep's message to the name under which the summary counts such queries.
+REASONS = {
+    "no ROW_NUMBER satisfies": "empty rank range",
+    "sample variance of a NOT NULL argument": "sample variance of a NOT NULL argument as an operand",
+    "Flink's LISTAGG gives ''": "LISTAGG with FILTER of a NOT NULL argument",
+    "cannot use IS [NOT] DISTINCT FROM": "IS NOT DISTINCT FROM in a subquery",
+    "iteration order of a hash table": "merged DISTINCT sum (section 14)",
+    "NOT NULL DECIMAL expression overflows": "overflow of a NOT NULL DECIMAL",
+    "depends on its cost estimates": "sum or average whose form Flink chooses by cost",
+    "merges partial results, which changes": "aggregate that Flink slices by cost",
+    "may replace this -0.0": "-0.0 that passes several filters",
+    "is never true": "join or union with a condition that is never true",
+    "may remove an aggregate": "aggregate by the keys of grouping sets",
+    "drops the subtotals": "grouping sets in a subquery",
+    "as an OVER aggregate": "deduplication that Flink may not recognize",
+}
+
+
+def find_declared_reason(message: str) -> str | None:
+    return next((reason for text, reason in REASONS.items() if text in message), None)
