@@ -59,6 +59,15 @@ std::shared_ptr<const PhysicalPlan> AttemptTable::FindPlan(const proto::JobRecor
   return job->second.compiled_plan.plan;
 }
 
+std::map<std::string, std::shared_ptr<const PhysicalPlan>> AttemptTable::GetRunningPlans() const {
+  std::map<std::string, std::shared_ptr<const PhysicalPlan>> plans;
+  for (const auto& [name, job] : jobs_) {
+    if (job.runner != nullptr && job.runner->compiled_plan().plan != nullptr)
+      plans[name] = job.runner->compiled_plan().plan;
+  }
+  return plans;
+}
+
 void AttemptTable::HandleTick() {
   for (auto& [name, job] : jobs_) {
     if (job.runner != nullptr) job.runner->HandleTick();

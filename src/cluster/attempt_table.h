@@ -28,6 +28,9 @@ class AttemptTable {
   // As LeaderHost::FindPlan, for an attempt that has stopped.
   std::shared_ptr<const PhysicalPlan> FindPlan(const proto::JobRecord& record) const;
 
+  // By job name.
+  std::map<std::string, std::shared_ptr<const PhysicalPlan>> GetRunningPlans() const;
+
   void HandleTick();
   proto::SubtreeMetrics GetMetrics() const;
   void StopAll();

@@ -41,8 +41,10 @@ Node::Node(const NodeOptions& options, Environment& environment, Transport& tran
                            [this](const proto::LogEntry& entry, uint64_t term) { BecomeLeader(entry, term); },
                            [this](const proto::Failure& failure) { HandleStoreFailure(failure); }}),
       store_probe_(context_, [this](const proto::Failure& failure) { HandleProbeFailure(failure); }),
-      speed_monitor_(context_, [this](proto::Report report) { SendReport(std::move(report)); }),
+      standby_(context_),
+      speed_monitor_(context_, standby_, [this](proto::Report report) { SendReport(std::move(report)); }),
       attempts_(context_),
+      connectivity_monitor_(context_, attempts_, links_, standby_),
       scope_(context_.executor) {
   scope_.Post([this, &transport] {
     transport.Start(*this);
@@ -112,6 +114,8 @@ void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage
     for (const proto::Report& report : message.reports().reports()) channel_->ForwardReport(report);
   } else if (message.has_metrics()) {
     child_metrics_[sender.node_id] = message.metrics();
+  } else if (message.has_probe_server() || message.has_server_reached()) {
+    connectivity_monitor_.HandleMessage(sender, message);
   } else if (message.has_abandon_view()) {
     // The leader has ended its term. Only its children compete at first; the winner's view then reaches the others.
     const bool is_leader = sender.node_id == last_view_.members(0).node_id();
@@ -132,7 +136,7 @@ void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& messa
       election_.ObserveSequence(message.pong().log_sequence());
       election_.PausePolling();
     }
-    if (speed_monitor_.is_in_standby()) return;
+    if (standby_.is_active()) return;
     proto::ControlMessage request;
     request.set_view_id(last_view_.view_id());
     *request.mutable_join() = context_.member;
@@ -155,6 +159,7 @@ void Node::HandleTick() {
   if (leader_ != nullptr) leader_->HandleTick();
   if (channel_ != nullptr) {
     attempts_.HandleTick();
+    connectivity_monitor_.HandleTick(last_view_);
     if (leader_ == nullptr) store_probe_.HandleTick(election_.log_sequence(), channel_->node_count());
     SendRequests();
     if (++tick_count_ % kMetricsPeriodTicks == 0) SendMetrics();
@@ -168,7 +173,7 @@ void Node::SendRequests() {
   proto::Report report;
   if (is_stopping_jobs_) {
     report.mutable_stop_request();
-  } else if (is_leaving_ || speed_monitor_.is_in_standby()) {
+  } else if (is_leaving_ || standby_.is_active()) {
     report.mutable_leave_request();
   } else {
     return;
@@ -222,7 +227,7 @@ void Node::HandleProbeFailure(const proto::Failure& failure) {
 void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
   if (last_view_.term() > entry.term() || on_exit_ == nullptr) return;
   CloseView();
-  speed_monitor_.EndStandby();  // No faster node has started a term.
+  standby_.End();  // No healthier node has started a term.
   // Taking over the previous view spares its members a join each.
   std::vector<proto::Member> followers;
   for (int index = 1; last_view_.term() == previous_term && index < last_view_.members_size(); ++index) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/attempt_table.h"
+#include "cluster/connectivity_monitor.h"
 #include "cluster/election.h"
 #include "cluster/leader.h"
 #include "cluster/peer_links.h"
@@ -76,9 +77,11 @@ class Node final : private TransportListener, private LeaderHost {
   PeerLinks links_;
   Election election_;
   StoreProbe store_probe_;
+  Standby standby_;
   SpeedMonitor speed_monitor_;
   std::unique_ptr<ViewChannel> channel_;  // nullptr while the node has no view.
   AttemptTable attempts_;
+  ConnectivityMonitor connectivity_monitor_;
   std::unique_ptr<Leader> leader_;
   proto::View last_view_;
   std::map<uint64_t, proto::SubtreeMetrics> child_metrics_;  // By node id.

@@ -10,11 +10,6 @@ namespace {
 constexpr double kMinBusyThreadCount = 0.7;
 // Several periods of a control group's CPU quota.
 constexpr Duration kMeasurementTime = std::chrono::milliseconds(300);
-constexpr Duration kRecoveryCheckInterval = std::chrono::seconds(5);
-// A node that becomes slow again within kRelapsePeriod must then stay fast for twice as long, up to about 20 minutes.
-constexpr int kMinFastCount = 4;
-constexpr int kMaxFastCount = 256;
-constexpr Duration kRelapsePeriod = std::chrono::minutes(30);
 
 }  // namespace
 
@@ -25,11 +20,11 @@ void MergeLoad(const proto::Load& load, proto::Load& total) {
   total.set_busiest_node_id(load.busiest_node_id());
 }
 
-SpeedMonitor::SpeedMonitor(NodeContext& context, std::function<void(proto::Report)> send_report)
+SpeedMonitor::SpeedMonitor(NodeContext& context, Standby& standby, std::function<void(proto::Report)> send_report)
     : context_(context),
+      standby_(standby),
       send_report_(std::move(send_report)),
       sample_time_(context.environment.GetMonotonicTime()),
-      standby_scope_(context.executor),
       scope_(context.executor) {}
 
 proto::Load SpeedMonitor::SampleLoad() {
@@ -57,31 +52,12 @@ void SpeedMonitor::HandleCommand(const proto::Command& command) {
           send_report_(std::move(report));
         },
         [](const proto::Failure& failure) { spdlog::warn("measuring the speed: {}", failure.message()); });
-  } else if (command.has_standby() && command.standby().node_id() == node_id && !is_in_standby()) {
-    spdlog::warn("this node is much slower than the others, and gives up its work until its speed is back");
-    min_speed_ = command.standby().min_speed();
-    const bool is_relapse =
-        standby_end_time_ && context_.environment.GetMonotonicTime() - *standby_end_time_ < kRelapsePeriod;
-    required_fast_count_ = is_relapse ? std::min(2 * required_fast_count_, kMaxFastCount) : kMinFastCount;
-    ScheduleRecoveryCheck(0);
+  } else if (command.has_standby() && command.standby().node_id() == node_id) {
+    standby_.Begin("it is much slower than the others",
+                   [&environment = context_.environment, min_speed = command.standby().min_speed()] {
+                     return environment.MeasureSpeed(kMeasurementTime) >= min_speed;
+                   });
   }
-}
-
-void SpeedMonitor::ScheduleRecoveryCheck(int fast_count) {
-  if (fast_count == required_fast_count_) return EndStandby();
-  standby_scope_.PostDelayed(kRecoveryCheckInterval, [this, fast_count] {
-    standby_scope_.RunBlocking(
-        [&environment = context_.environment] { return environment.MeasureSpeed(kMeasurementTime); },
-        [this, fast_count](double speed) { ScheduleRecoveryCheck(speed >= min_speed_ ? fast_count + 1 : 0); },
-        [this](const proto::Failure&) { ScheduleRecoveryCheck(0); });
-  });
-}
-
-void SpeedMonitor::EndStandby() {
-  if (!std::exchange(min_speed_, std::nullopt)) return;
-  spdlog::info("this node takes work again");
-  standby_scope_.Reset();
-  standby_end_time_ = context_.environment.GetMonotonicTime();
 }
 
 }  // namespace lockstep

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "connectors/server_monitor.h"
 #include "types/batch.h"
 
 namespace lockstep {
@@ -63,6 +64,9 @@ class Sink {
 
   // A larger cluster merges the output of several nodes into each shard. It must not change while a job exists.
   virtual int GetMaxShardCount() const { return std::numeric_limits<int>::max(); }
+
+  // nullptr if the sink has no servers of its own.
+  virtual std::shared_ptr<const ServerMonitor> GetServerMonitor() const { return nullptr; }
 
   // Performs no I/O.
   virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/environment.h"
+#include "connectors/server_monitor.h"
 #include "formats/format.h"
 
 namespace lockstep {
@@ -104,6 +105,9 @@ class Source {
   // Returns `known` followed by the partitions that have appeared since. Blocks. Throws TransientError if the system is
   // unreachable, and JobError if a known partition was replaced or has disappeared.
   virtual std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const = 0;
+
+  // nullptr if the source has no servers of its own.
+  virtual std::shared_ptr<const ServerMonitor> GetServerMonitor() const { return nullptr; }
 
   // The session prefetches at most about `max_buffered_bytes` for all its readers.
   virtual std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const = 0;

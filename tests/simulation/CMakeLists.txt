@@ -26,6 +26,7 @@ add_test(NAME simulation_recovery COMMAND simulate --kind recovery --count 100 -
 add_test(NAME simulation_replay COMMAND simulate --kind replay --count 300 --workers 2)
 set_tests_properties(simulation_replay PROPERTIES FAIL_REGULAR_EXPRESSION "[(][0-9]?[0-9] by replay")
 add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 --workers 2)
+add_test(NAME simulation_lost_broker COMMAND simulate --kind lost-broker --count 20 --workers 2)
 add_test(NAME simulation_scale COMMAND simulate --kind scale --nodes 100 ${PROJECT_SOURCE_DIR}/tests/cases/nexmark_q8)
 
 # Each patch plants a bug in a copy of one source file. The linker prefers that copy to the library's.

@@ -89,6 +89,10 @@ Task CutOffFromStore(SimulatedCluster& cluster, int machine_index) {
   return BeginOutage(cluster.store_service(), cluster.FindProcess(machine_index));
 }
 
+Task CutOffFromBroker(SimulatedCluster& cluster, int machine_index) {
+  return BeginOutage(cluster.sink_service(), cluster.FindProcess(machine_index));
+}
+
 Task StopStore(SimulatedCluster& cluster, int /*machine_index*/) {
   return BeginOutage(cluster.store_service(), nullptr);
 }
@@ -151,6 +155,7 @@ const std::vector<FaultKind>& GetFaultKinds() {
       {"power-loss", CutPower},
       {"store-outage", StopStore},
       {"slow-store", SlowDownStore},
+      {"cut-off-from-broker", CutOffFromBroker},
       {"broker-outage", StopBroker},
   };
   return kinds;

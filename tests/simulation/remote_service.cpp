@@ -19,7 +19,7 @@ void RemoteService::Request(const Task& effect, bool can_be_late) {
   if (process == nullptr) return effect();
   ++request_counts_[process];
   process->Sleep(DrawLatency());
-  const bool is_down = outage_counts_[nullptr] > 0 || outage_counts_[process] > 0;
+  const bool is_down = IsDownFor(process);
   if (!is_down && !scheduler_.DrawChance(error_probability_)) {
     effect();
     return process->Sleep(DrawLatency());

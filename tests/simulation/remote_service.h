@@ -26,6 +26,8 @@ class RemoteService {
   void ChangeOutageCount(const SimulatedProcess* process, int change) { outage_counts_[process] += change; }
   void ChangeSlowdownCount(int change) { slowdown_count_ += change; }
 
+  bool IsDownFor(const SimulatedProcess* process) { return outage_counts_[nullptr] > 0 || outage_counts_[process] > 0; }
+
   uint64_t GetMaxRequestCountOfProcess() const;
   void ResetRequestCounts() { request_counts_.clear(); }
 

@@ -54,6 +54,8 @@ class Scheduler {
   // For checks inside the product's tasks, which would catch an exception.
   void RecordViolation(std::string message);
 
+  SimulatedProcess* current_process() const { return current_process_; }
+
   // The process whose blocking task is running, or nullptr.
   SimulatedProcess* GetBlockingProcess() const { return is_in_fiber_ ? current_process_ : nullptr; }
 

@@ -19,6 +19,7 @@ constexpr Duration kCompletionTimeout = 10min;
 constexpr Duration kEpochTimeout = 100ms;
 constexpr Duration kMaxRecoveryTime = 10s;
 constexpr Duration kMaxSlowNodeTime = 1min;
+constexpr Duration kMaxLostBrokerTime = 5s;
 constexpr double kUsualLoad = 0.2;
 
 const Scheduler* current_scheduler = nullptr;
@@ -29,7 +30,7 @@ class Schedule {
       : workloads_(workloads),
         options_(options),
         is_ordinary_(options.kind == ScheduleKind::kRecovery || options.kind == ScheduleKind::kSlowNode ||
-                     options.kind == ScheduleKind::kScale),
+                     options.kind == ScheduleKind::kLostBroker || options.kind == ScheduleKind::kScale),
         scheduler_(seed),
         cluster_(
             scheduler_, [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->plan(); },
@@ -51,6 +52,9 @@ class Schedule {
         break;
       case ScheduleKind::kSlowNode:
         RunSlowNode();
+        break;
+      case ScheduleKind::kLostBroker:
+        RunLostBroker();
         break;
       case ScheduleKind::kFaultFree:
         RunFaultFree();
@@ -151,39 +155,62 @@ class Schedule {
   }
 
   void RunSlowNode() {
-    StartCluster(2, 20);
-    AddJob(6min, 10s, true);
-    const SimulatedJob& job = *jobs_.front();
-    RunFor(10s);
-    const int machine_index = DrawVictim(cluster_);
+    const int machine_index = StartStandbyTest(6min);
     SimulatedProcess& process = *cluster_.FindProcess(machine_index);
-    const auto require_stable_attempt = [&](std::string_view condition) {
-      const uint64_t attempt_id = job.record().attempt_id();
-      RunFor(1min);
-      if (job.record().attempt_id() == attempt_id) return;
-      throw PromiseViolation(fmt::format("the job has restarted {}", condition));
-    };
-    const auto set_loads = [&](double load) {
-      for (int index = 0; index < cluster_.machine_count(); ++index) cluster_.FindProcess(index)->SetLoad(load);
-    };
-    set_loads(10 * kUsualLoad);
-    require_stable_attempt("under a uniform overload");
-    set_loads(kUsualLoad);
+    SetLoads(10 * kUsualLoad);
+    RequireStableAttempt("under a uniform overload");
+    SetLoads(kUsualLoad);
     process.SetLoad(10 * kUsualLoad);
-    require_stable_attempt("because of a hot key");
-
+    RequireStableAttempt("because of a hot key");
     process.SetLoad(kUsualLoad, 0.1);
+    RequireStandby(machine_index, kMaxSlowNodeTime, [&] { process.SetLoad(kUsualLoad); });
+  }
+
+  void RunLostBroker() {
+    const int machine_index = StartStandbyTest(4min);
+    const auto has_broker = [](const auto& item) { return item.second->GetServerMonitor() != nullptr; };
+    if (std::ranges::none_of(jobs_.front()->plan()->connectors.sinks, has_broker)) return;
+    RemoteService& broker = cluster_.sink_service();
+    broker.ChangeOutageCount(nullptr, 1);
+    RequireStableAttempt("during an outage of the broker");
+    broker.ChangeOutageCount(nullptr, -1);
+    const SimulatedProcess* process = cluster_.FindProcess(machine_index);
+    broker.ChangeOutageCount(process, 1);
+    RequireStandby(machine_index, kMaxLostBrokerTime, [&] { broker.ChangeOutageCount(process, -1); });
+  }
+
+  // Returns the machine that is to fail.
+  int StartStandbyTest(Duration input_end_time) {
+    StartCluster(2, 20);
+    AddJob(input_end_time, 10s, true);
+    RunFor(10s);
+    return DrawVictim(cluster_);
+  }
+
+  void SetLoads(double load) {
+    for (int index = 0; index < cluster_.machine_count(); ++index) cluster_.FindProcess(index)->SetLoad(load);
+  }
+
+  void RequireStableAttempt(std::string_view condition) {
+    const uint64_t attempt_id = jobs_.front()->record().attempt_id();
+    RunFor(1min);
+    if (jobs_.front()->record().attempt_id() == attempt_id) return;
+    throw PromiseViolation(fmt::format("the job has restarted {}", condition));
+  }
+
+  // The machine's node must leave within `timeout`, stay out, and return after `end_fault`.
+  void RequireStandby(int machine_index, Duration timeout, const Task& end_fault) {
     ++result_.fault_count;
     const Duration fault_time = scheduler_.now();
     const Node& node = *cluster_.FindNode(machine_index);
-    RunUntil("the slow node to leave", [&] { return !node.HasView(); });
+    RunUntil("the faulty node to leave", [&] { return !node.HasView(); });
     result_.recovery_time = scheduler_.now() - fault_time;
-    if (result_.recovery_time > kMaxSlowNodeTime) {
-      throw PromiseViolation(fmt::format("the slow node kept its work for {} ms", result_.recovery_time / 1ms));
+    if (result_.recovery_time > timeout) {
+      throw PromiseViolation(fmt::format("the faulty node kept its work for {} ms", result_.recovery_time / 1ms));
     }
     RunFor(5s);
-    require_stable_attempt("while the slow node was in standby");
-    process.SetLoad(kUsualLoad);
+    RequireStableAttempt("while a node was in standby");
+    end_fault();
     RunUntil("the node to return", [&] { return node.HasView(); });
   }
 

@@ -17,6 +17,8 @@ enum class ScheduleKind {
   // A busy node drops to a tenth of its speed, and recovers. Its work must move within a minute, stay away, and return.
   // Before that, neither a node with ten times the work nor an overload of all may cause a move.
   kSlowNode,
+  // An outage of the broker must move nothing. A node that alone loses it must leave within 5 s, stay away, and return.
+  kLostBroker,
   // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.
   kFaultFree,
   // No fault. Links and store requests per node must stay within a multiple of the square root of the node count.
@@ -35,7 +37,7 @@ struct ScheduleResult {
   uint64_t recovery_count = 0;
   uint64_t replay_count = 0;  // The recoveries without a rollback.
   Duration simulated_time{};
-  Duration recovery_time{};  // kRecovery and kSlowNode only.
+  Duration recovery_time{};  // kRecovery, kSlowNode and kLostBroker only.
 };
 
 // Runs the schedule of `seed` on one or two of `workloads`. Throws PromiseViolation.

@@ -38,6 +38,27 @@ class FunctionPublisher final : public SinkPublisher {
   Task prepare_;
 };
 
+// Stands for a job that uses the broker all the time, as one with a Kafka source does.
+class BrokerMonitor final : public ServerMonitor {
+ public:
+  explicit BrokerMonitor(RemoteService& service) : service_(service) {}
+
+  std::optional<Address> FindSilentServer(std::chrono::milliseconds /*min_duration*/) const override {
+    if (!service_.IsDownFor(service_.scheduler().current_process())) return std::nullopt;
+    return Address{"broker", 1};
+  }
+
+  bool ProbeServer(const Address& /*address*/, std::chrono::milliseconds timeout) const override {
+    SimulatedProcess* process = service_.scheduler().GetBlockingProcess();
+    const bool is_down = service_.IsDownFor(process);
+    process->Sleep(service_.scheduler().DrawDuration(Duration::zero(), is_down ? timeout : timeout / 10));
+    return !is_down;
+  }
+
+ private:
+  RemoteService& service_;
+};
+
 struct Topic {
   struct Shard {
     uint64_t producer_epoch = 0;
@@ -56,6 +77,9 @@ class TransactionalSink final : public ForwardingSink {
       : ForwardingSink(std::move(format)), service_(service), max_shard_count_(max_shard_count) {}
 
   int GetMaxShardCount() const override { return max_shard_count_; }
+  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override {
+    return std::make_shared<BrokerMonitor>(service_);
+  }
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
     bool is_valid = true;
@@ -137,6 +161,7 @@ class CheckedSink final : public ForwardingSink {
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override { sink().Claim(job_id, checkpoint_id); }
   int GetMaxShardCount() const override { return sink().GetMaxShardCount(); }
+  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return sink().GetServerMonitor(); }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     const std::shared_ptr<SinkPublisher> publisher = sink().CreatePublisher(std::move(options));

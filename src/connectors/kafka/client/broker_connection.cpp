@@ -1,5 +1,7 @@
 #include "connectors/kafka/client/broker_connection.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "connectors/kafka/client/sasl.h"
 #include "connectors/kafka/client/tls_context.h"
 #include "store/unique_name.h"
@@ -11,6 +13,8 @@ using Clock = std::chrono::steady_clock;
 
 // For requests that any broker can answer at once, so that one that hangs is soon replaced by another.
 constexpr std::chrono::milliseconds kShortTimeout{5000};
+// Longer than the pause before any retry. A broker that is not asked for this long is no longer needed.
+constexpr std::chrono::seconds kMaxCallPause{4};
 constexpr uint32_t kMaxResponseSize = 256 << 20;
 constexpr size_t kMaxCopiedRequestSize = 64 << 10;
 
@@ -22,7 +26,51 @@ SSL_CTX& ConnectionContext::GetTlsContext() {
   return *tls_context_;
 }
 
+void ConnectionContext::RecordCallStart(const BrokerAddress& address) {
+  const std::scoped_lock lock(mutex_);
+  BrokerActivity& activity = activities_[address];
+  ++activity.running_call_count;
+  if (!activity.silence_start) activity.silence_start = Clock::now();
+}
+
+void ConnectionContext::RecordCallEnd(const BrokerAddress& address, bool has_response) {
+  const std::scoped_lock lock(mutex_);
+  BrokerActivity& activity = activities_[address];
+  --activity.running_call_count;
+  activity.last_call_end = Clock::now();
+  if (has_response) activity.silence_start.reset();
+}
+
+std::optional<ServerMonitor::Address> ConnectionContext::FindSilentServer(
+    std::chrono::milliseconds min_duration) const {
+  const std::scoped_lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  for (const auto& [address, activity] : activities_) {
+    const bool is_needed = activity.running_call_count > 0 || now - activity.last_call_end < kMaxCallPause;
+    if (is_needed && activity.silence_start && now - *activity.silence_start >= min_duration) {
+      return Address{address.host, address.port};
+    }
+  }
+  return std::nullopt;
+}
+
+bool ConnectionContext::ProbeServer(const Address& address, std::chrono::milliseconds timeout) const {
+  KafkaClientOptions options = options_;
+  options.request_timeout = timeout;
+  options.sasl = {};  // Another node has chosen the address, so it gets no password.
+  ConnectionContext context(std::move(options));
+  try {
+    BrokerConnection(context, {address.host, address.port}, -1).Connect();
+    return true;
+  } catch (const TransientError&) {
+    return false;
+  }
+}
+
 void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {
+  context_.RecordCallStart(address_);
+  // Every failure to get a response closes the socket.
+  const absl::Cleanup record_end = [this] { context_.RecordCallEnd(address_, socket_.has_value()); };
   if (!socket_ || Clock::now() >= session_expiry_ || socket_->IsClosedByPeer()) Connect();
   const auto [min_version, max_version] = version_ranges_[api.key];
   if (api.version < min_version || api.version > max_version) {

@@ -10,11 +10,12 @@
 #include "connectors/kafka/client/broker_socket.h"
 #include "connectors/kafka/client/client_options.h"
 #include "connectors/kafka/protocol/api.h"
+#include "connectors/server_monitor.h"
 
 namespace lockstep {
 
 // What a group of connections shares. Thread-safe.
-class ConnectionContext {
+class ConnectionContext final : public ServerMonitor {
  public:
   explicit ConnectionContext(KafkaClientOptions options) : options_(std::move(options)) {}
 
@@ -23,9 +24,21 @@ class ConnectionContext {
   // Loads the certificates on first use.
   SSL_CTX& GetTlsContext();
 
+  void RecordCallStart(const BrokerAddress& address);
+  void RecordCallEnd(const BrokerAddress& address, bool has_response);
+  std::optional<Address> FindSilentServer(std::chrono::milliseconds min_duration) const override;
+  bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const override;
+
  private:
+  struct BrokerActivity {
+    int running_call_count = 0;
+    std::chrono::steady_clock::time_point last_call_end;
+    std::optional<std::chrono::steady_clock::time_point> silence_start;  // Of the first call since the last response.
+  };
+
   const KafkaClientOptions options_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::map<BrokerAddress, BrokerActivity> activities_;
   std::shared_ptr<SSL_CTX> tls_context_;
 };
 
@@ -43,8 +56,10 @@ class BrokerConnection {
   // if the request may or may not have taken effect, and JobError for rejected credentials or too old a broker.
   void Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);
 
- private:
+  // Call does this on demand. Throws as Call does.
   void Connect();
+
+ private:
   void ReadApiVersions();
   void Authenticate();
   void Exchange(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);

@@ -84,6 +84,7 @@ class KafkaSink final : public Sink {
 
   // Each shard has a transactional id, connections, and a marker that every takeover of the sink reads.
   int GetMaxShardCount() const override { return 32; }
+  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return options_->connection_context; }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     return CreateKafkaPublisher(options_, std::move(options));

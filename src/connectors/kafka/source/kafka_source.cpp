@@ -40,6 +40,7 @@ class KafkaSource final : public Source {
   bool IsBounded() const override { return lister_.IsBounded(); }
   bool HasDeterministicOutliers() const override { return false; }
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
+  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return connection_context_; }
 
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
     KafkaClient client(connection_context_);

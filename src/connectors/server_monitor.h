@@ -1,0 +1,26 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+namespace lockstep {
+
+// Lets a node find out whether it alone has lost a server of a source or sink. Thread-safe.
+class ServerMonitor {
+ public:
+  struct Address {
+    std::string host;
+    int port = 0;
+  };
+
+  virtual ~ServerMonitor() = default;
+
+  // Returns a server that this process keeps asking, and that has not answered for `min_duration`. Does not block.
+  virtual std::optional<Address> FindSilentServer(std::chrono::milliseconds min_duration) const = 0;
+
+  // Whether the server answers on a new connection, each step within `timeout`. Blocks.
+  virtual bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const = 0;
+};
+
+}  // namespace lockstep
