@@ -1,7 +1,9 @@
 #include "state/value_set.h"
 
+#include <algorithm>
 #include <bit>
 #include <limits>
+#include <utility>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -11,6 +13,7 @@
 namespace lockstep {
 namespace {
 
+constexpr size_t kMinHeapSize = 256;
 constexpr size_t kMaxByteSize = size_t{1} << 31;
 
 bool IsEqualValue(std::string_view left, std::string_view right) {
@@ -26,13 +29,13 @@ void ValueSet::Insert(std::string_view value, uint32_t hash) {
   if (index_) {
     uint32_t& entry = FindEntry(value, hash);
     if (entry != 0) return;
-    entry = (hash & ~offset_mask_) | (bytes_.size() + 1);
+    entry = (hash & ~offset_mask_) | (byte_size_ + 1);
   } else {
     if (HasUnindexedValue(value, hash)) return;
     if (size_ < kMaxUnindexedSize) tags_[size_] = static_cast<char>(hash);
   }
   Append(value);
-  if (size_ > kMaxUnindexedSize && (size_ > index_size_ / 4 * 3 || bytes_.size() >= offset_mask_)) RebuildIndex();
+  if (size_ > kMaxUnindexedSize && (size_ > index_size_ / 4 * 3 || byte_size_ >= offset_mask_)) RebuildIndex();
 }
 
 bool ValueSet::HasUnindexedValue(std::string_view value, uint32_t hash) const {
@@ -45,7 +48,7 @@ bool ValueSet::HasUnindexedValue(std::string_view value, uint32_t hash) const {
 
 void ValueSet::InsertAll(std::string_view serialized_set) {
   if (size_ != 0) return ForEachValue(serialized_set, [&](std::string_view value) { Insert(value, HashValue(value)); });
-  bytes_.assign(serialized_set.begin(), serialized_set.end());
+  std::ranges::copy(serialized_set, ExtendBytes(serialized_set.size()));
   ForEachValue(serialized_set, [&](std::string_view value) {
     if (size_ < kMaxUnindexedSize) tags_[size_] = static_cast<char>(HashValue(value));
     ++size_;
@@ -57,25 +60,38 @@ uint32_t& ValueSet::FindEntry(std::string_view value, uint32_t hash) {
   for (uint32_t position = hash;; ++position) {
     uint32_t& entry = index_[position & (index_size_ - 1)];
     if (entry == 0) return entry;
-    if (((entry ^ hash) & ~offset_mask_) == 0 && IsEqualValue(GetValue((entry & offset_mask_) - 1), value))
-      return entry;
+    if (((entry ^ hash) & ~offset_mask_) != 0) continue;
+    std::string_view suffix = bytes().substr((entry & offset_mask_) - 1);
+    if (IsEqualValue(TakeFirstValue(suffix), value)) return entry;
   }
 }
 
 void ValueSet::Append(std::string_view value) {
-  if (bytes_.size() + value.size() > kMaxByteSize) {
-    throw JobError("the {} DISTINCT values of one group exceed the limit of {} bytes", size_, kMaxByteSize);
-  }
   std::string length;
   ByteWriter(length).WriteVarint(value.size());
-  for (const char byte : length) bytes_.push_back(byte);
-  bytes_.insert(bytes_.end(), value.begin(), value.end());
+  char* target = ExtendBytes(length.size() + value.size());
+  for (const char byte : length) *target++ = byte;
+  std::copy_n(value.data(), value.size(), target);
   ++size_;
+}
+
+char* ValueSet::ExtendBytes(size_t size) {
+  const size_t byte_size = byte_size_ + size;
+  if (byte_size > capacity_) [[unlikely]] {
+    if (byte_size > kMaxByteSize) {
+      throw JobError("the {} DISTINCT values of one group exceed the limit of {} bytes", size_, kMaxByteSize);
+    }
+    capacity_ = std::max(std::bit_ceil(byte_size), kMinHeapSize);
+    auto grown_bytes = std::make_unique_for_overwrite<char[]>(capacity_);
+    std::ranges::copy(bytes(), grown_bytes.get());
+    heap_bytes_ = std::move(grown_bytes);
+  }
+  return (heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data()) + std::exchange(byte_size_, byte_size);
 }
 
 void ValueSet::RebuildIndex() {
   index_size_ = std::bit_ceil(size_ + size_ / 2);
-  offset_mask_ = std::min<uint64_t>(std::bit_ceil(bytes_.size()) * 4 - 1, std::numeric_limits<uint32_t>::max());
+  offset_mask_ = std::min<uint64_t>(std::bit_ceil<uint64_t>(byte_size_) * 4 - 1, std::numeric_limits<uint32_t>::max());
   index_ = std::make_unique<uint32_t[]>(index_size_);
   size_t offset = 0;
   ForEachValue(bytes(), [&](std::string_view value) {
@@ -83,7 +99,7 @@ void ValueSet::RebuildIndex() {
     uint32_t position = hash;
     while (index_[position & (index_size_ - 1)] != 0) ++position;
     index_[position & (index_size_ - 1)] = (hash & ~offset_mask_) | (offset + 1);
-    offset = value.data() + value.size() - bytes_.data();
+    offset = value.data() + value.size() - bytes().data();
   });
 }
 

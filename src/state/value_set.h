@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -11,8 +9,27 @@
 
 namespace lockstep {
 
-// A set of byte strings in order of first insertion. The values lie in one buffer, which is also the serialized form.
-// A set of a few short values allocates nothing, and a large one has an index too. Not thread-safe.
+// Removes the first value from the bytes of a ValueSet, and returns it.
+inline std::string_view TakeFirstValue(std::string_view& serialized_set) {
+  const auto size = static_cast<uint8_t>(serialized_set.front());
+  if (size < 0x80 && size < serialized_set.size()) [[likely]] {  // The length is a varint of one byte.
+    const std::string_view value(serialized_set.data() + 1, size);
+    serialized_set.remove_prefix(size + 1);
+    return value;
+  }
+  ByteReader reader(serialized_set);
+  const std::string_view value = reader.ReadString();
+  serialized_set = reader.remaining();
+  return value;
+}
+
+template <typename Function>
+void ForEachValue(std::string_view serialized_set, Function function) {
+  while (!serialized_set.empty()) function(TakeFirstValue(serialized_set));
+}
+
+// A set of byte strings in order of first insertion. The values lie in one buffer, which is also the serialized form. A
+// set of a few short values allocates nothing, and a large one has an index too. Not thread-safe.
 class ValueSet {
  public:
   static uint32_t HashValue(std::string_view value);
@@ -23,51 +40,38 @@ class ValueSet {
   // Starts loading what Insert reads first, so that the cache misses of several sets overlap.
   void Prefetch(uint32_t hash) const {
     if (index_) __builtin_prefetch(&index_[hash & (index_size_ - 1)]);
-    __builtin_prefetch(bytes_.data() + bytes_.size());
+    __builtin_prefetch(bytes().data() + byte_size_);
   }
 
   // Inserts the values of another set's bytes(), in their order.
   void InsertAll(std::string_view serialized_set);
 
   // The values, each as ByteWriter::WriteString writes it.
-  std::string_view bytes() const { return {bytes_.data(), bytes_.size()}; }
+  std::string_view bytes() const { return {heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data(), byte_size_}; }
 
-  size_t GetByteSize() const {
-    return sizeof(*this) + (bytes_.capacity() > kInlineSize ? bytes_.capacity() : 0) + index_size_ * sizeof(uint32_t);
-  }
+  size_t GetByteSize() const { return sizeof(*this) + (heap_bytes_ ? capacity_ : 0) + index_size_ * sizeof(uint32_t); }
 
  private:
-  static constexpr size_t kInlineSize = 80;
+  static constexpr size_t kInlineSize = 76;  // The object then has the size of two cache lines.
   static constexpr size_t kMaxUnindexedSize = 16;
 
   bool HasUnindexedValue(std::string_view value, uint32_t hash) const;
-  std::string_view GetValue(size_t offset) const { return ByteReader(bytes().substr(offset)).ReadString(); }
   uint32_t& FindEntry(std::string_view value, uint32_t hash);
   void Append(std::string_view value);
+  // Returns `size` further bytes for the caller to fill.
+  char* ExtendBytes(size_t size);
   void RebuildIndex();
 
   std::array<char, kMaxUnindexedSize> tags_{};  // Until there is an index: one byte of each value's hash.
-  // Linear probing. An entry is 0, or has a value's offset in `bytes_` plus 1 under `offset_mask_` and hash bits above.
+  // Linear probing. An entry is 0, or has a value's offset in bytes() plus 1 under `offset_mask_` and hash bits above.
   std::unique_ptr<uint32_t[]> index_;
+  std::unique_ptr<char[]> heap_bytes_;
   uint32_t offset_mask_ = 0;
   uint32_t index_size_ = 0;
   uint32_t size_ = 0;
-  absl::InlinedVector<char, kInlineSize> bytes_;
+  uint32_t byte_size_ = 0;
+  uint32_t capacity_ = kInlineSize;
+  std::array<char, kInlineSize> inline_bytes_;
 };
-
-template <typename Function>
-void ForEachValue(std::string_view serialized_set, Function function) {
-  while (!serialized_set.empty()) {
-    const auto size = static_cast<uint8_t>(serialized_set.front());
-    if (size < 0x80 && size < serialized_set.size()) [[likely]] {  // The length is a varint of one byte.
-      function(std::string_view(serialized_set.data() + 1, size));
-      serialized_set.remove_prefix(size + 1);
-    } else {
-      ByteReader reader(serialized_set);
-      function(reader.ReadString());
-      serialized_set = reader.remaining();
-    }
-  }
-}
 
 }  // namespace lockstep

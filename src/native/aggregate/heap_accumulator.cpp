@@ -57,7 +57,7 @@ class HeapAccumulator : public ColumnAccumulator {
     Object* object = GetObject(state);
     const bool is_new = object == nullptr;
     if (is_new) {
-      object = new Object();
+      object = new Object;
       std::memcpy(state, static_cast<const void*>(&object), sizeof(void*));
     } else {
       heap_bytes -= GetHeapByteSize(*object);
