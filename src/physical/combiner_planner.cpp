@@ -17,7 +17,7 @@ constexpr size_t kMaxAccumulatorCount = 32;
 constexpr int64_t kMinLevelRatio = 4;
 constexpr int64_t kMinLevelAggregateCount = 3;
 // Every checkpoint empties the combiner, so a longer slice would hold memory and reduce nothing.
-constexpr int64_t kMaxLevelSliceLength = kMillisPerMinute;
+constexpr int64_t kMaxLevelSliceLength = 30 * kMillisPerSecond;
 // Checkpoints end slices about this often anyway, so a roll-up may shorten the slices of the finer key to this length.
 constexpr int64_t kMinRollUpSliceLength = 10 * kMillisPerSecond;
 
@@ -194,6 +194,9 @@ CombinerPlan PlanCombiner(const CombinerGroup& group, AggregateColumns& columns)
   AddLevels(make_level(all, -1), std::span(outputs).first(group.aggregates.size()), plan);
   if (!group.roll_ups.empty())
     AddLevels(make_level(group.roll_ups, 0), std::span(outputs).last(group.roll_ups.size()), plan);
+  for (AccumulatorSpec& spec : specs) {
+    if (spec.kind == AccumulatorKind::kCount) spec.kind = AccumulatorKind::kShortCount;
+  }
   AssignAccumulators(specs, plan);
   return plan;
 }

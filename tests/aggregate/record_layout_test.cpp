@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "native/row_store.h"
 #include "types/decimal.h"
 
 namespace lockstep {
@@ -11,6 +12,19 @@ Int128 ExportSum(const RecordLayout& layout, char* record) {
   std::vector<ColumnPtr> partials;
   layout.Export({&record, 1}, partials);
   return partials[0]->data<Int128>()[0];
+}
+
+TEST(RecordLayoutTest, CountExceeds32BitsInThePassOfAnotherAccumulator) {
+  const RecordLayout layout({{AccumulatorKind::kCount}, {AccumulatorKind::kSum, {TypeKind::kBigInt}, 0}});
+  std::string record = layout.initial_record();
+  const std::vector<char*> records(3, record.data());
+  const std::vector<ColumnPtr> columns(2, MakeBigIntColumn(std::vector<int64_t>(3, UINT32_MAX - 1)));
+  uint64_t heap_bytes = 0;
+  layout.Merge(columns, 0, std::span(records).first(1), heap_bytes);
+  layout.Update(columns, 0, records, heap_bytes);
+  std::vector<ColumnPtr> partials;
+  layout.Export(std::span(records).first(1), partials);
+  EXPECT_EQ(partials[0]->data<int64_t>()[0], int64_t{UINT32_MAX} + 2);
 }
 
 // The sum passes 2^64 upwards, and then -2^64 downwards.

@@ -26,8 +26,9 @@ struct OptionalRule {
   static T GetPartial(const State& state) { return state.value; }
 };
 
+template <typename Count>
 struct CountRule {
-  using State = int64_t;
+  using State = Count;
   using Partial = int64_t;
   static State GetInitialState() { return 0; }
   static void Add(State& state, int64_t count) { state += count; }
@@ -155,6 +156,14 @@ void AddToState(char* address, T value) {
   }
 }
 
+// For a count of either size: a short one never carries.
+void IncrementCount(char* address) {
+  AddToState<CountRule<uint32_t>>(address, 1);
+  if (LoadUnaligned<uint32_t>(address) == 0) [[unlikely]] {
+    AddToState<CountRule<uint32_t>>(address + sizeof(uint32_t), 1);
+  }
+}
+
 // `Argument` is the element type of the argument column, or void if every row adds 1.
 template <typename Rule, typename Argument = typename Rule::Partial>
 class FixedSizeAccumulator final : public ColumnAccumulator {
@@ -181,7 +190,7 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
     const auto count_distance = static_cast<ptrdiff_t>(*arguments.count_offset - arguments.offset);
     arguments.ForEachRow([=](char* state, size_t row) {
       add_row(state, row);
-      AddToState<CountRule>(state + count_distance, 1);
+      IncrementCount(state + count_distance);
     });
   }
 
@@ -268,7 +277,9 @@ std::unique_ptr<ColumnAccumulator> CreateExtremum(const AccumulatorSpec& spec) {
 std::unique_ptr<ColumnAccumulator> CreateAccumulator(const AccumulatorSpec& spec) {
   switch (spec.kind) {
     case AccumulatorKind::kCount:
-      return CreateWithRule<CountRule, void>({TypeKind::kBigInt});
+      return CreateWithRule<CountRule<int64_t>, void>({TypeKind::kBigInt});
+    case AccumulatorKind::kShortCount:
+      return CreateWithRule<CountRule<uint32_t>, void>({TypeKind::kBigInt});
     case AccumulatorKind::kSum:
     case AccumulatorKind::kDecimalSum:
       return CreateSum(spec);

@@ -14,6 +14,7 @@ namespace lockstep {
 // The primitives from which aggregate functions are computed. All skip NULL arguments.
 enum class AccumulatorKind {
   kCount,
+  kShortCount,  // A kCount in half the memory, for an owner that keeps it below 2^32.
   kSum,         // NULL without values. Integers wrap in 64 bits; the value after a DECIMAL overflow restarts it.
   kDecimalSum,  // Starts at 0, and is kDecimalOverflow for good after an overflow.
   kMin,
@@ -46,7 +47,7 @@ struct AccumulatorInput {
   std::span<char* const> records;             // A row whose record is nullptr is skipped.
   const ChunkSelection* selection = nullptr;  // The rows to use, none of which is NULL; nullptr for all rows.
   size_t offset = 0;                          // Of the accumulator's state in each record.
-  // Of a kCount state that Update increments for the same rows. Only for accumulators that own no heap memory.
+  // Of a count that Update increments for the same rows. Only for accumulators that own no heap memory.
   std::optional<size_t> count_offset;
 
   // Calls `function(state, row)` in row order.

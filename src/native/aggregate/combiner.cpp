@@ -166,7 +166,7 @@ class Level {
   SliceTables::TableMap::iterator FindSupersededSlice() {
     if (metrics_.open_group_count < kMinSupersededGroupCount) return slices_.tables().end();
     return std::ranges::adjacent_find(slices_.tables(), [](const auto& slice, const auto& next_slice) {
-      return slice.second->size() >= kMinSupersededGroupCount && next_slice.second->size() * 2 >= slice.second->size();
+      return slice.second->size() >= kMinSupersededGroupCount && next_slice.second->size() * 4 >= slice.second->size();
     });
   }
 
@@ -261,6 +261,8 @@ class Combiner final : public Operator {
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     const Batch& input = inputs[0];
     if (input.row_count == 0) return;
+    if (unflushed_row_count_ + input.row_count > std::numeric_limits<uint32_t>::max()) Flush(output);
+    unflushed_row_count_ += input.row_count;
     if (plan_->filter_column < 0) return levels_[0]->Accept(input, output);
     const std::vector<uint32_t> rows =
         SelectRows({input.columns[plan_->filter_column]->data<uint8_t>(), input.row_count});
@@ -286,6 +288,7 @@ class Combiner final : public Operator {
 
   void Flush(OperatorOutput& output) override {
     for (const auto& level : levels_) level->Flush(output);
+    unflushed_row_count_ = 0;
   }
 
   void Snapshot(StateWriter& /*writer*/) override {}
@@ -304,6 +307,7 @@ class Combiner final : public Operator {
  private:
   std::shared_ptr<const CombinerPlan> plan_;
   std::vector<std::unique_ptr<Level>> levels_;
+  uint64_t unflushed_row_count_ = 0;  // Bounds every count, so that none overflows.
 };
 
 }  // namespace

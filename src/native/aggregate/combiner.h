@@ -21,10 +21,10 @@ struct CombinerOutput {
 // Groups by some of its parent's keys, and by one slice length, which divides those of its outputs and of its children.
 struct CombinerLevel {
   WindowAssigner slices;
-  std::vector<int> parent_keys;  // For each key, its column in the parent or the input.
-  std::shared_ptr<const RecordLayout> layout;
-  int parent_level = -1;                 // -1 for the first level, which folds the input rows.
-  std::vector<int> parent_accumulators;  // For each accumulator, its number in the parent.
+  std::vector<int> parent_keys;                // For each key, its column in the parent or the input.
+  std::shared_ptr<const RecordLayout> layout;  // Its counts may be short.
+  int parent_level = -1;                       // -1 for the first level, which folds the input rows.
+  std::vector<int> parent_accumulators;        // For each accumulator, its number in the parent.
   std::vector<CombinerOutput> outputs;
 };
 

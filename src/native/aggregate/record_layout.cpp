@@ -12,7 +12,9 @@ const uint8_t* AdvanceFlags(const uint8_t* flags, size_t first_row) {
   return flags == nullptr ? nullptr : flags + first_row;
 }
 
-bool IsCount(const AccumulatorSpec& spec) { return spec.kind == AccumulatorKind::kCount; }
+bool IsCount(const AccumulatorSpec& spec) {
+  return spec.kind == AccumulatorKind::kCount || spec.kind == AccumulatorKind::kShortCount;
+}
 
 // The columns that decide which rows an accumulator reads. Either may be nullptr.
 struct RowFlags {
