@@ -68,12 +68,13 @@ void MeasureKey(std::string_view name, const std::vector<DataType>& types, MakeK
   }
 }
 
-}  // namespace
-}  // namespace lockstep
-
-int main() {
-  using namespace lockstep;
+void RunBenchmark() {
   MeasureKey("BIGINT", {{TypeKind::kBigInt}}, MakeIntegerKey);
   MeasureKey("BIGINT, STRING", {{TypeKind::kBigInt}, {TypeKind::kString}}, MakePairKey);
   MeasureKey("UUID", {{TypeKind::kString}}, MakeUuidKey);
 }
+
+}  // namespace
+}  // namespace lockstep
+
+int main() { lockstep::RunBenchmark(); }

@@ -128,6 +128,7 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
                                column.is_serialized);
   };
   std::vector<ExpressionPtr> shifted_comparisons;
+  shifted_comparisons.reserve(comparisons.size());
   for (const ExpressionPtr& comparison : comparisons)
     shifted_comparisons.push_back(ReplaceColumns(comparison, shift_column));
   for (BoundAggregate& aggregate : timed_input.aggregates) {
