@@ -169,7 +169,7 @@ def parse_marker(line: str) -> Marker:
 
 
 def load_sink(directory: Path, name: str) -> SinkRecord:
-    expected_paths = (directory / "expected" / name).rglob("[!._]*")
+    expected_paths = (directory / "expected" / name).glob("[!._]*")
     return SinkRecord(
         name,
         rows=[parse_row(line) for line in read_lines(directory / f"received/{name}.rows")],
