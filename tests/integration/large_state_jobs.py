@@ -58,7 +58,7 @@ INDIVISIBLE_QUERIES = {
 }
 
 
-def format_large_state_job(name, event_count, key_size):
+def format_large_state_job(name: str, event_count: int, key_size: int) -> str:
     """A key has `key_size` bytes and one or two events, mostly."""
     return (
         SOURCE.format(scale=event_count / 2e8, key_count=event_count * 3 // 4 + 1, key_size=key_size)
