@@ -193,7 +193,7 @@ bool Fragment::NeedsLoad(int64_t watermark, Duration now) const {
   // Replaying no sooner than this bounds the cost of loading by the size of the input, and no later bounds the memory.
   const size_t state_bytes = std::max<size_t>(spilled_metrics_.state_bytes, memory.fragment_bytes);
   const size_t growth_bytes = std::min(log_row_count_ * growth_bytes_per_row_, log_size_ * kMaxLogExpansion);
-  if (growth_bytes * 2 >= state_bytes || log_size_ >= kMaxLogToStateRatio * state_bytes) return true;
+  if (growth_bytes >= state_bytes || log_size_ >= kMaxLogToStateRatio * state_bytes) return true;
   if (watermark <= spill_watermark_) return false;
   const Duration interval = std::max<Duration>(kMinLoadInterval, kLoadIntervalPerByte * memory.spilled_bytes.load());
   return watermark == kMaxWatermark || now - spill_time_ >= interval;
