@@ -11,7 +11,7 @@ from minio_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY
 from server_process import LOOPBACK_HOST, TOOLS_DIRECTORY, find_free_port, run_installer
 
 PROGRAM = TOOLS_DIRECTORY.parent / "bench/cluster/cluster_benchmark.py"
-NODE_COUNT = 18
+PROCESS_COUNT = 18
 JOB_OPTIONS = ["--scale=0.0005", "--seed=5", "--seconds=90", "--partitions=128"]
 
 
@@ -35,7 +35,7 @@ def test_grid_on_several_servers_equals_the_reference(require_micromamba, tmp_pa
         minio_option = f"--minio={run_installer('install_minio.sh')}"
         for index, address in enumerate(addresses):
             start_machine("store", minio_option, f"--address={address}", f"--directory={tmp_path / str(index)}")
-        counts = [f"--node-count={NODE_COUNT}", f"--process-count={NODE_COUNT}", "--first-node-index=0"]
+        counts = [f"--node-count={PROCESS_COUNT}", f"--process-count={PROCESS_COUNT}", "--first-node-index=0"]
         start_machine("node", f"--host={LOOPBACK_HOST}", "--first-port=0", *counts, "--", "--memory-limit=256MiB")
         run_step("expected", *JOB_OPTIONS, "--reference", f"--directory={tmp_path / 'reference'}")
         run_step("job", *JOB_OPTIONS, "--backlog", counts[0])
@@ -43,6 +43,6 @@ def test_grid_on_several_servers_equals_the_reference(require_micromamba, tmp_pa
             run_step("digest", f"--address={address}")
 
     summary = json.loads(run_step("summarize"))
-    assert (summary["state"], summary["nodes"]) == ("finished", NODE_COUNT)
+    assert (summary["state"], summary["nodes"]) == ("finished", PROCESS_COUNT)
     assert summary["expected-reference"]["rows"] > 5000
     assert summary["expected-reference"]["differing_sinks"] == []
