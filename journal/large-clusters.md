@@ -1,0 +1,57 @@
+# Running on 1,000 one-core machines
+
+## Problem
+
+The grid exchange and the control tree had only been simulated, and nothing had run on more than six machines. The target
+is Vireo from the generator at 20,000 events per second and machine, on 10, 100 and 1,000 machines.
+[docs/scaling.md](../docs/scaling.md) has the method and the final figures.
+
+The machines are virtual, and their packets pass through a tunnel process on the same core. A first profile showed what that
+changes: a packet and a first-touched page each cost several times what they do on the development machine, and the tunnel
+uses more CPU than Lockstep does.
+
+There was one chance at 1,000 machines, so the order of work was: arithmetic for whatever concentrates on one node, runs on
+10 and 100 machines, and a rehearsal with 936 processes on 72 cores.
+
+## Found by arithmetic
+
+These were built before the first run, so none has a figure of its own from before the change.
+
+| Bottleneck at 1,000 machines | Options | Choice |
+|---|---|---|
+| `exchange_1s` sums a DOUBLE over every row in order: 20 million rows per second into one core, which was later measured to take about 6 million | Distribute by window; merge on other nodes and send bare values; sum speculatively within a binade; move the state instead of the rows | Move the state (`OperatorRing`). By window, one node still gets a whole second, about 3 GB, and only the epochs in flight overlap. Bare values are still 180 MB/s into one core. The binade method needs a second round and a fallback, and covers only sums. In the ring only the fold is serial, about 10 ns a row. |
+| 3 GB of parts and 25,000 sink files per checkpoint; a MinIO core takes about 4 ms a request | Distributed MinIO; combine output along the tree; independent servers | Independent servers, chosen by node index (`sharded_store.cpp`). Erasure coding multiplies each write, and the tree would send all output over the network once more. The first version put a whole sink on one server, which would have had 900 writes at once, and hashing file names would have connected every node to every server. |
+| Publishing read each sink's segment back, and a restore read each block separately | Coalesce ranges; cache parts | Cache parts (`part_cache.cpp`). One mechanism removes both, and a node that keeps its index restores without a request. |
+| Each node pinged 60 peers four times a second, and listed the log once a second | | Four pings a tick besides the tree's, and 32 probes a second in the whole cluster. |
+| Removing a member shifted every later index, and so every column of the grid | | The last member takes the free index, and groups have a fixed size. |
+| The first node to report a dead peer was blamed at the next death | | A report counts against the reporter only if the suspect turns out to be alive. |
+| The leader got the busiest partition, 160,000 events per second | | Ties go to the last node. |
+
+A single key cannot be helped in the same way: the busiest bidder has 7% of the rows and a DOUBLE sum. With all rows under
+one key, on 7 machines, the owner took 3.7 million rows per second in about 60% of its core. At 1,000 machines it gets 1.4
+million.
+
+## Found on 100 machines
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The leader had 1,343 sockets | Each sink kept its own connections to each server | One pool of 64 handles for the process: 114 TCP connections. The first count included two local sockets per curl handle. |
+| `run --nodes 3` failed with a corrupt log entry | My pool: forked children inherited the parent's idle connection and read each other's responses. It was on the main branch for 17 minutes, because I had not run the S3 tests. | A child starts with an empty pool. |
+| The tunnel used 12% of a core and libcrypto 2% | TLS sent each record as a packet, and an epoch without rows cost 36 frames every 150 ms | `TCP_CORK`, and 40 ms between epochs per unit of `sqrt(N)` instead of 16. Together with the change to jemalloc and the faster encoder, a machine went from 0.33 to 0.28 cores; they were not measured apart. |
+| The watermark advanced by 1 ms per epoch for a minute | A buffer that was full of rows far above the cut read its slowest partition only when no row lay below it, so each epoch passed one of the 4,096 partitions. I first suspected the batch size and the outlier rule. The cause was inferred from the counts, not reproduced apart. | It reads on until it has half a batch. It has not recurred. |
+
+The DOUBLE was 8 of the 22 bytes of a row for the busiest key and for the ring. One that came from decimal text now takes 3.
+
+## Found in the rehearsal
+
+Thirteen processes per core make every timeout marginal, which made this a good test of what happens after a false one. It
+took four attempts.
+
+| Attempt | Result | Cause | Change |
+|---|---|---|---|
+| 1 | 40 s and three terms to form; after one exclusion no leader lasted, and no checkpoint was saved | Nodes without a view polled the log four times a second. MinIO served 600 requests a second, so appends took longer than the lease. | A slow poll delays the next by up to 40 times its excess over 150 ms. The lease grows with the node count, which the log entry now has. |
+| 2 | Formed in 12 s and one term; then 30 restarts in 12 s | Views changed faster than they spread, pongs from the previous view did not count, unanswered pings were repeated, and each restart queued 31 manifests of 1 MB ahead of the leader's pings. | A pong from any view ends silence, the manifest is compressed, and failures within 2.5 s share a restart. |
+| 3 | A restart every few seconds | 110 TLS handshakes per process delayed pongs beyond 6 s, and during the restarts idle links closed, so the handshakes were repeated. | Timeouts grow with the number of recent views, and idle links last 90 s. I also lowered the processes' priority below the tunnel's, so the two effects are not separated. |
+| 4 | Committed throughout, also after kills | | |
+
+The price is slower detection of a silent failure in clusters above 224 nodes. A closed connection is still noticed at once.
