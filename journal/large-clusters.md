@@ -55,3 +55,34 @@ took four attempts.
 | 4 | Committed throughout, also after kills | | |
 
 The price is slower detection of a silent failure in clusters above 224 nodes. A closed connection is still noticed at once.
+
+## Direct or grid exchange
+
+Each run is 75 s of live input at 22,000 events per second and node, measured from submission to the end. `grid_min_node_count`
+was overridden in a local build. There is one run of each. The pair of 36 ran at once on different machines, and the pair of 17
+one after the other on the same.
+
+| Nodes | Exchange | CPU-s per million events, process | The same, whole machine | Frame bytes per event | Connections per node | CPU-s of the busiest node |
+|---|---|---|---|---|---|---|
+| 17 | Direct | 6.50 | 13.4 | 101 | 71 | 15.9 |
+| 17 | Grid | 6.25 | 12.0 | 160 | 54 | 13.8 |
+| 36 | Direct | 6.24 | 15.6 | 126 | 115 | 22.9 |
+| 36 | Grid | 6.29 | 14.0 | 221 | 66 | 14.0 |
+
+I expected direct to win at 17, with 37% fewer bytes. It does not: packets cost more than bytes, and direct has no ring, so one
+node gets every row of `exchange_1s`. The process figures differ by less than the machines do. The grid stays the choice from
+17 nodes on; below that a node has at most 15 peers, and the grid was not measured. The only direct run on 90 nodes hit the stalled watermark
+above, so it has no figure per event. It does show the cost of frames alone: 9.5 empty epochs a second took 0.57 cores per machine.
+
+## Rows or partial aggregates
+
+The same method on 9 nodes, both at once. For rows, a local build planned every aggregate over the source like an
+order-sensitive one: one exchange per distinct key, folded by the owner.
+
+| Exchange | CPU-s per million events, process | Whole machine | Frame bytes per event |
+|---|---|---|---|
+| Partial aggregates | 7.32 | 13.6 | 105 |
+| Rows | 8.00 | 14.7 | 174 |
+
+The margin is small because sessions and DOUBLE sums send rows in both. Partials stay the default. They matter more as the
+cluster grows, because with rows the owner of `(US, mobile)` would get 16% of all events.
