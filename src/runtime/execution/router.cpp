@@ -12,6 +12,10 @@
 namespace lockstep {
 namespace {
 
+size_t CountFields(const Batch& batch, size_t row_count) {
+  return row_count * (batch.columns.size() + kOrderColumns.size());
+}
+
 auto GetSortKey(const Delivery& delivery) {
   return std::tuple(delivery.consumer.node_index, delivery.consumer.input_index, delivery.consumer.stream_rank);
 }
@@ -105,7 +109,8 @@ void Router::Forward(const DataflowGraph::Consumer& consumer, const Batch& rows,
     } else if (const int target = topology_.hops[hop_index].target_nodes[index]; target == topology_.node_index) {
       Arrive(consumer, std::move(parts[index]), hop_index + 1);
     } else {
-      WriteBatch(parts[index], BeginParcel(consumer, hop_index, target));
+      WriteBatch(parts[index],
+                 BeginParcel(consumer, hop_index, target, CountFields(parts[index], parts[index].row_count)));
     }
   }
 }
@@ -121,14 +126,18 @@ void Router::SendByKeyGroup(const DataflowGraph::Consumer& consumer, const Batch
     if (hop.target_nodes[index] == topology_.node_index) {
       Arrive(consumer, TakeRows(rows, part), hop_index + 1);
     } else {
-      WriteBatch(rows, part, BeginParcel(consumer, hop_index, hop.target_nodes[index]));
+      WriteBatch(rows, part, BeginParcel(consumer, hop_index, hop.target_nodes[index], CountFields(rows, part.size())));
     }
   }
 }
 
-std::string& Router::BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node) {
+std::string& Router::BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node,
+                                 size_t field_count) {
   const HopId hop{graph_.GetLayout(consumer.node_index).stage, static_cast<int>(hop_index)};
   std::string& parcel = output_.parcels[{hop, target_node}];
+  // Doubling would copy each byte about once more.
+  const size_t expected_size = field_count * sizeof(int64_t);
+  if (parcel.capacity() - parcel.size() < expected_size) parcel.reserve(parcel.size() + 2 * expected_size);
   ByteWriter writer(parcel);
   if (parcel.empty()) writer.Write(FrameKind::kData);
   writer.Write(consumer);

@@ -63,7 +63,8 @@ class Router {
  private:
   void Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index);
   void SendByKeyGroup(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index);
-  std::string& BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node);
+  std::string& BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node,
+                           size_t field_count);
   void Arrive(const DataflowGraph::Consumer& consumer, Batch rows, size_t next_hop_index);
   std::vector<Batch> Split(const DataflowGraph::Consumer& consumer, const Batch& rows,
                            std::span<const KeyGroupRange> ranges) const;
