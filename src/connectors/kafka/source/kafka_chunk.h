@@ -28,7 +28,7 @@ struct ConsumeOptions {
   bool reads_committed = true;
   bool keeps_details = false;
   // The least time between two fetches from a broker that has no backlog. It turns a trickle into batches.
-  std::chrono::milliseconds fetch_interval{50};
+  std::chrono::milliseconds fetch_interval{100};
 };
 
 }  // namespace lockstep
