@@ -9,6 +9,7 @@ import json
 import re
 import subprocess
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 from engines import TOOLS_DIRECTORY, install_flink
@@ -31,13 +32,13 @@ BACKLOG_OPTIONS = "'scan.bounded.mode' = 'latest-offset'"
 FINAL_WATERMARKS = dict.fromkeys(SINK_NAMES, MAX_WATERMARK)
 
 
-def prepare_run(directory: Path, servers: str, source_options: str) -> str:
+def prepare_run(directory: Path, servers: str, source_options: str, source_topic: str) -> str:
     """Writes kafka.sql with sink topics of its own, creates those, and returns their prefix."""
     prefix = f"{directory.name}-"
     directory.mkdir()
     write_kafka_job(directory, servers, source_options, prefix)
     path = directory / "kafka.sql"
-    path.write_text(path.read_text().replace(f"'{prefix}{SOURCE_TOPIC}'", f"'{SOURCE_TOPIC}'"))
+    path.write_text(path.read_text().replace(f"'{prefix}{SOURCE_TOPIC}'", f"'{source_topic}'"))
     with KafkaDriver(servers) as driver:
         for sink in SINK_NAMES:
             driver.create_topic(prefix + sink, SINK_PARTITION_COUNT)
@@ -50,20 +51,19 @@ def read_output(directory: Path, stream: Stream, servers: str, prefix: str) -> O
     return Output(directory / "actual")
 
 
-def run_lockstep(binary: Path, directory: Path, stream: Stream, servers: str, client: str) -> tuple[int, Output]:
-    """Returns the event count and the output."""
-    prefix = prepare_run(directory, servers, f"{BACKLOG_OPTIONS}, 'scan.client' = '{client}'")
+def run_lockstep(binary: Path, directory: Path, stream: Stream, servers: str, client: str) -> Output:
+    prefix = prepare_run(directory, servers, f"{BACKLOG_OPTIONS}, 'scan.client' = '{client}'", SOURCE_TOPIC)
     options = ["--nodes=3", "--parallelism=2", "--report=report.json"]
     subprocess.run([binary, "run", "kafka.sql", *options], cwd=directory, check=True, capture_output=True)
     report = json.loads((directory / "report.json").read_text())
     cost = report["cpu_seconds"] / report["input_events"] * 1e6
     print(f"Lockstep, {client} client: {cost:.3f} CPU-s per million events, {report['wall_seconds']:.1f} s", flush=True)
-    return report["input_events"], read_output(directory, stream, servers, prefix)
+    return read_output(directory, stream, servers, prefix)
 
 
-def run_flink(directory: Path, stream: Stream, servers: str, source_options: str) -> tuple[float, Output]:
+def run_flink(directory: Path, stream: Stream, servers: str, source_topic: str) -> tuple[float, Output]:
     """Returns the CPU-seconds and the output."""
-    prefix = prepare_run(directory, servers, source_options)
+    prefix = prepare_run(directory, servers, BACKLOG_OPTIONS, source_topic)
     sink_options = (
         r"\g<0>, 'sink.delivery-guarantee' = 'exactly-once', 'sink.transactional-id-prefix' = '\1', "
         "'properties.transaction.timeout.ms' = '900000'"
@@ -73,7 +73,7 @@ def run_flink(directory: Path, stream: Stream, servers: str, source_options: str
     (directory / "input").mkdir()
     environment = install_flink(needs_avro=False)
     connector_directory = run_installer("install_maven_artifact.sh", KAFKA_CONNECTOR_ARTIFACT)
-    environment |= {"EXTRA_CLASSPATH": f"{connector_directory}/*", "STARTUP_CPU_S": "0"}
+    environment |= {"EXTRA_CLASSPATH": f"{connector_directory}/*"}
     log = subprocess.check_output(
         [TOOLS_DIRECTORY / "flink-baseline/run", directory, "tuned"], env=environment, text=True
     )
@@ -81,15 +81,21 @@ def run_flink(directory: Path, stream: Stream, servers: str, source_options: str
     return figures["user_s"] + figures["system_s"], read_output(directory, stream, servers, prefix)
 
 
-def measure_flink(directory: Path, stream: Stream, servers: str, event_count: int) -> int:
-    """Returns Flink's output row count. A run on each partition's first record measures its start-up."""
-    offsets = ";".join(f"partition:{index},offset:1" for index in range(stream.partition_count))
-    startup_options = f"'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-offsets' = '{offsets}'"
-    startup_seconds, _ = run_flink(directory / "flink-startup", stream, servers, startup_options)
-    cpu_seconds, output = run_flink(directory / "flink", stream, servers, BACKLOG_OPTIONS)
+def produce_backlog(arguments: argparse.Namespace, stream: Stream, servers: str, topic: str) -> int:
+    """Returns the event count."""
+    command = [*stream.build_produce_command(arguments.binary, servers, arguments.compression), f"--topic={topic}"]
+    return int(subprocess.check_output(command, text=True).split()[1])
+
+
+def measure_flink(arguments: argparse.Namespace, directory: Path, servers: str, event_count: int) -> int:
+    """Returns Flink's output row count. A run on a shorter stream has the same start-up and JIT compilation."""
+    stream = build_stream(arguments)
+    short_count = produce_backlog(arguments, replace(stream, seconds=stream.seconds // 4), servers, "short")
+    short_seconds, _ = run_flink(directory / "flink-short", stream, servers, "short")
+    cpu_seconds, output = run_flink(directory / "flink", stream, servers, SOURCE_TOPIC)
     print(
-        f"Flink: {(cpu_seconds - startup_seconds) / event_count * 1e6:.1f} CPU-s per million events, "
-        f"without {startup_seconds:.0f} CPU-s of start-up"
+        f"Flink: {(cpu_seconds - short_seconds) / (event_count - short_count) * 1e6:.1f} CPU-s per million events "
+        f"({cpu_seconds:.0f} CPU-s for {event_count} events, less {short_seconds:.0f} for {short_count})"
     )
     return output.row_count
 
@@ -103,16 +109,16 @@ def main() -> None:
         directory = Path(temporary_directory)
         with KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS, java_options=("-Xmx2g",)) as cluster:
             servers = cluster.get_bootstrap_servers()
-            subprocess.run(stream.build_produce_command(binary, servers, arguments.compression), check=True)
+            event_count = produce_backlog(arguments, stream, servers, SOURCE_TOPIC)
             runs = [
                 run_lockstep(binary, directory / f"{client}-{index}", stream, servers, client)
                 for index in range(3)
                 for client in ("native", "librdkafka")
             ]
-            event_count, output = runs[0]
-            for _, other_output in runs[1:]:
+            output = runs[0]
+            for other_output in runs[1:]:
                 compare_digests(other_output, output, FINAL_WATERMARKS)
-            flink_row_count = measure_flink(directory, stream, servers, event_count)
+            flink_row_count = measure_flink(arguments, directory, servers, event_count)
             print(f"seed {stream.seed}: Lockstep wrote {output.row_count} rows, and Flink {flink_row_count}")
         if not arguments.no_check:
             check_output(binary, directory, stream, output, FINAL_WATERMARKS, [])
