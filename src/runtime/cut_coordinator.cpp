@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/input/partition_buffer.h"
+
 namespace lockstep {
 namespace {
 
@@ -10,7 +12,21 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMinEpochInterval = milliseconds(10);
 constexpr Duration kMaxEpochInterval = milliseconds(150);
+// A job without input has fewer epochs. Its cut must have stood still for longer than an idle timeout usually holds it.
+constexpr Duration kMinIdleDuration = milliseconds(3000);
+constexpr Duration kIdleEpochInterval = milliseconds(500);
 constexpr Duration kEpochIntervalPerPeer = milliseconds(20);
+
+// `is_stuck` means that the cut has not moved although rows of its watermark wait in a full buffer.
+int64_t ChooseIdleWatermark(const PipelineReport& report, bool is_stuck) {
+  const int64_t watermark = report.min_active_watermark;
+  // If every unfinished partition is idle, they follow the one that is furthest ahead, as in Flink.
+  if (watermark == kMaxWatermark) return report.max_idle_watermark;
+  // At the same watermark, an idle partition precedes the rows of an active one with a higher index. That one is not
+  // read while its rows wait in a full buffer, so neither would ever move (journal/kafka-consumption.md).
+  const bool is_tie = is_stuck && watermark == report.max_cut.watermark;
+  return is_tie ? GetWatermarkAbove(watermark) : watermark;
+}
 
 }  // namespace
 
@@ -38,12 +54,11 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {
     const PipelineReport& reported = report.pipelines[index];
     PipelinePlan& pipeline = plan.pipelines[index];
+    const bool is_stuck = reported.max_cut <= pipeline.cut && report.Has(EpochReport::kHasRowsAtCut);
     pipeline.cut = std::max(pipeline.cut, reported.max_cut);
     pipeline.claimed_watermark = reported.min_claimed_watermark;
-    // If every unfinished partition is idle, they follow the one that is furthest ahead, as in Flink.
     if (report.Has(EpochReport::kHasIdlePartition)) {
-      pipeline.idle_watermark =
-          reported.min_active_watermark != kMaxWatermark ? reported.min_active_watermark : reported.max_idle_watermark;
+      pipeline.idle_watermark = ChooseIdleWatermark(reported, is_stuck);
     }
     has_ended &= pipeline.cut == kLastOrderKey;
   }
@@ -53,11 +68,17 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
       plan.is_checkpoint || (plan.fires_windows && report.Has(EpochReport::kHasDueWork)) ||
       (plan.consumes_input && ((report.Has(EpochReport::kHasBacklog) && has_progress) ||
                                report.Has(EpochReport::kHasLocalRows) || (has_ended && !plan.is_final)));
+  if (has_progress) next_epoch_time_ = std::min(next_epoch_time_, last_epoch_time_ + epoch_interval_);
   if (!is_urgent && now < next_epoch_time_) return {};
 
+  if (has_progress || is_blocked || report.Has(EpochReport::kHasBacklog) || (is_urgent && !plan.is_checkpoint)) {
+    last_activity_time_ = now;
+  }
+  const Duration max_interval = now - last_activity_time_ < kMinIdleDuration ? kMaxEpochInterval : kIdleEpochInterval;
   current_interval_ = has_progress || is_urgent || is_blocked
                           ? epoch_interval_
-                          : std::min(current_interval_ * 2, std::max(kMaxEpochInterval, epoch_interval_));
+                          : std::min(current_interval_ * 2, std::max(max_interval, epoch_interval_));
+  last_epoch_time_ = now;
   next_epoch_time_ = now + current_interval_;
   last_pipelines_ = plan.pipelines;
   checkpoint_request_.reset();

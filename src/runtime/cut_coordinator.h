@@ -26,6 +26,8 @@ class CutCoordinator {
   const Duration epoch_interval_;
   std::vector<PipelinePlan> last_pipelines_;
   std::optional<bool> checkpoint_request_;  // Holds `rewrites_all_blocks`.
+  Duration last_activity_time_{};
+  Duration last_epoch_time_{};
   Duration next_epoch_time_{};
   Duration current_interval_;
 };

@@ -60,6 +60,7 @@ struct EpochReport {
     kIsUnfinished = 16,  // Some result is still to come.
     kHasLocalRows = 32,  // A pipeline without cuts has a backlog.
     kHasIdlePartition = 64,
+    kHasRowsAtCut = 128,  // A full buffer has rows of an active partition with the last cut's watermark.
   };
 
   std::vector<PipelineReport> pipelines;

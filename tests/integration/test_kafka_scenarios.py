@@ -130,6 +130,18 @@ def test_empty_partition_is_named_and_times_out(partition_count, node_count, kaf
         verify_job(tmp_path)
 
 
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_idle_partition_lets_rows_of_its_own_watermark_pass(node_count, kafka, driver, tmp_path):
+    """Partition 0 follows the watermark of partition 1, whose rows of that watermark fill the read-ahead buffer."""
+    topic = EventTopic(kafka, driver, 2)
+    topic.produce([1], [1] * 30000 + list(range(2, 12)))
+    with ObservedJob(
+        write_event_job(tmp_path, topic.options | IDLE), "--batch-size", 100, "--nodes", node_count
+    ) as job:
+        job.wait_for_committed_events(topic.event_count - 2)
+        verify_job(tmp_path)
+
+
 def test_blocked_sink_makes_no_partition_idle(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, 4)
     topic.produce([0], make_times(0, 20000, 0.5))

@@ -216,6 +216,8 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
       pipeline.max_idle_watermark = std::max(pipeline.max_idle_watermark, entry.frontier.watermark);
     } else {
       pipeline.min_active_watermark = std::min(pipeline.min_active_watermark, entry.input->GetTrustedWatermark());
+      if (entry.row_count != 0 && entry.head.watermark == last_cut_.watermark && IsBufferFull())
+        report.flags |= EpochReport::kHasRowsAtCut;
     }
   }
 }
