@@ -14,7 +14,7 @@ constexpr Duration kMinEpochInterval = milliseconds(10);
 constexpr Duration kMaxEpochInterval = milliseconds(150);
 // A job without input has fewer epochs. Its cut must have stood still for longer than an idle timeout usually holds it.
 constexpr Duration kMinIdleDuration = milliseconds(3000);
-constexpr Duration kIdleEpochInterval = milliseconds(500);
+constexpr Duration kMaxIdleEpochInterval = milliseconds(1000);
 constexpr Duration kEpochIntervalPerPeer = milliseconds(20);
 
 // `is_stuck` means that the cut has not moved although rows of its watermark wait in a full buffer.
@@ -36,6 +36,7 @@ CutCoordinator::CutCoordinator(size_t pipeline_count, int node_count, Duration c
           std::clamp(checkpoint_interval / 10, kMinEpochInterval, kMaxEpochInterval),
           // An epoch costs each node a frame for each of its peers.
           std::min(kEpochIntervalPerPeer * std::lround(2 * (std::sqrt(node_count) - 1)), checkpoint_interval / 4))),
+      idle_epoch_interval_(std::clamp(checkpoint_interval / 10, kMaxEpochInterval, kMaxIdleEpochInterval)),
       last_pipelines_(pipeline_count),
       current_interval_(epoch_interval_) {}
 
@@ -74,7 +75,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
   if (has_progress || is_blocked || report.Has(EpochReport::kHasBacklog) || (is_urgent && !plan.is_checkpoint)) {
     last_activity_time_ = now;
   }
-  const Duration max_interval = now - last_activity_time_ < kMinIdleDuration ? kMaxEpochInterval : kIdleEpochInterval;
+  const Duration max_interval = now - last_activity_time_ < kMinIdleDuration ? kMaxEpochInterval : idle_epoch_interval_;
   current_interval_ = has_progress || is_urgent || is_blocked
                           ? epoch_interval_
                           : std::min(current_interval_ * 2, std::max(max_interval, epoch_interval_));

@@ -24,6 +24,7 @@ class CutCoordinator {
 
  private:
   const Duration epoch_interval_;
+  const Duration idle_epoch_interval_;
   std::vector<PipelinePlan> last_pipelines_;
   std::optional<bool> checkpoint_request_;  // Holds `rewrites_all_blocks`.
   Duration last_activity_time_{};
