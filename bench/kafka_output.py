@@ -34,6 +34,7 @@ class Stream:
     seconds: int
     seed: int
     partition_count: int
+    rate_factor: int = 1  # Multiplies `rate` without adding keys.
 
     @property
     def start_ms(self) -> int:
@@ -47,14 +48,20 @@ class Stream:
     @property
     def sample_divisor(self) -> int:
         """There are about rate / 5 users at a time, and each stays for 40 s."""
-        return max(1, self.rate // 5 * self.seconds // 40 // MIN_SAMPLED_KEY_COUNT)
+        return max(1, self.rate // 5 * (self.seconds + 15) // 40 // MIN_SAMPLED_KEY_COUNT)
 
     def format_start_time(self) -> str:
         return f"{datetime.fromtimestamp(self.start_ms / 1000, UTC):%Y-%m-%d %H:%M:%S}"
 
     def build_generate_command(self, binary: Path) -> list[str]:
         options = f"--rate={self.rate} --seconds={self.seconds} --seed={self.seed} --partitions={self.partition_count}"
-        return [str(binary), "generate", *options.split(), f"--start-time={self.format_start_time()}"]
+        return [
+            str(binary),
+            "generate",
+            *options.split(),
+            f"--rate-factor={self.rate_factor}",
+            f"--start-time={self.format_start_time()}",
+        ]
 
     def build_produce_command(
         self, binary: Path, servers: str, codec: str, clock_offset_ms: int | None = None
@@ -73,7 +80,7 @@ class Stream:
         options = (
             f"'connector' = 'vireo-generator', 'scale' = '{self.rate / 2e6}', 'seed' = '{self.seed}', "
             f"'partitions' = '{self.partition_count}', 'duration' = '{self.seconds} s', "
-            f"'start-time' = '{self.format_start_time()}'"
+            f"'rate-factor' = '{self.rate_factor}', 'start-time' = '{self.format_start_time()}'"
         )
         return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options)
 
@@ -176,7 +183,7 @@ def check_output(
     binary: Path, directory: Path, stream: Stream, actual: Output, watermarks: Mapping[str, int], overrides: list[str]
 ) -> None:
     """Raises ValueError unless every sink has exactly the expected rows up to its entry of `watermarks`."""
-    if stream.rate * stream.seconds <= MAX_REFERENCE_EVENT_COUNT:
+    if stream.rate * stream.rate_factor * stream.seconds <= MAX_REFERENCE_EVENT_COUNT:
         command = build_replay_command(binary, "reference", directory / "reference", overrides)
         expected = compute_output(directory / "reference", stream, stream.build_generator_job(), command)
         print(f"{compare_digests(actual, expected, watermarks)} rows equal the reference's")

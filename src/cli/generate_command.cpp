@@ -83,6 +83,8 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--rate", arguments->events_per_second, "Bids per second, instead of --scale")
       ->check(CLI::Range(1e-3, 2e9))
       ->excludes(scale);
+  command->add_option("--rate-factor", parameters.rate_factor, "Multiplies the rate, but not the number of keys")
+      ->check(CLI::Range(1, 1000));
   command->add_option("--seconds", arguments->duration_s, "Length in event time")->check(CLI::Range(1, 1'000'000'000));
   command->add_option("--seed", parameters.seed, "Seed of all random draws");
   command->add_option("--partitions", parameters.partition_count, "Number of files or partitions")

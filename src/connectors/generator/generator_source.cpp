@@ -156,6 +156,9 @@ VireoParameters ReadParameters(OptionReader& options) {
   if (const auto scale = options.FindString("scale")) parameters.scale = ParseDouble(*scale).value_or(0);
   if (!(parameters.scale > 0 && parameters.scale <= 1000))
     options.RefuseOption("scale", "it must be above 0 and at most 1000");
+  const int64_t rate_factor = options.GetInteger("rate-factor", 1);
+  if (rate_factor < 1 || rate_factor > 1000) options.RefuseOption("rate-factor", "it must be from 1 to 1000");
+  parameters.rate_factor = static_cast<int>(rate_factor);
   parameters.seed = options.GetInteger("seed", 1);
   const int64_t partition_count = options.GetInteger("partitions", parameters.partition_count);
   if (partition_count < 1 || partition_count > 1 << kPartitionIndexBits) {
@@ -194,8 +197,9 @@ class GeneratorSource final : public Source {
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
 
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
-    const std::string identity = fmt::format("scale={} seed={} partitions={} start={} ", parameters_.scale,
-                                             parameters_.seed, parameters_.partition_count, parameters_.start_ms);
+    std::string identity = fmt::format("scale={} seed={} partitions={} start={} ", parameters_.scale, parameters_.seed,
+                                       parameters_.partition_count, parameters_.start_ms);
+    if (parameters_.rate_factor != 1) identity.insert(0, fmt::format("rate-factor={} ", parameters_.rate_factor));
     if (!known.empty() && !known.front().descriptor.starts_with(identity)) {
       throw JobError("the generator of table '{}' now has {}but the job started with {}", table_->name, identity,
                      known.front().descriptor.substr(0, known.front().descriptor.rfind(' ')));

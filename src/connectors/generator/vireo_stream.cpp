@@ -86,7 +86,7 @@ std::vector<double> ComputePartitionRates(const VireoParameters& parameters) {
         IsSparsePartition(partition) ? 0 : 1 / std::sqrt(1 + partition * 37 % parameters.partition_count);
     weight_sum += rates[partition];
   }
-  const double total_rate = VireoParameters::kEventsPerSecondAtScaleOne * parameters.scale;
+  const double total_rate = VireoParameters::kEventsPerSecondAtScaleOne * parameters.scale * parameters.rate_factor;
   for (double& rate : rates) rate = rate == 0 ? kSparseEventsPerSecond : rate / weight_sum * total_rate;
   return rates;
 }

@@ -17,6 +17,7 @@ struct VireoParameters {
   static int64_t GetDefaultStartMs(int64_t duration_ms);
 
   double scale = 0.002;  // Of the event rate and of the key cardinalities.
+  int rate_factor = 1;   // Of the event rate alone.
   uint64_t seed = 1;
   int partition_count = 256;
   int64_t start_ms = 0;  // Bids arrive from here until before `end_ms`.
