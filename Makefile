@@ -10,7 +10,7 @@ CXX_FILES = $(call list_files,'*.cpp' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
 SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run 'deploy/debian/*')
 
-.PHONY: demo simulate all configure test bench bench-kafka bench-scale fuzz-formats fuzz-sql install package lint format clean
+.PHONY: demo simulate all configure test bench bench-full-scale bench-roofline bench-kafka bench-scale fuzz-formats fuzz-sql install package lint format clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
@@ -33,6 +33,16 @@ BENCH_OPTIONS ?=
 bench: all
 	@tools/install_packages.sh test
 	.venv/bin/python bench/run_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+
+# Vireo at scale 1 from the generator source. It needs micromamba.
+bench-full-scale: all
+	@tools/install_packages.sh test
+	PYTHONPATH=tools/servers python3 bench/run_full_scale.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+
+# Each stage's CPU time on Vireo, beside a probe that does only that stage's least work. It needs perf.
+bench-roofline: all
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target roofline_probe
+	python3 bench/compare_roofline.py --build-directory $(BUILD_DIRECTORY) $(BENCH_OPTIONS)
 
 # The main job, from Kafka to Kafka. It needs micromamba and about 10 GB of disk.
 bench-kafka: all

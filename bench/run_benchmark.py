@@ -40,7 +40,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--scale", type=float, default=0.1, help="for Vireo, 1 is 2 million events per second")
     add("--seconds", type=int, default=90, help="length of the input in event time; doubled for light jobs")
     add("--seed", type=int, default=secrets.randbelow(10**6) + 2, help="new for each invocation")
-    add("--generator-source", action="store_true", help="run Vireo without files, and subtract the generator's CPU")
     add("--parallelism", nargs="+", type=int, default=[COMPARISON_THREAD_COUNT], help="thread counts of Lockstep")
     add("--repeats", type=int, choices=range(11), default=3, help="timed runs of each binary")
     add("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="binary to measure")
@@ -55,8 +54,6 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if "all" in arguments.workload:
         arguments.workload = list(WORKLOADS)
-    if arguments.generator_source and (arguments.workload != ["vireo"] or arguments.flink or arguments.duckdb):
-        parser.error("--generator-source needs --workload vireo, without --flink and --duckdb")
     arguments.binary = arguments.binary.resolve()
     return arguments
 
@@ -72,14 +69,8 @@ def prepare_job(root: Path, name: str, arguments: argparse.Namespace, engine: st
         return directory
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir()
-    job_sql = workload.job_sql
-    if arguments.generator_source:
-        source = f"'scale' = '{options.scale}', 'seed' = '{options.seed}', 'duration' = '{seconds} s'"
-        file_source = "'filesystem', 'path' = 'input/bid', 'format' = 'json'"
-        job_sql = job_sql.replace(file_source, f"'vireo-generator', {source}")
-    else:
-        (directory / "input").symlink_to(prepare_input(root, write_input, options))
-    (directory / "job.sql").write_text(job_sql)
+    (directory / "input").symlink_to(prepare_input(root, write_input, options))
+    (directory / "job.sql").write_text(workload.job_sql)
     return directory
 
 

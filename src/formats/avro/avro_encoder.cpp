@@ -30,12 +30,26 @@ class AvroEncoder final : public Encoder {
     EncodeRows(rows.row_count, terminator, buffer_, output, row_ends, [&](size_t row) {
       buffer_.Append(prefix);
       for (size_t index = 0; index < schema_.size(); ++index) {
-        AppendValue(rows.columns[index]->GetValue(row), schema_[index], *avro_->root().children[index]);
+        AppendElement(*rows.columns[index], row, schema_[index], *avro_->root().children[index]);
       }
     });
   }
 
  private:
+  // Writes integers and strings without building a Value.
+  void AppendElement(const Column& column, size_t row, const Field& field, const AvroType& avro) {
+    const bool is_union = avro.kind == AvroKind::kUnion;
+    const AvroKind kind = is_union ? avro.children[GetValueBranch(avro)]->kind : avro.kind;
+    const bool is_integer = (kind == AvroKind::kInt || kind == AvroKind::kLong) && column.storage() == Storage::kInt64;
+    if (column.IsNull(row) || (!is_integer && kind != AvroKind::kString))
+      return AppendValue(column.GetValue(row), field, avro);
+    if (is_union) AppendAvroLong(static_cast<int64_t>(GetValueBranch(avro)), buffer_);
+    if (is_integer) return AppendAvroLong(column.data<int64_t>()[row], buffer_);
+    const std::string_view text = column.data<StringRef>()[row].view();
+    AppendAvroLong(std::ssize(text), buffer_);
+    buffer_.AppendPadded(text);
+  }
+
   void AppendValue(const Value& value, const Field& field, const AvroType& avro) {
     if (avro.kind == AvroKind::kUnion) {
       const size_t branch = GetValueBranch(avro) ^ value.IsNull();

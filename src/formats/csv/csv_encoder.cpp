@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/simd.h"
 #include "formats/output_buffer.h"
 #include "formats/text/number_writer.h"
 #include "formats/text/time_text.h"
@@ -32,6 +33,8 @@ class CsvEncoder final : public Encoder {
   void AppendField(const Column& column, size_t row, const DataType& type) {
     if (column.IsNull(row)) return buffer_.Append(null_text_);
     if (type.kind == TypeKind::kString) return AppendText(column.data<StringRef>()[row].view());
+    if (type.IsInteger())
+      return buffer_.Commit(WriteInteger(column.data<int64_t>()[row], buffer_.Reserve(kMaxNumberTextSize)));
     const Value value = column.GetValue(row);
     if (type.IsNumeric() || type.kind == TypeKind::kBoolean) return AppendScalar(value, type, buffer_);
     text_.Clear();
@@ -44,6 +47,7 @@ class CsvEncoder final : public Encoder {
     } else {
       AppendScalar(value, type, text_);
     }
+    text_.Reserve(kCopyBlockSize);
     AppendText(text_.view());
   }
 
@@ -78,6 +82,13 @@ class CsvEncoder final : public Encoder {
   // Jackson quotes text of more than 24 UTF-16 units, and text with any character up to the greatest special one.
   bool NeedsQuotes(std::string_view text) const {
     constexpr size_t kMaxUnquotedUnitCount = 24;
+    const ByteBlock<kCopyBlockSize> block(text.begin());
+    const uint64_t content = MakeLowMask(text.size());
+    if ((block.FindNonAscii() & content) == 0) {
+      const uint64_t special = block.FindInRange(0, static_cast<char>(max_special_character_)) |
+                               block.FindEqual(options_.escape.value_or('\\'));
+      return text.size() > kMaxUnquotedUnitCount || (special & content) != 0;
+    }
     size_t unit_count = 0;
     for (const char character : text) {
       const auto byte = static_cast<uint8_t>(character);
@@ -87,13 +98,28 @@ class CsvEncoder final : public Encoder {
     return unit_count > kMaxUnquotedUnitCount;
   }
 
+  bool HasQuoteOrEscape(std::string_view text) const {
+    uint64_t found = 0;
+    for (size_t index = 0; index < text.size(); index += kCopyBlockSize) {
+      found |= ByteBlock<kCopyBlockSize>(text.begin() + index)
+                   .FindAnyOf(*options_.quote, options_.escape.value_or(*options_.quote)) &
+               MakeLowMask(text.size() - index);
+    }
+    return found != 0;
+  }
+
+  // kCopyBlockSize bytes after `text` must be readable.
   void AppendText(std::string_view text) {
-    if (!options_.quote || !NeedsQuotes(text)) return buffer_.Append(text);
-    char* output = buffer_.Reserve(text.size() * 2 + 2);
+    if (!options_.quote || !NeedsQuotes(text)) return buffer_.AppendPadded(text);
+    char* output = buffer_.Reserve(text.size() * 2 + 2 + kCopyBlockSize);
     *output++ = *options_.quote;
-    for (const char character : text) {
-      if (character == options_.quote || character == options_.escape) *output++ = character;
-      *output++ = character;
+    if (!HasQuoteOrEscape(text)) {
+      output = CopyBlocks(text.begin(), text.size(), output);
+    } else {
+      for (const char character : text) {
+        if (character == options_.quote || character == options_.escape) *output++ = character;
+        *output++ = character;
+      }
     }
     *output++ = *options_.quote;
     buffer_.Commit(output);

@@ -49,10 +49,10 @@ class CsvSplitter final : public LineSplitter {
     }
     // A final CR may be half of a CRLF.
     if (!is_file_end && (input.empty() || input == "\r")) return false;
-    AppendRecord({record_start, input.data()}, records);
+    AppendRecord({record_start, input.begin()}, records);
     if (input.starts_with('\r')) input.remove_prefix(1);
     if (input.starts_with('\n')) input.remove_prefix(1);
-    result.line_count += std::count(start, input.data(), '\n');
+    result.line_count += std::count(start, input.begin(), '\n');
     result.byte_count = bytes.size() - input.size();
     return true;
   }

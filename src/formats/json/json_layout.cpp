@@ -19,10 +19,18 @@ LOCKSTEP_INLINE inline void ReadValues(JsonField* field, ScalarReader& scalar_re
   RecordTile::Positions value_ends;
   ReadUsualJsonValues(scalar_reader, tile, value_ends);
   if (tile.TryAdvance(value_ends)) return;
+  std::array<uint32_t, RecordTile::kCapacity> null_rows;
+  size_t null_count = 0;
   tile.Advance(failed_rows, [&](const RecordCursor& cursor) LOCKSTEP_INLINE {
     const char* value_end = value_ends[cursor.index];
-    return value_end != nullptr ? value_end : reader.ReadMember(field, cursor.position, cursor.end, cursor.row);
+    if (value_end != nullptr) return value_end;
+    if (LoadUnaligned<uint32_t>(cursor.position) != LoadUnaligned<uint32_t>("null")) {
+      return reader.ReadMember(field, cursor.position, cursor.end, cursor.row);
+    }
+    null_rows[null_count++] = cursor.row;
+    return cursor.position + 4;
   });
+  if (field != nullptr) reader.SetNulls(*field, std::span(null_rows).first(null_count));
 }
 
 }  // namespace

@@ -77,6 +77,24 @@ char* WriteCodePoint(int32_t code_point, char* output) {
   return output + size;
 }
 
+// Consumes an escape, a character outside ASCII or a surrogate pair, and returns the end of its UTF-8 or nullptr.
+LOCKSTEP_INLINE inline char* DecodeSpecialCharacter(const char*& cursor, const char* end, bool accepts_surrogates,
+                                                    char* output) {
+  int32_t code_point = ConsumeSpecialCharacter(cursor, end);
+  if (code_point < 0x80) {
+    *output = static_cast<char>(code_point);
+    return code_point == kInvalid ? nullptr : output + 1;
+  }
+  if (const char* next = cursor; IsHighSurrogate(code_point)) {
+    if (const int32_t low = ConsumeSpecialCharacter(next, end); IsLowSurrogate(low)) {
+      code_point = kFirstSupplementary + ((code_point & 0x3FF) << 10 | (low & 0x3FF));
+      cursor = next;
+    }
+  }
+  if (!accepts_surrogates && (IsHighSurrogate(code_point) || IsLowSurrogate(code_point))) return nullptr;
+  return WriteCodePoint(code_point, output);
+}
+
 char* WriteUnicodeEscape(int32_t unit, char* output) {
   *output++ = '\\';
   *output++ = 'u';
@@ -89,33 +107,24 @@ char* WriteUnicodeEscape(int32_t unit, char* output) {
 const char* DecodeJsonString(const char* cursor, const char* end, OutputBuffer& text, bool accepts_surrogates) {
   constexpr int kWidth = 32;
   text.Clear();
+  if (cursor >= end) return nullptr;
+  // No character is longer than its spelling.
+  char* output = text.Reserve(end - cursor + kWidth);
   while (true) {
     const ByteBlock<kWidth> block(cursor);
     const int plain_size = std::countr_zero(static_cast<uint32_t>(block.FindBelowOrAnyOf(0, '"', '\\')));
-    char* output = text.Reserve(kWidth + 4);
     std::memcpy(output, cursor, kWidth);
-    text.Commit(output += plain_size);
+    output += plain_size;
     cursor += plain_size;
+    while (cursor < end && (*cursor == '\\' || static_cast<int8_t>(*cursor) < 0)) {
+      output = DecodeSpecialCharacter(cursor, end, accepts_surrogates, output);
+      if (output == nullptr) return nullptr;
+    }
     if (cursor >= end) return nullptr;
-    if (plain_size == kWidth) continue;
-    if (*cursor == '"') return cursor + 1;
-
-    int32_t code_point = ConsumeSpecialCharacter(cursor, end);
-    if (code_point == kInvalid) return nullptr;
-    if (code_point < 0x80) {
-      *output = static_cast<char>(code_point);
-      text.Commit(output + 1);
-      continue;
-    }
-    if (const char* next = cursor; IsHighSurrogate(code_point)) {
-      if (const int32_t low = ConsumeSpecialCharacter(next, end); IsLowSurrogate(low)) {
-        code_point = kFirstSupplementary + ((code_point & 0x3FF) << 10 | (low & 0x3FF));
-        cursor = next;
-      }
-    }
-    if (!accepts_surrogates && (IsHighSurrogate(code_point) || IsLowSurrogate(code_point))) return nullptr;
-    text.Commit(WriteCodePoint(code_point, output));
+    if (*cursor == '"') break;
   }
+  text.Commit(output);
+  return cursor + 1;
 }
 
 void AppendJsonString(std::string_view text, bool escapes_supplementary, OutputBuffer& output) {

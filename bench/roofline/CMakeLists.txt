@@ -1,0 +1,2 @@
+add_executable(roofline_probe EXCLUDE_FROM_ALL roofline_probe.cpp)
+target_link_libraries(roofline_probe PRIVATE lockstep_formats)
