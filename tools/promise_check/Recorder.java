@@ -24,6 +24,7 @@ public class Recorder {
     final CRC32 checksum = new CRC32();
     long recordCount = 0;
     long lastAppendTime = 0;
+    long lastReceiveTime = 0;
     long lastStep = 0;
   }
 
@@ -86,7 +87,7 @@ public class Recorder {
     long receiveTime = System.currentTimeMillis();
     for (ConsumerRecord<String, String> record : records) {
       if (isInput) {
-        recordInput(record);
+        recordInput(record, receiveTime);
       } else if (!record.topic().startsWith(MARKER_PREFIX)) {
         String sink = record.topic().substring(topicPrefix.length());
         writeLine(sink + ".rows", receiveTime, record.partition(), record.offset(), record.value());
@@ -97,7 +98,7 @@ public class Recorder {
   }
 
   /** The timestamp of a record is the time at which the broker appended it. */
-  private void recordInput(ConsumerRecord<String, String> record) throws IOException {
+  private void recordInput(ConsumerRecord<String, String> record, long receiveTime) throws IOException {
     InputPartition partition = inputPartitions.computeIfAbsent(record.partition(), index -> new InputPartition());
     String bid = record.value();
     partition.checksum.update(bid.getBytes(StandardCharsets.UTF_8));
@@ -109,9 +110,12 @@ public class Recorder {
       partition.lastStep = step;
       writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1);
     }
-    if (record.timestamp() - partition.lastAppendTime >= MIN_GAP_MS) {
-      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, record.timestamp());
+    // While replication stalls, a record has been appended but no consumer can read it.
+    long gapMs = Math.max(record.timestamp() - partition.lastAppendTime, receiveTime - partition.lastReceiveTime);
+    if (gapMs >= MIN_GAP_MS) {
+      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, partition.lastAppendTime + gapMs);
     }
+    partition.lastReceiveTime = receiveTime;
     partition.lastAppendTime = record.timestamp();
     ++partition.recordCount;
   }

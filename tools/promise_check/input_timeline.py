@@ -10,7 +10,7 @@ RESOLUTION_MS = 100
 
 
 def find_idle_period(partition: InputPartition, offset: int) -> tuple[float, float] | None:
-    """Returns the append times around `offset`, or None if the producer did not pause there."""
+    """Returns the start and end of the pause before `offset`, or None if the partition did not pause there."""
     if offset >= partition.record_count:
         return partition.last_append_time, math.inf
     return partition.gaps.get(offset)

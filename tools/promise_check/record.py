@@ -45,7 +45,8 @@ class SinkRecord:
 class InputPartition:
     # (append time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
     steps: list[tuple[int, int]] = dataclasses.field(default_factory=list)
-    # By offset, the append times of the previous record and of this one, if they are at least 200 ms apart.
+    # By offset, (the previous record's append time, that time plus the pause), for pauses of at least 200 ms between
+    # the two records' append times or between their receive times.
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
     record_count: int = 0
     last_append_time: int = 0
@@ -187,8 +188,8 @@ def load_partitions(directory: Path) -> list[InputPartition]:
     partitions = [InputPartition(expected_checksum=checksum) for checksum in checksums]
     for index, append_time, event_time in read_numbers("steps"):
         partitions[index].steps.append((append_time, event_time))
-    for index, offset, previous_append_time, append_time in read_numbers("gaps"):
-        partitions[index].gaps[offset] = (previous_append_time, append_time)
+    for index, offset, start_time, end_time in read_numbers("gaps"):
+        partitions[index].gaps[offset] = (start_time, end_time)
     for index, *totals in read_numbers("ends"):
         partition = partitions[index]
         partition.record_count, partition.last_append_time, partition.checksum = totals
