@@ -39,9 +39,9 @@ def profile_stages(binary: Path, directory: Path, thread_count: int) -> Counter[
     for name in ("output", ".lockstep"):
         shutil.rmtree(directory / name)
     options = ["--checkpoint-interval=10s", f"--parallelism={thread_count}"]
-    record = ["perf", "record", "--quiet", "--event=cpu-clock", "--freq=2999", "--"]
+    record = ["perf", "record", "--output=perf.data", "--quiet", "--event=cpu-clock", "--freq=2999", "--"]
     subprocess.run([*record, binary, "run", "job.sql", *options], cwd=directory, check=True, capture_output=True)
-    report = ["perf", "report", "--stdio", "--sort=symbol", "--fields=sample,symbol"]
+    report = ["perf", "report", "--input=perf.data", "--stdio", "--sort=symbol", "--fields=sample,symbol"]
     text = subprocess.check_output(report, cwd=directory, text=True, stderr=subprocess.DEVNULL)
     sample_counts: Counter[str] = Counter()
     for count, symbol in re.findall(r"(?m)^ +(\d+) +(\[.\] .*)", text):

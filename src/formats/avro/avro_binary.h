@@ -12,6 +12,11 @@
 // The primitives of Avro's binary encoding.
 namespace lockstep {
 
+// Returns the size of the varint that starts with the bytes of `word`, or 9 if it is longer than those.
+LOCKSTEP_INLINE inline size_t MeasureShortAvroLong(uint64_t word) {
+  return std::countr_zero(~word & 0x8080808080808080) / 8 + 1;
+}
+
 // Reads a zigzag varint from 10 readable bytes at `input`. Returns its end, or nullptr if it is longer.
 LOCKSTEP_INLINE inline const char* ReadAvroLong(const char* input, int64_t& value) {
   const uint64_t word = LoadUnaligned<uint64_t>(input);
@@ -20,7 +25,7 @@ LOCKSTEP_INLINE inline const char* ReadAvroLong(const char* input, int64_t& valu
   bits = (bits & 0x007f007f007f007f) | (bits & 0x7f007f007f007f00) >> 1;
   bits = (bits & 0x00003fff00003fff) | (bits & 0x3fff00003fff0000) >> 2;
   bits = (bits & 0x000000000fffffff) | (bits & 0x0fffffff00000000) >> 4;
-  size_t size = std::countr_zero(final_bytes) / 8 + 1;
+  size_t size = MeasureShortAvroLong(word);
   if (final_bytes == 0) {
     const uint64_t ninth = static_cast<uint8_t>(input[8]);
     const uint64_t tenth = static_cast<uint8_t>(input[9]) * (ninth >> 7);

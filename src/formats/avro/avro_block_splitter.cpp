@@ -13,8 +13,8 @@ constexpr size_t kMaxLaneCount = 4;
 constexpr size_t kUnknownSize = size_t{1} << 48;
 
 LOCKSTEP_INLINE inline size_t MeasureVarint(uint64_t word) {
-  const uint64_t final_bytes = ~word & 0x8080808080808080;
-  return final_bytes == 0 ? kUnknownSize : std::countr_zero(final_bytes) / 8 + 1;
+  const size_t size = MeasureShortAvroLong(word);
+  return size > sizeof(word) ? kUnknownSize : size;
 }
 
 // Measures a string or bytes with a length of one or two bytes.
@@ -79,9 +79,12 @@ void AvroBlockSplitter::Split(std::span<const AvroBlock> blocks, std::vector<Rec
   }
   records.resize(records.size() + record_count);
   Record* next_record = records.data() + records.size() - record_count;
+  // Five blocks are read as three and two, rather than as four and one.
+  const size_t round_count = std::max<size_t>((blocks.size() + kMaxLaneCount - 1) / kMaxLaneCount, 1);
+  const size_t lane_count = (blocks.size() + round_count - 1) / round_count;
   std::vector<Lane> lanes;
   while (!blocks.empty() || !lanes.empty()) {
-    for (; !blocks.empty() && lanes.size() < kMaxLaneCount; blocks = blocks.subspan(1)) {
+    for (; !blocks.empty() && lanes.size() < lane_count; blocks = blocks.subspan(1)) {
       lanes.push_back({AvroInput(blocks[0].content), next_record, blocks[0].record_count});
       next_record += blocks[0].record_count;
     }

@@ -79,6 +79,9 @@ class FieldDecoder {
   void DecodeIntegers() {
     const bool is_int = usual_kind_ == AvroKind::kInt;
     DecodeUsual<Element>([=](const char* position, const char*, Element* element) LOCKSTEP_INLINE {
+      // A value that is only validated cannot overflow in so few bytes.
+      const size_t size = MeasureShortAvroLong(LoadUnaligned<uint64_t>(position));
+      if (element == nullptr && size <= (is_int ? 4 : 8)) return position + size;
       int64_t value = 0;
       position = ReadAvroLong(position, value);
       if (element != nullptr) *element = Element{value};
@@ -101,7 +104,9 @@ class FieldDecoder {
           int64_t size = static_cast<uint8_t>(*position) / 2;
           const char* text = (*position & 0x81) == 0 ? position + 1 : ReadAvroLong(position, size);
           if (text == nullptr || size < 0 || size > end - text) return nullptr;
-          const bool is_short_ascii = size < 64 && (ByteBlock<64>(text).FindNonAscii() & MakeLowMask(size)) == 0;
+          const bool is_short_ascii = size <= 32
+                                          ? (ByteBlock<32>(text).FindNonAscii() & MakeLowMask(size)) == 0
+                                          : size <= 64 && (ByteBlock<64>(text).FindNonAscii() & MakeLowMask(size)) == 0;
           if (is_utf8 && !is_short_ascii && !simdjson::validate_utf8(text, size)) return nullptr;
           if (element != nullptr) StorePaddedString(text, size, *column, *element);
           return text + size;
