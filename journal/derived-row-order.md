@@ -37,15 +37,16 @@ The first two were rejected by this arithmetic and not built.
 - **A serial operator** has one instance and reads the watermark changes of its tables. It stamps its rows with
   (its output watermark, partition -1, a sequence number), so its consumers treat it as a table.
 
-The interval join over tables is a native serial operator, because its `expiration` is shared by all keys. These run
-whole, from their scans, on reference operators in one instance:
+The interval join over tables is a native serial operator, because its `expiration` is shared by all keys. So is
+one over the rows and timers of a single table ([ranking-and-joins.md](ranking-and-joins.md)). These run whole, from their scans,
+in one instance, with reference operators for all but their stateless nodes and interval joins:
 
 | Subtree | What the exact sequence decides |
 |---|---|
 | SESSION over timer rows | Whether a session has fired when a touching row arrives |
 | Keep-first after a window in a local time zone | A repeated hour fires after its `window_time`, so rows can be late |
 | Over a union with a derived input: an order-sensitive operator, or HOP or CUMULATE that can see late rows | How the inputs interleave |
-| An interval join over derived rows. If each input has one scan, the join itself is native ([baseline.md](baseline.md)) | Which rows are still cached |
+| Any other interval join over derived rows | Which rows are still cached |
 | A window join with a serial operator upstream and an input that can be late | The lagging input sets the watermark for both |
 | A derived time or window column that does not trace back to its timer | Whether it is late. The binder refuses the one known source, the padded side of an outer join |
 

@@ -15,9 +15,9 @@ figure for any schema, with Flink's coercions and errors.
 | Predict the layout, one record at a time | Not built. Each field's start depends on the last field's length, and each field needs a dispatch on its type. |
 | Predict the layout, one field of 64 records at a time | Chosen. The records are independent, the type is dispatched once per tile, and the literal stays in a register. |
 
-There are three tiers. Up to four learned layouts come first. A record that matches none goes to `JsonValueReader`, which looks
-names up in a hash table and writes straight to columns. What that declines (errors, repeated fields, top-level arrays) goes to
-`JsonParser`. CSV and Avro use the same tiles, and CSV the same number and timestamp readers.
+There are four tiers. Up to four learned layouts come first. Records that match none go to `JsonIndexReader`, described
+below. What that declines goes to `JsonValueReader`, which reads one record at a time, and what that declines (errors, repeated
+fields, top-level arrays) goes to `JsonParser`. CSV and Avro use the same tiles, and CSV the same number and timestamp readers.
 
 `DecodeMode::kScan` finds one field by a text search, which is conclusive for a flat record without escapes. It is off with
 `ignore-parse-errors`, where a malformed record must yield no row in the lookahead either.
@@ -53,7 +53,73 @@ difference is within the noise, and a mapped file that is truncated kills the pr
 - A checksum of all consumed bytes would detect every change to an input file, but resuming would reread the file. Sampled
   fingerprints detect the changes that shift records.
 
+## Records in any field order
+
+The `nested` workload matched no layout. Each member cost a mispredicted branch on its type, each escape another, and the
+array that a query indexes was built as a `Value`. Now vector instructions find the brackets, commas and colons of a tile and
+validate its strings. The members of all objects of one ROW are sorted into a list per field without a branch, and each
+list is read with one dispatch. `items[1].price` is a field path like `a.b`, so the other elements are only validated. A nested
+value that is read whole is serialized straight from its text.
+
+Whole jobs, in user CPU-seconds per million events, three alternating runs on 4 reserved cores of an EPYC of family 26
+(AVX-512) whose other cores were overloaded. The third round ran in a quieter minute. Other parts of the engine changed between
+the binaries too, so only the large steps are attributable.
+
+| Change | `nested` | `avro` | `csv` | `nexmark-q8` |
+|---|---|---|---|---|
+| Before | 5.31, 5.49, 5.12 | 0.27, 0.29, 0.25 | 0.18, 0.20, 0.13 | 0.20, 0.24, 0.15 |
+| The index and element paths, not measured apart | 1.92, 1.98, 1.39 | 0.28, 0.29, 0.24 | 0.18, 0.18, 0.15 | 0.20, 0.20, 0.14 |
+| The index in passes; eight values at once; Avro blocks in turns | 1.69, 1.70, 1.41 | 0.17, 0.17, 0.12 | 0.17, 0.16, 0.14 | 0.21, 0.20, 0.15 |
+| Avro integers that are only validated; `DecodeJsonString` without a buffer update per escape | 1.79, 1.78, 1.39 | 0.15, 0.15, 0.13 | 0.16, 0.15, 0.16 | 0.18, 0.19, 0.19 |
+
+Single stages in `format_benchmark`, in ns per record, one pair of runs each:
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| Numbers and timestamps in eight AVX-512 lanes | Decode Vireo | 129 | 101 |
+| | Decode CSV | 101 | 68 |
+| Also store two masks per string and vectorize the arithmetic on them | Decode Vireo | 123 | 84 |
+| The same code with AVX2, which has no lane parser | Decode Vireo; CSV | 128; 77 | 120; 81 |
+| Find the record ends of up to four Avro blocks in turns | Read and split | 155 | 30 |
+| Find the line ends of CSV in a stream of blocks | Read and split | 36 | 28 |
+| Serialize nested values from their text | Decode all of Nexmark's columns | 588 | 188 |
+| The same with the index | Decode all of `nested` | 6,846 | 2,511 |
+
+### What failed
+
+- The estimate for the index was 260 ns per `nested` record, from instruction counts. It takes about four times that. With
+  AVX-512, finding delimiters is 20% of the job, sorting members 14%, and no other function of ours over 6%.
+- Splitting the index into passes and removing the branches of the name lookup gained 12% under load and nothing in the quiet
+  round. Splitting the lookup loop into three gained nothing, and was reverted.
+- `mmap` was tried again, on 4 threads, in ns per Vireo record: `pread` of 256 KiB 46 to 59, of 32 KiB 55 to 59, a mapping of the
+  whole file 50 to 56, mappings of 2 MiB 69 to 74, and of 256 KiB 133 to 145. Reading is bound by one core's memory bandwidth.
+- The lane parser was written on the development machine, and the benchmark machine then turned out to have only AVX2.
+
+## Other inputs and queries
+
+1.9 million Vireo bids with one light query each, on the same overloaded machine, in user CPU-seconds per million events. Plain
+JSON went from 0.30 to 0.23.
+
+| Case | Before | After | Change |
+|---|---|---|---|
+| Copy all columns to CSV | 0.93, 1.04 | 0.64, 0.66 | Find the characters that need quotes in blocks |
+| Copy all columns to Avro | 0.92, 1.14 | 0.71, 0.74 | No `Value` for integers and strings |
+| 40% of the fields missing, with spaces | 0.55, 0.63 | 0.47, 0.48 | The index |
+| 20% of the values null | 0.37, 0.39 | 0.31, 0.27 | Layouts set a tile's NULLs together |
+| Escapes, UTF-8 and 17-digit doubles | 0.55, 0.53 | 0.47, 0.46 | Table lookups for escapes |
+| CSV with every field quoted | 0.52, 0.52 | 0.49, 0.51 | None aimed at it |
+
+These were timed once under `perf`, when the plain case took 0.33, and left as they are:
+
+| Cost | Cases |
+|---|---|
+| Up to 0.6 | A filter, one huge file, `CASE`, `REGEXP_EXTRACT`, `DATE_FORMAT`, string functions, Top-N, both deduplications |
+| 0.8 to 1.3 | `JSON_VALUE`, 9,600 small files, gzip, JSON output of all columns, `REGEXP_REPLACE`, `MD5` |
+| 1.7 | zstd, mostly inside the library |
+| 2.0 | Output of ROW and ARRAY values, which are built as `Value`s |
+| 20.5 | `SESSION` as a table function without an aggregate, which has only a reference operator |
+
 ## Headroom
 
-A ROW, ARRAY or MAP that a query reads as a whole is built by `JsonParser`, which is why the nested figure doubles. Records
-in random order gain little over simdjson. Neither has been profiled. Scans of CSV and of nested JSON are no cheaper than decoding.
+AVX2 has no lane parser, and extracts delimiters one at a time. A MAP key is not a field path, so `m['k']` serializes the whole
+map. The lookahead decodes nested records as fully as the job does. Vireo's output encoding is under 2% of its profile and was not changed.

@@ -15,7 +15,7 @@ row, and what exceeds it is cache misses and page faults.
 | Before the exchange | A stateless filter keeps each batch's best N per window and key, and all late rows. After a batch that does not halve, it skips 32 | Thresholds that persist across batches: state that checkpoints would have to cover |
 | Window join | List pairs, test the residual condition on columns, then decide in order. A cursor stops anywhere in a hot key and is part of the snapshot | Joining one key at a time: unbounded for a hot key |
 | Semi and anti join | Test 16 partners, then twice as many in each step | Testing all pairs: quadratic when the first one matches |
-| Interval join | A sorted list for each key up to 16 rows, a B-tree beyond | Only lists: a hot key with seconds of disorder is quadratic |
+| Interval join | A sorted array for each key, and a B-tree once an insertion would move 512 rows | Only arrays: a hot key with seconds of disorder is quadratic |
 | Window assignment | Share the input's columns for TUMBLE, and omit an unused `window_time` | Fusing it into each consumer: it costs 3 to 4 ns per row, 0.3% of Vireo |
 
 ## Measurements
@@ -54,6 +54,29 @@ load, without huge pages), in CPU seconds:
 | Interval self-join, one output row per event; timers in buckets | 43.7 | 37.3 |
 
 In Vireo's whole job, the functions of these operators are about 1.4% of the profile, not counting their key tables.
+
+## The interval join over derived rows, and its store
+
+q7 joins bids with their own windowed maximum, and both inputs ran on reference operators. A window's rows precede the first
+watermark that reaches their fire time, left input first. So the serial operator can take them from a native aggregate: it
+holds each rise of the table's watermark until the aggregate's output watermark shows that they have all arrived. With a
+second table the cut can stay below that watermark without limit, so that case keeps reference operators for its aggregates.
+
+q7 on 4.5 million events, in user CPU-seconds per million, one run each on an overloaded EPYC of family 26:
+
+| Change | Cost | Why |
+|---|---|---|
+| Before | 2.32 | |
+| Native inputs | 1.98 | Less than expected: the shared B-tree of hot keys and its lists were a quarter of the profile |
+| A sorted array per key, with one row inline; rows in blocks that are freed whole and share their strings | 0.86 | Two cache misses per key, and no copy at compaction |
+| Only output counts against the row budget; the timers of the next 2 ms are prefetched | 0.74 | Input no longer queues until it has left the cache. Peak RSS fell from 833 to 482 MB |
+
+On a quiet machine of family 25, q7 went from 1.58 (4.5 million events) to 0.43 (18 million), and `interval-join` from 0.70 to 0.54.
+A flag per row that said whether it was cached took 46% of the samples of timer firing; the keys' lists now supply that.
+
+A join over another join used to run whole on reference operators: a three-way self-join of 1.9 million rows did not finish in
+3 minutes. A serial subtree now takes 2,048 steps and runs them through one node at a time, labelling each output row with its
+step. Stateless nodes and interval joins are native stages, and other nodes wrap a reference operator. That query takes 2.8 s.
 
 ## Wrong guesses
 
