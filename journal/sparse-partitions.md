@@ -11,10 +11,20 @@ stops all others for up to 10 s.
 |---|---|
 | Wait, and then catch up. Partitions that are ahead are not read. | Built; the default |
 | The same with an idle timeout, whose decisions are recorded as overrides | Built; off by default, as in Flink |
-| Process order-insensitive work ahead of the cut | **Not built**, so it has no figures |
+| Process order-insensitive work ahead of the cut | Built on one thread, without checkpoints, in `experiments/state_designs/work_ahead.cpp` |
 
-Working ahead could not release a row earlier, because no window fires before the watermark. It would only shorten the
-catch-up. In return, state would grow with the skew, and a checkpoint would need a second position for each partition.
+The experiment runs Vireo's 40 queries at scale 0.25 with a gap of 10 s, so 5 million events wait each time. Working ahead
+decodes at once and runs every operator that accepts any order; sessions, DOUBLE sums and the like keep their rows until
+the cut. Both gave the same 1,858,964 rows. Three alternating runs of three gaps, on one core of a busy AMD EPYC:
+
+| | CPU-s from the sparse record to the last due row | CPU-s in all | State and waiting rows |
+|---|---|---|---|
+| Wait | 1.6 to 2.4 | 6.2 to 8.1 | 114 MiB |
+| Work ahead | 0.6 to 0.9 | 7.5 to 9.2 | 610 MiB |
+
+Working ahead cannot release a row before the watermark, so it only shortens the catch-up, a small part of the 10 s that
+the gap itself costs. In return its memory grows with the gap, which breaks the promise that a backfill's memory is
+independent of skew, and a checkpoint would need a second position for each partition. So waiting stays the default.
 
 ## Figures
 
@@ -27,10 +37,8 @@ distance from the watermark of a record written now, sampled 326 times. One run,
 | Wait | 5.3 s | 10.3 s | 30 MiB | 0 | 0 | equal |
 | Idle timeout of 1 s | 0.3 s | 1.3 s | 29 MiB | 181 | 0 | equal |
 
-The longest lag is the gap, or the timeout, plus 0.3 s, so at this rate there is no catch-up to save. At Vireo's full rate
-a gap of 10 s is 20 million events, or 20 CPU-seconds at the 1.06 CPU-s per million that scale 1 took here. That is what
-working ahead could take off the delay; an idle timeout removes it too, at the price of late records if the sparse
-partition's timestamps lag. It was not measured at that rate.
+The longest lag is the gap, or the timeout, plus 0.3 s, so at this rate there is no catch-up to save. An idle timeout
+removes the gap too, at the price of late records if the sparse partition's timestamps lag.
 
 ## The opposite case: a hot partition
 

@@ -7,25 +7,71 @@ keep its bits. All figures are from a 32-core AMD EPYC machine at a load of 30 t
 
 ## Designs
 
-| Design | Status | Figures |
+`experiments/state_designs/key_value_spill.cpp` sums a DOUBLE by Vireo's skewed user id on one thread, with memory of a
+fifth of the state. All designs gave the same bits. CPU-seconds without decoding, one run each, files in the page cache:
+
+| Design | 10 million events, 60 MiB of state | 48 million events |
 |---|---|---|
-| Snapshot and log: a range of keys is replaced by its operator's snapshot, later rows are logged, and both are loaded together | Built | 6 million DOUBLE sums at 5 times the limit: 7.3, 8.0 and 9.3 CPU-s without a limit, 9.0, 9.2 and 12.7 with it |
-| Sorted runs merged at firing | **Not built** | None |
-| An embedded key-value store | **Not built** | None |
+| All in memory | 0.9 | 4.9 |
+| **Snapshot and log**, the default: a range of keys is replaced by its operator's snapshot, later rows are logged, and both are loaded together | 10.9 | 31.9 |
+| Embedded key-value store: RocksDB 7.8, one read and one write for each key of a batch | 127 | Not finished |
+| Sorted runs merged at firing: RocksDB merge operands, without partial merges, which would change the bits | 74 | Not finished |
 
-So the comparison is by argument only. Sorted runs merge partial results, which changes a DOUBLE sum's bits, and each
-operator would need its own. A key-value store pays a lookup per row and state access. The log needs no code in any
-operator, and keeps the order of rows by construction.
+RocksDB had no WAL and no compression, Bloom filters outside its budget, and the whole limit for its buffers and cache,
+while the engine's state gets under a fifth of so small a limit. It was not tuned further. The log also needs no code in
+any operator. I had expected it to stay within twice the CPU here; with these short keys an update in memory takes
+100 ns, and with decoding the ratio is 4 to 5. It is about 2 where rows are wide (docs/memory.md).
 
-Its weakness is a job that updates and fires all its keys all the time, because every load rebuilds a hash table. Vireo
-at scale 1 with a third of its state resident wrote 13 GB for 885 MiB of state and took 402 CPU-s instead of 191.
-At 5 times the limit it would miss the target; that was not run. State with one key does not spill at all.
+Its weakness is a job that updates all its keys all the time. Vireo at scale 1 and 128 MiB logs 5.7 rows for each event,
+because each flush of a small combiner goes to up to 18 spilled consumers, in entries of a few hundred rows.
+
+| Change, on 6 to 8 s of Vireo at scale 1 unless noted | Effect |
+|---|---|
+| jemalloc with no decay delay above 85% of the limit | 85 CPU-s and 3.6 million page faults, against 33 CPU-s and 160 MiB with no control at all |
+| Purge once when the limit is reached, and 48 instead of 32 MiB set aside | 39 to 54 CPU-s, 0.3 to 0.7 million faults |
+| Flush the thread caches, which held 30 MiB, at every sample | 0.85 to 0.46 million faults; dropped |
+| Objects over 1 KiB bypass those caches | 0.85 to 0.15 million faults, 67 to 42-56 CPU-s. From the start it cost a job that does not spill 25%, so it begins at the first purge. |
+| Combiners keep half of the budget | About 10% less written; CPU within the noise |
+| Fragments four times as large, or a larger share for epochs | Within the noise; dropped |
+| Fewer epochs and loaded fragments at once when memory is small | A window join on 20 threads: 43 to 16 CPU-s |
+| Replay a log when it would double the state, not add half | `double_sum`: 2.0 to 1.66 GB written, 14.3 to 9.1-11.1 CPU-s. A later series was no faster than before, so only the bytes are certain. |
+
+Vireo still takes about 5 times the CPU, and its profile is flat. Logging a source row once for all consumers, instead of
+their partials, is the next thing to try.
+
+## State that no key divides
+
+An interval join, a reference subtree, a hot join key and one huge group used to fail the job.
+
+| Option | Verdict |
+|---|---|
+| Spill code in each of them | Not built. The reference operators would need it too, and a `LISTAGG` result must still pass through the sink. |
+| Shard the interval join | Not built. A very late row depends on when any key's timer last fired, which needs a second exchange. |
+| Protected pages and a SIGSEGV handler | Not built. It bounds RSS exactly, but a system call on such a page fails. |
+| **Allocate from a shared mapping of a spill file, and unmap its pages at the limit** | Built, behind `operator new` |
+
+- With the default readahead, 300 random accesses mapped 200 MB, because a fault maps a whole large folio. With
+  `MADV_RANDOM` they map 20 MB. A random read then costs 9 µs, a read and write 14 µs, and a new page 6.5 µs.
+- A thread that samples RSS every millisecond was not enough: at a load of 44 the interval join reached 326 MiB. With a
+  timer signal that makes the faulting thread evict for itself, it reached 133 MiB.
+- Appending costs 2 to 3 times the CPU, and random access about 30 times: each miss maps 16 pages, which pushes the
+  indexes out. Keeping indexes in ordinary memory would need operators to mark them.
+- No run had a page cache smaller than the spill files. Each miss is then a synchronous read of 4 KiB.
+
+The same heap catches any allocation beyond the limit. Keys of 3,000 bytes computed from rows of 60 took 358 to 378 MiB
+at first, 132 to 137 MiB with paging at 2 to 2.6 times the CPU, and 116 to 118 MiB at 1.1 to 1.4 times once batches were sized by
+the widest computed row.
+
+The test's cap is `RLIMIT_DATA`, which needs no privilege. It counts mappings, so the test makes stacks small and has
+jemalloc unmap what it frees. A control group would also count the page cache, and was not tested.
+
+The fuzzer's limits were 128 and 256 MiB, far above its kilobytes of state. With 1 to 512 KiB, 68 of 300 jobs spilled.
 
 ## What exceeded the limit
 
 The first runs at 128 MiB, with 4 million events and 300 to 700 MiB of state, took 135 to 199 MiB.
 
-**The allocator.** mimalloc postpones returning a segment's free pages with every further free. Five operators, 2 million events:
+**The allocator.** mimalloc, which was used then, postpones returning a segment's free pages with every further free. Five operators, 2 million events:
 
 | Setting | RSS, MiB | CPU-s |
 |---|---|---|

@@ -135,7 +135,10 @@ bool PlanRunner::RunEpoch(bool is_ahead) {
 // Takes the waiting rows one batch at a time, as the epochs of a catch-up would.
 bool PlanRunner::RunOperator(int node_index, bool is_ahead) {
   const auto& step = std::get<OperatorStep>(plan_.nodes[node_index].step);
-  if (is_ahead && std::ranges::any_of(step.inputs, &OperatorInput::is_ordered)) return true;
+  // A combiner needs order only within a batch.
+  const bool needs_cut =
+      step.distribution != Distribution::kLocal && std::ranges::any_of(step.inputs, &OperatorInput::is_ordered);
+  if (is_ahead && needs_cut) return true;
   Shard& shard = *shards_[node_index];
   Output output(*this, node_index);
   const Duration now = std::chrono::steady_clock::now().time_since_epoch();

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from event_jobs import ObservedJob, verify_job
 from large_state_jobs import QUERIES, SOURCE, format_large_state_job
-from lockstep_command import BINARY
+from lockstep_command import BINARY, FAILED_STATUS
 
 MEMORY_LIMIT = 128 << 20
 MAX_RESIDENT_BYTES = MEMORY_LIMIT * 5 // 4
@@ -31,7 +31,13 @@ def run_with_resource_limit(directory, resource_option, *options, memory_limit=M
     command += [f"--memory-limit={memory_limit}", "--parallelism=2", "--report=report.json"]
     variables = {"MALLOC_CONF": "retain:false"}
     return subprocess.run(
-        command, cwd=directory, env=os.environ | variables, capture_output=True, text=True, timeout=600
+        command,
+        cwd=directory,
+        env=os.environ | variables,
+        capture_output=True,
+        text=True,
+        timeout=600,
+        restore_signals=False,
     )
 
 
@@ -68,6 +74,14 @@ def test_wide_computed_keys_stay_within_the_limit(name, tmp_path):
     (tmp_path / "job.sql").write_text(format_large_state_job(name, 100000, 3000))
     run_capped_job(tmp_path)
     verify_job(tmp_path)
+
+
+def test_paged_heap_that_cannot_grow_fails_the_job(tmp_path):
+    """The job inherits that Python ignores SIGXFSZ, so RLIMIT_FSIZE acts like a full disk."""
+    (tmp_path / "job.sql").write_text(format_large_state_job("interval_join", 450000, KEY_SIZE))
+    result = run_with_resource_limit(tmp_path, f"--fsize={100 << 20}", "--checkpoint-interval=1h")
+    assert result.returncode == FAILED_STATUS
+    assert "cannot extend the spill file" in result.stderr
 
 
 def test_blocked_sink_stops_the_input(tmp_path):
