@@ -42,5 +42,4 @@ By itself the change took 270,000 events from 4.84 to 0.89 CPU-seconds on a load
 Subtracting a separate start-up run left JIT compilation in Flink's figure, and touching a fresh heap took 10 to 60 CPU-seconds
 at random on these virtual machines. Each JVM now reports its CPU time at the first record, and a run on a third of the input
 is subtracted as well. The light workloads' inputs were doubled. Flink's figures moved both ways: Avro from 4.6 to 1.9 and q8
-from 4.8 to 2.9, but q5 from 2.7 to 5.8 and Vireo from 70 to 88. Vireo's short run has a third of the duration of its long
-windows and sessions, so the difference is the cost with the larger state.
+from 4.8 to 2.9, but q5 from 2.7 to 5.8 and Vireo from 70 to 88. Two engines ran at a time in that measurement.
