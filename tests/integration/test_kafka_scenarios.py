@@ -58,8 +58,7 @@ class EventTopic:
         """Gives each of `partitions` an event at each of `times`, and returns the offsets."""
         messages = [Message(format_event(seconds, index % 3), index) for seconds in times for index in partitions]
         self.event_count += len(messages)
-        # A new partition can reject a first batch and accept a second, after which the producer never recovers.
-        return self._driver.produce(self.name, messages, {"max.in.flight.requests.per.connection": 1})
+        return self._driver.produce(self.name, messages)
 
 
 def make_times(begin, end, interval=0.1):

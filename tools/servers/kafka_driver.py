@@ -74,7 +74,8 @@ class KafkaDriver:
     ) -> list[int]:
         """Returns the offsets. With a transactional.id, the transaction stays open until a call gives an outcome."""
         fields = [vars(message) for message in messages]
-        settings = {"metadata.max.age.ms": 1000, **(settings or {})}
+        # A new partition can reject a first batch and accept a second, after which the producer never recovers.
+        settings = {"metadata.max.age.ms": 1000, "max.in.flight.requests.per.connection": 1, **(settings or {})}
         return list(self._call("produce", topic, messages=fields, settings=settings, outcome=outcome))
 
     def consume(
