@@ -27,7 +27,7 @@ from tools.promise_check.store_observer import get_time_ms
 # isort: split
 from kafka_cluster import KafkaCluster
 from minio_server import BUCKET, MinioServer
-from run_kafka_job import SINK_NAMES, read_cpu_seconds, write_kafka_job
+from run_kafka_job import SINK_NAMES, read_cpu_seconds
 from server_process import LOOPBACK_HOST, find_free_port, wait_until
 from workload_definitions import PROJECT_DIRECTORY
 
@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="the program")
     parser.add_argument("--rate", type=int, default=200_000, help="events per second")
     parser.add_argument("--seed", type=int, default=random.randrange(2, 10**9), help="the seed of the stream")
+    parser.add_argument("--partitions", dest="partition_count", type=int, default=256, help="every 64th is sparse")
     parser.add_argument("--nodes", type=int, default=5, help="the initial number of nodes")
     parser.add_argument("--node-option", action="append", default=[], help="an option for `lockstep node`")
     parser.add_argument("--fault-seconds", type=int, default=9, help="the time until a fault is undone")
@@ -139,16 +140,15 @@ def inject_faults(arguments: argparse.Namespace, nodes: LocalNodes) -> None:
 
 
 def record_output(arguments: argparse.Namespace) -> None:
-    """Like `record_run`, without the copy of the input that only the reference needs."""
+    """Like `record_run`, without the two consumers that only the checks need."""
     start_time = (int(time.time()) + arguments.preparation_seconds) * 1000
     fields = vars(arguments) | {"start_time": start_time}
     settings = record.Settings(**{field.name: fields[field.name] for field in dataclasses.fields(record.Settings)})
     arguments.directory.mkdir()
     record.write_json_lines(arguments.directory / "settings.json", [settings])
     (arguments.directory / "input_checksums.json").write_text("[]")
-    idle_option = f"'scan.watermark.idle-timeout' = '{settings.idle_timeout_ms}ms'"
-    write_kafka_job(arguments.directory, arguments.kafka, idle_option)
-    recording.create_topics(arguments.kafka, arguments.topic_prefix)
+    recording.write_job(arguments, settings)
+    recording.create_topics(arguments.kafka, arguments.topic_prefix, settings.partition_count)
     with recording.run_recorder(arguments, "output", "received"):
         recording.run_job(arguments, settings)
 
@@ -175,6 +175,7 @@ def print_delays(arguments: argparse.Namespace) -> None:
 
 def main() -> int:
     arguments = parse_arguments()
+    random.seed(arguments.seed)
     arguments.binary = arguments.binary.resolve()
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)
@@ -189,9 +190,10 @@ def main() -> int:
         injection = cleanup.enter_context(ThreadPoolExecutor()).submit(inject_faults, arguments, nodes)
         (recording.record_run if arguments.check else record_output)(arguments)
         injection.result()
-    print_delays(arguments)
     check = [sys.executable, "-m", "tools.promise_check", "check", arguments.directory, f"--binary={arguments.binary}"]
-    return subprocess.call(check) if arguments.check else 0
+    exit_status = subprocess.call(check) if arguments.check else 0
+    print_delays(arguments)
+    return exit_status
 
 
 if __name__ == "__main__":

@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--topic-prefix", default="check.", help="the start of the names of the topics to create")
     record.add_argument("--rate", type=int, default=200_000, help="events per second")
     record.add_argument("--seconds", type=int, default=100, help="the length of the stream")
+    record.add_argument("--partitions", dest="partition_count", type=int, default=256, help="every 64th is sparse")
     record.add_argument("--seed", type=int, default=random.randrange(2, 10**9), help="the seed of the stream")
     record.add_argument("--preparation-seconds", type=int, default=25, help="the time until the first bid")
     record.add_argument("--checkpoint-interval-ms", type=int, default=10_000, help="the time between checkpoints")

@@ -18,6 +18,7 @@ from .record import Override, Settings
 def build_generate_command(binary: Path, settings: Settings) -> list[str]:
     start_time = datetime.fromtimestamp(settings.start_time // 1000, UTC)
     options = f"--rate={settings.rate} --seconds={settings.seconds} --seed={settings.seed}"
+    options += f" --partitions={settings.partition_count}"
     return [str(binary), "generate", *options.split(), f"--start-time={start_time:%Y-%m-%d %H:%M:%S}"]
 
 

@@ -106,6 +106,7 @@ class Settings:
     start_time: int
     checkpoint_interval_ms: int
     idle_timeout_ms: int  # 0 if there is none.
+    partition_count: int = 256
 
     @property
     def is_bounded(self) -> bool:

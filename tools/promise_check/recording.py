@@ -11,7 +11,6 @@ from pathlib import Path
 from kafka_cluster import build_java_command
 from kafka_driver import KafkaDriver
 from run_kafka_job import (
-    PARTITION_COUNT,
     SINK_NAMES,
     SINK_PARTITION_COUNT,
     SOURCE_TOPIC,
@@ -27,10 +26,10 @@ CLEANUP_SECONDS = 3  # The time that a finished job gets to delete its objects.
 DRAIN_TIMEOUT_SECONDS = 120
 
 
-def create_topics(servers: str, topic_prefix: str) -> None:
+def create_topics(servers: str, topic_prefix: str, partition_count: int) -> None:
     """The marker topics are created too, so that the consumer can read them from the start."""
     with KafkaDriver(servers) as driver:
-        driver.create_topic(topic_prefix + SOURCE_TOPIC, PARTITION_COUNT, {"message.timestamp.type": "LogAppendTime"})
+        driver.create_topic(topic_prefix + SOURCE_TOPIC, partition_count, {"message.timestamp.type": "LogAppendTime"})
         for sink in SINK_NAMES:
             driver.create_topic(topic_prefix + sink, SINK_PARTITION_COUNT)
             driver.create_topic(f"_lockstep.{topic_prefix}{sink}", settings={"cleanup.policy": "compact"})
@@ -105,11 +104,12 @@ def record_run(arguments: argparse.Namespace) -> None:
         (int(time.time()) + arguments.preparation_seconds) * 1000,
         arguments.checkpoint_interval_ms,
         arguments.idle_timeout_ms,
+        arguments.partition_count,
     )
     write_json_lines(arguments.directory / "settings.json", [settings])
     with contextlib.ExitStack() as recorders, ThreadPoolExecutor() as executor:
         preparation = executor.submit(write_job, arguments, settings)
-        create_topics(arguments.kafka, arguments.topic_prefix)
+        create_topics(arguments.kafka, arguments.topic_prefix, settings.partition_count)
         recorders.enter_context(run_recorder(arguments, "input", "sent"))
         recorders.enter_context(run_recorder(arguments, "output", "received"))
         preparation.result()
