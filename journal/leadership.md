@@ -47,4 +47,4 @@ Seconds from one lasting failure to the next commit, with a 10 s interval (`simu
 
 Two things still grow with the node count. A joining node connects to the leader directly, so a cold start opens one
 connection per node there for about 10 s. And the leader receives, and the manifest holds, one entry per node.
-Recovery rolls back the whole job; replaying only the lost key groups is not built.
+Later changes to recovery are in [recovery-time.md](recovery-time.md) and [local-replay.md](local-replay.md).
