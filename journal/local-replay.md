@@ -46,6 +46,9 @@ The greatest delay is about that without a fault or lower, in both modes. It mos
 and the leader does that beside its own share. The job must then restart anyway, to spread the lost key groups. Reading state is not
 what takes the time: the checkpoints had 100 MB or so. Spreading the replay over the survivors would need the logged frames to be divided again by key, and was not built.
 
+A run with `--check` at 100,000 events per second had 5 faults, 4 of them replayed, and all 643,564 rows equalled the reference's. 30,000 `replay` schedules
+of the simulator pass, with 38,563 replays.
+
 ## Mistakes on the way
 
 - The replay's engine waited for an epoch interval before each report, as on live input, so 31 recorded epochs took 5.4 s. The leader also took two checkpoints

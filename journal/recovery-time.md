@@ -34,7 +34,7 @@ They remove round trips to the store and the brokers, which cost little on loopb
   checkpoint, so preparing helps only the others. Publishing still took 0.9 s after it: 160 transactions on one cold broker.
 - The first report came later than the 1.5 s after which a checkpoint starts anyway, so there is often one checkpoint without rows.
   It was kept, because a job without due rows must commit too.
-- Shorter timeouts than 2 s were not tried. No run of the benchmark restarted more often than its faults explain.
+- Shorter timeouts than 2 s were not tried. No run of the benchmark had a failover without a fault.
 - A partition could count as idle at once after a restore if its last record is old. That needs the broker's clock, and was not built.
 
 In the simulator (`--kind recovery`), the median went from 4.4 to 3.5 s, and the maximum from 8.6 to 7.0 s. All the slowest schedules had a leader
@@ -70,4 +70,14 @@ that only a sink uses is noticed at the next commit. With `'scan.client' = 'libr
 
 A join or a leave is a checkpoint followed by a restart from it, so it gained from the same changes and needed none of its own.
 
-RESCALE
+| Load | Rescales | Result |
+|---|---|---|
+| 200,000 events per second, 5 nodes | Leader leaves, follower leaves, join | New rows 2.5, 2.1 and 3.0 s after the signal or the start (2.7, 2.7 and 3.7 before the changes). |
+| 100,000, 3 nodes, with `--check` | The same, and two more joins | New rows after 1.4 to 2.5 s. All 608,392 rows of 14.5 million events equal the reference's. |
+| 1,000,000, 4 or 5 nodes, two runs | 10 | By the nodes' logs, the next checkpoint was published 1.7 to 3.6 s after the one before the restart. |
+
+In the last two runs the consumer once waited 19.6 s between commits, and was up to 37 s behind, while the nodes' longest gap in publishing was 12.2 s.
+The machine was saturated, and the one Java consumer probably could not follow the burst at each minute; that was not confirmed.
+
+The checked run with `--recovery replay` showed a healthy node being excluded together with a killed one. It had earlier reported a paused node, and that node's
+return 9 s later made the report look false. A report now counts against its sender only if the suspect asks to join during its exclusion.

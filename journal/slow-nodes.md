@@ -30,7 +30,8 @@ The benchmark stops the process for 90 ms of every 100. One run of each version,
 | On the worker threads, by elapsed time | 6 to 14% | 14.5, 13.3 | 15.7, 15.2 s |
 
 The first measurement counted the process's other threads, which ran on spare cores. One result of 30% then cleared the suspect for 25 s.
-With the last version each node moved once, and was back 23 to 25 s after its fault had ended.
+With the last version each node moved once, and was back 23 to 25 s after its fault had ended. At 100,000 events per second a node that was slow for 18 s was not moved, and the
+greatest commit delay was 12.1 s.
 
 The simulator's cases never keep a worker busy. Its first slow-node schedule therefore moved nothing, and passed because it
 accepted a job that had ended. A simulated process now has a stated load, and the schedule fails unless the node leaves.

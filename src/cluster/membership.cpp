@@ -20,8 +20,10 @@ bool Membership::Contains(uint64_t node_id) const {
 
 bool Membership::AddJoining(const proto::Member& member) {
   const auto history = histories_.find(member.node_id());
-  if (history != histories_.end()) history->second.accuser_id = 0;
-  if (history != histories_.end() && environment_.GetMonotonicTime() < history->second.readmission_time) return false;
+  if (history != histories_.end() && environment_.GetMonotonicTime() < history->second.readmission_time) {
+    history->second.accuser_id = 0;
+    return false;
+  }
   return member.weight() > 0 && joining_.emplace(member.node_id(), member).second;
 }
 
@@ -63,7 +65,7 @@ uint64_t Membership::ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id)
   return suspect_id;
 }
 
-// A suspect that has not asked to join since was dead, so the failed link says nothing about the node that reported it.
+// A suspect that did not ask to join during its exclusion was dead or paused, which says nothing about its accuser.
 void Membership::ForgiveAccusers() {
   for (auto& [node_id, history] : histories_) {
     if (environment_.GetMonotonicTime() < history.readmission_time) continue;

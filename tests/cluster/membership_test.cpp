@@ -2,10 +2,22 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/thread_environment.h"
-
 namespace lockstep {
 namespace {
+
+class ManualClock final : public Environment {
+ public:
+  Duration GetMonotonicTime() const override { return time; }
+  int64_t GetWallTimeMs() const override { return 0; }
+  void PostCompute(Task /*task*/) override {}
+  void PostBlocking(Task /*task*/) override {}
+  void PostDelayed(Duration /*delay*/, Task /*task*/) override {}
+  void Sleep(Duration /*duration*/) override {}
+  Duration GetComputeTime() const override { return {}; }
+  double MeasureSpeed(Duration /*duration*/) override { return 1; }
+
+  Duration time{};
+};
 
 proto::Member CreateMember(uint64_t node_id) {
   proto::Member member;
@@ -14,10 +26,25 @@ proto::Member CreateMember(uint64_t node_id) {
   return member;
 }
 
+Membership CreateMembership(const Environment& environment) {
+  return {environment, {CreateMember(1), CreateMember(2), CreateMember(3), CreateMember(4)}};
+}
+
+// Node 2 reports node 3, which asks to join after `join_delay`, and then node 4. Returns the node to exclude for that.
+uint64_t JudgeSecondReport(Duration join_delay) {
+  ManualClock clock;
+  Membership membership = CreateMembership(clock);
+  membership.Exclude(membership.ChooseFaultyNode(2, 3));
+  clock.time = join_delay;
+  membership.AddJoining(CreateMember(3));
+  clock.time = std::chrono::seconds(30);
+  return membership.ChooseFaultyNode(2, 4);
+}
+
 std::vector<uint64_t> ReplaceNodes(const std::vector<uint64_t>& excluded_ids,
                                    const std::vector<uint64_t>& joining_ids) {
-  Membership membership(ThreadEnvironment::Create(1),
-                        {CreateMember(1), CreateMember(2), CreateMember(3), CreateMember(4)});
+  const ManualClock clock;
+  Membership membership = CreateMembership(clock);
   for (const uint64_t node_id : excluded_ids) membership.Exclude(node_id);
   for (const uint64_t node_id : joining_ids) membership.AddJoining(CreateMember(node_id));
   membership.ApplyPlannedChanges();
@@ -30,6 +57,11 @@ TEST(MembershipTest, JoiningNodesTakeTheIndexesOfExcludedOnes) {
   EXPECT_EQ(ReplaceNodes({2}, {5}), (std::vector<uint64_t>{1, 5, 3, 4}));
   EXPECT_EQ(ReplaceNodes({2, 4}, {5, 6, 7}), (std::vector<uint64_t>{1, 6, 3, 5, 7}));
   EXPECT_EQ(ReplaceNodes({4, 2}, {5}), (std::vector<uint64_t>{1, 5, 3}));
+}
+
+TEST(MembershipTest, OnlyReportsOfRunningNodesCountAgainstTheReporter) {
+  EXPECT_EQ(JudgeSecondReport(std::chrono::milliseconds(100)), 2);
+  EXPECT_EQ(JudgeSecondReport(std::chrono::seconds(7)), 4);
 }
 
 }  // namespace
