@@ -14,8 +14,8 @@ fifth of the state. All designs gave the same bits. CPU-seconds without decoding
 |---|---|---|
 | All in memory | 0.9 | 4.9 |
 | **Snapshot and log**, the default: a range of keys is replaced by its operator's snapshot, later rows are logged, and both are loaded together | 10.9 | 31.9 |
-| Embedded key-value store: RocksDB 7.8, one read and one write for each key of a batch | 127 | Not finished |
-| Sorted runs merged at firing: RocksDB merge operands, without partial merges, which would change the bits | 74 | Not finished |
+| Embedded key-value store: RocksDB 7.8, one read and one write for each key of a batch | 127 | Stopped after more than 800 |
+| Sorted runs merged at firing: RocksDB merge operands, without partial merges, which would change the bits | 74 | Not run |
 
 RocksDB had no WAL and no compression, Bloom filters outside its budget, and the whole limit for its buffers and cache,
 while the engine's state gets under a fifth of so small a limit. It was not tuned further. The log also needs no code in
