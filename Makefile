@@ -49,9 +49,9 @@ bench-kafka: all
 	@tools/install_packages.sh test
 	PYTHONPATH=tools/servers python3 bench/run_kafka_job.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
-# Memory per group, bursts, spilling and skew (docs/memory.md).
+# Memory per group, bursts, spilling, skew and growth (docs/memory.md).
 bench-scale: all
-	python3 bench/scale/run_scale_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+	PYTHONPATH=bench:tools/servers python3 -u bench/scale/run_scale_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
 # A longer run of the decoder fuzzers under AddressSanitizer.
 SEED_COUNT ?= 2000

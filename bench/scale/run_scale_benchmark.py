@@ -1,28 +1,16 @@
-"""Measures memory per group, bursts, spilling and skew. Every run's output is checked. See docs/memory.md."""
+"""Measures memory per group, bursts, spilling, skew and growth. Every run's output is checked. See docs/memory.md."""
 
 import argparse
-import datetime
 import statistics
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from scale_inputs import PROJECT_DIRECTORY, Traffic, write_aggregate_job, write_events, write_vireo_job
-from scale_runs import JobRunner, Report
-
-MEBIBYTE = 1 << 20
-# The most keys that the 40 queries hold at once in 90 s at scale 1, each counted once for each query that holds it.
-VIREO_GROUP_COUNT = 9_700_000
-MAX_REFERENCE_EVENT_COUNT = 20_000_000
-NOON_MS = int(datetime.datetime(2027, 1, 6, 12, tzinfo=datetime.UTC).timestamp()) * 1000
-
-
-def format_memory(report: Report, group_count: float) -> str:
-    return ", ".join(
-        f"{name} {report[key] / MEBIBYTE:.0f} MiB = {report[key] / group_count:.1f} B per group"
-        for name, key in [("state", "peak_state_bytes"), ("RSS", "peak_rss_bytes")]
-    )
+import vireo_benchmarks
+from kafka_output import HOUR_BOUNDARY_MS
+from scale_inputs import PROJECT_DIRECTORY, Traffic, create_burst_job, write_aggregate_job, write_events
+from scale_runs import MEBIBYTE, JobRunner, Report, format_memory
 
 
 def format_figures(reports: list[Report], key: str, unit: float = 1) -> str:
@@ -32,52 +20,6 @@ def format_figures(reports: list[Report], key: str, unit: float = 1) -> str:
 def compute_ratio(reports: list[Report], baseline_reports: list[Report], key: str) -> float:
     medians = [statistics.median(float(report[key]) for report in runs) for runs in (reports, baseline_reports)]
     return medians[0] / medians[1]
-
-
-def check_vireo_output(runner: JobRunner, report: Report, thread_count: int) -> None:
-    """The reference takes a CPU-minute for a million events, so a large run is compared with one that spills."""
-    if report["input_events"] <= MAX_REFERENCE_EVENT_COUNT:
-        runner.run_reference()
-        runner.check_output()
-        print(f"  {report['output_rows']} rows equal the reference's")
-        return
-    (runner.directory / "output").rename(runner.directory / "expected")
-    memory_limit = max(report["peak_state_bytes"], 128 * MEBIBYTE)
-    other = runner.run_checked_job(f"--parallelism={thread_count + 1}", f"--memory-limit={memory_limit}")
-    print(
-        f"  {report['output_rows']} rows equal those of a run with a limit of {memory_limit // MEBIBYTE} MiB: "
-        f"RSS {other['peak_rss_bytes'] // MEBIBYTE} MiB, {other['spilled_bytes'] // MEBIBYTE} MiB spilled, "
-        f"{other['cpu_seconds']:.0f} CPU-s"
-    )
-
-
-def measure_vireo(runner: JobRunner, arguments: argparse.Namespace) -> None:
-    write_vireo_job(runner.directory, {"scale": arguments.vireo_scale, "seed": arguments.seed})
-    report = runner.run_job(f"--parallelism={arguments.parallelism}")
-    print(f"  {report['input_events']} events, {report['cpu_seconds']:.0f} CPU-s, {report['wall_seconds']:.0f} s")
-    print(f"  {format_memory(report, VIREO_GROUP_COUNT * arguments.vireo_scale)}")
-    check_vireo_output(runner, report, arguments.parallelism)
-
-
-def measure_hour(runner: JobRunner, arguments: argparse.Namespace) -> None:
-    options = {"scale": arguments.hour_scale, "start-time": "2027-01-06 10:58:00", "duration": "65 min"}
-    write_vireo_job(runner.directory, options | {"seed": arguments.seed})
-    noon_times: dict[str, float] = {}
-
-    def record_noon_times(_: subprocess.Popen[bytes]) -> None:
-        if runner.read_complete_watermark("exchange_1s") < NOON_MS - 1:
-            return
-        for path in (runner.directory / "output").iterdir():
-            if path.name not in noon_times and runner.read_complete_watermark(path.name) >= NOON_MS - 1:
-                noon_times[path.name] = time.monotonic()
-
-    thread_option = f"--parallelism={arguments.parallelism}"
-    report = runner.run_job(thread_option, "--checkpoint-interval=1s", observe=record_noon_times)
-    print(f"  {report['input_events']} events, {report['cpu_seconds']:.0f} CPU-s, {report['wall_seconds']:.0f} s")
-    print(f"  {report['peak_open_groups']} open groups: {format_memory(report, report['peak_open_groups'])}")
-    flush_seconds = max(noon_times.values()) - min(noon_times.values())
-    print(f"  all {len(noon_times)} sinks are complete through noon {flush_seconds:.1f} s after the first")
-    check_vireo_output(runner, report, arguments.parallelism)
 
 
 def measure_groups(runner: JobRunner, arguments: argparse.Namespace) -> None:
@@ -107,6 +49,36 @@ def measure_groups(runner: JobRunner, arguments: argparse.Namespace) -> None:
     runner.run_job(*burst_options)
     runner.check_output()
     print(f"  killed with {row_count} rows committed, and resumed to the reference's rows")
+
+
+def measure_burst(runner: JobRunner, arguments: argparse.Namespace) -> None:
+    runner.write_job(create_burst_job(arguments.events, arguments.seed, is_real_time=False))
+    runner.run_reference()
+    for _ in range(arguments.repeats):
+        runner.write_job(create_burst_job(arguments.events, arguments.seed, is_real_time=True))
+        samples = sample_small_query_lag(runner, f"--parallelism={arguments.parallelism}", "--checkpoint-interval=1s")
+        runner.check_output()
+        least_lag = min(lag for _, lag in samples)
+        lags_before = [lag - least_lag for watermark, lag in samples if watermark < HOUR_BOUNDARY_MS - 1500]
+        lags_during = [lag - least_lag for watermark, lag in samples if watermark >= HOUR_BOUNDARY_MS - 1500]
+        print(
+            f"  the small query's longest commit delay exceeds its shortest by {max(lags_before):.2f} s before the "
+            f"burst and by {max(lags_during):.2f} s from then on; "
+            f"longest checkpoint delay while firing {max(runner.read_firing_delays_ms('large')[:-1]):.0f} ms"
+        )
+
+
+def sample_small_query_lag(runner: JobRunner, *options: str) -> list[tuple[int, float]]:
+    """Runs the burst job. Returns committed watermarks, each with the seconds since it, plus an unknown constant."""
+    samples = []
+
+    def record_lag(_: subprocess.Popen[bytes]) -> None:
+        watermark = runner.read_complete_watermark("small")
+        if -20_000 < watermark - HOUR_BOUNDARY_MS < 9000:  # Neither the start nor the end of the input.
+            samples.append((watermark, time.monotonic() - watermark / 1000))
+
+    runner.run_job(*options, observe=record_lag)
+    return samples
 
 
 def measure_spill(runner: JobRunner, arguments: argparse.Namespace) -> None:
@@ -148,10 +120,13 @@ def measure_skew(runner: JobRunner, arguments: argparse.Namespace) -> None:
 
 BENCHMARKS = {
     "groups": measure_groups,
+    "burst": measure_burst,
     "spill": measure_spill,
     "skew": measure_skew,
-    "vireo": measure_vireo,
-    "hour": measure_hour,
+    "vireo": vireo_benchmarks.measure_vireo,
+    "hour": vireo_benchmarks.measure_hour,
+    "group-growth": vireo_benchmarks.measure_group_growth,
+    "query-growth": vireo_benchmarks.measure_query_growth,
 }
 
 
@@ -159,15 +134,21 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--only", action="append", choices=BENCHMARKS, help="run only this benchmark; repeatable")
     parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="what to measure")
-    parser.add_argument("--events", type=int, default=6_000_000, help="input size of groups, spill and skew")
+    parser.add_argument(
+        "--events", type=int, default=6_000_000, help="size of groups, burst, spill, skew and group-growth"
+    )
     parser.add_argument("--vireo-scale", type=float, default=1, help="scale of the 90 s run")
     parser.add_argument("--hour-scale", type=float, default=0.02, help="scale of the run from 10:58 to 12:03")
-    parser.add_argument("--parallelism", type=int, default=6, help="threads of groups, vireo and hour")
-    parser.add_argument("--repeats", type=int, default=3, help="runs of each variant of groups, spill and skew")
-    parser.add_argument("--seed", type=int, default=11, help="of all input")
+    parser.add_argument(
+        "--hour-checkpoint-interval", default="2s", help="the resolution of the hourly flush's duration"
+    )
+    parser.add_argument("--query-scale", type=float, default=0.1, help="scale of query-growth")
+    parser.add_argument("--parallelism", type=int, default=4, help="threads of all but spill and skew")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each variant of groups, burst, spill and skew")
+    parser.add_argument("--seed", type=int, default=23, help="of all input; with another, vireo runs the reference")
     arguments = parser.parse_args()
     for name in arguments.only or BENCHMARKS:
-        print(name, flush=True)
+        print(name)
         with tempfile.TemporaryDirectory(prefix="lockstep-scale-") as directory:
             BENCHMARKS[name](JobRunner(arguments.binary.resolve(), Path(directory) / name), arguments)
 

@@ -14,6 +14,8 @@ SECOND_COUNT = 600
 KEY_COUNT = 100_000
 HOT_SHARE = 0.4
 HOT_PERIOD_SECONDS = 60
+BURST_SECONDS = 30
+COUNTRIES = ("US", "GB", "DE", "FR", "JP", "BR", "IN", "CA", "AU")
 START_TIME = datetime.datetime(2025, 1, 1)
 
 # With "unique" every event has a key of its own. The hot key or partition changes every HOT_PERIOD_SECONDS.
@@ -72,3 +74,56 @@ def write_vireo_job(directory: Path, options: dict[str, object]) -> None:
     sql = (PROJECT_DIRECTORY / "workloads/vireo/job.sql").read_text()
     directory.mkdir(parents=True)
     (directory / "job.sql").write_text(re.sub(r"'connector' = 'filesystem', 'path' = 'input/bid'[^)]*", source, sql))
+
+
+def create_burst_job(group_count: int, seed: int, is_real_time: bool) -> str:
+    """Every bid of the first BURST_SECONDS is a group of one window. A small query has a window every 100 ms."""
+    return f"""
+CREATE TABLE bid (bid_id BIGINT, price DECIMAL(12, 4), event_time TIMESTAMP(3),
+                  WATERMARK FOR event_time AS event_time - INTERVAL '4' SECOND)
+WITH ('connector' = 'vireo-generator', 'scale' = '{group_count / BURST_SECONDS / 2e6}', 'seed' = '{seed}',
+      'partitions' = '16', 'start-time' = '2027-01-06 11:59:{60 - BURST_SECONDS}',
+      'duration' = '{BURST_SECONDS + 15} s', 'real-time' = '{str(is_real_time).lower()}');
+CREATE TABLE large (window_end TIMESTAMP(3), bid_id BIGINT, bid_count BIGINT, total DECIMAL(38, 4))
+WITH ('connector' = 'filesystem', 'path' = 'output/large', 'format' = 'json');
+CREATE TABLE small (window_end TIMESTAMP(3), bid_count BIGINT)
+WITH ('connector' = 'filesystem', 'path' = 'output/small', 'format' = 'json');
+EXECUTE STATEMENT SET BEGIN
+INSERT INTO large SELECT window_end, bid_id, COUNT(*), SUM(price)
+FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR)) GROUP BY window_start, window_end, bid_id;
+INSERT INTO small SELECT window_end, COUNT(*)
+FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '0.1' SECOND)) GROUP BY window_start, window_end;
+END;
+"""
+
+
+def multiply_vireo_queries(sql: str, variation: str) -> str:
+    """Adds 9 copies of Vireo's views, sinks and queries.
+
+    With the `variation` "windows", their window lengths and gaps are 2 to 10 times the original ones. With "filters",
+    each copy reads the bids of one country.
+    """
+    header, body = sql.split("CREATE VIEW", 1)
+    definitions, queries = ("CREATE VIEW" + body).removesuffix("END;\n").split("EXECUTE STATEMENT SET BEGIN")
+    names = "|".join(["bid", *re.findall(r"CREATE (?:TABLE|VIEW) (\w+)", definitions)])
+
+    def copy_text(text: str, factor: int) -> str:
+        if variation == "windows":
+            text = re.sub(
+                r"INTERVAL '(\d+)' (\w+)", lambda match: format_interval(int(match[1]) * factor, match[2]), text
+            )
+        return re.sub(rf"\b({names})\b", rf"\1_{factor}", text)
+
+    all_definitions, all_queries = [definitions], [queries]
+    for factor, country in enumerate(COUNTRIES, start=2):
+        condition = f" WHERE country = '{country}'" if variation == "filters" else ""
+        all_definitions += [
+            f"CREATE VIEW bid_{factor} AS SELECT * FROM bid{condition};\n",
+            copy_text(definitions, factor),
+        ]
+        all_queries.append(copy_text(queries, factor))
+    return "".join([header, *all_definitions, "EXECUTE STATEMENT SET BEGIN", *all_queries, "END;\n"])
+
+
+def format_interval(count: int, unit: str) -> str:
+    return f"INTERVAL '{count}' {unit}({max(len(str(count)), 2)})"

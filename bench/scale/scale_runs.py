@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -11,15 +12,29 @@ from pathlib import Path
 from typing import Any
 
 POLL_INTERVAL_SECONDS = 0.02
+MEBIBYTE = 1 << 20
 
 # The report of `lockstep run`. Its CPU time excludes that of the generator source.
 Report = dict[str, Any]
+
+
+def format_memory(report: Report, group_count: float) -> str:
+    return ", ".join(
+        f"{name} {report[key] / MEBIBYTE:.0f} MiB = {report[key] / group_count:.1f} B per group"
+        for name, key in [("state", "peak_state_bytes"), ("RSS", "peak_rss_bytes")]
+    )
 
 
 @dataclass(frozen=True)
 class JobRunner:
     binary: Path
     directory: Path
+
+    def write_job(self, sql: str) -> None:
+        """Starts a new job."""
+        self.remove_output()
+        self.directory.mkdir(parents=True, exist_ok=True)
+        (self.directory / "job.sql").write_text(sql)
 
     def remove_output(self) -> None:
         for name in ("output", ".lockstep"):
@@ -33,7 +48,7 @@ class JobRunner:
             while observe and process.poll() is None:
                 observe(process)
                 time.sleep(POLL_INTERVAL_SECONDS)
-        if process.returncode < 0 and observe:
+        if process.returncode == -signal.SIGKILL and observe:
             return {}
         if process.returncode != 0:
             raise RuntimeError(f"{command} ended with status {process.returncode}:\n{log_path.read_text()}")
@@ -51,6 +66,10 @@ class JobRunner:
     def run_reference(self) -> None:
         shutil.rmtree(self.directory / "expected", ignore_errors=True)
         self._run_command("reference", "job.sql", "--output-directory=expected")
+
+    def keep_output_as_expected(self) -> None:
+        shutil.rmtree(self.directory / "expected", ignore_errors=True)
+        (self.directory / "output").rename(self.directory / "expected")
 
     def check_output(self) -> None:
         self._run_command("diff", "expected", "output")
