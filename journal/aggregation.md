@@ -11,8 +11,8 @@ bits, so sums of DOUBLE cannot be reassociated, and a checkpoint must not wait f
 `perf record` of `lockstep run --parallelism 4` on Vireo at scale 0.1 (18 million events), with the samples of the
 aggregation functions summed. The machine was a 32-thread AMD EPYC with one shared L3 cache, **at a load average of 75 to
 145 from other work**. Old and new binaries ran at the same time, once each, so ratios are indicative and absolute times
-are far above those of an idle machine. JSON decoding took 110 to 155 ns per event in the same runs. The table should be
-measured again on an idle machine.
+are far above those of an idle machine. JSON decoding took 110 to 155 ns per event in the same runs. The
+[third pass](#a-third-pass) has its own method.
 
 ## The design
 
@@ -20,7 +20,7 @@ measured again on an idle machine.
 |---|---|
 | Order-insensitive | One combiner for each key before the exchange, then one final operator for each query |
 | Order-sensitive | One ordered exchange for each key, with one slice operator for each query behind it |
-| Sessions | One ordered exchange, one key table and one record for each key, shared by all queries |
+| Sessions | One ordered exchange, one key table and one record for each key; queries with one filter share a session while they can |
 | COUNT(DISTINCT), except in sessions | An aggregate by (key, value), merged with the other functions when the window fires |
 
 - **Records, not columns.** A group's accumulators are adjacent. Vireo's sessions have about 20 of them for each user,
@@ -109,15 +109,91 @@ one L2, so each is cold when its next batch arrives. These changes gained nothin
 - Fire times were assumed to ascend with the window's end. In Flink they do not around half-hour clock changes, or in zones
   that have abolished daylight-saving time. See `plan/fire_time_order.h`.
 
+## A third pass
+
+Vireo at scale 0.1 from files on 4 threads, on an otherwise idle 8-core AMD EPYC virtual machine (family 26). Each binary ran
+three times under `perf record`, in turn, and all wrote the same rows. Figures are ns per event in the aggregation functions
+and all key tables. Later binaries also have other changes, of which the allocator is the one that affects these functions.
+
+| Change | Runs | Median gain | Where |
+|---|---|---|---|
+| Before | 254, 266, 258 | | Lookups 121, accumulators 51, sessions 50, slices 37 |
+| [Packed keys](key-tables.md) with the record after the key | 232, 247, 236 | 22 | |
+| Shared sessions | 213, 208, 204 | 28 | Sessions 41 to 22 |
+| Probe a whole chunk in its dominant slice; 64-bit decimal additions; vector hashing (not separated) | 195, 203, 175 | 13 | Slices 26 to 18, accumulators 49 to 41 |
+| Filter inside the combiner; free the indexes of closed slices; indexes 3/4 full | 199, 199, 188 | None | These are for memory |
+| jemalloc; session timers in pieces of 256 | 182, 201, 183 | 16 | |
+| Roll (item, channel) up to item; read one watermark for each chunk; common comparisons (not separated) | 174, 172, 164 | 11 | Lookups 108 to 101, slices 18 to 14 |
+| 32-bit counts in combiners, and no level above 30 s | 173, 172, 176 | None | For memory |
+
+At scale 1, on the loaded machine, aggregation fell from 372 to 238 ns. The whole job, with every change since, cost 0.633 and 0.674
+CPU-s per million events there, against 0.816 and 0.790 in alternate runs.
+
+- **Shared sessions.** Five of Vireo's session queries differ only in gap and accumulators, and a user seldom pauses for 5 s. They now
+  keep one session with the union of their accumulators and one timer. The first row that they treat differently moves the key
+  to the old representation, so no new merging logic exists. If over a quarter of the sessions end up there, sharing stops for
+  32 million rows. A list of sessions with member masks was rejected on paper: it is quadratic for a key with many open sessions.
+  The first version charged each timer as five results, and by calculation could not keep up with the input at scale 1.
+- **Roll-ups** need no statistics. They apply only if both keys read every row and the finer key's slices stay 10 s or longer, which
+  a checkpoint imposes anyway; a level that does not reduce is bypassed. (bidder, channel) does not qualify, because the
+  slices by bidder are 1 s long.
+- **A failure:** reading only the last watermark of a chunk relies on ordered input. A concurrent change let the runtime skip the
+  sort for combiners. Each passed the fuzzer alone; together they counted late rows in 1 to 2% of its jobs, until the
+  runtime sorted each batch again.
+- **Distinct sets** keep 76 bytes and 16 hash tags inside the object. In the `sessions` workload, accumulators with the allocator
+  and copies fell from 940 to 1,050 ns to 700 to 760 on the loaded machine, part of it from jemalloc. `absl::InlinedVector` as the
+  buffer spent 54 ns in `insert`, so the set has its own. Cache misses on duplicate values and mispredicted probes remain.
+- Nexmark q5 spends 48 of 336 ns in aggregation, against 65 of 385 before. Halving it is not possible here.
+
+## Memory at scale 1
+
+Bytes of state for each of 9.7 million groups in 90 s, one run each unless a range is given. The peak depends on where
+checkpoints, which empty the combiners, fall.
+
+| Change | B per group |
+|---|---|
+| Before | 94.7 to 95.1 |
+| Packed keys, shared sessions and 12-byte decimal sums (not separated) | 76.8 |
+| Free the index of a closed hop slice or a result; indexes 3/4 full; at most 1/8 dead session keys instead of 1/4 | 72.0 |
+| Timer buckets grow by a quarter, and timers keep up | 69.7 |
+| Row stores grow by a quarter and reserve nothing; combiners forward a slice once the next one takes its traffic | 65.9, 66.6 |
+| 32-bit counts in combiners, and no level above 30 s | 64.4 to 69.4 |
+
+The last change shrank the combiners, but the peak then moved to the hour's boundary, where two windows of each query are open.
+There sessions hold 205 MB, the values of two COUNT(DISTINCT) 96, two deduplications 80, and combiners about 45.
+
+## Bursts
+
+Six million groups firing, a checkpoint every 20 ms, 4 threads on 4 cores of the loaded machine; the longest checkpoint delay of
+each run, in ms.
+
+| Change | Runs |
+|---|---|
+| Before: the first checkpoint copies the whole result, because its blocks have another header than the slice's | 74, 57, 60 |
+| The thread that stores a block also copies it (`StateWriter::AddDeferred`) | 43, 41, 48 |
+| Steps of 8,192 rows instead of 16,384, so that less is queued ahead of the barrier | 20, 41, 40 |
+
+Keeping the slice's blocks and logging the emitted keys was rejected on paper: it does not cover HOP, whose result is a new table.
+
+## Full-size checks
+
+- Two runs of the hour at scale 1 wrote the same 389 million rows. The first, on 6 threads with a checkpoint every 2 s and an early
+  jemalloc configuration, grew from 1,298 to 1,573 MiB of RSS; the cause was not isolated. The second, on 8 threads with one every
+  10 s, stayed flat.
+- The reference was expected to take 15 minutes for each query at scale 1. Most took 10 to 20, but the sessions took 75 or more,
+  and three were stopped before their end.
+- Sixty million groups cost 0.882 CPU-s per million events, and six million 0.605. That was one run each, and leaves little margin.
+- With 400 queries, copies that each read one country spent 250 ns per event comparing strings, because every operator evaluated its
+  own filters. Common comparisons are now computed once, with the times.
+
 ## Not reached
 
-Vireo's aggregation is above 150 ns per event in every run so far, and its state is above 64 bytes per group. Scale 1 has
-not been measured. The largest remaining items are:
-
-1. Lookups are nearly half of aggregation. Their samples are now spread over all instructions, except for long strings,
-   which cost four cache misses: the input's bytes, the index, the stored reference and the stored bytes.
-2. Rolling (item, channel) up into item, or (bidder, channel) into bidder, would save a lookup each. It needs statistics to
-   be safe, and the finer key would have to use the other's much shorter slices.
-3. By calculation, a session key takes about 320 bytes for six queries, 96 of them for 64-bit bounds, and the queries do not share
-   accumulators.
-4. A combiner holds a second copy of the groups of an open slice until the next checkpoint.
+1. Aggregation takes 172 ns per event, of which lookups are 102. The memory limit of the lookups alone is about 55 ns at scale 1.
+   Reading input columns that another core wrote is most of the 10 ns for short strings.
+2. State is 64 to 69 bytes per group, not 64. 32-bit counts everywhere would save about 4 bytes. They were not built, because
+   outside a combiner nothing bounds a count: widening needs a second layout for each operator, or a side table that records
+   cannot address once they have moved. One key table for queries with the same window and key would save about 2.
+3. A snapshot of open sessions copies them on the data path: about 400 ms at scale 1. So does the first snapshot of a CUMULATE
+   result, or of one with strings or distinct sets in its accumulators.
+4. Ordered aggregates of one key do not share lookups (about 5 ns on Vireo), and an aggregate without keys adds through memory (8 ns).
+5. An order-sensitive HOP merges every slice for each window, because Flink's order of additions requires it.
