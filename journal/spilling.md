@@ -31,6 +31,7 @@ because each flush of a small combiner goes to up to 18 spilled consumers, in en
 | Purge once when the limit is reached, and 48 instead of 32 MiB set aside | 39 to 54 CPU-s, 0.3 to 0.7 million faults |
 | Flush the thread caches, which held 30 MiB, at every sample | 0.85 to 0.46 million faults; dropped |
 | Objects over 1 KiB bypass those caches | 0.85 to 0.15 million faults, 67 to 42-56 CPU-s. From the start it cost a job that does not spill 25%, so it begins at the first purge. |
+| Flush a thread's cache after each blocking task, because idle threads kept theirs | Vireo at scale 0.1 without a limit and with a checkpoint every 100 ms: RSS from 485-508 to 355-380 MiB; CPU within the noise |
 | Combiners keep half of the budget | About 10% less written; CPU within the noise |
 | Fragments four times as large, or a larger share for epochs | Within the noise; dropped |
 | Fewer epochs and loaded fragments at once when memory is small | A window join on 20 threads: 43 to 16 CPU-s |

@@ -45,7 +45,7 @@ std::shared_ptr<ObjectStore> OpenNodeStore(const NodeConfiguration& configuratio
 class NodeProcess {
  public:
   explicit NodeProcess(NodeConfiguration configuration)
-      : environment_(ThreadEnvironment::Create(configuration.node.engine.parallelism)),
+      : environment_(ThreadEnvironment::Create(configuration.node.engine.parallelism, FlushThreadCache)),
         signals_(environment_.io_context(), SIGTERM, SIGUSR1),
         stops_jobs_on_signal_(configuration.stops_jobs_on_signal) {
     configuration.transport.node_id = CreateRandomSeed();

@@ -46,6 +46,8 @@ void ReleaseFreePages() {
 
 }  // namespace
 
+void FlushThreadCache() { mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0); }
+
 void ConfigureAllocator(size_t memory_limit) { SetHugePages(memory_limit >= kMinHugePageLimit); }
 
 void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path& spill_directory) {
@@ -56,6 +58,7 @@ void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path
   StartHeapPaging(memory_limit, spill_directory, {observe_resident_bytes, ReleaseFreePages});
 }
 #else
+void FlushThreadCache() {}
 void ConfigureAllocator(size_t /*memory_limit*/) {}
 void StartResidentMemoryControl(size_t /*memory_limit*/, const std::filesystem::path& /*spill_directory*/) {}
 #endif

@@ -13,6 +13,10 @@ size_t ReadPeakResidentBytes();
 // Set once the process has reached its limit. Large objects then bypass the threads' caches, which hold 7 MiB each.
 inline std::atomic<bool> has_small_thread_caches = false;
 
+// Returns the calling thread's cache of freed objects to the allocator. Nothing else can while the thread is idle, and
+// a node may have a hundred idle threads.
+void FlushThreadCache();
+
 // Call it before a node allocates its state.
 void ConfigureAllocator(size_t memory_limit);
 

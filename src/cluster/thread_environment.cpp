@@ -117,6 +117,7 @@ struct ThreadEnvironment::State {
   asio::io_context io_context;
   ThreadPool compute_pool;
   ThreadPool blocking_pool{"blocking", kMaxBlockingThreadCount};
+  Task after_blocking_task;
 };
 
 ThreadEnvironment::ThreadEnvironment(int compute_thread_count)
@@ -124,8 +125,10 @@ ThreadEnvironment::ThreadEnvironment(int compute_thread_count)
 
 ThreadEnvironment::~ThreadEnvironment() = default;
 
-ThreadEnvironment& ThreadEnvironment::Create(int compute_thread_count) {
-  return *new ThreadEnvironment(compute_thread_count);
+ThreadEnvironment& ThreadEnvironment::Create(int compute_thread_count, Task after_blocking_task) {
+  auto* environment = new ThreadEnvironment(compute_thread_count);
+  environment->state_->after_blocking_task = std::move(after_blocking_task);
+  return *environment;
 }
 
 asio::io_context& ThreadEnvironment::io_context() { return state_->io_context; }
@@ -145,7 +148,12 @@ int64_t ThreadEnvironment::GetWallTimeMs() const {
 
 void ThreadEnvironment::PostCompute(Task task) { state_->compute_pool.Post(std::move(task)); }
 
-void ThreadEnvironment::PostBlocking(Task task) { state_->blocking_pool.Post(std::move(task)); }
+void ThreadEnvironment::PostBlocking(Task task) {
+  state_->blocking_pool.Post([this, task = std::move(task)]() mutable {
+    std::exchange(task, nullptr)();
+    state_->after_blocking_task();
+  });
+}
 
 void ThreadEnvironment::PostDelayed(Duration delay, Task task) {
   if (delay <= Duration::zero()) return asio::post(state_->io_context, std::move(task));

@@ -13,7 +13,8 @@ namespace lockstep {
 // exits, because a task may be blocked in a broker's or store's client; so the object is never destroyed.
 class ThreadEnvironment final : public Environment {
  public:
-  static ThreadEnvironment& Create(int compute_thread_count);
+  // `after_blocking_task` runs after each blocking task, on its thread.
+  static ThreadEnvironment& Create(int compute_thread_count, Task after_blocking_task);
 
   asio::io_context& io_context();
 
