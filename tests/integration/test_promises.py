@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +20,15 @@ STORE = f"s3://{BUCKET}/promises"
 
 def build_command(command, directory, *options):
     return [sys.executable, "-m", "tools.promise_check", command, directory, f"--binary={BINARY}", *options]
+
+
+def check_record(directory, *options):
+    result = subprocess.run(build_command("check", directory, *options), cwd=PROJECT_DIRECTORY, stdout=subprocess.PIPE)
+    report = json.loads(result.stdout)
+    print(report)
+    del report["violation_counts"]["recovery_time"], report["violation_counts"]["input_rate"]
+    assert not any(report["violation_counts"].values()), report["examples"]
+    assert report["row_count"] > 1000
 
 
 @pytest.mark.xdist_group("kafka")
@@ -39,9 +49,7 @@ def test_promises_hold_when_the_leader_is_killed(kafka, tmp_path, monkeypatch):
         os.kill(cluster.find_node_process_id(leader["id"]), signal.SIGKILL)
         assert recording.wait() == 0
 
-    result = subprocess.run(build_command("check", directory), cwd=PROJECT_DIRECTORY, stdout=subprocess.PIPE)
-    report = json.loads(result.stdout)
-    print(report)
-    del report["violation_counts"]["recovery_time"], report["violation_counts"]["input_rate"]
-    assert not any(report["violation_counts"].values()), report["examples"]
-    assert report["row_count"] > 1000
+    check_record(directory)
+    shutil.rmtree(directory / "expected")
+    (directory / "reference.json").unlink()
+    check_record(directory, "--reference-sinks", "bidder_count_10s")

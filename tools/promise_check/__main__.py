@@ -40,7 +40,11 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--checkpoint-interval-ms", type=int, default=10_000, help="the time between checkpoints")
     record.add_argument("--idle-timeout-ms", type=int, default=0, help="the source's idle timeout; 0: a bounded job")
     check.add_argument(
-        "--reference-sinks", type=int, default=8, help="above 20 million events, the sinks that the reference computes"
+        "--reference-sinks",
+        nargs="+",
+        choices=SINK_NAMES,
+        metavar="SINK",
+        help="the sinks that the reference computes, instead of all or, above 20 million events, a sample",
     )
     return parser.parse_args()
 
@@ -52,7 +56,7 @@ def main() -> int:
         return 0
     write_input_files(arguments.binary, arguments.directory, load_settings(arguments.directory))
     run = load_run(arguments.directory)
-    reference_sinks = select_reference_sinks(run.settings, arguments.reference_sinks)
+    reference_sinks = arguments.reference_sinks or select_reference_sinks(run.settings)
     write_expected_output(arguments.binary, arguments.directory, run.overrides, reference_sinks)
     report = check_record(run, (load_sink(arguments.directory, name) for name in SINK_NAMES))
     settings = dataclasses.asdict(run.settings) | {"reference_sinks": reference_sinks}

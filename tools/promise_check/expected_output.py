@@ -14,6 +14,8 @@ from kafka_output import MAX_REFERENCE_EVENT_COUNT, SINK_NAMES, VIREO_JOB
 
 from .record import Override, Settings
 
+SAMPLED_SINK_COUNT = 8
+
 
 def build_generate_command(binary: Path, settings: Settings) -> list[str]:
     start_time = datetime.fromtimestamp(settings.start_time // 1000, UTC)
@@ -32,11 +34,11 @@ def write_input_files(binary: Path, directory: Path, settings: Settings) -> None
         checksums_path.write_text(json.dumps(checksums))
 
 
-def select_reference_sinks(settings: Settings, sink_count: int) -> list[str]:
+def select_reference_sinks(settings: Settings) -> list[str]:
     """Returns all sinks for a stream of up to MAX_REFERENCE_EVENT_COUNT events, and otherwise a seeded sample."""
-    if settings.rate * settings.seconds <= MAX_REFERENCE_EVENT_COUNT or sink_count >= len(SINK_NAMES):
+    if settings.rate * settings.seconds <= MAX_REFERENCE_EVENT_COUNT:
         return SINK_NAMES
-    return sorted(random.Random(settings.seed).sample(SINK_NAMES, sink_count))
+    return sorted(random.Random(settings.seed).sample(SINK_NAMES, SAMPLED_SINK_COUNT))
 
 
 def write_expected_output(binary: Path, directory: Path, overrides: list[Override], reference_sinks: list[str]) -> None:

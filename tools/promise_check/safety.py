@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .input_timeline import InputTimeline, find_idle_period
-from .record import RunRecord, SinkRecord, parse_due_time
+from .record import Row, RunRecord, SinkRecord, parse_due_time
 
 LOOKAHEAD_RECORD_COUNT = 16_384
 MAX_PRODUCER_LAG_MS = 5000
@@ -140,7 +140,12 @@ def check_completeness(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
     """With check_equality, this shows that every due row of the reference lay below a marker's end offsets."""
     if get_complete_watermark(sink) < run.settings.final_watermark:
         yield f"no marker has reached the watermark {run.settings.final_watermark}"
-    for marker in sink.markers:
-        for row in sink.rows:
-            if row.due_time <= marker.watermark and row.offset >= marker.end_offsets[row.partition]:
+    pending_rows = sorted(sink.rows, key=lambda row: row.due_time, reverse=True)
+    last_due_rows: dict[int, Row] = {}  # By partition, the one with the greatest offset.
+    for marker in sorted(sink.markers, key=lambda marker: marker.watermark):
+        while pending_rows and pending_rows[-1].due_time <= marker.watermark:
+            row = pending_rows.pop()
+            last_due_rows[row.partition] = max(row, last_due_rows.get(row.partition, row), key=lambda row: row.offset)
+        for row in last_due_rows.values():
+            if row.offset >= marker.end_offsets[row.partition]:
                 yield f"written after the marker with watermark {marker.watermark}: {row.text}"
