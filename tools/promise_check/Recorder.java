@@ -3,7 +3,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.*;
 import java.time.*;
 import java.util.*;
+import java.util.concurrent.*;
 import java.util.zip.CRC32;
+import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.common.*;
 import org.apache.kafka.common.serialization.*;
@@ -19,12 +21,15 @@ public class Recorder {
   private static final String EVENT_TIME_FIELD = "\"event_time\":\"";
   private static final long STEP_MS = 100;
   private static final long MIN_GAP_MS = 200;
+  private static final long SAMPLE_INTERVAL_MS = 100;
+  private static final int SAMPLE_TIMEOUT_MS = 2000;
 
   private static class InputPartition {
     final CRC32 checksum = new CRC32();
+    // By offset, the last time at which the leader reported it as the high watermark.
+    final Map<Long, Long> invisibleTimes = new ConcurrentHashMap<>();
     long recordCount = 0;
     long lastAppendTime = 0;
-    long lastReceiveTime = 0;
     long lastStep = 0;
   }
 
@@ -32,7 +37,7 @@ public class Recorder {
   private final Path directory;
   private final String topicPrefix;
   private final Map<String, Writer> files = new HashMap<>();
-  private final Map<Integer, InputPartition> inputPartitions = new TreeMap<>();
+  private final Map<Integer, InputPartition> inputPartitions = new ConcurrentSkipListMap<>();
   private final Consumer<String, String> offsetReader;
 
   Recorder(String servers, Path directory, String topicPrefix) throws IOException {
@@ -67,6 +72,7 @@ public class Recorder {
     Consumer<String, String> consumer = createConsumer("read_committed");
     consumer.assign(partitions);
     for (TopicPartition partition : partitions) consumer.seek(partition, 0);
+    if (isInput) startHighWatermarkSampling(partitions);
     Thread inputWaiter = new Thread(() -> new Scanner(System.in).hasNext());
     inputWaiter.start();
     System.out.println("ready");
@@ -82,12 +88,30 @@ public class Recorder {
     for (Writer file : files.values()) file.close();
   }
 
+  /** While replication stalls, a record has its append time but lies above the high watermark. */
+  private void startHighWatermarkSampling(List<TopicPartition> partitions) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      request.put(partition, OffsetSpec.latest());
+      inputPartitions.put(partition.partition(), new InputPartition());
+    }
+    Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers));
+    Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(() -> {
+      long requestTime = System.currentTimeMillis();
+      ListOffsetsResult result = admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(SAMPLE_TIMEOUT_MS));
+      for (TopicPartition partition : partitions) {
+        Map<Long, Long> times = inputPartitions.get(partition.partition()).invisibleTimes;
+        result.partitionResult(partition).thenApply(end -> times.merge(end.offset(), requestTime, Math::max));
+      }
+    }, 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
   private void poll(Consumer<String, String> consumer, boolean isInput) throws IOException {
     ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(20));
     long receiveTime = System.currentTimeMillis();
     for (ConsumerRecord<String, String> record : records) {
       if (isInput) {
-        recordInput(record, receiveTime);
+        recordInput(record);
       } else if (!record.topic().startsWith(MARKER_PREFIX)) {
         String sink = record.topic().substring(topicPrefix.length());
         writeLine(sink + ".rows", receiveTime, record.partition(), record.offset(), record.value());
@@ -98,8 +122,8 @@ public class Recorder {
   }
 
   /** The timestamp of a record is the time at which the broker appended it. */
-  private void recordInput(ConsumerRecord<String, String> record, long receiveTime) throws IOException {
-    InputPartition partition = inputPartitions.computeIfAbsent(record.partition(), index -> new InputPartition());
+  private void recordInput(ConsumerRecord<String, String> record) throws IOException {
+    InputPartition partition = inputPartitions.get(record.partition());
     String bid = record.value();
     partition.checksum.update(bid.getBytes(StandardCharsets.UTF_8));
     partition.checksum.update('\n');
@@ -110,12 +134,11 @@ public class Recorder {
       partition.lastStep = step;
       writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1);
     }
-    // While replication stalls, a record has been appended but no consumer can read it.
-    long gapMs = Math.max(record.timestamp() - partition.lastAppendTime, receiveTime - partition.lastReceiveTime);
-    if (gapMs >= MIN_GAP_MS) {
-      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, partition.lastAppendTime + gapMs);
+    long invisibleTime = Objects.requireNonNullElse(partition.invisibleTimes.remove(record.offset()), 0L);
+    long gapEndTime = Math.max(record.timestamp(), invisibleTime);
+    if (gapEndTime - partition.lastAppendTime >= MIN_GAP_MS) {
+      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, gapEndTime);
     }
-    partition.lastReceiveTime = receiveTime;
     partition.lastAppendTime = record.timestamp();
     ++partition.recordCount;
   }

@@ -45,8 +45,8 @@ class SinkRecord:
 class InputPartition:
     # (append time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
     steps: list[tuple[int, int]] = dataclasses.field(default_factory=list)
-    # By offset, (the previous record's append time, that time plus the pause), for pauses of at least 200 ms between
-    # the two records' append times or between their receive times.
+    # By offset, (the previous record's append time, the last time at which this one was known to be invisible), if they
+    # are at least 200 ms apart.
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
     record_count: int = 0
     last_append_time: int = 0

@@ -70,7 +70,7 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
         periods = (
             find_idle_period(partition, offset) for offset in (offsets if override.is_outlier else [override.offset])
         )
-        # Each consumer fetches at other times, so the job can see a longer pause than the recorder.
+        # The high watermarks are sampled, so a reader can see a longer pause.
         min_pause_ms = run.settings.idle_timeout_ms / 2 or math.inf
         if not any(period and period[1] - period[0] > min_pause_ms for period in periods):
             yield f"the partition was not idle at {override}"
