@@ -56,12 +56,12 @@ The stall broke the 10 s limit once (11.6 s). Elsewhere a few rows that had been
 asks only for some new row; it was found by reading the checkpoints' watermarks. In round 8, with the fix, 1 of 12 recoveries
 still had three checkpoints without progress. Its cause is unknown.
 
-## Failure 5, open: little margin for a paused leader
+## Failure 5: little margin for a paused leader
 
 In round 4, rows resumed 10.2 and 10.6 s after a pause of the leader, against a limit of 10 s. Those times start up to 1 s before the
 pause took effect, but the margin is thin anyway: 4 s for detection and election, 2 s for a first checkpoint that has no rows, 1.5 s for
 the second, and about 2 s to publish it. The likely cost in the last step is each node's takeover of 40 transactional ids, which
-happens only at an attempt's first output. Taking them over when the attempt starts has not been tried.
+happens only at an attempt's first output. Sinks are now taken over while the state is restored; see runs A to E.
 
 ## Failures of the checker itself
 
@@ -72,3 +72,70 @@ happens only at an attempt's first output. Taking them over when the attempt sta
   and also misread their positions as offsets. With them replayed, that sink was equal, as the other 39 had been.
 - In another run of round 1 the watermark stood still for 35 s. The producer then allowed one request in flight, which probably
   starved partitions; the record had only the producer's times and cannot show it. It has not recurred with the present producer.
+
+## Results of rounds 1 to 8
+
+19 runs of 14 to 20 million events on 5 nodes and one broker, before failover was reworked. Every check but `recovery_time` passed, on
+16 million rows. 63 faults took 3.0 s at least, 6.0 s in the median, 9.2 s at the 90th percentile and 11.6 s at most; 3 missed the limit.
+
+## Runs A to E: three brokers, and longer runs
+
+One cluster with 6 nodes (5 in D and E). Heartbeats between each node and the recorder, 50 ms apart, gave the time at which a fault took
+effect; a fault that they cannot see was timed just before it was caused. Times are until every window that was due at the fault is visible.
+
+| Run | Revision | Events | Faults | Outcome |
+|---|---|---|---|---|
+| A | a503f4e | 60 million | 15, 20 s apart | Not counted: the brokers had just started, and the producer fell up to 23 s behind. New rows came after 2.5 to 5.5 s. The reference ran out of disk. |
+| B | 2347944 | 60 million | 13, 20 s apart | Rows equal. Failures 6 and 7, and one false alarm of `overrides`. The other 11 took 4.8 to 9.2 s. |
+| C | 42dbc77 | 60 million | 8, about 30 s apart | Every check passed: 5.4 to 9.4 s. One leader was killed during the hourly flush. |
+| D | 42dbc77 | 20 million | 2 of brokers | Rows equal, none repeated or retracted. See below. |
+| E | about 0d1f980 | 20 million | 2 | Failure 7 is fixed: 7.4 and 5.0 s. The rows were not compared, for lack of time. |
+
+Faults 20 s apart flatter the recovery: a node's return restarts the job, so checkpoints are still 1 s apart at the next fault, and little
+input is replayed. Run C waited for a full interval. Its median was 6.9 s, against 5.9 s in run B.
+
+### Gaps that a review of the checker found
+
+| Gap | Change |
+|---|---|
+| Any new row counted as a recovery, which hid failure 4 and would have hidden failure 6. | Every window that was due at the fault must be visible. |
+| Nothing compared a checkpoint with the earlier ones, or its record counts with its offsets. Rows beyond the last marker could be lost. | The check `durability`. |
+| A slow producer lowered the load unnoticed. | The check `input_rate`. Its first version looked only at the producer's end time, which run A would have passed. |
+| The reference limited a run to 100 s and 3 faults. | Above 20 million events it computes a sample of the sinks. For 60 million, a session query still takes 15 minutes, and another about 2. |
+
+### Failure 6: an idle partition and a busy one deadlocked on a tie
+
+After a restart in run B, the watermark stood still for 8 s, and the due rows came 16.0 s after the fault. The overrides showed that
+the idle partitions had advanced once, and that the stall ended when the one with the least index got a record. They had advanced to
+exactly the watermark of the slowest busy partition. The cut then lay before that partition's rows, whose node had a full buffer and so
+did not read on, so the watermark that idle partitions follow never rose. This is probably the unexplained remainder of failure 4.
+
+### Failure 7: a node that lost only Kafka kept its work
+
+A follower that reached its peers and the store but no broker stopped all output for 19.7 s, until the network healed. Nothing detected
+it. A node that alone cannot reach a broker now gives up its work.
+
+### Restarting brokers
+
+In run D one broker was stopped and, 42 s later, another was killed; each returned after 15 s. Output paused twice, for 22 and 28 s between
+commits, each time just after a broker's return. Lockstep logged no failed request then. The producer stalled too, for 8 to 11 s at a time,
+and ended 55 s late, so the brokers (3 cores each) were probably overloaded. The run does not show how soon Lockstep itself resumes.
+
+`overrides` flagged 116 overrides in that run and 1 in run B, and `after_watermark` then flagged the 17,001 rows that they had released. Each flagged
+offset began the last batch before a stall of the producer, so the batch had an append time but was not yet replicated, and the leader truthfully reported
+nothing unread. The check was wrong for replicated topics. Accepting a pause in the recorder's receive times was rejected in review, because it also
+excuses a failed fetch. The recorder now samples the leaders' high watermarks. Runs B and D lack those samples and could not be checked again.
+
+### Resident memory grows with restarts
+
+File descriptors, threads and the store's log, manifests and parts stayed flat. Resident memory did not: the largest node went from about 300 MB to
+1.2 GB in run B (24 restarts) and 1.0 GB in run C, against 355 MB in run D (none), with a limit of 4 GB and about 15 MB of state per node.
+The first guess was a leak. One node's anonymous memory, after the job had stopped, says that it is the allocator:
+
+| jemalloc settings | Job | Restarts | Memory |
+|---|---|---|---|
+| Free pages returned at once | Generator, directory store | 49 | 236 MB (whole RSS) |
+| Also without thread caches | The same | 13 / 52 | 9 / 11.5 MB |
+| The same | Kafka, S3, TLS | 8 / 44 | 18 / 26 MB |
+
+The caches of about 100 threads, and pages kept for reuse, are released only near `--memory-limit`. The last row's 0.25 MB per restart is unexplained.
