@@ -118,6 +118,23 @@ ExpressionPtr ImportOutput(const ExpressionPtr& output, const std::vector<Aggreg
   });
 }
 
+// Checks inside a cast or root that all `candidates` share, because that can fail for a value of only one of them.
+ExpressionPtr RequireSameValue(Expressions candidates) {
+  Expression call = *candidates[0];
+  const auto has_same_call = [&](const ExpressionPtr& other) {
+    return other->function_name == call.function_name && other->arguments[0]->type == call.arguments[0]->type;
+  };
+  if ((call.function_name != "CAST" && call.function_name != "POWER") || !std::ranges::all_of(candidates, has_same_call)) {
+    return MakeAgreementCheck(
+        candidates,
+        "Flink's value of a SUM, AVG or variance in this query depends on its cost estimates; cast an integer argument "
+        "to BIGINT, a FLOAT to DOUBLE and a DECIMAL to at most 18 digits, and replace -0.0 by 0.0");
+  }
+  for (ExpressionPtr& candidate : candidates) candidate = ExpressionPtr(candidate->arguments[0]);
+  call.arguments[0] = RequireSameValue(std::move(candidates));
+  return std::make_shared<Expression>(std::move(call));
+}
+
 }  // namespace
 
 std::vector<AggregateForm> ListAggregateForms(const Relation& relation) {
@@ -140,10 +157,7 @@ AggregateForm CombineAggregateForms(const AggregateRelation& aggregate, const st
     for (const AggregateForm& form : candidates) {
       values.FindOrAdd(ImportOutput(form.outputs[key_count + index], form.terms, key_count, result));
     }
-    result.outputs[key_count + index] = MakeAgreementCheck(
-        values.expressions(),
-        "Flink's value of a SUM, AVG or variance in this query depends on its cost estimates; cast an integer argument "
-        "to BIGINT, a FLOAT to DOUBLE and a DECIMAL to at most 18 digits, and replace -0.0 by 0.0");
+    result.outputs[key_count + index] = RequireSameValue(values.expressions());
   }
   return result;
 }

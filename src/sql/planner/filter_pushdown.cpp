@@ -64,6 +64,14 @@ RelationPtr MakeSimplifiedRelation(RelationOperation operation, const RelationPt
                      : MakeRelation(std::move(operation), {input}, location);
 }
 
+// Flink projects before a UNION ALL serializes the rows, which drops digits of timestamps and changes string order.
+RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location) {
+  if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeSimplifiedRelation(project, input, location);
+  std::vector<RelationPtr> branches = input->inputs;
+  for (RelationPtr& branch : branches) branch = ProjectBelowUnions(project, branch, location);
+  return MakeRelation(input->operation, std::move(branches), input->location);
+}
+
 bool IsSessionKey(const Relation& relation, int column) {
   if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
     const Expression& source = *project->expressions[column];
@@ -102,7 +110,7 @@ RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, 
                                       "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; "
                                       "select the constant 0 instead");
   }
-  return project ? MakeRelation(std::move(*project), {relation}, relation->location) : relation;
+  return project ? ProjectBelowUnions(*project, relation, relation->location) : relation;
 }
 
 // Whether only projections and filters lie between a table and `relation`, and none computes a column of `expression`.
@@ -135,14 +143,6 @@ bool ApplyRankBound(const Expression& conjunct, int rank_column, RankRelation& r
   if (name[0] != '>') rank.last_rank = std::min(rank.last_rank, limit - (name == "<" ? 1 : 0));
   if (name[0] != '<') rank.first_rank = std::max(rank.first_rank, limit + (name == ">" ? 1 : 0));
   return true;
-}
-
-// Flink projects before a UNION ALL serializes the rows, which drops digits of timestamps and changes string order.
-RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location) {
-  if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeSimplifiedRelation(project, input, location);
-  std::vector<RelationPtr> branches = input->inputs;
-  for (RelationPtr& branch : branches) branch = ProjectBelowUnions(project, branch, location);
-  return MakeRelation(input->operation, std::move(branches), input->location);
 }
 
 // Flink removes such an input from a union, as when a filter selects one input by a constant column.
