@@ -43,6 +43,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterEncodingFunctions(registry);
     RegisterJsonFunctions(registry);
     RegisterLogicalFunctions(registry);
+    RegisterMapFunctions(registry);
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);
     RegisterStringFunctions(registry);

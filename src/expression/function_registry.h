@@ -35,6 +35,7 @@ void RegisterDateTimeTextFunctions(FunctionRegistry& registry);
 void RegisterEncodingFunctions(FunctionRegistry& registry);
 void RegisterJsonFunctions(FunctionRegistry& registry);
 void RegisterLogicalFunctions(FunctionRegistry& registry);
+void RegisterMapFunctions(FunctionRegistry& registry);
 void RegisterMathFunctions(FunctionRegistry& registry);
 void RegisterPatternFunctions(FunctionRegistry& registry);
 void RegisterStringFunctions(FunctionRegistry& registry);

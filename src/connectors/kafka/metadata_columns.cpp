@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "connectors/kafka/protocol/record_batch.h"
-#include "formats/map_order.h"
+#include "expression/map_order.h"
 
 namespace lockstep {
 namespace {

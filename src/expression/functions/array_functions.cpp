@@ -58,15 +58,29 @@ ExpressionPtr ResolveInsertion(FunctionCall& call) {
   });
 }
 
+Row RemoveDuplicates(const Row& elements) {
+  std::set<Value, KeyLess> seen;
+  Row distinct;
+  std::ranges::copy_if(elements, std::back_inserter(distinct),
+                       [&](const Value& element) { return seen.insert(element).second; });
+  return distinct;
+}
+
 ExpressionPtr ResolveDistinct(FunctionCall& call) {
   call.RequireArguments({kArray});
   RequireComparableElements(call);
-  return call.Bind(call.GetType(0), [](const Row& elements) {
-    std::set<Value, KeyLess> seen;
-    Row distinct;
-    std::ranges::copy_if(elements, std::back_inserter(distinct),
-                         [&](const Value& element) { return seen.insert(element).second; });
-    return distinct;
+  return call.Bind(call.GetType(0), RemoveDuplicates);
+}
+
+ExpressionPtr ResolveSetOperation(FunctionCall& call) {
+  call.RequireArguments({kArray, kArray});
+  if (call.GetType(0) != call.GetType(1)) call.RefuseArgumentTypes();
+  RequireComparableElements(call);
+  if (call.name == "ARRAY_UNION") return call.Resolve("ARRAY_DISTINCT", {call.Resolve("ARRAY_CONCAT", call.arguments)});
+  return call.Bind(call.GetType(0), [keeps_common = call.name == "ARRAY_INTERSECT"](Row elements, const Row& others) {
+    const std::set<Value, KeyLess> other_set(others.begin(), others.end());
+    std::erase_if(elements, [&](const Value& element) { return other_set.contains(element) != keeps_common; });
+    return RemoveDuplicates(elements);
   });
 }
 
@@ -167,6 +181,7 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
   registry["ARRAY_CONTAINS"] = registry["ARRAY_POSITION"] = registry["ARRAY_REMOVE"] = ResolveSearch;
   registry["ARRAY_APPEND"] = registry["ARRAY_PREPEND"] = ResolveInsertion;
   registry["ARRAY_DISTINCT"] = ResolveDistinct;
+  registry["ARRAY_UNION"] = registry["ARRAY_INTERSECT"] = registry["ARRAY_EXCEPT"] = ResolveSetOperation;
   registry["ARRAY_REVERSE"] = ResolveReverse;
   registry["ARRAY_MAX"] = registry["ARRAY_MIN"] = ResolveExtremum;
   registry["ARRAY_SLICE"] = ResolveSlice;

@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <unicode/bytestream.h>
 #include <unicode/casemap.h>
+#include <unicode/uchar.h>
 
 #include <algorithm>
 
@@ -198,6 +199,17 @@ bool Translate(std::string_view text, std::optional<std::string_view> from, std:
   return true;
 }
 
+// Java tests UTF-16 units, so no supplementary character is a letter or a digit.
+template <UBool (*IsInClass)(UChar32)>
+bool ConsistsOfClass(std::optional<std::string_view> text) {
+  if (!text || text->empty()) return false;
+  while (!text->empty()) {
+    const int32_t code_point = DecodeCodePoint(ConsumeCodePoint(*text));
+    if (!U_IS_BMP(code_point) || !IsInClass(code_point)) return false;
+  }
+  return true;
+}
+
 // Returns `result` unless one of its '?' may stand for an unpaired surrogate, which `source` has in WTF-8.
 std::string_view RequireNoSurrogate(std::string_view result, std::string_view source) {
   const auto is_surrogate = [](char first, char second) {
@@ -224,6 +236,8 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   registry["OVERLAY"] = ResolveOverlay;
   registry["$REQUIRE_NO_SURROGATE"] =
       CreateResolver({kString, kString}, TypeKind::kString, RequireNoSurrogate, kCanFail);
+  registry["IS_ALPHA"] = CreateResolver({kString}, TypeKind::kBoolean, ConsistsOfClass<u_isalpha>);
+  registry["IS_DIGIT"] = CreateResolver({kString}, TypeKind::kBoolean, ConsistsOfClass<u_isdigit>);
   registry["CHR"] = CreateResolver({kInteger}, TypeKind::kString, AppendLatin1Character);
   registry["TRANSLATE"] = CreateResolver({kString, kString, kString}, TypeKind::kString, Translate);
 }

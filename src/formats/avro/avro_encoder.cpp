@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "formats/map_order.h"
+#include "expression/map_order.h"
 
 namespace lockstep {
 namespace {
@@ -87,9 +87,8 @@ class AvroEncoder final : public Encoder {
     }
   }
 
-  // Flink copies the entries into a hash table that has just enough capacity for them.
   void AppendMap(Row entries, const Field& field, const AvroType& avro) {
-    ApplyHashMapOrder(entries, JavaKeyClass::kString, (entries.size() / 2 * 4 + 2) / 3);
+    ApplyHashMapOrder(entries, JavaKeyClass::kString, GetHashMapCapacity(entries.size() / 2));
     AppendCollection(entries, field, avro);
   }
 

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "formats/map_order.h"
+#include "expression/map_order.h"
 #include "types/decimal.h"
 
 namespace lockstep {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "expression/map_order.h"
 #include "formats/json/json_tree_text.h"
-#include "formats/map_order.h"
 #include "formats/text/prefix.h"
 #include "formats/text/scalar_text.h"
 #include "formats/text/time_text.h"

@@ -1,7 +1,7 @@
 #include "formats/json/json_serializer.h"
 
+#include "expression/map_order.h"
 #include "formats/json/json_syntax.h"
-#include "formats/map_order.h"
 
 namespace lockstep {
 namespace {

@@ -124,7 +124,8 @@ ExpressionPtr RequireSameValue(Expressions candidates) {
   const auto has_same_call = [&](const ExpressionPtr& other) {
     return other->function_name == call.function_name && other->arguments[0]->type == call.arguments[0]->type;
   };
-  if ((call.function_name != "CAST" && call.function_name != "POWER") || !std::ranges::all_of(candidates, has_same_call)) {
+  if ((call.function_name != "CAST" && call.function_name != "POWER") ||
+      !std::ranges::all_of(candidates, has_same_call)) {
     return MakeAgreementCheck(
         candidates,
         "Flink's value of a SUM, AVG or variance in this query depends on its cost estimates; cast an integer argument "

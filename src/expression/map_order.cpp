@@ -1,12 +1,12 @@
-#include "formats/map_order.h"
+#include "expression/map_order.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <unicode/utf16.h>
 
 #include <bit>
 
+#include "expression/java_hash_table.h"
 #include "expression/utf8.h"
-#include "formats/java_hash_table.h"
 
 namespace lockstep {
 namespace {

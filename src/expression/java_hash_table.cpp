@@ -1,4 +1,4 @@
-#include "formats/java_hash_table.h"
+#include "expression/java_hash_table.h"
 
 #include <bit>
 #include <utility>
