@@ -11,7 +11,7 @@ from .audit import find_audit_difference
 from .declared_stops import find_declared_reason
 from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_process, run_reference
 from .generator import generate_job
-from .job import Job
+from .job import Job, Output, write_json_lines
 from .outcome import FAILED, FINISHED, REFUSED, Difference, Outcome, compare_outcomes
 from .queries import ATTACHED_SESSION, DERIVED_STREAM
 
@@ -37,6 +37,24 @@ class Link(Protocol):
     def check_case(self, case: Path, job: Job) -> CaseResult: ...
 
 
+def write_outliers(case: Path, job: Job) -> None:
+    """A job that fails reports no outliers, so this finds them with queries that cannot fail."""
+    queries = tuple(
+        replace(
+            job.queries[0],
+            sink_name=f"{table.name}_ids",
+            steps=(("ids", f"SELECT id FROM {table.name}"),),
+            uses_views=False,
+            outputs=(Output("id", "id", "BIGINT"),),
+            table_names=frozenset({table.name}),
+        )
+        for table in job.list_used_tables()
+    )
+    replace(job, queries=queries).write_case(case / "scan")
+    _, report = run_reference(case / "scan")
+    write_json_lines(case / "outliers.jsonl", report.get("outliers", []))
+
+
 class FlinkLink:
     def __init__(self) -> None:
         self.oracle = FlinkOracle()
@@ -54,6 +72,8 @@ class FlinkLink:
         outcome, report = run_reference(case)
         if find_declared_reason(outcome.message):
             return CaseResult(None, outcome, report)
+        if outcome.status == FAILED:
+            write_outliers(case, job)
         expected = self.oracle.run_case(case)
         if outcome.status in (FINISHED, FAILED) and (
             expected.status == REFUSED or NULL_SINK_TIME_MESSAGE in expected.message
