@@ -57,6 +57,9 @@ TEST(Refusals, OperatorsThatFlinkMayReplace) {
       {"SELECT id + 1 AS next_id FROM (SELECT *, ^ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM bids) "
        "WHERE n = 1 AND tag LIKE 'a%'",
        "as an OVER aggregate"},
+      {"SELECT ^LISTAGG(tag, ';') FILTER (WHERE id > 1) AS tags FROM sessions GROUP BY window_start, window_end, tag",
+       "loses its delimiter"},
+      {format_join("(SELECT * FROM tumbled_asks WHERE id IS DISTINCT FROM id)", ""), "never true"},
       {"SELECT VAR_POP(score) AS spread FROM hopped ^GROUP BY window_start, window_end, ROLLUP (tag)",
        "each grouping set as a query of its own"},
   });

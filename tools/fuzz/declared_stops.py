@@ -5,6 +5,7 @@ REASONS = {
     "no ROW_NUMBER satisfies": "empty rank range",
     "sample variance of a NOT NULL argument": "sample variance of a NOT NULL argument as an operand",
     "Flink's LISTAGG gives ''": "LISTAGG with FILTER of a NOT NULL argument",
+    "LISTAGG loses its delimiter": "LISTAGG with FILTER and a delimiter in a session",
     "cannot use IS [NOT] DISTINCT FROM": "IS NOT DISTINCT FROM in a subquery",
     "iteration order of a hash table": "merged DISTINCT sum (section 14)",
     "NOT NULL DECIMAL expression overflows": "overflow of a NOT NULL DECIMAL",

@@ -78,9 +78,8 @@ ExpressionPtr BindFloatingPointDecimalComparison(const FunctionCall& call) {
 }
 
 // Flink's planner assumes that a value equals itself, which makes that true for NaN too.
-bool IsFloatingPointSelfComparison(const FunctionCall& call) {
-  return call.GetType(0).IsFloatingPoint() && call.GetType(0) == call.GetType(1) &&
-         ToString(*call.arguments[0]) == ToString(*call.arguments[1]);
+bool IsSelfComparison(const FunctionCall& call) {
+  return call.GetType(0) == call.GetType(1) && ToString(*call.arguments[0]) == ToString(*call.arguments[1]);
 }
 
 // Compares a floating-point number with an integer constant, which keeps its type for MergeFloatingPointComparisons.
@@ -92,7 +91,7 @@ ExpressionPtr BindIntegerConstantComparison(const FunctionCall& call) {
 }
 
 ExpressionPtr ResolveNumericComparison(FunctionCall& call) {
-  if (IsFloatingPointSelfComparison(call)) {
+  if (call.GetType(0).IsFloatingPoint() && IsSelfComparison(call)) {
     return call.Bind(TypeKind::kBoolean,
                      [result = call.name.ends_with('=')](double /*left*/, double /*right*/) { return result; });
   }
@@ -189,7 +188,7 @@ ExpressionPtr ResolveComparison(FunctionCall& call) {
 ExpressionPtr ResolveDistinctness(FunctionCall& call) {
   call.RequireCount(2, 2);
   const bool is_distinct = call.name == "IS DISTINCT FROM";
-  if (IsFloatingPointSelfComparison(call)) return MakeLiteral({!is_distinct}, {TypeKind::kBoolean});
+  if (IsSelfComparison(call) && !call.GetType(0).IsNested()) return MakeLiteral({!is_distinct}, {TypeKind::kBoolean});
   const bool has_floating_point = call.GetType(0).IsFloatingPoint() || call.GetType(1).IsFloatingPoint();
   const bool has_decimal = call.GetType(0).kind == TypeKind::kDecimal || call.GetType(1).kind == TypeKind::kDecimal;
   const auto is_call = [](const ExpressionPtr& argument) { return argument->kind == Expression::Kind::kCall; };

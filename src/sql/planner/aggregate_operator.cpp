@@ -17,6 +17,12 @@ void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
     throw PlanError(term.location,
                     "FIRST_VALUE and LAST_VALUE cannot merge partial results, so they need a TUMBLE window");
   }
+  if (term.function == kListAgg && term.filter && term.delimiter != "," &&
+      node.window.spec.kind == WindowKind::kSession) {
+    throw PlanError(term.location,
+                    "Flink's LISTAGG loses its delimiter when it merges a session whose rows the FILTER rejects; write "
+                    "LISTAGG(CASE WHEN condition THEN argument END, delimiter)");
+  }
   if (!term.is_distinct || term.function == kCount) return;
   if (term.function == kSum && !term.is_rewritten && node.window.spec.kind == WindowKind::kHop &&
       !node.window.spec.is_legacy) {

@@ -48,7 +48,7 @@ bool ReadsWindowTime(const Expressions& keys, const Relation& input) {
 // Flink removes unused terms after it has placed the projections. It then drops the projection above a window if that
 // computed something for `unused_term`, or if it forwards every column: the event time and all three window columns.
 bool LosesProjection(const AggregateRelation& aggregate, const AggregateTerm& unused_term, const Relation& input) {
-  if (!unused_term.argument && !unused_term.filter) return false;
+  if (aggregate.expanded_key_count > 0 || (!unused_term.argument && !unused_term.filter)) return false;
   const auto [argument, window] =
       TraceToWindow(unused_term.argument ? unused_term.argument : unused_term.filter, input);
   if (window == nullptr || window->has_moved_filter) return false;
