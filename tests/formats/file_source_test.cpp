@@ -32,6 +32,11 @@ TEST_F(FileSourceTest, ResumesAfterEveryRecordOfFilesAsEditorsSaveThem) {
   }
 }
 
+TEST_F(FileSourceTest, RefusesLinesThatEndInCarriageReturnsOnly) {
+  WriteInput("a", absl::StrJoin(lines_, "\r"));
+  EXPECT_ERROR(ReadRows(), JobError, "CR only");
+}
+
 TEST_F(FileSourceTest, ReadsConcatenatedZstdFramesAndReportsTruncation) {
   const std::string text = absl::StrJoin(lines_, "\n");
   const std::string frames = Compress(Codec::kZstd, text.substr(0, 555)) + Compress(Codec::kZstd, text.substr(555));

@@ -26,6 +26,13 @@ QUERIES = {
         {"score": -0.0},
         "may replace this -0.0",
     ),
+    "filtered_zero_in_case": (
+        "SELECT score FROM events WHERE CASE WHEN id > 0 THEN score END = 0",
+        {"score": 0.0},
+        [0.0, 0.0],
+        {"score": -0.0},
+        "may replace this -0.0",
+    ),
     "decimal_overflow": (
         "SELECT price > 0 FROM (SELECT CAST(COALESCE(qty, 0) AS DECIMAL(2, 0)) AS price FROM events)",
         {"qty": 99},

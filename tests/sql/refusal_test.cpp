@@ -47,6 +47,9 @@ TEST(Refusals, OperatorsThatFlinkMayReplace) {
   };
   ExpectQueryRefusals({
       {format_join("tumbled_asks", " AND b.qty < a.qty"), "never true"},
+      {format_join(
+           "(SELECT * FROM (SELECT qty * 2 AS qty, window_start, window_end FROM tumbled_asks) WHERE qty IS NULL)", ""),
+       "never true"},
       {format_join("(SELECT * FROM tumbled_asks WHERE qty IS NULL)", ""), "never true"},
       {format_join("(SELECT * FROM tumbled_asks WHERE id > 2 AND id < 1)", ""), "never true"},
       {format_join("(SELECT * FROM tumbled_asks WHERE id IN (1, 2) AND id > 2)", ""), "never true"},
@@ -60,6 +63,10 @@ TEST(Refusals, OperatorsThatFlinkMayReplace) {
       {"SELECT ^LISTAGG(tag, ';') FILTER (WHERE id > 1) AS tags FROM sessions GROUP BY window_start, window_end, tag",
        "loses its delimiter"},
       {format_join("(SELECT * FROM tumbled_asks WHERE id IS DISTINCT FROM id)", ""), "never true"},
+      {"SELECT COUNT(*) FILTER (WHERE spread > 1) AS total FROM TABLE(TUMBLE((SELECT ^VAR_SAMP(COALESCE(qty, 0)) AS "
+       "spread, window_time AS ts FROM tumbled GROUP BY window_start, window_end, window_time), DESCRIPTOR(ts), "
+       "INTERVAL '1' MINUTE)) GROUP BY window_start, window_end",
+       "use a nullable argument"},
       {"SELECT VAR_POP(score) AS spread FROM hopped ^GROUP BY window_start, window_end, ROLLUP (tag)",
        "each grouping set as a query of its own"},
   });

@@ -33,7 +33,8 @@ def generate_job(seed: int, allows_overrides: bool) -> Job:
 
     used_names = frozenset().union(*(query.table_names for query in queries))
     row_count = random.choice(ROW_COUNTS) // len(used_names)
-    if random.random() < 0.01:
+    # For a join, the Flink oracle waits for all tasks after each row.
+    if random.random() < 0.01 and not any("join" in operator for query in queries for operator in query.operators):
         row_count = LARGE_ROW_COUNT
     row_count = min(row_count, *(query.max_table_row_count for query in queries))
     has_advances = random.random() < 0.2 and allows_overrides

@@ -19,8 +19,11 @@ from .queries import ATTACHED_SESSION, DERIVED_STREAM
 FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "SESSION table function", "ROLLUP or CUBE"})
 # Flink does not fail with this if its optimizer has removed or restructured the aggregate.
 NULL_EVENT_TIME_MESSAGE = "the event time of a row in a window aggregate is NULL"
-# Flink's message for a NULL time attribute in a sink, which Lockstep writes.
-NULL_SINK_TIME_MESSAGE = 'RowData.getTimestamp(int, int)" is null'
+# Parts of Flink's message where it fails and Lockstep, as documented, does not.
+FLINK_FAILURES = {
+    'RowData.getTimestamp(int, int)" is null': "NULL time attribute in a sink",
+    "Character N is neither a decimal digit": "cast of NaN in an unused column",
+}
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,10 @@ class Link(Protocol):
     def generate_job(self, seed: int, counts: Counter[str]) -> Job: ...
 
     def check_case(self, case: Path, job: Job) -> CaseResult: ...
+
+
+def find_flink_failure(message: str) -> str | None:
+    return next((reason for text, reason in FLINK_FAILURES.items() if text in message), None)
 
 
 def write_outliers(case: Path, job: Job) -> None:
@@ -75,10 +82,10 @@ class FlinkLink:
         if outcome.status == FAILED:
             write_outliers(case, job)
         expected = self.oracle.run_case(case)
-        if outcome.status in (FINISHED, FAILED) and (
-            expected.status == REFUSED or NULL_SINK_TIME_MESSAGE in expected.message
-        ):
-            return CaseResult(None, expected, {}, Counter([f"jobs {expected.status} by Flink only"]))
+        if outcome.status in (FINISHED, FAILED) and expected.status == REFUSED:
+            return CaseResult(None, expected, {}, Counter(["jobs refused by Flink only"]))
+        if outcome.status == FINISHED and (reason := find_flink_failure(expected.message)):
+            return CaseResult(None, expected, {}, Counter([f"jobs failed by Flink only: {reason}"]))
         if expected.status != FAILED and NULL_EVENT_TIME_MESSAGE in outcome.message:
             return CaseResult(None, outcome, {}, Counter(["jobs failed by Lockstep only: NULL event time"]))
         counts = Counter({"jobs with overrides": int((case / "overrides.jsonl").exists())})
@@ -107,7 +114,7 @@ def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | N
 
 class NativeLink:
     def generate_job(self, seed: int, counts: Counter[str]) -> Job:
-        return generate_job(seed, allows_overrides=False)
+        return generate_job(seed, allows_overrides=True)
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         expected, reference_report = run_reference(case)
@@ -118,6 +125,9 @@ class NativeLink:
         if reference_fraction == 0:
             explain_status, plan_text = run_process(case, [BINARY, "explain", "job.sql"], TIMEOUT_SECONDS)
             counts["jobs that share state"] += explain_status == 0 and "Shared state\n  none" not in plan_text
+        if (case / "overrides.jsonl").exists():
+            plan_options.append("--overrides=overrides.jsonl")
+            counts["jobs with overrides"] += 1
         commands = []
         for _ in range(random.choice((0, 0, 0, 0, 1, 3))):
             commands.append(["run", *plan_options, *generate_run_options(random), "--checkpoint-interval=1ms"])
@@ -141,6 +151,10 @@ class NativeLink:
 
 class SimulationLink(NativeLink):
     """Leaves the schedule and the comparison to the cluster simulator, which repeats exactly from a seed."""
+
+    def generate_job(self, seed: int, counts: Counter[str]) -> Job:
+        """The simulator makes its own overrides, from live input."""
+        return generate_job(seed, allows_overrides=False)
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)

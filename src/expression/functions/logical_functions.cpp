@@ -65,6 +65,11 @@ ExpressionPtr ResolveConnective(FunctionCall& call) {
         term->function_name == call.name ? std::span(term->arguments) : std::span(&term, 1);
     call.arguments.insert(call.arguments.end(), terms.begin(), terms.end());
   }
+  const Value neutral_value{call.name == "AND"};
+  std::erase_if(call.arguments, [&](const ExpressionPtr& term) {
+    return term->kind == Expression::Kind::kLiteral && CompareKeys(term->literal, neutral_value) == 0;
+  });
+  if (call.size() < 2) return call.size() == 1 ? call.arguments[0] : MakeLiteral(neutral_value, {TypeKind::kBoolean});
   MergeFloatingPointComparisons(call);
   return call.BindControlFlow({TypeKind::kBoolean});
 }

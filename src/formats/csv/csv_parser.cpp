@@ -63,6 +63,9 @@ class CsvParser final : public RecordParser {
       if (end == CsvFieldEnd::kTextAfterQuote) {
         throw MalformedError("field {} has text after its closing quote", row.size() + 1);
       }
+      if (row.empty() && end != CsvFieldEnd::kDelimiter && schema_.size() > 1 && !options_.ignores_parse_errors) {
+        throw MalformedError("the record has 1 of the {} declared fields; check 'csv.field-delimiter'", schema_.size());
+      }
       if (row.size() < schema_.size()) {
         row.push_back(ConvertColumn(schema_[row.size()]));
       } else if (end == CsvFieldEnd::kDelimiter || !TrimJavaWhitespace(text_).empty()) {

@@ -83,7 +83,7 @@ class SelectBinder {
 
     ProjectRelation project;
     for (const OutputColumn& output : outputs_) {
-      project.expressions.push_back(Rewrite(output.expression, output.location));
+      project.expressions.push_back(SimplifyPredicates(Rewrite(output.expression, output.location)));
       project.names.push_back(output.name);
     }
     return select_.is_distinct ? ApplyDistinct(std::move(project), location)

@@ -200,7 +200,17 @@ Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Co
   }
   const auto* union_relation = std::get_if<UnionRelation>(&relation.operation);
   if (union_relation != nullptr && union_relation->joins_grouping_sets) return consumer;
-  return {std::vector<int>(input.columns.size(), 1)};
+  Consumer result{std::vector<int>(input.columns.size(), 1)};
+  // Flink can compute an aggregate's arguments below a union or a window, together with the projection there.
+  if (union_relation != nullptr || std::holds_alternative<WindowRelation>(relation.operation)) {
+    result.operand_columns = std::move(consumer.operand_columns);
+  } else if (const auto* aggregate = std::get_if<AggregateRelation>(&relation.operation)) {
+    for (const AggregateTerm& term : aggregate->terms) {
+      for (const ExpressionPtr& expression : {term.argument, term.filter})
+        if (expression && !IsColumn(*expression)) result.AddOperands(*expression);
+    }
+  }
+  return result;
 }
 
 // Flink simplifies a filter again over the rewritten outputs, where a test for NULL then misses a DECIMAL overflow.

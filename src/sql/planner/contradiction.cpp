@@ -61,21 +61,41 @@ bool AreDisjointComparisons(const Expression& first, const Expression& second) {
   return is_range && IsNeverTrue(MakeCall(is_closed ? "<=" : "<", bounds, first.time_zone));
 }
 
-// Returns those of `conjuncts` whose columns `outputs` forwards, over these outputs, and one for each constant.
+// Returns `expression` over `outputs`, or nullptr if it reads a value that is none of them.
+ExpressionPtr ExpressOverOutputs(const ExpressionPtr& expression, const std::map<std::string, int>& output_indexes) {
+  if (IsLiteral(*expression)) return expression;
+  const auto output = output_indexes.find(ToString(*expression));
+  if (output != output_indexes.end()) return MakeColumnReference(output->second, expression->type);
+  if (IsColumn(*expression)) return nullptr;
+  Expression call = *expression;
+  for (ExpressionPtr& argument : call.arguments) {
+    argument = ExpressOverOutputs(argument, output_indexes);
+    if (!argument) return nullptr;
+  }
+  return std::make_shared<Expression>(std::move(call));
+}
+
+// Returns what `conjuncts` and the constants among `outputs` say about these outputs.
 Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& outputs) {
+  ExpressionSet known;
+  for (const ExpressionPtr& conjunct : conjuncts) known.FindOrAdd(conjunct);
+  const auto is_known = [&](const ExpressionPtr& test) { return known.Find(*test) >= 0; };
   Expressions result;
-  std::map<int, int> output_indexes;
+  std::map<std::string, int> output_indexes;
   for (int index = 0; index < std::ssize(outputs); ++index) {
-    if (IsColumn(*outputs[index])) output_indexes[outputs[index]->column_index] = index;
-    if (IsNullLiteral(outputs[index]))
-      result.push_back(MakeCall("IS NULL", {MakeColumnReference(index, outputs[index]->type)}));
-    else if (IsLiteral(*outputs[index]) && !outputs[index]->type.IsNested())
-      result.push_back(MakeCall("=", {MakeColumnReference(index, outputs[index]->type), outputs[index]}));
+    const ExpressionPtr& output = outputs[index];
+    const ExpressionPtr reference = MakeColumnReference(index, output->type);
+    output_indexes[ToString(*output)] = index;
+    // A test for NULL of an arithmetic expression has been replaced by tests of its operands.
+    if (IsNullLiteral(output) || std::ranges::any_of(SplitOperands(MakeCall("IS NULL", {output}), "OR"), is_known)) {
+      result.push_back(MakeCall("IS NULL", {reference}));
+    } else if (IsLiteral(*output) && !output->type.IsNested()) {
+      result.push_back(MakeCall("=", {reference, output}));
+    }
   }
   for (const ExpressionPtr& conjunct : conjuncts) {
-    if (std::ranges::all_of(CollectColumns(*conjunct), [&](int column) { return output_indexes.contains(column); })) {
-      result.push_back(RenumberColumns(conjunct, [&](int column) { return output_indexes.at(column); }));
-    }
+    const ExpressionPtr forwarded = ExpressOverOutputs(conjunct, output_indexes);
+    if (forwarded && result.size() < kMaxConjunctCount) result.push_back(forwarded);
   }
   return result;
 }

@@ -82,8 +82,19 @@ bool IsSessionKey(const Relation& relation, int column) {
          std::ranges::any_of(window->keys, [&](const ExpressionPtr& key) { return key->column_index == column; });
 }
 
+// Returns the floating-point columns that `expression` returns as they are, widened, or as a branch of a CASE.
+std::vector<int> CollectReturnedFloatColumns(const Expression& expression) {
+  if (!expression.type.IsFloatingPoint()) return {};
+  if (IsColumn(expression)) return {expression.column_index};
+  std::vector<int> columns;
+  if (expression.function_name != "CAST" && expression.function_name != "CASE") return columns;
+  for (const ExpressionPtr& argument : expression.arguments)
+    std::ranges::copy(CollectReturnedFloatColumns(*argument), std::back_inserter(columns));
+  return columns;
+}
+
 // Above the conjunct `column = 0`, Flink replaces the column by the constant, and so -0.0 by 0.0. Whether it does so
-// if another conjunct reads the column too depends on the order of its rules.
+// if another conjunct reads the column too, or if the column is a branch of a CASE, depends on the order of its rules.
 RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, const Expressions& conjuncts) {
   // Flink moves no filter below the computed columns of a table with a watermark.
   const auto* scan = std::get_if<ScanRelation>(&source.operation);
@@ -95,20 +106,22 @@ RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, 
     const Expression& operand = *conjunct->arguments[0];
     const Expression& value = operand.function_name == "CAST" ? *operand.arguments[0] : operand;
     const auto* number = std::get_if<double>(&constant->literal.data);
-    if (!IsColumn(value) || !value.type.IsFloatingPoint() || number == nullptr || *number != 0) continue;
-    if (IsSessionKey(source, value.column_index)) continue;
-    const auto reads_value = [&](const ExpressionPtr& other) {
-      return std::ranges::binary_search(CollectColumns(*other), value.column_index);
-    };
-    if (!project) project = MakeIdentityProjection(*relation);
-    ExpressionPtr& output = project->expressions[value.column_index];
-    // Unlike a literal, it keeps the nullability of the column.
-    const ExpressionPtr zero = MakeCall("ABS", {output});
-    output = std::ranges::count_if(conjuncts, reads_value) == 1
-                 ? zero
-                 : MakeAgreementCheck({output, zero},
-                                      "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; "
-                                      "select the constant 0 instead");
+    if (number == nullptr || *number != 0) continue;
+    for (const int column : CollectReturnedFloatColumns(value)) {
+      if (IsSessionKey(source, column)) continue;
+      const auto reads_column = [&](const ExpressionPtr& other) {
+        return std::ranges::binary_search(CollectColumns(*other), column);
+      };
+      if (!project) project = MakeIdentityProjection(*relation);
+      ExpressionPtr& output = project->expressions[column];
+      // Unlike a literal, it keeps the nullability of the column.
+      const ExpressionPtr zero = MakeCall("ABS", {output});
+      output = IsColumn(value) && std::ranges::count_if(conjuncts, reads_column) == 1
+                   ? zero
+                   : MakeAgreementCheck({output, zero},
+                                        "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; "
+                                        "select the constant 0 instead");
+    }
   }
   return project ? ProjectBelowUnions(*project, relation, relation->location) : relation;
 }

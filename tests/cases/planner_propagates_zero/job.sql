@@ -10,6 +10,11 @@ CREATE TABLE all_columns (ts TIMESTAMP(3), id INT, qty INT, score DOUBLE, price 
 WITH ('connector'='filesystem', 'path'='output/all_columns', 'format'='json');
 INSERT INTO all_columns SELECT * FROM events WHERE score = 0;
 
+CREATE TABLE united (ts TIMESTAMP(3))
+WITH ('connector'='filesystem', 'path'='output/united', 'format'='json');
+INSERT INTO united SELECT ts FROM (
+  SELECT ts, score FROM events UNION ALL SELECT ts, score FROM events WHERE id > 1) WHERE score = 0;
+
 CREATE TABLE grouped (score DOUBLE, total BIGINT)
 WITH ('connector'='filesystem', 'path'='output/grouped', 'format'='json');
 INSERT INTO grouped SELECT score, COUNT(*) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))

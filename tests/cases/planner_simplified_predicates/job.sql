@@ -49,6 +49,10 @@ WITH ('connector'='filesystem', 'path'='output/overflowing_variance', 'format'='
 INSERT INTO overflowing_variance SELECT id FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
 GROUP BY window_start, window_end, id HAVING VAR_POP(CAST(id * 10000000000000000.0 + qty AS DECIMAL(24, 6))) IS NULL;
 
+CREATE TABLE selected_self_comparison (id INT)
+WITH ('connector'='filesystem', 'path'='output/selected_self_comparison', 'format'='json');
+INSERT INTO selected_self_comparison SELECT id FROM (SELECT id, score >= score AS is_same FROM events) WHERE is_same;
+
 CREATE TABLE negated_column (id INT)
 WITH ('connector'='filesystem', 'path'='output/negated_column', 'format'='json');
 INSERT INTO negated_column SELECT id FROM derived WHERE NOT is_small;
