@@ -36,10 +36,23 @@ difference came from Flink's planner or type system.
 | LISTAGG with FILTER of a NOT NULL argument gives an empty string instead of NULL | Refused |
 | A window join of a NOT NULL and a nullable event time is an unbounded join | Refused |
 | A legacy HOP in a skipped hour, and a Top-N by signed zeros, lose rows | Added to section 14 of the specification |
-| A join with a contradictory condition, and an aggregate over the keys of a ROLLUP, are removed | Listed in docs/equality.md; no longer generated |
-| A tie in Flink's cost model rewrote one SUM | Open: 1 of about 3,000 jobs |
+| A join with a contradictory condition, and an aggregate over the keys of a ROLLUP, are removed | At first no longer generated, which hid them. Now refused, generated and counted. |
+| A tie in Flink's cost model rewrote one SUM | Fails the job where the forms differ ([planner-model.md](planner-model.md)) |
 
 The oracle itself hung when Flink replaced a scan with an empty constant source, for which it waited like for a reader.
+
+## A wrong guess: one difference in 900 jobs means one defect
+
+The generator had learned to avoid what it had once found. With those avoidances removed and a quarter of the jobs aimed at
+the optimizer, successive runs on new seeds gave these counts. The differences were fixed between the runs.
+
+| Jobs | 2,899 | about 6,300 | 4,722 | 6,334 | about 3,480 | about 3,000 | 3,451 |
+|---|---|---|---|---|---|---|---|
+| Differences | 45 | 12 | 5 | 2 | 3 | 4 | 2 |
+
+Many of the first 45 were Flink's own failure on a NULL time attribute in a sink. The rate then stopped falling: each run
+found other simplifications of Calcite's, such as `x = 0` replacing -0.0 by the constant, first below a union and then
+through a CASE. No run of 3,000 jobs with this generator has had zero differences yet.
 
 ## What the native comparisons found
 
@@ -53,7 +66,7 @@ needs the exact sequence of watermarks, so it now runs serially.
 ## Planted faults
 
 Each fault was compiled in by itself, and `python3 -m tools.fuzz simulation --first-seed 0` ran until it reported a difference.
-Each failing seed passes without the fault.
+Each failing seed passes without the fault. The seeds are those of the generator before its jobs for the optimizer.
 
 | Fault | Detected at seed |
 |---|---|

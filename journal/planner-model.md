@@ -32,9 +32,7 @@ Random lists of 2 to 7 calls, with 0 to 3 further keys, FILTER, HAVING, and TUMB
 Flink 2.2.0 and Lockstep, and the aggregate functions of the two plans compared. They were equal for all 600 queries (two
 seeds). Flink had rewritten 89 of the 479 that have no variance.
 
-The model is not exact everywhere. It guesses the selectivity of a HAVING other than one comparison, does not know Flink's
-row estimates above a unique key, and rates each grouping set alone. A wrong choice changes only an overflowing integer
-AVG, the rounding of a FLOAT AVG, a sum of negative zeros or a DECIMAL overflow.
+The formula is exact only where its inputs are known. See "Checking instead of guessing" below.
 
 ## A wrong guess: removing unused aggregates is harmless
 
@@ -57,6 +55,25 @@ column in either select list makes it prune first. So `PruneColumns` runs before
 On two sets of 144 random aggregates with unused calls, in 18 query shapes and with an overflowing AVG, the first model
 differed in 61 and 22, and the present one in 0 and 8. Those 8 filter a partition key by `= constant`, which Flink turns into
 a computed column; the first model had them right.
+
+## Checking instead of guessing
+
+Each refinement above fixed some queries and broke others. On 5,000 queries written to stress the rewrite, the model still
+chose another form than Flink under grouping sets, in stacked aggregates, on ties and beside unused calls. Above a filter
+with LIKE or IS NULL, Flink even estimates other row counts for forms of the same aggregate.
+
+| Option | Verdict |
+|---|---|
+| Model Calcite's row estimates and rule order | Rejected: ties depend on the order of its rule queue, so the model would be the optimizer. |
+| Refuse every aggregate with an uncertain form | Rejected: it refuses an ordinary AVG under ROLLUP, although the forms agree on ordinary data. |
+| Compute each form that can be cheapest, and fail on the first row where they differ | Chosen. The forms share their accumulators. |
+
+A form is dropped only if another is cheaper over the whole range of the unknown estimate. The first version put a check
+into about 590 of the 5,000 queries, and the present one into about 390. No workload in `bench` has one. The regression with
+`key = constant` above is now such a check.
+
+A check cannot cover a choice of operator, such as slicing or the removal of a join, without running both operators. Those
+queries are refused, and only if their result depends on the choice.
 
 ## Other facts taken from Flink's plans
 

@@ -51,5 +51,13 @@ Results that differ between JDK 21 and glibc 2.36 on x86-64, of 200,000 argument
 |---|---|---|---|---|---|---|---|---|
 | 62 | 20,119 | 537 | 197 | 423 | 375 | 766 | 8,600 | 10 |
 
+A second sample of the same size tried other libraries. The JVM's x86 intrinsics are not fdlibm, so Flink's own values
+depend on the processor family, and no port of fdlibm can match them.
+
+| Against JDK 21 | `log` | `log10` | `exp` | `pow` | `sin` | `cos` | `tan` | `atan` | `tanh` |
+|---|---|---|---|---|---|---|---|---|---|
+| JDK 21 without intrinsics (fdlibm) | 9,909 | 20,586 | 19,325 | 19,392 | 6,833 | 6,764 | 7,409 | 0 | 0 |
+| SLEEF 3.5.1 | 1,612 | 1,346 | 19,635 | 3,322 | 3,371 | 3,600 | 2,432 | 9,510 | 8,868 |
+
 One differing row is too many, so they are refused. `POWER` with the exponents 2 and 0.5 matched a product and a square root
 on every value compared.

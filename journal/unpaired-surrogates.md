@@ -8,7 +8,7 @@ both forms in one job, and in one query.
 
 | Use in Flink 2.2.0 | Sees |
 |---|---|
-| A copy, a ROW field, an ARRAY element, `CASE`, `COALESCE`, `UPPER`, `LOWER`, a window table function | The surrogate |
+| A copy, a ROW field, an ARRAY element, `CASE`, `COALESCE`, `UPPER`, `LOWER`, `\|\|`, `REPLACE`, `LPAD`, a window table function | The surrogate |
 | A shuffle, UNION ALL, a MAP, `ARRAY[...]`, `CONCAT`, `SUBSTRING` | `?` |
 | `=` with a literal, before a shuffle | The surrogate; not reproduced |
 | The CSV sink | The surrogate, and fails; not reproduced |
