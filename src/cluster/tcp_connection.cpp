@@ -18,7 +18,7 @@ constexpr size_t kMaxHelloSize = 1024;
 constexpr size_t kMaxControlMessageSize = size_t{64} << 20;
 constexpr size_t kMaxFrameSize = size_t{2} << 30;
 constexpr size_t kMaxReservedSize = size_t{16} << 20;  // Beyond it, memory grows only as bytes arrive.
-constexpr std::chrono::seconds kHelloTimeout{60};  // A large cluster opens all its links at once.
+constexpr std::chrono::seconds kHelloTimeout{60};      // A large cluster opens all its links at once.
 
 // The default condition of asio::async_read and async_write moves 64 KiB per system call.
 size_t GetTransferLimit(const std::error_code& error, size_t /*transferred_size*/) { return error ? 0 : SIZE_MAX; }

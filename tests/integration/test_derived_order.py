@@ -68,7 +68,9 @@ VIEWS = {
     "paired": format_interval_join("a"),
     "paired_derived": format_interval_join("derived"),
     "paired_timers": format_interval_join("rekeyed", "first_rows"),
-    "paired_twice": format_interval_join("paired", "(SELECT * FROM a WHERE id < 500 UNION ALL SELECT * FROM b WHERE id < 99)"),
+    "paired_twice": format_interval_join(
+        "paired", "(SELECT * FROM a WHERE id < 500 UNION ALL SELECT * FROM b WHERE id < 99)"
+    ),
     "mixed": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM b",
     "timers": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM derived WHERE k < 5",
 }
