@@ -158,6 +158,8 @@ class SimulationLink(NativeLink):
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)
+        if outcome.status == REFUSED and find_declared_reason(outcome.message):
+            return CaseResult(None, outcome, report)
         arguments = f"--seed={job.seed} --count=1 ."
         exit_status, output = run_process(case, [BINARY.with_name("simulate"), *arguments.split()], TIMEOUT_SECONDS)
         if exit_status != 0:
