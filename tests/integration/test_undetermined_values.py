@@ -33,6 +33,14 @@ QUERIES = {
         {"score": -0.0},
         "may replace this -0.0",
     ),
+    "zero_in_outer_join_condition": (
+        """SELECT r.score FROM events l LEFT JOIN events r
+           ON l.id = r.id AND l.ts BETWEEN r.ts - INTERVAL '1' SECOND AND r.ts + INTERVAL '1' SECOND AND r.score = 0""",
+        {"score": 0.0},
+        [0.0] * 4,
+        {"score": -0.0},
+        "may replace this -0.0",
+    ),
     "decimal_overflow": (
         "SELECT price > 0 FROM (SELECT CAST(COALESCE(qty, 0) AS DECIMAL(2, 0)) AS price FROM events)",
         {"qty": 99},

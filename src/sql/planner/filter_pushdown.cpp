@@ -10,7 +10,10 @@
 namespace lockstep {
 namespace {
 
-RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts);
+// Whether Flink is known to replace a column by 0 above the filter `column = 0`.
+enum class ZeroPropagation { kCertain, kUncertain };
+
+RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts, ZeroPropagation propagation);
 
 // Removes the conjuncts that read only the first `column_count` columns, and returns them.
 Expressions ExtractConjuncts(Expressions& conjuncts, int column_count) {
@@ -82,6 +85,12 @@ bool IsSessionKey(const Relation& relation, int column) {
          std::ranges::any_of(window->keys, [&](const ExpressionPtr& key) { return key->column_index == column; });
 }
 
+bool IsEqualityWithZero(const ExpressionPtr& conjunct) {
+  if (conjunct->function_name != "=") return false;
+  const auto* number = std::get_if<double>(&conjunct->arguments[1]->literal.data);
+  return number != nullptr && *number == 0;
+}
+
 // Returns the floating-point columns that `expression` returns as they are, widened, or as a branch of a CASE.
 std::vector<int> CollectReturnedFloatColumns(const Expression& expression) {
   if (!expression.type.IsFloatingPoint()) return {};
@@ -95,18 +104,16 @@ std::vector<int> CollectReturnedFloatColumns(const Expression& expression) {
 
 // Above the conjunct `column = 0`, Flink replaces the column by the constant, and so -0.0 by 0.0. Whether it does so
 // if another conjunct reads the column too, or if the column is a branch of a CASE, depends on the order of its rules.
-RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, const Expressions& conjuncts) {
+RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, const Expressions& conjuncts,
+                           ZeroPropagation propagation) {
   // Flink moves no filter below the computed columns of a table with a watermark.
   const auto* scan = std::get_if<ScanRelation>(&source.operation);
   if (scan != nullptr && scan->table->watermark) return relation;
   std::optional<ProjectRelation> project;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    if (conjunct->function_name != "=") continue;
-    const ExpressionPtr& constant = conjunct->arguments[1];
+    if (!IsEqualityWithZero(conjunct)) continue;
     const Expression& operand = *conjunct->arguments[0];
     const Expression& value = operand.function_name == "CAST" ? *operand.arguments[0] : operand;
-    const auto* number = std::get_if<double>(&constant->literal.data);
-    if (number == nullptr || *number != 0) continue;
     for (const int column : CollectReturnedFloatColumns(value)) {
       if (IsSessionKey(source, column)) continue;
       const auto reads_column = [&](const ExpressionPtr& other) {
@@ -116,7 +123,8 @@ RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, 
       ExpressionPtr& output = project->expressions[column];
       // Unlike a literal, it keeps the nullability of the column.
       const ExpressionPtr zero = MakeCall("ABS", {output});
-      output = IsColumn(value) && std::ranges::count_if(conjuncts, reads_column) == 1
+      output = propagation == ZeroPropagation::kCertain && IsColumn(value) &&
+                       std::ranges::count_if(conjuncts, reads_column) == 1
                    ? zero
                    : MakeAgreementCheck({output, zero},
                                         "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; "
@@ -168,26 +176,28 @@ bool HasFalseFilter(const RelationPtr& relation) {
 // Each overload returns the relation with its new inputs, and leaves in `conjuncts_` what must stay above it.
 class FilterPusher {
  public:
-  FilterPusher(const RelationPtr& relation, Expressions& conjuncts) : relation_(relation), conjuncts_(conjuncts) {}
+  FilterPusher(const RelationPtr& relation, Expressions& conjuncts, ZeroPropagation propagation)
+      : relation_(relation), conjuncts_(conjuncts), propagation_(propagation) {}
 
   RelationPtr operator()(const ScanRelation& /*scan*/) const { return relation_; }
 
   RelationPtr operator()(const ProjectRelation& project) const {
     Expressions conjuncts = SubstituteConjuncts(std::exchange(conjuncts_, {}), project.expressions,
                                                 *relation_->inputs[0], relation_->location);
-    return ProjectBelowUnions(project, PushConjuncts(relation_->inputs[0], std::move(conjuncts)), relation_->location);
+    return ProjectBelowUnions(project, PushConjuncts(relation_->inputs[0], std::move(conjuncts), propagation_),
+                              relation_->location);
   }
 
   RelationPtr operator()(const FilterRelation& filter) const {
     conjuncts_.insert(conjuncts_.begin(), filter.conjuncts.begin(), filter.conjuncts.end());
     conjuncts_ = SplitOperands(CombineOperands(conjuncts_, "AND"), "AND");
-    return PushConjuncts(relation_->inputs[0], std::exchange(conjuncts_, {}));
+    return PushConjuncts(relation_->inputs[0], std::exchange(conjuncts_, {}), propagation_);
   }
 
   RelationPtr operator()(const UnionRelation& union_relation) const {
     std::vector<RelationPtr> inputs;
     inputs.reserve(relation_->inputs.size());
-    for (const RelationPtr& input : relation_->inputs) inputs.push_back(PushConjuncts(input, conjuncts_));
+    for (const RelationPtr& input : relation_->inputs) inputs.push_back(PushConjuncts(input, conjuncts_, propagation_));
     conjuncts_.clear();
     if (!union_relation.joins_grouping_sets && !std::ranges::all_of(inputs, HasFalseFilter))
       std::erase_if(inputs, HasFalseFilter);
@@ -217,7 +227,7 @@ class FilterPusher {
     aggregate.has_uncertain_slicing = aggregate.expanded_key_count > 0 && !key_conjuncts.empty();
     const RelationPtr& input = relation_->inputs[0];
     Expressions conjuncts = SubstituteConjuncts(key_conjuncts, aggregate.keys, *input, relation_->location);
-    return MakeSimplifiedRelation(std::move(aggregate), PushConjuncts(input, std::move(conjuncts)),
+    return MakeSimplifiedRelation(std::move(aggregate), PushConjuncts(input, std::move(conjuncts), propagation_),
                                   relation_->location);
   }
 
@@ -231,30 +241,35 @@ class FilterPusher {
   RelationPtr operator()(const JoinRelation& join) const {
     JoinFilters filters = DistributeJoinFilters(join, conjuncts_, relation_->inputs[0]->column_count());
     conjuncts_ = std::move(filters.above);
+    // For a condition of an outer join, it depends on whether Flink has a projection between the filter and the join.
+    const bool is_uncertain = join.type != JoinType::kInner && std::ranges::any_of(join.conjuncts, IsEqualityWithZero);
+    const ZeroPropagation propagation = is_uncertain ? ZeroPropagation::kUncertain : propagation_;
     return MakeRelation(std::move(filters.join),
-                        {PushConjuncts(relation_->inputs[0], std::move(filters.left)),
-                         PushConjuncts(relation_->inputs[1], std::move(filters.right))},
+                        {PushConjuncts(relation_->inputs[0], std::move(filters.left), propagation),
+                         PushConjuncts(relation_->inputs[1], std::move(filters.right), propagation)},
                         relation_->location);
   }
 
  private:
   const RelationPtr& relation_;
   Expressions& conjuncts_;
+  ZeroPropagation propagation_;
 };
 
 bool IsTrueLiteral(const Expression& conjunct) {
   return IsLiteral(conjunct) && !conjunct.literal.IsNull() && conjunct.literal.Get<bool>();
 }
 
-RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts) {
+RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts, ZeroPropagation propagation) {
   std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return IsTrueLiteral(*conjunct); });
   Expressions remaining = conjuncts;
-  RelationPtr result = std::visit(FilterPusher(relation, remaining), relation->operation);
-  return PropagateZeros(*relation, MakeFilter(std::move(result), std::move(remaining), relation->location), conjuncts);
+  RelationPtr result = std::visit(FilterPusher(relation, remaining, propagation), relation->operation);
+  return PropagateZeros(*relation, MakeFilter(std::move(result), std::move(remaining), relation->location), conjuncts,
+                        propagation);
 }
 
 }  // namespace
 
-RelationPtr PushFilters(const RelationPtr& relation) { return PushConjuncts(relation, {}); }
+RelationPtr PushFilters(const RelationPtr& relation) { return PushConjuncts(relation, {}, ZeroPropagation::kCertain); }
 
 }  // namespace lockstep
