@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <set>
 
 #include "reference/stateful_operator.h"
@@ -86,7 +87,7 @@ void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, co
   if (!is_late) {
     candidate_tree_.ProcessRow(input_index, row, output);
   } else if (late_rows_.size() < kMaxLateRowCount) {
-    late_rows_.push_back({input_index, row, order_key});
+    late_rows_.push_back({input_index, row, order_key, local_time});
   }
 }
 
@@ -97,11 +98,20 @@ bool GroupReplay::BelongsToGroup(const Row& row) const {
 }
 
 std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<Value>& state,
-                                                         const std::vector<size_t>& kept_indexes) const {
+                                                         const std::vector<size_t>& kept_indexes,
+                                                         bool follows_flink_sessions) const {
   OperatorTree tree(plan_.candidate_root, IsQueryInput);
   for (const Value& entry : state) tree.ImportState(entry);
   RowListCollector output;
-  for (const size_t index : kept_indexes) tree.ProcessRow(late_rows_[index].input_index, late_rows_[index].row, output);
+  std::multimap<int64_t, const LateRow*> rows_by_watermark;
+  for (const size_t index : kept_indexes) {
+    const LateRow& late = late_rows_[index];
+    rows_by_watermark.emplace(follows_flink_sessions ? InferFlinkWatermark(late.local_time) : kMinWatermark, &late);
+  }
+  for (const auto& [watermark, late] : rows_by_watermark) {
+    AdvanceWatermark(tree, watermark, output);
+    tree.ProcessRow(late->input_index, late->row, output);
+  }
   AdvanceWatermark(tree, kMaxWatermark, output);
 
   std::vector<Slot> slots;
@@ -113,6 +123,17 @@ std::vector<GroupReplay::Slot> GroupReplay::ComputeSlots(const std::vector<Value
     if (BelongsToGroup(row)) slots.push_back({.alternatives = {std::move(row)}, .first_rank = slots.size()});
   }
   return slots;
+}
+
+// Returns the watermark that fires Flink's sessions before the last one that holds a row at `local_time`.
+int64_t GroupReplay::InferFlinkWatermark(int64_t local_time) const {
+  const OutputWindowColumns& columns = *plan_.layout.lineage.window;
+  std::set<int64_t> ends;
+  for (const SinkRow& row : group_.rows[kFlinkSide]) {
+    const std::optional<TimeRange> session = FindRowWindow(columns, row.values);
+    if (session && session->start <= local_time) ends.insert(session->end);
+  }
+  return ends.size() < 2 ? kMinWatermark : columns.spec.GetFireTime(*std::next(ends.rbegin()));
 }
 
 // `ranked_rows` are the output of the widened Top-N: each partition's rows by rank, with the rank last.
@@ -206,7 +227,8 @@ SubsetScore GroupReplay::ScoreKeptRows(const std::vector<size_t>& kept_indexes) 
     slot.first_rank += canonical_slots_.size();
     split_slots.push_back(std::move(slot));
   }
-  score.is_match = MatchesSide(split_slots, kFlinkSide, true);
+  score.is_match = MatchesSide(split_slots, kFlinkSide, true) ||
+                   MatchesSide(ComputeSlots(on_time_state_, kept_indexes, true), kFlinkSide, true);
   return score;
 }
 

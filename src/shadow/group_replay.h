@@ -54,6 +54,7 @@ class GroupReplay {
     int input_index = 0;
     Row row;
     OrderKey order_key;
+    int64_t local_time = 0;
   };
 
   // An output row that is one of several with equal sort values. Slots of one tie share `first_rank`.
@@ -63,7 +64,10 @@ class GroupReplay {
   };
 
   bool BelongsToGroup(const Row& row) const;
-  std::vector<Slot> ComputeSlots(const std::vector<Value>& state, const std::vector<size_t>& kept_indexes) const;
+  // With `follows_flink_sessions`, each kept row arrives after the sessions that precede its own in Flink have fired.
+  std::vector<Slot> ComputeSlots(const std::vector<Value>& state, const std::vector<size_t>& kept_indexes,
+                                 bool follows_flink_sessions = false) const;
+  int64_t InferFlinkWatermark(int64_t local_time) const;
   void AppendRankedSlots(const std::vector<Row>& ranked_rows, std::vector<Slot>& slots) const;
   bool MatchesRow(const Row& computed, const Row& actual, bool allows_rounding) const;
   bool MatchesSide(const std::vector<Slot>& slots, int side, bool allows_rounding) const;

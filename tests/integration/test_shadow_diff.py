@@ -186,3 +186,20 @@ def test_flink_sink_is_read_from_its_topic(kafka, driver, directory):
     (directory / "flink.sql").write_text((directory / "job.sql").read_text().replace(file_options, topic_options))
     options = ("--all-windows", "--sink", "totals")
     assert run_diff(directory, *options, flink="flink.sql") == run_diff(directory, *options)
+
+
+def test_late_record_between_a_fired_and_an_open_session_is_explained(tmp_path):
+    """Flink's sessions are those that it emitted for these times in a live run."""
+    shutil.copy(RECORDING / "job.sql", tmp_path)
+    (tmp_path / "input/event").mkdir(parents=True)
+    minute = "2024-01-01 10:00:"
+    records = [("a", second) for second in (40.406, 41.927, 43.458, 45.379, 48.331)] + [("b", 55), ("a", 47.111)]
+    lines = [f"0,{account},1,1,{minute}{second}\n" for account, second in records]
+    (tmp_path / "input/event/part-0.csv").write_text("".join(lines))
+    run_lockstep(tmp_path, "run", "job.sql")
+    shutil.copytree(tmp_path / "output", tmp_path / "flink")
+    rows = read_rows(tmp_path / "flink/sessions")
+    rows[1] |= {"window_start": f"{minute}47.111", "event_count": 2}
+    write_rows(tmp_path / "flink/sessions", rows)
+    _, summary = run_diff(tmp_path, "--all-windows", "--sink", "sessions")
+    assert (summary["sessions"]["late"], summary["sessions"]["unexplained"]) == (1, 0)
