@@ -42,6 +42,13 @@ inline bool CreateObject(ObjectStore& store, const std::string& key, std::string
   return store.Create(key, {&content, 1});
 }
 
+// Returns the object's content, after creating it with `content` if it did not exist.
+inline std::optional<std::string> ReadOrCreateObject(ObjectStore& store, const std::string& key,
+                                                     const std::string& content) {
+  if (std::optional<std::string> existing = store.Read(key)) return existing;
+  return CreateObject(store, key, content) ? content : store.Read(key);
+}
+
 // Opens a directory, which is created on first use, or s3://bucket/prefix. A relative directory starts at
 // `working_directory`. Throws PlanError for an invalid location. Performs no I/O.
 std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location,

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
+
+#include "common/error.h"
 
 namespace lockstep {
 namespace {
@@ -13,6 +16,9 @@ using namespace std::string_view_literals;
 
 // What the leader writes: the log, manifests and the markers of sinks.
 constexpr std::array kLeaderDirectories = {"log/"sv, "manifests/"sv, "_lockstep/"sv};
+
+// On each server: its position in the list of servers.
+constexpr const char* kPositionKey = "_lockstep/server";
 
 // Returns the number after the last '-' before `end`, or 0.
 uint64_t ParseShardIndex(std::string_view key, size_t end) {
@@ -25,7 +31,8 @@ uint64_t ParseShardIndex(std::string_view key, size_t end) {
 
 class ShardedStore final : public ObjectStore {
  public:
-  explicit ShardedStore(std::vector<std::shared_ptr<ObjectStore>> servers) : servers_(std::move(servers)) {}
+  explicit ShardedStore(std::vector<std::shared_ptr<ObjectStore>> servers)
+      : servers_(std::move(servers)), is_verified_(servers_.size()) {}
 
   bool Create(const std::string& key, std::span<const std::string_view> parts) override {
     return GetServer(key).Create(key, parts);
@@ -38,9 +45,13 @@ class ShardedStore final : public ObjectStore {
   }
 
   std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after) override {
-    if (ObjectStore* server = FindServer(prefix)) return server->List(prefix, start_after);
+    const std::optional<size_t> only_index = FindServerIndex(prefix);
     std::vector<ObjectInfo> objects;
-    for (const auto& server : servers_) std::ranges::move(server->List(prefix, start_after), back_inserter(objects));
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      if (index != only_index.value_or(index)) continue;
+      std::ranges::move(VerifyServer(index).List(prefix, start_after), back_inserter(objects));
+    }
+    std::erase_if(objects, [](const ObjectInfo& object) { return object.key == kPositionKey; });
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
   }
@@ -48,25 +59,41 @@ class ShardedStore final : public ObjectStore {
   void Delete(const std::string& key) override { GetServer(key).Delete(key); }
 
  private:
-  ObjectStore& GetShardServer(uint64_t shard_index) const { return *servers_[1 + shard_index % (servers_.size() - 1)]; }
+  size_t GetShardServerIndex(uint64_t shard_index) const { return 1 + shard_index % (servers_.size() - 1); }
 
-  // Returns the server of all keys that start with `prefix`, or nullptr if they can have several.
-  ObjectStore* FindServer(std::string_view prefix) const {
+  // Returns the server of all keys that start with `prefix`, or nothing if they can have several.
+  std::optional<size_t> FindServerIndex(std::string_view prefix) const {
     const std::string_view directory = prefix.substr(0, prefix.find('/') + 1);
-    if (std::ranges::count(kLeaderDirectories, directory) != 0) return servers_.front().get();
+    if (std::ranges::count(kLeaderDirectories, directory) != 0) return 0;
     // A node's parts and trails are under DIRECTORY/JOB-SHARD/.
     const size_t end = prefix.find('/', directory.size());
-    return end == std::string_view::npos ? nullptr : &GetShardServer(ParseShardIndex(prefix, end));
+    if (end == std::string_view::npos) return std::nullopt;
+    return GetShardServerIndex(ParseShardIndex(prefix, end));
   }
 
-  ObjectStore& GetServer(std::string_view key) const {
-    if (ObjectStore* server = FindServer(key)) return *server;
+  ObjectStore& GetServer(std::string_view key) {
+    if (const std::optional<size_t> index = FindServerIndex(key)) return VerifyServer(*index);
     // A sink's files are named ...-SHARD-N.FORMAT. Other keys, such as those of probes, go to any server.
-    if (key.starts_with("part-")) return GetShardServer(ParseShardIndex(key, key.rfind('-')));
-    return *servers_[XXH3_64bits(key.data(), key.size()) % servers_.size()];
+    if (key.starts_with("part-")) return VerifyServer(GetShardServerIndex(ParseShardIndex(key, key.rfind('-'))));
+    return VerifyServer(XXH3_64bits(key.data(), key.size()) % servers_.size());
+  }
+
+  // Another list would look for each object on another server, and create it a second time.
+  ObjectStore& VerifyServer(size_t index) {
+    ObjectStore& server = *servers_[index];
+    if (is_verified_[index]) return server;
+    const std::string position = fmt::format("server {} of {}", index + 1, servers_.size());
+    const std::optional<std::string> recorded_position = ReadOrCreateObject(server, kPositionKey, position);
+    if (recorded_position != position) {
+      throw JobError("the list of S3 endpoints has changed: {} holds the data of {}", position,
+                     recorded_position.value_or("another one"));
+    }
+    is_verified_[index] = true;
+    return server;
   }
 
   const std::vector<std::shared_ptr<ObjectStore>> servers_;
+  std::vector<std::atomic<bool>> is_verified_;  // By server index.
 };
 
 }  // namespace

@@ -9,7 +9,8 @@ namespace lockstep {
 
 // Divides objects among two or more independent `servers`, by key alone (docs/stores.md). What a node writes goes to
 // one server, and the first server is kept free of it, so that bulk writes never delay the leader. Each key has one
-// server, so calls remain linearizable, except for a listing that spans servers.
+// server, so calls remain linearizable, except for a listing that spans servers. Calls throw JobError for a server that
+// an earlier list had at another position.
 std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<ObjectStore>> servers);
 
 }  // namespace lockstep

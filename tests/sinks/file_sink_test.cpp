@@ -73,5 +73,12 @@ TEST_F(FileSinkTest, ClaimRefusesAnotherJobAndAnOlderCheckpoint) {
   EXPECT_THAT([&] { sink_->Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
 }
 
+TEST_F(FileSinkTest, ClaimRefusesFilesOfAnotherJobButNotOfFlink) {
+  Publish(0, 10, {"1\n"});
+  CreateObject(*store_, "part-4005733d-a830-4323-8291-886661234567-0", "");
+  EXPECT_THAT([&] { sink_->Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
+  sink_->Claim("job", 10);
+}
+
 }  // namespace
 }  // namespace lockstep

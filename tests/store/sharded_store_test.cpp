@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "common/error.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -48,10 +49,20 @@ TEST_F(ShardedStoreTest, ListsEveryPrefixOfEveryKey) {
 
 TEST_F(ShardedStoreTest, ReservesTheFirstServerAndSpreadsTheNodes) {
   store_->Delete("probe/a");
-  EXPECT_THAT(ListKeys(*servers_[0], ""), testing::ElementsAre("_lockstep/job", "log/1", "log/2", "manifests/j-1"));
+  EXPECT_THAT(ListKeys(*servers_[0], ""),
+              testing::ElementsAre("_lockstep/job", "_lockstep/server", "log/1", "log/2", "manifests/j-1"));
   EXPECT_THAT(ListKeys(*servers_[1], "parts/j"), testing::ElementsAre("parts/j-0/a"));
   EXPECT_THAT(ListKeys(*servers_[2], "parts/j"), testing::ElementsAre("parts/j-1/a", "parts/j-1/b"));
   EXPECT_THAT(ListKeys(*servers_[3], "part"), testing::ElementsAre("part-j-000007-2-0.json", "parts/j-11/a"));
+}
+
+TEST_F(ShardedStoreTest, RefusesAnotherListOfServers) {
+  const auto is_refused = testing::ThrowsMessage<JobError>(testing::HasSubstr("list of S3 endpoints has changed"));
+  EXPECT_THAT([&] { CreateShardedStore({servers_[0], servers_[1], servers_[2]})->Read("log/1"); }, is_refused);
+  std::swap(servers_[1], servers_[2]);
+  EXPECT_THAT([&] { CreateShardedStore(servers_)->Read("parts/j-0/a"); }, is_refused);
+  std::swap(servers_[0], servers_[3]);
+  EXPECT_THAT([&] { CreateShardedStore(servers_)->List("log/", ""); }, is_refused);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "connectors/filesystem/file_sink.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <nlohmann/json.hpp>
 
 #include <utility>
@@ -26,6 +27,16 @@ std::string GetCheckpointPrefix(const std::string& job_id, uint64_t checkpoint_i
 bool IsHidden(const std::string& key) {
   const std::string path = '/' + key;
   return absl::StrContains(path, "/.") || absl::StrContains(path, "/_");
+}
+
+// Finds another job's files in a path whose claim is missing, as when it was on another S3 server. Flink's files have
+// no checkpoint id.
+std::optional<std::string> FindOtherWriter(ObjectStore& store, const std::string& job_id) {
+  for (const ObjectInfo& file : store.List("part-", "")) {
+    const std::vector<std::string> fields = absl::StrSplit(file.key, '-');
+    if (fields.size() == 5 && fields[2].size() == 12 && fields[1] != job_id) return fields[1];
+  }
+  return std::nullopt;
 }
 
 // A file's name and content depend only on the unit, so a repeated or stale publisher finds that its files exist.
@@ -82,7 +93,8 @@ class FileSink final : public Sink {
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
     std::optional<std::string> owner = store_->Read(kClaimKey);
-    if (!owner) owner = CreateObject(*store_, kClaimKey, job_id) ? job_id : store_->Read(kClaimKey);
+    if (!owner) owner = FindOtherWriter(*store_, job_id);
+    if (!owner) owner = ReadOrCreateObject(*store_, kClaimKey, job_id);
     if (owner != job_id) {
       throw JobError(
           "the path '{}' of sink `{}` belongs to another job ({}); resume that job with its store, choose another "
