@@ -143,17 +143,26 @@ def test_idle_partition_lets_rows_of_its_own_watermark_pass(node_count, kafka, d
 
 def test_blocked_sink_makes_no_partition_idle(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, 4)
-    topic.produce([0], make_times(0, 20000, 0.5))
-    topic.produce([1, 2, 3], make_times(0, 20000, 4))
-    topic.produce(range(4), [20002])
+    topic.produce([0], range(3000))  # Its output fills the pipe.
     blocked = ("blocked", RESULT_COLUMNS, {"connector": "print"}, format_count_query(1))
     write_event_job(tmp_path, topic.options | IDLE, other_queries=[blocked])
     options = ("--batch-size", 1, "--checkpoint-interval", "1ms", "--memory-limit", "16MiB")
     with ObservedJob(tmp_path, *options, stdout=subprocess.PIPE) as job:
+        # Input pauses after 64 checkpoints with output, so events follow one by one until then, at any speed.
+        def add_event_unless_blocked(status):
+            return status["attempt"]["blocked_seconds"] > 0 or not topic.produce([0], [topic.event_count])
+
+        job.wait_for_status(add_event_unless_blocked, "the sink to block the input")
+        start = topic.event_count // 10 * 10 + 10  # That of a window.
+        topic.produce([0], make_times(start, start + 20000, 0.5))
+        topic.produce([1, 2, 3], make_times(start, start + 20000, 4))
+        topic.produce(range(4), [start + 20002])
+        blocked_seconds = job.wait_for_status(lambda _: True, "a status")["attempt"]["blocked_seconds"]
         status = job.wait_for_status(
-            lambda status: status["attempt"]["blocked_seconds"] >= 10 * IDLE_TIMEOUT_SECONDS, "10 idle timeouts"
+            lambda status: status["attempt"]["blocked_seconds"] >= blocked_seconds + 10 * IDLE_TIMEOUT_SECONDS,
+            "10 idle timeouts",
         )
-        assert status["input_events"] < topic.event_count
+        assert status["input_events"] <= start
         threading.Thread(target=job.process.stdout.read, daemon=True).start()
         job.wait_for_committed_events(topic.event_count - 4)
     assert list_audit_records(tmp_path) == []
