@@ -52,7 +52,7 @@ the optimizer, successive runs on new seeds gave these counts. The differences w
 
 Many of the first 45 were Flink's own failure on a NULL time attribute in a sink. The rate then stopped falling: each run
 found other simplifications of Calcite's, such as `x = 0` replacing -0.0 by the constant, first below a union and then
-through a CASE. No run of 3,000 jobs with this generator has had zero differences yet.
+through a CASE. The next run had no difference in 2,650 jobs, which at that rate can also be chance.
 
 ## What the native comparisons found
 
