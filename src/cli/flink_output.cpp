@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/time/civil_time.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 
@@ -65,6 +66,7 @@ std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const std::vect
 
 std::optional<int64_t> ParseLocalTime(const char* option_name, const std::string& text) {
   if (text.empty()) return std::nullopt;
+  if (absl::Time time; absl::ParseTime("%Y-%m-%d %H:%M:%E*S", text, &time, nullptr)) return absl::ToUnixMillis(time);
   absl::CivilSecond time;
   if (!absl::ParseLenientCivilTime(absl::StrReplaceAll(text, {{" ", "T"}}), &time)) {
     throw PlanError("{}: '{}' is not a time such as '2024-01-01 10:00:00'", option_name, text);

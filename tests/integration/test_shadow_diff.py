@@ -136,7 +136,7 @@ def test_only_windows_that_both_sides_have_completed_are_compared(directory):
     output, summary = run_diff(directory, "--sink", "totals")
     assert "[2024-01-01 10:00:40, 2024-01-01 10:01:30)\nexplained" in output
     assert summary["totals"]["skipped"] == "8/8"
-    for option, time in (("--from", "2024-01-01 10:00:30"), ("--until", "2024-01-01 10:01:40")):
+    for option, time in (("--from", "2024-01-01 10:00:30"), ("--until", "2024-01-01 10:01:40.5")):
         _, summary = run_diff(directory, "--sink", "totals", option, time, expected_status=DIFFERENT_STATUS)
         assert summary["totals"]["unexplained"] == 1
 
