@@ -102,4 +102,10 @@ std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<Obje
   return std::make_shared<ShardedStore>(std::move(servers));
 }
 
+void CheckStoreIsWhole(ObjectStore& store) {
+  if (store.List(kPositionKey, "").empty()) return;
+  throw JobError("the list of S3 endpoints has changed: its only server holds the data of {}",
+                 store.Read(kPositionKey).value_or("another one"));
+}
+
 }  // namespace lockstep

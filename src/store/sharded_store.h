@@ -13,4 +13,7 @@ namespace lockstep {
 // an earlier list had at another position.
 std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<ObjectStore>> servers);
 
+// Throws JobError if `store` is only one of the servers of a sharded store.
+void CheckStoreIsWhole(ObjectStore& store);
+
 }  // namespace lockstep

@@ -59,6 +59,8 @@ TEST_F(ShardedStoreTest, ReservesTheFirstServerAndSpreadsTheNodes) {
 TEST_F(ShardedStoreTest, RefusesAnotherListOfServers) {
   const auto is_refused = testing::ThrowsMessage<JobError>(testing::HasSubstr("list of S3 endpoints has changed"));
   EXPECT_THAT([&] { CreateShardedStore({servers_[0], servers_[1], servers_[2]})->Read("log/1"); }, is_refused);
+  CheckStoreIsWhole(*store_);
+  EXPECT_THAT([&] { CheckStoreIsWhole(*servers_[2]); }, is_refused);
   std::swap(servers_[1], servers_[2]);
   EXPECT_THAT([&] { CreateShardedStore(servers_)->Read("parts/j-0/a"); }, is_refused);
   std::swap(servers_[0], servers_[3]);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "connectors/line_staging.h"
+#include "store/sharded_store.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -92,6 +93,7 @@ class FileSink final : public Sink {
   }
 
   void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
+    CheckStoreIsWhole(*store_);
     std::optional<std::string> owner = store_->Read(kClaimKey);
     if (!owner) owner = FindOtherWriter(*store_, job_id);
     if (!owner) owner = ReadOrCreateObject(*store_, kClaimKey, job_id);
