@@ -55,3 +55,59 @@ several requests in flight, and a partition without producer state accepts any f
 second batch overtook a retried first one. Keeping one request in flight was a bad fix: librdkafka sends one partition per
 request, and some partitions then got no record for over 10 s, which held every watermark back and looked like a stall in the
 engine. The generator now waits until every leader answers. The sink has one batch per partition in flight, so it cannot lose one.
+
+## The main job at 2 million events per second
+
+The target of 1.0 CPU-s per million events is missed; `docs/performance.md` has the final figures. Unless a line says otherwise,
+the runs below are single ones of 90 s with lz4 input on one 8-core machine (EPYC family 26) that also ran the broker and the
+producer. It was saturated, so differences under 10% mean little.
+
+**The generator came first.** It now uses our own producer and costs 1.2 to 1.6 with lz4, of which 0.35 is making the bids. With 4
+threads it reached only 1.5 million per second, since each waits for its one request; 8 threads keep up. A late producer thread
+also made the other partitions fill every buffer, so the first runs showed 5 GB of RSS and 40 s of delay that were not the job's.
+
+The first profile, 1.42 to 1.50: page faults 14%, the exchange 20%, LZ4 9%, JSON 9%, wake-ups 5%, the socket copy 2% (plain: 5%),
+CRC-32C 0.6% (1.6%). The Fetch path was never the problem.
+
+| Change | Gain by itself |
+|---|---|
+| Encode exchanged rows without copying them first; select rows for up to 4 nodes in one pass each | 1.31, 1.27, 1.21 to 0.99, 1.11, 1.15, alternating, from files on 3 nodes |
+| `SO_RCVLOWAT` while a response arrives | Not separated. With the row above and the next, 1.48 to 1.28 on two machines. Wake-up symbols went from 4.3% to 3.8%. |
+| Keep freed pages for 30 s | Faults 320,000 to 124,000 from files, CPU within the noise. Dropped: jemalloc replaced mimalloc with the same policy. |
+| Never return pages, and reserve an arena | 1.42 to 1.35. The rest of the faults are first touches, which cost seconds per GB in these virtual machines. |
+| Shift equal low bits out of a lane, and cork TLS writes | No change in CPU on 4 machines (147 and 149 CPU-s); about a tenth fewer bytes and a quarter fewer packets sent in one sample of 10 s |
+| Reserve a parcel before encoding | Not measured. Growing it was 2.5% of a profile. |
+| Fetch every 100 ms instead of 50 | Not measured. Blocking threads, which fetch and publish, were 24% of the CPU at 200,000 per second. |
+| Fewer epochs without input | Idle CPU 1.1 to 1.6% of a core, 0.8 to 1.0% at 500 ms (1.2 to 1.4% elsewhere), and 0.6% at 1 s on another machine |
+
+Not tried: a specialized LZ4 decoder (compression is a library call here), and a smaller prefetch budget. What remains in the last
+profile: first touches 14%, LZ4 7%, and about 17% for copying, encoding and merging three ordered streams of every row.
+
+**Commit delay.** With 1 s checkpoints at 1 million per second, a checkpoint writes 30 to 100 MB in 0.1 to 0.7 s. An idle partition
+needs two more epochs to follow, and reads are one epoch old when they are cut. We did not get to these.
+
+## A deadlock between idle and active partitions
+
+A run with a 1 s idle timeout had ten empty checkpoints in a row. An idle partition is raised to the least active watermark W. If
+its index is lower, the cut stops at (W, its index), before the active partition's rows of W. That partition is not read while its
+rows wait in a full buffer, so W never rises until the idle one gets a record. We considered reading on, but a partition with one
+timestamp would then fill memory. Always raising idle partitions to W + 1 would fire windows 1 ms early. So they go to W + 1 only
+when the cut has not moved and a node reports such rows. The same seed then had p99 4.5 s instead of 11.9 s, together with `eed408a`.
+
+**Still open.** Without an idle timeout, a sparse partition's jump is confirmed only up to what the other partitions have read,
+once a second. They are paused by the read-ahead limit, so the job ran at 0.4 million events per second with 25 s of backlog, until
+that partition's next record.
+
+## Real machines
+
+Four machines of 2 cores reached 1.8 million per second from one broker, with compute threads a quarter busy. We guessed small
+packets, and corking changed little. A plain TCP test showed 70 to 150 MB/s per connection and about 330 MB/s per sender through
+the tunnels, and the stream is 256 MB/s. With four brokers, each with its own producer, the nodes reached 2.1 million: 0.8 cores for
+Lockstep, 0.7 for the tunnel and 0.25 stolen. The 20-minute run therefore used machines of 4 cores with Lockstep confined to 2.
+
+## Flink on the same backlog
+
+The script works on 150,000 events. At scale 0.1 the full run was cut off by our time limit. We suspect that Flink reads the small
+partitions far ahead and keeps every window open, and tried watermark alignment. Connector 4.0.1 then fails with "No current
+assignment for partition" when it pauses a partition, apparently one that has reached its bounded end. An unbounded source that is
+stopped from outside should avoid that.
