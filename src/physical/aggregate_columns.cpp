@@ -5,6 +5,7 @@
 #include <array>
 #include <functional>
 
+#include "expression/connective.h"
 #include "native/aggregate/time_transform.h"
 #include "native/expression/column_evaluator.h"
 #include "native/row_store.h"
@@ -59,7 +60,7 @@ ExpressionPtr ReplaceComparisons(const ExpressionPtr& filter,
   if (filter->function_name != "AND" && filter->function_name != "OR") return filter;
   std::vector<ExpressionPtr> arguments;
   for (const ExpressionPtr& argument : filter->arguments) arguments.push_back(ReplaceComparisons(argument, replace));
-  return MakeCall(filter->function_name, std::move(arguments));
+  return CombineConditions(filter->function_name, std::move(arguments));
 }
 
 // Returns the comparisons that the filters of several aggregates have.
@@ -161,7 +162,7 @@ AggregateColumns::AggregateColumns(std::span<const BoundAggregate* const> aggreg
     }
   }
   has_common_filter_ = filters.size() == 1;
-  filter_ = has_common_filter_ ? filters.front() : MakeCall("OR", filters);
+  filter_ = has_common_filter_ ? filters.front() : CombineConditions("OR", filters);
 }
 
 int AggregateColumns::AddColumn(const ExpressionPtr& expression) {
@@ -185,7 +186,7 @@ std::vector<AccumulatorSpec> AggregateColumns::AddAccumulators(const BoundAggreg
     ExpressionPtr filter = applies_filter ? GetResidualFilter(aggregate) : nullptr;
     if (spec.filter_column >= 0) {
       const ExpressionPtr& call_filter = aggregate.projections[spec.filter_column];
-      filter = filter ? MakeCall("AND", {filter, call_filter}) : call_filter;
+      filter = filter ? CombineConditions("AND", {filter, call_filter}) : call_filter;
     }
     spec.filter_column = filter ? AddColumn(filter) : -1;
     if (spec.argument_column >= 0) spec.argument_column = AddColumn(aggregate.projections[spec.argument_column]);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "expression/connective.h"
 #include "native/row_store.h"
 
 namespace lockstep {
@@ -44,7 +45,7 @@ AggregateRequest CreateValuesRequest(const AggregateRequest& original, size_t ca
       DeriveRequest(original, fmt::format("values {}", call_index), std::move(aggregate), original.node->inputs[0]);
   if (call.filter_column >= 0) {
     const ExpressionPtr& filter = request.projections[call.filter_column];
-    request.filter = request.filter ? MakeCall("AND", {request.filter, filter}) : filter;
+    request.filter = request.filter ? CombineConditions("AND", {request.filter, filter}) : filter;
   }
   request.query_indexes.clear();
   return request;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "expression/connective.h"
 #include "native/expression/column_evaluator.h"
 #include "native/timestamp_truncation.h"
 #include "plan/surrogate_marker.h"
@@ -113,7 +114,8 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
   };
   StreamView result{view.stream, view.signature, view.filter};
   if (calc.filter) {
-    result.filter = view.filter ? MakeCall("AND", {view.filter, substitute(calc.filter)}) : substitute(calc.filter);
+    result.filter =
+        view.filter ? CombineConditions("AND", {view.filter, substitute(calc.filter)}) : substitute(calc.filter);
   }
   for (const ExpressionPtr& projection : calc.projections) result.projections.push_back(substitute(projection));
   const auto can_fail = [](const ExpressionPtr& expression) { return CanFail(*expression); };

@@ -4,7 +4,8 @@
 #include "expression/function_registry.h"
 #include "expression/functions/floating_point_predicates.h"
 
-// Three-valued logic, tests for NULL, and conditional functions.
+// Three-valued logic, tests for NULL, and conditional functions.#include "expression/connective.h"
+
 namespace lockstep {
 namespace {
 
@@ -58,7 +59,7 @@ ExpressionPtr ResolveTruthTest(FunctionCall& call) {
                                            std::optional<bool> value) { return (value == expected) != is_negated; });
 }
 
-ExpressionPtr ResolveConnective(FunctionCall& call) {
+ExpressionPtr BindConnective(FunctionCall& call, bool merges_comparisons) {
   call.RequireVariadic(TypeFamily::kBoolean, 2);
   for (const ExpressionPtr& term : std::exchange(call.arguments, {})) {
     const std::span<const ExpressionPtr> terms =
@@ -70,9 +71,11 @@ ExpressionPtr ResolveConnective(FunctionCall& call) {
     return term->kind == Expression::Kind::kLiteral && CompareKeys(term->literal, neutral_value) == 0;
   });
   if (call.size() < 2) return call.size() == 1 ? call.arguments[0] : MakeLiteral(neutral_value, {TypeKind::kBoolean});
-  MergeFloatingPointComparisons(call);
+  if (merges_comparisons) MergeFloatingPointComparisons(call);
   return call.BindControlFlow({TypeKind::kBoolean});
 }
+
+ExpressionPtr ResolveConnective(FunctionCall& call) { return BindConnective(call, true); }
 
 // Flink's planner moves NOT into comparisons, which changes the result for NaN.
 ExpressionPtr ResolveNot(FunctionCall& call) {
@@ -192,6 +195,11 @@ void RegisterLogicalFunctions(FunctionRegistry& registry) {
   registry["IF"] = ResolveIf;
   registry["NULLIF"] = ResolveNullIf;
   registry["COALESCE"] = registry["IFNULL"] = ResolveCoalesce;
+}
+
+ExpressionPtr CombineConditions(const std::string& connective, std::vector<ExpressionPtr> conditions) {
+  FunctionCall call{connective, std::move(conditions)};
+  return BindConnective(call, false);
 }
 
 }  // namespace lockstep
