@@ -3,6 +3,7 @@
 
 #include "sql/planner/rewrites.h"
 #include "sql/planner/stream.h"
+#include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
 namespace {
@@ -75,6 +76,15 @@ bool NeedsCalc(const AggregateRelation& aggregate, const PlannedStream& input, c
          });
 }
 
+// Once the window function is gone, Flink merges the Calcs around it and simplifies their condition again.
+LogicalNodePtr SimplifyFilter(const LogicalNodePtr& node) {
+  if (!ViewAsCalc(node).filter) return node;
+  LogicalNode copy = *node;
+  ExpressionPtr& filter = std::get<CalcNode>(copy.operation).filter;
+  filter = SimplifyCondition(filter);
+  return std::make_shared<LogicalNode>(std::move(copy));
+}
+
 // Flink lets the aggregate assign the windows if exactly a Calc that reads no window column lies between them. Returns
 // the input of such an aggregate, with `columns` and then the event time, or nullptr.
 LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions columns, SqlLocation location) {
@@ -88,7 +98,7 @@ LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions co
   for (ExpressionPtr& column : columns) column = SubstituteColumns(column, calc.projections, location);
   if (!reads_no_window_column(calc.filter) || !std::ranges::all_of(columns, reads_no_window_column)) return nullptr;
   columns.push_back(MakeColumnReference(assign->time_column, source->schema[assign->time_column].type));
-  return MakeCalc(source, calc.filter, columns, {}, location);
+  return SimplifyFilter(MakeCalc(source, calc.filter, columns, {}, location));
 }
 
 // Whether the result depends on who assigns the windows: slices merge in another order, and sessions see other rows.

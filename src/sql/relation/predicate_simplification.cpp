@@ -19,6 +19,30 @@ ExpressionPtr SimplifySelfComparison(const Expression& comparison, const ColumnP
                                      : MakeCall("AND", {null, MakeCall("IS NULL", {value})});
 }
 
+// Flink moves a comparison into the results of its only CASE operand, and then simplifies those that equal the other
+// operand. That changes the result only for NaN. Returns nullptr if it does not apply.
+ExpressionPtr SimplifyComparisonWithCase(const Expression& comparison) {
+  const auto is_case = [](const ExpressionPtr& operand) { return operand->function_name == "CASE"; };
+  if (std::ranges::count_if(comparison.arguments, is_case) != 1) return nullptr;
+  const size_t case_index = is_case(comparison.arguments[0]) ? 0 : 1;
+  const Expression& other = *comparison.arguments[1 - case_index];
+  if (!other.type.IsFloatingPoint()) return nullptr;
+  std::vector<ExpressionPtr> arguments = comparison.arguments[case_index]->arguments;
+  bool has_self_comparison = false;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    if (index % 2 == 0 && index + 1 < arguments.size()) continue;
+    const bool is_self_comparison = AreEqual(*arguments[index], other);
+    std::vector<ExpressionPtr> operands = comparison.arguments;
+    operands[case_index] = arguments[index];
+    Expression call = comparison;
+    call.arguments = operands;
+    arguments[index] =
+        is_self_comparison ? SimplifySelfComparison(call, nullptr) : MakeCall(call.function_name, std::move(operands));
+    has_self_comparison |= is_self_comparison;
+  }
+  return has_self_comparison ? MakeCall("CASE", std::move(arguments)) : nullptr;
+}
+
 bool IsConditionArgument(const Expression& call, size_t index, bool is_condition) {
   const std::string& name = call.function_name;
   if (name == "CASE") return is_condition || (index % 2 == 0 && index + 1 < call.arguments.size());
@@ -46,6 +70,7 @@ ExpressionPtr Simplify(const ExpressionPtr& expression, bool is_condition, const
   if (IsComparison(call) && AreEqual(*call.arguments[0], *call.arguments[1])) {
     return SimplifySelfComparison(call, ignores_null);
   }
+  if (ExpressionPtr simplified = IsComparison(call) ? SimplifyComparisonWithCase(call) : nullptr) return simplified;
   if (ActsAsNegation(call, is_condition)) return MakeCall("NOT", call.arguments);
   if (kSimplifiedNames.contains(call.function_name)) return MakeCall(call.function_name, call.arguments);
   return std::make_shared<Expression>(std::move(call));
