@@ -21,12 +21,16 @@ def find_audit_difference(
     late_row_counts = {query["sink"]: query["late_rows"] for query in report["queries"]}
 
     comparisons = [("drops in the trail", sum(entry.get("drops", 0) for entry in entries), report["late_rows"])]
+    # One entry stands for every use of a shared operator, so late results are compared by their drops.
+    result_drop_count = sum(entry["drops"] for entry in entries if entry["kind"] == "late_result")
+    expected_count = sum(query["late_results"] for query in reference_report["queries"])
+    comparisons.append(("drops of late results", result_drop_count, expected_count))
     for query in reference_report["queries"]:
         sink = query["sink"]
         comparisons += [
             (f"late rows of {sink}", late_row_counts[sink], query["late_rows"]),
             (f"late records of {sink}", entry_counts["late", sink], query["late_records"]),
-            (f"late results of {sink}", entry_counts["late_result", sink], query["late_results"]),
+            (f"{sink} has late results", entry_counts["late_result", sink] > 0, query["late_results"] > 0),
         ]
     for name, actual, expected in comparisons:
         if actual != expected:
