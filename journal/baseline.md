@@ -43,3 +43,20 @@ Subtracting a separate start-up run left JIT compilation in Flink's figure, and 
 at random on these virtual machines. Each JVM now reports its CPU time at the first record, and a run on a third of the input
 is subtracted as well. The light workloads' inputs were doubled. Flink's figures moved both ways: Avro from 4.6 to 1.9 and q8
 from 4.8 to 2.9, but q5 from 2.7 to 5.8 and Vireo from 70 to 88. Two engines ran at a time in that measurement.
+
+## Two measurements on the same machine type
+
+Commit `5fa2a6f` ran beside the other engines on a quiet host, without checking its output. Commit `afa9bc1` ran an hour later,
+checked and alternately with the baseline, on a host that made the virtual CPUs wait 3 to 9 s per round of Lockstep's runs,
+against under 1 s per round before (6 s with Flink on Vireo). The second is the published one, and it was not repeated.
+
+| Workload | `5fa2a6f` | `afa9bc1` | `baseline`, beside `afa9bc1` |
+|---|---|---|---|
+| `vireo` | 0.531, 0.515, 0.513 | 0.513, 0.642, 0.828 | 0.592, 0.848, 0.701 |
+| `unshared` | 1.170, 1.179, 1.189 | 1.163, 1.856, 1.765 | 1.174, 1.230, 1.316 |
+| `nexmark-q5` | 0.241, 0.211, 0.231 | 0.231, 0.255, 0.233 | 0.216, 0.218, 0.223 |
+| `nexmark-q7` | 0.422, 0.480, 0.427 | 0.641, 0.567, 0.470 | |
+| `window-join` | 0.441, 0.437, 0.489 | 0.707, 0.507, 0.449 | 0.606, 0.390, 0.411 |
+
+The best runs of the two commits are close, which suggests noise rather than a regression between them, but does not show it.
+q5 and the window join were slower than the baseline in every round, by 4 to 17% and 9 to 30%. The cause was not looked for.
