@@ -45,7 +45,8 @@ class ClusterRun:
         all_records = sorted(itertools.chain(*self._nodes), key=lambda record: record["time"])
         self._logs = select_records(all_records, "log")
         self._start = next(record["time"] for record in self._logs if "starting attempt" in record["text"])
-        self._end = min(self._start + self._submission["seconds"], self._job[-1]["time"])
+        statuses = select_records(self._job, "status")
+        self._end = next(item["time"] for item in statuses if item["input_events"] == statuses[-1]["input_events"])
         self._kill_times = [record["time"] for record in select_records(all_records, "kill", (0, self._end))]
         self._checkpoints = [
             {"time": record["time"], "kind": "checkpoint", "bytes": int(match[1]), "seconds": int(match[2]) / 1e3}
@@ -90,15 +91,20 @@ class ClusterRun:
         store_samples = [select_records(store, "sample", interval) for store in self._stores]
         statuses = select_records(self._job, "status", interval)
         checkpoints = select_records(self._checkpoints, "checkpoint", interval)
-        million_events_per_second = self._submission["scale"] * EVENTS_PER_SECOND_AT_SCALE_ONE / 1e6
         cores = [compute_rate(node, "cpu") for node in samples]
         lags = self._measure_lags(statuses)
+        counted_statuses = [status for status in statuses if status["input_events"] is not None]
+        # A cluster that falls behind must not be credited with the offered rate.
+        million_events_per_second = max(compute_rate(counted_statuses, "input_events"), 1) / 1e6
+        machine_cores = sum(compute_rate(machine, "machine_cpu") for machine in samples + store_samples)
         return {
             "seconds": round(interval[1] - interval[0]),
-            "offered_events_per_second": round(million_events_per_second * 1e6),
+            "offered_events_per_second": round(self._submission["scale"] * EVENTS_PER_SECOND_AT_SCALE_ONE),
+            "committed_events_per_second": round(million_events_per_second * 1e6),
             "open_groups": describe_values([status["open_groups"] for status in statuses]),
             "lag_seconds": describe_values(lags) | {"series": [round(lag) for lag in lags[::5]]},
             "cpu_seconds_per_million_events": round(sum(cores) / million_events_per_second, 2),
+            "machine_cpu_seconds_per_million_events": round(machine_cores / million_events_per_second, 2),
             "node_cores": describe_values(cores),
             "machine_cores": describe_values([compute_rate(node, "machine_cpu") for node in samples]),
             "store_machine_cores": describe_values([compute_rate(store, "machine_cpu") for store in store_samples]),
