@@ -86,3 +86,29 @@ order-sensitive one: one exchange per distinct key, folded by the owner.
 
 The margin is small because sessions and DOUBLE sums send rows in both. Partials stay the default. They matter more as the
 cluster grows, because with rows the owner of `(US, mobile)` would get 16% of all events.
+
+## On 1,000 machines
+
+The control plane held: 900 nodes formed in about 17 s and one term, no node was excluded falsely, and each of 13 kills cost one
+restart. Throughput did not: 17.0 million events per second of 20, and 16.2 of 18 in a second run.
+
+No node was saturated. The median machine was 38% busy and the busiest 64%. The rate alternated between about 30 million for
+two seconds and almost nothing around window ends and checkpoints. So I take the limit to be latency: three epochs are in flight,
+and each passes four hops that wait for the slowest of 900 unequal machines, and a ring of 16. That is an inference; there was no
+time to trace an epoch.
+
+| Tried | Reason | Result |
+|---|---|---|
+| `--batch-size 400000` instead of 131,072 | The busiest partition limits an epoch to 0.8 s of input | No gain that could be told from two kills, and checkpoints of up to 10.9 s. |
+| `MALLOC_CONF=dirty_decay_ms:-1` | With that batch size, the busiest node spent 26% of its core on clearing huge pages | No gain with the default batch size: 7.35 CPU-s per million events against 7.57, and the same rate. |
+
+Not tried, in the order in which I would:
+
+1. More epochs in flight on a grid. It lengthens the wait of a checkpoint behind a backlog, so it needs the next item too.
+2. A checkpoint's epoch without input of its own, and combiners that a checkpoint need not flush.
+3. Fewer key groups and no relaying for the nodes with the busiest partitions and keys.
+4. Joining through a relay. Every node connects to the leader once, which gave it 1,865 connections.
+
+Two mistakes in the measurement. The summary first divided CPU time by the offered rate, which made a cluster that was
+behind look cheaper (5.9 instead of 7.6). And a run of 90 s that was meant for a full comparison with one node was lost, because
+that node's disk filled during the final flush.
