@@ -14,6 +14,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr std::chrono::seconds kStartTimeout(10);
 
 struct ClientArguments {
   std::string url;
@@ -61,6 +62,16 @@ void WaitForEnd(const ApiClientOptions& options, const std::string& job_path, Js
   fmt::print("Job '{}' has {}.\n", job["name"].get<std::string>(), job["state"].get<std::string>());
 }
 
+// Polls until the job has claimed its sinks or failed, so that a mistake in its options ends the command with an error.
+Json WaitForStart(const ApiClientOptions& options, const std::string& job_path, Json job) {
+  const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  while (job["state"] == "running" && job["attempt"].is_null() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    job = SendApiRequest(options, job_path);
+  }
+  return job;
+}
+
 void SubmitJob(const ClientArguments& client, const JobArguments& job, bool waits) {
   const std::string job_path = client.GetJobPath();
   proto::JobSpec spec = job.CreateSpec();
@@ -68,7 +79,7 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   spec.set_sql(ReadSqlFile(job.path));
   spec.set_working_directory(std::filesystem::current_path());
   const ApiClientOptions options = client.CreateOptions();
-  const Json accepted = SendSubmission(options, spec, job.path);
+  const Json accepted = WaitForStart(options, job_path, SendSubmission(options, spec, job.path));
   if (waits || accepted["state"] != "running") return WaitForEnd(options, job_path, accepted, false);
   fmt::print("Job '{}' is running.\n", client.job_name);
 }

@@ -107,6 +107,14 @@ def test_status_shows_queries_and_the_partition_that_holds_the_watermark(tmp_pat
     assert all(part in text for part in ("2 node(s)", "Job 'live': running", "held by partition", "scores"))
 
 
+def test_submit_fails_if_a_sink_belongs_to_another_job(tmp_path):
+    write_live_job(tmp_path / "live.sql")
+    with start_node(tmp_path):
+        submit_job(tmp_path, "live.sql")
+        result = submit_job(tmp_path, "live.sql", "--name", "second", expected_status=FAILED_STATUS)
+    assert "belongs to another job" in result.stderr
+
+
 def test_invalid_requests_are_refused(tmp_path):
     def get_refusal(*arguments):
         return run_lockstep(tmp_path, *arguments, expected_status=REFUSED_STATUS).stderr
