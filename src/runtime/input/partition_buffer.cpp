@@ -58,9 +58,10 @@ void PartitionBuffer::ReplayAdvances(int64_t position) {
     const WatermarkOverride& entry = replayed_overrides_.front();
     const bool is_advance = entry.kind == WatermarkOverride::Kind::kAdvance;
     if (entry.position > position || (entry.position == position && !is_advance)) return;
-    if (!is_advance || entry.watermark <= watermark_) continue;
+    // One that raises nothing is still a step, before which the partition does not end.
+    if (!is_advance || (entry.watermark <= watermark_ && entry.position < state_.position)) continue;
     next_position_ = std::max(next_position_, entry.position);
-    AdvanceWatermark(entry.watermark);
+    AdvanceWatermark(std::max(entry.watermark, watermark_));
     last_row_key_ = overrides_.back().first;
   }
 }
