@@ -139,3 +139,14 @@ The first guess was a leak. One node's anonymous memory, after the job had stopp
 | The same | Kafka, S3, TLS | 8 / 44 | 18 / 26 MB |
 
 The caches of about 100 threads, and pages kept for reuse, are released only near `--memory-limit`. The last row's 0.25 MB per restart is unexplained.
+
+## Runs F and G: the final revision
+
+Both ran on a23dfa3, with the sampled high watermarks; `overrides` raised no alarm. The figures are in [docs/promises.md](../docs/promises.md#results).
+The 8 reference sinks were chosen for speed, so they include no session query.
+
+Run F repeated the mistake of run A: 18 s of traffic did not warm up the brokers, and the producer was behind for the first 50 s. Bids that were due
+at its first two faults reached Kafka 13 and about 9 s late, so those faults exceeded the limit. Run G, on the same brokers and a new seed,
+had those two kinds of fault and two that F lacked. Its four faults were all of followers. A clock set back was tried only in run A.
+
+With the caches of blocking threads flushed, the largest node had 456 MB after 150 s, against about 810 MB at that time in runs B and C.
