@@ -236,6 +236,8 @@ void PartitionBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
     if (!options_.reports_watermark_changes) continue;
     // An outlier takes back the change that it made while it was provisional.
     const bool is_outlier = watermark_override.kind == WatermarkOverride::Kind::kOutlier;
+    // An advance that raises nothing can have the key of the next row, whose change must stand.
+    if (!is_outlier && watermark_override.watermark == key.watermark) continue;
     epoch.watermark_changes.push_back({key, partition_id_, is_outlier ? key.watermark : watermark_override.watermark});
   }
   if (state_.is_finished || !IsFullyStamped() || !IsEmpty()) return;
