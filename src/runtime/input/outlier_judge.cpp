@@ -16,7 +16,7 @@ OutlierJudge::OutlierJudge(const TableReading& table, PartitionBuffer& buffer, R
       last_data_time_(scheduler.GetTime()) {}
 
 OrderKey OutlierJudge::GetClaimedFrontier() const {
-  // Before its first cut, an attempt must claim the restored watermark, or no cut would come to reject it.
+  // Before `last_cut`, an attempt must claim the restored watermark, or no cut would come to reject it.
   return support_ == Support::kOpposed && table_.last_cut ? kFirstOrderKey : buffer_.GetFrontier();
 }
 
@@ -107,7 +107,7 @@ void OutlierJudge::CloseLookahead() {
 void OutlierJudge::ApplyCut(const OrderKey& cut, int64_t claimed_watermark) {
   if (buffer_.is_provisional()) {
     const int64_t raised = buffer_.suspect()->proposed_watermark;
-    if (cut.watermark < raised && JudgeSuspect() == Verdict::kOutlier) {
+    if (table_.last_cut && cut.watermark < raised && JudgeSuspect() == Verdict::kOutlier) {
       buffer_.RejectSuspect(cut, table_.watermark);
     } else if (!ExceedsBy(raised, std::max(cut.watermark, claimed_watermark),
                           table_.buffer_options.outlier_threshold_ms)) {

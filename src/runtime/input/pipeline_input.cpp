@@ -67,9 +67,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
     restored_states[state.partition_index] = &state;
     if (!state.is_finished) table_watermark = std::min(table_watermark, state.watermark);
   }
-  if (table.buffer_options.reports_watermark_changes && table_watermark != kMaxWatermark) {
-    table.watermark = table_watermark;
-  }
+  if (table_watermark != kMaxWatermark) table.restored_watermark = table_watermark;
+  if (table.buffer_options.reports_watermark_changes) table.watermark = table.restored_watermark;
   for (int partition_index = 0; partition_index < static_cast<int>(partitions.size()); ++partition_index) {
     if (partitions[partition_index].node_index != node_index) continue;
     const auto restored = restored_states.find(partition_index);
@@ -273,7 +272,7 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   if (!plan.consumes_input) return last_cut_.watermark;
   last_cut_ = cut;
   for (TableReading& table : tables_) {
-    table.last_cut = cut;
+    if (cut.watermark >= table.restored_watermark) table.last_cut = cut;
     if (const auto found = plan.table_watermarks.find(table.node_index); found != plan.table_watermarks.end()) {
       table.watermark = std::max(table.watermark, found->second);
     }

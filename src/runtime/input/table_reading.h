@@ -17,7 +17,9 @@ struct TableReading {
   PartitionBuffer::Options buffer_options;
   bool has_deterministic_outliers = false;
   const OverridesByPartition* replayed_overrides = nullptr;
-  std::optional<OrderKey> last_cut;  // Of this attempt.
+  // No cut of an earlier attempt was above it. The first cuts of this attempt can be lower than those.
+  int64_t restored_watermark = kMinWatermark;
+  std::optional<OrderKey> last_cut;  // Of this attempt, once it has reached `restored_watermark`.
   // If it reports watermark changes: the minimum over all its partitions, before the rows of the last cut.
   int64_t watermark = kMinWatermark;
   std::unique_ptr<SourceSession> session;
