@@ -82,3 +82,18 @@ Each failing seed passes without the fault. The seeds are those of the generator
 | The reference always merges into the earlier session | 108 |
 | The reference's CUMULATE folds a late row into its fired step | 1, as a crash |
 | The reference's snapshot omits some slices | 18 |
+
+## What the runs of 100,000 jobs found after the planner work
+
+Runs of a few hundred jobs after each change had found nothing.
+
+| Run | Finding | Outcome |
+|---|---|---|
+| 105,800 native jobs | Two aggregates shared the OR of their filters. Building it applied Flink's merging of comparisons, so one lost its NaN rows. | The physical planner combines conditions without rewrites. |
+| | A shared operator's late result had one audit entry for two drops. | The check was wrong, and now compares drops. |
+| 102,200 native jobs | `run --overrides` skipped an override that raises nothing, and so ended a partition earlier than the reference and Flink. | It is a step now. |
+| | Three jobs with memory limits of 1 and 64 KiB did not end in 120 s. The two that were profiled had written checkpoints and output, and were busy firing and spilling fragments. | Open. Seeds 1906005364, 1907003260 and 1909001743. |
+| 3,495 Flink jobs | A comparison with a CASE, and IS NULL over a view below a window function | Both are modelled. Simplifying in every merged Calc was wrong for a window function without an aggregate. |
+| 3,497 Flink jobs | A comparison of two columns that one branch of a union fills from the same NaN | Open. Seed 1802000700. |
+| About 101,000 native jobs | The first fix of the override that raises nothing gave 18 wrong jobs: its watermark change had the next row's key and undid that row's. | It emits no change. |
+| 89,219 native jobs | No row differed. Two jobs timed out. | Open. Seeds 2105002184 and 2120002362. |

@@ -53,3 +53,10 @@ schedules passed, and 42,000 more on the 11 cases with interval joins, keep-firs
 - The directory store's temporary names are random, so the simulated file system orders names by age.
 - The checks read the store through the product's code, which syncs what it observes. Their syncs must have no effect,
   or they would hide a missing one.
+
+## A rejection below an earlier attempt's cut
+
+One schedule in three runs of 100,800 added a DOUBLE sum in another order than the reference. A provisional watermark had
+been restored, and was rejected at one of the attempt's first cuts, which was below the last cut before the restore. The
+partition's next rows then had order keys that the job had already passed. A restored suspect now waits until the cut has
+reached the table's restored watermark. No test forces that sequence; only random schedules reach it.
