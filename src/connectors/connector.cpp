@@ -58,6 +58,26 @@ void CollectScannedTables(const LogicalNode& node, std::map<int, TablePtr>& tabl
 
 }  // namespace
 
+std::map<int, TablePtr> ListScannedTables(const LogicalNode& root) {
+  std::map<int, TablePtr> tables;
+  CollectScannedTables(root, tables);
+  return tables;
+}
+
+bool UsesAppendOrder(const LogicalNode& root, const JobConnectors& connectors) {
+  std::map<ScanOrder, std::string> table_names;
+  for (const auto& [table_index, table] : ListScannedTables(root)) {
+    table_names.emplace(connectors.sources.at(table_index)->GetWatermarkOptions().order, table->name);
+  }
+  if (table_names.contains(ScanOrder::kAppend) && table_names.contains(ScanOrder::kWatermark)) {
+    throw PlanError(
+        root.location,
+        "the query reads table '{}' in append order and table '{}' in watermark order; give both the same 'scan.order'",
+        table_names[ScanOrder::kAppend], table_names[ScanOrder::kWatermark]);
+  }
+  return table_names.contains(ScanOrder::kAppend);
+}
+
 JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory) {
   std::map<int, TablePtr> source_tables;
   std::map<int, TablePtr> sink_tables;
@@ -84,6 +104,7 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
     }
     options.RefuseUnknownOptions();
   }
+  for (const Query& query : plan.queries) UsesAppendOrder(*query.root, connectors);  // Refuses mixed orders.
   return connectors;
 }
 

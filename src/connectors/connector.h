@@ -20,4 +20,10 @@ struct JobConnectors {
 // Relative paths start at `working_directory`.
 JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::path& working_directory);
 
+// Returns the tables that `root` reads, by table index.
+std::map<int, TablePtr> ListScannedTables(const LogicalNode& root);
+
+// Whether the query with the plan `root` runs in append order. Throws PlanError if its tables require both orders.
+bool UsesAppendOrder(const LogicalNode& root, const JobConnectors& connectors);
+
 }  // namespace lockstep

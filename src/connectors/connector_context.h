@@ -18,8 +18,7 @@ struct ConnectorContext {
   const std::filesystem::path& working_directory;
 };
 
-// Reads 'scan.watermark.idle-timeout', whose default is the setting 'table.exec.source.idle-timeout', and
-// 'scan.watermark.outlier-threshold'. Accepts Flink's other 'scan.watermark.' options, which only tune its schedule.
-WatermarkOptions ReadWatermarkOptions(const ConnectorContext& context);
+// Also accepts those of Flink's 'scan.watermark.' options that only tune its schedule.
+WatermarkOptions ReadWatermarkOptions(const ConnectorContext& context, ScanOrder default_order);
 
 }  // namespace lockstep

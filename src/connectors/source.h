@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <string>
 #include <vector>
@@ -24,6 +25,9 @@ struct ReadPosition {
   int64_t offset = 0;        // Records with a lower offset are skipped.
 };
 
+// The append timestamp of a record that has none. It is below every clock, so it moves none.
+inline constexpr int64_t kNoAppendTimestamp = std::numeric_limits<int64_t>::min();
+
 // Consecutive records of one partition. Connectors derive from it to own the bytes and to carry metadata.
 struct RecordChunk {
   virtual ~RecordChunk() = default;
@@ -32,6 +36,9 @@ struct RecordChunk {
   std::vector<Record> records;  // By ascending offset. It can be empty, as after a transaction marker.
   int64_t next_offset = 0;      // Above every offset in this chunk, and at most the offset of any later record.
   std::string resume_token;  // Resumes at or before this chunk's first record and validates the partition's identity.
+  // Element i is the time at which records[i] was appended, in milliseconds since 1970, or kNoAppendTimestamp.
+  // It may be empty unless the source has ScanOrder::kAppend.
+  std::vector<int64_t> append_timestamps;
 };
 
 inline constexpr Duration kMaxCaughtUpAge = std::chrono::seconds(1);
@@ -83,10 +90,28 @@ class ChunkDecoder {
   virtual DecodedRows Decode(const RecordChunk& chunk) = 0;
 };
 
-// The table options that affect watermarks (docs/equality.md).
+// The canonical order of a table (docs/equality.md).
+enum class ScanOrder {
+  kWatermark,
+  kAppend,
+  // Files without append timestamps: append order in a query that also reads a table with kAppend, where a partition's
+  // clock is its watermark before the record, and otherwise watermark order.
+  kInherited,
+};
+
+// The table options and job settings that affect order and watermarks (docs/equality.md).
 struct WatermarkOptions {
   int64_t idle_timeout_ms = 0;          // 0 disables idleness.
   int64_t outlier_threshold_ms = 5000;  // 0 disables the outlier rule.
+  ScanOrder order = ScanOrder::kInherited;
+
+  // The rest applies to append order. The first two are equal for all tables of a job.
+  int64_t tick_interval_ms = 200;
+  int64_t step_offset_count = 65536;
+  // A WATERMARK value more than this ahead of the partition's clock and watermark is ignored. 0 disables that rule.
+  int64_t max_watermark_lead_ms = 86'400'000;
+  // The time after its timestamp by which a record must be readable to take effect in its own tick.
+  int64_t max_append_delay_ms = 1000;
 };
 
 // A table to read, with validated options. Thread-safe.

@@ -1,6 +1,7 @@
 #include "sql/settings.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
@@ -17,6 +18,8 @@ constexpr const char* kTimeZoneKey = "table.local-time-zone";
 constexpr const char* kNotNullKey = "table.exec.sink.not-null-enforcer";
 constexpr const char* kStateRetentionKey = "table.exec.state.ttl";
 constexpr const char* kIdleTimeoutKey = "table.exec.source.idle-timeout";
+constexpr const char* kTickIntervalKey = "pipeline.auto-watermark-interval";
+constexpr const char* kStepOffsetsKey = "lockstep.step-offsets";
 constexpr const char* kWindowEndAfterKey = "lockstep.window-end.after";
 constexpr const char* kWindowEndUntilKey = "lockstep.window-end.until";
 
@@ -82,6 +85,13 @@ void ValidateSetting(const SyntaxName& key, const std::string& value) {
       throw PlanError(key.location, "the setting '{}' needs a duration such as '5 s'", key.text);
     return;
   }
+  if (key.text == kTickIntervalKey && ParseDurationMs(value).value_or(0) <= 0) {
+    throw PlanError(key.location, "the setting '{}' needs a duration of at least 1 ms, but is '{}'", key.text, value);
+  }
+  if (key.text == kStepOffsetsKey) {
+    if (int32_t offset_count = 0; absl::SimpleAtoi(value, &offset_count) && offset_count > 0) return;
+    throw PlanError(key.location, "the setting '{}' needs a positive 32-bit integer, but is '{}'", key.text, value);
+  }
   const auto is_prefix = [&](std::string_view prefix) { return key.text.starts_with(prefix); };
   if (key.text == kWindowEndAfterKey || key.text == kWindowEndUntilKey) return;
   if (key.text == kTimeZoneKey || std::ranges::any_of(kHarmlessPrefixes, is_prefix)) return;
@@ -124,8 +134,8 @@ OptionMap CollectSettings(const std::vector<Statement>& statements) {
     const auto* set = std::get_if<SetStatement>(&statement);
     if (set == nullptr) continue;
     const std::string& key = set->key.text;
-    const bool affects_results =
-        key == kTimeZoneKey || key == kNotNullKey || key == kStateRetentionKey || key == kIdleTimeoutKey;
+    const bool affects_results = key == kTimeZoneKey || key == kNotNullKey || key == kStateRetentionKey ||
+                                 key == kIdleTimeoutKey || key == kTickIntervalKey || key == kStepOffsetsKey;
     if (has_query && affects_results && set->value.value_or("") != GetSetting(settings, key)) {
       throw PlanError(set->key.location, "'{}' applies to the whole job, so it must be set before the first INSERT",
                       key);

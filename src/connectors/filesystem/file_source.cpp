@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "connectors/filesystem/archive_session.h"
 #include "connectors/filesystem/file_reader.h"
 #include "connectors/format_chunk_decoder.h"
 #include "formats/text/prefix.h"
@@ -83,7 +84,9 @@ class FileChunkDecoder final : public FormatChunkDecoder {
 class FileSource final : public Source {
  public:
   explicit FileSource(const ConnectorContext& context)
-      : table_(context.table), root_(ReadLocalPath(context)), watermark_options_(ReadWatermarkOptions(context)) {
+      : table_(context.table),
+        root_(ReadLocalPath(context)),
+        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kInherited)) {
     OptionReader& options = context.options;
     const std::string format_name = options.GetRequiredString("format");
     format_ = CreateFormat(format_name, format_name + ".", table_->physical_columns, options);
@@ -99,6 +102,7 @@ class FileSource final : public Source {
       }
     }
     ValidateMetadata(*table_);
+    if (watermark_options_.order == ScanOrder::kAppend) archive_fields_ = ReadArchiveFields(options);
   }
 
   bool IsBounded() const override { return true; }
@@ -128,7 +132,9 @@ class FileSource final : public Source {
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
-    return std::make_unique<Session>(*this);
+    auto session = std::make_unique<Session>(*this);
+    if (archive_fields_.empty()) return session;
+    return OpenArchiveSession(std::move(session), format_, archive_fields_);
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
@@ -194,6 +200,7 @@ class FileSource final : public Source {
   const WatermarkOptions watermark_options_;
   std::shared_ptr<const Format> format_;
   std::optional<std::regex> path_pattern_;
+  std::vector<FieldPath> archive_fields_;  // Empty unless the table is in append order.
 };
 
 }  // namespace

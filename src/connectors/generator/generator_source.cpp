@@ -12,6 +12,7 @@
 #include "connectors/chunk_buffer.h"
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/generator/vireo_stream.h"
+#include "types/calendar.h"
 #include "types/number_text.h"
 #include "types/order_key.h"
 
@@ -34,8 +35,12 @@ struct GeneratedChunk : RecordChunk {
 
 class GeneratorSession final : public SourceSession {
  public:
-  GeneratorSession(std::string table_name, const VireoParameters& parameters, bool is_real_time)
-      : table_name_(std::move(table_name)), parameters_(parameters), rates_(ComputePartitionRates(parameters)) {
+  GeneratorSession(std::string table_name, const VireoParameters& parameters, bool is_real_time,
+                   int64_t tick_interval_ms)
+      : table_name_(std::move(table_name)),
+        parameters_(parameters),
+        rates_(ComputePartitionRates(parameters)),
+        tick_interval_ms_(tick_interval_ms) {
     if (is_real_time) waker_ = std::jthread([this](const std::stop_token& stop) { WakeReaders(stop); });
   }
 
@@ -99,11 +104,16 @@ class GeneratorSession final : public SourceSession {
       chunk->partition_index = partition_index_;
       ByteWriter(chunk->resume_token).Write(partition_.state());
       chunk->records.reserve(max_bytes / 256 + 1);
+      chunk->append_timestamps.reserve(chunk->records.capacity());
+      // In real time the timestamps are wall times. A shift by whole ticks keeps the order independent of the start.
+      const int64_t tick_ms = session_.tick_interval_ms_;
+      const int64_t shift_ms = session_.waker_.joinable() ? FloorDivide(-clock_offset_ms_, tick_ms) * tick_ms : 0;
       char* output = chunk->buffer.Allocate(max_bytes + VireoPartition::kMaxBidSize);
       const char* limit = output + max_bytes;
       do {
         const int64_t offset = partition_.state().offset;
         const char* bid = output;
+        chunk->append_timestamps.push_back(partition_.GetNextArrivalMs() + shift_ms);
         output = partition_.WriteNextBid(output);
         chunk->records.push_back({{bid, output}, offset});
       } while (output < limit && partition_.GetNextArrivalMs() < end_ms);
@@ -132,6 +142,7 @@ class GeneratorSession final : public SourceSession {
   const std::string table_name_;
   const VireoParameters parameters_;
   const std::vector<double> rates_;
+  const int64_t tick_interval_ms_;
   std::atomic<int64_t> cpu_nanos_ = 0;
   std::atomic<int64_t> record_count_ = 0;
   std::mutex mutex_;
@@ -183,7 +194,7 @@ class GeneratorSource final : public Source {
       : table_(context.table),
         parameters_(ReadParameters(context.options)),
         is_real_time_(context.options.GetBool("real-time", false)),
-        watermark_options_(ReadWatermarkOptions(context)),
+        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)),
         format_(CreateFormat(context.options.GetChoice("format", {"json"}), "json.", table_->physical_columns,
                              context.options)) {
     if (!table_->metadata_columns.empty()) {
@@ -214,7 +225,8 @@ class GeneratorSource final : public Source {
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
-    return std::make_unique<GeneratorSession>(table_->name, parameters_, is_real_time_);
+    return std::make_unique<GeneratorSession>(table_->name, parameters_, is_real_time_,
+                                              watermark_options_.tick_interval_ms);
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {

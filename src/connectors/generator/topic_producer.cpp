@@ -49,14 +49,13 @@ TopicProducer::TopicProducer(ProducerOptions options, int partition_count)
   }
 }
 
-void TopicProducer::Append(int partition_index, std::string_view value) {
-  if (timestamp_ < 0) timestamp_ = GetKafkaTimestampNow();
+void TopicProducer::Append(int partition_index, int64_t timestamp, std::string_view value) {
   body_.clear();
   AppendNullableBytes({}, body_);
   AppendNullableBytes(value, body_);
   body_.push_back(/*header count*/ 0);
   RecordBatchBuilder& builder = partitions_[partition_index].builder;
-  builder.AddRecord(timestamp_, body_);
+  builder.AddRecord(timestamp, body_);
   if (builder.size() >= kMaxBatchSize) Flush();
 }
 
@@ -71,7 +70,6 @@ void TopicProducer::Flush() {
   }
   RetryKafkaOperation([&](bool /*is_retry*/) { ProduceBatches(client_, /*transactional_id=*/"", batches); },
                       kDeliveryTimeout);
-  timestamp_ = -1;
 }
 
 }  // namespace lockstep

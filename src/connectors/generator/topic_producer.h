@@ -29,7 +29,7 @@ class TopicProducer {
   TopicProducer(ProducerOptions options, int partition_count);
 
   // Calls Flush if the partition's batch is full.
-  void Append(int partition_index, std::string_view value);
+  void Append(int partition_index, int64_t timestamp, std::string_view value);
   void Flush();
 
  private:
@@ -43,7 +43,6 @@ class TopicProducer {
   TopicMetadata topic_;
   ProducerIdentity identity_;
   std::vector<Partition> partitions_;
-  int64_t timestamp_ = -1;  // Of the records since the last flush.
   std::string body_;
 };
 

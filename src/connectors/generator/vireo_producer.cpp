@@ -124,7 +124,10 @@ int64_t ProduceVireoBids(const VireoParameters& parameters, const VireoTopic& to
       const int64_t lag_ms = topic.is_live ? absl::ToUnixMillis(absl::Now()) - topic.clock_offset_ms - time_ms : 0;
       time_ms = std::min(time_ms + std::clamp<int64_t>(lag_ms, 0, kBacklogBatchDurationMs), parameters.end_ms);
       for (auto& [index, bids] : partitions) {
-        while (bids.GetNextArrivalMs() < time_ms) producer.Append(index, {bid, bids.WriteNextBid(bid)});
+        while (bids.GetNextArrivalMs() < time_ms) {
+          const int64_t send_time_ms = bids.GetNextArrivalMs() + topic.clock_offset_ms;
+          producer.Append(index, send_time_ms, {bid, bids.WriteNextBid(bid)});
+        }
       }
       producer.Flush();
     }

@@ -26,6 +26,7 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
   chunk->partition = partition_;
   const double expected_size = std::min<double>(max_bytes, buffered_byte_count_ * expansion_ratio_);
   chunk->records.reserve(static_cast<size_t>(expected_size * records_per_byte_ * 1.125));
+  chunk->append_timestamps.reserve(chunk->records.capacity());
   decompression_space_ = {};
   const LogPosition begin = position_;
   size_t chunk_size = 0;
@@ -106,6 +107,8 @@ void BatchCursor::AppendRecords(const RecordBatch& batch, std::string_view recor
   const int64_t end_delta = batch.next_offset() - base_offset;
   const int64_t first_offset = position_.offset;
   const int64_t stop_offset = partition_->stop_offset;
+  const bool has_log_append_time = batch.has_log_append_time();
+  const int64_t base_timestamp = has_log_append_time ? batch.max_timestamp() : batch.base_timestamp();
   BatchParser parser(records);
   int64_t previous_delta = -1;
   for (int32_t count = batch.record_count(); count > 0; --count) {
@@ -120,14 +123,15 @@ void BatchCursor::AppendRecords(const RecordBatch& batch, std::string_view recor
     Record& output = chunk.records.emplace_back();
     output.payload = record.value;
     output.offset = offset;
+    const auto create_time = static_cast<int64_t>(base_timestamp + static_cast<uint64_t>(record.timestamp_delta));
+    const int64_t timestamp = has_log_append_time ? base_timestamp : create_time;
+    chunk.append_timestamps.push_back(ToAppendTimestamp(timestamp));
     if (!options_.keeps_details) continue;
-    const auto create_time =
-        static_cast<int64_t>(batch.base_timestamp() + static_cast<uint64_t>(record.timestamp_delta));
     chunk.details.push_back({.key = record.key,
                              .headers = record.headers,
-                             .timestamp = batch.has_log_append_time() ? batch.max_timestamp() : create_time,
+                             .timestamp = timestamp,
                              .leader_epoch = batch.leader_epoch(),
-                             .has_log_append_time = batch.has_log_append_time()});
+                             .has_log_append_time = has_log_append_time});
   }
   if (!parser.IsAtEnd()) throw JobError("corrupt record batch: bytes follow its {} records", batch.record_count());
 }

@@ -18,6 +18,11 @@ struct MessageDetails {
   bool has_log_append_time = false;
 };
 
+// Kafka stores -1 for a message without a timestamp, and its clients refuse other negative values.
+constexpr int64_t ToAppendTimestamp(int64_t kafka_timestamp) {
+  return kafka_timestamp < 0 ? kNoAppendTimestamp : kafka_timestamp;
+}
+
 struct KafkaChunk : RecordChunk {
   std::shared_ptr<const KafkaPartition> partition;
   std::vector<MessageDetails> details;  // One for each record, if ConsumeOptions::keeps_details.

@@ -28,7 +28,7 @@ class KafkaSource final : public Source {
         lister_(context.options),
         layout_(ReadMessageLayout(context.options)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
-        watermark_options_(ReadWatermarkOptions(context)),
+        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)),
         uses_librdkafka_(context.options.GetChoice("scan.client", {"native", "librdkafka"}) == "librdkafka") {
     if (uses_librdkafka_ && watermark_options_.idle_timeout_ms > 0) {
       context.options.RefuseOption("scan.client", "librdkafka cannot confirm that a partition is idle");

@@ -90,10 +90,11 @@ class ChunkBuilder {
 
   void AddMessage(const rd_kafka_message_t& message, bool keeps_details) {
     chunk->records.push_back({Copy(message.payload, message.len), message.offset});
-    if (!keeps_details) return;
-    const std::string headers = EncodeHeaders(message);
     rd_kafka_timestamp_type_t type{};
     const int64_t timestamp = rd_kafka_message_timestamp(&message, &type);
+    chunk->append_timestamps.push_back(ToAppendTimestamp(timestamp));
+    if (!keeps_details) return;
+    const std::string headers = EncodeHeaders(message);
     chunk->details.push_back({.key = Copy(message.key, message.key_len),
                               .headers = Copy(headers.data(), headers.size()),
                               .timestamp = timestamp,
