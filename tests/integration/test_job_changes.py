@@ -162,7 +162,7 @@ def test_inspect_reports_a_corrupt_block(directory):
 
 
 @pytest.mark.parametrize(
-    "fixture_directory", sorted((PROJECT_ROOT / "tests" / "savepoints").iterdir()), ids=lambda path: path.name
+    "fixture_directory", sorted((PROJECT_ROOT / "tests" / "savepoints").glob("*/")), ids=lambda path: path.name
 )
 def test_a_savepoint_of_each_format_version_still_restores(fixture_directory, tmp_path):
     """Each directory has a job, its savepoint and the output before it. Once released, it must never be regenerated."""
