@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "native/aggregate/distinct_counter.h"
 #include "native/aggregate/session_operator.h"
 #include "native/aggregate/shared_slice_operator.h"
 #include "native/aggregate/slice_operator.h"
@@ -36,9 +37,11 @@ Strategy ChooseStrategy(const AggregateInput& input, const BoundAggregate& aggre
 AggregateMemberPtr CreateMember(const BoundAggregate& aggregate, std::vector<AccumulatorSpec> specs,
                                 int filter_column) {
   const std::string& signature = aggregate.request->signature;
-  return std::make_shared<AggregateMember>(AggregateMember{aggregate.definition, RecordLayout(std::move(specs)),
-                                                           filter_column,
-                                                           XXH3_64bits(signature.data(), signature.size())});
+  auto member = std::make_shared<AggregateMember>(AggregateMember{aggregate.definition, RecordLayout(std::move(specs)),
+                                                                  filter_column,
+                                                                  XXH3_64bits(signature.data(), signature.size())});
+  if (aggregate.request->counts_last_key) member->count_layout = CreateCountLayout(aggregate.keys.back()->type);
+  return member;
 }
 
 // Returns a step with one output for each aggregate, whose input is distributed by its leading key columns.

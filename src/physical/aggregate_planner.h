@@ -16,6 +16,7 @@ struct AggregateRequest {
   std::string signature;                   // ComputeSignature of the node.
   std::vector<int> query_indexes;
   bool needs_sort_keys = false;  // Whether the output must have RowOrder::sort_keys.
+  bool counts_last_key = false;  // See AggregateMember::count_layout.
 };
 
 struct AggregateInput {

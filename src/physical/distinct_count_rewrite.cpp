@@ -18,6 +18,12 @@ bool IsDistinctCount(const AggregateCall& call) {
   return call.function == AggregateFunction::kCount && call.is_distinct;
 }
 
+// A value then belongs to many windows, so its branch emits counts instead of a row for each value and window.
+bool HasOverlappingWindows(const AggregateRequest& request) {
+  const WindowAggregateNode& aggregate = GetAggregate(request);
+  return aggregate.time_column >= 0 && aggregate.window.spec.kind != WindowKind::kTumble;
+}
+
 // Returns `request` with another aggregate over `input`, and `name` in its signature.
 AggregateRequest DeriveRequest(AggregateRequest request, const std::string& name, WindowAggregateNode aggregate,
                                LogicalNodePtr input) {
@@ -48,6 +54,7 @@ AggregateRequest CreateValuesRequest(const AggregateRequest& original, size_t ca
     request.filter = request.filter ? CombineConditions("AND", {request.filter, filter}) : filter;
   }
   request.query_indexes.clear();
+  request.counts_last_key = HasOverlappingWindows(original);
   return request;
 }
 
@@ -59,11 +66,14 @@ AggregateRequest CreateMergeRequest(const AggregateRequest& original) {
   int column = 0;
   for (int& key_column : aggregate.key_columns) key_column = column++;
   for (AggregateCall& call : aggregate.aggregates) {
-    const bool is_count = IsDistinctCount(call);
-    if (is_count) input->schema[column] = original.node->inputs[0]->schema[call.argument_column];
-    call = {.function = is_count ? AggregateFunction::kCount : AggregateFunction::kFirstValue,
-            .argument_column = column++,
-            .result_type = call.result_type};
+    AggregateFunction function = AggregateFunction::kFirstValue;
+    if (IsDistinctCount(call) && HasOverlappingWindows(original)) {
+      function = AggregateFunction::kSumZero;
+    } else if (IsDistinctCount(call)) {
+      function = AggregateFunction::kCount;
+      input->schema[column] = original.node->inputs[0]->schema[call.argument_column];
+    }
+    call = {.function = function, .argument_column = column++, .result_type = call.result_type};
   }
   aggregate.time_column = -1;
   aggregate.window.start_column = column;
@@ -93,6 +103,10 @@ void AddBranch(AggregateRequest request, std::span<const size_t> call_indexes, D
   for (const size_t index : call_indexes) set_next_column(merge.aggregates[index].argument_column);
   set_next_column(merge.window.start_column);
   set_next_column(merge.window.end_column);
+  if (request.counts_last_key) {
+    ExpressionPtr& count = projections[merge.aggregates[call_indexes.front()].argument_column];
+    count = MakeColumnReference(static_cast<int>(schema.size()), DataType{TypeKind::kBigInt});
+  }
   request.needs_sort_keys = false;
   rewrite.branches.push_back({std::move(request), std::move(projections)});
 }

@@ -187,6 +187,33 @@ TEST(AggregateTest, SessionsOfOneKeyEqualReferenceUnderRandomSchedules) {
   }
 }
 
+TEST(AggregateTest, WindowsOfManySlicesEqualReferenceUnderRandomSchedules) {
+  constexpr uint64_t kSeedCount = 120;
+  for (uint64_t seed = GetFirstSeed(kSeedCount), count = 0; count < kSeedCount && !HasFailure(); ++seed, ++count) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    const Stream stream = DrawStream(
+        {.row_count = 600, .key_count = int64_t{1} << random() % 9, .time_unit = 10, .unit_count = 60}, random);
+    const int64_t step = 2 + random() % 2;
+    WindowSpec window{seed % 3 == 0 ? WindowKind::kCumulate : WindowKind::kHop,
+                      step * static_cast<int64_t>(2 + random() % 120), step};
+    window.is_legacy = seed % 3 == 1;
+    AggregateCall distinct_count =
+        MakeAggregateCall(AggregateFunction::kCount, random() % 2 == 0 ? kBigIntColumn : kStringColumn);
+    distinct_count.is_distinct = true;
+    const std::vector<std::vector<int>> keys = {{}, {kFirstFlagColumn}, {kIntColumn}};
+    NativeRun run(
+        {MakeRequest({.window = {window},
+                      .time_column = kTimeColumn,
+                      .key_columns = keys[random() % keys.size()],
+                      .aggregates = {distinct_count, MakeAggregateCall(AggregateFunction::kSum, kDoubleColumn)}},
+                     -1, 0)},
+        seed);
+    RunRandomSchedule(stream, run, random);
+    run.FinishAndCompare(stream);
+  }
+}
+
 AggregateRequest MakeSumRequest(WindowSpec window, int argument_column, int query_index) {
   return MakeRequest({.window = {std::move(window)},
                       .time_column = kTimeColumn,

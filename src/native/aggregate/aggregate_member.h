@@ -14,6 +14,10 @@ struct AggregateMember {
   RecordLayout layout;     // The definition's accumulators over the input's columns.
   int filter_column = -1;  // A BOOLEAN column that selects the aggregate's rows, or -1.
   uint64_t member_id = 0;  // Names the aggregate's state in snapshots, whichever other members there are.
+  // If set, the last key is the value of a COUNT(DISTINCT) over HOP or CUMULATE (distinct_counter.h). For each window
+  // and each combination of the other keys, an instance then emits one row, with its number of values as a further
+  // column.
+  std::shared_ptr<const RecordLayout> count_layout;
 };
 
 using AggregateMemberPtr = std::shared_ptr<const AggregateMember>;

@@ -1,85 +1,87 @@
 #include "native/aggregate/hop_merger.h"
 
 #include <algorithm>
-#include <deque>
 #include <limits>
+#include <map>
+
+#include "native/aggregate/merge_queue.h"
 
 namespace lockstep {
 namespace {
 
-// Tables that are waiting to be merged into another one.
-class MergeQueue {
- public:
-  struct Source {
-    std::shared_ptr<const GroupTable> table;
-    int64_t slice_end = 0;
-    size_t end_slot = 0;
-    size_t next_slot = 0;
-  };
-
-  bool empty() const { return sources_.empty(); }
-
-  void Push(std::shared_ptr<const GroupTable> table, size_t end_slot, int64_t slice_end = 0) {
-    if (end_slot > 0) sources_.push_back({std::move(table), slice_end, end_slot});
-  }
-
-  // Pushes the slices that end after `start` and at or before `end`, oldest first.
-  void PushSlices(const SliceTables& slices, int64_t start, int64_t end) {
-    for (auto slice = slices.tables().upper_bound(start); slice != slices.tables().end() && slice->first <= end;
-         ++slice) {
-      slice->second->ReleaseIndex();  // Only a late row can still change the slice.
-      Push(slice->second, slice->second->size(), slice->first);
-    }
-  }
-
-  void Reverse() { std::ranges::reverse(sources_); }
-
-  // Calls `merge(groups, slice_end)` for the sources in order. Returns whether all are done.
-  template <typename Merge>
-  bool Drain(size_t& row_budget, Merge merge) {
-    while (!sources_.empty() && row_budget > 0) {
-      Source& source = sources_.front();
-      merge(source.table->ExportNext(source.next_slot, source.end_slot, row_budget), source.slice_end);
-      if (source.next_slot == source.end_slot) sources_.pop_front();
-    }
-    return sources_.empty();
-  }
-
-  // Returns the merged table once all sources are done, and until then nullptr.
-  std::shared_ptr<const GroupTable> MergeAll(const GroupContext& context, size_t& row_budget) {
-    if (!target_ && sources_.size() == 1 && sources_[0].end_slot == sources_[0].table->size()) {
-      return std::exchange(sources_, {})[0].table;
-    }
-    if (!target_) {
-      target_ = std::make_shared<GroupTable>(context);
-      for (const Source& source : sources_) target_->Reserve(source.end_slot);
-    }
-    const bool is_done = Drain(row_budget, [&](const Batch& groups, int64_t) { target_->Merge(groups); });
-    return is_done ? std::move(target_) : nullptr;
-  }
-
- private:
-  std::deque<Source> sources_;
-  std::shared_ptr<GroupTable> target_;
-};
-
+// Exporting a slice has a fixed cost of about 50 groups. So consecutive small slices are exported once, as one run, and
+// a window merges the runs that it contains instead of their slices.
 class DirectHopMerger final : public HopMerger {
  public:
   DirectHopMerger(const SliceTables& slices, const WindowAssigner& assigner, const GroupContext& context)
       : slices_(slices), assigner_(assigner), context_(context) {}
 
+  ~DirectHopMerger() override {
+    while (!runs_.empty()) EraseRun(runs_.begin());
+  }
+
   std::shared_ptr<const GroupTable> MergeWindow(int64_t window_end, size_t& row_budget) override {
-    if (queue_.empty()) {
-      queue_.PushSlices(slices_, assigner_.GetWindowStart(window_end), window_end);
-      if (!assigner_.spec().is_legacy) queue_.Reverse();
-    }
+    if (queue_.empty()) StartWindow(assigner_.GetWindowStart(window_end), window_end);
     return queue_.MergeAll(context_, row_budget);
   }
 
+  void NoteLateRows(const Batch& partials) override {
+    for (const int64_t time : std::span(GetLocalTimes(partials), partials.row_count)) {
+      if (const auto run = runs_.find(GetRunStart(time)); run != runs_.end()) EraseRun(run);
+    }
+  }
+
  private:
+  static constexpr int64_t kRunSliceCount = 32;
+  static constexpr size_t kMaxRunRowCount = 2048;
+
+  using RunMap = std::map<int64_t, Batch>;
+
+  int64_t GetRunLength() const { return kRunSliceCount * assigner_.slice_length(); }
+  int64_t GetRunStart(int64_t time) const { return time - FloorModulo(time - assigner_.spec().offset, GetRunLength()); }
+
+  void StartWindow(int64_t window_start, int64_t window_end) {
+    while (!runs_.empty() && runs_.begin()->first < window_start) EraseRun(runs_.begin());
+    const SliceTables::TableMap& tables = slices_.tables();
+    for (auto slice = tables.upper_bound(window_start); slice != tables.end() && slice->first <= window_end;) {
+      const int64_t start = GetRunStart(slice->first - 1);
+      const int64_t end = start + GetRunLength();
+      if (const Batch* run = start >= window_start && end <= window_end ? FindOrCreateRun(start, end) : nullptr) {
+        queue_.PushGroups(*run);
+      } else {
+        queue_.PushSlices(slices_, std::max(start, window_start), std::min(end, window_end));
+      }
+      slice = tables.upper_bound(end);
+    }
+    if (!assigner_.spec().is_legacy) queue_.Reverse();
+  }
+
+  // Returns nullptr if the slices are large.
+  const Batch* FindOrCreateRun(int64_t start, int64_t end) {
+    if (const auto run = runs_.find(start); run != runs_.end()) return &run->second;
+    const auto first = slices_.tables().upper_bound(start);
+    const auto last = slices_.tables().upper_bound(end);
+    size_t row_count = 0;
+    for (auto slice = first; slice != last; ++slice) row_count += slice->second->size();
+    if (row_count > kMaxRunRowCount) return nullptr;
+    std::vector<Batch> groups;
+    for (auto slice = first; slice != last; ++slice)
+      groups.push_back(slice->second->Export({0, slice->second->size()}));
+    if (!assigner_.spec().is_legacy) std::ranges::reverse(groups);
+    const Batch& run = runs_[start] = ConcatenateBatches(groups);
+    context_.metrics.state_bytes += run.ComputeByteSize();
+    return &run;
+  }
+
+  void EraseRun(RunMap::iterator run) {
+    context_.metrics.state_bytes -= run->second.ComputeByteSize();
+    runs_.erase(run);
+  }
+
   const SliceTables& slices_;
   const WindowAssigner& assigner_;
   GroupContext context_;
+  RunMap runs_;  // By start, each in merge order.
   MergeQueue queue_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "native/aggregate/distinct_counter.h"
 #include "native/aggregate/hop_merger.h"
 #include "native/row_store.h"
 
@@ -106,6 +107,11 @@ class SliceOperator final : public Operator {
 
   WindowKind kind() const { return assigner_.spec().kind; }
 
+  GroupContext GetResultContext() const {
+    return member_->count_layout ? GroupContext{*member_->count_layout, context_.key_count - 1, context_.metrics}
+                                 : context_;
+  }
+
   void HoldLateRows(const Batch& input, std::span<const uint32_t> rows, OperatorOutput& output) {
     const auto* times = input.columns.back()->data<int64_t>();
     const auto* watermarks = input.order.watermarks->data<int64_t>();
@@ -185,7 +191,9 @@ class SliceOperator final : public Operator {
   }
 
   std::shared_ptr<const GroupTable> MergeHopWindow(int64_t window_end, size_t& row_budget) {
-    if (!hop_merger_) {
+    if (!hop_merger_ && member_->count_layout) {
+      hop_merger_ = CreateDistinctHopCounter(slices_, assigner_, GetResultContext());
+    } else if (!hop_merger_) {
       const bool uses_two_stacks = form_ == InputForm::kPartials && !context_.layout.owns_heap_memory() &&
                                    assigner_.spec().size / assigner_.step() >= kMinTwoStackSliceCount;
       hop_merger_ = (uses_two_stacks ? CreateTwoStackHopMerger : CreateDirectHopMerger)(slices_, assigner_, context_);
@@ -209,13 +217,38 @@ class SliceOperator final : public Operator {
         running_ = TakeFirstSlice();
       }
     }
-    return window_end == assigner_.GetLastWindowEnd(window_end) ? std::move(running_) : running_;
+    if (member_->count_layout && !CountRunningValues(row_budget)) {
+      computed_end_ = window_end - assigner_.step();
+      return nullptr;
+    }
+    std::shared_ptr<const GroupTable> table = running_counts_ ? running_counts_ : running_;
+    if (window_end == assigner_.GetLastWindowEnd(window_end)) {
+      running_ = running_counts_ = nullptr;
+      counted_slot_count_ = 0;
+    }
+    return table;
+  }
+
+  // Returns whether `running_counts_` is complete.
+  bool CountRunningValues(size_t& row_budget) {
+    if (!running_counts_) running_counts_ = std::make_shared<GroupTable>(GetResultContext());
+    if (counted_slot_count_ < running_->size()) {
+      running_counts_->Merge(
+          ConvertToCounts(running_->ExportNext(counted_slot_count_, running_->size(), row_budget), 1));
+    }
+    return counted_slot_count_ == running_->size();
   }
 
   void EmitResult(size_t& row_budget, OperatorOutput& output) {
     const Batch groups = result_.table->ExportNext(result_.next_slot, result_.table->size(), row_budget);
     const int64_t window_start = assigner_.GetWindowStart(result_.window_end);
-    output.Emit(0, member_->definition.ComputeResults(groups, {{&window_start, 1}, {&result_.window_end, 1}}));
+    Batch results = member_->definition.ComputeResults(groups, {{&window_start, 1}, {&result_.window_end, 1}});
+    if (member_->count_layout) {
+      const auto* counts = results.columns.emplace_back(groups.columns.back())->data<int64_t>();
+      std::vector<uint32_t> rows = MakeRowRange(0, results.row_count);
+      if (std::erase_if(rows, [&](uint32_t row) { return counts[row] == 0; }) > 0) results = TakeRows(results, rows);
+    }
+    if (results.row_count > 0) output.Emit(0, std::move(results));
     if (result_.next_slot == result_.table->size()) result_ = {};
   }
 
@@ -225,7 +258,7 @@ class SliceOperator final : public Operator {
                                export_groups = result_.table->ShareExport()](RowList slots) {
       return StateBlock{header, export_groups(slots)};
     };
-    const bool is_deferrable = result_.table.use_count() == 1 && !context_.layout.owns_heap_memory();
+    const bool is_deferrable = result_.table.use_count() == 1 && !GetResultContext().layout.owns_heap_memory();
     result_.log.Write(result_.next_slot, result_.table->size(), create_block, is_deferrable, next_block_id_, writer);
   }
 
@@ -239,8 +272,10 @@ class SliceOperator final : public Operator {
       throw JobError("unexpected block of kind {} and time {} in an aggregate's state", static_cast<int>(block_kind),
                      time);
     }
-    if (!result_.table) result_ = {std::make_shared<GroupTable>(context_), time};
-    std::const_pointer_cast<GroupTable>(result_.table)->Replace(rows);
+    if (!result_.table) result_ = {std::make_shared<GroupTable>(GetResultContext()), time};
+    // Version 1 stored a window's values instead of their counts.
+    const bool has_values = member_->count_layout && rows.columns.size() == context_.key_count;
+    std::const_pointer_cast<GroupTable>(result_.table)->Merge(has_values ? ConvertToCounts(rows, 1) : rows);
   }
 
   AggregateMemberPtr member_;
@@ -251,8 +286,10 @@ class SliceOperator final : public Operator {
   SliceTables slices_;
   std::map<int64_t, std::vector<Batch>> late_rows_;  // Partials in arrival order, by their first window's end.
   std::unique_ptr<HopMerger> hop_merger_;
-  std::shared_ptr<GroupTable> running_;  // CUMULATE: the slices and late rows of the current period so far.
-  size_t merged_slot_count_ = 0;         // CUMULATE: the groups of the first slice that `running_` already has.
+  std::shared_ptr<GroupTable> running_;         // CUMULATE: the slices and late rows of the current period so far.
+  size_t merged_slot_count_ = 0;                // CUMULATE: the groups of the first slice that `running_` already has.
+  std::shared_ptr<GroupTable> running_counts_;  // Derived from the first `counted_slot_count_` groups of `running_`.
+  size_t counted_slot_count_ = 0;
   Result result_;
   int64_t computed_end_ = WindowAssigner::kBeforeAllWindows;  // No window up to this end is left to compute.
   std::optional<int64_t> next_window_end_;
