@@ -12,7 +12,7 @@ so the survivors could keep their state, and only the lost key groups be replaye
 | Read all input again, and keep only the lost key groups' rows | It fails for a second stage, whose input comes from operators on the survivors. Decoding, most of the cost, is repeated anyway. |
 | Survivors roll back to a snapshot in memory | It saves reading state, but every node still replays. |
 | Survivors take a checkpoint after the failure | They are stuck in different epochs and stages, and cannot finish them without the lost node. |
-| Survivors log their frames, and a new engine takes the lost node's index | Built, in `src/cluster/replay`. The survivors' engines notice only a delay. |
+| Survivors log their frames, and a new engine takes the lost node's index | Built; its source is in `experiments/local_replay`. The survivors' engines notice only a delay. |
 
 The last design needs the replay's frames to be equivalent to those that the lost node had already sent to some survivors. By default they are not:
 which results an epoch emits depends on a row budget and on the order of a table, and combiners flush when they choose to. So in this
@@ -48,6 +48,9 @@ what takes the time: the checkpoints had 100 MB or so. Spreading the replay over
 
 A run with `--check` at 100,000 events per second had 5 faults, 4 of them replayed, and all 643,564 rows equalled the reference's. 30,000 `replay` schedules
 of the simulator pass, with 38,563 replays.
+
+**It last runs at commit `b50ee8b`.** It added a field to every data frame, a virtual call to every send and a mode to every shard, and it
+rests on epochs whose frames are a function of the cuts, which placement by measured load gives up. So it was not ported.
 
 ## Mistakes on the way
 

@@ -60,9 +60,6 @@ void NodeArguments::AddTo(CLI::App& command) {
       ->type_name("SIZE");
   command.add_option("--spill-directory", spill_directory, "Where state spills (default: the temporary directory)")
       ->type_name("DIRECTORY");
-  command.add_option("--recovery", recovery, "After a lost node, roll back the whole job or replay only its share")
-      ->check(CLI::IsMember({"rollback", "replay"}))
-      ->capture_default_str();
   command
       .add_option("--api", api_address, "Address of the HTTP API, metrics and status page; port 0 chooses a free one")
       ->type_name("HOST:PORT")

@@ -34,7 +34,6 @@ struct NodeArguments {
   int parallelism = 0;
   uint64_t memory_limit = 0;
   std::string spill_directory;
-  std::string recovery = "rollback";
   std::string api_address;
   std::string token_path;
   std::string certificate_path;

@@ -117,7 +117,6 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
   ConfigureAllocator(engine.memory_limit);
   engine.spill_directory = arguments.spill_directory.empty() ? std::filesystem::temp_directory_path()
                                                              : std::filesystem::absolute(arguments.spill_directory);
-  configuration.node.replays_lost_node = arguments.recovery == "replay";
   configuration.node.weight = arguments.weight > 0 ? arguments.weight : engine.parallelism;
 
   const std::shared_ptr<const ClusterToken> token = LoadClusterToken(arguments.token_path);

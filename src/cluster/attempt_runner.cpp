@@ -66,7 +66,7 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
 
 }  // namespace
 
-AttemptRunner::AttemptRunner(NodeContext& context, AttemptChannel& channel, proto::StartAttempt start,
+AttemptRunner::AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start,
                              CompiledPlan previous_plan)
     : context_(context),
       channel_(channel),
@@ -138,7 +138,6 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.batch_size = restoration.manifest.spec().batch_size();
   options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
   options.memory_limit = GetMemoryLimit();
-  options.has_exhaustive_epochs = start_.logs_frames();
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
   engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state), options,
                         context_.environment, *this);

@@ -7,11 +7,11 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/attempt_channel.h"
 #include "cluster/node_context.h"
 #include "cluster/output_publisher.h"
 #include "cluster/part_collector.h"
 #include "cluster/part_stager.h"
+#include "cluster/view_channel.h"
 
 namespace lockstep {
 
@@ -27,7 +27,7 @@ struct CompiledPlan {
 class AttemptRunner final : public EngineHost, public std::enable_shared_from_this<AttemptRunner> {
  public:
   // `previous_plan` saves a compilation if the job has not changed.
-  AttemptRunner(NodeContext& context, AttemptChannel& channel, proto::StartAttempt start, CompiledPlan previous_plan);
+  AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start, CompiledPlan previous_plan);
 
   uint64_t attempt_id() const { return start_.job().attempt_id(); }
   const CompiledPlan& compiled_plan() const { return compiled_plan_; }
@@ -64,7 +64,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   size_t GetMemoryLimit() const;
 
   NodeContext& context_;
-  AttemptChannel& channel_;
+  ViewChannel& channel_;
   proto::StartAttempt start_;
   CompiledPlan compiled_plan_;
 

@@ -7,18 +7,13 @@ void AttemptTable::HandleCommand(ViewChannel& channel, const proto::Command& com
   Job* job = FindJob(command.attempt_id());
   if (job == nullptr) return;
   if (command.has_end_attempt()) return StopRunner(*job);
-  if (job->frame_log != nullptr) job->frame_log->HandleCommand(command);
   job->runner->HandleCommand(command);
 }
 
 void AttemptTable::StartAttempt(ViewChannel& channel, const proto::StartAttempt& start) {
   Job& job = jobs_[start.job().name()];
   StopRunner(job);
-  AttemptChannel* runner_channel = &channel;
-  if (start.logs_frames())
-    runner_channel = (job.frame_log = std::make_unique<FrameLog>(context_, channel, start)).get();
-  job.runner = std::make_shared<AttemptRunner>(context_, *runner_channel, start, job.compiled_plan);
-  if (start.logs_frames()) job.frame_log->SetRunner(*job.runner);
+  job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan);
   const uint64_t attempt_id = start.job().attempt_id();
   for (EarlyFrame& frame : std::exchange(early_frames_[attempt_id], {})) {
     HandleFrame(&channel, frame.sender_id, attempt_id, std::move(frame.bytes));
@@ -34,15 +29,11 @@ void AttemptTable::StopRunner(Job& job) {
   std::exchange(job.runner, nullptr)->Stop(scope_.Guard([&job] {
     if (--job.stopping_count == 0 && job.runner != nullptr) job.runner->Start();
   }));
-  job.frame_log.reset();
 }
 
 void AttemptTable::HandleFrame(const ViewChannel* channel, uint64_t sender_id, uint64_t attempt_id, std::string frame) {
   if (const Job* job = FindJob(attempt_id)) {
-    const std::optional<int> index = channel->FindNodeIndex(sender_id);
-    if (!index) return;
-    job->frame_log != nullptr ? job->frame_log->ReceiveFrame(*index, std::move(frame))
-                              : job->runner->ReceiveFrame(*index, std::move(frame));
+    if (const auto index = channel->FindNodeIndex(sender_id)) job->runner->ReceiveFrame(*index, std::move(frame));
   } else if (attempt_id > last_started_id_) {
     early_frames_[attempt_id].push_back({sender_id, std::move(frame)});
   }
@@ -84,10 +75,6 @@ proto::SubtreeMetrics AttemptTable::GetMetrics() const {
 
 void AttemptTable::StopAll() {
   for (auto& [name, job] : jobs_) StopRunner(job);
-}
-
-void AttemptTable::HandleLinkFailure(int node_index) {
-  for (auto& [name, job] : jobs_) job.frame_log != nullptr ? job.frame_log->IsolatePeer(node_index) : StopRunner(job);
 }
 
 AttemptTable::Job* AttemptTable::FindJob(uint64_t attempt_id) {

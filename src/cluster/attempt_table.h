@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "cluster/attempt_runner.h"
-#include "cluster/replay/frame_log.h"
 
 namespace lockstep {
 
@@ -35,13 +34,9 @@ class AttemptTable {
   proto::SubtreeMetrics GetMetrics() const;
   void StopAll();
 
-  // Frames to or from this node may be lost, so no later one may follow. Stops the attempts that cannot replay it.
-  void HandleLinkFailure(int node_index);
-
  private:
   struct Job {
     std::shared_ptr<AttemptRunner> runner;
-    std::unique_ptr<FrameLog> frame_log;  // The runner's channel, if the attempt logs its frames.
     CompiledPlan compiled_plan;
     int stopping_count = 0;  // The runner starts when earlier ones have freed their memory.
   };

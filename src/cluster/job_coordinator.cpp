@@ -13,7 +13,6 @@
 #include "cluster/assignment.h"
 #include "cluster/backoff.h"
 #include "cluster/partition_discovery.h"
-#include "cluster/replay/frame_log.h"
 #include "formats/compression.h"
 
 namespace lockstep {
@@ -139,7 +138,6 @@ void JobCoordinator::LaunchAttempt() {
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
   start.set_job_count(callbacks_.count_active_jobs());
-  start.set_logs_frames(SupportsReplay(context_.options, *view_));
   start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
   AssignWork(*job_.plan, *job_.manifest, *view_, start);
   callbacks_.send_command(command);
@@ -174,16 +172,6 @@ void JobCoordinator::RestartAfterCheckpoint() {
     GetRecord().set_has_unsaved_work(false);
     PrepareAttempt();
   });
-}
-
-void JobCoordinator::ReplayNode(int node_index, uint64_t part_attempt_id) {
-  if (attempt_ == nullptr) return;
-  proto::Command command;
-  command.set_attempt_id(attempt_->attempt_id());
-  command.mutable_replay_node()->set_node_index(node_index);
-  command.mutable_replay_node()->set_manifest(job_.manifest->SerializeAsString());
-  command.mutable_replay_node()->set_part_attempt_id(part_attempt_id);
-  callbacks_.send_command(command);
 }
 
 void JobCoordinator::ScheduleDiscovery() {

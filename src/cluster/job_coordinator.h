@@ -38,9 +38,6 @@ class JobCoordinator {
 
   void RestartAfterCheckpoint();
 
-  // Has the leader take the place of a node in the attempt. `part_attempt_id` must be durable, and otherwise unused.
-  void ReplayNode(int node_index, uint64_t part_attempt_id);
-
   // Ends the job after a checkpoint, so that it can be resumed.
   void Stop();
 

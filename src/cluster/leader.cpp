@@ -6,7 +6,6 @@
 
 #include "checkpoint/cluster_log.h"
 #include "cluster/job_admission.h"
-#include "cluster/replay/frame_log.h"
 #include "cluster/view_channel.h"
 
 namespace lockstep {
@@ -75,10 +74,6 @@ void Leader::HandleReport(const proto::Report& report) {
     slow_node_detector_->HandleSpeed(node_id, report.speed());
   } else if (report.has_stop_request()) {
     for (auto& [name, job] : jobs_) job->Stop();
-  } else if (is_replaying_ && report.has_attempt_failure() && report.attempt_id() != 0) {
-    // A lasting error recurs in the next attempt.
-    spdlog::warn("rolling back: {}", report.attempt_failure().message());
-    ChangeView(false);
   } else if (report.attempt_failure().kind() == proto::Failure::STORE_UNAVAILABLE && report.node_index() > 0 &&
              !log_.IsSlow()) {
     // The store works for the leader, so the fault is the follower's.
@@ -101,19 +96,7 @@ void Leader::ExcludeNode(uint64_t node_id, std::string_view reason) {
   if (!membership_.Contains(node_id)) return;
   spdlog::warn("continuing without node {:016x}: {}", node_id, reason);
   membership_.Exclude(node_id);
-  const bool is_view_stable = view_ && !is_changing_view_ && !is_rescaling_ && !is_replaying_;
-  is_view_stable&& SupportsReplay(context_.options, *view_) ? ReplayNode(node_id) : ChangeView(false);
-}
-
-// The view keeps the node's index until the replay has led to a checkpoint, or has failed.
-void Leader::ReplayNode(uint64_t node_id) {
-  is_replaying_ = true;
-  const auto member = std::ranges::find(view_->members(), node_id, &proto::Member::node_id);
-  const auto node_index = static_cast<int>(member - view_->members().begin());
-  log_.Persist(rescale_scope_.Guard([this, node_index, part_attempt_id = log_.IssueId()] {
-    for (auto& [name, job] : jobs_) job->ReplayNode(node_index, part_attempt_id);
-    RescaleAfterCheckpoint();
-  }));
+  ChangeView(false);
 }
 
 void Leader::HandleMetrics(const proto::SubtreeMetrics& metrics) {
@@ -141,8 +124,7 @@ void Leader::RescaleAfterCheckpoint() {
   const auto rescale = [this](bool is_planned) { membership_.IsLeaderLeaving() ? Resign() : ChangeView(is_planned); };
   const Task count_checkpoint = rescale_scope_.Guard([=, this] {
     if (--*remaining_count > 0) return;
-    if (is_replaying_) spdlog::info("saved a checkpoint without rolling back");
-    SuspendJobs(!is_replaying_);  // A replay counts as a recovery.
+    SuspendJobs(true);
     rescale(true);
   });
   for (auto& [name, job] : jobs_) job->RequestCheckpoint(count_checkpoint);
@@ -153,7 +135,6 @@ void Leader::RescaleAfterCheckpoint() {
 void Leader::SuspendJobs(bool is_planned) {
   rescale_scope_.Reset();
   is_rescaling_ = false;
-  is_replaying_ = false;
   for (auto& [name, job] : jobs_) job->Suspend(is_planned);
 }
 

@@ -62,7 +62,6 @@ class Leader {
   void AddCoordinator(const std::string& name);
   void StartSubmittedJob(const proto::JobRecord& record);
   void ExcludeNode(uint64_t node_id, std::string_view reason);
-  void ReplayNode(uint64_t node_id);
   void RescaleAfterCheckpoint();
   void WaitForReplacement();
   void ChangeView(bool is_planned);
@@ -80,7 +79,6 @@ class Leader {
   std::set<std::string> admitting_names_;
   bool is_changing_view_ = false;
   bool awaits_replacement_ = false;
-  bool is_replaying_ = false;
   bool is_rescaling_ = false;
   bool is_resigning_ = false;
   int tick_count_since_join_ = 0;

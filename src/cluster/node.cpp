@@ -309,7 +309,8 @@ void Node::HandleUnreachablePeer(uint64_t node_id, bool is_timeout) {
   const bool is_parent_silent = channel_ != nullptr && leader_ == nullptr && links_.IsSilent(channel_->GetParentId());
   links_.Disconnect(node_id);
   if (!is_watched) return;
-  attempts_.HandleLinkFailure(channel_->FindNodeIndex(node_id).value());
+  // Frames may be lost, so no later one may be sent in the same attempt.
+  attempts_.StopAll();
   if (leader_ != nullptr) return leader_->HandleUnreachableNode(context_.member.node_id(), node_id, !is_timeout);
   const bool is_leader = node_id == last_view_.members(0).node_id();
   if (is_leader && !is_timeout) election_.PresumeLeaderDead(last_view_.term());

@@ -46,11 +46,6 @@ struct NodeOptions {
   uint64_t run_id = 0;
   // A new leader starts the jobs as soon as this many nodes have joined; 0 if the number is unknown.
   int initial_node_count = 0;
-  // On the leader: after the loss of a follower, replay only its share and keep the others' state, instead of rolling
-  // back the job. The survivors then repeat no work. It is off because one node replays a share no faster than all
-  // nodes replay the whole, and logging costs CPU time without a failure (journal/local-replay.md). Turn it on only
-  // where reading the input again is expensive.
-  bool replays_lost_node = false;
   int tree_min_node_count = 17;  // From this size on, control messages pass through relays.
   size_t max_part_object_bytes = size_t{16} << 20;
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.

@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "cluster/attempt_channel.h"
 #include "cluster/node_context.h"
 #include "cluster/peer_links.h"
 
@@ -20,33 +19,30 @@ int GetParentIndex(int node_index, int group_size);
 
 // One member's connections within one view. Every peer that it sends to is watched, and a failed link ends the view,
 // so messages need no acknowledgement. Use it on the executor.
-class ViewChannel final : public AttemptChannel {
+class ViewChannel {
  public:
   using ReportHandler = std::function<void(const proto::Report& report)>;
 
   // On the leader, `on_report` receives the reports of all members, never inside a call.
   ViewChannel(NodeContext& context, PeerLinks& links, proto::View view, int node_index, ReportHandler on_report);
-  ~ViewChannel() override { links_.UnwatchAll(); }
+  ~ViewChannel() { links_.UnwatchAll(); }
 
   const proto::View& view() const { return view_; }
-  int node_index() const override { return node_index_; }
-  int node_count() const override { return view_.members_size(); }
+  int node_index() const { return node_index_; }
+  int node_count() const { return view_.members_size(); }
   uint64_t GetParentId() const;  // 0 on the leader.
   std::optional<int> FindNodeIndex(uint64_t node_id) const;
 
   // Whether the node has several children and hears none of them.
   bool IsIsolated() const;
 
-  // Sends no further control message to this node.
-  void RemoveChild(int node_index) { std::erase(child_indexes_, node_index); }
-
   // These set the message's view id.
   void SendToChildren(proto::ControlMessage message);
   void SendToParent(proto::ControlMessage message);
 
-  void SendReport(proto::Report report) override;
+  void SendReport(proto::Report report);
   void ForwardReport(proto::Report report);
-  void SendFrame(int node_index, uint64_t attempt_id, std::string frame) override;
+  void SendFrame(int node_index, uint64_t attempt_id, std::string frame);
 
  private:
   void FlushReports();

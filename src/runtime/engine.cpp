@@ -166,7 +166,6 @@ class EpochProtocol {
     }
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
     if (std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
-      plan->is_exhaustive = options_.has_exhaustive_epochs;
       StartEpoch(*plan);
     } else {
       scheduler_.WakeAt(coordinator_.next_epoch_time());

@@ -35,9 +35,6 @@ struct EngineOptions {
   std::filesystem::path spill_directory;
   uint64_t first_checkpoint_id = 1;  // The following ones count up from it.
   int grid_min_node_count = 17;      // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
-  // On node 0: every epoch emits all due results and flushes the combiners. The frames of an epoch are then a function
-  // of the input and the cuts, as NodeOptions::replays_lost_node needs.
-  bool has_exhaustive_epochs = false;
 };
 
 // Output that belongs to a checkpoint. It may be published once that checkpoint is saved.

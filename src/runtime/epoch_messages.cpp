@@ -6,9 +6,8 @@
 namespace lockstep {
 namespace {
 
-constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires_windows,
-                                   &EpochPlan::is_checkpoint,  &EpochPlan::rewrites_all_blocks,
-                                   &EpochPlan::is_final,       &EpochPlan::is_exhaustive};
+constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires_windows, &EpochPlan::is_checkpoint,
+                                   &EpochPlan::rewrites_all_blocks, &EpochPlan::is_final};
 
 void WriteTableWatermarks(const TableWatermarks& watermarks, ByteWriter& writer) {
   for (const auto& [source_index, watermark] : watermarks) {

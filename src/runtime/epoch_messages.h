@@ -20,7 +20,6 @@ enum class FrameKind : uint8_t {
   kData,
   kRingState,
   kReportRequest,  // In place of a plan: asks for a newer report.
-  kReplay,         // Wraps a frame to or from the replay of a lost node (cluster/replay). No engine receives it.
 };
 
 // One step of the exchange in front of one stage.
@@ -35,8 +34,6 @@ struct HopId {
 struct FrameTrailer {
   uint64_t epoch_number = 0;
   HopId hop;
-  // From this epoch on, the sender has made no override and spilled no state so far, both of which depend on timing.
-  uint64_t first_reproducible_epoch = 0;
 };
 
 // The minimum of a table's partition watermarks after the previous cut, by the index of its SourceStep. Only for tables
@@ -90,7 +87,6 @@ struct EpochPlan {
   bool is_checkpoint = false;
   bool rewrites_all_blocks = false;
   bool is_final = false;
-  bool is_exhaustive = false;  // See EngineOptions::has_exhaustive_epochs.
   TableWatermarks table_watermarks;
 
   std::string Serialize() const;

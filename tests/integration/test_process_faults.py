@@ -81,29 +81,6 @@ def test_run_outlives_all_but_one_child(signal_number, tmp_path):
     finish_live_job(tmp_path)
 
 
-def test_lost_node_is_replayed_without_a_rollback(tmp_path):
-    write_live_job(tmp_path / "job.sql")
-    generator = random.Random(1)
-    with RunningJob(tmp_path, "--nodes", 3, "--recovery", "replay", "--checkpoint-interval", "2s") as job:
-
-        def signal_and_wait(process_id, signal_number, node_count):
-            log_length = len(job.read_log())
-            os.kill(process_id, signal_number)
-            job.wait_until(lambda: f"on {node_count} node(s)" in job.read_log()[log_length:], f"{node_count} nodes")
-
-        # The loss of the leader, or one during a checkpoint, still rolls the job back.
-        for _ in range(12):
-            job.wait_for_checkpoints(1)
-            time.sleep(generator.uniform(0.2, 0.6))
-            victim_id = generator.choice(job.list_child_ids())
-            signal_and_wait(victim_id, signal.SIGSTOP, 2)
-            signal_and_wait(victim_id, signal.SIGCONT, 3)
-            if "without rolling back" in job.read_log():
-                break
-        assert "without rolling back" in job.stop()
-    finish_live_job(tmp_path)
-
-
 def test_restored_job_takes_more_than_one_early_checkpoint(tmp_path):
     write_live_job(tmp_path / "job.sql")
     with RunningJob(tmp_path) as job:

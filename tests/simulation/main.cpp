@@ -137,19 +137,16 @@ void PrintSummary(std::span<const Outcome> outcomes, size_t workload_count) {
     total.fault_count += outcome.result.fault_count;
     total.checkpoint_count += outcome.result.checkpoint_count;
     total.recovery_count += outcome.result.recovery_count;
-    total.replay_count += outcome.result.replay_count;
     total.simulated_time += outcome.result.simulated_time;
     total.trace_hash ^= outcome.result.trace_hash;
     const std::chrono::duration<double> recovery_time = outcome.result.recovery_time;
     if (recovery_time.count() > 0) recovery_seconds.push_back(recovery_time.count());
   }
   fmt::print(
-      "{} of {} schedules passed on {} cases: {} faults, {} recoveries ({} by replay), {} checkpoints, {} simulated "
-      "minutes, trace "
+      "{} of {} schedules passed on {} cases: {} faults, {} recoveries, {} checkpoints, {} simulated minutes, trace "
       "{:016x}\n",
       CountOutcomes(outcomes, Outcome::State::kPassed), outcomes.size(), workload_count, total.fault_count,
-      total.recovery_count, total.replay_count, total.checkpoint_count, total.simulated_time / std::chrono::minutes(1),
-      total.trace_hash);
+      total.recovery_count, total.checkpoint_count, total.simulated_time / std::chrono::minutes(1), total.trace_hash);
   if (recovery_seconds.empty()) return;
   std::ranges::sort(recovery_seconds);
   const size_t count = recovery_seconds.size();
@@ -180,13 +177,10 @@ int Simulate(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   using lockstep::ScheduleKind;
-  const std::map<std::string, ScheduleKind> kinds = {{"faults", ScheduleKind::kFaults},
-                                                     {"recovery", ScheduleKind::kRecovery},
-                                                     {"replay", ScheduleKind::kReplay},
-                                                     {"slow-node", ScheduleKind::kSlowNode},
-                                                     {"lost-broker", ScheduleKind::kLostBroker},
-                                                     {"fault-free", ScheduleKind::kFaultFree},
-                                                     {"scale", ScheduleKind::kScale}};
+  const std::map<std::string, ScheduleKind> kinds = {
+      {"faults", ScheduleKind::kFaults},        {"recovery", ScheduleKind::kRecovery},
+      {"slow-node", ScheduleKind::kSlowNode},   {"lost-broker", ScheduleKind::kLostBroker},
+      {"fault-free", ScheduleKind::kFaultFree}, {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;
   CLI::App app("Runs Lockstep clusters on a simulated clock, network, store and sink, and checks their promises.");
   app.add_option("directories", arguments.directories, "Cases, or directories of cases")->check(CLI::ExistingDirectory);

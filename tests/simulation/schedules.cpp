@@ -47,9 +47,6 @@ class Schedule {
       case ScheduleKind::kRecovery:
         RunRecovery();
         break;
-      case ScheduleKind::kReplay:
-        RunReplay();
-        break;
       case ScheduleKind::kSlowNode:
         RunSlowNode();
         break;
@@ -68,7 +65,6 @@ class Schedule {
       job->CheckOutcome();
       result_.checkpoint_count += job->saved_checkpoint_id();
       result_.recovery_count += job->record().recovery_count();
-      result_.replay_count += job->replay_count();
     }
     RunFor(0s);
     result_.trace_hash = scheduler_.trace_hash();
@@ -94,7 +90,6 @@ class Schedule {
     }
     cluster_.store_service().SetErrorProbability(scheduler_.DrawChoice<double>({0, 0.005, 0.03}));
     cluster_.sink_service().SetErrorProbability(scheduler_.DrawChoice<double>({0, 0.02, 0.2}));
-    if (scheduler_.DrawChance(0.2)) cluster_.EnableReplay();
     StartCluster(3, 6);
     const Duration input_end_time = last_end_time + scheduler_.DrawDuration(100ms, 2s);
     AddJob(input_end_time, scheduler_.DrawChoice<Duration>({300ms, 1s, 1s, 3s}), true);
@@ -114,8 +109,11 @@ class Schedule {
     AddJob(45s, 10s, true);
     SimulatedJob& job = *jobs_.front();
     RunFor(scheduler_.DrawDuration(12s, 22s));
-    const FaultKind& kind = DrawSingleFailure();
-    InjectFault(kind, 1h);
+    const FaultKind* kind = nullptr;
+    do {
+      kind = &GetFaultKinds()[scheduler_.DrawInteger(0, GetFaultKinds().size() - 1)];
+    } while (!kind->is_single_failure);
+    InjectFault(*kind, 1h);
     ++result_.fault_count;
     // A checkpoint that is already being committed does not count.
     const Duration fault_time = scheduler_.now();
@@ -127,30 +125,7 @@ class Schedule {
     result_.recovery_time = scheduler_.now() - fault_time;
     if (result_.recovery_time > kMaxRecoveryTime) {
       throw PromiseViolation(
-          fmt::format("commits resumed {} ms after the fault {}", result_.recovery_time / 1ms, kind.name));
-    }
-  }
-
-  void RunReplay() {
-    cluster_.EnableReplay();
-    StartCluster(2, 6);
-    const Duration input_end_time = scheduler_.DrawDuration(3s, 40s);
-    AddJob(input_end_time, scheduler_.DrawChoice<Duration>({1s, 3s, 10s}), true);
-    if (scheduler_.DrawChance(0.15)) AddJob(input_end_time, 1s, false);
-    RunFor(1s);
-    while (result_.fault_count < 6 && !jobs_.front()->HasEnded()) {
-      // Counting events instead of time favours the moments at which frames are in flight.
-      for (uint64_t count = scheduler_.DrawInteger(0, 3000); count > 0; --count) scheduler_.RunNextEvent();
-      InjectFault(DrawSingleFailure(), 3s);
-      ++result_.fault_count;
-      RunFor(scheduler_.DrawChoice<Duration>({5ms, 4s, 4s, 4s}));
-    }
-  }
-
-  const FaultKind& DrawSingleFailure() {
-    while (true) {
-      const FaultKind& kind = GetFaultKinds()[scheduler_.DrawInteger(0, GetFaultKinds().size() - 1)];
-      if (kind.is_single_failure) return kind;
+          fmt::format("commits resumed {} ms after the fault {}", result_.recovery_time / 1ms, kind->name));
     }
   }
 

@@ -12,8 +12,6 @@ enum class ScheduleKind {
   kFaults,
   // One lasting failure under the default checkpoint interval. Commits must resume within 10 s.
   kRecovery,
-  // Nodes replay a lost one instead of rolling back. Up to 6 failures in turn, most of them in the middle of an epoch.
-  kReplay,
   // A busy node drops to a tenth of its speed, and recovers. Its work must move within a minute, stay away, and return.
   // Before that, neither a node with ten times the work nor an overload of all may cause a move.
   kSlowNode,
@@ -35,7 +33,6 @@ struct ScheduleResult {
   uint64_t fault_count = 0;
   uint64_t checkpoint_count = 0;
   uint64_t recovery_count = 0;
-  uint64_t replay_count = 0;  // The recoveries without a rollback.
   Duration simulated_time{};
   Duration recovery_time{};  // kRecovery, kSlowNode and kLostBroker only.
 };

@@ -46,14 +46,8 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   options.engine.parallelism = scheduler_.DrawChoice<int>({1, 1, 2, 3, 8});
   options.engine.memory_limit =
       scheduler_.DrawChoice<size_t>({size_t{1} << 30, size_t{1} << 30, 1 << 20, 16 << 10, 1 << 10});
-  if (replays_lost_node_) {
-    // A replay is refused with relays, or once a node has spilled.
-    options.replays_lost_node = true;
-    if (scheduler_.DrawChance(0.9)) options.engine.memory_limit = size_t{1} << 30;
-  } else {
-    options.engine.grid_min_node_count = grid_min_node_count_;
-    if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;
-  }
+  options.engine.grid_min_node_count = grid_min_node_count_;
+  if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;
   if (scheduler_.DrawChance(0.3)) options.max_part_object_bytes = scheduler_.DrawInteger(256, 8192);
   if (scheduler_.DrawChance(0.3)) options.max_unpublished_bytes = 0;
   return options;

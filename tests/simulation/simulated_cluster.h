@@ -25,9 +25,6 @@ class SimulatedCluster {
   ObjectStore& observed_store() { return *observed_store_; }
   int machine_count() const { return static_cast<int>(machines_.size()); }
 
-  // Applies to the nodes that start later.
-  void EnableReplay() { replays_lost_node_ = true; }
-
   // Returns the new machine's index.
   int AddMachine();
 
@@ -55,7 +52,6 @@ class SimulatedCluster {
   bool is_ordinary_;
   bool uses_disk_;
   int grid_min_node_count_;
-  bool replays_lost_node_ = false;
   RemoteService store_service_;
   RemoteService sink_service_;
   std::unique_ptr<SimulatedStorage> storage_;

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
@@ -39,16 +38,6 @@ std::string DescribeDifference(const std::vector<std::string>& rows, const std::
   const bool is_unexpected = expected_row == expected_rows.end() || (row != rows.end() && *row < *expected_row);
   return fmt::format("{} rows instead of {}; {} {}", rows.size(), expected_rows.size(),
                      is_unexpected ? "unexpected" : "missing", is_unexpected ? *row : *expected_row);
-}
-
-// A replay writes its part under an attempt id of its own.
-bool HasReplayedPart(const proto::Manifest& manifest) {
-  std::set<std::string> attempt_ids;
-  for (const proto::PartReference& part : manifest.parts()) {
-    const std::string name = std::filesystem::path(part.index().key()).filename();
-    attempt_ids.insert(name.substr(0, name.find('-')));
-  }
-  return attempt_ids.size() > 1;
 }
 
 }  // namespace
@@ -104,10 +93,8 @@ void SimulatedJob::ObserveLog() {
     const std::string previous_key = record_.manifest_key();
     record_ = record != nullptr ? *record : proto::JobRecord();
     if (record_.manifest_key() == previous_key) return;
-    const proto::Manifest manifest =
-        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()) : proto::Manifest();
-    saved_checkpoint_id_ = manifest.checkpoint_id();
-    replay_count_ += HasReplayedPart(manifest);
+    saved_checkpoint_id_ =
+        record != nullptr ? ReadManifest(cluster_.observed_store(), record_.manifest_key()).checkpoint_id() : 0;
     if (saved_checkpoint_id_ >= released_checkpoint_id_) return;
     RecordViolation(fmt::format("P2: the log is back at checkpoint {}, after checkpoint {} was acknowledged",
                                 saved_checkpoint_id_, released_checkpoint_id_));

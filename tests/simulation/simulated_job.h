@@ -30,7 +30,6 @@ class SimulatedJob {
   // Submits the job if the log lacks it or has it stopped.
   void SubmitIfIdle();
 
-  uint64_t replay_count() const { return replay_count_; }  // Of the checkpoints that ObserveLog has seen.
   uint64_t saved_checkpoint_id() const { return saved_checkpoint_id_; }
   const proto::JobRecord& record() const { return record_; }
   bool HasEnded() const;
@@ -54,7 +53,6 @@ class SimulatedJob {
   bool is_live_ = false;
   proto::JobRecord record_;
   uint64_t saved_checkpoint_id_ = 0;
-  uint64_t replay_count_ = 0;
   uint64_t released_checkpoint_id_ = 0;
 };
 

@@ -95,7 +95,6 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
   metrics_.malformed_record_count += table.malformed_records.size();
   for (const ChunkSlice& slice : table.slices) metrics_.input_row_count += slice.end - slice.begin;
   for (const WatermarkOverride& watermark_override : table.overrides) {
-    first_epoch_without_override_ = epoch.number + 1;
     if (watermark_override.kind != WatermarkOverride::Kind::kOutlier) continue;
     std::vector<WatermarkOverride>& outliers = metrics_.recent_outliers;
     if (outliers.size() == kMaxRecentOutlierCount) outliers.erase(outliers.begin());
@@ -165,7 +164,7 @@ void EpochExecutor::ReceiveFrame(std::string frame) {
     if (size >= frame.size()) throw JobError("malformed data: a data frame has only {} bytes", frame.size());
     return ByteReader(std::string_view(frame).substr(frame.size() - size));
   };
-  const auto [epoch_number, hop, first_reproducible_epoch] = read_suffix(sizeof(FrameTrailer)).Read<FrameTrailer>();
+  const auto [epoch_number, hop] = read_suffix(sizeof(FrameTrailer)).Read<FrameTrailer>();
   if (static_cast<size_t>(hop.stage) >= graph_.stages().size() ||
       static_cast<size_t>(hop.hop_index) >= topology_.hops.size()) {
     throw JobError("malformed data: a frame is for hop {} of stage {}", hop.hop_index, hop.stage);
@@ -265,8 +264,7 @@ void EpochExecutor::SendFrames(Epoch& epoch, HopId hop) {
     for (const int operator_index : graph_.stages()[hop.stage].operator_indexes) {
       writer.Write(epoch.input_watermarks[operator_index]);
     }
-    writer.Write(
-        FrameTrailer{epoch.number, hop, memory_->written_bytes != 0 ? UINT64_MAX : first_epoch_without_override_});
+    writer.Write(FrameTrailer{epoch.number, hop});
     ++metrics_.sent_frame_count;
     metrics_.sent_byte_count += frame.size();
     host_.SendFrame(target_node, std::move(frame));

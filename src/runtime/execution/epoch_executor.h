@@ -125,7 +125,6 @@ class EpochExecutor {
   std::deque<Epoch> epochs_;  // From the first that has not finished.
   uint64_t started_epoch_count_ = 0;
   uint64_t finished_epoch_count_ = 0;
-  uint64_t first_epoch_without_override_ = 0;
   uint64_t next_checkpoint_id_;
   std::shared_ptr<OutputCollector> collector_;  // For the next checkpoint.
   std::map<int, WatermarkSpan> spans_;          // Of the last started epoch.

@@ -86,10 +86,7 @@ void Shard::Run(std::span<const std::vector<Batch>> calls, const EpochPlan& plan
   UpdateMetrics();
   metrics_before_firing_ = metrics_;
   if (plan.fires_windows) Advance(row_budget, now, output);
-  while (plan.is_exhaustive && plan.fires_windows && context_.memory->written_bytes == 0 && HasDueWork(now)) {
-    Advance(row_budget, now, output);
-  }
-  if ((plan.is_checkpoint || plan.is_exhaustive) && context_.step.distribution == Distribution::kLocal) {
+  if (plan.is_checkpoint && context_.step.distribution == Distribution::kLocal) {
     fragments_.front().Flush(output);
   }
   UpdateMetrics();
