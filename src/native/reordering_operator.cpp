@@ -22,12 +22,18 @@ class InnerStateWriter final : public StateWriter {
 
   bool Reuse(uint64_t block_id) override { return writer_.Reuse(block_id); }
 
-  void Add(uint64_t block_id, StateBlock block) override {
-    block.header.push_back(kInnerBlockTag);
-    writer_.Add(block_id, std::move(block));
+  void Add(uint64_t block_id, StateBlock block) override { writer_.Add(block_id, AddTag(std::move(block))); }
+
+  void AddDeferred(uint64_t block_id, const std::function<StateBlock()>& create_block) override {
+    writer_.AddDeferred(block_id, [create_block] { return AddTag(create_block()); });
   }
 
  private:
+  static StateBlock AddTag(StateBlock block) {
+    block.header.push_back(kInnerBlockTag);
+    return block;
+  }
+
   StateWriter& writer_;
 };
 

@@ -10,6 +10,15 @@ namespace {
 constexpr size_t kBlockRowCount = 16384;
 // Bounds the small blocks that a slowly changing table accumulates.
 constexpr size_t kMaxExtraBlockCount = 32;
+// Takes about 30 microseconds to export.
+constexpr size_t kPieceSlotCount = 1024;
+
+void SetBits(size_t begin, size_t end, std::vector<uint64_t>& words) {
+  words.resize(end / 64 + 1);
+  for (size_t index = begin / 64; index < words.size(); ++index) {
+    words[index] |= MakeLowMask(end - index * 64) & ~MakeLowMask(begin - std::min(begin, index * 64));
+  }
+}
 
 }  // namespace
 
@@ -45,40 +54,30 @@ size_t ChangeLog::CountChangedSlots(size_t slot_count) const {
   return count;
 }
 
-std::vector<uint32_t> ChangeLog::ListChangedSlots(size_t slot_count) const {
-  std::vector<uint32_t> slots;
-  for (size_t index = 0; has_changes_ && index < changed_bits_.size(); ++index) {
-    for (uint64_t word = changed_bits_[index]; word != 0; word &= word - 1) {
-      slots.push_back(index * 64 + std::countr_zero(word));
-    }
-  }
-  for (size_t slot = written_slot_count_; slot < slot_count; ++slot) slots.push_back(slot);
-  return slots;
-}
-
-void ChangeLog::Write(size_t slot_count, const BlockFactory& create_block, uint64_t& next_block_id,
+void ChangeLog::Write(size_t slot_count, const std::function<BlockFactory()>& share_table, uint64_t& next_block_id,
                       StateWriter& writer) {
   if (has_changes_) changed_bits_.back() &= (uint64_t{1} << written_slot_count_ % 64) - 1;
-  const size_t changed_count = CountChangedSlots(slot_count);
+  size_t changed_count = CountChangedSlots(slot_count);
   const bool is_log_short = written_row_count_ + changed_count <= 2 * slot_count &&
                             block_ids_.size() <= kMaxExtraBlockCount + 2 * slot_count / kBlockRowCount;
   const bool is_log_useful = changed_count == 0 || (is_log_short && changed_count <= slot_count / 4 * 3);
-  const uint64_t first_new_block_id = next_block_id;
   // If only some blocks can be reused, they stay in this snapshot, and the full table replaces their rows.
   if (is_log_useful && std::ranges::all_of(block_ids_, [&](uint64_t block_id) { return writer.Reuse(block_id); })) {
     if (changed_count == 0) return;
-    const std::vector<uint32_t> slots = ListChangedSlots(slot_count);
-    for (size_t begin = 0; begin < slots.size(); begin += kBlockRowCount) {
-      const size_t count = std::min(kBlockRowCount, slots.size() - begin);
-      writer.Add(next_block_id++, create_block(std::span(slots).subspan(begin, count)));
-    }
-    written_row_count_ += slots.size();
   } else {
     block_ids_.clear();
-    WriteSlotRange(0, slot_count, create_block, next_block_id, writer);
-    written_row_count_ = slot_count;
+    changed_count = slot_count;
+    written_slot_count_ = written_row_count_ = 0;
   }
-  for (uint64_t block_id = first_new_block_id; block_id < next_block_id; ++block_id) block_ids_.push_back(block_id);
+  UnpinAll();
+  SetBits(written_slot_count_, slot_count, changed_bits_);
+  const auto pinned = std::make_shared<PinnedSlots>(std::move(changed_bits_), share_table(), kPieceSlotCount);
+  pinned_ = pinned;
+  for (size_t count = 0; count < changed_count; count += kBlockRowCount) {
+    writer.AddDeferred(block_ids_.emplace_back(next_block_id++),
+                       [pinned] { return pinned->TakeBlock(kBlockRowCount); });
+  }
+  written_row_count_ += changed_count;
   written_slot_count_ = slot_count;
   changed_bits_.assign(slot_count / 64 + 1, 0);
   has_changes_ = false;

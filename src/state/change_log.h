@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
+#include "state/pinned_slots.h"
 #include "state/row_list.h"
 #include "state/state_block.h"
 
@@ -17,11 +19,21 @@ namespace lockstep {
 // in full whenever the log would exceed twice its size. Not thread-safe.
 class ChangeLog {
  public:
-  using BlockFactory = std::function<StateBlock(std::span<const uint32_t> slots)>;
+  using BlockFactory = PinnedSlots::BlockFactory;
 
-  // Slots that were added since the last snapshot count as changed without this call.
+  // Must precede every write to the records of `slots` or to the memory that they own, because the last snapshot may
+  // still be reading them. UnpinAll must precede moving records, and freeing the memory that they own.
+  void Unpin(std::span<const uint32_t> slots) const {
+    if (const std::shared_ptr<PinnedSlots> pinned = pinned_.lock()) pinned->Unpin(slots);
+  }
+  void UnpinAll() const {
+    if (const std::shared_ptr<PinnedSlots> pinned = pinned_.lock()) pinned->UnpinAll();
+  }
+
+  // Includes Unpin. Slots that were added since the last snapshot count as changed without this call.
   void MarkChanged(std::span<const uint32_t> slots) {
     if (block_ids_.empty()) return;
+    Unpin(slots);
     has_changes_ = true;
     uint64_t* words = changed_bits_.data();
     const uint32_t first_new_slot = written_slot_count_;
@@ -31,18 +43,23 @@ class ChangeLog {
     }
   }
 
-  // Writes the slots below `slot_count`. New blocks take their ids from `next_block_id`.
-  void Write(size_t slot_count, const BlockFactory& create_block, uint64_t& next_block_id, StateWriter& writer);
+  // Writes the slots below `slot_count` as deferred blocks, which take their ids from `next_block_id`. The result of
+  // `share_table` must stay callable while the table grows and after it is destroyed, as with KeyTable::ShareRecords.
+  void Write(size_t slot_count, const std::function<BlockFactory()>& share_table, uint64_t& next_block_id,
+             StateWriter& writer);
 
-  // Makes the next snapshot a full one. Required when slots are renumbered or block headers change.
-  void Clear() { *this = {}; }
+  // Includes UnpinAll, and makes the next snapshot a full one. Required before slots are renumbered or headers change.
+  void Clear() {
+    UnpinAll();
+    *this = {};
+  }
 
   size_t GetByteSize() const { return changed_bits_.size() * sizeof(uint64_t); }
 
  private:
-  std::vector<uint32_t> ListChangedSlots(size_t slot_count) const;
   size_t CountChangedSlots(size_t slot_count) const;
 
+  std::weak_ptr<PinnedSlots> pinned_;  // Owned by the deferred blocks of the last snapshot that had changes.
   std::vector<uint64_t> block_ids_;
   std::vector<uint64_t> changed_bits_;  // Bit `written_slot_count_` stands for all new slots.
   size_t written_slot_count_ = 0;

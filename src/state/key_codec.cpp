@@ -248,6 +248,17 @@ std::vector<ColumnPtr> KeyCodec::Decode(RowList slots, std::span<char* const> ad
   return columns;
 }
 
+KeyCodec KeyCodec::ShareRemainders() const {
+  KeyCodec shared;
+  shared.fields_ = fields_;
+  shared.word_count_ = word_count_;
+  if (string_arena_) {
+    shared.string_arena_ = std::make_unique<Column>(string_arena_->type());
+    shared.string_arena_->ShareStrings(*string_arena_);
+  }
+  return shared;
+}
+
 void KeyCodec::Compact(std::span<const uint32_t> kept_slots) {
   if (byte_size_ == 0) return;
   const std::unique_ptr<Column> old_string_arena = std::move(string_arena_);

@@ -49,6 +49,9 @@ class KeyCodec {
   // Keeps only the remainders of the ascending `kept_slots`, of which kept_slots[i] becomes slot i.
   void Compact(std::span<const uint32_t> kept_slots);
 
+  // Returns a codec for Decode alone, which other threads may use while this one changes.
+  KeyCodec ShareRemainders() const;
+
   size_t GetByteSize() const { return byte_size_; }
 
  private:

@@ -288,6 +288,13 @@ std::vector<ColumnPtr> KeyTable::ExportKeys(RowList slots, char** records) const
   return columns;
 }
 
+std::shared_ptr<const KeyTable> KeyTable::ShareRecords() const {
+  auto view = std::make_shared<KeyTable>();
+  view->codec_ = codec_.ShareRemainders();
+  view->entries_ = entries_;
+  return view;
+}
+
 void KeyTable::Compact(std::span<const uint32_t> kept_slots) {
   LOCKSTEP_CHECK(std::ranges::is_sorted(kept_slots), "the {} kept slots do not ascend", kept_slots.size());
   if (kept_slots.empty()) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -63,6 +64,11 @@ class KeyTable {
   std::vector<ColumnPtr> ExportKeyRange(size_t begin_slot, size_t end_slot) const {
     return ExportKeys(RowList(begin_slot, end_slot - begin_slot));
   }
+
+  // Returns a view of the current keys for GetRecord and ExportKeys. Other threads may use it while this table gets
+  // more keys and after it is destroyed, but not after Compact. They may read the records that are not written
+  // meanwhile.
+  std::shared_ptr<const KeyTable> ShareRecords() const;
 
   // Keeps only the ascending `kept_slots`, of which kept_slots[i] becomes slot i, and frees the memory of other keys.
   void Compact(std::span<const uint32_t> kept_slots);

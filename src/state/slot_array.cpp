@@ -5,7 +5,7 @@
 
 namespace lockstep {
 
-std::unique_ptr<char[]> SlotArray::CreatePage(size_t slot_count) const {
+std::shared_ptr<char[]> SlotArray::CreatePage(size_t slot_count) const {
   const size_t byte_size = slot_count * initial_record_.size();
   auto page = std::make_unique_for_overwrite<char[]>(byte_size);
   std::ranges::copy(initial_record_, page.get());
@@ -19,7 +19,7 @@ std::unique_ptr<char[]> SlotArray::CreatePage(size_t slot_count) const {
 void SlotArray::AddCapacity(size_t size) {
   if (capacity_ < kPageSlotCount) {
     capacity_ = std::min(std::bit_ceil(size), kPageSlotCount);
-    std::unique_ptr<char[]> page = CreatePage(capacity_);
+    std::shared_ptr<char[]> page = CreatePage(capacity_);
     pages_.resize(1);
     std::copy_n(pages_[0].get(), size_ * initial_record_.size(), page.get());
     pages_[0] = std::move(page);

@@ -11,7 +11,7 @@
 namespace lockstep {
 
 // Records of one size, indexed by slot. They are stored in pages, so growth copies at most one page and wastes at most
-// one. Records are moved with memcpy and never destructed. Not thread-safe.
+// one. Records are moved with memcpy and never destructed. A copy of the array shares its pages. Not thread-safe.
 class SlotArray {
  public:
   // A new record is a copy of `initial_record`.
@@ -48,10 +48,10 @@ class SlotArray {
   static constexpr size_t kPageSlotCount = 512;
 
   void AddCapacity(size_t size);
-  std::unique_ptr<char[]> CreatePage(size_t slot_count) const;
+  std::shared_ptr<char[]> CreatePage(size_t slot_count) const;
 
   std::string initial_record_;
-  std::vector<std::unique_ptr<char[]>> pages_;  // Records from `size_` to `capacity_` are initial.
+  std::vector<std::shared_ptr<char[]>> pages_;  // Records from `size_` to `capacity_` are initial.
   size_t size_ = 0;
   size_t capacity_ = 0;
   size_t relocation_count_ = 0;

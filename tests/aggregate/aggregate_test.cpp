@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <future>
 
 #include "aggregate/plan_simulator.h"
 #include "aggregate/random_workload.h"
@@ -278,6 +279,39 @@ TEST(AggregateTest, SnapshotWritesOnlyChangedGroups) {
     EXPECT_GT(run.simulator().CountSnapshotRows(), 2000);
     run.RunEpoch(stream.MakeRowBatch(5000, 5010), stream.watermarks[5010], kUnlimitedBudget, Checkpoint::kSnapshot);
     EXPECT_LE(run.simulator().CountSnapshotRows(), 10);
+  }
+}
+
+// Each snapshot is read after, or with `is_concurrent` during, the epochs that follow it.
+void CheckSnapshotIsolation(const Stream& stream, std::vector<AggregateRequest> requests, bool is_concurrent) {
+  std::vector<std::future<void>> verifications;
+  {
+    NativeRun run(std::move(requests), 0);
+    const size_t epoch_size = stream.rows.size() / 12 + 1;
+    for (size_t begin = 0; begin < stream.rows.size(); begin += epoch_size) {
+      const size_t end = std::min(begin + epoch_size, stream.rows.size());
+      run.RunEpoch(stream.MakeRowBatch(begin, end), stream.watermarks[end], epoch_size);
+      if (begin / epoch_size % 3 != 2) continue;
+      verifications.push_back(std::async(is_concurrent ? std::launch::async : std::launch::deferred,
+                                         [snapshots = run.simulator().TakeDelayedSnapshots()]() mutable {
+                                           for (DelayedSnapshot& snapshot : snapshots) snapshot.Verify();
+                                         }));
+    }
+  }
+  for (std::future<void>& verification : verifications) EXPECT_NO_THROW(verification.get());
+}
+
+TEST(AggregateTest, LaterEpochsDoNotChangeASnapshot) {
+  for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    std::mt19937_64 random(seed);
+    const WorkloadShape shape = DrawShape(random);
+    std::vector<AggregateRequest> requests(6);
+    for (int index = 0; index < std::ssize(requests); ++index) requests[index] = DrawRequest(shape, index, random);
+    for (const int64_t gap : {shape.time_unit, 5 * shape.time_unit}) {
+      requests.push_back(MakeSumRequest({WindowKind::kSession, gap, gap}, kDoubleColumn, std::ssize(requests)));
+    }
+    CheckSnapshotIsolation(DrawStream(shape, random), requests, seed % 4 == 0);
   }
 }
 

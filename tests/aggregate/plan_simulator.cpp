@@ -62,6 +62,37 @@ void MemoryStateWriter::Add(uint64_t block_id, StateBlock block) {
   blocks_.emplace_back(block_id, std::move(block));
 }
 
+DelayedSnapshot::DelayedSnapshot(Operator& instance) {
+  instance.Snapshot(*this);
+  expected_rows_ = TakeSortedRows();
+  instance.Snapshot(*this);
+}
+
+void DelayedSnapshot::Verify() {
+  LOCKSTEP_CHECK(TakeSortedRows() == expected_rows_, "a snapshot of {} rows has changed", expected_rows_.size());
+}
+
+void DelayedSnapshot::Add(uint64_t /*block_id*/, StateBlock block) {
+  blocks_.emplace_back([block = std::move(block)] { return block; });
+}
+
+void DelayedSnapshot::AddDeferred(uint64_t /*block_id*/, const std::function<StateBlock()>& create_block) {
+  blocks_.push_back(create_block);
+}
+
+std::vector<std::string> DelayedSnapshot::TakeSortedRows() {
+  std::vector<std::string> rows;
+  for (const auto& create_block : std::exchange(blocks_, {})) {
+    const StateBlock block = create_block();
+    for (size_t row = 0; row < block.rows.row_count; ++row) {
+      ByteWriter writer(rows.emplace_back(block.header));
+      WriteValue({block.rows.GetRow(row)}, writer);
+    }
+  }
+  std::ranges::sort(rows);
+  return rows;
+}
+
 PlanSimulator::PlanSimulator(std::vector<PhysicalNode> nodes, uint64_t seed)
     : nodes_(std::move(nodes)), random_(seed), shards_(nodes_.size()), watermarks_(nodes_.size(), kMinWatermark) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -148,6 +179,16 @@ void PlanSimulator::RunOperator(int node_index, size_t row_budget, Checkpoint ch
     watermarks_[node_index] = std::min(watermarks_[node_index], instance.GetOutputWatermark(watermark));
   }
   if (checkpoint == Checkpoint::kRestore) shards = CreateShards(step, shards, !has_due_work);
+}
+
+std::vector<DelayedSnapshot> PlanSimulator::TakeDelayedSnapshots() {
+  std::vector<DelayedSnapshot> snapshots;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    for (Shard& shard : shards_[index]) {
+      if (!std::get<OperatorStep>(nodes_[index].step).state_id.empty()) snapshots.emplace_back(*shard.instance);
+    }
+  }
+  return snapshots;
 }
 
 bool PlanSimulator::IsFinished() const { return std::ranges::min(watermarks_) == kMaxWatermark; }

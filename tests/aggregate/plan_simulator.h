@@ -29,6 +29,25 @@ class MemoryStateWriter final : public StateWriter {
   size_t added_row_count_ = 0;
 };
 
+// A snapshot whose deferred blocks are created only by Verify.
+class DelayedSnapshot final : public StateWriter {
+ public:
+  explicit DelayedSnapshot(Operator& instance);
+
+  // Asserts that the rows are those that the instance had at construction, whatever has happened to it since.
+  void Verify();
+
+  bool Reuse(uint64_t /*block_id*/) override { return false; }
+  void Add(uint64_t block_id, StateBlock block) override;
+  void AddDeferred(uint64_t block_id, const std::function<StateBlock()>& create_block) override;
+
+ private:
+  std::vector<std::string> TakeSortedRows();
+
+  std::vector<std::function<StateBlock()>> blocks_;
+  std::vector<std::string> expected_rows_;
+};
+
 // Runs transforms and operators under the contract of native/operator.h, with seeded shards, budgets and restores.
 // Node 0 stands for the source.
 class PlanSimulator {
@@ -51,6 +70,9 @@ class PlanSimulator {
 
   // The rows that the latest snapshot wrote and did not reuse.
   size_t CountSnapshotRows() const;
+
+  // Returns one for each instance. No later epoch may have a checkpoint.
+  std::vector<DelayedSnapshot> TakeDelayedSnapshots();
 
   // Restores the operators whose state ids `previous` has from its latest snapshot.
   void RestoreFrom(const PlanSimulator& previous);

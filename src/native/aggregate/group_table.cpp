@@ -15,6 +15,7 @@ Batch ExportGroups(const KeyTable& keys, const RecordLayout& layout, RowList slo
 }  // namespace
 
 GroupTable::~GroupTable() {
+  if (context_.layout.owns_heap_memory()) change_log_.UnpinAll();
   for (size_t slot = 0; context_.layout.owns_heap_memory() && slot < size(); ++slot) {
     context_.layout.Reset(keys_->GetRecord(slot), context_.metrics.state_bytes);
   }
@@ -85,11 +86,17 @@ Batch GroupTable::ExportMatches(const Batch& groups) const {
   return Export(RowList(slots));
 }
 
-void GroupTable::Snapshot(const std::string& header, uint64_t& next_block_id, StateWriter& writer) {
+void GroupTable::Snapshot(const std::string& header, const std::shared_ptr<const void>& layout_owner,
+                          uint64_t& next_block_id, StateWriter& writer) {
   if (header != snapshot_header_) change_log_.Clear();
   snapshot_header_ = header;
-  const auto create_block = [&](std::span<const uint32_t> slots) { return StateBlock{header, Export(RowList(slots))}; };
-  change_log_.Write(size(), create_block, next_block_id, writer);
+  const auto share_table = [&] {
+    return [header, layout_owner, &layout = context_.layout,
+            keys = keys_->ShareRecords()](std::span<const uint32_t> slots) {
+      return StateBlock{header, ExportGroups(*keys, layout, RowList(slots))};
+    };
+  };
+  change_log_.Write(size(), share_table, next_block_id, writer);
   UpdateMetrics();
 }
 

@@ -61,7 +61,9 @@ class GroupTable {
   Batch ExportMatches(const Batch& groups) const;
 
   // Writes all groups, incrementally if the previous snapshot had the same `header`. Restore blocks with Replace.
-  void Snapshot(const std::string& header, uint64_t& next_block_id, StateWriter& writer);
+  // The blocks are deferred, and keep `layout_owner` alive.
+  void Snapshot(const std::string& header, const std::shared_ptr<const void>& layout_owner, uint64_t& next_block_id,
+                StateWriter& writer);
 
   // Writes the groups from `begin_slot` on as new blocks.
   void SnapshotSuffix(size_t begin_slot, const std::string& header, uint64_t& next_block_id, StateWriter& writer) const;

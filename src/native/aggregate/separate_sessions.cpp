@@ -67,13 +67,9 @@ void SeparateSessions::AddKeys(const Batch& keys, std::span<const std::vector<Co
 }
 
 void SeparateSessions::Snapshot(uint64_t& next_block_id, StateWriter& writer) {
-  const std::string header = MakeHeader(SessionBlockKind::kNewestSessions, members_);
-  const auto create_block = [&](std::span<const uint32_t> slots) {
-    Batch rows{.row_count = slots.size(), .columns = keys_.table().ExportKeys(slots)};
-    for (const auto& member : members_) member->ExportNewest(slots, rows.columns);
-    return StateBlock{header, std::move(rows)};
-  };
-  keys_.change_log().Write(keys_.table().size(), create_block, next_block_id, writer);
+  std::vector<SessionExporter> exporters(members_.size());
+  std::ranges::transform(members_, exporters.begin(), &SessionMember::CreateNewestExporter);
+  keys_.Snapshot(MakeHeader(SessionBlockKind::kNewestSessions, members_), exporters, next_block_id, writer);
   for (const auto& member : members_) {
     member->SnapshotOlder(MakeHeader(SessionBlockKind::kOlderSessions, {&member, 1}), next_block_id, writer);
   }

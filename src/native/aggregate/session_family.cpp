@@ -61,6 +61,7 @@ SessionFamily::SessionFamily(const SessionFamilyPlan& plan, SessionKeys& keys, b
 }
 
 SessionFamily::~SessionFamily() {
+  if (plan_.layout.owns_heap_memory()) keys_.change_log().UnpinAll();
   for (uint32_t slot = 0; plan_.layout.owns_heap_memory() && slot < keys_.table().size(); ++slot) {
     plan_.layout.Reset(GetSession(slot).GetAccumulators(), heap_bytes_);
   }
@@ -232,6 +233,7 @@ void SessionFamily::Fire(int64_t min_open_end, size_t row_budget, OperatorOutput
     const std::vector<TimerWheel::Timer> timers = timers_.PopBefore(min_open_end, piece_size);
     if (timers.empty()) break;
     timer_count += timers.size();
+    keys_.UnpinKeys(timers);
     for (const auto [time, slot] : timers) {
       __builtin_prefetch(&GetSession(slot));
       __builtin_prefetch(GetMemberFlags(GetSession(slot)).data());
@@ -296,26 +298,36 @@ void SessionFamily::ExportMember(size_t member_index, std::span<const uint32_t> 
   plan_.layout.Export(accumulators, plan_.accumulators[member_index], columns);
 }
 
-void SessionFamily::Export(std::span<const uint32_t> slots, StateBlock& block) const {
-  std::vector<Session*> sessions(slots.size());
-  std::ranges::transform(slots, sessions.begin(), [&](uint32_t slot) { return &GetSession(slot); });
-  std::vector<char*> accumulators(slots.size());
+SessionExporter SessionFamily::CreateExporter(std::shared_ptr<const void> plan_owner) const {
+  return [plan_owner = std::move(plan_owner), &plan = plan_, offset = offset_](std::span<char* const> key_records,
+                                                                               StateBlock& block) {
+    std::vector<Session*> sessions(key_records.size());
+    std::ranges::transform(key_records, sessions.begin(),
+                           [&](char* record) { return reinterpret_cast<Session*>(record + offset); });
+    ExportSessions(plan, sessions, block);
+  };
+}
+
+void SessionFamily::ExportSessions(const SessionFamilyPlan& plan, std::span<Session* const> sessions,
+                                   StateBlock& block) {
+  std::vector<char*> accumulators(sessions.size());
   std::ranges::transform(sessions, accumulators.begin(), &Session::GetAccumulators);
   std::vector<ColumnPtr>& columns = block.rows.columns;
   const size_t start_column = columns.size();
-  columns.push_back(MakeColumn(TypeKind::kBigInt, slots.size(), [&](size_t row) { return sessions[row]->start; }));
-  columns.push_back(MakeColumn(TypeKind::kBigInt, slots.size(), [&](size_t row) { return sessions[row]->last_time; }));
+  columns.push_back(MakeColumn(TypeKind::kBigInt, sessions.size(), [&](size_t row) { return sessions[row]->start; }));
+  columns.push_back(
+      MakeColumn(TypeKind::kBigInt, sessions.size(), [&](size_t row) { return sessions[row]->last_time; }));
   const size_t first_partial_column = columns.size();
-  plan_.layout.Export(accumulators, columns);
+  plan.layout.Export(accumulators, columns);
   ByteWriter writer(block.header);
-  for (size_t member_index = 0; member_index < plan_.outputs.size(); ++member_index) {
-    writer.Write(plan_.outputs[member_index].member->member_id);
-    writer.WriteVarint(kSessionColumnCount + plan_.accumulators[member_index].size());
+  for (size_t member_index = 0; member_index < plan.outputs.size(); ++member_index) {
+    writer.Write(plan.outputs[member_index].member->member_id);
+    writer.WriteVarint(kSessionColumnCount + plan.accumulators[member_index].size());
     for (const size_t column : {start_column, start_column + 1, columns.size()}) writer.WriteVarint(column);
-    for (const int accumulator : plan_.accumulators[member_index])
+    for (const int accumulator : plan.accumulators[member_index])
       writer.WriteVarint(first_partial_column + accumulator);
-    columns.push_back(MakeColumn(TypeKind::kBoolean, slots.size(), [&](size_t row) {
-      return static_cast<uint8_t>(GetMemberFlags(*sessions[row])[member_index]);
+    columns.push_back(MakeColumn(TypeKind::kBoolean, sessions.size(), [&](size_t row) {
+      return static_cast<uint8_t>(accumulators[row][plan.layout.initial_record().size() + member_index]);
     }));
   }
 }

@@ -51,9 +51,9 @@ class SessionFamily {
   // Emits up to about `row_budget` sessions, shared or separate, that end before `min_open_end`.
   void Fire(int64_t min_open_end, size_t row_budget, OperatorOutput& output);
 
-  // Appends the shared sessions of `slots` to `block`. For each member, its header gets the id and the column numbers
-  // that ReadSharedSessionColumns resolves.
-  void Export(std::span<const uint32_t> slots, StateBlock& block) const;
+  // The exporter appends the shared sessions, and keeps `plan_owner` alive. For each member, the block's header gets
+  // the id and the column numbers that ReadSharedSessionColumns resolves.
+  SessionExporter CreateExporter(std::shared_ptr<const void> plan_owner) const;
   void Restore(std::span<const uint32_t> slots, const SharedSessionColumns& columns);
 
   // Follows a compaction of the keys.
@@ -98,10 +98,12 @@ class SessionFamily {
   // remains.
   bool RemoveDueMembers(uint32_t slot, int64_t min_open_end, std::span<std::vector<uint32_t>> fired_slots);
 
+  static void ExportSessions(const SessionFamilyPlan& plan, std::span<Session* const> sessions, StateBlock& block);
+
   void SeparateKeys();
   void JudgeSharing();
   void EmitSessions(size_t member_index, std::span<const uint32_t> slots, OperatorOutput& output) const;
-  // Appends the start and the end of the member's sessions, as SessionMember::ExportNewest does, and its partials.
+  // Appends the start and the end of the member's sessions, as SessionMember exports them, and its partials.
   void ExportMember(size_t member_index, std::span<const uint32_t> slots, std::vector<ColumnPtr>& columns) const;
 
   const SessionFamilyPlan& plan_;

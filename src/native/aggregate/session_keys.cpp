@@ -78,12 +78,31 @@ void SessionKeys::FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8
                          [&](uint32_t slot) { return slot != KeyTable::kNoSlot && IsLive(table_.GetRecord(slot)); });
 }
 
+void SessionKeys::UnpinKeys(std::span<const TimerWheel::Timer> timers) const {
+  std::vector<uint32_t> slots(timers.size());
+  std::ranges::transform(timers, slots.begin(), [](const TimerWheel::Timer& timer) { return timer.slot; });
+  change_log_.Unpin(slots);
+}
+
 void SessionKeys::CountSession(uint32_t slot, int change) {
   char* record = table_.GetRecord(slot);
   const auto old_count = LoadUnaligned<uint32_t>(record);
   const uint32_t count = old_count + change;
   std::memcpy(record, &count, sizeof(count));
   if (old_count == 0 || count == 0) live_key_count_ += change;
+}
+
+void SessionKeys::Snapshot(const std::string& header, const std::vector<SessionExporter>& exporters,
+                           uint64_t& next_block_id, StateWriter& writer) {
+  const auto share_table = [&] {
+    return [header, exporters, table = table_.ShareRecords()](std::span<const uint32_t> slots) {
+      std::vector<char*> records(slots.size());
+      StateBlock block{header, {slots.size(), table->ExportKeys(RowList(slots), records.data())}};
+      for (const SessionExporter& export_sessions : exporters) export_sessions(records, block);
+      return block;
+    };
+  };
+  change_log_.Write(table_.size(), share_table, next_block_id, writer);
 }
 
 std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
@@ -96,8 +115,8 @@ std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
     new_slots[slot] = kept_slots.size();
     kept_slots.push_back(slot);
   }
-  table_.Compact(kept_slots);
   change_log_.Clear();
+  table_.Compact(kept_slots);
   return new_slots;
 }
 

@@ -11,6 +11,7 @@
 #include "native/window_assigner.h"
 #include "state/change_log.h"
 #include "state/key_table.h"
+#include "state/timer_wheel.h"
 #include "types/batch.h"
 #include "types/order_key.h"
 
@@ -40,6 +41,9 @@ template <typename Function>
   ForEachFlag({chunk.input.columns[filter_column]->data<uint8_t>() + chunk.first_row, chunk.row_count}, function);
 }
 
+// Appends one owner's sessions in `key_records` to `block`. It may outlive that owner. Thread-safe.
+using SessionExporter = std::function<void(std::span<char* const> key_records, StateBlock& block)>;
+
 // The keys of sessions, each with one record in which several owners keep a session. A key is live while any of them
 // has one. Not thread-safe.
 class SessionKeys {
@@ -64,8 +68,15 @@ class SessionKeys {
   std::vector<uint32_t> FindOrInsertKeys(const Batch& batch);
   void FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8_t> is_live) const;
 
+  // Must precede a write to the records of the timers' keys.
+  void UnpinKeys(std::span<const TimerWheel::Timer> timers) const;
+
   // Adds `change` to the number of owners that have a session for the key.
   void CountSession(uint32_t slot, int change);
+
+  // Writes the changed keys as deferred blocks that start with `header` and the key columns.
+  void Snapshot(const std::string& header, const std::vector<SessionExporter>& exporters, uint64_t& next_block_id,
+                StateWriter& writer);
 
   // Frees the keys that are not live if they are many, at a cost proportional to their number. Then returns each key's
   // new slot, which is KeyTable::kNoSlot for those.

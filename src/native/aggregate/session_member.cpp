@@ -29,6 +29,7 @@ SessionMember::SessionMember(AggregateMemberPtr member, SessionKeys& keys)
 
 SessionMember::~SessionMember() {
   if (!layout_.owns_heap_memory()) return;
+  keys_.change_log().UnpinAll();
   for (size_t slot = 0; slot < keys_.table().size(); ++slot) {
     layout_.Reset(GetNewest(slot).GetAccumulators(), heap_bytes_);
   }
@@ -185,6 +186,7 @@ Batch SessionMember::Fire(int64_t min_open_end, size_t row_budget) {
   const size_t older_count = slots.size();
   const std::vector<TimerWheel::Timer> timers =
       newest_timers_.PopBefore(min_open_end, row_budget - older_timers.size());
+  keys_.UnpinKeys(timers);
   for (size_t index = 0; index < timers.size(); ++index) {
     constexpr size_t kPrefetchDistance = 16;
     __builtin_prefetch(&GetNewest(timers[std::min(index + kPrefetchDistance, timers.size() - 1)].slot));
@@ -206,7 +208,8 @@ Batch SessionMember::Fire(int64_t min_open_end, size_t row_budget) {
   return member_->definition.ComputeResults(groups, {starts, ends});
 }
 
-void SessionMember::ExportSessions(std::span<Session* const> sessions, std::vector<ColumnPtr>& columns) const {
+void SessionMember::ExportSessions(const RecordLayout& layout, std::span<Session* const> sessions,
+                                   std::vector<ColumnPtr>& columns) {
   auto starts = std::make_shared<Column>(DataType{TypeKind::kBigInt}, sessions.size());
   auto ends = std::make_shared<Column>(DataType{TypeKind::kBigInt}, sessions.size());
   std::vector<char*> accumulators(sessions.size());
@@ -216,13 +219,15 @@ void SessionMember::ExportSessions(std::span<Session* const> sessions, std::vect
     accumulators[row] = sessions[row]->GetAccumulators();
   }
   columns.insert(columns.end(), {starts, ends});
-  layout_.Export(accumulators, columns);
+  layout.Export(accumulators, columns);
 }
 
-void SessionMember::ExportNewest(std::span<const uint32_t> slots, std::vector<ColumnPtr>& columns) const {
-  std::vector<Session*> sessions(slots.size());
-  std::ranges::transform(slots, sessions.begin(), [&](uint32_t slot) { return &GetNewest(slot); });
-  ExportSessions(sessions, columns);
+SessionExporter SessionMember::CreateNewestExporter() const {
+  return [member = member_, offset = offset_](std::span<char* const> key_records, StateBlock& block) {
+    std::vector<Session*> sessions(key_records.size());
+    std::ranges::transform(key_records, sessions.begin(), [&](char* record) { return &AsSession(record + offset); });
+    ExportSessions(member->layout, sessions, block.rows.columns);
+  };
 }
 
 void SessionMember::SnapshotOlder(const std::string& header, uint64_t& next_block_id, StateWriter& writer) const {
@@ -234,7 +239,7 @@ void SessionMember::SnapshotOlder(const std::string& header, uint64_t& next_bloc
       sessions.push_back(&AsSession(entry->second.get()));
     }
     Batch rows{.row_count = slots.size(), .columns = keys_.table().ExportKeys(slots)};
-    ExportSessions(sessions, rows.columns);
+    ExportSessions(layout_, sessions, rows.columns);
     writer.Add(next_block_id++, {header, std::move(rows)});
   }
 }

@@ -41,8 +41,8 @@ class SessionMember {
   // Checks up to `row_budget` timers, and removes and returns the results of sessions that end before `min_open_end`.
   Batch Fire(int64_t min_open_end, size_t row_budget);
 
-  // Appends the newest session of each slot, or one with the end kNoSession.
-  void ExportNewest(std::span<const uint32_t> slots, std::vector<ColumnPtr>& columns) const;
+  // The exporter appends the newest session of each key, or one with the end kNoSession.
+  SessionExporter CreateNewestExporter() const;
   void RestoreNewest(std::span<const uint32_t> slots, std::span<const ColumnPtr> sessions);
 
   // Writes the older sessions as new blocks, after their keys. Restore them after the newest sessions.
@@ -87,7 +87,8 @@ class SessionMember {
   Session& AddOlder(uint32_t slot, std::unique_ptr<char[]> storage);
   std::unique_ptr<char[]> CopySession(const void* session) const;
 
-  void ExportSessions(std::span<Session* const> sessions, std::vector<ColumnPtr>& columns) const;
+  static void ExportSessions(const RecordLayout& layout, std::span<Session* const> sessions,
+                             std::vector<ColumnPtr>& columns);
 
   AggregateMemberPtr member_;
   const RecordLayout& layout_;

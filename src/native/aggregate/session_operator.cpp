@@ -46,13 +46,12 @@ class SessionOperator final : public Operator {
   }
 
   void Snapshot(StateWriter& writer) override {
-    const auto create_block = [&](std::span<const uint32_t> slots) {
-      StateBlock block{.rows = {slots.size(), keys_.table().ExportKeys(slots)}};
-      ByteWriter(block.header).Write(SessionBlockKind::kSharedSessions);
-      for (const auto& family : families_) family->Export(slots, block);
-      return block;
-    };
-    keys_.change_log().Write(keys_.table().size(), create_block, next_block_id_, writer);
+    std::string header;
+    ByteWriter(header).Write(SessionBlockKind::kSharedSessions);
+    std::vector<SessionExporter> exporters(families_.size());
+    std::ranges::transform(families_, exporters.begin(),
+                           [&](const auto& family) { return family->CreateExporter(plans_); });
+    keys_.Snapshot(header, exporters, next_block_id_, writer);
     for (const auto& family : families_) family->separate_sessions().Snapshot(next_block_id_, writer);
   }
 

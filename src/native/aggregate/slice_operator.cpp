@@ -75,13 +75,13 @@ class SliceOperator final : public Operator {
       if (merged_slot_count_ > 0 && slice_end == slices_.tables().begin()->first) {
         table->SnapshotSuffix(merged_slot_count_, header, next_block_id_, writer);
       } else {
-        table->Snapshot(header, next_block_id_, writer);
+        table->Snapshot(header, member_, next_block_id_, writer);
       }
     }
     for (const auto& [window_end, batches] : late_rows_) {
       writer.Add(next_block_id_++, {MakeHeader(BlockKind::kLateRows, window_end), ConcatenateBatches(batches)});
     }
-    if (running_) running_->Snapshot(MakeHeader(BlockKind::kRunning, 0), next_block_id_, writer);
+    if (running_) running_->Snapshot(MakeHeader(BlockKind::kRunning, 0), member_, next_block_id_, writer);
     if (result_.table) SnapshotResult(writer);
   }
 
