@@ -11,6 +11,7 @@
 #include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/node.h"
+#include "connectors/filesystem/decompressor_cache.h"
 
 namespace lockstep {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 constexpr size_t kMemoryShareDivisor = 2;
 // Each thread has a task in progress and a cache of freed objects.
 constexpr size_t kMemoryPerThread = size_t{32} << 20;
+constexpr size_t kDecompressorShareDivisor = 12;
 constexpr size_t kPartCacheShareDivisor = 32;
 constexpr int kSignalStatusBase = 128;
 
@@ -136,6 +138,8 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
   StartResidentMemoryControl(configuration.node.engine.memory_limit, configuration.node.engine.spill_directory);
+  DecompressorCache::GetProcessCache().Configure(configuration.node.engine.memory_limit / kDecompressorShareDivisor,
+                                                 configuration.node.engine.spill_directory);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;

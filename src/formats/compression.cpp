@@ -39,6 +39,7 @@ class InflateDecompressor final : public StreamDecompressor {
   }
 
   bool IsAtFrameEnd() const override { return state_.block_state == ISAL_BLOCK_FINISH; }
+  size_t GetByteSize() const override { return sizeof(*this); }
 
   void Reset() override {
     isal_inflate_init(&state_);
@@ -64,6 +65,7 @@ class ZstdDecompressor final : public StreamDecompressor {
   }
 
   bool IsAtFrameEnd() const override { return is_at_frame_end_; }
+  size_t GetByteSize() const override { return ZSTD_sizeof_DCtx(context_.get()); }
 
   void Reset() override {
     ZSTD_DCtx_reset(context_.get(), ZSTD_reset_session_only);
@@ -92,6 +94,7 @@ class Lz4Decompressor final : public StreamDecompressor {
   }
 
   bool IsAtFrameEnd() const override { return is_at_frame_end_; }
+  size_t GetByteSize() const override { return 8 << 20; }  // At most an input and an output block of 4 MiB.
 
   void Reset() override {
     // After a complete frame the context is ready for the next one. After an incomplete one, lz4 1.9.4's

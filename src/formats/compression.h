@@ -29,6 +29,9 @@ class StreamDecompressor {
 
   // Starts a new stream.
   virtual void Reset() = 0;
+
+  // The memory that the decompressor holds between calls.
+  virtual size_t GetByteSize() const = 0;
 };
 
 std::unique_ptr<StreamDecompressor> CreateStreamDecompressor(Codec codec);

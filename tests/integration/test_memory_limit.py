@@ -1,11 +1,12 @@
 """State beyond --memory-limit spills: resident memory stays within 25% of the limit, and no row changes."""
 
+import gzip
 import json
 import os
 import subprocess
 
 import pytest
-from event_jobs import ObservedJob, verify_job
+from event_jobs import ObservedJob, count_committed_events, format_event, verify_job, write_event_job
 from large_state_jobs import QUERIES, SOURCE, format_large_state_job
 from lockstep_command import BINARY, FAILED_STATUS
 
@@ -74,6 +75,29 @@ def test_wide_computed_keys_stay_within_the_limit(name, tmp_path):
     (tmp_path / "job.sql").write_text(format_large_state_job(name, 100000, 3000))
     run_capped_job(tmp_path)
     verify_job(tmp_path)
+
+
+def compress_zstd(content):
+    """A frame of raw blocks with a window of 2 MiB, the size that the zstd program uses by default."""
+    blocks = [content[start : start + (128 << 10)] for start in range(0, len(content), 128 << 10)]
+    body = b"".join((len(block) << 3).to_bytes(3, "little") + block for block in blocks)
+    return bytes.fromhex("28b52ffd0058") + body + bytes.fromhex("010000")
+
+
+@pytest.mark.parametrize(
+    ("extension", "compress", "file_count", "padding_size"),
+    [("zst", compress_zstd, 300, 10000), ("gz", gzip.compress, 3000, 1000)],
+)
+def test_compressed_files_stay_within_the_limit(extension, compress, file_count, padding_size, tmp_path):
+    """All files span the same times, so they are read in turn."""
+    line_count = 250
+    lines = "".join(format_event(second) + " " * padding_size + "\n" for second in range(line_count))
+    (tmp_path / "content").write_bytes(compress(lines.encode()))
+    (tmp_path / "input").mkdir()
+    for index in range(file_count):
+        (tmp_path / "input" / f"part-{index:05}.json.{extension}").hardlink_to(tmp_path / "content")
+    run_capped_job(write_event_job(tmp_path))
+    assert count_committed_events(tmp_path) == file_count * line_count
 
 
 def test_paged_heap_that_cannot_grow_fails_the_job(tmp_path):

@@ -10,7 +10,7 @@
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
-#include "formats/compression.h"
+#include "connectors/filesystem/compressed_content.h"
 
 namespace lockstep {
 namespace {
@@ -62,59 +62,15 @@ class PlainContent final : public FileContent {
   bool may_stay_open_ = false;
 };
 
-class CompressedContent final : public FileContent {
- public:
-  CompressedContent(const std::filesystem::path& path, Codec codec) : file_(path), codec_(codec) {}
-
-  size_t Read(uint64_t position, std::span<char> output) override {
-    DiscardBefore(position);
-    while (content_position_ + content_.size() < position + output.size() && DecompressMore()) DiscardBefore(position);
-    return content_.copy(output.data(), output.size());
-  }
-
- private:
-  static constexpr size_t kStepSize = 32 << 10;
-
-  void DiscardBefore(uint64_t position) {
-    const size_t count = std::min<uint64_t>(position - content_position_, content_.size());
-    content_.erase(0, count);
-    content_position_ += count;
-  }
-
-  // Returns false at the end of the file.
-  bool DecompressMore() {
-    if (!decompressor_) decompressor_ = CreateStreamDecompressor(codec_);
-    if (pending_input_.empty()) {
-      input_.resize(kStepSize);
-      pending_input_ = {input_.data(), file_.Read(file_position_, input_)};
-      file_position_ += pending_input_.size();
-    }
-    const bool is_input_end = pending_input_.empty();
-    if (is_input_end && file_position_ == 0) return false;
-    const size_t size = content_.size();
-    content_.resize(size + kStepSize);
-    content_.resize(size + decompressor_->Decompress(pending_input_, std::span(content_).subspan(size)));
-    if (!is_input_end || content_.size() > size) return true;
-    if (!decompressor_->IsAtFrameEnd()) throw JobError("the compressed file is truncated at {} bytes", file_position_);
-    return false;
-  }
-
-  PlainContent file_;
-  Codec codec_;
-  std::unique_ptr<StreamDecompressor> decompressor_;
-  uint64_t file_position_ = 0;
-  std::string input_;
-  std::string_view pending_input_;
-  uint64_t content_position_ = 0;
-  std::string content_;
-};
-
 }  // namespace
 
 std::unique_ptr<FileContent> OpenFileContent(const std::filesystem::path& path) {
   const std::string extension = path.extension();
-  if (extension == ".gz" || extension == ".gzip") return std::make_unique<CompressedContent>(path, Codec::kGzip);
-  if (extension == ".zst") return std::make_unique<CompressedContent>(path, Codec::kZstd);
+  if (extension == ".gz" || extension == ".gzip" || extension == ".zst") {
+    return CreateCompressedContent(std::make_unique<PlainContent>(path),
+                                   extension == ".zst" ? Codec::kZstd : Codec::kGzip,
+                                   DecompressorCache::GetProcessCache());
+  }
   if (extension == ".bz2" || extension == ".xz" || extension == ".deflate") {
     throw JobError("{} files are not supported; use gzip (.gz) or zstd (.zst)", extension);
   }

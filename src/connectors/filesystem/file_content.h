@@ -16,6 +16,9 @@ class FileContent {
   // Fills `output` from `position`, and returns fewer bytes only at the end of the content. `position` must not be
   // below that of the previous call. Throws JobError.
   virtual size_t Read(uint64_t position, std::span<char> output) = 0;
+
+  // Promises that no later Read starts before `position`.
+  virtual void DiscardBefore(uint64_t /*position*/) {}
 };
 
 // Performs no I/O. Throws JobError for a codec that is not supported.

@@ -137,6 +137,7 @@ class FileReader final : public PartitionReader {
       CompleteChunk(*chunk);
       AdvanceCursor(bytes.substr(0, tail_size + split.byte_count), static_cast<int64_t>(record_count),
                     split.line_count);
+      content_->DiscardBefore(cursor_.position - cursor_.tail.size);
       if (is_file_end && split.byte_count == chunk->bytes.size()) content_.reset();
       return chunk;
     }

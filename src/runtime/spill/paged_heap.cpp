@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <tuple>
 
-#include "runtime/spill/spill_file.h"
+#include "common/spill_file.h"
 
 namespace lockstep {
 namespace {

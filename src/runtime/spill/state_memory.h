@@ -3,8 +3,8 @@
 #include <atomic>
 #include <memory>
 
+#include "common/spill_file.h"
 #include "runtime/memory_budget.h"
-#include "runtime/spill/spill_file.h"
 
 namespace lockstep {
 

@@ -1,4 +1,4 @@
-#include "runtime/spill/spill_file.h"
+#include "common/spill_file.h"
 
 #include <unistd.h>
 #include <xxhash.h>
@@ -8,10 +8,12 @@
 #include <system_error>
 
 #include "common/error.h"
-#include "types/column.h"
 
 namespace lockstep {
 namespace {
+
+// Lets a reader append padding without a copy.
+constexpr size_t kSpareCapacity = 64;
 
 // Few distinct capacities make freed space likely to fit. The unused part of an extent is a hole in the file.
 size_t GetCapacity(size_t size) { return std::bit_ceil(std::max<size_t>(size, 4096)); }
@@ -47,7 +49,7 @@ SpillFile::Extent::~Extent() {
 
 std::string SpillFile::Extent::Read() const {
   std::string bytes;
-  bytes.reserve(size_ + Column::kPadding);  // EncodedBuffer appends it.
+  bytes.reserve(size_ + kSpareCapacity);
   bytes.resize(size_);
   for (size_t done = 0; done < size_;) {
     const ssize_t count =

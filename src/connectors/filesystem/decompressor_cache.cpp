@@ -1,0 +1,45 @@
+#include "connectors/filesystem/decompressor_cache.h"
+
+#include "common/error.h"
+
+namespace lockstep {
+
+DecompressorCache& DecompressorCache::GetProcessCache() {
+  static auto* const cache = new DecompressorCache;  // Threads use it until the process exits.
+  return *cache;
+}
+
+void DecompressorCache::Configure(size_t max_byte_size, const std::filesystem::path& spill_directory) {
+  const std::lock_guard lock(mutex_);
+  max_byte_size_ = max_byte_size;
+  spill_file_ = std::make_shared<SpillFile>(spill_directory);
+}
+
+void DecompressorCache::Put(const void* owner, std::unique_ptr<StreamDecompressor> decompressor) {
+  const std::lock_guard lock(mutex_);
+  LOCKSTEP_CHECK(!entries_by_owner_.contains(owner), "owner {} has two decompressors", owner);
+  byte_size_ += decompressor->GetByteSize();
+  while (byte_size_ > max_byte_size_ && !entries_.empty()) RemoveEntry(entries_.begin());
+  entries_by_owner_[owner] = entries_.insert(entries_.end(), {owner, std::move(decompressor)});
+}
+
+std::unique_ptr<StreamDecompressor> DecompressorCache::Take(const void* owner) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_by_owner_.find(owner);
+  return found == entries_by_owner_.end() ? nullptr : RemoveEntry(found->second);
+}
+
+std::shared_ptr<SpillFile> DecompressorCache::GetSpillFile() {
+  const std::lock_guard lock(mutex_);
+  return spill_file_;
+}
+
+std::unique_ptr<StreamDecompressor> DecompressorCache::RemoveEntry(std::list<Entry>::iterator entry) {
+  std::unique_ptr<StreamDecompressor> decompressor = std::move(entry->decompressor);
+  byte_size_ -= decompressor->GetByteSize();
+  entries_by_owner_.erase(entry->owner);
+  entries_.erase(entry);
+  return decompressor;
+}
+
+}  // namespace lockstep

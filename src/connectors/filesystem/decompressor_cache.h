@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "common/spill_file.h"
+#include "formats/compression.h"
+
+namespace lockstep {
+
+// Keeps the decompressors of input files between reads, within a size limit: one for zstd has several MiB, and a table
+// can have thousands of files. The least recently used ones are destroyed. Thread-safe.
+class DecompressorCache {
+ public:
+  static DecompressorCache& GetProcessCache();
+
+  // The defaults are 1 GiB and the temporary directory.
+  void Configure(size_t max_byte_size, const std::filesystem::path& spill_directory);
+
+  // `owner` must have no entry. The newest entry stays even if it exceeds the limit.
+  void Put(const void* owner, std::unique_ptr<StreamDecompressor> decompressor);
+
+  // Returns nullptr if `owner` has no entry, or no longer has one.
+  std::unique_ptr<StreamDecompressor> Take(const void* owner);
+
+  // For the content of files that cannot keep a decompressor.
+  std::shared_ptr<SpillFile> GetSpillFile();
+
+ private:
+  struct Entry {
+    const void* owner = nullptr;
+    std::unique_ptr<StreamDecompressor> decompressor;
+  };
+
+  // Requires `mutex_`.
+  std::unique_ptr<StreamDecompressor> RemoveEntry(std::list<Entry>::iterator entry);
+
+  std::mutex mutex_;  // Guards all other members.
+  size_t max_byte_size_ = size_t{1} << 30;
+  size_t byte_size_ = 0;
+  std::list<Entry> entries_;  // The newest is last.
+  absl::flat_hash_map<const void*, std::list<Entry>::iterator> entries_by_owner_;
+  std::shared_ptr<SpillFile> spill_file_ = std::make_shared<SpillFile>("");
+};
+
+}  // namespace lockstep
