@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs Vireo from one Kafka backlog to Kafka sinks on Lockstep, with each of its clients, and on tuned Flink.
+"""Runs Vireo from one Kafka backlog to Kafka sinks on Lockstep and on tuned Flink.
 
 It needs 32 GB of memory. Run it with PYTHONPATH=tools/servers.
 """
@@ -51,13 +51,13 @@ def read_output(directory: Path, stream: Stream, servers: str, prefix: str) -> O
     return Output(directory / "actual")
 
 
-def run_lockstep(binary: Path, directory: Path, stream: Stream, servers: str, client: str) -> Output:
-    prefix = prepare_run(directory, servers, f"{BACKLOG_OPTIONS}, 'scan.client' = '{client}'", SOURCE_TOPIC)
+def run_lockstep(binary: Path, directory: Path, stream: Stream, servers: str) -> Output:
+    prefix = prepare_run(directory, servers, BACKLOG_OPTIONS, SOURCE_TOPIC)
     options = ["--nodes=3", "--parallelism=2", "--report=report.json"]
     subprocess.run([binary, "run", "kafka.sql", *options], cwd=directory, check=True, capture_output=True)
     report = json.loads((directory / "report.json").read_text())
     cost = report["cpu_seconds"] / report["input_events"] * 1e6
-    print(f"Lockstep, {client} client: {cost:.3f} CPU-s per million events, {report['wall_seconds']:.1f} s", flush=True)
+    print(f"Lockstep: {cost:.3f} CPU-s per million events, {report['wall_seconds']:.1f} s", flush=True)
     return read_output(directory, stream, servers, prefix)
 
 
@@ -110,11 +110,7 @@ def main() -> None:
         with KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS, java_options=("-Xmx2g",)) as cluster:
             servers = cluster.get_bootstrap_servers()
             event_count = produce_backlog(arguments, stream, servers, SOURCE_TOPIC)
-            runs = [
-                run_lockstep(binary, directory / f"{client}-{index}", stream, servers, client)
-                for index in range(3)
-                for client in ("native", "librdkafka")
-            ]
+            runs = [run_lockstep(binary, directory / f"lockstep-{index}", stream, servers) for index in range(3)]
             output = runs[0]
             for other_output in runs[1:]:
                 compare_digests(other_output, output, FINAL_WATERMARKS)

@@ -111,3 +111,6 @@ The script works on 150,000 events. At scale 0.1 the full run was cut off by our
 partitions far ahead and keeps every window open, and tried watermark alignment. Connector 4.0.1 then fails with "No current
 assignment for partition" when it pauses a partition, apparently one that has reached its bounded end. An unbounded source that is
 stopped from outside should avoid that.
+
+The librdkafka consumer is now in `experiments/librdkafka_consumer`, so that the product does not depend on the library. It last runs at
+commit `b50ee8b`.

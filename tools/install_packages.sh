@@ -12,7 +12,7 @@ packages=(
   ca-certificates ccache clang-19 cmake g++ lld-19 ninja-build pkg-config python3 tzdata
   libabsl-dev libasio-dev libboost-context-dev libboost-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev
   libfast-float-dev libfmt-dev libgmock-dev libgtest-dev libicu-dev libisal-dev libjemalloc-dev liblz4-dev libpcre2-dev
-  libpugixml-dev librdkafka-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
+  libpugixml-dev libre2-dev libsimdjson-dev libsnappy-dev libspdlog-dev libssl-dev libxxhash-dev
   libprotobuf-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev protobuf-compiler zlib1g-dev
 )
 needs_python_tools=false

@@ -36,7 +36,10 @@ std::map<int64_t, PartitionTotals> CountPartitionRecords(const proto::Manifest& 
   // Of two pipelines that read a partition, the one that is ahead counts.
   for (const proto::PartitionProgress& progress : manifest.progress()) {
     PartitionTotals& partition = totals.at(MakePartitionId(progress.table_index(), progress.partition_index()));
-    partition.read_count = std::max(partition.read_count, progress.row_count() + progress.malformed_record_count());
+    partition.read_count = std::max(partition.read_count, progress.row_count() + progress.malformed_record_count() +
+                                                              progress.skipped_record_count());
+    partition.skipped_count = std::max(partition.skipped_count, progress.skipped_record_count());
+    partition.partial_count = std::max(partition.partial_count, progress.partial_record_count());
     partition.malformed_count = std::max(partition.malformed_count, progress.malformed_record_count());
   }
   return totals;

@@ -19,12 +19,14 @@ struct PartitionTotals {
   uint64_t read_count = 0;
   uint64_t late_count = 0;  // Dropped by at least one query.
   uint64_t malformed_count = 0;
-  uint64_t outlier_count = 0;  // These are also accepted or late.
+  uint64_t skipped_count = 0;
+  uint64_t partial_count = 0;  // These and the outliers are also accepted or late.
+  uint64_t outlier_count = 0;
 
-  uint64_t GetAcceptedCount() const { return read_count - late_count - malformed_count; }
+  uint64_t GetAcceptedCount() const { return read_count - late_count - malformed_count - skipped_count; }
 };
 
-// Calls `consume` with each retained late, malformed and outlier record of `job` once, by table, partition and offset,
+// Calls `consume` with each retained record of the audit trail of `job` once, by table, partition and offset,
 // and then with each late result, in the form of docs/audit.md. Returns the totals in the same order. Sorts in about
 // `memory_limit` bytes. Blocks.
 std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,

@@ -23,7 +23,10 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
                        .watermark = progress.watermark(),
                        .is_finished = progress.is_finished(),
                        .row_count = progress.row_count(),
-                       .malformed_record_count = progress.malformed_record_count()};
+                       .malformed_record_count = progress.malformed_record_count(),
+                       .skipped_record_count = progress.skipped_record_count(),
+                       .partial_record_count = progress.partial_record_count(),
+                       .outlier_count = progress.outlier_count()};
   state.is_watermark_provisional = progress.is_watermark_provisional();
   return state;
 }
@@ -83,6 +86,9 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state) {
   progress.set_is_finished(state.is_finished);
   progress.set_row_count(state.row_count);
   progress.set_malformed_record_count(state.malformed_record_count);
+  progress.set_skipped_record_count(state.skipped_record_count);
+  progress.set_partial_record_count(state.partial_record_count);
+  progress.set_outlier_count(state.outlier_count);
   return progress;
 }
 
@@ -116,11 +122,17 @@ InputCounts CountInput(const proto::Manifest& manifest) {
     InputCounts& counts = partition_counts[MakePartitionId(progress.table_index(), progress.partition_index())];
     counts.row_count = std::max(counts.row_count, progress.row_count());
     counts.malformed_record_count = std::max(counts.malformed_record_count, progress.malformed_record_count());
+    counts.skipped_record_count = std::max(counts.skipped_record_count, progress.skipped_record_count());
+    counts.partial_record_count = std::max(counts.partial_record_count, progress.partial_record_count());
+    counts.outlier_count = std::max(counts.outlier_count, progress.outlier_count());
   }
   InputCounts total;
   for (const auto& [partition_id, counts] : partition_counts) {
     total.row_count += counts.row_count;
     total.malformed_record_count += counts.malformed_record_count;
+    total.skipped_record_count += counts.skipped_record_count;
+    total.partial_record_count += counts.partial_record_count;
+    total.outlier_count += counts.outlier_count;
   }
   return total;
 }

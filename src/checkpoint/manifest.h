@@ -35,6 +35,9 @@ void SetPartitions(proto::Manifest& manifest, int table_index, const std::vector
 struct InputCounts {
   uint64_t row_count = 0;
   uint64_t malformed_record_count = 0;
+  uint64_t skipped_record_count = 0;
+  uint64_t partial_record_count = 0;
+  uint64_t outlier_count = 0;
 };
 
 // Since the job began. A partition that two pipelines read counts once.

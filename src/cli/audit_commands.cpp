@@ -70,7 +70,8 @@ void PrintJsonLine(const nlohmann::ordered_json& object) {
 }
 
 void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint_id, bool prints_json) {
-  std::vector<TextRow> rows = {{"TABLE", "PARTITION", "NAME", "READ", "ACCEPTED", "LATE", "MALFORMED", "OUTLIERS"}};
+  std::vector<TextRow> rows = {
+      {"TABLE", "PARTITION", "NAME", "READ", "ACCEPTED", "LATE", "MALFORMED", "SKIPPED", "PARTIAL", "OUTLIERS"}};
   for (const PartitionTotals& partition : totals) {
     const nlohmann::ordered_json object = {{"table", partition.table_name},
                                            {"partition", partition.partition_index},
@@ -79,6 +80,8 @@ void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint
                                            {"accepted", partition.GetAcceptedCount()},
                                            {"late", partition.late_count},
                                            {"malformed", partition.malformed_count},
+                                           {"skipped", partition.skipped_count},
+                                           {"partial", partition.partial_count},
                                            {"outliers", partition.outlier_count}};
     if (prints_json) PrintJsonLine(object);
     TextRow& row = rows.emplace_back();
@@ -122,7 +125,8 @@ void AddVerifyCommand(CLI::App& app) {
 
 void AddAuditCommand(CLI::App& app) {
   auto arguments = std::make_shared<AuditArguments>();
-  CLI::App& command = *app.add_subcommand("audit", "Show which records of a job were late, malformed or outliers");
+  CLI::App& command =
+      *app.add_subcommand("audit", "Show which records of a job were late, malformed, skipped or outliers");
   arguments->AddTo(command);
   command.add_flag("--json", arguments->prints_json, "Print each partition's totals as a JSON line");
   auto* records = command.add_flag("--records", arguments->lists_records, "Print each record as a JSON line instead");

@@ -74,11 +74,18 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
   if (!arguments.report_path.empty()) WriteReport(arguments.report_path, report);
   if (status.record.state() == proto::JobRecord::FAILED) throw JobError("{}", status.record.error());
   const auto get_count = [&](const char* key) { return report[key].get<uint64_t>(); };
+  if (const uint64_t count =
+          get_count("malformed_records") + get_count("skipped_records") + get_count("partial_records")) {
+    spdlog::warn("{} records were ignored in whole or in part; `lockstep audit --records` lists them", count);
+  }
   PrintOutcome(spdlog::level::info,
-               fmt::format("{} at checkpoint {}: {} input events, {} output rows, {} late rows; {:.2f} s, {:.2f} CPU-s",
+               fmt::format("{} at checkpoint {}: {} input events, {} output rows, {} late rows; {} malformed, {} "
+                           "skipped, {} partial and {} outlier records; {:.2f} s, {:.2f} CPU-s",
                            status.record.state() == proto::JobRecord::FINISHED ? "Finished" : "Stopped",
                            get_count("checkpoint_count"), get_count("input_events"), get_count("output_rows"),
-                           get_count("late_rows"), elapsed_time.count(), report["cpu_seconds"].get<double>()));
+                           get_count("late_rows"), get_count("malformed_records"), get_count("skipped_records"),
+                           get_count("partial_records"), get_count("outlier_records"), elapsed_time.count(),
+                           report["cpu_seconds"].get<double>()));
 }
 
 void RunJob(const RunArguments& arguments) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "cluster/input_validation.h"
 
 namespace lockstep {
 namespace {
@@ -27,7 +28,7 @@ void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
   if (manifest.is_final()) return;
   for (const auto& [table_index, source] : plan.connectors.sources) {
     std::vector<PartitionInfo> known;
-    if (manifest.checkpoint_id() > 0 || !source->IsBounded()) known = GetPartitions(manifest, table_index);
+    if (manifest.checkpoint_id() > 0 || source->KeepsFirstListing()) known = GetPartitions(manifest, table_index);
     std::vector<PartitionInfo> partitions = source->ListPartitions(known);
     if (!CanGrow(*source, manifest, table_index) && partitions.size() > known.size()) {
       spdlog::warn("table '{}': ignoring {} partitions that appeared after the job began, such as '{}'",
@@ -37,6 +38,7 @@ void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
     }
     SetPartitions(manifest, table_index, partitions);
   }
+  ValidateConsumedInput(plan, manifest);
 }
 
 bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest) {

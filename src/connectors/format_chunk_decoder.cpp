@@ -2,6 +2,9 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
+#include "formats/text/prefix.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -13,22 +16,35 @@ bool IsMetadata(const TableDefinition& table, const FieldPath& field) {
   return static_cast<size_t>(field.front()) >= table.physical_columns.size();
 }
 
+bool IsBlankLine(const MalformedRecord& record) {
+  std::string_view payload = record.payload;
+  ConsumePrefix(payload, kByteOrderMark);
+  return record.kind == MalformedRecord::Kind::kSkipped && payload.find_first_not_of(" \t\r") == std::string_view::npos;
+}
+
 }  // namespace
 
-FormatChunkDecoder::FormatChunkDecoder(TablePtr table, const Format& format, const std::vector<FieldPath>& fields,
-                                       DecodeMode mode)
-    : table_(std::move(table)), fields_(fields), ignores_parse_errors_(format.IgnoresParseErrors()) {
+FormatChunkDecoder::FormatChunkDecoder(TablePtr table, const Format& format, RecordSkips skips,
+                                       const std::vector<FieldPath>& fields, DecodeMode mode)
+    : table_(std::move(table)),
+      skips_(std::move(skips)),
+      fields_(fields),
+      ignores_parse_errors_(format.IgnoresParseErrors()) {
   std::vector<FieldPath> physical_fields = fields;
   std::erase_if(physical_fields, [&](const FieldPath& field) { return IsMetadata(*table_, field); });
   decoder_ = format.CreateDecoder(physical_fields, mode);
 }
 
 DecodedRows FormatChunkDecoder::Decode(const RecordChunk& chunk) {
-  DecodedRows decoded = decoder_->Decode(chunk.records);
-  if (!ignores_parse_errors_ && !decoded.malformed_records.empty()) {
-    const MalformedRecord& record = decoded.malformed_records.front();
-    ThrowMalformedRecord(*table_, chunk.partition_index, DescribeRecord(chunk, record.offset), record);
+  const std::string name = GetPartitionName(chunk);
+  std::vector<Record> storage;
+  std::vector<MalformedRecord> skipped_records;
+  DecodedRows decoded = decoder_->Decode(skips_.FilterRecords(name, chunk.records, storage, skipped_records));
+  if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !ignores_parse_errors_) {
+    ThrowMalformedRecord(*table_, chunk.partition_index, name, DescribeRecord(chunk, record->offset), *record);
   }
+  std::erase_if(decoded.malformed_records, IsBlankLine);
+  MergeMalformedRecords(std::move(skipped_records), decoded.malformed_records);
   if (decoded.rows.columns.size() < fields_.size()) InsertMetadataColumns(chunk, decoded.rows);
   return decoded;
 }
@@ -55,12 +71,25 @@ std::vector<uint32_t> FindRecordIndexes(std::span<const Record> records, const B
   return record_indexes;
 }
 
-void ThrowMalformedRecord(const TableDefinition& table, int partition_index, std::string_view location,
-                          const MalformedRecord& record) {
-  throw JobError("malformed record in table '{}', partition {}, offset {} ({}): {}. The record is: {}{}", table.name,
-                 partition_index, record.offset, location, record.reason,
+const MalformedRecord* FindParseFailure(const DecodedRows& decoded) {
+  const std::vector<MalformedRecord>& records = decoded.malformed_records;
+  return !records.empty() && records.back().kind == MalformedRecord::Kind::kMalformed ? &records.back() : nullptr;
+}
+
+void ThrowMalformedRecord(const TableDefinition& table, int partition_index, std::string_view partition_name,
+                          std::string_view location, const MalformedRecord& record) {
+  throw JobError("malformed record in table '{}', partition {}, offset {} ({}): {}. The record is: {}{}. {}",
+                 table.name, partition_index, record.offset, location, record.reason,
                  absl::CHexEscape(record.payload.substr(0, kMaxQuotedPayloadSize)),
-                 record.payload.size() > kMaxQuotedPayloadSize ? "..." : "");
+                 record.payload.size() > kMaxQuotedPayloadSize ? "..." : "",
+                 DescribeSkipRemedy(table.name, partition_name, record.offset, record.offset));
+}
+
+void MergeMalformedRecords(std::vector<MalformedRecord> added, std::vector<MalformedRecord>& records) {
+  if (added.empty()) return;
+  std::ranges::move(added, std::back_inserter(records));
+  std::ranges::stable_sort(records, {}, [](const auto& record) { return std::pair(record.offset, record.kind); });
+  records.erase(std::ranges::unique(records, {}, &MalformedRecord::offset).begin(), records.end());
 }
 
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "connectors/record_skips.h"
 #include "connectors/source.h"
 
 namespace lockstep {
@@ -13,12 +14,15 @@ namespace lockstep {
 // from it to supply what only its chunks know.
 class FormatChunkDecoder : public ChunkDecoder {
  public:
-  FormatChunkDecoder(TablePtr table, const Format& format, const std::vector<FieldPath>& fields, DecodeMode mode);
+  FormatChunkDecoder(TablePtr table, const Format& format, RecordSkips skips, const std::vector<FieldPath>& fields,
+                     DecodeMode mode);
 
   DecodedRows Decode(const RecordChunk& chunk) override;
 
  protected:
   Decoder& decoder() { return *decoder_; }
+
+  virtual std::string GetPartitionName(const RecordChunk& chunk) const = 0;
 
   // Returns text for the error about the record at `offset`, such as "topic-3" or "file a.json, line 7".
   virtual std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const = 0;
@@ -31,6 +35,7 @@ class FormatChunkDecoder : public ChunkDecoder {
   void InsertMetadataColumns(const RecordChunk& chunk, Batch& rows) const;
 
   TablePtr table_;
+  RecordSkips skips_;
   std::vector<FieldPath> fields_;
   bool ignores_parse_errors_;
   std::unique_ptr<Decoder> decoder_;
@@ -39,8 +44,15 @@ class FormatChunkDecoder : public ChunkDecoder {
 // Returns, for each of `rows`, the index in `records` of the record that it came from.
 std::vector<uint32_t> FindRecordIndexes(std::span<const Record> records, const Batch& rows);
 
+// Returns the record at which a decoder without ignore-parse-errors has stopped, or nullptr.
+const MalformedRecord* FindParseFailure(const DecodedRows& decoded);
+
 // Throws the JobError for a malformed record. `location` is as in FormatChunkDecoder::DescribeRecord.
-[[noreturn]] void ThrowMalformedRecord(const TableDefinition& table, int partition_index, std::string_view location,
+[[noreturn]] void ThrowMalformedRecord(const TableDefinition& table, int partition_index,
+                                       std::string_view partition_name, std::string_view location,
                                        const MalformedRecord& record);
+
+// Merges `added` into `records`. An offset keeps one entry: malformed before skipped before partial.
+void MergeMalformedRecords(std::vector<MalformedRecord> added, std::vector<MalformedRecord>& records);
 
 }  // namespace lockstep

@@ -131,6 +131,13 @@ class Source {
   // unreachable, and JobError if a known partition was replaced or has disappeared.
   virtual std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const = 0;
 
+  // Whether a restart before the first checkpoint keeps the first listing, because another could start later.
+  virtual bool KeepsFirstListing() const { return !IsBounded(); }
+
+  // Throws JobError if `partition`, which has ended at `end`, has gained records since. Blocks.
+  virtual void CheckFinishedPartition(int /*partition_index*/, const PartitionInfo& /*partition*/,
+                                      const ReadPosition& /*end*/) const {}
+
   // nullptr if the source has no servers of its own.
   virtual std::shared_ptr<const ServerMonitor> GetServerMonitor() const { return nullptr; }
 

@@ -9,6 +9,8 @@ namespace lockstep {
 
 std::unique_ptr<RecordSplitter> Format::CreateSplitter() const { return std::make_unique<LineSplitter>(); }
 
+bool IsFileTable(OptionReader& options) { return options.FindString("connector") == "filesystem"; }
+
 std::shared_ptr<const Format> CreateFormat(const std::string& name, const std::string& option_prefix,
                                            const Schema& schema, OptionReader& options) {
   if (name == "json") return CreateJsonFormat(option_prefix, schema, options);

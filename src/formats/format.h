@@ -25,16 +25,25 @@ struct Record {
 // A larger line, Avro block or CSV record in a file is refused.
 inline constexpr size_t kMaxRecordSize = 64 << 20;
 
+// A record that did not take effect in full. The audit trail lists it.
 struct MalformedRecord {
+  enum class Kind : uint8_t {
+    kMalformed,  // It yielded no row because it cannot be parsed.
+    kSkipped,    // It yielded no row for another reason: it is a tombstone, lacks a key, or an operator skipped it.
+    kPartial,    // It yielded rows, and the rest of its payload was ignored.
+  };
+
   int64_t offset = 0;
   std::string reason;
   std::string payload;
+  Kind kind = Kind::kMalformed;
+  int64_t record_count = 1;  // A skipped range that could not be read has one entry for all its offsets.
 };
 
 struct DecodedRows {
   // `rows.order.positions` holds each row's position. No column points into a record.
   Batch rows;
-  // Records that yielded no row because they are malformed. Without ignore-parse-errors decoding stops at the first.
+  // By ascending offset. Without ignore-parse-errors, decoding stops at the first of kind kMalformed.
   std::vector<MalformedRecord> malformed_records;
 };
 
@@ -103,6 +112,9 @@ class Format {
   virtual std::string GetFileHeader() const { return ""; }
   virtual std::unique_ptr<Encoder> CreateFileEncoder() const { return CreateEncoder(); }
 };
+
+// Flink reads files and messages by slightly different rules.
+bool IsFileTable(OptionReader& options);
 
 // Creates the format `name` from the options that start with `option_prefix`, such as "json." or "value.json.".
 // Throws PlanError. Performs no I/O.

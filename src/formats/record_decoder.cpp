@@ -37,6 +37,12 @@ void ThrowInvalidValue(std::string_view text, const DataType& type) {
                        text.size() > kMaxQuotedSize ? "..." : "", type.ToString());
 }
 
+std::vector<bool> FindUsedColumns(const Schema& schema, const std::vector<FieldPath>& fields) {
+  std::vector<bool> is_used(schema.size());
+  for (const FieldPath& field : fields) is_used[field.front()] = true;
+  return is_used;
+}
+
 const DataType& GetFieldType(const Schema& schema, const FieldPath& field) {
   const DataType* type = &schema[field.front()].type;
   for (const int index : std::span(field).subspan(1)) type = &GetChildType(*type, index);
@@ -123,12 +129,22 @@ void RecordDecoder::RunFastPath(std::span<const Record> records, std::span<Colum
 // Fills `parsed_rows_`. Returns false if decoding must stop.
 bool RecordDecoder::ParseRecord(const Record& record, std::vector<MalformedRecord>& malformed_records) {
   parsed_rows_.clear();
-  if (record.payload.data() == nullptr) return true;
+  using enum MalformedRecord::Kind;
+  const auto report_record = [&](MalformedRecord::Kind kind, const char* reason) {
+    malformed_records.push_back({record.offset, reason, std::string(record.payload), kind});
+  };
+  if (record.payload.data() == nullptr) {
+    report_record(kSkipped, "it is null");
+    return true;
+  }
   try {
     parser_->Parse(record.payload, parsed_rows_);
+    if (parsed_rows_.empty()) report_record(kSkipped, "it holds no row");
+  } catch (const TrailingTextError& error) {
+    report_record(parsed_rows_.empty() ? kSkipped : kPartial, error.what());
   } catch (const MalformedError& error) {
     if (!ignores_parse_errors_) parsed_rows_.clear();
-    if (parsed_rows_.empty()) malformed_records.push_back({record.offset, error.what(), std::string(record.payload)});
+    report_record(parsed_rows_.empty() ? kMalformed : kPartial, error.what());
     return ignores_parse_errors_;
   }
   return true;

@@ -18,6 +18,12 @@ class MalformedError : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
+// Text follows the rows of a record. As in Flink it is ignored, also without ignore-parse-errors.
+class TrailingTextError : public MalformedError {
+ public:
+  using MalformedError::MalformedError;
+};
+
 // Throws MalformedError that quotes the start of `text`.
 [[noreturn]] void ThrowInvalidValue(std::string_view text, const DataType& type);
 
@@ -43,6 +49,9 @@ class FastPath {
 
 // Creates a fast path with one column for each of `fields`, none of which contains another. It may return nullptr.
 using FastPathFactory = std::function<std::unique_ptr<FastPath>(const std::vector<FieldPath>& fields)>;
+
+// Returns, for each column of `schema`, whether any of `fields` lies in it.
+std::vector<bool> FindUsedColumns(const Schema& schema, const std::vector<FieldPath>& fields);
 
 const DataType& GetFieldType(const Schema& schema, const FieldPath& field);
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "connectors/source.h"
+#include "formats/format.h"
 #include "state/key_hash.h"
 #include "types/order_key.h"
 
@@ -25,6 +26,16 @@ struct PartitionState {
   // Totals since the job began.
   uint64_t row_count = 0;
   uint64_t malformed_record_count = 0;
+  uint64_t skipped_record_count = 0;
+  uint64_t partial_record_count = 0;
+  uint64_t outlier_count = 0;
+
+  void CountDroppedRecord(const MalformedRecord& record) {
+    using enum MalformedRecord::Kind;
+    if (record.kind == kMalformed) malformed_record_count += record.record_count;
+    if (record.kind == kSkipped) skipped_record_count += record.record_count;
+    if (record.kind == kPartial) partial_record_count += record.record_count;
+  }
 };
 
 struct SnapshotBlock {

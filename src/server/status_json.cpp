@@ -105,6 +105,9 @@ void AddCheckpointedFigures(const JobStatus& status, Json& job) {
   const InputCounts input = CountInput(*status.manifest);
   job.update({{"input_events", input.row_count},
               {"malformed_records", input.malformed_record_count},
+              {"skipped_records", input.skipped_record_count},
+              {"partial_records", input.partial_record_count},
+              {"outlier_records", input.outlier_count},
               {"output_rows", SumCounts(statistics.output_row_counts())},
               {"late_rows", SumCounts(statistics.late_row_counts())},
               {"peak_open_groups", statistics.peak_open_group_count()},

@@ -25,7 +25,7 @@ uint64_t GetSeedCount() {
 }
 
 // Returns the exact content of each row, and each error, by position.
-std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded) {
+std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded, bool includes_partial_records) {
   std::map<int64_t, std::string> descriptions;
   for (size_t row = 0; row < decoded.rows.row_count; ++row) {
     std::string& text = descriptions[decoded.rows.order.positions->data<int64_t>()[row]];
@@ -41,8 +41,11 @@ std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded) {
       });
     }
   }
-  for (const MalformedRecord& record : decoded.malformed_records)
-    descriptions[MakePosition(record.offset)] = record.reason;
+  for (const MalformedRecord& record : decoded.malformed_records) {
+    if (record.kind != MalformedRecord::Kind::kPartial || includes_partial_records) {
+      descriptions[MakePosition(record.offset)] += record.reason;
+    }
+  }
   return descriptions;
 }
 
@@ -78,12 +81,14 @@ class DecoderFuzzTest : public testing::Test {
     for (std::span<const Record> rest = records.get(); !rest.empty() && !HasFailure();) {
       const std::span<const Record> chunk = rest.first(std::min(rest.size(), 1 + input.DrawIndex(150)));
       const DecodedRows expected = plain->Decode(chunk);
-      const bool has_stopped = !format.IgnoresParseErrors() && !expected.malformed_records.empty();
-      const size_t valid_count = has_stopped ? expected.malformed_records[0].offset - chunk[0].offset : chunk.size();
-      auto expected_rows = DescribeRows(expected);
-      ExpectSameRows(expected_rows, DescribeRows(fast->Decode(chunk)), payloads);
+      const bool has_stopped = !format.IgnoresParseErrors() && !expected.malformed_records.empty() &&
+                               expected.malformed_records.back().kind == MalformedRecord::Kind::kMalformed;
+      const size_t valid_count =
+          has_stopped ? expected.malformed_records.back().offset - chunk[0].offset : chunk.size();
+      ExpectSameRows(DescribeRows(expected, true), DescribeRows(fast->Decode(chunk), true), payloads);
+      auto expected_rows = DescribeRows(expected, /*includes_partial_records=*/false);
       if (has_stopped) expected_rows.erase(std::prev(expected_rows.end()));
-      ExpectSameRows(expected_rows, DescribeRows(scan->Decode(chunk.first(valid_count))), payloads);
+      ExpectSameRows(expected_rows, DescribeRows(scan->Decode(chunk.first(valid_count)), false), payloads);
       if (has_stopped) scan->Decode(chunk.subspan(valid_count, 1));  // Any result is allowed, but no crash.
       row_count_ += expected.rows.row_count;
       malformed_count_ += expected.malformed_records.size();

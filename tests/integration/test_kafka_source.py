@@ -28,29 +28,26 @@ from server_process import wait_until
 pytestmark = pytest.mark.xdist_group("kafka")
 
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
-each_client = pytest.mark.parametrize("client", ["native", "librdkafka"])
 
 
-@each_client
-def test_reads_every_codec_and_batches_larger_than_a_fetch(kafka, driver, tmp_path, client):
+def test_reads_every_codec_and_batches_larger_than_a_fetch(kafka, driver, tmp_path):
     topic = create_topic(driver, 3, settings={"max.message.bytes": 10 << 20})
     for index, codec in enumerate(CODECS):
         settings = {"compression.type": codec, "batch.size": 200_000, "max.request.size": 10 << 20}
         driver.produce(topic, make_messages(range(index * 3000, index * 3000 + 2997), 3, 300), settings)
         driver.produce(topic, make_messages(range(index * 3000 + 2997, index * 3000 + 3000), 3, 3 << 20), settings)
-    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | {"scan.client": client}))
+    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED))
     assert read_file_ids(tmp_path) == list(range(15000))
 
 
-@each_client
 @pytest.mark.parametrize("isolation_level", ["read_committed", "read_uncommitted"])
-def test_interleaved_transactions_match_the_java_consumer(kafka, driver, tmp_path, client, isolation_level):
+def test_interleaved_transactions_match_the_java_consumer(kafka, driver, tmp_path, isolation_level):
     topic = create_topic(driver)
     outcomes = [None, None, "abort", "commit", "commit", None, "abort", "abort", None, "commit", "commit", "abort"]
     for index, outcome in enumerate(outcomes):
         settings = {"transactional.id": f"{topic}-{index % 2}", "compression.type": CODECS[index % 2]}
         driver.produce(topic, make_messages(range(index * 500, index * 500 + 500), 1, 2000), settings, outcome)
-    options = {"scan.client": client, "properties.isolation.level": isolation_level}
+    options = {"properties.isolation.level": isolation_level}
     run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | options))
     assert len(read_file_ids(tmp_path)) == (3000 if isolation_level == "read_committed" else 6000)
     assert read_file_ids(tmp_path) == consume_ids(driver, topic, isolation_level)
@@ -78,7 +75,7 @@ def test_compaction_gaps_and_tombstones(kafka, driver, tmp_path):
         ({"scan.startup.mode": "timestamp", "scan.startup.timestamp-millis": 1009}, [9]),
         (
             {"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": "partition:1,offset:3"},
-            [0, 2, 4, 6, 7, 8, 9],
+            [4, 6, 7, 8, 9],
         ),
         ({"scan.startup.mode": None, "properties.auto.offset.reset": "latest"}, [4, 6, 8]),
         ({"scan.bounded.mode": "timestamp", "scan.bounded.timestamp-millis": 1003}, [0, 1, 2]),
@@ -101,15 +98,14 @@ def test_startup_and_bounded_modes(kafka, driver, tmp_path, options, expected_id
     assert read_file_ids(tmp_path) == expected_ids
 
 
-@each_client
-def test_keys_metadata_and_topic_lists(kafka, driver, tmp_path, client):
+def test_keys_metadata_and_topic_lists(kafka, driver, tmp_path):
     first, second = create_topic(driver, 2), create_topic(driver)
     driver.produce(first, [Message('{"id":1}', 1, '{"name":"a"}', 1500, {"trace": "t1"}), Message('{"id":2}', 1)])
     driver.produce(second, [Message('[{"id":3},{"id":4}]', 0, '{"name":"b"}', 2500)])
     columns = """key_name STRING, id INT, topic STRING METADATA, part INT METADATA FROM 'partition',
         record_offset BIGINT METADATA FROM 'offset', created TIMESTAMP_LTZ(3) METADATA FROM 'timestamp',
         headers MAP<STRING, BYTES> METADATA"""
-    options = {"key.format": "json", "key.fields": "key_name", "key.fields-prefix": "key_", "scan.client": client}
+    options = {"key.format": "json", "key.fields": "key_name", "key.fields-prefix": "key_"}
     source = get_table_options(kafka, f"{first};{second}") | BOUNDED | options | {"value.fields-include": "EXCEPT_KEY"}
     sink_columns = "a STRING, b INT, c STRING, d INT, e BIGINT, f TIMESTAMP_LTZ(3), g MAP<STRING, BYTES>"
     run_job(write_job(tmp_path, source, FILE_SINK, columns, sink_columns))
@@ -269,7 +265,8 @@ def test_secure_source_and_sink(kafka, driver, tmp_path, protocol, mechanism):
     assert stored_files and not any(SASL_PASSWORD.encode() in path.read_bytes() for path in stored_files)
 
 
-def test_pkcs12_stores(kafka, driver, tmp_path):
+@pytest.mark.parametrize("encryption_options", [[], ["-legacy"]])
+def test_pkcs12_stores(kafka, driver, tmp_path, encryption_options):
     topic = create_topic(driver)
     driver.produce(topic, make_messages([1]))
     options = get_secure_options(kafka, topic, "SSL") | BOUNDED
@@ -279,6 +276,7 @@ def test_pkcs12_stores(kafka, driver, tmp_path):
             "pkcs12",
             "-export",
             *arguments,
+            *encryption_options,
             "-passout",
             "pass:store-password",
             "-out",

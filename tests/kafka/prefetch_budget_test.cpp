@@ -10,18 +10,18 @@ namespace {
 TEST(PrefetchBudgetTest, LoansStayWithinTheTotalAndPassToOtherReaders) {
   constexpr size_t kTotalSize = 8 << 20;
   PrefetchBudget budget(kTotalSize);
-  std::array<size_t, 4> loans{};
-  for (size_t index = 0; index < loans.size(); ++index) budget.AddReader();
+  std::array<size_t, 4> extra_quotas{};
+  for (size_t index = 0; index < extra_quotas.size(); ++index) budget.AddReader();
   size_t granted_size = 0;
-  for (size_t& loan : loans) {
-    for (int step = 0; step < 10; ++step) budget.Grow(loan);
-    granted_size += budget.GetReaderBudget(loan);
+  for (size_t& extra_quota_bytes : extra_quotas) {
+    for (int step = 0; step < 10; ++step) budget.Grow(extra_quota_bytes);
+    granted_size += budget.GetReaderBudget(extra_quota_bytes);
   }
   EXPECT_EQ(granted_size, kTotalSize);
-  EXPECT_EQ(loans[1], 0);
-  budget.Shrink(loans[0], /*used_size=*/0);
-  budget.Grow(loans[1]);
-  EXPECT_EQ(budget.GetReaderBudget(loans[1]), kTotalSize / 4);
+  EXPECT_EQ(extra_quotas[1], 0);
+  budget.Shrink(extra_quotas[0], /*used_size=*/0);
+  budget.Grow(extra_quotas[1]);
+  EXPECT_EQ(budget.GetReaderBudget(extra_quotas[1]), kTotalSize / 4);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace lockstep {
 
 // A file as the job first saw it.
 struct InputFile {
+  std::string partition_name;
   std::filesystem::path path;
   int64_t size = 0;
   int64_t modification_time_ms = 0;

@@ -63,6 +63,10 @@ class FileChunkDecoder final : public FormatChunkDecoder {
   }
 
  private:
+  std::string GetPartitionName(const RecordChunk& chunk) const override {
+    return static_cast<const FileChunk&>(chunk).file->partition_name;
+  }
+
   std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const override {
     const auto& file_chunk = static_cast<const FileChunk&>(chunk);
     const int64_t line = file_chunk.FindLine(offset);
@@ -101,6 +105,7 @@ class FileSource final : public Source {
         options.RefuseOption("source.path.regex-pattern", error.what());
       }
     }
+    skips_ = RecordSkips::ReadOption(options);
     ValidateMetadata(*table_);
     if (watermark_options_.order == ScanOrder::kAppend) archive_fields_ = ReadArchiveFields(options);
   }
@@ -131,6 +136,20 @@ class FileSource final : public Source {
     return known;
   }
 
+  void CheckFinishedPartition(int partition_index, const PartitionInfo& partition,
+                              const ReadPosition& end) const override {
+    if (DescribeFile(partition.name).descriptor == partition.descriptor) return;
+    const auto reader = Session(*this).OpenPartition(partition_index, partition, end, nullptr);
+    int64_t end_offset = end.offset;
+    while (const auto chunk = reader->Read(size_t{1} << 20).chunk) end_offset = chunk->next_offset;
+    if (skips_.FindNextOffset(partition.name, end.offset) >= end_offset) return;
+    throw JobError(
+        "table '{}', partition {}, offset {} (file {}): {} records were appended after the job had read the file to "
+        "its end, and can no longer take effect. {}",
+        table_->name, partition_index, end.offset, GetPath(partition.name).string(), end_offset - end.offset,
+        DescribeSkipRemedy(table_->name, partition.name, end.offset, end_offset - 1));
+  }
+
   std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
     auto session = std::make_unique<Session>(*this);
     if (archive_fields_.empty()) return session;
@@ -138,7 +157,7 @@ class FileSource final : public Source {
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return std::make_unique<FileChunkDecoder>(table_, *format_, fields, mode);
+    return std::make_unique<FileChunkDecoder>(table_, *format_, skips_, fields, mode);
   }
 
  private:
@@ -149,7 +168,7 @@ class FileSource final : public Source {
 
     std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                    const ReadPosition& position, Task /*on_readable*/) override {
-      InputFile file{.path = ResolveFileName(root_, partition.name)};
+      InputFile file{.partition_name = partition.name, .path = ResolveFileName(root_, partition.name)};
       std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms;
       return CreateFileReader(table_name_, partition_index, std::move(file), format_->CreateSplitter(), position);
     }
@@ -200,6 +219,7 @@ class FileSource final : public Source {
   const WatermarkOptions watermark_options_;
   std::shared_ptr<const Format> format_;
   std::optional<std::regex> path_pattern_;
+  RecordSkips skips_;
   std::vector<FieldPath> archive_fields_;  // Empty unless the table is in append order.
 };
 

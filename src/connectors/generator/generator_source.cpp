@@ -150,11 +150,16 @@ class GeneratorSession final : public SourceSession {
   std::jthread waker_;
 };
 
+std::string FormatPartitionName(int partition_index) { return fmt::format("part-{:04}", partition_index); }
+
 class GeneratorChunkDecoder final : public FormatChunkDecoder {
  public:
   using FormatChunkDecoder::FormatChunkDecoder;
 
  private:
+  std::string GetPartitionName(const RecordChunk& chunk) const override {
+    return FormatPartitionName(chunk.partition_index);
+  }
   std::string DescribeRecord(const RecordChunk& /*chunk*/, int64_t /*offset*/) const override { return "generated"; }
   void FillMetadata(const RecordChunk& /*chunk*/, const MetadataColumn& metadata,
                     std::span<const uint32_t> /*record_indexes*/, Column& /*column*/) const override {
@@ -192,6 +197,7 @@ class GeneratorSource final : public Source {
  public:
   explicit GeneratorSource(const ConnectorContext& context)
       : table_(context.table),
+        skips_(RecordSkips::ReadOption(context.options)),
         parameters_(ReadParameters(context.options)),
         is_real_time_(context.options.GetBool("real-time", false)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)),
@@ -219,7 +225,7 @@ class GeneratorSource final : public Source {
     const std::string descriptor = identity + std::to_string(is_real_time_ ? GetWallTimeMs() : 0);
     std::vector<PartitionInfo> partitions;
     for (const double rate : ComputePartitionRates(parameters_)) {
-      partitions.push_back({fmt::format("part-{:04}", partitions.size()), descriptor, rate});
+      partitions.push_back({FormatPartitionName(static_cast<int>(partitions.size())), descriptor, rate});
     }
     return partitions;
   }
@@ -230,11 +236,12 @@ class GeneratorSource final : public Source {
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return std::make_unique<GeneratorChunkDecoder>(table_, *format_, fields, mode);
+    return std::make_unique<GeneratorChunkDecoder>(table_, *format_, skips_, fields, mode);
   }
 
  private:
   const TablePtr table_;
+  const RecordSkips skips_;
   const VireoParameters parameters_;
   const bool is_real_time_;
   const WatermarkOptions watermark_options_;

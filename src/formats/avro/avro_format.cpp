@@ -73,7 +73,7 @@ std::shared_ptr<const Format> CreateAvroFormat(const std::string& option_prefix,
 
 std::shared_ptr<const Format> CreateConfluentAvroFormat(const std::string& option_prefix, const Schema& schema,
                                                         OptionReader& options) {
-  if (options.FindString("connector") == "filesystem") options.RefuseOption("format", "files use the format 'avro'");
+  if (IsFileTable(options)) options.RefuseOption("format", "files use the format 'avro'");
   AvroTable table = DescribeTable(schema, FindRegistryOption(option_prefix, "schema", options), true, options.table());
   table.registry = std::make_shared<SchemaRegistry>(option_prefix, options);
   auto get_prefix = [registry = table.registry, avro = table.schema, subject = ReadSubject(option_prefix, options)] {

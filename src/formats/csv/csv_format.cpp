@@ -20,11 +20,17 @@ class CsvFormat final : public Format {
   bool IgnoresParseErrors() const override { return options_.ignores_parse_errors; }
 
   std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+    // Flink's file source does not convert unused columns.
+    Schema schema = schema_;
+    const std::vector<bool> is_used = FindUsedColumns(schema, fields);
+    for (size_t index = 0; options_.reads_files && index < schema.size(); ++index) {
+      if (!is_used[index]) schema[index].type = {TypeKind::kString};
+    }
     const FastPathFactory create_fast_path = [&](const std::vector<FieldPath>& decoded_fields) {
-      return mode == DecodeMode::kPlain ? nullptr : CreateCsvFastPath(schema_, decoded_fields, options_);
+      return mode == DecodeMode::kPlain ? nullptr : CreateCsvFastPath(schema, decoded_fields, options_);
     };
-    return std::make_unique<RecordDecoder>(schema_, fields, options_.ignores_parse_errors,
-                                           CreateCsvParser(schema_, options_), create_fast_path);
+    return std::make_unique<RecordDecoder>(schema, fields, options_.ignores_parse_errors,
+                                           CreateCsvParser(schema, options_), create_fast_path);
   }
 
   std::unique_ptr<Encoder> CreateEncoder() const override { return CreateCsvEncoder(schema_, options_); }
@@ -62,7 +68,7 @@ void ValidateColumn(const Field& column, const TableDefinition& table) {
 
 std::shared_ptr<const Format> CreateCsvFormat(const std::string& option_prefix, const Schema& schema,
                                               OptionReader& options) {
-  CsvOptions csv;
+  CsvOptions csv{.reads_files = IsFileTable(options)};
   csv.delimiter = FindCharacter(options, option_prefix + "field-delimiter", true).value_or(',');
   csv.element_delimiter = FindCharacter(options, option_prefix + "array-element-delimiter").value_or(';');
   csv.escape = FindCharacter(options, option_prefix + "escape-character");

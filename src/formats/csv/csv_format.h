@@ -8,6 +8,7 @@ namespace lockstep {
 
 // The options of Flink's 'csv' format. Its characters are ASCII.
 struct CsvOptions {
+  bool reads_files = false;
   char delimiter = ',';
   char element_delimiter = ';';
   std::optional<char> quote = '"';

@@ -54,6 +54,7 @@ class CsvParser final : public RecordParser {
   void Parse(std::string_view payload, std::vector<Row>& rows) override {
     ConsumePrefix(payload, kByteOrderMark);
     SkipCsvComments(options_, payload);
+    if (payload.empty() && !options_.reads_files) throw MalformedError("the message has no CSV record");
     if (!simdjson::validate_utf8(payload)) throw MalformedError("the record is not valid UTF-8");
     Row row;
     row.reserve(schema_.size());
@@ -77,6 +78,9 @@ class CsvParser final : public RecordParser {
     }
     row.resize(schema_.size());
     rows.push_back(std::move(row));
+    if (!TrimJavaWhitespace(payload).empty()) {
+      throw TrailingTextError("{} bytes follow the first CSV record", payload.size());
+    }
   }
 
  private:
@@ -85,7 +89,9 @@ class CsvParser final : public RecordParser {
       return ConvertCsvField(text_, column.type, options_);
     } catch (const MalformedError& error) {
       throw MalformedError("field '{}': {}{}", column.name, error.what(),
-                           text_ == column.name ? " (as in Flink, a header line is data)" : "");
+                           text_ == column.name ? " (as in Flink, a header line is data)"
+                           : text_.empty()      ? " (set 'csv.null-literal' = '' to read empty fields as NULL)"
+                                                : "");
     }
   }
 

@@ -19,8 +19,14 @@ class JsonFormat final : public Format {
     const FastPathFactory create_fast_path = [&](const std::vector<FieldPath>& decoded_fields) {
       return mode == DecodeMode::kPlain ? nullptr : CreateJsonFastPath(schema_, decoded_fields, options_, is_scan);
     };
-    return std::make_unique<RecordDecoder>(schema_, fields, options_.ignores_parse_errors,
-                                           std::make_unique<JsonParser>(schema_, options_), create_fast_path);
+    // Flink's file source does not convert unused columns. With the other two options, skipping them would make a
+    // query's rows or errors depend on the columns that other queries use.
+    const bool skips_unused_columns =
+        options_.reads_files && !options_.ignores_parse_errors && !options_.fails_on_missing_field;
+    auto parser = std::make_unique<JsonParser>(
+        schema_, options_, skips_unused_columns ? FindUsedColumns(schema_, fields) : std::vector<bool>());
+    return std::make_unique<RecordDecoder>(schema_, fields, options_.ignores_parse_errors, std::move(parser),
+                                           create_fast_path);
   }
 
   std::unique_ptr<Encoder> CreateEncoder() const override { return CreateJsonEncoder(schema_, options_); }
@@ -44,7 +50,7 @@ void ValidateMapKeys(const Schema& fields, const TableDefinition& table) {
 
 std::shared_ptr<const Format> CreateJsonFormat(const std::string& option_prefix, const Schema& schema,
                                                OptionReader& options) {
-  JsonOptions json;
+  JsonOptions json{.reads_files = IsFileTable(options)};
   json.fails_on_missing_field = options.GetBool(option_prefix + "fail-on-missing-field", false);
   json.ignores_parse_errors = options.GetBool(option_prefix + "ignore-parse-errors", false);
   if (json.fails_on_missing_field && json.ignores_parse_errors) {

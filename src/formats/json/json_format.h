@@ -6,6 +6,7 @@ namespace lockstep {
 
 // The options of Flink's 'json' format.
 struct JsonOptions {
+  bool reads_files = false;
   enum class NullKeyMode { kFail, kDrop, kLiteral };
 
   bool fails_on_missing_field = false;

@@ -220,7 +220,10 @@ void JsonIndex::Build(std::span<const std::string_view> payloads, uint32_t* open
       if (first_block == kDeclined) continue;
       const uint32_t count =
           FindDelimiters<Set>(payloads[index], masks, first_block, {&symbols_[size_], &offsets_[size_]}, spacing);
-      if (!PairBrackets(size_, size_ + count) || symbols_[size_ + lengths_[size_] - 1] != '}') continue;
+      if (!PairBrackets(size_, size_ + count)) continue;
+      const uint32_t closer = size_ + lengths_[size_] - 1;
+      const char* end = payloads[index].end();
+      if (symbols_[closer] != '}' || SkipJsonWhitespace(&payloads[index][offsets_[closer]] + 1, end) != end) continue;
       openers[index] = std::exchange(size_, size_ + lengths_[size_]);
     }
     has_spacing_ = spacing != 0;

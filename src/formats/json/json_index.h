@@ -28,7 +28,7 @@ class JsonIndex {
   Delimiters GetDelimiters() const { return {symbols_.data(), offsets_.data(), lengths_.data()}; }
 
   // Indexes `payloads`, which have Record::kPadding, and sets each of `openers` to its record's first delimiter or to
-  // kDeclined. An accepted record starts with a pair of braces, is valid UTF-8, has only valid escapes and none outside
+  // kDeclined. An accepted record is a pair of braces, is valid UTF-8, has only valid escapes and none outside
   // strings, and has at most one string between two delimiters. What else lies between them is not checked, nor that
   // inner brackets pair with their own kind.
   void Build(std::span<const std::string_view> payloads, uint32_t* openers);

@@ -49,7 +49,7 @@ JsonLayout::JsonLayout(std::string_view payload, std::span<const JsonLeaf> leave
     }
     std::fill_n(is_present.begin() + static_cast<ptrdiff_t>(leaf.field->first_column), leaf.field->column_count, true);
   }
-  // It includes the closing brace. Whatever follows that is ignored, so a longer record matches too.
+  // It includes the closing brace.
   AddLiteral({position, payload.data() + payload.size()});
   for (size_t index = 0; index < column_count; ++index) {
     if (!is_present[index]) missing_columns_.push_back(index);
@@ -89,6 +89,10 @@ void JsonLayout::Decode(RecordTile& tile, JsonValueReader& reader, std::vector<u
       if (step.has_value)
         ReadValues(step.field, step.field != nullptr ? step.field->reader : step.validator, tile, reader, failed_rows);
     }
+    // The parser reports text after the object.
+    tile.Advance(failed_rows, [](const RecordCursor& cursor) LOCKSTEP_INLINE {
+      return cursor.position == cursor.end ? cursor.position : nullptr;
+    });
   });
   for (const size_t column_index : missing_columns_) reader.SetNulls(column_index, tile.rows());
 }

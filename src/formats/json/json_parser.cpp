@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "expression/map_order.h"
+#include "formats/json/json_syntax.h"
 #include "formats/json/json_tree_text.h"
 #include "formats/text/prefix.h"
 #include "formats/text/scalar_text.h"
@@ -33,10 +34,11 @@ std::optional<Value> ToValue(const std::optional<T>& content) {
 
 }  // namespace
 
-JsonParser::JsonParser(const Schema& schema, JsonOptions options)
+JsonParser::JsonParser(const Schema& schema, JsonOptions options, std::vector<bool> is_column_used)
     : row_type_{.kind = TypeKind::kRow, .fields = schema},
       options_(std::move(options)),
-      has_decimal_(HasDecimal(row_type_)) {}
+      has_decimal_(HasDecimal(row_type_)),
+      is_column_used_(std::move(is_column_used)) {}
 
 void JsonParser::Parse(std::string_view payload, std::vector<Row>& rows) {
   ConsumePrefix(payload, kByteOrderMark);
@@ -44,7 +46,7 @@ void JsonParser::Parse(std::string_view payload, std::vector<Row>& rows) {
   if (tokenizer_.Advance() == JsonToken::kEnd) return;
   if (tokenizer_.token() != JsonToken::kBeginArray) {
     rows.push_back(ConvertRow(row_type_));
-    return;
+    return CheckRecordEnd(payload);
   }
   while (tokenizer_.Advance() != JsonToken::kEndArray) {
     if (std::ssize(rows) == kMaxRowsPerRecord) {
@@ -52,6 +54,14 @@ void JsonParser::Parse(std::string_view payload, std::vector<Row>& rows) {
       throw MalformedError("a top-level JSON array has more than {} elements", kMaxRowsPerRecord);
     }
     rows.push_back(ConvertRow(row_type_));
+  }
+  CheckRecordEnd(payload);
+}
+
+void JsonParser::CheckRecordEnd(std::string_view payload) const {
+  const char* end = payload.data() + payload.size();
+  if (const char* text = SkipJsonWhitespace(tokenizer_.cursor(), end); text < end) {
+    throw TrailingTextError("{} bytes follow the first JSON value", end - text);
   }
 }
 
@@ -101,7 +111,11 @@ Row JsonParser::ConvertRow(const DataType& type) {
       continue;
     }
     try {
-      row[index] = ConvertNullable(type.fields[index].type);
+      if (&type == &row_type_ && !is_column_used_.empty() && !is_column_used_[index]) {
+        tokenizer_.SkipChildren();
+      } else {
+        row[index] = ConvertNullable(type.fields[index].type);
+      }
     } catch (const JsonSyntaxError&) {
       throw;
     } catch (const MalformedError& error) {

@@ -14,7 +14,8 @@ namespace lockstep {
 // an array stands in for a scalar. Not thread-safe.
 class JsonParser final : public RecordParser {
  public:
-  JsonParser(const Schema& schema, JsonOptions options);
+  // A column that is false in `is_column_used` is not converted, and is NULL. By default all are used.
+  JsonParser(const Schema& schema, JsonOptions options, std::vector<bool> is_column_used = {});
 
   void Parse(std::string_view payload, std::vector<Row>& rows) override;
 
@@ -31,6 +32,7 @@ class JsonParser final : public RecordParser {
   Row ConvertMap(const DataType& type);
   std::optional<Value> ConvertScalar(const DataType& type);
 
+  void CheckRecordEnd(std::string_view payload) const;
   void RequireToken(JsonToken token, std::string_view description);
   void AdvanceWithinRecord();
   size_t FindField(const DataType& type, std::string_view name);
@@ -38,6 +40,7 @@ class JsonParser final : public RecordParser {
   const DataType row_type_;
   const JsonOptions options_;
   const bool has_decimal_;
+  const std::vector<bool> is_column_used_;
   absl::flat_hash_map<const DataType*, absl::flat_hash_map<std::string_view, size_t>> field_indexes_;
   JsonTokenizer tokenizer_;
 };

@@ -29,9 +29,9 @@ bool JsonValueReader::ReadRecord(std::string_view payload, uint32_t row, std::ve
   const char* end = payload.data() + payload.size();
   const char* text = SkipJsonWhitespace(end - payload.size(), end);
   leaves_ = leaves;
-  const bool is_read = text < end && *text == '{' && ReadObject(root_, text, end, row) != nullptr;
+  const char* object_end = text < end && *text == '{' ? ReadObject(root_, text, end, row) : nullptr;
   leaves_ = nullptr;
-  return is_read;
+  return object_end != nullptr && SkipJsonWhitespace(object_end, end) == end;
 }
 
 const char* JsonValueReader::ReadMember(JsonField* field, const char* text, const char* end, uint32_t row) {

@@ -96,8 +96,10 @@ std::string OutputCollector::FormatDrops(std::vector<int> query_indexes) const {
 
 void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_override) {
   for (const auto& [partition_id, record] : table.malformed_records) {
-    AppendAuditLine("malformed", partition_id, MakePosition(record.offset),
-                    fmt::format(R"("reason":{},"payload":{})", QuoteJson(record.reason),
+    static constexpr std::string_view kKindNames[] = {"malformed", "skipped", "partial"};
+    const std::string count = record.record_count == 1 ? "" : fmt::format(R"("count":{},)", record.record_count);
+    AppendAuditLine(kKindNames[static_cast<int>(record.kind)], partition_id, MakePosition(record.offset),
+                    fmt::format(R"({}"reason":{},"payload":{})", count, QuoteJson(record.reason),
                                 QuoteJson(std::string_view(record.payload).substr(0, kMaxAuditPayloadSize))));
   }
   for (const WatermarkOverride& added : table.overrides) {

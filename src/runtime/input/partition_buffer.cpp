@@ -233,6 +233,7 @@ void PartitionBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
   for (; !overrides_.empty() && overrides_.front().first < cut; overrides_.pop_front()) {
     const auto& [key, watermark_override] = overrides_.front();
     epoch.overrides.push_back(watermark_override);
+    if (watermark_override.kind == WatermarkOverride::Kind::kOutlier) ++state_.outlier_count;
     if (!options_.reports_watermark_changes) continue;
     // An outlier takes back the change that it made while it was provisional.
     const bool is_outlier = watermark_override.kind == WatermarkOverride::Kind::kOutlier;
@@ -279,7 +280,7 @@ void PartitionBuffer::ConsumePositions(BufferedChunk& buffered, int64_t end_posi
   for (size_t& index = buffered.reported_malformed_count;
        index < records.size() && MakePosition(records[index].offset) < end_position; ++index) {
     epoch.malformed_records.emplace_back(partition_id_, records[index]);
-    ++state_.malformed_record_count;
+    state_.CountDroppedRecord(records[index]);
   }
   state_.position = std::max(state_.position, end_position);
   state_.resume_token = buffered.chunk->resume_token;

@@ -16,7 +16,8 @@ namespace {
 
 constexpr size_t kMinWakeupSize = 8 << 10;
 constexpr size_t kMaxWakeupSize = 1 << 20;
-constexpr int kMaxWakeupDelayMs = 20;  // On a slow network, any byte then counts as progress.
+constexpr int kMaxWakeupDelayMs = 20;                       // On a slow network, any byte then counts as progress.
+constexpr std::chrono::milliseconds kAddressTimeout{3000};  // After it, the host's next address is tried.
 
 std::string DescribeErrno(int code = errno) { return std::generic_category().message(code); }
 
@@ -34,7 +35,9 @@ BrokerSocket::BrokerSocket(const BrokerAddress& address, std::chrono::millisecon
     socket_ = FileDescriptor(::socket(candidate->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     error = socket_.is_open() && ::connect(socket_.get(), candidate->ai_addr, candidate->ai_addrlen) == 0 ? 0 : errno;
     if (error == EINPROGRESS) {
-      WaitUntilReady(POLLOUT);
+      error = ETIMEDOUT;
+      const bool is_last = candidate->ai_next == nullptr;
+      if (!PollSocket(POLLOUT, is_last ? timeout_ : std::min(timeout_, kAddressTimeout))) continue;
       socklen_t size = sizeof(error);
       ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     }
@@ -116,14 +119,18 @@ bool BrokerSocket::IsClosedByPeer() const {
 }
 
 void BrokerSocket::WaitUntilReady(int16_t events) const {
+  if (!PollSocket(events, timeout_)) ThrowFailure(fmt::format("no progress within {} ms", timeout_.count()));
+}
+
+bool BrokerSocket::PollSocket(int16_t events, std::chrono::milliseconds timeout) const {
   pollfd descriptors[] = {{socket_.get(), events, 0}, {cancellation_descriptor_, POLLIN, 0}};
   int ready_count = 0;
   do {
-    ready_count = ::poll(descriptors, std::size(descriptors), static_cast<int>(timeout_.count()));
+    ready_count = ::poll(descriptors, std::size(descriptors), static_cast<int>(timeout.count()));
   } while (ready_count < 0 && errno == EINTR);
   if (ready_count < 0) ThrowFailure(DescribeErrno());
-  if (ready_count == 0) ThrowFailure(fmt::format("no progress within {} ms", timeout_.count()));
   if (descriptors[1].revents != 0) ThrowFailure("it was cancelled");
+  return ready_count > 0;
 }
 
 void BrokerSocket::HandleTlsResult(int result) const {

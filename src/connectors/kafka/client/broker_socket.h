@@ -35,6 +35,8 @@ class BrokerSocket final : public ByteStream {
  private:
   void WaitForExpectedBytes();
   void WaitUntilReady(int16_t events) const;
+  // Returns false if none of `events` occurs within `timeout`.
+  bool PollSocket(int16_t events, std::chrono::milliseconds timeout) const;
   // Waits if the TLS call that returned `result` should be repeated, and throws otherwise.
   void HandleTlsResult(int result) const;
   [[noreturn]] void ThrowFailure(std::string_view cause) const;

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/pkcs12.h>
+#include <openssl/provider.h>
 
 #include <csignal>
 #include <vector>
@@ -49,6 +50,9 @@ KeyStore ReadPkcs12Store(const KeyStoreOptions& options) {
         "`keytool -importkeystore -deststoretype pkcs12`",
         options.location);
   }
+  // Older versions of keytool and OpenSSL encrypt certificates with RC2. No TLS 1.2 cipher suite uses this provider.
+  [[maybe_unused]] static const OSSL_PROVIDER* const legacy_provider =
+      OSSL_PROVIDER_try_load(nullptr, "legacy", /*retain_fallbacks=*/1);
   EVP_PKEY* key = nullptr;
   X509* certificate = nullptr;
   STACK_OF(X509)* others = nullptr;

@@ -4,6 +4,8 @@ namespace lockstep {
 namespace {
 
 constexpr int32_t kMaxResponseBytes = 16 << 20;
+// With a minimum of 0 bytes a broker waits only for tiered storage, for which Kafka before 3.8 uses this timeout.
+constexpr int32_t kMaxRemoteReadMs = 5000;
 constexpr uint32_t kDivergingEpochTag = 0;
 
 FetchedPartition ReadFetchedPartition(const TopicId& topic_id, WireReader& reader, BufferPool& pool) {
@@ -46,7 +48,7 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
     }
   }
   WireWriter request;
-  request.WriteInt32(/*replica id*/ -1).WriteInt32(/*max wait ms*/ 0).WriteInt32(/*min bytes*/ 0);
+  request.WriteInt32(/*replica id*/ -1).WriteInt32(kMaxRemoteReadMs).WriteInt32(/*min bytes*/ 0);
   request.WriteInt32(kMaxResponseBytes).WriteInt8(reads_committed ? 1 : 0);
   request.WriteInt32(/*session id*/ 0).WriteInt32(/*session epoch: no session*/ -1).WriteLength(topics.size());
   for (const std::span<const PartitionFetch> topic : topics) {

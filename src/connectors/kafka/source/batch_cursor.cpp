@@ -12,7 +12,7 @@ constexpr size_t kLz4BlockSize = 64 << 10;
 
 BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPosition position, ConsumeOptions options,
                          std::shared_ptr<BufferPool> pool)
-    : partition_(std::move(partition)), position_(position), options_(options), pool_(std::move(pool)) {}
+    : partition_(std::move(partition)), position_(position), options_(std::move(options)), pool_(std::move(pool)) {}
 
 void BatchCursor::Append(FetchedPartition fetched) {
   if (fetched.batches.empty()) return;
@@ -52,6 +52,20 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
   records_per_byte_ = static_cast<double>(chunk->records.size()) / static_cast<double>(chunk_size);
   chunk->next_offset = position_.offset;
   chunk->resume_token = MakeResumeToken(begin, position_);
+  return chunk;
+}
+
+std::unique_ptr<KafkaChunk> BatchCursor::SkipOffsets(int64_t end_offset, std::string reason) {
+  LOCKSTEP_CHECK(fetches_.empty(), "{} bytes precede the skipped offsets", buffered_byte_count_);
+  const LogPosition begin = std::exchange(position_, {std::min(end_offset, partition_->stop_offset)});
+  auto chunk = std::make_unique<KafkaChunk>();
+  chunk->partition = partition_;
+  chunk->next_offset = position_.offset;
+  chunk->resume_token = MakeResumeToken(begin, position_);
+  chunk->skipped_range = {.offset = begin.offset,
+                          .reason = std::move(reason),
+                          .kind = MalformedRecord::Kind::kSkipped,
+                          .record_count = position_.offset - begin.offset};
   return chunk;
 }
 

@@ -25,6 +25,9 @@ class BatchCursor {
   // Throws JobError for a corrupt batch.
   std::unique_ptr<KafkaChunk> ReadChunk(size_t max_bytes);
 
+  // Returns a chunk without records that reports the offsets up to `end_offset` as skipped. Requires no buffered bytes.
+  std::unique_ptr<KafkaChunk> SkipOffsets(int64_t end_offset, std::string reason);
+
   size_t buffered_byte_count() const { return buffered_byte_count_; }
   int64_t offset() const { return position_.offset; }
   bool IsFinished() const { return position_.offset >= partition_->stop_offset; }

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/batch_cursor.h"
 #include "connectors/kafka/source/prefetch_budget.h"
 #include "connectors/kafka/source/prefetch_state.h"
@@ -46,7 +47,7 @@ struct Subscription {
   Broker* broker = nullptr;  // nullptr while the leader is unknown.
   std::list<SubscriptionPtr>::iterator broker_entry;
   int32_t leader_epoch = -1;
-  size_t loan = 0;                             // Of the PrefetchBudget.
+  size_t extra_quota_bytes = 0;                // Of the PrefetchBudget.
   uint64_t assignment_count = 0;               // A response to an earlier assignment is discarded.
   ReadStatus last_status = ReadStatus::kData;  // With any other, the reader awaits a signal.
 };
@@ -61,7 +62,7 @@ class FetchSession final : public SourceSession {
  public:
   FetchSession(std::shared_ptr<ConnectionContext> context, ConsumeOptions options, size_t max_buffered_bytes)
       : context_(std::move(context)),
-        options_(options),
+        options_(std::move(options)),
         pool_(std::make_shared<BufferPool>(max_buffered_bytes / 2)),
         cancellation_(::eventfd(0, EFD_CLOEXEC)),
         budget_(max_buffered_bytes) {
@@ -115,17 +116,24 @@ class FetchSession final : public SourceSession {
       const std::scoped_lock lock(session_.mutex_);
       session_.MoveSubscription(subscription_, nullptr);
       session_.subscriptions_.erase(subscription_);
-      session_.budget_.RemoveReader(subscription_->loan);
+      session_.budget_.RemoveReader(subscription_->extra_quota_bytes);
     }
 
     ReadResult Read(size_t max_bytes) override {
-      if (cursor_.IsFinished()) return {.status = ReadStatus::kFinished, .unread_record_count = 0};
+      if (cursor_.IsFinished() || is_topic_deleted_) return {.status = ReadStatus::kFinished, .unread_record_count = 0};
       try {
         ReadResult result = TakeFetches();
-        if (result.status == ReadStatus::kData) ReadChunk(max_bytes, result);
+        if (result.status != ReadStatus::kData) return result;
+        if (cursor_.buffered_byte_count() > 0) {
+          ReadChunk(max_bytes, result);
+        } else {
+          result.chunk = SkipGap();
+        }
+        result.chunk->partition_index = partition_index_;
         return result;
       } catch (const JobError& error) {
-        throw JobError("Kafka partition {}: {}", subscription_->state.partition().GetName(), error.what());
+        throw JobError("table '{}', Kafka partition {}: {}", session_.options_.skips.table_name(),
+                       subscription_->state.partition().GetName(), error.what());
       }
     }
 
@@ -137,7 +145,7 @@ class FetchSession final : public SourceSession {
       const ReadStatus status = cursor_.buffered_byte_count() > 0 ? ReadStatus::kData : state.GetStatus(Clock::now());
       if (std::exchange(subscription_->last_status, status) == ReadStatus::kData && status == ReadStatus::kPending &&
           state.HasResponse() && state.HasBacklog()) {
-        session_.budget_.Grow(subscription_->loan);
+        session_.budget_.Grow(subscription_->extra_quota_bytes);
       }
       return {.status = status, .unread_record_count = state.CountUnreadRecords(cursor_.offset())};
     }
@@ -145,28 +153,64 @@ class FetchSession final : public SourceSession {
     void ReadChunk(size_t max_bytes, ReadResult& result) {
       const size_t byte_count = cursor_.buffered_byte_count();
       result.chunk = cursor_.ReadChunk(max_bytes);
-      result.chunk->partition_index = partition_index_;
       const std::scoped_lock lock(session_.mutex_);
-      const bool was_urgent = session_.IsUrgent(subscription_);
+      const bool needed_immediate_fetch = session_.NeedsImmediateFetch(subscription_);
       subscription_->state.Release(byte_count - cursor_.buffered_byte_count());
       result.unread_record_count = subscription_->state.CountUnreadRecords(cursor_.offset());
       Broker* broker = subscription_->broker;
-      if (broker != nullptr && !was_urgent && session_.IsUrgent(subscription_)) broker->wakeup.notify_one();
+      if (broker != nullptr && !needed_immediate_fetch && session_.NeedsImmediateFetch(subscription_))
+        broker->wakeup.notify_one();
+    }
+
+    std::unique_ptr<KafkaChunk> SkipGap() {
+      PrefetchState& state = subscription_->state;
+      std::unique_lock lock(session_.mutex_);
+      LOCKSTEP_CHECK(state.gap() != PrefetchState::Gap::kNone, "no batch at offset {}", cursor_.offset());
+      if (state.gap() == PrefetchState::Gap::kTopicDeleted) {
+        is_topic_deleted_ = true;
+        auto chunk =
+            cursor_.SkipOffsets(cursor_.offset() + 1, "the topic was deleted, with any records from this offset on");
+        chunk->skipped_range->record_count = 0;  // It is unknown.
+        return chunk;
+      }
+      const int64_t end_offset =
+          session_.options_.skips.records().FindNextOffset(state.partition().GetName(), cursor_.offset());
+      if (end_offset == cursor_.offset()) {
+        lock.unlock();
+        ThrowOffsetOutOfRange(state.partition(), end_offset);
+      }
+      state.ResumeAt(end_offset);
+      return cursor_.SkipOffsets(end_offset,
+                                 fmt::format("it has expired, and is listed in '{}'", RecordSkips::kOptionKey));
+    }
+
+    // Blocks: a failed fetch does not tell where the log starts.
+    [[noreturn]] void ThrowOffsetOutOfRange(const KafkaPartition& partition, int64_t offset) const {
+      KafkaClient client(session_.context_, session_.cancellation_.get());
+      const std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
+      if (!topic || topic->id != partition.topic_id) throw TransientError("topic '{}' was deleted", partition.topic);
+      const int64_t start_offset = ListOffsets(client, *topic, kEarliestTimestamp).at(partition.partition);
+      if (offset >= start_offset) throw JobError("offset {} is out of range: the log was truncated", offset);
+      throw JobError(
+          "offset {} is out of range: retention or an administrator deleted the records before offset {}. {}", offset,
+          start_offset,
+          DescribeSkipRemedy(session_.options_.skips.table_name(), partition.GetName(), offset, start_offset - 1));
     }
 
     FetchSession& session_;
     const int partition_index_;
     const SubscriptionPtr subscription_;
     BatchCursor cursor_;
+    bool is_topic_deleted_ = false;
   };
 
   // The methods below require the mutex, except the three loops, which take it.
 
   bool CanFetch(const SubscriptionPtr& subscription) const {
-    return subscription->state.CanFetch(budget_.GetReaderBudget(subscription->loan));
+    return subscription->state.CanFetch(budget_.GetReaderBudget(subscription->extra_quota_bytes));
   }
 
-  bool IsUrgent(const SubscriptionPtr& subscription) const {
+  bool NeedsImmediateFetch(const SubscriptionPtr& subscription) const {
     return subscription->state.HasBacklog() && CanFetch(subscription);
   }
 
@@ -199,7 +243,7 @@ class FetchSession final : public SourceSession {
     try {
       operation();
     } catch (const TransientError& error) {
-      WarnOccasionally(error);
+      LogRateLimitedWarning(error);
       MoveSubscription(subscription, nullptr);
       metadata_wakeup_.notify_one();
     } catch (...) {
@@ -207,7 +251,7 @@ class FetchSession final : public SourceSession {
     }
   }
 
-  void WarnOccasionally(const TransientError& error) {
+  void LogRateLimitedWarning(const TransientError& error) {
     if (is_stopped_ || Clock::now() < next_warning_time_) return;
     next_warning_time_ = Clock::now() + kWarningInterval;
     spdlog::warn("retrying to read from Kafka: {}", error.what());
@@ -243,7 +287,8 @@ class FetchSession final : public SourceSession {
       // A broker that enforces a quota answers at once with nothing.
       if (!has_progress) broker.wakeup.wait_until(lock, start_time + 1ms, [&] { return is_stopped_; });
       broker.wakeup.wait_until(lock, poll_time + interval, [&] {
-        return is_stopped_ || std::ranges::any_of(broker.subscriptions, [&](auto& entry) { return IsUrgent(entry); });
+        return is_stopped_ ||
+               std::ranges::any_of(broker.subscriptions, [&](auto& entry) { return NeedsImmediateFetch(entry); });
       });
     }
   }
@@ -282,8 +327,8 @@ class FetchSession final : public SourceSession {
     std::vector<PartitionFetch> request;
     std::vector<SubscriptionPtr> postponed;
     for (const SubscriptionPtr& subscription : broker.subscriptions) {
-      if (!(polls_all ? CanFetch(subscription) : IsUrgent(subscription))) continue;
-      const size_t budget = budget_.GetReaderBudget(subscription->loan);
+      if (!(polls_all ? CanFetch(subscription) : NeedsImmediateFetch(subscription))) continue;
+      const size_t budget = budget_.GetReaderBudget(subscription->extra_quota_bytes);
       const PartitionFetch fetch = subscription->state.MakeFetch(subscription->leader_epoch, budget);
       const InFlightFetch in_flight{subscription, subscription->assignment_count};
       if (fetches.try_emplace({fetch.topic_id, fetch.partition}, in_flight).second) {
@@ -309,7 +354,7 @@ class FetchSession final : public SourceSession {
       UpdateSubscription(subscription, [&] {
         const size_t size = fetched.batches.size();
         const bool has_batches = subscription->state.AcceptResponse(std::move(fetched), start_time);
-        if (!subscription->state.HasBacklog()) budget_.Shrink(subscription->loan, size);
+        if (!subscription->state.HasBacklog()) budget_.Shrink(subscription->extra_quota_bytes, size);
         if (!has_batches) return;
         // A partition that got nothing, as when its next batch exceeds its limit, thus comes to be the first.
         broker.subscriptions.splice(broker.subscriptions.end(), broker.subscriptions, subscription->broker_entry);
@@ -371,12 +416,19 @@ class FetchSession final : public SourceSession {
         if (partition.topic != name || (error && subscription->broker != nullptr)) continue;
         UpdateSubscription(subscription, [&] {
           if (error) std::rethrow_exception(error);
-          if (!topic) partition.ThrowTopicDeleted();
-          partition.CheckTopicId(topic->id);
+          if (!topic || topic->id != partition.topic_id) return HandleDeletedTopic(subscription, topic.has_value());
           AssignLeader(subscription, *topic);
         });
       }
     }
+  }
+
+  void HandleDeletedTopic(const SubscriptionPtr& subscription, bool is_recreated) const {
+    PrefetchState& state = subscription->state;
+    options_.skips.CheckDeletion(state.partition().topic, is_recreated);
+    if (!state.HasResponse()) return state.MarkTopicDeleted();
+    // The job restarts and lists its partitions, so that a successor of the topic holds the watermark.
+    state.Fail(std::make_exception_ptr(TransientError("topic '{}' was deleted", state.partition().topic)));
   }
 
   const std::shared_ptr<ConnectionContext> context_;
@@ -401,7 +453,7 @@ class FetchSession final : public SourceSession {
 
 std::unique_ptr<SourceSession> OpenFetchSession(std::shared_ptr<ConnectionContext> context, ConsumeOptions options,
                                                 size_t max_buffered_bytes) {
-  return std::make_unique<FetchSession>(std::move(context), options, max_buffered_bytes);
+  return std::make_unique<FetchSession>(std::move(context), std::move(options), max_buffered_bytes);
 }
 
 }  // namespace lockstep

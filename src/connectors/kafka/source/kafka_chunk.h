@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/kafka/source/kafka_skips.h"
 #include "connectors/source.h"
 
 namespace lockstep {
@@ -27,9 +28,11 @@ struct KafkaChunk : RecordChunk {
   std::shared_ptr<const KafkaPartition> partition;
   std::vector<MessageDetails> details;  // One for each record, if ConsumeOptions::keeps_details.
   std::vector<std::shared_ptr<char[]>> buffers;
+  std::optional<MalformedRecord> skipped_range;  // Offsets that the broker no longer has. Then there are no records.
 };
 
 struct ConsumeOptions {
+  KafkaSkips skips;
   bool reads_committed = true;
   bool keeps_details = false;
   // The least time between two fetches from a broker that has no backlog. It turns a trickle into batches.

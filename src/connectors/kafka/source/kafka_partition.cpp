@@ -30,14 +30,6 @@ PartitionInfo KafkaPartition::ToInfo() const {
   return info;
 }
 
-void KafkaPartition::CheckTopicId(const TopicId& current_id) const {
-  if (current_id == topic_id) return;
-  throw JobError("topic '{}' was deleted and recreated: its id was {} and is now {}, so the job's offsets do not apply",
-                 topic, FormatTopicId(topic_id), FormatTopicId(current_id));
-}
-
-void KafkaPartition::ThrowTopicDeleted() const { throw JobError("topic '{}' was deleted", topic); }
-
 std::string MakeResumeToken(LogPosition begin, LogPosition end) {
   std::string token;
   ByteWriter writer(token);

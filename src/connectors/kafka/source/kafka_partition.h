@@ -22,10 +22,6 @@ struct KafkaPartition {
   static KafkaPartition FromInfo(const PartitionInfo& info);
   PartitionInfo ToInfo() const;
   std::string GetName() const { return fmt::format("{}-{}", topic, partition); }
-
-  // Throws JobError unless `current_id`, which the topic's name has now, is the id that the job started with.
-  void CheckTopicId(const TopicId& current_id) const;
-  [[noreturn]] void ThrowTopicDeleted() const;
 };
 
 // A point between two records. With the epoch, a broker can tell whether its log up to there is still the one read.

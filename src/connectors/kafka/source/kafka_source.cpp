@@ -1,7 +1,6 @@
 #include "connectors/kafka/kafka_connector.h"
 #include "connectors/kafka/metadata_columns.h"
 #include "connectors/kafka/source/fetch_session.h"
-#include "connectors/kafka/source/librdkafka_session.h"
 #include "connectors/kafka/source/message_decoder.h"
 #include "connectors/kafka/source/partition_listing.h"
 
@@ -9,7 +8,7 @@ namespace lockstep {
 namespace {
 
 ConsumeOptions ReadConsumeOptions(OptionReader& options, const MessageLayout& layout) {
-  ConsumeOptions result;
+  ConsumeOptions result{.skips = KafkaSkips(options)};
   result.reads_committed =
       options.GetChoice("properties.isolation.level", {"read_committed", "read_uncommitted"}) == "read_committed";
   result.keeps_details = layout.key.format || !options.table().metadata_columns.empty();
@@ -28,15 +27,12 @@ class KafkaSource final : public Source {
         lister_(context.options),
         layout_(ReadMessageLayout(context.options)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
-        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)),
-        uses_librdkafka_(context.options.GetChoice("scan.client", {"native", "librdkafka"}) == "librdkafka") {
-    if (uses_librdkafka_ && watermark_options_.idle_timeout_ms > 0) {
-      context.options.RefuseOption("scan.client", "librdkafka cannot confirm that a partition is idle");
-    }
+        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)) {
     for (const MetadataColumn& column : table_->metadata_columns) ResolveMetadataKey(*table_, column);
     context.options.GetInteger("scan.parallelism", 1);
   }
 
+  bool KeepsFirstListing() const override { return !IsBounded() && !lister_.StartsAtEarliestOffset(); }
   bool IsBounded() const override { return lister_.IsBounded(); }
   bool HasDeterministicOutliers() const override { return false; }
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
@@ -54,13 +50,11 @@ class KafkaSource final : public Source {
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const override {
-    if (uses_librdkafka_)
-      return OpenLibrdkafkaSession(connection_context_->options(), consume_options_, max_buffered_bytes);
     return OpenFetchSession(connection_context_, consume_options_, max_buffered_bytes);
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return CreateMessageDecoder(table_, layout_, fields, mode);
+    return CreateMessageDecoder(table_, layout_, consume_options_.skips.records(), fields, mode);
   }
 
  private:
@@ -70,7 +64,6 @@ class KafkaSource final : public Source {
   MessageLayout layout_;
   ConsumeOptions consume_options_;
   WatermarkOptions watermark_options_;
-  bool uses_librdkafka_;
 };
 
 }  // namespace

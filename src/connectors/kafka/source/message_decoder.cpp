@@ -69,8 +69,9 @@ void PairRows(std::span<const Record> records, Batch& keys, Batch& values) {
 
 class MessageDecoder final : public ChunkDecoder {
  public:
-  MessageDecoder(TablePtr table, const MessageLayout& layout, const std::vector<FieldPath>& fields, DecodeMode mode)
-      : table_(std::move(table)), column_count_(fields.size()) {
+  MessageDecoder(TablePtr table, const MessageLayout& layout, RecordSkips skips, const std::vector<FieldPath>& fields,
+                 DecodeMode mode)
+      : table_(std::move(table)), skips_(std::move(skips)), column_count_(fields.size()) {
     for (size_t index = 0; index < fields.size(); ++index) {
       if (value_.AddField(layout.value, fields[index], index) || key_.AddField(layout.key, fields[index], index)) {
         continue;
@@ -84,7 +85,8 @@ class MessageDecoder final : public ChunkDecoder {
 
   DecodedRows Decode(const RecordChunk& base_chunk) override {
     const auto& chunk = static_cast<const KafkaChunk&>(base_chunk);
-    DecodedRows result = DecodePart(value_, chunk.records, chunk, "");
+    DecodedRows result = DecodePart(value_, chunk.records, chunk);
+    if (chunk.skipped_range) result.malformed_records.push_back(*chunk.skipped_range);
     std::vector<ColumnPtr> columns(column_count_);
     if (key_.decoder) DecodeKeys(chunk, result, columns);
     value_.MoveColumns(result.rows, columns);
@@ -101,26 +103,28 @@ class MessageDecoder final : public ChunkDecoder {
     size_t output_index;
   };
 
-  DecodedRows DecodePart(PartDecoder& part, std::span<const Record> records, const KafkaChunk& chunk,
-                         std::string_view location_prefix) const {
-    DecodedRows decoded = part.decoder->Decode(records);
-    if (!part.ignores_parse_errors && !decoded.malformed_records.empty()) {
-      ThrowMalformedRecord(*table_, chunk.partition_index, std::string(location_prefix) + chunk.partition->GetName(),
-                           decoded.malformed_records.front());
+  DecodedRows DecodePart(PartDecoder& part, std::span<const Record> records, const KafkaChunk& chunk) const {
+    const std::string name = chunk.partition->GetName();
+    std::vector<Record> storage;
+    std::vector<MalformedRecord> skipped_records;
+    DecodedRows decoded = part.decoder->Decode(skips_.FilterRecords(name, records, storage, skipped_records));
+    if (&part == &key_) {
+      for (MalformedRecord& record : decoded.malformed_records) record.reason.insert(0, "in the key: ");
     }
+    if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !part.ignores_parse_errors) {
+      ThrowMalformedRecord(*table_, chunk.partition_index, name, name, *record);
+    }
+    MergeMalformedRecords(std::move(skipped_records), decoded.malformed_records);
     return decoded;
   }
 
   void DecodeKeys(const KafkaChunk& chunk, DecodedRows& result, std::vector<ColumnPtr>& columns) {
     std::vector<Record> records = chunk.records;
     for (size_t index = 0; index < records.size(); ++index) records[index].payload = chunk.details[index].key;
-    DecodedRows keys = DecodePart(key_, records, chunk, "in the key, ");
+    DecodedRows keys = DecodePart(key_, records, chunk);
     PairRows(records, keys.rows, result.rows);
     key_.MoveColumns(keys.rows, columns);
-    std::vector<MalformedRecord> malformed_records;
-    std::ranges::set_union(result.malformed_records, keys.malformed_records, std::back_inserter(malformed_records), {},
-                           &MalformedRecord::offset, &MalformedRecord::offset);
-    result.malformed_records = std::move(malformed_records);
+    MergeMalformedRecords(std::move(keys.malformed_records), result.malformed_records);
   }
 
   void FillMetadata(const KafkaChunk& chunk, const Batch& rows, std::vector<ColumnPtr>& columns) const {
@@ -136,6 +140,7 @@ class MessageDecoder final : public ChunkDecoder {
   }
 
   TablePtr table_;
+  RecordSkips skips_;
   size_t column_count_;
   PartDecoder key_;
   PartDecoder value_;
@@ -144,9 +149,9 @@ class MessageDecoder final : public ChunkDecoder {
 
 }  // namespace
 
-std::unique_ptr<ChunkDecoder> CreateMessageDecoder(TablePtr table, const MessageLayout& layout,
+std::unique_ptr<ChunkDecoder> CreateMessageDecoder(TablePtr table, const MessageLayout& layout, RecordSkips skips,
                                                    const std::vector<FieldPath>& fields, DecodeMode mode) {
-  return std::make_unique<MessageDecoder>(std::move(table), layout, fields, mode);
+  return std::make_unique<MessageDecoder>(std::move(table), layout, std::move(skips), fields, mode);
 }
 
 }  // namespace lockstep

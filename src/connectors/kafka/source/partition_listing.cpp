@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -49,21 +50,23 @@ OffsetSelection ReadOffsetSelection(OptionReader& options, const std::string& pr
   return {};
 }
 
-// Returns the names of the known partitions, after checking that their topics are still the same.
+// Returns the names of the known partitions that still exist. Throws JobError unless `skips` covers the others.
 std::set<std::string> CheckKnownPartitions(const std::vector<TopicMetadata>& topics, KafkaClient& client,
-                                           const std::vector<PartitionInfo>& known) {
-  std::map<std::string, TopicId> topic_ids;
+                                           const std::vector<PartitionInfo>& known, const KafkaSkips& skips) {
+  std::map<std::string, std::optional<TopicId>> topic_ids;
   for (const TopicMetadata& topic : topics) topic_ids[topic.name] = topic.id;
   std::set<std::string> names;
   for (const PartitionInfo& info : known) {
     const KafkaPartition partition = KafkaPartition::FromInfo(info);
-    if (!topic_ids.contains(partition.topic)) {
-      const std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
-      if (!topic) partition.ThrowTopicDeleted();
-      topic_ids[partition.topic] = topic->id;
+    const auto [entry, is_new] = topic_ids.try_emplace(partition.topic);
+    if (is_new) {
+      if (const std::optional<TopicMetadata> topic = client.FindTopic(partition.topic)) entry->second = topic->id;
     }
-    partition.CheckTopicId(topic_ids[partition.topic]);
-    names.insert(info.name);
+    if (entry->second == partition.topic_id) {
+      names.insert(info.name);
+    } else {
+      skips.CheckDeletion(partition.topic, entry->second.has_value());
+    }
   }
   return names;
 }
@@ -73,7 +76,8 @@ std::set<std::string> CheckKnownPartitions(const std::vector<TopicMetadata>& top
 PartitionLister::PartitionLister(OptionReader& options)
     : topics_(ReadTopicNames(options)),
       topic_pattern_(options.FindString("topic-pattern")),
-      group_id_(options.FindString("properties.group.id").value_or("")) {
+      group_id_(options.FindString("properties.group.id").value_or("")),
+      skips_(options) {
   if (topics_.empty() != topic_pattern_.has_value()) {
     options.RefuseOption("topic", "exactly one of 'topic' and 'topic-pattern' is required");
   }
@@ -93,10 +97,28 @@ PartitionLister::PartitionLister(OptionReader& options)
   discovers_partitions_ = options.GetDurationMs("scan.topic-partition-discovery.interval", 1) > 0 && !stop_;
 }
 
+bool PartitionLister::StartsAtEarliestOffset() const {
+  return start_.mode == Mode::kTimestamp && start_.timestamp == kEarliestTimestamp;
+}
+
 std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client,
                                                            const std::vector<PartitionInfo>& known) const {
   const std::vector<TopicMetadata> topics = FindTopics(client);
-  const std::set<std::string> known_names = CheckKnownPartitions(topics, client, known);
+  // Without a topic the table would end, and fire every open window.
+  if (topics.empty()) {
+    const std::string remedy = known.empty()
+                                   ? ""
+                                   : fmt::format("; topic '{}' was deleted, and the job needs at least one to continue",
+                                                 KafkaPartition::FromInfo(known.back()).topic);
+    if (topic_pattern_) throw JobError("no topic matches the pattern '{}'{}", *topic_pattern_, remedy);
+    throw JobError("topic '{}' does not exist{}", topics_.front(), remedy);
+  }
+  for (const std::string& name : topics_) {
+    if (known.empty() && std::ranges::count(topics, name, &TopicMetadata::name) == 0 && !skips_.AllowsDeletion(name)) {
+      throw JobError("topic '{}' does not exist", name);
+    }
+  }
+  const std::set<std::string> known_names = CheckKnownPartitions(topics, client, known, skips_);
   std::vector<PartitionInfo> partitions = known;
   if (!known.empty() && !discovers_partitions_) return partitions;
   for (const TopicMetadata& topic : topics) {
@@ -109,6 +131,7 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client,
         // As in Flink, a partition that appears later is read from its start.
         start_offsets =
             known.empty() ? ResolveOffsets(client, topic, start_) : ListOffsets(client, topic, kEarliestTimestamp);
+        if (known.empty()) ResetInvalidOffsets(client, topic, start_offsets);
         if (stop_) stop_offsets = ResolveOffsets(client, topic, *stop_);
       }
       partition.start_offset = start_offsets[index];
@@ -122,9 +145,7 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client,
 std::vector<TopicMetadata> PartitionLister::FindTopics(KafkaClient& client) const {
   std::vector<TopicMetadata> topics;
   for (const std::string& name : topics_) {
-    std::optional<TopicMetadata> topic = client.FindTopic(name);
-    if (!topic) throw JobError("topic '{}' does not exist", name);
-    topics.push_back(*std::move(topic));
+    if (std::optional<TopicMetadata> topic = client.FindTopic(name)) topics.push_back(*std::move(topic));
   }
   if (!topic_pattern_) return topics;
   const RE2 pattern(*topic_pattern_);
@@ -133,8 +154,24 @@ std::vector<TopicMetadata> PartitionLister::FindTopics(KafkaClient& client) cons
     CheckKafkaError(topic.error, fmt::format("describing topic '{}'", name));
     topics.push_back(std::move(topic));
   }
-  if (topics.empty()) throw JobError("no topic matches the pattern '{}'", *topic_pattern_);
   return topics;
+}
+
+// Only a job's first start applies 'properties.auto.offset.reset' to an offset that is out of range.
+void PartitionLister::ResetInvalidOffsets(KafkaClient& client, const TopicMetadata& topic,
+                                          std::vector<int64_t>& offsets) const {
+  if (start_.mode == Mode::kTimestamp) return;
+  const std::vector<int64_t> earliest_offsets = ListOffsets(client, topic, kEarliestTimestamp);
+  const std::vector<int64_t> latest_offsets = ListOffsets(client, topic, kLatestTimestamp);
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    if (offsets[index] >= earliest_offsets[index] && offsets[index] <= latest_offsets[index]) continue;
+    const std::string cause =
+        fmt::format("the start offset {} of partition {}-{} is outside its range of {} to {}", offsets[index],
+                    topic.name, index, earliest_offsets[index], latest_offsets[index]);
+    if (!start_.fallback_timestamp) throw JobError("{}; set 'properties.auto.offset.reset'", cause);
+    offsets[index] = (start_.fallback_timestamp == kLatestTimestamp ? latest_offsets : earliest_offsets)[index];
+    spdlog::warn("table '{}': {}; starting at offset {}", skips_.table_name(), cause, offsets[index]);
+  }
 }
 
 std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const TopicMetadata& topic,
@@ -148,7 +185,10 @@ std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const 
   } else if (selection.fallback_timestamp) {
     fallback_offsets = ListOffsets(client, topic, *selection.fallback_timestamp);
   }
-  if (selection.mode == Mode::kGroup) offsets = FetchGroupOffsets(client, topic, group_id_);
+  // As in Flink, a partition without a specific offset takes the group's.
+  const bool has_unlisted_partitions =
+      selection.mode == Mode::kSpecific && selection.specific_offsets.size() < offsets.size() && !group_id_.empty();
+  if (selection.mode == Mode::kGroup || has_unlisted_partitions) offsets = FetchGroupOffsets(client, topic, group_id_);
   for (const auto& [partition, offset] : selection.specific_offsets) {
     if (partition >= std::ssize(offsets)) throw JobError("topic '{}' has no partition {}", topic.name, partition);
     offsets[partition] = offset;

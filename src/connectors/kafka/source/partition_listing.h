@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/source/kafka_skips.h"
 #include "connectors/source.h"
 
 namespace lockstep {
@@ -28,18 +29,21 @@ class PartitionLister {
   explicit PartitionLister(OptionReader& options);
 
   bool IsBounded() const { return stop_.has_value(); }
+  bool StartsAtEarliestOffset() const;
 
   // As Source::ListPartitions. Partitions are ordered by topic, as listed or else by name, and then by number.
   std::vector<PartitionInfo> ListPartitions(KafkaClient& client, const std::vector<PartitionInfo>& known) const;
 
  private:
   std::vector<TopicMetadata> FindTopics(KafkaClient& client) const;
+  void ResetInvalidOffsets(KafkaClient& client, const TopicMetadata& topic, std::vector<int64_t>& offsets) const;
   std::vector<int64_t> ResolveOffsets(KafkaClient& client, const TopicMetadata& topic,
                                       const OffsetSelection& selection) const;
 
   std::vector<std::string> topics_;
   std::optional<std::string> topic_pattern_;
   std::string group_id_;
+  KafkaSkips skips_;
   OffsetSelection start_;
   std::optional<OffsetSelection> stop_;
   bool discovers_partitions_ = true;

@@ -14,7 +14,8 @@ constexpr std::chrono::milliseconds kConfirmationLifetime{500};
 }  // namespace
 
 bool PrefetchState::CanFetch(size_t budget) const {
-  return !error_ && position_.offset < partition_->stop_offset && buffered_byte_count_ <= budget / 2;
+  return !error_ && gap_ == Gap::kNone && position_.offset < partition_->stop_offset &&
+         buffered_byte_count_ <= budget / 2;
 }
 
 PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget) const {
@@ -24,24 +25,28 @@ PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget) con
   return {.topic_id = partition_->topic_id,
           .partition = partition_->partition,
           .leader_epoch = leader_epoch,
-          .offset = position_.offset,
-          .last_fetched_epoch = position_.previous_epoch,
+          .offset = probe_offset_.value_or(position_.offset),
+          .last_fetched_epoch = probe_offset_ ? -1 : position_.previous_epoch,
           .max_bytes = static_cast<int32_t>(std::min(max_bytes, kMaxBatchContentSize))};
 }
 
 bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time) {
   ForgetConfirmation();
   if (fetched.error == KafkaError::kOffsetOutOfRange) {
-    throw JobError(
-        "offset {} is out of range: retention or an administrator deleted records that the job has not read, or the "
-        "log was truncated",
-        position_.offset);
+    if (probe_offset_ && *probe_offset_ < position_.offset) {
+      probe_offset_ = position_.offset;
+    } else {
+      gap_ = Gap::kOffsetOutOfRange;
+    }
+    return false;
   }
   CheckKafkaError(fetched.error, "a fetch");
   if (fetched.diverging_offset >= 0) {
-    throw JobError("the log was truncated to offset {} after the job had read up to offset {} in leader epoch {}",
-                   fetched.diverging_offset, position_.offset, position_.previous_epoch);
+    if (fetched.diverging_offset < position_.offset) ThrowTruncated(fetched.diverging_offset);
+    probe_offset_ = position_.offset - 1;
+    return false;
   }
+  if (probe_offset_ && !AcceptProbeResponse(fetched)) return false;
   high_watermark_ = fetched.high_watermark;
   readable_end_offset_ = reads_committed_ ? fetched.last_stable_offset : fetched.high_watermark;
   fetched.batches = fetched.batches.substr(0, ScanBatches(fetched.batches));
@@ -51,6 +56,30 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   buffered_byte_count_ += fetched.batches.size();
   fetches_.push_back(std::move(fetched));
   return true;
+}
+
+bool PrefetchState::AcceptProbeResponse(const FetchedPartition& fetched) {
+  const std::optional<RecordBatch> batch = RecordBatch::Parse(fetched.batches);
+  if (!batch) return true;
+  const bool is_consumed = batch->base_offset() < position_.offset;
+  if (is_consumed ? batch->leader_epoch() != position_.previous_epoch
+                  : batch->leader_epoch() < position_.previous_epoch) {
+    ThrowTruncated(std::min(batch->base_offset(), position_.offset));
+  }
+  probe_offset_.reset();
+  return batch->next_offset() > position_.offset;
+}
+
+void PrefetchState::ThrowTruncated(int64_t end_offset) const {
+  throw JobError("the log was truncated to offset {} after the job had read up to offset {} in leader epoch {}",
+                 end_offset, position_.offset, position_.previous_epoch);
+}
+
+void PrefetchState::ResumeAt(int64_t offset) {
+  LOCKSTEP_CHECK(offset > position_.offset, "offset {} is not after {}", offset, position_.offset);
+  position_ = {offset};
+  probe_offset_.reset();
+  gap_ = Gap::kNone;
 }
 
 size_t PrefetchState::ScanBatches(std::string_view batches) {
@@ -76,7 +105,7 @@ std::vector<FetchedPartition> PrefetchState::TakeFetches() {
 }
 
 ReadStatus PrefetchState::GetStatus(TimePoint now) const {
-  if (error_ || !fetches_.empty()) return ReadStatus::kData;
+  if (error_ || gap_ != Gap::kNone || !fetches_.empty()) return ReadStatus::kData;
   const bool is_confirmed = confirmation_time_ && now - *confirmation_time_ < kConfirmationLifetime;
   return is_confirmed ? ReadStatus::kCaughtUp : ReadStatus::kPending;
 }

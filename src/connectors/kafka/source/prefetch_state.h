@@ -35,6 +35,12 @@ class PrefetchState {
   void ForgetConfirmation() { confirmation_time_.reset(); }
   void Fail(std::exception_ptr error) { error_ = error_ ? error_ : std::move(error); }
 
+  // Why fetching has stopped. The reader resolves it once it has consumed every earlier batch.
+  enum class Gap { kNone, kOffsetOutOfRange, kTopicDeleted };
+  Gap gap() const { return gap_; }
+  void MarkTopicDeleted() { gap_ = Gap::kTopicDeleted; }
+  void ResumeAt(int64_t offset);
+
   // Returns the batches fetched since the last call. Rethrows the error of Fail.
   std::vector<FetchedPartition> TakeFetches();
   void Release(size_t consumed_byte_count) { buffered_byte_count_ -= consumed_byte_count; }
@@ -45,12 +51,19 @@ class PrefetchState {
   int64_t CountUnreadRecords(int64_t offset) const;
 
  private:
+  // Handles the response to a fetch from `probe_offset_`. Returns whether its batches are to be read.
+  bool AcceptProbeResponse(const FetchedPartition& fetched);
+  [[noreturn]] void ThrowTruncated(int64_t end_offset) const;
   // Advances past the whole batches and returns their size.
   size_t ScanBatches(std::string_view batches);
 
   std::shared_ptr<const KafkaPartition> partition_;
   LogPosition position_;  // Of the next fetch.
   bool reads_committed_;
+  Gap gap_ = Gap::kNone;
+  // Set while the leader does not know the epoch of `position_`. Either compaction has removed all its records, or
+  // the log has been truncated, and then the record before `position_` has an older epoch.
+  std::optional<int64_t> probe_offset_;
   std::vector<FetchedPartition> fetches_;
   size_t buffered_byte_count_ = 0;
   size_t batch_size_ = 1;  // The largest in the last response.

@@ -1,0 +1,38 @@
+#include "connectors/kafka/source/kafka_skips.h"
+
+#include <absl/strings/str_split.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+
+namespace lockstep {
+namespace {
+
+constexpr char kDeletedTopicsKey[] = "scan.skip.deleted-topics";
+
+}  // namespace
+
+KafkaSkips::KafkaSkips(OptionReader& options)
+    : table_name_(options.table().name),
+      records_(RecordSkips::ReadOption(options)),
+      deleted_topic_patterns_(absl::StrSplit(options.FindString(kDeletedTopicsKey).value_or(""), absl::ByAnyChar("; "),
+                                             absl::SkipEmpty())) {
+  for (const std::string& text : deleted_topic_patterns_) {
+    if (const RE2 pattern(text, RE2::Quiet); !pattern.ok()) options.RefuseOption(kDeletedTopicsKey, pattern.error());
+  }
+}
+
+bool KafkaSkips::AllowsDeletion(const std::string& topic) const {
+  return std::ranges::any_of(deleted_topic_patterns_,
+                             [&](const std::string& pattern) { return RE2::FullMatch(topic, pattern); });
+}
+
+void KafkaSkips::CheckDeletion(const std::string& topic, bool is_recreated) const {
+  if (AllowsDeletion(topic)) return;
+  throw JobError(
+      "topic '{}' was deleted{}, with any records that the job had not read. To skip it and keep the job's state, add "
+      "'{}' to the option '{}' of table '{}'",
+      topic, is_recreated ? " and recreated" : "", topic, kDeletedTopicsKey, table_name_);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "connectors/record_skips.h"
+
+namespace lockstep {
+
+// The losses of input that an operator has accepted for a Kafka table (docs/incidents.md). Immutable.
+class KafkaSkips {
+ public:
+  KafkaSkips() = default;
+  // Throws PlanError.
+  explicit KafkaSkips(OptionReader& options);
+
+  const std::string& table_name() const { return table_name_; }
+  const RecordSkips& records() const { return records_; }
+
+  bool AllowsDeletion(const std::string& topic) const;
+  // Throws JobError, with the remedy, unless AllowsDeletion(topic).
+  void CheckDeletion(const std::string& topic, bool is_recreated) const;
+
+ private:
+  std::string table_name_;
+  RecordSkips records_;
+  std::vector<std::string> deleted_topic_patterns_;
+};
+
+}  // namespace lockstep

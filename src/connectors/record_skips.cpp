@@ -1,0 +1,91 @@
+#include "connectors/record_skips.h"
+
+#include <absl/strings/str_split.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "types/order_key.h"
+
+namespace lockstep {
+
+std::optional<RecordSkips> RecordSkips::Parse(std::string_view text) {
+  const RE2 range_pattern(R"(\s*(.+):(\d+)-(\d+)\s*)");
+  const RE2 record_pattern(R"(\s*(.+):(\d+)\s*)");
+  std::set<std::tuple<std::string, int64_t, int64_t>> entries;
+  for (const std::string& entry :
+       std::vector<std::string>(absl::StrSplit(std::string(text), ';', absl::SkipWhitespace()))) {
+    std::string name;
+    int64_t first_offset = 0;
+    int64_t last_offset = 0;
+    if (RE2::FullMatch(entry, record_pattern, &name, &first_offset)) {
+      last_offset = first_offset;
+    } else if (!RE2::FullMatch(entry, range_pattern, &name, &first_offset, &last_offset)) {
+      return std::nullopt;
+    }
+    if (last_offset < first_offset || last_offset >= kMaxOffset) return std::nullopt;
+    entries.emplace(name, first_offset, last_offset + 1);
+  }
+  RecordSkips skips;
+  for (const auto& [name, begin, end] : entries) {
+    OffsetRanges& ranges = skips.ranges_by_partition_[name];
+    int64_t& range_end = !ranges.empty() && begin <= ranges.rbegin()->second ? ranges.rbegin()->second : ranges[begin];
+    range_end = std::max(range_end, end);
+  }
+  return skips;
+}
+
+RecordSkips RecordSkips::ReadOption(OptionReader& options) {
+  std::optional<RecordSkips> skips = Parse(options.FindString(kOptionKey).value_or(""));
+  if (!skips) {
+    options.RefuseOption(kOptionKey,
+                         "it must list partition names with an offset or a range, as in 'bids-0:52;bids-1:100-199'");
+  }
+  return *std::move(skips);
+}
+
+int64_t RecordSkips::FindNextOffset(const std::string& partition_name, int64_t offset) const {
+  const auto ranges = ranges_by_partition_.find(partition_name);
+  if (ranges == ranges_by_partition_.end()) return offset;
+  const auto next_range = ranges->second.upper_bound(offset);
+  return next_range == ranges->second.begin() ? offset : std::max(offset, std::prev(next_range)->second);
+}
+
+RecordSkips::OffsetRanges RecordSkips::GetRangesBefore(const std::string& partition_name, int64_t end_offset) const {
+  OffsetRanges result;
+  if (!ranges_by_partition_.contains(partition_name)) return result;
+  for (const auto& [begin, end] : ranges_by_partition_.at(partition_name)) {
+    if (begin < end_offset) result[begin] = std::min(end, end_offset);
+  }
+  return result;
+}
+
+std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_name, std::span<const Record> records,
+                                                   std::vector<Record>& storage,
+                                                   std::vector<MalformedRecord>& skipped_records) const {
+  if (records.empty()) return records;
+  const OffsetRanges ranges = GetRangesBefore(partition_name, records.back().offset + 1);
+  if (ranges.empty() || ranges.rbegin()->second <= records.front().offset) return records;
+  storage.clear();
+  for (const Record& record : records) {
+    if (FindNextOffset(partition_name, record.offset) == record.offset) {
+      storage.push_back(record);
+    } else {
+      skipped_records.push_back({record.offset, fmt::format("it is listed in '{}'", kOptionKey),
+                                 std::string(record.payload), MalformedRecord::Kind::kSkipped});
+    }
+  }
+  return storage;
+}
+
+std::string DescribeSkipRemedy(std::string_view table_name, std::string_view partition_name, int64_t first_offset,
+                               int64_t last_offset) {
+  const bool is_range = last_offset > first_offset;
+  return fmt::format("To skip {} and keep the job's state, add '{}:{}{}' to the option '{}' of table '{}'",
+                     is_range ? "them" : "it", partition_name, first_offset,
+                     is_range ? fmt::format("-{}", last_offset) : "", RecordSkips::kOptionKey, table_name);
+}
+
+}  // namespace lockstep

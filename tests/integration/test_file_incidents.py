@@ -1,0 +1,64 @@
+"""Records of a file source that do not take effect in full are counted, listed, or named by an error."""
+
+import json
+
+import pytest
+from background_process import RunningJob
+from kafka_jobs import FILE_SINK, read_file_ids, run_job, write_job
+from lockstep_command import FAILED_STATUS, run_lockstep
+
+SOURCE = {"connector": "filesystem", "path": "input", "format": "json"}
+
+
+def append_lines(directory, name, lines):
+    (directory / "input").mkdir(exist_ok=True)
+    with (directory / "input" / name).open("a") as file:
+        file.writelines(f"{line}\n" for line in lines)
+
+
+def read_audit_kinds(directory):
+    lines = run_lockstep(directory, "audit", "job.sql", "--records").stdout.splitlines()
+    return {record["offset"]: record["kind"] for record in map(json.loads, lines)}
+
+
+def test_run_reports_ignored_records(tmp_path):
+    lines = ['{"id":1}', '{"id":2}{"id":3}', '"text"', "[]", '{"id":4}', '[{"id":5},7]', "  ", '{"id":6} ']
+    append_lines(tmp_path, "a", lines)
+    write_job(tmp_path, SOURCE | {"json.ignore-parse-errors": "true", "scan.skip.records": "a:4"})
+    result = run_job(tmp_path)
+    assert "1 malformed, 2 skipped, 2 partial and 0 outlier records" in result.stdout + result.stderr
+    assert read_file_ids(tmp_path) == [1, 2, 5, 6]
+    assert read_audit_kinds(tmp_path) == {1: "partial", 2: "malformed", 3: "skipped", 4: "skipped", 5: "partial"}
+    run_lockstep(tmp_path, "verify", "job.sql")
+
+
+@pytest.mark.parametrize(
+    ("file_format", "lines"),
+    [("csv", ["1,", "2,text"]), ("json", ['{"fee":{"id":9},"id":1}', '{"id":2,"fee":"text"}'])],
+)
+def test_unused_columns_are_not_converted(tmp_path, file_format, lines):
+    append_lines(tmp_path, "a", lines)
+    source = SOURCE | {"format": file_format, "path": tmp_path / "input"}
+    run_job(write_job(tmp_path, source, FILE_SINK, "id INT, fee DOUBLE", query="SELECT id FROM events"))
+    assert read_file_ids(tmp_path) == [1, 2]
+    run_lockstep(tmp_path, "verify", "job.sql")
+    write_job(tmp_path / "used", source, FILE_SINK, "id INT, fee DOUBLE", query="SELECT id FROM events WHERE fee > 0")
+    assert "field 'fee'" in run_job(tmp_path / "used", FAILED_STATUS).stderr
+
+
+def test_records_appended_to_a_finished_file_fail_the_job(tmp_path):
+    event_count = 300_000
+    append_lines(tmp_path, "short", range(10))
+    append_lines(tmp_path, "long", range(10, event_count))
+    source = SOURCE | {"format": "csv"}
+    columns = "ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts"
+    query = """SELECT CAST(COUNT(*) AS INT) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+        GROUP BY window_start, window_end"""
+    with RunningJob(write_job(tmp_path, source, FILE_SINK, columns, query=query), "--batch-size", 1) as job:
+        job.wait_until(lambda: read_file_ids(tmp_path), "the first window")
+        job.stop()
+    append_lines(tmp_path, "short", [event_count] * 3)
+    assert "add 'short:10-12' to the option 'scan.skip.records'" in run_job(tmp_path, FAILED_STATUS).stderr
+    run_job(write_job(tmp_path, source | {"scan.skip.records": "short:10-12"}, FILE_SINK, columns, query=query))
+    assert sum(read_file_ids(tmp_path)) == event_count
+    run_lockstep(tmp_path, "verify", "job.sql")

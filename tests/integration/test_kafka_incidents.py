@@ -1,0 +1,155 @@
+"""Incidents of a Kafka source: each error names a remedy, which keeps the open windows and is audited."""
+
+import json
+import re
+
+import pytest
+from background_process import RunningJob
+from kafka_driver import Message
+from kafka_jobs import (
+    BOUNDED,
+    FILE_SINK,
+    create_topic,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    run_job,
+    write_job,
+)
+from lockstep_command import FAILED_STATUS, run_lockstep
+
+pytestmark = pytest.mark.xdist_group("kafka")
+
+COLUMNS = "ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts"
+COUNT_QUERY = """SELECT CAST(COUNT(*) AS INT) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+    GROUP BY window_start, window_end"""
+
+
+def make_events(*times_ms):
+    return [Message(json.dumps({"ms": time_ms})) for time_ms in times_ms]
+
+
+def write_count_job(directory, source):
+    return write_job(directory, source, FILE_SINK, COLUMNS, query=COUNT_QUERY)
+
+
+def run_until_counts(directory, expected_counts):
+    with RunningJob(directory) as job:
+        job.wait_until(lambda: len(read_file_ids(directory)) >= len(expected_counts), "the closed windows")
+        log = job.stop()
+    assert read_file_ids(directory) == expected_counts
+    return log
+
+
+def open_second_window(driver, topic, directory, source):
+    """Stops the job with one event in a closed window, and one, at offset 1, in an open window."""
+    driver.produce(topic, make_events(0, 1000))
+    run_until_counts(write_count_job(directory, source), [1])
+
+
+def parse_remedy(error):
+    value, key = re.search(r"keep the job's state, add '(.+)' to the option '(.+)' of table 'events'", error).groups()
+    return {key: value}
+
+
+def read_audit(directory, option):
+    return [json.loads(line) for line in run_lockstep(directory, "audit", "job.sql", option).stdout.splitlines()]
+
+
+@pytest.mark.parametrize("payload", ["{broken"])
+def test_poison_record_is_skipped(kafka, driver, tmp_path, payload):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    open_second_window(driver, topic, tmp_path, source)
+    driver.produce(topic, [Message(payload), *make_events(1001, 2000)])
+    error = run_job(tmp_path, FAILED_STATUS).stderr
+    assert "table 'events', partition 0, offset 2" in error
+    assert parse_remedy(error) == {"scan.skip.records": f"{topic}-0:2"}
+
+    log = run_until_counts(write_count_job(tmp_path, source | parse_remedy(error)), [1, 2])
+    assert "0 malformed, 1 skipped" in log
+    (record,) = read_audit(tmp_path, "--records")
+    assert (record["kind"], record["offset"], record["payload"]) == ("skipped", 2, payload)
+    run_lockstep(tmp_path, "verify", "job.sql")
+
+    for skips in (None, f"{topic}-0:1-2"):
+        error = run_job(write_count_job(tmp_path, source | {"scan.skip.records": skips}), FAILED_STATUS).stderr
+        assert "which the job has already consumed" in error
+
+
+def test_expired_range_is_skipped(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    open_second_window(driver, topic, tmp_path, source)
+    driver.produce(topic, make_events(1001, 1002, 1003, 1004, 1005, 2000))
+    driver.delete_records(topic, 0, before_offset=5)
+    remedy = parse_remedy(run_job(tmp_path, FAILED_STATUS).stderr)
+    assert remedy == {"scan.skip.records": f"{topic}-0:2-4"}
+    assert "3 skipped" in run_until_counts(write_count_job(tmp_path, source | remedy), [1, 3])
+    (record,) = read_audit(tmp_path, "--records")
+    assert (record["kind"], record["offset"], record["count"]) == ("skipped", 2, 3)
+
+
+def test_consumed_records_may_expire(kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+
+    def produce_events(*times_by_partition):
+        for partition, times_ms in enumerate(times_by_partition):
+            driver.produce(topic, [Message(event.value, partition) for event in make_events(*times_ms)])
+
+    produce_events([0, 1900], [1000])
+    run_until_counts(write_count_job(tmp_path, get_table_options(kafka, topic)), [1])
+    driver.delete_records(topic, 0, before_offset=2)
+    produce_events([2000], [2000])
+    run_until_counts(tmp_path, [1, 2])
+
+
+def test_earliest_offset_may_expire_before_the_first_checkpoint(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, [Message("{broken"), *make_events(0, 1000)])
+    run_job(write_count_job(tmp_path, get_table_options(kafka, topic)), FAILED_STATUS)
+    driver.delete_records(topic, 0, before_offset=1)
+    run_until_counts(tmp_path, [1])
+
+
+@pytest.mark.parametrize("successor_suffix", ["-next", ""])
+def test_deleted_topic_is_skipped(kafka, driver, tmp_path, successor_suffix):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, None) | {"topic-pattern": f"{topic}.*"}
+    open_second_window(driver, topic, tmp_path, source)
+    driver.delete_topic(topic)
+    driver.create_topic(topic + successor_suffix)
+    driver.produce(topic + successor_suffix, make_events(1001, 2000))
+    remedy = parse_remedy(run_job(tmp_path, FAILED_STATUS).stderr)
+    assert remedy == {"scan.skip.deleted-topics": topic}
+    run_until_counts(write_count_job(tmp_path, source | remedy), [1, 2])
+    (record,) = read_audit(tmp_path, "--records")
+    assert (record["kind"], record["partition"], record["offset"]) == ("skipped", 0, 2)
+
+
+def test_messages_without_rows_are_audited(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    messages = [Message("1", key="1"), Message("2"), Message(None, key="3"), Message("", key="4")]
+    driver.produce(topic, [*messages, Message("5\n6", key="5")])
+    options = {"format": "csv", "csv.ignore-parse-errors": "true", "key.format": "csv", "key.fields": "id"}
+    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | options))
+    assert read_file_ids(tmp_path) == [1, 5]
+    kinds = {record["offset"]: record["kind"] for record in read_audit(tmp_path, "--records")}
+    assert kinds == {1: "skipped", 2: "skipped", 3: "malformed", 4: "partial"}
+    (totals,) = read_audit(tmp_path, "--json")
+    assert [totals[key] for key in ("read", "accepted", "malformed", "skipped", "partial")] == [5, 2, 1, 2, 1]
+
+
+@pytest.mark.parametrize(("reset", "expected_ids"), [("earliest", [3, 4]), ("latest", []), ("none", None)])
+def test_first_start_resets_an_expired_group_offset(kafka, driver, tmp_path, reset, expected_ids):
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages(range(5)))
+    driver.commit_offset(topic, topic, partition=0, offset=1)
+    driver.delete_records(topic, 0, before_offset=3)
+    options = {"scan.startup.mode": None, "properties.group.id": topic, "properties.auto.offset.reset": reset}
+    write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED | options)
+    if expected_ids is None:
+        assert "set 'properties.auto.offset.reset'" in run_job(tmp_path, FAILED_STATUS).stderr
+    else:
+        run_job(tmp_path)
+        assert read_file_ids(tmp_path) == expected_ids
