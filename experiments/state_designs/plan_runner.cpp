@@ -147,13 +147,15 @@ bool PlanRunner::RunOperator(int node_index, bool is_ahead) {
   for (size_t index = 0; index < inputs.size(); ++index) {
     for (Batch& rows : std::exchange(waiting_rows_[{node_index, index}], {})) {
       inputs[index] = std::move(rows);
-      shard.Run({&inputs, 1}, {.fires_windows = false}, kRowBudget, now, output);
+      shard.AddInput(inputs, output);
+      shard.Run({.fires_windows = false}, kRowBudget, now, output);
       inputs[index] = {};
     }
     for (const StreamId stream : step.inputs[index].streams) watermark = std::min(watermark, GetWatermark(stream));
   }
   shard.SetWatermark(watermark);
-  shard.Run({&inputs, 1}, {}, kRowBudget, now, output);
+  shard.AddInput(inputs, output);
+  shard.Run({}, kRowBudget, now, output);
   return shard.HasDueWork(now);
 }
 

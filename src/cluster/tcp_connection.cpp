@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/control.pb.h"
+#include "types/column.h"
 
 namespace lockstep {
 namespace {
@@ -180,7 +181,8 @@ void IncomingConnection::ReadChunk() {
       header_.chunk_size != std::min(header_.message_size - offset, kMaxChunkSize) || (!sender_ && !is_control)) {
     return Reject("a chunk header is malformed");
   }
-  if (offset == 0) message.bytes.reserve(std::min<size_t>(header_.message_size, kMaxReservedSize));
+  // EncodedBuffer appends padding to a frame, which would otherwise copy it.
+  if (offset == 0) message.bytes.reserve(std::min(header_.message_size + Column::kPadding, kMaxReservedSize));
   message.bytes.resize(offset + header_.chunk_size);
   stream_.Read(asio::buffer(message.bytes) + offset, CreateHandler(&IncomingConnection::HandleChunk));
 }

@@ -18,7 +18,7 @@
 // frame does not delay a heartbeat. The first message is a proto::Hello. Use these classes on the event thread.
 namespace lockstep {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 
 struct ChunkHeader {
   uint64_t channel = 0;

@@ -30,12 +30,6 @@ struct HopId {
   auto operator<=>(const HopId& other) const = default;
 };
 
-// A data frame is the kind, the parcels, one input watermark for each operator of the stage, and this trailer.
-struct FrameTrailer {
-  uint64_t epoch_number = 0;
-  HopId hop;
-};
-
 // The minimum of a table's partition watermarks after the previous cut, by the index of its SourceStep. Only for tables
 // whose watermark changes an operator consumes.
 using TableWatermarks = std::map<int, int64_t>;

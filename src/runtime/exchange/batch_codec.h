@@ -23,6 +23,9 @@ class EncodedBuffer {
   // `reader` must read from bytes(). The batch's strings keep the bytes alive. Throws JobError for malformed bytes.
   Batch ReadBatch(ByteReader& reader) const;
 
+  // Returns the row count of the batch at which `reader` stands.
+  static size_t ReadRowCount(ByteReader reader) { return reader.ReadVarint(); }
+
  private:
   size_t size_;
   std::shared_ptr<const std::string> padded_bytes_;

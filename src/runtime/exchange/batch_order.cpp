@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <queue>
 
 namespace lockstep {
 namespace {
@@ -105,6 +106,44 @@ std::vector<uint32_t> SortByOrderKey(std::span<const BatchSlice> slices, bool ma
   return SortByMerging(slices, range.row_count, make_entry, kGetSecond);
 }
 
+// Returns the end of the prefix of `slice` whose order keys satisfy `is_in_prefix`.
+template <typename Predicate>
+size_t FindPrefixEnd(BatchSlice slice, Predicate is_in_prefix) {
+  while (slice.begin < slice.end) {
+    const size_t middle = std::midpoint(slice.begin, slice.end);
+    is_in_prefix(GetOrderKey(*slice.batch, middle)) ? slice.begin = middle + 1 : slice.end = middle;
+  }
+  return slice.begin;
+}
+
+// Returns the parts of `slices` whose concatenation is their merge, or nothing if those are so short that sorting
+// single rows is faster. In append order a part has all rows of one partition and step.
+std::vector<BatchSlice> InterleaveSlices(std::span<const BatchSlice> slices) {
+  constexpr size_t kMinMeanPartRowCount = 24;
+  constexpr size_t kTrialPartCount = 8;
+  using Head = std::pair<OrderKey, size_t>;  // With the index of its slice.
+  std::vector<BatchSlice> remainders(slices.begin(), slices.end());
+  std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
+  const auto push_head = [&](size_t index) {
+    const BatchSlice& slice = remainders[index];
+    if (slice.begin != slice.end) heads.emplace(GetOrderKey(*slice.batch, slice.begin), index);
+  };
+  for (size_t index = 0; index < slices.size(); ++index) push_head(index);
+  std::vector<BatchSlice> parts;
+  for (size_t row_count = 0; !heads.empty();) {
+    if (parts.size() > kTrialPartCount + row_count / kMinMeanPartRowCount) return {};
+    const size_t index = heads.top().second;
+    heads.pop();
+    BatchSlice& part = parts.emplace_back(remainders[index]);
+    if (!heads.empty())
+      part.end = FindPrefixEnd(part, [&](const OrderKey& key) { return Head(key, index) < heads.top(); });
+    row_count += part.end - part.begin;
+    remainders[index].begin = part.end;
+    push_head(index);
+  }
+  return parts;
+}
+
 }  // namespace
 
 std::vector<uint32_t> SortByWatermark(std::span<const BatchSlice> slices) {
@@ -135,7 +174,16 @@ Batch MergeByOrderKey(std::span<const Batch> runs, bool may_share_partitions) {
   for (const Batch& run : runs) {
     if (run.row_count != 0) slices.push_back({&run, 0, run.row_count});
   }
+  return MergeSlicesByOrderKey(slices, may_share_partitions);
+}
+
+size_t FindFirstRowNotBelow(const BatchSlice& slice, const OrderKey& key) {
+  return FindPrefixEnd(slice, [&](const OrderKey& row_key) { return row_key < key; });
+}
+
+Batch MergeSlicesByOrderKey(std::span<const BatchSlice> slices, bool may_share_partitions) {
   if (slices.size() <= 1) return ConcatenateSlices(slices);
+  if (const std::vector<BatchSlice> parts = InterleaveSlices(slices); !parts.empty()) return ConcatenateSlices(parts);
   return ConcatenateSlices(slices, SortByOrderKey(slices, may_share_partitions));
 }
 

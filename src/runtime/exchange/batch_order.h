@@ -18,8 +18,12 @@ inline OrderKey GetOrderKey(const Batch& batch, size_t row) {
 // Each slice must be sorted and not empty.
 std::vector<uint32_t> SortByWatermark(std::span<const BatchSlice> slices);
 
-// Merges batches that are each sorted by order key. Equal keys keep the order of `runs`. It is faster if no partition
-// has rows in two runs.
+// Merges batches that are each sorted by order key. Equal keys keep the order of `runs`. Without
+// `may_share_partitions`, which is faster, the rows of each partition must ascend from run to run.
 Batch MergeByOrderKey(std::span<const Batch> runs, bool may_share_partitions);
+Batch MergeSlicesByOrderKey(std::span<const BatchSlice> slices, bool may_share_partitions);  // None is empty.
+
+// Returns the first row of the sorted `slice` whose order key is at least `key`, or its end.
+size_t FindFirstRowNotBelow(const BatchSlice& slice, const OrderKey& key);
 
 }  // namespace lockstep

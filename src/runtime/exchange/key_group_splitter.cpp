@@ -3,19 +3,85 @@
 #include <algorithm>
 #include <bit>
 #include <memory>
+#include <numeric>
+
+#include "common/simd.h"
 
 namespace lockstep {
 namespace {
 
-constexpr size_t kMaxSelectionPassCount = 4;
+constexpr size_t kMaxSelectionPassCount = 16;
+constexpr size_t kBlockRowCount = 64;
+constexpr int kIndexGroupSize = 8;
 
-std::vector<uint64_t> HashRows(const Batch& batch, std::span<const int> key_columns) {
+using ConsumeRows = absl::FunctionRef<void(size_t range_index, std::span<const uint32_t> rows)>;
+
+// The result has kBlockRowCount more elements than the batch has rows.
+std::vector<uint16_t> ComputeKeyGroups(const Batch& batch, std::span<const int> key_columns) {
+  static_assert(kKeyGroupBits <= 16);
   std::vector<ColumnPtr> keys;
   keys.reserve(key_columns.size());
   for (const int column : key_columns) keys.push_back(batch.columns.at(column));
-  std::vector<uint64_t> hashes(batch.row_count);
-  HashKeys(keys, hashes);
-  return hashes;
+  const auto hashes = std::make_unique_for_overwrite<uint64_t[]>(batch.row_count);
+  HashKeys(keys, {hashes.get(), batch.row_count});
+  std::vector<uint16_t> key_groups(batch.row_count + kBlockRowCount);
+  std::transform(hashes.get(), hashes.get() + batch.row_count, key_groups.begin(), GetKeyGroup);
+  return key_groups;
+}
+
+// Writes the rows from `begin` up to `end` that belong to `range` to `rows`, and returns their count. It may overwrite
+// kIndexGroupSize more elements.
+size_t SelectRowsInRange(const uint16_t* key_groups, size_t begin, size_t end, KeyGroupRange range, uint32_t* rows) {
+  if (range.begin == range.end) return 0;
+  return RunVectorized([=]() LOCKSTEP_INLINE {
+    using KeyGroups __attribute__((ext_vector_type(kBlockRowCount))) = uint16_t;
+    using Flags __attribute__((ext_vector_type(kBlockRowCount))) = bool;
+    const auto first_group = static_cast<uint16_t>(range.begin);
+    const auto max_distance = static_cast<uint16_t>(range.end - 1 - range.begin);
+    size_t count = 0;
+    for (size_t row = begin; row < end; row += kBlockRowCount) {
+      KeyGroups block;
+      std::memcpy(&block, key_groups + row, sizeof(block));
+      const auto bits =
+          __builtin_bit_cast(uint64_t, __builtin_convertvector(block - first_group <= max_distance, Flags));
+      count += WriteBitIndexes<kIndexGroupSize>(bits & MakeLowMask(end - row), row, rows + count);
+    }
+    return count;
+  });
+}
+
+// One vectorized pass for each range. The cursors of a counting sort wait for each other's stores.
+void PartitionBySelection(const uint16_t* key_groups, size_t begin, size_t end, std::span<const KeyGroupRange> ranges,
+                          uint32_t* rows, ConsumeRows consume) {
+  size_t total_count = 0;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const size_t count = SelectRowsInRange(key_groups, begin, end, ranges[index], rows);
+    if (count != 0) consume(index, {rows, count});
+    total_count += count;
+  }
+  LOCKSTEP_CHECK(total_count == end - begin, "only {} of {} rows are in the key groups", total_count, end - begin);
+}
+
+// Replaces each key group with the index of its range.
+void PartitionBySorting(uint16_t* key_groups, size_t begin, size_t end, std::span<const KeyGroupRange> ranges,
+                        uint32_t* rows, ConsumeRows consume) {
+  // A binary search over a power of two needs no branch.
+  std::vector<uint32_t> range_begins(std::bit_ceil(ranges.size()), kKeyGroupCount);
+  std::ranges::transform(ranges, range_begins.begin(), &KeyGroupRange::begin);
+  std::vector<uint32_t> cursors(ranges.size());
+  for (uint16_t& key_group : std::span(key_groups + begin, end - begin)) {
+    size_t index = 0;
+    for (size_t step = range_begins.size() / 2; step != 0; step /= 2) {
+      index += step & -static_cast<size_t>(range_begins[index + step] <= key_group);
+    }
+    key_group = index;
+    ++cursors[index];
+  }
+  std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), uint32_t{0});
+  for (size_t row = begin; row < end; ++row) rows[cursors[key_groups[row]]++] = row;
+  for (size_t index = 0, part_begin = 0; index < ranges.size(); part_begin = cursors[index++]) {
+    if (cursors[index] != part_begin) consume(index, {rows + part_begin, rows + cursors[index]});
+  }
 }
 
 }  // namespace
@@ -29,72 +95,36 @@ std::vector<KeyGroupRange> DivideKeyGroups(KeyGroupRange range, size_t count) {
   return ranges;
 }
 
-KeyGroupSplit::KeyGroupSplit(const Batch& batch, std::span<const int> key_columns,
-                             std::span<const KeyGroupRange> ranges)
-    : rows_(std::make_unique_for_overwrite<uint32_t[]>(batch.row_count + 1)), parts_(ranges.size()) {
+void PartitionRows(const Batch& batch, std::span<const int> key_columns, std::span<const KeyGroupRange> ranges,
+                   size_t part_row_count, ConsumeRows consume) {
   if (batch.row_count == 0) return;
-  std::vector<uint64_t> hashes = HashRows(batch, key_columns);
-  ranges.size() <= kMaxSelectionPassCount ? SelectRows(hashes, ranges) : SortRows(hashes, ranges);
-}
-
-// One pass for each range. Its cursor stays in a register, where those of a counting sort wait for each other's stores.
-void KeyGroupSplit::SelectRows(std::span<const uint64_t> hashes, std::span<const KeyGroupRange> ranges) {
-  uint32_t* cursor = rows_.get();
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const auto [begin, end] = ranges[index];
-    const uint32_t* first_row = cursor;
-    for (uint32_t row = 0; row < hashes.size(); ++row) {
-      *cursor = row;
-      cursor += GetKeyGroup(hashes[row]) - begin < end - begin;
-    }
-    parts_[index] = {first_row, cursor};
+  std::vector<uint16_t> key_groups = ComputeKeyGroups(batch, key_columns);
+  // The parts are equal, so that the last one is not tiny.
+  const size_t part_count = std::max<size_t>(batch.row_count / (part_row_count * ranges.size()), 1);
+  const size_t stride = (batch.row_count + part_count - 1) / part_count;
+  const auto rows = std::make_unique_for_overwrite<uint32_t[]>(stride + kIndexGroupSize);
+  for (size_t begin = 0; begin < batch.row_count; begin += stride) {
+    const size_t end = std::min(begin + stride, batch.row_count);
+    ranges.size() <= kMaxSelectionPassCount
+        ? PartitionBySelection(key_groups.data(), begin, end, ranges, rows.get(), consume)
+        : PartitionBySorting(key_groups.data(), begin, end, ranges, rows.get(), consume);
   }
-  LOCKSTEP_CHECK(cursor == rows_.get() + hashes.size(), "only {} of {} rows are in the key groups",
-                 cursor - rows_.get(), hashes.size());
-}
-
-void KeyGroupSplit::SortRows(std::span<uint64_t> hashes, std::span<const KeyGroupRange> ranges) {
-  // A binary search over a power of two needs no branch.
-  std::vector<uint32_t> begins(std::bit_ceil(ranges.size()), kKeyGroupCount);
-  std::ranges::transform(ranges, begins.begin(), &KeyGroupRange::begin);
-  const std::span<uint64_t> targets = hashes;
-  std::vector<uint32_t> next_indexes(ranges.size());
-  for (uint64_t& target : targets) {
-    const uint32_t key_group = GetKeyGroup(target);
-    size_t index = 0;
-    for (size_t step = begins.size() / 2; step != 0; step /= 2) {
-      index += step & -static_cast<size_t>(begins[index + step] <= key_group);
-    }
-    target = index;
-    ++next_indexes[index];
-  }
-  uint32_t begin = 0;
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    parts_[index] = {rows_.get() + begin, next_indexes[index]};
-    begin += std::exchange(next_indexes[index], begin);
-  }
-  for (uint32_t row = 0; row < targets.size(); ++row) rows_[next_indexes[targets[row]]++] = row;
 }
 
 std::vector<Batch> SplitByKeyGroup(const Batch& batch, std::span<const int> key_columns,
                                    std::span<const KeyGroupRange> ranges) {
   if (ranges.size() == 1) return {batch};
-  const KeyGroupSplit split(batch, key_columns, ranges);
   std::vector<Batch> parts(ranges.size());
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    const std::span<const uint32_t> rows = split.GetRows(index);
-    if (!rows.empty()) parts[index] = rows.size() == batch.row_count ? batch : TakeRows(batch, rows);
-  }
+  PartitionRows(batch, key_columns, ranges, batch.row_count, [&](size_t index, std::span<const uint32_t> rows) {
+    parts[index] = rows.size() == batch.row_count ? batch : TakeRows(batch, rows);
+  });
   return parts;
 }
 
 Batch FilterByKeyGroup(const Batch& batch, std::span<const int> key_columns, KeyGroupRange range) {
   if (batch.row_count == 0) return batch;
-  const std::vector<uint64_t> hashes = HashRows(batch, key_columns);
-  std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < batch.row_count; ++row) {
-    if (range.Contains(GetKeyGroup(hashes[row]))) rows.push_back(row);
-  }
+  std::vector<uint32_t> rows(batch.row_count + kIndexGroupSize);
+  rows.resize(SelectRowsInRange(ComputeKeyGroups(batch, key_columns).data(), 0, batch.row_count, range, rows.data()));
   return rows.size() == batch.row_count ? batch : TakeRows(batch, rows);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <memory>
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
@@ -12,20 +13,12 @@ namespace lockstep {
 // Divides `range` into `count` consecutive ranges of nearly equal size, or fewer if it has fewer key groups.
 std::vector<KeyGroupRange> DivideKeyGroups(KeyGroupRange range, size_t count);
 
-// The indexes of a batch's rows in each of the consecutive `ranges`. Every row must belong to one of them.
-class KeyGroupSplit {
- public:
-  KeyGroupSplit(const Batch& batch, std::span<const int> key_columns, std::span<const KeyGroupRange> ranges);
-
-  std::span<const uint32_t> GetRows(size_t range_index) const { return parts_[range_index]; }
-
- private:
-  void SelectRows(std::span<const uint64_t> hashes, std::span<const KeyGroupRange> ranges);
-  void SortRows(std::span<uint64_t> hashes, std::span<const KeyGroupRange> ranges);
-
-  std::unique_ptr<uint32_t[]> rows_;
-  std::vector<std::span<const uint32_t>> parts_;
-};
+// Calls `consume` with the ascending rows of `batch` in each of the consecutive `ranges`, unless there are none. Every
+// row must belong to one of them. It takes `part_row_count` rows for each range at a time, so that all calls for a part
+// of the batch find that part in the cache.
+void PartitionRows(const Batch& batch, std::span<const int> key_columns, std::span<const KeyGroupRange> ranges,
+                   size_t part_row_count,
+                   absl::FunctionRef<void(size_t range_index, std::span<const uint32_t> rows)> consume);
 
 // Returns the rows of each of the consecutive `ranges`, in their order. Every row must belong to one of them.
 std::vector<Batch> SplitByKeyGroup(const Batch& batch, std::span<const int> key_columns,

@@ -34,8 +34,8 @@ std::span<const DataflowGraph::Consumer> DataflowGraph::GetConsumers(StreamId st
 
 bool DataflowGraph::ReachesExchange(StreamId stream) const {
   return std::ranges::any_of(GetConsumers(stream), [&](const Consumer& consumer) {
-    const auto* step = std::get_if<OperatorStep>(&plan_->nodes[consumer.node_index].step);
-    return step != nullptr ? step->distribution != Distribution::kLocal : ReachesExchange({consumer.node_index});
+    const auto* step = std::get_if<OperatorStep>(&plan_->nodes[consumer.step_index].step);
+    return step != nullptr ? step->distribution != Distribution::kLocal : ReachesExchange({consumer.step_index});
   });
 }
 

@@ -14,9 +14,11 @@ namespace lockstep {
 class DataflowGraph {
  public:
   struct Consumer {
-    int node_index = 0;
+    int step_index = 0;
     int input_index = 0;  // Operators only, like `stream_rank`.
     int stream_rank = 0;  // The index in OperatorInput::streams.
+
+    auto operator<=>(const Consumer& other) const = default;
   };
 
   struct OperatorLayout {
@@ -38,11 +40,16 @@ class DataflowGraph {
   const PhysicalPlan& plan() const { return *plan_; }
 
   template <typename Step>
-  const Step& GetStep(int node_index) const {
-    return std::get<Step>(plan_->nodes[node_index].step);
+  const Step& GetStep(int step_index) const {
+    return std::get<Step>(plan_->nodes[step_index].step);
+  }
+
+  const OperatorInput& GetInput(const Consumer& consumer) const {
+    return GetStep<OperatorStep>(consumer.step_index).inputs[consumer.input_index];
   }
 
   const std::vector<int>& source_indexes() const { return source_indexes_; }
+  const std::vector<int>& operator_indexes() const { return operator_indexes_; }  // In the order of their shards.
   const std::vector<Stage>& stages() const { return stages_; }
   int shard_count() const { return shard_count_; }
   const OperatorLayout& GetLayout(int operator_index) const { return layouts_[operator_index]; }
@@ -62,8 +69,8 @@ class DataflowGraph {
   std::shared_ptr<const PhysicalPlan> plan_;
   std::vector<int> source_indexes_;
   std::vector<int> operator_indexes_;
-  std::vector<std::vector<std::vector<Consumer>>> consumers_;  // By node index and output index.
-  std::vector<OperatorLayout> layouts_;                        // By node index.
+  std::vector<std::vector<std::vector<Consumer>>> consumers_;  // By step index and output index.
+  std::vector<OperatorLayout> layouts_;                        // By step index.
   std::vector<std::vector<int>> query_producers_;
   std::vector<Stage> stages_;
   int shard_count_ = 0;

@@ -7,10 +7,6 @@
 namespace lockstep {
 namespace {
 
-// Small enough that a step of firing delays a checkpoint by only a few milliseconds.
-constexpr size_t kMaxRowBudget = 8192;
-constexpr size_t kMinRowBudget = 16;
-constexpr size_t kMinResultBytes = 256;
 constexpr size_t kMaxRecentOutlierCount = 16;
 
 void LowerTo(int64_t& watermark, int64_t bound) { watermark = std::min(watermark, bound); }
@@ -26,22 +22,19 @@ EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topolog
       host_(host),
       memory_(std::make_shared<StateMemory>(MemoryBudget(options.memory_limit), options.parallelism,
                                             graph.shard_count(), options.spill_directory)),
-      shards_(graph.shard_count()),
+      sizes_(options.batch_size),
       encoders_(options.parallelism),
       next_checkpoint_id_(options.first_checkpoint_id) {
   const size_t query_count = graph.plan().logical_plan.queries.size();
   for (auto& encoders : encoders_) encoders.resize(query_count);
   metrics_.queries.resize(query_count);
   const size_t step_count = max_epochs_in_flight * std::clamp(graph.shard_count(), 1, 16);
-  result_bytes_per_step_ = memory_->budget.epochs / step_count;
-  for (const DataflowGraph::Stage& stage : graph.stages()) {
-    for (const int operator_index : stage.operator_indexes) {
-      const DataflowGraph::OperatorLayout& layout = graph.GetLayout(operator_index);
-      int shard_index = layout.first_shard_index;
-      for (const KeyGroupRange range : layout.shard_ranges) {
-        shards_[shard_index++] = {operator_index, std::make_unique<Shard>(graph.GetStep<OperatorStep>(operator_index),
-                                                                          operator_context, range, memory_)};
-      }
+  for (const int operator_index : graph.operator_indexes()) {
+    for (const KeyGroupRange range : graph.GetLayout(operator_index).shard_ranges) {
+      auto shard =
+          std::make_unique<Shard>(graph.GetStep<OperatorStep>(operator_index), operator_context, range, memory_);
+      shards_.push_back({ShardRunner(graph, operator_index, std::move(shard), sizes_.call_row_count,
+                                     memory_->budget.epochs / step_count)});
     }
   }
 }
@@ -50,9 +43,9 @@ void EpochExecutor::RestoreShard(int shard_index, const RestoredState& state) {
   const ShardSlot& slot = shards_[shard_index];
   std::vector<const ShardState<BlockLoader>*> stored;
   for (const ShardState<BlockLoader>& shard : state.shards) {
-    if (shard.state_id == graph_.GetStep<OperatorStep>(slot.operator_index).state_id) stored.push_back(&shard);
+    if (shard.state_id == graph_.GetStep<OperatorStep>(slot.runner.operator_index()).state_id) stored.push_back(&shard);
   }
-  slot.shard->Restore(std::move(stored), scheduler_.GetTime());
+  slot.runner.shard().Restore(std::move(stored), scheduler_.GetTime());
 }
 
 EpochExecutor::Epoch& EpochExecutor::GetEpoch(uint64_t number) {
@@ -63,8 +56,16 @@ EpochExecutor::Epoch& EpochExecutor::GetEpoch(uint64_t number) {
   }
   if (number - finished_epoch_count_ == epochs_.size()) {
     const std::vector<int64_t> watermarks(graph_.plan().nodes.size(), kMaxWatermark);
-    epochs_.push_back({.number = number, .input_watermarks = watermarks, .output_watermarks = watermarks});
-    epochs_.back().shard_deliveries.resize(shards_.size());
+    const auto send_frame = [this](int target_node, std::string frame) {
+      ++metrics_.sent_frame_count;
+      metrics_.sent_byte_count += frame.size();
+      host_.SendFrame(target_node, std::move(frame));
+    };
+    epochs_.push_back({.number = number,
+                       .exchange = {topology_, number, sizes_.min_frame_bytes, send_frame},
+                       .input_watermarks = watermarks,
+                       .output_watermarks = watermarks});
+    epochs_.back().shard_batches.resize(shards_.size());
   }
   return epochs_[number - finished_epoch_count_];
 }
@@ -126,7 +127,7 @@ void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route
   scheduler_.Schedule(
       GetPriority(epoch.number, stage), [this, &epoch, route = std::move(route)](int worker_index) -> Task {
         RoutedOutput output;
-        Router router(graph_, topology_, epoch.number, epoch.spans, encoders_[worker_index], output);
+        Router router(graph_, topology_, sizes_, epoch.number, epoch.spans, encoders_[worker_index], output);
         Task completion = route(router);
         return [this, &epoch, output = std::move(output), completion = std::move(completion)]() mutable {
           AddOutput(epoch, output);
@@ -137,17 +138,16 @@ void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route
 }
 
 void EpochExecutor::AddOutput(Epoch& epoch, RoutedOutput& output) {
-  for (Delivery& delivery : output.shard_deliveries) {
-    epoch.shard_deliveries[delivery.shard_index].push_back(std::move(delivery));
+  for (auto& [shard_index, batch] : output.shard_batches) {
+    LOCKSTEP_CHECK(shards_[shard_index].next_epoch_number <= epoch.number,
+                   "shard {} gets rows after finishing epoch {}", shard_index, epoch.number);
+    epoch.shard_batches[shard_index].push_back(std::move(batch));
   }
-  for (Delivery& delivery : output.relay_deliveries) {
-    epoch.relay_deliveries[graph_.GetLayout(delivery.consumer.node_index).stage].push_back(std::move(delivery));
+  for (RoutedBatch& batch : output.relay_batches) {
+    epoch.relay_batches[graph_.GetLayout(batch.consumer().step_index).stage].push_back(std::move(batch));
   }
-  for (auto& [destination, added] : output.parcels) {
-    // Parcels can be in any order, so the smaller side is the one that is copied.
-    std::string& frame = epoch.hops[destination.first].parcels[destination.second];
-    if (added.size() > frame.size()) frame.swap(added);
-    if (!added.empty()) frame.append(added, sizeof(FrameKind));
+  for (auto& [channel, payloads] : output.frame_payloads) {
+    for (std::string& payload : payloads) epoch.exchange.AddPayload(channel.first, channel.second, std::move(payload));
   }
   for (EncodedRows& rows : output.encoded_rows) {
     metrics_.queries[rows.query_index].output_row_count += rows.row_count;
@@ -160,31 +160,20 @@ void EpochExecutor::AddOutput(Epoch& epoch, RoutedOutput& output) {
 }
 
 void EpochExecutor::ReceiveFrame(std::string frame) {
-  const auto read_suffix = [&](size_t size) {
-    if (size >= frame.size()) throw JobError("malformed data: a data frame has only {} bytes", frame.size());
-    return ByteReader(std::string_view(frame).substr(frame.size() - size));
-  };
-  const auto [epoch_number, hop] = read_suffix(sizeof(FrameTrailer)).Read<FrameTrailer>();
-  if (static_cast<size_t>(hop.stage) >= graph_.stages().size() ||
-      static_cast<size_t>(hop.hop_index) >= topology_.hops.size()) {
-    throw JobError("malformed data: a frame is for hop {} of stage {}", hop.hop_index, hop.stage);
+  DataFrame data = DataFrame::Parse(std::move(frame), graph_, topology_);
+  Epoch& epoch = GetEpoch(data.epoch_number);
+  const HopId hop = data.hop;
+  for (size_t index = 0; index < data.watermarks.size(); ++index) {
+    LowerTo(epoch.input_watermarks[graph_.stages()[hop.stage].operator_indexes[index]], data.watermarks[index]);
   }
-  Epoch& epoch = GetEpoch(epoch_number);
-  const std::vector<int>& operator_indexes = graph_.stages()[hop.stage].operator_indexes;
-  const size_t suffix_size = operator_indexes.size() * sizeof(int64_t) + sizeof(FrameTrailer);
-  ByteReader reader = read_suffix(suffix_size);
-  for (const int operator_index : operator_indexes)
-    LowerTo(epoch.input_watermarks[operator_index], reader.Read<int64_t>());
-  frame.resize(frame.size() - suffix_size);
-
-  Task count_frame = [&epoch, hop = hop] { ++epoch.hops[hop].received_count; };
-  if (frame.size() == sizeof(FrameKind)) {
+  Task count_frame = [&epoch, hop, count = data.channel_frame_count] { epoch.exchange.CountFrame(hop, count); };
+  if (!data.HasRows()) {
     count_frame();
     has_events_ = true;
     return;
   }
-  ScheduleRouting(epoch, hop.stage, [hop = hop, frame = std::move(frame), count_frame](Router& router) mutable {
-    router.ReceiveParcels(hop, std::move(frame));
+  ScheduleRouting(epoch, hop.stage, [hop, payload = std::move(data.payload), count_frame](Router& router) mutable {
+    router.ReceivePayload(hop, std::move(payload));
     return count_frame;
   });
 }
@@ -238,73 +227,57 @@ bool EpochExecutor::AdvanceExchange(Epoch& epoch) {
   if (!graph_.stages()[epoch.stage].has_exchange) return true;
   for (int hop_index = 0; hop_index < static_cast<int>(topology_.hops.size()); ++hop_index) {
     const HopId hop{epoch.stage, hop_index};
-    if (hop_index == 1 && !epoch.relay_deliveries[epoch.stage].empty()) {
+    if (hop_index == 1 && !epoch.relay_batches[epoch.stage].empty()) {
       ++epoch.unfinished_count;
-      ScheduleRouting(epoch, epoch.stage,
-                      [&epoch, deliveries = std::exchange(epoch.relay_deliveries[epoch.stage], {})](
-                          Router& router) mutable -> Task {
-                        router.Relay(std::move(deliveries));
-                        return [&epoch] { --epoch.unfinished_count; };
-                      });
+      ScheduleRouting(
+          epoch, epoch.stage,
+          [&epoch, batches = std::exchange(epoch.relay_batches[epoch.stage], {})](Router& router) mutable -> Task {
+            router.Relay(std::move(batches));
+            return [&epoch] { --epoch.unfinished_count; };
+          });
     }
     if (epoch.unfinished_count != 0) return false;
-    HopState& state = epoch.hops[hop];
-    if (!std::exchange(state.is_sent, true)) SendFrames(epoch, hop);
-    if (state.received_count < topology_.hops[hop_index].sender_count) return false;
+    if (!epoch.exchange.AreOutputsClosed(hop)) CloseOutputs(epoch, hop);
+    if (!epoch.exchange.AreInputsComplete(hop)) return false;
   }
   return true;
 }
 
-void EpochExecutor::SendFrames(Epoch& epoch, HopId hop) {
-  for (const int target_node : topology_.hops[hop.hop_index].target_nodes) {
-    if (target_node == topology_.node_index) continue;
-    std::string frame = std::move(epoch.hops[hop].parcels[target_node]);
-    ByteWriter writer(frame);
-    if (frame.empty()) writer.Write(FrameKind::kData);
-    for (const int operator_index : graph_.stages()[hop.stage].operator_indexes) {
-      writer.Write(epoch.input_watermarks[operator_index]);
-    }
-    writer.Write(FrameTrailer{epoch.number, hop});
-    ++metrics_.sent_frame_count;
-    metrics_.sent_byte_count += frame.size();
-    host_.SendFrame(target_node, std::move(frame));
-  }
+void EpochExecutor::CloseOutputs(Epoch& epoch, HopId hop) {
+  const std::vector<int>& operator_indexes = graph_.stages()[hop.stage].operator_indexes;
+  std::vector<int64_t> watermarks(operator_indexes.size());
+  std::ranges::transform(operator_indexes, watermarks.begin(),
+                         [&](int index) { return epoch.input_watermarks[index]; });
+  epoch.exchange.CloseOutputs(hop, watermarks);
 }
 
 void EpochExecutor::StartShard(Epoch& epoch, int shard_index) {
   ShardSlot& slot = shards_[shard_index];
-  std::vector<Delivery>& deliveries = epoch.shard_deliveries[shard_index];
-  slot.shard->SetWatermark(epoch.input_watermarks[slot.operator_index]);
-  const bool has_due_work = slot.shard->HasDueWork(epoch.start_time);
-  if (deliveries.empty() && !epoch.plan.is_checkpoint && !(has_due_work && epoch.plan.fires_windows) &&
-      !slot.shard->NeedsMemoryReleased()) {
+  std::vector<RoutedBatch>& batches = epoch.shard_batches[shard_index];
+  slot.runner.shard().SetWatermark(epoch.input_watermarks[slot.runner.operator_index()]);
+  const bool has_due_work = slot.runner.shard().HasDueWork(epoch.start_time);
+  if (batches.empty() && !epoch.plan.is_checkpoint && !(has_due_work && epoch.plan.fires_windows) &&
+      !slot.runner.shard().NeedsMemoryReleased()) {
     return FinishShard(epoch, slot, has_due_work);
   }
   slot.is_running = true;
-  auto run = [this, &epoch, &slot, deliveries = std::move(deliveries)](Router& router) mutable {
-    return RunShard(epoch, slot, std::move(deliveries), router);
+  auto run = [this, &epoch, &slot, batches = std::move(batches)](Router& router) mutable {
+    return RunShard(epoch, slot, std::move(batches), router);
   };
   ScheduleRouting(epoch, epoch.stage, std::move(run));
 }
 
 // Runs without the mutex, and returns what remains to do with it.
-Task EpochExecutor::RunShard(Epoch& epoch, ShardSlot& slot, std::vector<Delivery> deliveries, Router& router) {
+Task EpochExecutor::RunShard(Epoch& epoch, ShardSlot& slot, std::vector<RoutedBatch> batches, Router& router) {
   const Duration start_time = scheduler_.GetTime();
-  RoutingOutput output(router, slot.operator_index);
-  const size_t row_budget = std::clamp(result_bytes_per_step_ / std::max(slot.result_width.bytes(), kMinResultBytes),
-                                       kMinRowBudget, kMaxRowBudget);
-  slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)), epoch.plan,
-                  row_budget, epoch.start_time, output);
-  slot.result_width.Record(router.max_row_bytes());
-  std::vector<ShardState<SnapshotBlock>> states;
-  if (epoch.plan.is_checkpoint) states = slot.shard->Snapshot(epoch.plan.rewrites_all_blocks);
+  auto states = slot.runner.RunEpoch(epoch.plan, epoch.start_time, std::move(batches), router);
   return [this, &epoch, &slot, states = std::move(states), busy_time = scheduler_.GetTime() - start_time]() mutable {
     std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
     slot.is_running = false;
     slot.busy_time += busy_time;
-    RecordShardMetrics(slot, slot.shard->metrics_before_firing());
-    RecordShardMetrics(slot, slot.shard->metrics());
-    FinishShard(epoch, slot, slot.shard->HasDueWork(epoch.start_time));
+    RecordShardMetrics(slot, slot.runner.shard().metrics_before_firing());
+    RecordShardMetrics(slot, slot.runner.shard().metrics());
+    FinishShard(epoch, slot, slot.runner.shard().HasDueWork(epoch.start_time));
   };
 }
 
@@ -317,11 +290,14 @@ void EpochExecutor::RecordShardMetrics(ShardSlot& slot, const OperatorMetrics& m
 }
 
 void EpochExecutor::FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work) {
-  LowerTo(epoch.output_watermarks[slot.operator_index], slot.shard->GetOutputWatermark());
+  LowerTo(epoch.output_watermarks[slot.runner.operator_index()], slot.runner.shard().GetOutputWatermark());
   if (has_due_work) {
     epoch.report_flags |= EpochReport::kHasDueWork | EpochReport::kIsUnfinished;
-    if (slot.shard->IsOverloaded()) epoch.report_flags |= EpochReport::kIsOverloaded;
+    if (slot.runner.shard().IsOverloaded()) epoch.report_flags |= EpochReport::kIsOverloaded;
   }
+  LOCKSTEP_CHECK(slot.next_epoch_number == epoch.number && epoch.unfinished_count > 0,
+                 "a shard at epoch {} finishes epoch {}, which waits for {} tasks", slot.next_epoch_number,
+                 epoch.number, epoch.unfinished_count);
   ++slot.next_epoch_number;
   --epoch.unfinished_count;
 }
@@ -353,7 +329,7 @@ EngineMetrics EpochExecutor::GetMetrics() const {
   metrics.spilled_bytes = memory_->written_bytes;
   for (const ShardSlot& slot : shards_) {
     std::vector<int> query_indexes;
-    for (const std::vector<int>& output : graph_.GetStep<OperatorStep>(slot.operator_index).query_indexes) {
+    for (const std::vector<int>& output : graph_.GetStep<OperatorStep>(slot.runner.operator_index()).query_indexes) {
       query_indexes.insert(query_indexes.end(), output.begin(), output.end());
     }
     for (const int query_index : query_indexes) {

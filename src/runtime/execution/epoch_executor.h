@@ -6,10 +6,9 @@
 #include <vector>
 
 #include "runtime/engine.h"
+#include "runtime/execution/epoch_exchange.h"
 #include "runtime/execution/output_collector.h"
-#include "runtime/execution/router.h"
-#include "runtime/execution/row_width.h"
-#include "runtime/execution/shard.h"
+#include "runtime/execution/shard_runner.h"
 #include "runtime/task_scheduler.h"
 
 namespace lockstep {
@@ -56,36 +55,28 @@ class EpochExecutor {
 
  private:
   struct ShardSlot {
-    int operator_index = 0;
-    std::unique_ptr<Shard> shard;
+    ShardRunner runner;  // Belongs to a task while `is_running`.
     uint64_t next_epoch_number = 0;
     bool is_running = false;
     OperatorMetrics metrics;
     Duration busy_time{};
     std::optional<std::string> ring_state;  // Present when it is this node's turn in the operator's ring.
-    RowWidth result_width{0};
-  };
-
-  struct HopState {
-    std::map<int, std::string> parcels;  // By target node.
-    int received_count = 0;
-    bool is_sent = false;
   };
 
   struct Epoch {
     uint64_t number = 0;
+    EpochExchange exchange;
     EpochPlan plan;
     std::shared_ptr<OutputCollector> collector;
     Duration start_time{};
     int stage = 0;
     int unfinished_count = 0;                // The sources, shards or relay tasks that the current stage waits for.
     bool is_stage_open = true;               // False while the stage waits for its exchange.
-    std::vector<int64_t> input_watermarks;   // By node index: the least that any node has reported so far.
-    std::vector<int64_t> output_watermarks;  // By node index: the least of this node's shards.
-    std::vector<std::vector<Delivery>> shard_deliveries;
-    std::map<int, std::vector<Delivery>> relay_deliveries;  // By stage.
-    std::map<HopId, HopState> hops;
-    std::map<int, WatermarkSpan> spans;  // By source index.
+    std::vector<int64_t> input_watermarks;   // By step index: the least that any node has reported so far.
+    std::vector<int64_t> output_watermarks;  // By step index: the least of this node's shards.
+    std::vector<std::vector<RoutedBatch>> shard_batches;
+    std::map<int, std::vector<RoutedBatch>> relay_batches;  // By stage.
+    std::map<int, WatermarkSpan> spans;                     // By source index.
     uint8_t report_flags = 0;
     NodeSnapshot snapshot;
   };
@@ -100,9 +91,9 @@ class EpochExecutor {
   void RouteSourceRows(int source_index, std::vector<ChunkSlice> slices, Router& router) const;
   bool AdvanceEpoch(Epoch& epoch);
   bool AdvanceExchange(Epoch& epoch);
-  void SendFrames(Epoch& epoch, HopId hop);
+  void CloseOutputs(Epoch& epoch, HopId hop);
   void StartShard(Epoch& epoch, int shard_index);
-  Task RunShard(Epoch& epoch, ShardSlot& slot, std::vector<Delivery> deliveries, Router& router);
+  Task RunShard(Epoch& epoch, ShardSlot& slot, std::vector<RoutedBatch> batches, Router& router);
   void RecordShardMetrics(ShardSlot& slot, const OperatorMetrics& metrics);
   void FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work);
   void FinishEpoch(Epoch& epoch);
@@ -110,14 +101,14 @@ class EpochExecutor {
   // In epoch_executor_ring.cpp.
   void StartRings();
   void StartRingTurn(Epoch& epoch, int shard_index);
-  Task RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state, std::vector<Delivery> deliveries, Router& router);
+  Task RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state, std::vector<RoutedBatch> batches, Router& router);
 
   const DataflowGraph& graph_;
   const Topology& topology_;
   TaskScheduler& scheduler_;
   EngineHost& host_;
   const std::shared_ptr<StateMemory> memory_;
-  size_t result_bytes_per_step_ = 0;
+  const ExchangeSizes sizes_;
   RowWidth source_width_{4096};  // The first epochs are small, because nothing has been measured.
   std::vector<ShardSlot> shards_;
   std::vector<std::vector<std::unique_ptr<SinkEncoder>>> encoders_;  // By worker index and query index.

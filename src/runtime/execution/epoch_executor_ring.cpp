@@ -2,22 +2,9 @@
 #include <algorithm>
 
 #include "runtime/execution/epoch_executor.h"
+#include "runtime/execution/input_merger.h"
 
 namespace lockstep {
-namespace {
-
-std::string ExportRingState(int operator_index, Shard& shard) {
-  std::string frame;
-  ByteWriter writer(frame);
-  writer.Write(FrameKind::kRingState);
-  writer.Write(operator_index);
-  for (const ShardState<SnapshotBlock>& state : shard.Snapshot(true)) {
-    for (const SnapshotBlock& block : state.blocks) frame += block.serialize();
-  }
-  return frame;
-}
-
-}  // namespace
 
 void EpochExecutor::SetStartPositions(const std::vector<PartitionState>& partitions) {
   for (const int source_index : graph_.source_indexes()) {
@@ -33,15 +20,16 @@ void EpochExecutor::SetStartPositions(const std::vector<PartitionState>& partiti
 }
 
 void EpochExecutor::StartRings() {
-  for (const ShardSlot& slot : shards_) {
-    const std::optional<OperatorRing>& ring = graph_.GetLayout(slot.operator_index).ring;
-    if (ring && ring->is_owner()) host_.SendFrame(ring->next_node(), ExportRingState(slot.operator_index, *slot.shard));
+  for (ShardSlot& slot : shards_) {
+    const std::optional<OperatorRing>& ring = graph_.GetLayout(slot.runner.operator_index()).ring;
+    if (ring && ring->is_owner()) host_.SendFrame(ring->next_node(), slot.runner.ExportRingState());
   }
 }
 
 void EpochExecutor::ReceiveRingState(ByteReader& reader) {
   const int operator_index = reader.Read<int>();
-  const auto slot = std::ranges::find(shards_, operator_index, &ShardSlot::operator_index);
+  const auto slot =
+      std::ranges::find(shards_, operator_index, [](const ShardSlot& entry) { return entry.runner.operator_index(); });
   if (slot == shards_.end() || !graph_.GetLayout(operator_index).ring || slot->ring_state) {
     throw JobError("malformed data: this node does not expect the state of operator {}", operator_index);
   }
@@ -51,26 +39,22 @@ void EpochExecutor::ReceiveRingState(ByteReader& reader) {
 
 void EpochExecutor::StartRingTurn(Epoch& epoch, int shard_index) {
   ShardSlot& slot = shards_[shard_index];
-  std::vector<Delivery>& deliveries = epoch.shard_deliveries[shard_index];
-  if (deliveries.size() > 1) {
+  std::vector<RoutedBatch>& batches = epoch.shard_batches[shard_index];
+  if (!batches.empty() && batches.size() > graph_.GetInput(batches.front().consumer()).streams.size()) {
     // All members merge at once, before the state arrives, so that only the fold is serial.
     slot.is_running = true;
-    const OperatorStep& step = graph_.GetStep<OperatorStep>(slot.operator_index);
-    ScheduleRouting(epoch, epoch.stage,
-                    [&step, &slot, &deliveries, runs = std::exchange(deliveries, {})](Router&) mutable {
-                      Delivery merged{runs.front().consumer, runs.front().shard_index};
-                      merged.rows = MergeDeliveries(step, std::move(runs)).front().front();
-                      return [&slot, &deliveries, merged = std::move(merged)] {
-                        deliveries = {merged};
-                        slot.is_running = false;
-                      };
-                    });
+    ScheduleRouting(epoch, epoch.stage, [this, &slot, &batches, runs = std::exchange(batches, {})](Router&) mutable {
+      return [&slot, &batches, merged = MergeByConsumer(graph_, std::move(runs))] {
+        batches = merged;
+        slot.is_running = false;
+      };
+    });
   } else if (slot.ring_state) {
     slot.is_running = true;
-    slot.shard->SetWatermark(epoch.input_watermarks[slot.operator_index]);
+    slot.runner.shard().SetWatermark(epoch.input_watermarks[slot.runner.operator_index()]);
     auto run = [this, &epoch, &slot, state = *std::exchange(slot.ring_state, std::nullopt),
-                deliveries = std::move(deliveries)](Router& router) mutable {
-      return RunRingTurn(epoch, slot, std::move(state), std::move(deliveries), router);
+                batches = std::move(batches)](Router& router) mutable {
+      return RunRingTurn(epoch, slot, std::move(state), std::move(batches), router);
     };
     // The other members wait for this task, so it precedes those of later stages.
     ScheduleRouting(epoch, static_cast<int>(graph_.stages().size()), std::move(run));
@@ -78,27 +62,22 @@ void EpochExecutor::StartRingTurn(Epoch& epoch, int shard_index) {
 }
 
 // Runs without the mutex, and returns what remains to do with it.
-Task EpochExecutor::RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state, std::vector<Delivery> deliveries,
+Task EpochExecutor::RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state, std::vector<RoutedBatch> batches,
                                 Router& router) {
-  const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(slot.operator_index);
-  const ShardState<BlockLoader> stored{.key_groups = layout.shard_ranges.front(),
-                                       .watermark = kMinWatermark,
-                                       .blocks = {[&state] { return std::move(state); }}};
-  slot.shard->Restore({&stored}, epoch.start_time);
+  const OperatorRing& ring = *graph_.GetLayout(slot.runner.operator_index()).ring;
+  slot.runner.ImportRingState(std::move(state), epoch.start_time);
   Task finish_turn = [&epoch, &slot] {
     slot.is_running = false;
     ++slot.next_epoch_number;
     --epoch.unfinished_count;
   };
-  if (layout.ring->is_owner()) {
-    finish_turn = RunShard(epoch, slot, std::move(deliveries), router);
+  if (ring.is_owner()) {
+    finish_turn = RunShard(epoch, slot, std::move(batches), router);
   } else {
-    RoutingOutput output(router, slot.operator_index);
-    slot.shard->Run(MergeDeliveries(graph_.GetStep<OperatorStep>(slot.operator_index), std::move(deliveries)),
-                    {.fires_windows = false}, /*row_budget=*/0, epoch.start_time, output);
+    slot.runner.RunEpoch({.fires_windows = false}, epoch.start_time, std::move(batches), router);
   }
-  return [this, finish_turn = std::move(finish_turn), next_node = layout.ring->next_node(),
-          frame = ExportRingState(slot.operator_index, *slot.shard)]() mutable {
+  return [this, finish_turn = std::move(finish_turn), next_node = ring.next_node(),
+          frame = slot.runner.ExportRingState()]() mutable {
     host_.SendFrame(next_node, std::move(frame));
     finish_turn();
   };

@@ -1,59 +1,20 @@
 #include "runtime/execution/router.h"
 
-#include <algorithm>
+#include <numeric>
 
-#include "runtime/epoch_messages.h"
-#include "runtime/exchange/batch_codec.h"
-#include "runtime/exchange/batch_order.h"
 #include "runtime/exchange/key_group_splitter.h"
+#include "runtime/execution/input_merger.h"
 #include "runtime/execution/row_width.h"
-#include "runtime/row_runs.h"
 
 namespace lockstep {
-namespace {
-
-size_t CountFields(const Batch& batch, size_t row_count) {
-  return row_count * (batch.columns.size() + kOrderColumns.size());
-}
-
-auto GetSortKey(const Delivery& delivery) {
-  return std::tuple(delivery.consumer.node_index, delivery.consumer.input_index, delivery.consumer.stream_rank);
-}
-
-// `deliveries` are for one input, by stream rank.
-Batch MergeInput(const OperatorInput& input, std::span<Delivery> deliveries) {
-  std::vector<Batch> runs;
-  runs.reserve(deliveries.size());
-  for (Delivery& delivery : deliveries) runs.push_back(std::move(delivery.rows));
-  if (!input.is_ordered) {
-    if (input.streams.size() > 1) FillMissingOffsets(runs);
-    return ConcatenateBatches(runs);
-  }
-  // Within one stream, a partition's rows come from one node.
-  return MergeByOrderKey(runs, deliveries.front().consumer.stream_rank != deliveries.back().consumer.stream_rank);
-}
-
-// Calls `consume` for each maximal run of `deliveries` that `is_same_group` puts together.
-template <typename IsSameGroup, typename Consume>
-void ForEachGroup(std::vector<Delivery>& deliveries, IsSameGroup is_same_group, Consume consume) {
-  std::ranges::stable_sort(deliveries, {}, GetSortKey);
-  for (auto begin = deliveries.begin(); begin != deliveries.end();) {
-    const auto end =
-        std::find_if_not(begin, deliveries.end(), [&](auto& other) { return is_same_group(*begin, other); });
-    consume(std::span(begin, end));
-    begin = end;
-  }
-}
-
-}  // namespace
 
 void Router::Route(StreamId stream, const Batch& rows) {
   if (rows.row_count == 0) return;
   max_row_bytes_ = std::max(max_row_bytes_, EstimateRowBytes(rows));
   for (const DataflowGraph::Consumer& consumer : graph_.GetConsumers(stream)) {
-    const auto& step = graph_.plan().nodes[consumer.node_index].step;
+    const auto& step = graph_.plan().nodes[consumer.step_index].step;
     if (const auto* transform = std::get_if<TransformStep>(&step)) {
-      Route({consumer.node_index}, transform->transform->Apply(rows));
+      Route({consumer.step_index}, transform->transform->Apply(rows));
     } else if (const auto* sink = std::get_if<SinkStep>(&step)) {
       std::unique_ptr<SinkEncoder>& encoder = encoders_[sink->query_index];
       if (!encoder) {
@@ -63,11 +24,14 @@ void Router::Route(StreamId stream, const Batch& rows) {
       output_.encoded_rows.push_back({sink->query_index, rows.row_count});
       encoder->Encode(rows, output_.encoded_rows.back().staged_bytes);
     } else if (std::get<OperatorStep>(step).distribution == Distribution::kLocal) {
-      const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.node_index);
+      const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.step_index);
       const auto shard_offset = static_cast<int>(epoch_number_ % layout.shard_ranges.size());
-      output_.shard_deliveries.push_back({consumer, layout.first_shard_index + shard_offset, rows});
+      output_.shard_batches.emplace_back(layout.first_shard_index + shard_offset,
+                                         RoutedBatch(CreateHeader(consumer), rows));
+    } else if (topology_.hops.empty()) {
+      DispatchBatch({CreateHeader(consumer), rows}, 0);
     } else {
-      Forward(consumer, rows, 0);
+      SendToNodes(consumer, rows, 0);
     }
   }
 }
@@ -78,123 +42,97 @@ void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const
   output_.late_rows.push_back(DescribeLateRows(input, rows, step.query_indexes.at(stream.output_index)));
 }
 
-std::vector<Batch> Router::Split(const DataflowGraph::Consumer& consumer, const Batch& rows,
-                                 std::span<const KeyGroupRange> ranges) const {
-  const OperatorStep& step = graph_.GetStep<OperatorStep>(consumer.node_index);
-  if (step.distribution == Distribution::kHash) {
-    return SplitByKeyGroup(rows, step.inputs[consumer.input_index].key_columns, ranges);
+void Router::SendToNodes(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index) {
+  const Topology::Hop& hop = topology_.hops[hop_index];
+  const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.step_index);
+  if (graph_.GetStep<OperatorStep>(consumer.step_index).distribution == Distribution::kHash) {
+    PartitionRows(batch, graph_.GetInput(consumer).key_columns, hop.target_ranges, sizes_.batch_row_count,
+                  [&](size_t index, std::span<const uint32_t> rows) {
+                    SendRows(consumer, batch, rows, hop_index, hop.target_nodes[index]);
+                  });
+  } else if (layout.ring) {
+    const std::vector<Batch> parts =
+        layout.ring->SplitRows(batch, spans_.at(layout.producer_indexes.front()), hop.target_ranges);
+    for (size_t index = 0; index < parts.size(); ++index) {
+      if (parts[index].row_count != 0) SendWholeBatch(consumer, parts[index], hop_index, hop.target_nodes[index]);
+    }
+  } else {
+    const auto range = std::ranges::upper_bound(hop.target_ranges, layout.single_key_group, {}, &KeyGroupRange::end);
+    LOCKSTEP_CHECK(range != hop.target_ranges.end() && range->Contains(layout.single_key_group),
+                   "hop {} has no target for key group {}", hop_index, layout.single_key_group);
+    SendWholeBatch(consumer, batch, hop_index, hop.target_nodes[range - hop.target_ranges.begin()]);
   }
-  std::vector<Batch> parts(ranges.size());
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    if (ranges[index].Contains(graph_.GetLayout(consumer.node_index).single_key_group)) parts[index] = rows;
+}
+
+void Router::SendWholeBatch(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index,
+                            int target_node) {
+  if (target_node == topology_.node_index) return DispatchBatch({CreateHeader(consumer), batch}, hop_index + 1);
+  std::vector<uint32_t> rows;
+  for (size_t begin = 0; begin < batch.row_count; begin += rows.size()) {
+    rows.resize(std::min(sizes_.batch_row_count, batch.row_count - begin));
+    std::iota(rows.begin(), rows.end(), static_cast<uint32_t>(begin));
+    SendRows(consumer, batch, rows, hop_index, target_node);
   }
-  return parts;
+}
+
+// The rows for another node are encoded straight from `batch`.
+void Router::SendRows(const DataflowGraph::Consumer& consumer, const Batch& batch, std::span<const uint32_t> rows,
+                      size_t hop_index, int target_node) {
+  if (target_node == topology_.node_index) {
+    return DispatchBatch({CreateHeader(consumer), TakeRows(batch, rows)}, hop_index + 1);
+  }
+  const HopId hop{graph_.GetLayout(consumer.step_index).stage, static_cast<int>(hop_index)};
+  std::vector<std::string>& payloads = output_.frame_payloads[{hop, target_node}];
+  if (payloads.empty() || payloads.back().size() >= sizes_.max_frame_bytes) {
+    ByteWriter(payloads.emplace_back()).Write(FrameKind::kData);
+  }
+  std::string& payload = payloads.back();
+  // Doubling would copy each byte about once more, and blocks of one size are reused by the allocator.
+  if (payload.size() >= sizes_.min_frame_bytes && payload.capacity() < sizes_.max_frame_bytes) {
+    payload.reserve(sizes_.max_frame_bytes * 4 / 3);
+  }
+  RoutedBatch::Encode(CreateHeader(consumer), batch, rows, payload);
 }
 
 // After the last hop, the rows go to this node's shards.
-void Router::Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index) {
-  const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(consumer.node_index);
-  const bool is_local = hop_index == topology_.hops.size();
-  if (!is_local && graph_.GetStep<OperatorStep>(consumer.node_index).distribution == Distribution::kHash) {
-    return SendByKeyGroup(consumer, rows, hop_index);
+void Router::DispatchBatch(RoutedBatch batch, size_t next_hop_index) {
+  if (next_hop_index < topology_.hops.size()) return output_.relay_batches.push_back(std::move(batch));
+  const DataflowGraph::OperatorLayout& layout = graph_.GetLayout(batch.consumer().step_index);
+  if (layout.shard_ranges.empty()) {
+    throw JobError("malformed data: this node has no shard of operator {}", batch.consumer().step_index);
   }
-  const std::span ranges = is_local ? layout.shard_ranges : topology_.hops[hop_index].target_ranges;
-  std::vector<Batch> parts = layout.ring && !is_local
-                                 ? layout.ring->SplitRows(rows, spans_.at(layout.producer_indexes.front()), ranges)
-                                 : Split(consumer, rows, ranges);
-  for (int index = 0; index < static_cast<int>(parts.size()); ++index) {
-    if (parts[index].row_count == 0) continue;
-    if (is_local) {
-      output_.shard_deliveries.push_back({consumer, layout.first_shard_index + index, std::move(parts[index])});
-    } else if (const int target = topology_.hops[hop_index].target_nodes[index]; target == topology_.node_index) {
-      Arrive(consumer, std::move(parts[index]), hop_index + 1);
-    } else {
-      WriteBatch(parts[index],
-                 BeginParcel(consumer, hop_index, target, CountFields(parts[index], parts[index].row_count)));
-    }
+  if (layout.shard_ranges.size() == 1) {
+    output_.shard_batches.emplace_back(layout.first_shard_index, std::move(batch));
+    return;
   }
+  const Batch rows = batch.ReleaseRows();
+  PartitionRows(rows, graph_.GetInput(batch.consumer()).key_columns, layout.shard_ranges, sizes_.call_row_count,
+                [&](size_t index, std::span<const uint32_t> part) {
+                  output_.shard_batches.emplace_back(layout.first_shard_index + static_cast<int>(index),
+                                                     RoutedBatch(batch.header(), TakeRows(rows, part)));
+                });
 }
 
-// The rows for other nodes are encoded straight from `rows`.
-void Router::SendByKeyGroup(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index) {
-  const Topology::Hop& hop = topology_.hops[hop_index];
-  const OperatorInput& input = graph_.GetStep<OperatorStep>(consumer.node_index).inputs[consumer.input_index];
-  const KeyGroupSplit split(rows, input.key_columns, hop.target_ranges);
-  for (size_t index = 0; index < hop.target_nodes.size(); ++index) {
-    const std::span<const uint32_t> part = split.GetRows(index);
-    if (part.empty()) continue;
-    if (hop.target_nodes[index] == topology_.node_index) {
-      Arrive(consumer, TakeRows(rows, part), hop_index + 1);
-    } else {
-      WriteBatch(rows, part, BeginParcel(consumer, hop_index, hop.target_nodes[index], CountFields(rows, part.size())));
-    }
-  }
-}
-
-std::string& Router::BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node,
-                                 size_t field_count) {
-  const HopId hop{graph_.GetLayout(consumer.node_index).stage, static_cast<int>(hop_index)};
-  std::string& parcel = output_.parcels[{hop, target_node}];
-  // Doubling would copy each byte about once more.
-  const size_t expected_size = field_count * sizeof(int64_t);
-  if (parcel.capacity() - parcel.size() < expected_size) parcel.reserve(parcel.size() + 2 * expected_size);
-  ByteWriter writer(parcel);
-  if (parcel.empty()) writer.Write(FrameKind::kData);
-  writer.Write(consumer);
-  return parcel;
-}
-
-void Router::Arrive(const DataflowGraph::Consumer& consumer, Batch rows, size_t next_hop_index) {
-  if (next_hop_index < topology_.hops.size()) {
-    output_.relay_deliveries.push_back({consumer, 0, std::move(rows)});
-  } else {
-    Forward(consumer, rows, next_hop_index);
-  }
-}
-
-void Router::ReceiveParcels(HopId hop, std::string frame) {
-  const EncodedBuffer buffer(std::move(frame));
+void Router::ReceivePayload(HopId hop, std::string payload) {
+  const EncodedBuffer buffer(std::move(payload));
   ByteReader reader(buffer.bytes().substr(sizeof(FrameKind)));
   const std::vector<int>& operator_indexes = graph_.stages()[hop.stage].operator_indexes;
   while (!reader.remaining().empty()) {
-    const auto consumer = reader.Read<DataflowGraph::Consumer>();
-    if (!std::ranges::binary_search(operator_indexes, consumer.node_index) ||
-        static_cast<size_t>(consumer.input_index) >= graph_.GetStep<OperatorStep>(consumer.node_index).inputs.size()) {
+    RoutedBatch batch = RoutedBatch::Parse(buffer, reader);
+    const DataflowGraph::Consumer& consumer = batch.consumer();
+    if (!std::ranges::binary_search(operator_indexes, consumer.step_index) ||
+        static_cast<size_t>(consumer.input_index) >= graph_.GetStep<OperatorStep>(consumer.step_index).inputs.size()) {
       throw JobError("malformed data: stage {} has no input {} of operator {}", hop.stage, consumer.input_index,
-                     consumer.node_index);
+                     consumer.step_index);
     }
-    Arrive(consumer, buffer.ReadBatch(reader), hop.hop_index + 1);
+    DispatchBatch(std::move(batch), hop.hop_index + 1);
   }
 }
 
-void Router::Relay(std::vector<Delivery> deliveries) {
-  const auto is_same_stream = [](const Delivery& left, const Delivery& right) {
-    return GetSortKey(left) == GetSortKey(right);
-  };
-  ForEachGroup(deliveries, is_same_stream, [&](std::span<Delivery> group) {
-    const DataflowGraph::Consumer consumer = group.front().consumer;
-    Forward(consumer, MergeInput(graph_.GetStep<OperatorStep>(consumer.node_index).inputs[consumer.input_index], group),
-            1);
-  });
-}
-
-std::vector<std::vector<Batch>> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries) {
-  if (step.distribution == Distribution::kLocal) {
-    std::vector<std::vector<Batch>> calls;
-    const auto count_rows = [](const Delivery& delivery) { return delivery.rows.row_count; };
-    ForEachRun(std::span(deliveries), count_rows,
-               [&](std::span<Delivery> run) { calls.push_back({MergeInput(step.inputs.at(0), run)}); });
-    return calls;
+void Router::Relay(std::vector<RoutedBatch> batches) {
+  for (RoutedBatch& batch : MergeByConsumer(graph_, std::move(batches))) {
+    SendToNodes(batch.consumer(), batch.ReleaseRows(), 1);
   }
-  std::vector<Batch> inputs(step.inputs.size());
-  const auto is_same_input = [](const Delivery& left, const Delivery& right) {
-    return left.consumer.input_index == right.consumer.input_index;
-  };
-  ForEachGroup(deliveries, is_same_input, [&](std::span<Delivery> group) {
-    const int input_index = group.front().consumer.input_index;
-    inputs[input_index] = MergeInput(step.inputs[input_index], group);
-  });
-  return {inputs};
 }
 
 }  // namespace lockstep

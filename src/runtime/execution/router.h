@@ -1,21 +1,29 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "runtime/epoch_messages.h"
-#include "runtime/execution/dataflow_graph.h"
 #include "runtime/execution/late_rows.h"
+#include "runtime/execution/routed_batch.h"
 
 namespace lockstep {
 
-// Rows for one input of one operator.
-struct Delivery {
-  DataflowGraph::Consumer consumer;
-  int shard_index = 0;  // Among all shards of the node; unused while the rows wait for another hop.
-  Batch rows;
+// The units in which an epoch's rows move, small enough for the L2 cache (journal/data-path.md).
+struct ExchangeSizes {
+  // They shrink with EngineOptions::batch_size, so that small tests reach every boundary.
+  explicit ExchangeSizes(size_t batch_size)
+      : batch_row_count(batch_size == 0 ? kMaxBatchRowCount : std::min(batch_size / 64 + 1, kMaxBatchRowCount)) {}
+
+  static constexpr size_t kMaxBatchRowCount = 2048;
+
+  size_t batch_row_count;                       // The mean of a RoutedBatch that results from dividing a larger one.
+  size_t call_row_count = 3 * batch_row_count;  // Of an ordered input of Operator::Process.
+  size_t min_frame_bytes = 16 * batch_row_count + 256;
+  size_t max_frame_bytes = 16 * min_frame_bytes;  // A frame ends with the batch that exceeds it.
 };
 
 struct EncodedRows {
@@ -26,10 +34,9 @@ struct EncodedRows {
 
 // Everything that one task produced, already in the form that its destination needs.
 struct RoutedOutput {
-  std::vector<Delivery> shard_deliveries;
-  std::vector<Delivery> relay_deliveries;
-  // By hop and target node: the start of a data frame, which is its kind and then any number of (consumer, batch).
-  std::map<std::pair<HopId, int>, std::string> parcels;
+  std::vector<std::pair<int, RoutedBatch>> shard_batches;  // With the index among all shards of the node.
+  std::vector<RoutedBatch> relay_batches;
+  std::map<std::pair<HopId, int>, std::vector<std::string>> frame_payloads;  // By hop and target node.
   std::vector<EncodedRows> encoded_rows;
   std::vector<LateRows> late_rows;
 };
@@ -40,11 +47,12 @@ class Router {
  public:
   // `encoders` has an element, possibly null, for each query, and belongs to the task's worker.
   // `spans` is by source index, and is read only for rows that leave the node, so after their epoch has started.
-  Router(const DataflowGraph& graph, const Topology& topology, uint64_t epoch_number,
+  Router(const DataflowGraph& graph, const Topology& topology, const ExchangeSizes& sizes, uint64_t epoch_number,
          const std::map<int, WatermarkSpan>& spans, std::vector<std::unique_ptr<SinkEncoder>>& encoders,
          RoutedOutput& output)
       : graph_(graph),
         topology_(topology),
+        sizes_(sizes),
         epoch_number_(epoch_number),
         spans_(spans),
         encoders_(encoders),
@@ -54,48 +62,29 @@ class Router {
   void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows);
   size_t max_row_bytes() const { return max_row_bytes_; }  // Of the batches that were routed.
 
-  // Routes the parcels that another node sent in `hop`. `frame` is a value of RoutedOutput::parcels.
-  void ReceiveParcels(HopId hop, std::string frame);
+  // Routes the DataFrame::payload that another node sent in `hop`.
+  void ReceivePayload(HopId hop, std::string payload);
 
   // Sends on the rows that reached this node in the first of two hops.
-  void Relay(std::vector<Delivery> deliveries);
+  void Relay(std::vector<RoutedBatch> batches);
 
  private:
-  void Forward(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index);
-  void SendByKeyGroup(const DataflowGraph::Consumer& consumer, const Batch& rows, size_t hop_index);
-  std::string& BeginParcel(const DataflowGraph::Consumer& consumer, size_t hop_index, int target_node,
-                           size_t field_count);
-  void Arrive(const DataflowGraph::Consumer& consumer, Batch rows, size_t next_hop_index);
-  std::vector<Batch> Split(const DataflowGraph::Consumer& consumer, const Batch& rows,
-                           std::span<const KeyGroupRange> ranges) const;
+  RoutedBatch::Header CreateHeader(const DataflowGraph::Consumer& consumer) { return {consumer, batch_count_++}; }
+  void SendToNodes(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index);
+  void SendWholeBatch(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index, int target_node);
+  void SendRows(const DataflowGraph::Consumer& consumer, const Batch& batch, std::span<const uint32_t> rows,
+                size_t hop_index, int target_node);
+  void DispatchBatch(RoutedBatch batch, size_t next_hop_index);
 
   const DataflowGraph& graph_;
   const Topology& topology_;
+  const ExchangeSizes& sizes_;
   const uint64_t epoch_number_;
   const std::map<int, WatermarkSpan>& spans_;
   std::vector<std::unique_ptr<SinkEncoder>>& encoders_;
   RoutedOutput& output_;
   size_t max_row_bytes_ = 0;
+  uint32_t batch_count_ = 0;
 };
-
-// Passes what an operator emits to a Router.
-class RoutingOutput : public OperatorOutput {
- public:
-  RoutingOutput(Router& router, int operator_index) : router_(router), operator_index_(operator_index) {}
-
-  void Emit(int output_index, Batch rows) override { router_.Route({operator_index_, output_index}, rows); }
-
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
-    router_.ReportLateRows({operator_index_, output_index}, input, rows);
-  }
-
- private:
-  Router& router_;
-  int operator_index_;
-};
-
-// Returns the inputs of successive calls of Operator::Process for the operator that all `deliveries` are for.
-// There is one call unless the operator is local.
-std::vector<std::vector<Batch>> MergeDeliveries(const OperatorStep& step, std::vector<Delivery> deliveries);
 
 }  // namespace lockstep

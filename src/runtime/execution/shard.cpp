@@ -79,10 +79,8 @@ bool Shard::NeedsMemoryReleased() const {
          (memory.combiner_bytes > memory.budget.state / 2 && total_bytes_if_average >= memory.combiner_bytes);
 }
 
-void Shard::Run(std::span<const std::vector<Batch>> calls, const EpochPlan& plan, size_t row_budget, Duration now,
-                OperatorOutput& output) {
+void Shard::Run(const EpochPlan& plan, size_t row_budget, Duration now, OperatorOutput& output) {
   const EvictionScope eviction_scope;
-  for (const std::vector<Batch>& inputs : calls) Process(inputs, output);
   UpdateMetrics();
   metrics_before_firing_ = metrics_;
   if (plan.fires_windows) Advance(row_budget, now, output);
@@ -98,14 +96,12 @@ void Shard::Run(std::span<const std::vector<Batch>> calls, const EpochPlan& plan
     // State can then at most double while a burst is emitted, and other queries need not wait for it.
     const bool is_short_of_memory = context_.memory->spilled_bytes != 0;
     max_overdue_row_count_ = (is_short_of_memory ? 0 : metrics_.open_group_count) + 16 * row_budget;
-  } else {
-    for (const std::vector<Batch>& inputs : calls) {
-      for (const Batch& input : inputs) overdue_row_count_ += input.row_count;
-    }
   }
 }
 
-void Shard::Process(std::span<const Batch> inputs, OperatorOutput& output) {
+void Shard::AddInput(std::span<const Batch> inputs, OperatorOutput& output) {
+  const EvictionScope eviction_scope;
+  for (const Batch& input : inputs) overdue_row_count_ += input.row_count;  // Run resets it unless results are due.
   if (fragments_.size() == 1) return fragments_.front().Process(inputs, output);
   std::vector<KeyGroupRange> ranges(fragments_.size());
   std::ranges::transform(fragments_, ranges.begin(), &Fragment::key_groups);

@@ -27,9 +27,11 @@ class Shard {
   bool HasDueWork(Duration now) const;
   bool NeedsMemoryReleased() const;
 
-  // `calls` is a result of MergeDeliveries. Emits results for at most about `row_budget` groups.
-  void Run(std::span<const std::vector<Batch>> calls, const EpochPlan& plan, size_t row_budget, Duration now,
-           OperatorOutput& output);
+  // Takes some of the epoch's rows, as one batch for each input.
+  void AddInput(std::span<const Batch> inputs, OperatorOutput& output);
+
+  // Follows the epoch's input. Emits results for at most about `row_budget` groups.
+  void Run(const EpochPlan& plan, size_t row_budget, Duration now, OperatorOutput& output);
 
   std::vector<ShardState<SnapshotBlock>> Snapshot(bool rewrites_all_blocks);
 
@@ -41,7 +43,6 @@ class Shard {
   bool IsOverloaded() const { return overdue_row_count_ > max_overdue_row_count_; }
 
  private:
-  void Process(std::span<const Batch> inputs, OperatorOutput& output);
   void Advance(size_t row_budget, Duration now, OperatorOutput& output);
   void ReleaseMemory(Duration now, OperatorOutput& output);
   void SpillFragment(size_t index, Duration now);

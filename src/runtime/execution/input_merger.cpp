@@ -1,0 +1,116 @@
+#include "runtime/execution/input_merger.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "runtime/exchange/batch_order.h"
+#include "runtime/execution/late_rows.h"
+#include "runtime/row_runs.h"
+
+namespace lockstep {
+namespace {
+
+using ProcessFunction = absl::FunctionRef<void(std::span<const Batch> inputs)>;
+
+// Rows with equal order keys keep the order of their batches after this.
+void SortByConsumer(std::vector<RoutedBatch>& batches) {
+  std::ranges::stable_sort(batches, {}, [](const RoutedBatch& batch) {
+    return std::pair(batch.consumer(), batch.header().sequence_number);
+  });
+}
+
+// Calls `consume` for each maximal run of `batches` with equal results of `get_group`.
+template <typename GetGroup, typename Consume>
+void ForEachGroup(std::span<RoutedBatch> batches, GetGroup get_group, Consume consume) {
+  for (auto begin = batches.begin(); begin != batches.end();) {
+    const auto end =
+        std::find_if(begin, batches.end(), [&](auto& batch) { return get_group(batch) != get_group(*begin); });
+    consume(std::span(begin, end));
+    begin = end;
+  }
+}
+
+// Within one stream, a partition's rows come from one task, in the order of their batches.
+bool MaySharePartitions(std::span<const RoutedBatch> batches) {
+  return batches.front().consumer().stream_rank != batches.back().consumer().stream_rank;
+}
+
+Batch MergeWholeInput(const OperatorInput& input, std::span<RoutedBatch> batches) {
+  std::vector<Batch> runs(batches.size());
+  std::ranges::transform(batches, runs.begin(), &RoutedBatch::ReleaseRows);
+  if (input.is_ordered) return MergeByOrderKey(runs, MaySharePartitions(batches));
+  if (input.streams.size() > 1) FillMissingOffsets(runs);
+  return ConcatenateBatches(runs);
+}
+
+// Opens the batches by ascending first key. The rows below the first key of the next batch are then complete.
+void MergeIncrementally(std::span<RoutedBatch> batches, size_t call_row_count, ProcessFunction process) {
+  struct OpenBatch {
+    Batch rows;
+    size_t next_row = 0;
+  };
+  std::vector<size_t> indexes(batches.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&](size_t index) { return batches[index].first_key(); });
+  std::map<size_t, OpenBatch> open_batches;  // By index.
+  for (auto next = indexes.begin(); next != indexes.end();) {
+    for (size_t row_count = 0; next != indexes.end() && row_count < call_row_count;) {
+      const Batch& rows = open_batches[*next].rows = batches[*next].ReleaseRows();
+      row_count += rows.row_count;
+      ++next;
+      // A batch that overlaps no other needs no copy.
+      if (open_batches.size() == 1 && row_count >= kMinBatchRowCount && next != indexes.end() &&
+          GetOrderKey(rows, rows.row_count - 1) < batches[*next].first_key()) {
+        break;
+      }
+    }
+    std::vector<BatchSlice> slices;
+    for (auto& [index, batch] : open_batches) {
+      BatchSlice slice{&batch.rows, batch.next_row, batch.rows.row_count};
+      if (next != indexes.end()) slice.end = FindFirstRowNotBelow(slice, batches[*next].first_key());
+      if (slice.begin != slice.end) slices.push_back(slice);
+      batch.next_row = slice.end;
+    }
+    if (slices.empty()) continue;
+    const Batch rows = MergeSlicesByOrderKey(slices, MaySharePartitions(batches));
+    std::erase_if(open_batches, [](const auto& entry) { return entry.second.next_row == entry.second.rows.row_count; });
+    process({&rows, 1});
+  }
+  LOCKSTEP_CHECK(open_batches.empty(), "{} of {} batches were not merged", open_batches.size(), batches.size());
+}
+
+}  // namespace
+
+void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batches, size_t call_row_count,
+                         ProcessFunction process) {
+  SortByConsumer(batches);
+  if (step.distribution == Distribution::kLocal) {
+    return ForEachRun(std::span(batches), std::mem_fn(&RoutedBatch::row_count), [&](std::span<RoutedBatch> run) {
+      const Batch rows = MergeWholeInput(step.inputs.at(0), run);
+      process({&rows, 1});
+    });
+  }
+  if (step.inputs.size() == 1 && step.inputs.front().is_ordered && !batches.empty()) {
+    return MergeIncrementally(batches, call_row_count, process);
+  }
+  std::vector<Batch> inputs(step.inputs.size());
+  const auto get_input_index = [](const RoutedBatch& batch) { return batch.consumer().input_index; };
+  ForEachGroup(batches, get_input_index, [&](std::span<RoutedBatch> group) {
+    const int input_index = get_input_index(group.front());
+    inputs[input_index] = MergeWholeInput(step.inputs[input_index], group);
+  });
+  process(inputs);
+}
+
+std::vector<RoutedBatch> MergeByConsumer(const DataflowGraph& graph, std::vector<RoutedBatch> batches) {
+  SortByConsumer(batches);
+  std::vector<RoutedBatch> merged_batches;
+  ForEachGroup(batches, std::mem_fn(&RoutedBatch::consumer), [&](std::span<RoutedBatch> group) {
+    merged_batches.emplace_back(group.front().header(),
+                                MergeWholeInput(graph.GetInput(group.front().consumer()), group));
+  });
+  return merged_batches;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,55 @@
+#include "runtime/execution/routed_batch.h"
+
+#include <cstring>
+#include <utility>
+
+#include "runtime/exchange/batch_order.h"
+
+namespace lockstep {
+namespace {
+
+OrderKey GetOrderKeyOrDefault(const Batch& batch, size_t row) {
+  const bool has_keys = batch.order.watermarks && batch.order.partition_ids && batch.order.positions;
+  return has_keys ? GetOrderKey(batch, row) : OrderKey{};
+}
+
+}  // namespace
+
+RoutedBatch::RoutedBatch(Header header, Batch rows) : header_(header), rows_(std::move(rows)) {
+  LOCKSTEP_CHECK(rows_.row_count != 0, "an empty batch was routed to step {}", header.consumer.step_index);
+  first_key_ = GetOrderKeyOrDefault(rows_, 0);
+}
+
+void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint32_t> rows, std::string& payload) {
+  ByteWriter writer(payload);
+  writer.Write(header);
+  writer.Write(GetOrderKeyOrDefault(batch, rows.front()));
+  writer.Write(uint64_t{0});
+  const size_t start = payload.size();
+  WriteBatch(batch, rows, payload);
+  const uint64_t byte_count = payload.size() - start;
+  std::memcpy(&payload[start - sizeof(byte_count)], &byte_count, sizeof(byte_count));
+}
+
+RoutedBatch RoutedBatch::Parse(const EncodedBuffer& buffer, ByteReader& reader) {
+  RoutedBatch batch;
+  batch.header_ = reader.Read<Header>();
+  batch.first_key_ = reader.Read<OrderKey>();
+  batch.encoded_rows_ = reader.ReadBytes(reader.Read<uint64_t>());
+  batch.rows_.row_count = EncodedBuffer::ReadRowCount(ByteReader(batch.encoded_rows_));
+  if (batch.row_count() == 0) throw JobError("malformed data: a frame has a batch without rows");
+  batch.buffer_ = buffer;
+  return batch;
+}
+
+Batch RoutedBatch::ReleaseRows() {
+  LOCKSTEP_CHECK(rows_.row_count != 0, "a batch for step {} was released twice", header_.consumer.step_index);
+  if (buffer_) {
+    ByteReader reader(encoded_rows_);
+    rows_ = buffer_->ReadBatch(reader);
+    buffer_.reset();
+  }
+  return std::exchange(rows_, {});
+}
+
+}  // namespace lockstep
