@@ -88,7 +88,7 @@ void MeasurePublisher(const Sink& sink, int row_count) {
     writer.WriteString(body + '\0');
   }
   const std::string job_id = GenerateUniqueName();
-  sink.Claim(job_id, 0);
+  sink.Claim({.job_id = job_id});
   const std::unique_ptr<SinkPublisher> publisher = sink.CreatePublisher({job_id, 0, [] {}});
   MeasureTransactions([&](uint64_t id) { publisher->Publish({id, {[&] { return staged_bytes; }}}); });
 }

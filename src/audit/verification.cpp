@@ -6,6 +6,7 @@
 #include "audit/record_spool.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/sink_destinations.h"
 #include "reference/driver/reference_engine.h"
 
 namespace lockstep {
@@ -30,8 +31,16 @@ bool IsFullyPublished(const StoredJob& job) {
 // The marker is read before the rows, so it promises none that became visible after them.
 std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job, const VerificationOptions& options) {
   std::map<int, SinkRows> sinks;
+  const std::vector<Query>& queries = plan.logical_plan.queries;
   for (const int query_index : options.query_indexes) {
-    sinks[plan.logical_plan.queries[query_index].sink->table_index].query_indexes.push_back(query_index);
+    // Tables with one destination are compared together, under the name of the first.
+    std::set<int> table_indexes = ListTablesOfDestination(job.record, queries[query_index].sink->table_index);
+    std::erase_if(table_indexes, [&](int table_index) { return !plan.connectors.sinks.contains(table_index); });
+    std::vector<int>& query_indexes = sinks[*table_indexes.begin()].query_indexes;
+    if (!query_indexes.empty()) continue;
+    for (int index = 0; index < std::ssize(queries); ++index) {
+      if (table_indexes.contains(queries[index].sink->table_index)) query_indexes.push_back(index);
+    }
   }
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);

@@ -1,5 +1,6 @@
 #include "checkpoint/garbage_collection.h"
 
+#include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
 
 namespace lockstep {
@@ -16,6 +17,25 @@ size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, in
     }
   }
   return remaining_count;
+}
+
+void DeleteAbandonedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
+                          uint64_t checkpoint_id) {
+  const std::string prefix = GetPartPrefix(job_id, shard_index);
+  for (const ObjectInfo& object : store.List(prefix, "")) {
+    const uint64_t writer_attempt_id = std::stoull(object.key.substr(prefix.size()));
+    // Attempt 0 stands for an imported savepoint, whose keys have no checkpoint id.
+    if (writer_attempt_id == 0 || writer_attempt_id >= attempt_id) continue;
+    if (object.key >= GetPartKey(job_id, shard_index, writer_attempt_id, checkpoint_id + 1, 0))
+      store.Delete(object.key);
+  }
+}
+
+void DeleteAbandonedParts(ObjectStore& store, const proto::JobRecord& job, uint64_t attempt_id) {
+  const uint64_t checkpoint_id = ReadManifest(store, job.manifest_key()).checkpoint_id();
+  for (uint32_t shard_index = 0; shard_index < job.shard_count(); ++shard_index) {
+    DeleteAbandonedParts(store, job.job_id(), static_cast<int>(shard_index), attempt_id, checkpoint_id);
+  }
 }
 
 void DeleteAllParts(ObjectStore& store, const std::string& job_id) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "checkpoint/checkpoint.pb.h"
 #include "store/object_store.h"
 
 // Deletes what a saved checkpoint has made unreachable. A later checkpoint refers only to objects of the saved one and
@@ -14,6 +15,14 @@ namespace lockstep {
 // Returns the number of objects that remain.
 size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
                                uint64_t checkpoint_id, const std::set<std::string>& referenced_keys);
+
+// Deletes what attempts before `attempt_id` wrote to the shard for checkpoints that were never saved. The log must say
+// that `attempt_id` resumes from `checkpoint_id`.
+void DeleteAbandonedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
+                          uint64_t checkpoint_id);
+
+// The same for all shards of a job whose log entry says that it has ended. Later attempts have at least `attempt_id`.
+void DeleteAbandonedParts(ObjectStore& store, const proto::JobRecord& job, uint64_t attempt_id);
 
 // For a job whose log entry says that it has finished.
 void DeleteAllParts(ObjectStore& store, const std::string& job_id);

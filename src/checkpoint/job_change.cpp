@@ -331,8 +331,4 @@ void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bo
   *manifest.mutable_spec() = std::move(new_spec);
 }
 
-uint64_t GetClaimedCheckpointId(const proto::Manifest& manifest, int table_index) {
-  return std::ranges::count(manifest.new_sink_indexes(), table_index) != 0 ? 0 : manifest.checkpoint_id();
-}
-
 }  // namespace lockstep

@@ -13,7 +13,4 @@ namespace lockstep {
 void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bool has_published_all,
                         proto::Manifest& manifest);
 
-// The checkpoint with which to claim a sink: 0 until there is one that the sink has been part of.
-uint64_t GetClaimedCheckpointId(const proto::Manifest& manifest, int table_index);
-
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/history.h"
 #include "checkpoint/stored_message.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
@@ -34,9 +35,12 @@ std::string EncodeRows(const Sink& sink, const Schema& schema, const std::vector
 
 // The rows are a shard of their own in the job's first checkpoint, so the job can keep running and can resume. The
 // shard's index depends on the rows, so two commands that find the same ones publish them once.
-void PublishRows(const Sink& sink, const std::string& job_id, const std::string& staged_bytes) {
+void PublishRows(const Sink& sink, const StoredJob& job, const std::string& staged_bytes) {
   const int shard_index = kFirstShardIndex + static_cast<int>(ComputeChecksum(staged_bytes) % kFirstShardIndex);
-  sink.CreatePublisher({.job_id = job_id, .shard_index = shard_index, .confirm_ownership = [] {}})
+  sink.CreatePublisher({.job_id = job.record.job_id(),
+                        .shard_index = shard_index,
+                        .confirm_ownership = [] {},
+                        .history = GetAttemptHistory(job.record, job.manifest)})
       ->Publish({.checkpoint_id = 1, .segment_loaders = {[&] { return staged_bytes; }}});
 }
 
@@ -88,7 +92,9 @@ class Reconciliation {
 
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(sink, schema, result.missing_rows);
-    if (arguments_.publishes_rows && !missing_bytes.empty()) PublishRows(sink, job_id, missing_bytes);
+    if (arguments_.publishes_rows && !missing_bytes.empty()) {
+      PublishRows(sink, ReadStoredJob(*store_, arguments_.job_name), missing_bytes);
+    }
     const auto print_rows = [&](const char* label, const std::string& staged_bytes) {
       sink.ReadStaged(staged_bytes, [&](std::string_view row) {
         fmt::print("{} {} {}\n", label, table->name, MakePrintable(std::string(row)));

@@ -31,7 +31,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       send_command_(std::move(send_command)),
       callbacks_(std::move(callbacks)),
       tracker_(
-          context, job.plan, GetRecord().job_id(), node_count, job.manifest, [this] { CheckDrained(); },
+          context, job.plan, GetRecord(), node_count, job.manifest, [this] { CheckDrained(); },
           [this](const proto::Failure& failure) { ReportFailure(failure); }),
       is_draining_(job.manifest->is_final()),
       metrics_time_(context.environment.GetMonotonicTime()),
@@ -107,8 +107,10 @@ void AttemptCoordinator::WriteManifest() {
   const uint64_t released_id = tracker_.GetReleasedCheckpointId();
   const std::string key = log_.IssueManifestKey(GetRecord().job_id());
   scope_.RunBlocking(
-      [store = context_.store, previous = job_.manifest, parts = std::move(parts), released_id, key] {
-        auto manifest = std::make_shared<const proto::Manifest>(BuildManifest(*previous, parts, released_id));
+      [store = context_.store, previous = job_.manifest, parts = std::move(parts), released_id, key,
+       branch_id = GetRecord().branch_id()] {
+        auto manifest =
+            std::make_shared<const proto::Manifest>(BuildManifest(*previous, parts, released_id, branch_id));
         WriteStoredMessage(*store, key, *manifest);
         return manifest;
       },

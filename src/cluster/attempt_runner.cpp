@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/store_layout.h"
@@ -106,9 +107,11 @@ void AttemptRunner::Launch(Restoration restoration) {
   spdlog::debug("job '{}': attempt {} has read its part indexes", start_.job().name(), attempt_id());
   committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
   collector_.emplace(context_, start_.job(), channel_.node_index(), channel_.node_count());
+  collector_->CollectAbandonedParts(committed_checkpoint_id_);
   publisher_.emplace(
-      context_, compiled_plan_.plan, start_.job(), channel_.node_index(), channel_.node_count(),
-      [this] { HandlePublishProgress(); }, [this](const proto::Failure& failure) { Fail(failure); });
+      context_, compiled_plan_.plan, start_.job(), GetAttemptHistory(start_.job(), restoration.manifest),
+      channel_.node_index(), channel_.node_count(), [this] { HandlePublishProgress(); },
+      [this](const proto::Failure& failure) { Fail(failure); });
   for (const proto::PendingCheckpoint& pending : restoration.manifest.pending()) {
     PartIndexes& indexes = restoration.unpublished_parts[pending.checkpoint_id()];
     for (const proto::PartReference& part : pending.parts()) {
@@ -129,7 +132,7 @@ void AttemptRunner::Launch(Restoration restoration) {
 
 void AttemptRunner::LaunchEngine(Restoration& restoration) {
   stager_.emplace(
-      context_, start_.job(), channel_.node_index(), GetMemoryLimit(),
+      context_, compiled_plan_.plan, start_.job(), channel_.node_index(), GetMemoryLimit(),
       PartStager::Callbacks{
           [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
           [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/history.h"
 #include "common/error.h"
 #include "types/order_key.h"
 
@@ -46,13 +47,14 @@ int64_t ComputeQueryWatermark(const proto::Manifest& previous, const std::vector
 }  // namespace
 
 proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector<proto::PartSaved>& parts,
-                              uint64_t released_checkpoint_id) {
+                              uint64_t released_checkpoint_id, uint64_t branch_id) {
   proto::Manifest manifest;
   *manifest.mutable_spec() = previous.spec();
   *manifest.mutable_identity() = previous.identity();
   *manifest.mutable_tables() = previous.tables();
   *manifest.mutable_statistics() = previous.statistics();
   manifest.set_checkpoint_id(previous.checkpoint_id() + 1);
+  ExtendHistory(previous, branch_id, manifest);
   manifest.set_is_final(parts.front().is_final());
   AddStatistics(parts, *manifest.mutable_statistics());
 

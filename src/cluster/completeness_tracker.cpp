@@ -4,22 +4,25 @@
 
 #include <algorithm>
 
+#include "checkpoint/sink_destinations.h"
 #include "cluster/backoff.h"
 #include "cluster/output_publisher.h"
 
 namespace lockstep {
 
 CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
-                                         std::string job_id, int node_count,
+                                         const proto::JobRecord& job, int node_count,
                                          std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
                                          FailureHandler on_failure)
     : plan_(std::move(plan)),
-      job_id_(std::move(job_id)),
+      job_id_(job.job_id()),
       manifest_(std::move(manifest)),
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
       scope_(context.executor) {
-  for (const int id : GetDestinations(*plan_)) destinations_.push_back({id, std::vector<uint64_t>(node_count)});
+  for (const int id : GetDestinations(*plan_)) {
+    destinations_.push_back({id, std::vector<uint64_t>(node_count), ListTablesOfDestination(job, id)});
+  }
 }
 
 void CompletenessTracker::HandleProgress(int node_index, const proto::PublishProgress& progress) {
@@ -28,6 +31,8 @@ void CompletenessTracker::HandleProgress(int node_index, const proto::PublishPro
     Destination& destination = destinations_[index];
     destination.node_checkpoint_ids[node_index] = progress.checkpoint_ids(index);
     destination.checkpoint_id = std::ranges::min(destination.node_checkpoint_ids);
+  }
+  for (Destination& destination : destinations_) {
     if (destination.destination_id >= 0) UpdateMarker(destination);
   }
 }
@@ -45,11 +50,12 @@ int64_t CompletenessTracker::GetCompleteWatermark(int table_index) const {
   return std::ranges::find(destinations_, table_index, &Destination::destination_id)->watermark;
 }
 
-int64_t CompletenessTracker::GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, int table_index) const {
+int64_t CompletenessTracker::GetSinkWatermark(const proto::PendingCheckpoint& checkpoint,
+                                              const Destination& sink) const {
   int64_t watermark = kMaxWatermark;
   const std::vector<Query>& queries = plan_->logical_plan.queries;
   for (int query = 0; query < std::ssize(queries); ++query) {
-    if (queries[query].sink->table_index != table_index) continue;
+    if (!sink.shared_table_indexes.contains(queries[query].sink->table_index)) continue;
     watermark = std::min(watermark, checkpoint.query_watermarks(query));
   }
   return watermark;
@@ -57,12 +63,19 @@ int64_t CompletenessTracker::GetSinkWatermark(const proto::PendingCheckpoint& ch
 
 void CompletenessTracker::UpdateMarker(Destination& sink) {
   if (sink.is_writing) return;
+  uint64_t published_id = sink.checkpoint_id;
+  for (const int table_index : sink.shared_table_indexes) {
+    const auto other = std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id);
+    LOCKSTEP_CHECK(other != destinations_.end() && other->destination_id == table_index, "table {} is not a sink",
+                   table_index);
+    published_id = std::min(published_id, other->checkpoint_id);
+  }
   const auto& pending = manifest_->pending();
   const auto checkpoint = std::find_if(pending.rbegin(), pending.rend(), [&](const proto::PendingCheckpoint& entry) {
-    return entry.checkpoint_id() <= sink.checkpoint_id;
+    return entry.checkpoint_id() <= published_id;
   });
   if (checkpoint == pending.rend()) return;
-  const int64_t watermark = GetSinkWatermark(*checkpoint, sink.destination_id);
+  const int64_t watermark = GetSinkWatermark(*checkpoint, sink);
   if (watermark <= sink.watermark) return;
 
   sink.is_writing = true;

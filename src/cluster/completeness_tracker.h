@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@ namespace lockstep {
 class CompletenessTracker {
  public:
   // `on_progress` runs after a marker is written.
-  CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, std::string job_id,
+  CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
                       int node_count, std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
                       FailureHandler on_failure);
 
@@ -35,14 +36,15 @@ class CompletenessTracker {
   struct Destination {
     int destination_id = 0;
     std::vector<uint64_t> node_checkpoint_ids;
-    uint64_t checkpoint_id = 0;  // Their minimum.
+    std::set<int> shared_table_indexes;  // The sinks with the same directory or topic. A marker covers them all.
+    uint64_t checkpoint_id = 0;          // The minimum over the nodes.
     int64_t watermark = kMinWatermark;
     bool is_writing = false;
     int failure_count = 0;
   };
 
   void UpdateMarker(Destination& sink);
-  int64_t GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, int table_index) const;
+  int64_t GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, const Destination& sink) const;
 
   std::shared_ptr<const PhysicalPlan> plan_;
   std::string job_id_;

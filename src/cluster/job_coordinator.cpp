@@ -54,11 +54,11 @@ JobCoordinator::JobCoordinator(NodeContext& context, LogWriter& log, std::string
       job_{.name = std::move(name), .plan = std::move(running_plan)},
       creation_time_(context.environment.GetMonotonicTime()),
       needs_listing_(job_.plan == nullptr),
+      sink_claims_(context),
       attempt_scope_(context.executor),
       job_scope_(context.executor) {
   if (GetRecord().state() == proto::JobRecord::STOPPING) ScheduleStopTimeout();
-  if (job_.plan == nullptr) return;
-  for (const auto& [table_index, sink] : job_.plan->connectors.sinks) claimed_table_indexes_.insert(table_index);
+  if (job_.plan != nullptr) sink_claims_.AdoptClaims(GetRecord());
 }
 
 proto::JobRecord& JobCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
@@ -105,25 +105,17 @@ void JobCoordinator::LoadManifest() {
       CreateFailureHandler());
 }
 
-// A claim that has succeeded is not repeated, or a job with many unreliable sinks would never start.
 void JobCoordinator::ClaimSinks() {
-  std::vector<Task> claims;
-  for (const auto& [table_index, sink] : job_.plan->connectors.sinks) {
-    if (claimed_table_indexes_.contains(table_index)) continue;
-    const Task record_claim = job_scope_.Guard([this, table_index] { claimed_table_indexes_.insert(table_index); });
-    claims.emplace_back([sink, job_id = GetRecord().job_id(),
-                         checkpoint_id = GetClaimedCheckpointId(*job_.manifest, table_index),
-                         executor = context_.executor, record_claim] {
-      sink->Claim(job_id, checkpoint_id);
-      executor->Post(record_claim);
-    });
-  }
-  attempt_scope_.RunAllBlocking(std::move(claims), [this] { RecordAttempt(); }, CreateFailureHandler());
+  sink_claims_.ClaimSinks(
+      job_.plan, GetRecord().job_id(), job_.manifest, attempt_scope_, [this] { RecordAttempt(); },
+      CreateFailureHandler());
 }
 
 void JobCoordinator::RecordAttempt() {
   proto::JobRecord& record = GetRecord();
   record.set_attempt_id(log_.IssueId());
+  record.set_branch_id(context_.member.node_id());
+  sink_claims_.RecordDestinations(record);
   if (record.has_unsaved_work()) record.set_recovery_count(record.recovery_count() + 1);
   record.set_has_unsaved_work(true);
   record.set_is_drained(false);
@@ -244,23 +236,25 @@ void JobCoordinator::EndJob(proto::JobRecord::State state, const std::string& er
   record.set_state(state);
   record.set_error(error);
   record.set_attempt_id(0);
-  log_.Persist(job_scope_.Guard([this] { FinishEnding(); }));
+  log_.Persist(
+      job_scope_.Guard([this, next_attempt_id = log_.entry().last_issued_id() + 1] { FinishEnding(next_attempt_id); }));
 }
 
-void JobCoordinator::FinishEnding() {
+void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
   const Task announce_end = [this] {
     has_ended_ = true;
     callbacks_.on_ended();
   };
-  if (GetRecord().state() != proto::JobRecord::FINISHED) return announce_end();
+  if (GetRecord().state() == proto::JobRecord::STOPPED) return announce_end();
   job_scope_.RunBlocking(
-      [store = context_.store, record = GetRecord()] {
+      [store = context_.store, record = GetRecord(), next_attempt_id] {
+        if (record.state() == proto::JobRecord::FAILED) return DeleteAbandonedParts(*store, record, next_attempt_id);
         DeleteAllParts(*store, record.job_id());
         DeleteManifestsBefore(*store, record.job_id(), record.manifest_key());
       },
       announce_end,
       [announce_end](const proto::Failure& failure) {
-        spdlog::warn("deleting the parts of a finished job: {}", failure.message());
+        spdlog::warn("deleting the parts of a job that has ended: {}", failure.message());
         announce_end();
       });
 }

@@ -3,10 +3,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "cluster/attempt_coordinator.h"
+#include "cluster/sink_claims.h"
 
 namespace lockstep {
 
@@ -59,7 +59,7 @@ class JobCoordinator {
   void HandleFailure(const proto::Failure& failure);
   void HandleDrained();
   void EndJob(proto::JobRecord::State state, const std::string& error = "");
-  void FinishEnding();
+  void FinishEnding(uint64_t next_attempt_id);
   FailureHandler CreateFailureHandler();
   proto::JobRecord& GetRecord() const;
 
@@ -71,7 +71,7 @@ class JobCoordinator {
   std::unique_ptr<AttemptCoordinator> attempt_;
   Duration creation_time_;
   bool needs_listing_;
-  std::set<int> claimed_table_indexes_;
+  SinkClaims sink_claims_;
   bool is_ending_ = false;
   bool has_ended_ = false;
   int failure_count_ = 0;  // Since the last checkpoint.

@@ -6,6 +6,7 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/sink_destinations.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/backoff.h"
@@ -33,11 +34,12 @@ std::vector<int> GetDestinations(const PhysicalPlan& plan) {
 }
 
 OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
-                                 const proto::JobRecord& job, int node_index, int node_count, Task on_progress,
-                                 FailureHandler on_failure)
+                                 const proto::JobRecord& job, CheckpointHistory history, int node_index, int node_count,
+                                 Task on_progress, FailureHandler on_failure)
     : context_(context),
       plan_(std::move(plan)),
-      job_id_(job.job_id()),
+      job_(job),
+      history_(std::move(history)),
       node_index_(node_index),
       node_count_(node_count),
       confirm_ownership_([check = std::make_shared<OwnershipCheck>(context.store, context.environment, job)] {
@@ -49,6 +51,7 @@ OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const Phy
   for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
     destinations_.at(table_index).shard_count = sink->GetMaxShardCount();
+    destinations_.at(table_index).shared_table_indexes = ListTablesOfDestination(job_, table_index);
   }
 }
 
@@ -100,6 +103,11 @@ void OutputPublisher::AddUnits(uint64_t checkpoint_id, const PartIndexes& indexe
       QueuedUnit& queued = units[{output.destination(), *shard_index}];
       queued.shard_index = *shard_index;
       queued.unit.checkpoint_id = checkpoint_id;
+      queued.unit.writer_index =
+          static_cast<int>(std::ranges::count_if(index.outputs(), [&](const proto::StagedOutput& other) {
+            return other.destination() < output.destination() &&
+                   destinations_.at(output.destination()).shared_table_indexes.contains(other.destination());
+          }));
       for (const proto::Extent& segment : output.segments()) {
         queued.byte_count += segment.size();
         queued.unit.segment_loaders.emplace_back(
@@ -160,10 +168,11 @@ bool OutputPublisher::IsBacklogged(uint64_t committed_checkpoint_id) const {
 std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id, int shard_index) {
   std::shared_ptr<SinkPublisher>& publisher = destinations_.at(destination_id).publishers[shard_index];
   if (publisher == nullptr) {
-    publisher =
-        destination_id < 0
-            ? CreateTrailPublisher(context_.store, context_.environment, job_id_, destination_id, shard_index)
-            : plan_->connectors.sinks.at(destination_id)->CreatePublisher({job_id_, shard_index, confirm_ownership_});
+    publisher = destination_id < 0 ? CreateTrailPublisher(context_.store, context_.environment, job_.job_id(),
+                                                          destination_id, shard_index)
+                                   : plan_->connectors.sinks.at(destination_id)
+                                         ->CreatePublisher({job_.job_id(), shard_index, confirm_ownership_, history_,
+                                                            FindDestinationId(job_, destination_id)});
   }
   return publisher;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -23,7 +24,8 @@ class OutputPublisher {
  public:
   // `on_progress` runs after each published unit, and `on_failure` after an error that ends the attempt.
   OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
-                  int node_index, int node_count, Task on_progress, FailureHandler on_failure);
+                  CheckpointHistory history, int node_index, int node_count, Task on_progress,
+                  FailureHandler on_failure);
 
   // The checkpoint must be saved. Call it by ascending id. `indexes` are those at hand; it reads the others that it
   // needs.
@@ -53,6 +55,7 @@ class OutputPublisher {
     int shard_count = std::numeric_limits<int>::max();
     std::deque<QueuedUnit> units;                              // The first is being published.
     std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
+    std::set<int> shared_table_indexes;                        // The sinks with the same directory or topic.
     int failure_count = 0;
     bool is_preparing = false;
   };
@@ -69,7 +72,8 @@ class OutputPublisher {
 
   NodeContext& context_;
   std::shared_ptr<const PhysicalPlan> plan_;
-  std::string job_id_;
+  proto::JobRecord job_;
+  CheckpointHistory history_;
   int node_index_;
   int node_count_;
   Task confirm_ownership_;

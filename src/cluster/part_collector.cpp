@@ -20,6 +20,19 @@ PartCollector::PartCollector(NodeContext& context, proto::JobRecord job, int nod
   }
 }
 
+void PartCollector::CollectAbandonedParts(uint64_t restored_checkpoint_id) {
+  scope_.RunBlocking(
+      [store = context_.store, job = job_, shards = owned_shards_, restored_checkpoint_id] {
+        for (const int shard : shards) {
+          DeleteAbandonedParts(*store, job.job_id(), shard, job.attempt_id(), restored_checkpoint_id);
+        }
+      },
+      [] {},
+      [](const proto::Failure& failure) {
+        spdlog::warn("deleting the parts of earlier attempts failed: {}", failure.message());
+      });
+}
+
 void PartCollector::RetainOutput(uint64_t checkpoint_id, const proto::PartReference& reference,
                                  const proto::PartIndex& index) {
   for (const proto::StagedOutput& output : index.outputs()) {

@@ -15,6 +15,10 @@ class PartCollector {
  public:
   PartCollector(NodeContext& context, proto::JobRecord job, int node_index, int node_count);
 
+  // Deletes what earlier attempts wrote after `restored_checkpoint_id`, without waiting for a commit, which a full
+  // store would prevent.
+  void CollectAbandonedParts(uint64_t restored_checkpoint_id);
+
   // Keeps the part's output until a commit releases `checkpoint_id`.
   void RetainOutput(uint64_t checkpoint_id, const proto::PartReference& reference, const proto::PartIndex& index);
 

@@ -10,11 +10,19 @@ constexpr size_t kBufferedObjectCount = 4;
 constexpr size_t kMemoryShareDivisor = 8 * kBufferedObjectCount;
 constexpr size_t kMinFlushBytes = size_t{1} << 20;
 
+void ValidateOutput(const PhysicalPlan& plan, const OutputBuffers& buffers) {
+  for (const auto& [destination, segments] : buffers) {
+    if (destination < 0) continue;
+    for (const std::string& segment : segments) plan.connectors.sinks.at(destination)->ValidateStaged(segment);
+  }
+}
+
 }  // namespace
 
-PartStager::PartStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
-                       Callbacks callbacks)
-    : flush_bytes_(std::min(context.options.max_part_object_bytes,
+PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
+                       int node_index, size_t memory_limit, Callbacks callbacks)
+    : plan_(std::move(plan)),
+      flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
       writer_(std::make_shared<PartWriter>(context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_)),
       callbacks_(std::move(callbacks)),
@@ -50,7 +58,8 @@ void PartStager::WriteSnapshot() {
   snapshots_.pop_front();
   CheckpointOutput output = TakeOutput(snapshot->checkpoint_id);
   scope_.RunBlocking(
-      [writer = writer_, snapshot, buffers = std::move(output.buffers)]() mutable {
+      [plan = plan_, writer = writer_, snapshot, buffers = std::move(output.buffers)]() mutable {
+        ValidateOutput(*plan, buffers);
         return writer->WriteSnapshot(*snapshot, std::move(buffers));
       },
       [this, snapshot, byte_count = output.byte_count](SavedPart part) {
@@ -64,7 +73,8 @@ void PartStager::WriteOutput(uint64_t checkpoint_id) {
   is_writing_ = true;
   CheckpointOutput output = TakeOutput(checkpoint_id);
   scope_.RunBlocking(
-      [writer = writer_, checkpoint_id, buffers = std::move(output.buffers)]() mutable {
+      [plan = plan_, writer = writer_, checkpoint_id, buffers = std::move(output.buffers)]() mutable {
+        ValidateOutput(*plan, buffers);
         writer->WriteOutput(checkpoint_id, std::move(buffers));
       },
       [this, byte_count = output.byte_count] { FinishWrite(byte_count); }, callbacks_.on_failure);

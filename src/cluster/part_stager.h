@@ -20,8 +20,8 @@ class PartStager {
     FailureHandler on_failure;
   };
 
-  PartStager(NodeContext& context, const proto::JobRecord& job, int node_index, size_t memory_limit,
-             Callbacks callbacks);
+  PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
+             int node_index, size_t memory_limit, Callbacks callbacks);
 
   void AddOutput(uint64_t checkpoint_id, int destination, std::string staged_bytes);
   void AddSnapshot(NodeSnapshot snapshot);
@@ -41,6 +41,7 @@ class PartStager {
   CheckpointOutput TakeOutput(uint64_t checkpoint_id);
   void FinishWrite(size_t byte_count);
 
+  std::shared_ptr<const PhysicalPlan> plan_;
   size_t flush_bytes_;
   std::shared_ptr<PartWriter> writer_;
   Callbacks callbacks_;

@@ -43,7 +43,7 @@ class DiagnosticSink final : public Sink {
     return std::make_unique<LineSinkEncoder>(format_->CreateEncoder());
   }
 
-  void Claim(const std::string& /*job_id*/, uint64_t /*checkpoint_id*/) const override {}
+  ClaimedDestination Claim(const SinkClaim& /*claim*/) const override { return {}; }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions /*options*/) const override {
     return std::make_unique<PrintPublisher>(publisher_);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "connectors/checkpoint_history.h"
 #include "connectors/server_monitor.h"
 #include "types/batch.h"
 
@@ -28,6 +29,8 @@ struct OutputUnit {
   uint64_t checkpoint_id = 0;
   // Each returns whole results of SinkEncoder::Encode, a few MiB at most. They block, and may be called again.
   std::vector<std::function<std::string()>> segment_loaders;
+  // Numbers the units of one checkpoint and shard if several tables have the same destination.
+  int writer_index = 0;
 };
 
 // Makes the output of one shard of a sink visible exactly once. Calls block. Not thread-safe.
@@ -49,6 +52,22 @@ struct PublisherOptions {
   int shard_index = 0;
   // Asks the store whether this node's attempt is still current, and throws TransientError if not. Blocks.
   std::function<void()> confirm_ownership;
+  // Publish throws JobError if the destination has output of a checkpoint outside this history.
+  CheckpointHistory history;
+  // As the leader's claim returned it. Publish throws JobError if this node reaches another destination.
+  std::optional<uint64_t> destination_id;
+};
+
+struct SinkClaim {
+  std::string job_id;
+  CheckpointHistory history;  // Up to the checkpoint from which the job resumes.
+  bool is_new = true;         // No checkpoint of the job has this sink, so the destination may be unclaimed.
+  uint64_t proposed_id = 0;   // Random. It becomes the id of a destination that has none.
+};
+
+struct ClaimedDestination {
+  std::optional<uint64_t> id;  // Read from the directory or topic itself. Absent if the sink keeps no rows.
+  bool has_rows = false;       // Of the job.
 };
 
 // A table to write, with validated options. Thread-safe.
@@ -58,9 +77,12 @@ class Sink {
 
   virtual std::unique_ptr<SinkEncoder> CreateEncoder() const = 0;
 
-  // Records that `job_id` writes here. Blocks. Throws JobError if the destination belongs to another job, or if it has
-  // output of this job from after `checkpoint_id`, which the job would publish again.
-  virtual void Claim(const std::string& job_id, uint64_t checkpoint_id) const = 0;
+  // Records that the job writes here. Blocks. Throws JobError if the destination belongs to another job, has lost the
+  // job's claim, or has output of a checkpoint outside the claim's history, which the job would publish again.
+  virtual ClaimedDestination Claim(const SinkClaim& claim) const = 0;
+
+  // Throws JobError for a row that the destination is known to reject. Runs before the row is checkpointed. May block.
+  virtual void ValidateStaged(std::string_view /*staged_bytes*/) const {}
 
   // A larger cluster merges the output of several nodes into each shard. It must not change while a job exists.
   virtual int GetMaxShardCount() const { return std::numeric_limits<int>::max(); }
@@ -71,7 +93,8 @@ class Sink {
   // Performs no I/O.
   virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;
 
-  // Tells consumers that every row due at or before `watermark` is visible, as of `checkpoint_id`. Blocks.
+  // Tells consumers that every row due at or before `watermark` is visible, as of `checkpoint_id`. Has no
+  // effect unless `watermark` exceeds that of the current marker. Blocks.
   virtual void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const = 0;
 
   // Returns the watermark of the last PublishCompleteness of `job_id`, which is kMinWatermark before the first, or

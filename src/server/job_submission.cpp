@@ -1,41 +1,12 @@
 #include "server/job_submission.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-
-#include <algorithm>
-#include <array>
-
 #include "checkpoint/plan_identity.h"
 #include "cluster/job_admission.h"
 #include "sql/compile_job.h"
+#include "sql/secrets.h"
 
 namespace lockstep {
 namespace {
-
-constexpr std::array kSecretKeyParts = {"password",   "secret",       "jaas",      "token",
-                                        "key.pem",    "keystore.key", "user-info", "api-key",
-                                        "credential", "private-key",  "passphrase"};
-constexpr std::array kPublicKeySuffixes = {".url", ".location", ".source", "-source", ".class", ".ms"};
-
-bool IsSecretKey(const std::string& key) {
-  const std::string lower_key = absl::AsciiStrToLower(key);
-  return std::ranges::any_of(kSecretKeyParts,
-                             [&](const char* part) { return lower_key.find(part) != std::string::npos; }) &&
-         std::ranges::none_of(kPublicKeySuffixes, [&](const char* suffix) { return lower_key.ends_with(suffix); });
-}
-
-// A value that refers to the environment differs from its literal.
-void RefuseLiteralSecrets(const std::map<std::string, TableOption>& options, const std::string& sql) {
-  for (const auto& [key, option] : options) {
-    if (option.value.empty() || !IsSecretKey(key)) continue;
-    if (sql.find("'" + absl::StrReplaceAll(option.value, {{"'", "''"}}) + "'") == std::string::npos) continue;
-    throw PlanError(option.location,
-                    "option '{}' holds a secret, and the cluster would store it. Write ${{env:NAME}} instead, and set "
-                    "NAME in the environment of every node",
-                    key);
-  }
-}
 
 int64_t DecodeInteger(const std::string& key, const nlohmann::json& value, int64_t min_value, int64_t max_value) {
   if (!value.is_number_integer() || value < min_value || value > max_value) {
@@ -93,13 +64,12 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
   }
   CheckJobName(spec.name());
   if (spec.sql().empty()) throw PlanError("field 'sql' is required");
+  RefuseLiteralSecrets(spec.sql());
   return spec;
 }
 
 std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec) {
   LogicalPlan plan = CompileJob(spec.sql());
-  for (const TablePtr& table : plan.tables) RefuseLiteralSecrets(table->options, spec.sql());
-  RefuseLiteralSecrets(plan.settings, spec.sql());
   JobConnectors connectors = CreateConnectors(plan, spec.working_directory());
   return std::make_shared<const PhysicalPlan>(
       CreatePhysicalPlan(std::move(plan), std::move(connectors), GetPlannerOptions(spec)));

@@ -12,12 +12,12 @@ namespace lockstep {
 inline constexpr int64_t kDefaultCheckpointIntervalMs = 10'000;
 inline constexpr int64_t kMaxCheckpointIntervalMs = int64_t{24} * 60 * 60 * 1000;
 
-// Convert between a job and the body of POST /api/v1/jobs. Decoding throws PlanError for an invalid or unknown field.
+// Convert between a job and the body of POST /api/v1/jobs. Decoding throws PlanError for an invalid or unknown field,
+// and for SQL with a secret, because the store keeps a submitted job's SQL.
 nlohmann::json EncodeSubmission(const proto::JobSpec& spec);
 proto::JobSpec DecodeSubmission(const nlohmann::json& body);
 
-// The PlanProvider of a cluster. The store keeps a submitted job's SQL, so this throws PlanError if the SQL contains a
-// secret, as well as for anything unsupported.
+// The PlanProvider of a cluster. Throws PlanError for anything unsupported.
 std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec);
 
 }  // namespace lockstep

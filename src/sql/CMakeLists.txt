@@ -1,1 +1,2 @@
-lockstep_add_library(sql LAYERS plan)
+pkg_check_modules(sql_libraries REQUIRED IMPORTED_TARGET re2)
+lockstep_add_library(sql LAYERS plan LIBRARIES PkgConfig::sql_libraries)

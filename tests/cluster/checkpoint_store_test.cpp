@@ -86,6 +86,17 @@ TEST_F(CheckpointStoreTest, ReusedBlocksSurviveCollection) {
   EXPECT_EQ(state.shards[0].blocks[1](), "c");
 }
 
+TEST_F(CheckpointStoreTest, OnlyUnsavedPartsOfEarlierAttemptsAreAbandoned) {
+  const std::vector<std::string> retained_keys = {GetPartKey(kJobId, 0, 0, 900, 0), GetPartKey(kJobId, 0, 1, 5, 0),
+                                                  GetPartKey(kJobId, 0, 3, 6, 0)};
+  for (const std::string& key : retained_keys) CreateObject(*store, key, "");
+  for (const int attempt_id : {1, 2}) CreateObject(*store, GetPartKey(kJobId, 0, attempt_id, 6, 0), "");
+  DeleteAbandonedParts(*store, kJobId, 0, /*attempt_id=*/3, /*checkpoint_id=*/5);
+  std::vector<std::string> keys;
+  for (const ObjectInfo& object : store->List(GetPartPrefix(kJobId), "")) keys.push_back(object.key);
+  EXPECT_EQ(keys, retained_keys);
+}
+
 TEST_F(CheckpointStoreTest, AuditRecordsAreReadOnceUntilTheyExpire) {
   proto::Manifest manifest;
   const auto read_audit = [&] {

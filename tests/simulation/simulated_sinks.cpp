@@ -81,14 +81,16 @@ class TransactionalSink final : public ForwardingSink {
     return std::make_shared<BrokerMonitor>(service_);
   }
 
-  void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
+  ClaimedDestination Claim(const SinkClaim& claim) const override {
+    const uint64_t checkpoint_id = claim.history.last_checkpoint_id;
     bool is_valid = true;
     service_.Request([&] {
-      if (topic_->job_id.empty()) topic_->job_id = job_id;
-      is_valid = topic_->job_id == job_id;
+      if (topic_->job_id.empty()) topic_->job_id = claim.job_id;
+      is_valid = topic_->job_id == claim.job_id;
       for (const auto& [index, shard] : topic_->shards) is_valid = is_valid && shard.checkpoint_id <= checkpoint_id;
     });
     if (!is_valid) throw JobError("the topic has output of another job, or from after checkpoint {}", checkpoint_id);
+    return {};
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
@@ -159,7 +161,7 @@ class CheckedSink final : public ForwardingSink {
   CheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release)
       : ForwardingSink(std::move(sink)), check_release_(std::move(check_release)) {}
 
-  void Claim(const std::string& job_id, uint64_t checkpoint_id) const override { sink().Claim(job_id, checkpoint_id); }
+  ClaimedDestination Claim(const SinkClaim& claim) const override { return sink().Claim(claim); }
   int GetMaxShardCount() const override { return sink().GetMaxShardCount(); }
   std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return sink().GetServerMonitor(); }
 

@@ -15,10 +15,16 @@ using testing::ThrowsMessage;
 
 class FileSinkTest : public testing::Test {
  protected:
-  void Publish(int shard_index, uint64_t checkpoint_id, const std::vector<std::string>& segments) {
+  void Publish(int shard_index, uint64_t checkpoint_id, const std::vector<std::string>& segments,
+               const CheckpointHistory& history = {}) {
     OutputUnit unit{checkpoint_id};
     for (const std::string& segment : segments) unit.segment_loaders.emplace_back([&] { return segment; });
-    sink_->CreatePublisher({"job", shard_index, [] {}})->Publish(unit);
+    sink_->CreatePublisher({"job", shard_index, [] {}, history})->Publish(unit);
+  }
+
+  ClaimedDestination Claim(const std::string& job_id, uint64_t checkpoint_id, CheckpointHistory history = {}) {
+    history.last_checkpoint_id = checkpoint_id;
+    return sink_->Claim({.job_id = job_id, .history = std::move(history)});
   }
 
   std::vector<std::string> ListKeys() {
@@ -43,7 +49,7 @@ class FileSinkTest : public testing::Test {
 };
 
 TEST_F(FileSinkTest, PublishingIsIdempotentDurableAndWritesNoEmptyFiles) {
-  sink_->Claim("job", 0);
+  Claim("job", 0);
   Publish(0, 9, {"1\n", "", "2\n"});
   Publish(1, 9, {"3\n"});
   Publish(0, 9, {"1\n", "", "2\n"});
@@ -51,8 +57,9 @@ TEST_F(FileSinkTest, PublishingIsIdempotentDurableAndWritesNoEmptyFiles) {
   Publish(1, 10, {});
   sink_->PublishCompleteness("job", 10, 2000);
   sink_->PublishCompleteness("job", 9, 1000);
-  EXPECT_THAT(ListKeys(), ElementsAre("_lockstep/complete-000000000010.json", "_lockstep/job",
-                                      "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
+  EXPECT_THAT(ListKeys(),
+              ElementsAre("_lockstep/commit-000000000001.json", "_lockstep/complete-000000000010.json", "_lockstep/id",
+                          "_lockstep/job", "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
   files_->LosePower();
   EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
 }
@@ -61,23 +68,60 @@ TEST_F(FileSinkTest, AnInterruptedUnitOfSeveralFilesIsCompleted) {
   const std::string large = std::string(size_t{32} << 20, '1') + '\n';
   Publish(0, 1, {large});
   Publish(0, 1, {large, "2\n"});
-  EXPECT_THAT(ListKeys(), ElementsAre("part-job-000000000001-0-0.csv", "part-job-000000000001-0-1.csv"));
+  EXPECT_THAT(ListKeys(), ElementsAre("_lockstep/commit-000000000001.json", "part-job-000000000001-0-0.csv",
+                                      "part-job-000000000001-0-1.csv"));
   EXPECT_EQ(ReadRows().size(), 2);
 }
 
 TEST_F(FileSinkTest, ClaimRefusesAnotherJobAndAnOlderCheckpoint) {
-  sink_->Claim("job", 0);
+  Claim("job", 0);
   Publish(0, 10, {"1\n"});
-  sink_->Claim("job", 10);
-  EXPECT_THAT([&] { sink_->Claim("job", 9); }, ThrowsMessage<JobError>(HasSubstr("would repeat rows")));
-  EXPECT_THAT([&] { sink_->Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
+  Claim("job", 10);
+  EXPECT_THAT([&] { Claim("job", 9); }, ThrowsMessage<JobError>(HasSubstr("would repeat rows")));
+  EXPECT_THAT([&] { Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
+}
+
+TEST_F(FileSinkTest, OnlyTheFirstOfTwoBranchesPublishes) {
+  const CheckpointHistory original{.branch_ids = {{1, 0xa}}};
+  const CheckpointHistory restored{.branch_ids = {{1, 0xa}, {6, 0xb}}};
+  Claim("job", 0);
+  Publish(0, 5, {"1\n"}, original);
+  Claim("job", 5, restored);
+  Claim("job", 40, original);
+  for (uint64_t checkpoint_id = 6; checkpoint_id < 16; ++checkpoint_id) Publish(0, checkpoint_id, {"2\n"}, restored);
+  const auto is_refused = ThrowsMessage<JobError>(HasSubstr("would repeat rows"));
+  EXPECT_THAT([&] { Publish(1, 41, {"2\n"}, original); }, is_refused);
+  EXPECT_THAT([&] { Claim("job", 40, original); }, is_refused);
+  EXPECT_EQ(ReadRows().size(), 11);
+  EXPECT_EQ(store_->List("_lockstep/commit-", "").size(), 4);
+}
+
+TEST_F(FileSinkTest, AnExistingFileWithOtherContentIsReported) {
+  Publish(0, 1, {"1\n"});
+  EXPECT_THAT([&] { Publish(0, 1, {"2\n"}); }, ThrowsMessage<JobError>(HasSubstr("with other content")));
+}
+
+TEST_F(FileSinkTest, TheMarkerFollowsTheWatermarkAndNotTheCheckpointId) {
+  sink_->PublishCompleteness("job", 40, 2000);
+  sink_->PublishCompleteness("job", 41, 1000);
+  EXPECT_EQ(sink_->ReadCompleteness("job"), 2000);
+  sink_->PublishCompleteness("job", 6, 3000);
+  EXPECT_EQ(sink_->ReadCompleteness("job"), 3000);
+}
+
+TEST_F(FileSinkTest, APathWithoutACommitLogGetsOneFromItsFiles) {
+  CreateObject(*store_, "_lockstep/job", "job");
+  CreateObject(*store_, "part-job-000000000009-0-0.csv", "1\n");
+  EXPECT_TRUE(Claim("job", 9).has_rows);
+  store_->Delete("part-job-000000000009-0-0.csv");
+  EXPECT_THAT([&] { Claim("job", 8); }, ThrowsMessage<JobError>(HasSubstr("would repeat rows")));
 }
 
 TEST_F(FileSinkTest, ClaimRefusesFilesOfAnotherJobButNotOfFlink) {
   Publish(0, 10, {"1\n"});
   CreateObject(*store_, "part-4005733d-a830-4323-8291-886661234567-0", "");
-  EXPECT_THAT([&] { sink_->Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
-  sink_->Claim("job", 10);
+  EXPECT_THAT([&] { Claim("other", 0); }, ThrowsMessage<JobError>(HasSubstr("belongs to another job")));
+  Claim("job", 10);
 }
 
 }  // namespace

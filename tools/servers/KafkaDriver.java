@@ -8,6 +8,7 @@ import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.clients.producer.*;
 import org.apache.kafka.common.*;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.*;
 
 /** Runs Kafka's own clients for kafka_driver.py: one JSON request per input line, one JSON reply per output line. */
@@ -50,6 +51,7 @@ public class KafkaDriver {
         yield admin.createTopics(List.of(description.configs(readSettings(request)))).all().get();
       }
       case "delete_topic" -> admin.deleteTopics(List.of(topic)).all().get();
+      case "change_topic_settings" -> changeTopicSettings(topic, readSettings(request));
       case "grow_topic" -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(number))).all().get();
       case "delete_records" -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset))).all().get();
       case "commit_offset" -> admin
@@ -64,6 +66,20 @@ public class KafkaDriver {
       case "consume" -> consume(topic, request);
       default -> throw new IllegalArgumentException("unknown operation " + request.get("operation"));
     };
+  }
+
+  /** Returns once a broker reports the new values. */
+  private Object changeTopicSettings(String topic, Map<String, String> settings) throws Exception {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    for (var setting : settings.entrySet()) {
+      var change = new AlterConfigOp(new ConfigEntry(setting.getKey(), setting.getValue()), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+      while (!admin.describeConfigs(List.of(resource)).all().get().get(resource).get(setting.getKey()).value()
+          .equals(setting.getValue())) {
+        Thread.sleep(20);
+      }
+    }
+    return null;
   }
 
   private Map<String, String> readSettings(JsonNode request) {

@@ -52,6 +52,9 @@ class KafkaDriver:
     def delete_topic(self, topic: str) -> None:
         self._call("delete_topic", topic)
 
+    def change_topic_settings(self, topic: str, settings: Mapping[str, object]) -> None:
+        self._call("change_topic_settings", topic, settings=settings)
+
     def grow_topic(self, topic: str, partition_count: int) -> None:
         self._call("grow_topic", topic, number=partition_count)
 

@@ -14,7 +14,7 @@ constexpr size_t kUnitBytes = size_t{4} << 20;
 class PublishingWriter final : public OutputWriter {
  public:
   explicit PublishingWriter(const Sink& sink) : sink_(sink), job_id_("reference-" + GenerateUniqueName()) {
-    sink.Claim(job_id_, 0);
+    sink.Claim({.job_id = job_id_});
     publisher_ = sink.CreatePublisher({.job_id = job_id_, .confirm_ownership = [] {}});
   }
 

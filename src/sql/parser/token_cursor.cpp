@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sql/plan_limits.h"
+#include "sql/secrets.h"
 
 namespace lockstep {
 namespace {
@@ -137,9 +138,17 @@ void TokenCursor::RefuseAt(std::string_view pattern, std::string_view reason) co
   if (IsAt(pattern)) throw PlanError(location(), "{} is not supported: {}", pattern, reason);
 }
 
-// A string literal is not quoted in the message, because it may be a secret.
+// The message quotes neither a string literal nor a token shortly after the key of a secret.
 void TokenCursor::ThrowExpected(std::string_view description) const {
   const Token& token = Peek();
+  constexpr size_t kSecretDistance = 8;
+  const auto end = tokens_.begin() + (&token - tokens_.data());
+  const auto is_secret_key = [](const Token& other) {
+    return other.kind == TokenKind::kString && IsSecretKey(other.text);
+  };
+  if (std::any_of(end - std::min<size_t>(end - tokens_.begin(), kSecretDistance), end, is_secret_key)) {
+    throw PlanError(token.location, "expected {}", description);
+  }
   const std::string found = token.kind == TokenKind::kEnd      ? "the end of the text"
                             : token.kind == TokenKind::kString ? "a string"
                                                                : fmt::format("'{:.64}'", token.source);

@@ -17,8 +17,11 @@ TopicMetadata ReadTopic(WireReader& reader, const std::map<int32_t, BrokerAddres
     PartitionLeader& leader = leaders[reader.ReadInt32()];
     if (const auto broker = brokers.find(reader.ReadInt32()); broker != brokers.end()) leader.address = broker->second;
     leader.epoch = reader.ReadInt32();
-    // All, in-sync and offline replicas.
-    for (int list = 0; list < 3; ++list) reader.SkipBytes(reader.ReadLength() * sizeof(int32_t));
+    const size_t replica_count = reader.ReadLength();
+    reader.SkipBytes(replica_count * sizeof(int32_t));
+    topic.replica_count = static_cast<int>(replica_count);
+    // In-sync and offline replicas.
+    for (int list = 0; list < 2; ++list) reader.SkipBytes(reader.ReadLength() * sizeof(int32_t));
   });
   reader.ReadInt32();  // Authorized operations.
   for (auto& [partition, leader] : leaders) {

@@ -29,6 +29,7 @@ struct TopicMetadata {
   TopicId id{};
   bool is_internal = false;
   std::vector<PartitionLeader> leaders;  // By partition.
+  int replica_count = 0;                 // Of the last listed partition.
 
   // Throws TransientError if the partition has no leader.
   const PartitionLeader& GetLeader(int32_t partition) const;

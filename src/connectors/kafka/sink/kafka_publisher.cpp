@@ -25,6 +25,10 @@ class KafkaPublisher final : public SinkPublisher {
         if (progress_ >= target) return;
         WriteTransaction(unit);
       }
+    } catch (const RejectedBatchError& error) {
+      if (!producer_) throw;
+      coordinator_->Abort(*std::exchange(producer_, std::nullopt));
+      sink_options_->validator->ExplainRejection(unit, error.what());
     } catch (...) {
       producer_.reset();
       throw;
@@ -37,11 +41,10 @@ class KafkaPublisher final : public SinkPublisher {
 
  private:
   void TakeOverShard() {
-    if (!ledger_) {
-      ledger_.emplace(sink_options_, options_.job_id);
-      coordinator_.emplace(ledger_->client(),
-                           fmt::format("{}-{}-{}-{}", sink_options_->transactional_id_prefix, options_.job_id,
-                                       sink_options_->table_name, options_.shard_index),
+    if (!commit_log_) {
+      commit_log_.emplace(sink_options_, options_.job_id);
+      coordinator_.emplace(commit_log_->client(),
+                           sink_options_->GetTransactionalId(options_.job_id, std::to_string(options_.shard_index)),
                            sink_options_->transaction_timeout);
     }
     // A stale node must not fence the current one. If it does so between these two checks, it writes nothing, and the
@@ -49,38 +52,31 @@ class KafkaPublisher final : public SinkPublisher {
     options_.confirm_ownership();
     const ProducerIdentity producer = coordinator_->InitializeProducer();
     options_.confirm_ownership();
-    progress_ = ledger_->ReadProgress(options_.shard_index);
+    progress_ = commit_log_->ReadProgress(options_);
     producer_ = producer;
   }
 
   void WriteTransaction(const OutputUnit& unit) {
-    RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(ledger_->client(), ledger_->output_topic()); });
+    RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(commit_log_->client(), commit_log_->output_topic()); });
     PublishProgress progress = std::max(progress_, PublishProgress{unit.checkpoint_id, 0});
     const Clock::time_point deadline = Clock::now() + sink_options_->transaction_timeout / kTransactionsPerTimeout;
-    TransactionWriter writer(*sink_options_, options_.shard_index, *ledger_, *coordinator_, *producer_);
+    TransactionWriter writer(*sink_options_, options_, *commit_log_, *coordinator_, *producer_);
     size_t size = 0;
     do {
       const std::string segment = unit.segment_loaders[progress.segment_count++]();
-      writer.AppendStaged(segment);
+      writer.AppendStaged(unit.checkpoint_id, segment);
       size += segment.size();
     } while (progress.segment_count < unit.segment_loaders.size() && size < kMaxTransactionSize &&
              Clock::now() < deadline);
     writer.Commit(progress);
     progress_ = progress;
-    AdvanceEpoch();
-  }
-
-  // It returns only once the partitions have the commit, so the rows are visible when Publish returns.
-  void AdvanceEpoch() {
-    const ProducerIdentity previous = *producer_;
-    producer_ = coordinator_->InitializeProducer(previous);
-    // Only the very next epoch proves that no other producer has published since the marker was read.
-    if (producer_->id != previous.id || producer_->epoch != previous.epoch + 1) producer_.reset();
+    // It returns only once the partitions have the commit, so the rows are visible when Publish returns.
+    producer_ = coordinator_->AdvanceEpoch(*producer_);
   }
 
   const std::shared_ptr<const KafkaSinkOptions> sink_options_;
   const PublisherOptions options_;
-  std::optional<SinkLedger> ledger_;
+  std::optional<SinkCommitLog> commit_log_;
   std::optional<TransactionCoordinator> coordinator_;
   std::optional<ProducerIdentity> producer_;  // An epoch without a transaction, during which `progress_` is exact.
   PublishProgress progress_;

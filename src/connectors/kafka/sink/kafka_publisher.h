@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "connectors/kafka/sink/sink_ledger.h"
+#include "connectors/kafka/sink/sink_commit_log.h"
 #include "connectors/sink.h"
 
 namespace lockstep {

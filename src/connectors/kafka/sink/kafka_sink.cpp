@@ -4,6 +4,7 @@
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/kafka_connector.h"
+#include "connectors/kafka/sink/completeness_writer.h"
 #include "connectors/kafka/sink/kafka_publisher.h"
 #include "connectors/kafka/sink/staged_messages.h"
 #include "connectors/kafka/source/fetch_session.h"
@@ -42,6 +43,7 @@ KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
       std::min(GetPositiveInteger(options, "properties.max.request.size", kMaxBatchSize), kMaxBatchSize);
   sink.connection_context =
       std::make_shared<ConnectionContext>(ReadKafkaClientOptions(options, context.working_directory));
+  sink.validator = std::make_shared<MessageValidator>(options, sink.connection_context, sink.topic, sink.codec);
   // Exactly-once delivery satisfies the weaker guarantees too.
   options.GetChoice("sink.delivery-guarantee", {"exactly-once", "at-least-once", "none"});
   options.GetChoice("sink.transaction-naming-strategy", {"INCREMENTING", "POOLING"});
@@ -78,8 +80,14 @@ class KafkaSink final : public Sink {
 
   std::unique_ptr<SinkEncoder> CreateEncoder() const override { return CreateMessageEncoder(table_, layout_); }
 
-  void Claim(const std::string& job_id, uint64_t checkpoint_id) const override {
-    SinkLedger(options_, job_id).Claim(checkpoint_id);
+  ClaimedDestination Claim(const SinkClaim& claim) const override {
+    SinkCommitLog commit_log(options_, claim.job_id);
+    if (claim.is_new && !layout_.key.format) options_->validator->CheckKeyIsOptional();
+    return commit_log.Claim(claim);
+  }
+
+  void ValidateStaged(std::string_view staged_bytes) const override {
+    options_->validator->ValidateStaged(staged_bytes);
   }
 
   // Each shard has a transactional id, connections, and a marker that every takeover of the sink reads.
@@ -92,12 +100,13 @@ class KafkaSink final : public Sink {
 
   void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {
     const std::scoped_lock lock(mutex_);
-    if (!ledger_ || ledger_->job_id() != job_id) ledger_.emplace(options_, job_id);
-    ledger_->WriteCompleteness(checkpoint_id, watermark);
+    if (!completeness_writer_ || completeness_writer_->job_id() != job_id)
+      completeness_writer_.emplace(options_, job_id);
+    completeness_writer_->RaiseWatermark(checkpoint_id, watermark);
   }
 
   std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
-    return SinkLedger(options_, job_id).ReadCompleteness();
+    return SinkCommitLog(options_, job_id).ReadCompleteness();
   }
 
   void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
@@ -115,7 +124,10 @@ class KafkaSink final : public Sink {
 
   void ReadStaged(std::string_view staged_bytes,
                   const std::function<void(std::string_view payload)>& consume) const override {
-    for (ByteReader reader(staged_bytes); !reader.remaining().empty();) consume(ReadStagedMessage(reader).GetValue());
+    for (ByteReader reader(staged_bytes); !reader.remaining().empty();) {
+      const StagedMessage message = ReadStagedMessage(reader);
+      if (!options_->validator->IsSkipped(message)) consume(message.GetValue());
+    }
   }
 
  private:
@@ -123,7 +135,7 @@ class KafkaSink final : public Sink {
   std::shared_ptr<const KafkaSinkOptions> options_;
   MessageLayout layout_;
   mutable std::mutex mutex_;
-  mutable std::optional<SinkLedger> ledger_;  // For completeness markers.
+  mutable std::optional<CompletenessWriter> completeness_writer_;  // Guarded by `mutex_`.
 };
 
 }  // namespace

@@ -1,43 +1,52 @@
 #include "connectors/kafka/sink/marker_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include "connectors/kafka/client/topic_creation.h"
 #include "connectors/kafka/protocol/fetch.h"
+#include "connectors/kafka/sink/topic_settings.h"
 
 namespace lockstep {
 namespace {
 
-constexpr int8_t kTopicResourceType = 2;
 constexpr int32_t kFetchSize = 4 << 20;
 
 // Small segments and a short retention of transaction markers keep the log, which recovery reads whole, to a few MB.
+// Managed brokers restrict these settings, so the list is ordered by importance and a refusal is retried with a prefix.
 constexpr std::pair<std::string_view, std::string_view> kTopicSettings[] = {
-    {"cleanup.policy", "compact"},        {"segment.bytes", "1048576"},
-    {"min.cleanable.dirty.ratio", "0.2"}, {"delete.retention.ms", "3600000"},
-    {"compression.type", "uncompressed"}, {"unclean.leader.election.enable", "false"}};
+    {"cleanup.policy", "compact"},
+    {"segment.ms", "14400000"},
+    {"segment.bytes", "1048576"},
+    {"min.cleanable.dirty.ratio", "0.2"},
+    {"delete.retention.ms", "3600000"},
+    {"compression.type", "uncompressed"},
+    {"unclean.leader.election.enable", "false"}};
 
-void CreateMarkerTopic(KafkaClient& client, const std::string& name) {
-  const auto replica_count = static_cast<int16_t>(std::min<size_t>(client.FetchMetadata({name}).brokers.size(), 3));
-  CreateTopic(client, {.name = name, .replica_count = replica_count, .settings = kTopicSettings});
+void CreateMarkerTopic(KafkaClient& client, const std::string& name, int min_replica_count) {
+  // The metadata omits a broker that is restarting, but the controller still assigns replicas to it.
+  const auto live_broker_count = static_cast<int>(client.FetchMetadata({name}).brokers.size());
+  const auto replica_count = static_cast<int16_t>(std::max(std::min(live_broker_count, 3), min_replica_count));
+  for (size_t setting_count = std::size(kTopicSettings);; --setting_count) {
+    try {
+      return CreateTopic(client,
+                         {.name = name, .replica_count = replica_count, .settings = {kTopicSettings, setting_count}});
+    } catch (const JobError& error) {
+      if (setting_count == 1) {
+        throw JobError("{}; create this marker topic with one partition and cleanup.policy=compact", error.what());
+      }
+      spdlog::debug("retrying without {}: {}", kTopicSettings[setting_count - 1].first, error.what());
+    }
+  }
 }
 
 void CheckCleanupPolicy(KafkaClient& client, const std::string& name) {
-  WireWriter request;
-  request.WriteLength(1).WriteInt8(kTopicResourceType).WriteString(name).WriteLength(1).WriteString("cleanup.policy");
-  request.EndStruct().WriteInt8(/*include synonyms*/ 0).WriteInt8(/*include documentation*/ 0).EndStruct();
-  client.CallAnyBroker(kDescribeConfigsApi, request, [&](WireReader& response) {
-    response.ReadInt32();   // Throttle time.
-    response.ReadLength();  // One topic follows.
-    const KafkaError error{response.ReadInt16()};
-    CheckKafkaError(error, fmt::format("describing the marker topic '{}'", name), response.ReadString());
-    response.ReadInt8();
-    response.ReadString();
-    response.ReadLength();  // One setting follows.
-    response.ReadString();
-    if (const std::string policy = response.ReadString(); policy != "compact") {
-      throw JobError("the marker topic '{}' must have cleanup.policy=compact, but has {}", name, policy);
-    }
-  });
+  const std::string policy = DescribeTopicSettings(client, name, {"cleanup.policy"})["cleanup.policy"];
+  if (policy != "compact") {
+    throw JobError("the marker topic '{}' must have cleanup.policy=compact, but has {}", name, policy);
+  }
 }
+
+}  // namespace
 
 // Applies each transaction's records at its commit marker.
 class MarkerScanner {
@@ -54,21 +63,15 @@ class MarkerScanner {
     }
   }
 
-  std::map<std::string, Marker> ParseMarkers() const {
-    std::map<std::string, Marker> markers;
-    for (const auto& [key, entry] : committed_) {
-      if (entry.value.empty()) continue;  // A tombstone.
-      markers[key] = {entry.offset, nlohmann::json::parse(entry.value, nullptr, /*allow_exceptions=*/false)};
-    }
-    return markers;
+  MarkerSnapshot GetSnapshot() const {
+    MarkerSnapshot snapshot{.committed = committed_};
+    for (const auto& [producer_id, entries] : open_transactions_)
+      snapshot.uncommitted.insert(entries.begin(), entries.end());
+    return snapshot;
   }
 
  private:
-  struct Entry {
-    int64_t offset = 0;
-    std::string value;
-  };
-  using Entries = std::map<std::string, Entry>;
+  using Entries = std::map<std::string, Marker>;  // A tombstone has a null value.
 
   static Entries ParseRecords(const RecordBatch& batch) {
     std::string content(batch.records());
@@ -80,29 +83,39 @@ class MarkerScanner {
     BatchParser parser(content);
     for (int32_t count = batch.record_count(); count > 0; --count) {
       const BatchRecord record = parser.ReadRecord();
-      entries[std::string(record.key)] = {batch.base_offset() + record.offset_delta, std::string(record.value)};
+      Marker& marker = entries[std::string(record.key)];
+      marker.offset = batch.base_offset() + record.offset_delta;
+      marker.value = record.value.empty() ? nlohmann::json()
+                                          : nlohmann::json::parse(record.value, nullptr, /*allow_exceptions=*/false);
     }
     return entries;
   }
 
   void Apply(const Entries& entries) {
-    for (const auto& [key, entry] : entries) committed_[key] = entry;
+    for (const auto& [key, entry] : entries) {
+      if (entry.value.is_null()) {
+        committed_.erase(key);
+      } else {
+        committed_[key] = entry;
+      }
+    }
   }
 
   Entries committed_;
   std::map<int64_t, Entries> open_transactions_;  // By producer id.
 };
 
-}  // namespace
-
-MarkerLog::MarkerLog(KafkaClient& client, const std::string& topic) : client_(client) {
+MarkerLog::MarkerLog(KafkaClient& client, const std::string& topic, int min_replica_count)
+    : client_(client), scanner_(std::make_unique<MarkerScanner>()) {
   RetryKafkaOperation([&](bool /*is_retry*/) {
     topic_ = client.FetchMetadata({topic}).topics[topic];
-    if (topic_.error == KafkaError::kUnknownTopicOrPartition) CreateMarkerTopic(client, topic);
+    if (topic_.error == KafkaError::kUnknownTopicOrPartition) CreateMarkerTopic(client, topic, min_replica_count);
     CheckKafkaError(topic_.error, fmt::format("describing the marker topic '{}'", topic));
     CheckCleanupPolicy(client, topic);
   });
 }
+
+MarkerLog::~MarkerLog() = default;
 
 OutgoingBatch MarkerLog::MakeBatch(const std::string& key, const nlohmann::json& value, ProducerIdentity producer) {
   std::string body;
@@ -120,32 +133,37 @@ int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value) {
   return batches.front().base_offset;
 }
 
-std::map<std::string, Marker> MarkerLog::ReadCommitted() {
+MarkerSnapshot MarkerLog::ReadFromStart() {
+  *scanner_ = {};
+  next_offset_ = 0;
   // A deposed leader can report an old high watermark, but cannot have a write acknowledged by every in-sync replica.
-  const int64_t end_offset = Write("barrier", nlohmann::json::object());
+  return ReadUntil(Write("barrier", nlohmann::json::object()));
+}
+
+MarkerSnapshot MarkerLog::ReadUntil(int64_t end_offset) {
   const auto pool = std::make_shared<BufferPool>(kFetchSize);
-  MarkerScanner scanner;
-  for (int64_t offset = 0; offset < end_offset;) {
+  while (next_offset_ < end_offset) {
     RetryKafkaOperation([&](bool is_retry) {
       if (is_retry) RefreshTopic(client_, topic_);
       const PartitionLeader& leader = topic_.GetLeader(0);
-      const PartitionFetch fetch{topic_.id, 0, leader.epoch, offset, -1, kFetchSize};
+      const PartitionFetch fetch{topic_.id, 0, leader.epoch, next_offset_, -1, kFetchSize};
       std::vector<FetchedPartition> response;
       client_.GetConnection(leader.address)
           .Call(kFetchApi, WriteFetchRequest({&fetch, 1}, /*reads_committed=*/false),
                 [&](WireReader& reader) { response = ReadFetchResponse(reader, *pool); });
       for (FetchedPartition& fetched : response) {
-        CheckKafkaError(fetched.error, fmt::format("reading offset {} of the marker topic '{}'", offset, topic_.name));
+        CheckKafkaError(fetched.error,
+                        fmt::format("reading offset {} of the marker topic '{}'", next_offset_, topic_.name));
         while (const std::optional<RecordBatch> batch = RecordBatch::Parse(fetched.batches)) {
-          scanner.ReadBatch(*batch);
-          offset = batch->next_offset();
+          scanner_->ReadBatch(*batch);
+          next_offset_ = batch->next_offset();
           fetched.batches.remove_prefix(batch->size());
         }
       }
-      if (offset == fetch.offset) throw TransientError("the marker topic '{}' returned no records", topic_.name);
+      if (next_offset_ == fetch.offset) throw TransientError("the marker topic '{}' returned no records", topic_.name);
     });
   }
-  return scanner.ParseMarkers();
+  return scanner_->GetSnapshot();
 }
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "connectors/kafka/protocol/record_batch.h"
@@ -16,11 +17,20 @@ struct Marker {
   nlohmann::json value;
 };
 
+struct MarkerSnapshot {
+  std::map<std::string, Marker> committed;         // The last value of each key.
+  std::multimap<std::string, Marker> uncommitted;  // Of open transactions.
+};
+
+class MarkerScanner;
+
 // Partition 0 of a compacted topic, as a map from text keys to JSON values. Calls block. Not thread-safe.
 class MarkerLog {
  public:
-  // Creates the topic if it is missing, and throws JobError if it is not compacted. `client` must outlive the log.
-  MarkerLog(KafkaClient& client, const std::string& topic);
+  // Creates the topic with at least `min_replica_count` replicas if it is missing, and throws JobError if it is not
+  // compacted. `client` must outlive the log.
+  MarkerLog(KafkaClient& client, const std::string& topic, int min_replica_count);
+  ~MarkerLog();
 
   TopicMetadata& topic() { return topic_; }
 
@@ -30,13 +40,18 @@ class MarkerLog {
   // Writes outside a transaction, and returns the offset.
   int64_t Write(const std::string& key, const nlohmann::json& value);
 
-  // Returns the last committed value of each key. It includes every transaction that ended before the call, and does
-  // not wait for open ones, as a read_committed consumer would.
-  std::map<std::string, Marker> ReadCommitted();
+  // Includes every transaction that ended before the call, and does not wait for open ones, as a read_committed
+  // consumer would.
+  MarkerSnapshot ReadFromStart();
+
+  // Continues the last read up to at least `end_offset`, which must be that of an acknowledged write.
+  MarkerSnapshot ReadUntil(int64_t end_offset);
 
  private:
   KafkaClient& client_;
   TopicMetadata topic_;
+  std::unique_ptr<MarkerScanner> scanner_;
+  int64_t next_offset_ = 0;
 };
 
 }  // namespace lockstep

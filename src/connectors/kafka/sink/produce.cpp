@@ -56,6 +56,17 @@ void ReadProduceResponse(WireReader& response, BatchesByTopic& topics, ProduceFa
   });
 }
 
+void CheckProduceFailure(const ProduceFailure& failure) {
+  // MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_TIMESTAMP and INVALID_RECORD.
+  constexpr KafkaError kRejections[] = {KafkaError{10}, KafkaError{18}, KafkaError{32}, KafkaError{87}};
+  try {
+    CheckKafkaError(failure.error, failure.operation, failure.broker_message);
+  } catch (const JobError& error) {
+    if (std::ranges::count(kRejections, failure.error) != 0) throw RejectedBatchError("{}", error.what());
+    throw;
+  }
+}
+
 // Sends the batches that are not acknowledged yet.
 ProduceFailure SendBatches(KafkaClient& client, const std::string& transactional_id,
                            std::vector<OutgoingBatch>& batches) {
@@ -92,7 +103,7 @@ void ProduceBatches(KafkaClient& client, const std::string& transactional_id, st
     }
     failure = SendBatches(client, transactional_id, batches);
     if (EndsProducerEpoch(failure.error)) return;
-    CheckKafkaError(failure.error, failure.operation, failure.broker_message);
+    CheckProduceFailure(failure);
     if (std::ranges::any_of(batches, [](const OutgoingBatch& batch) { return batch.base_offset < 0; })) {
       throw TransientError("malformed Kafka response: it does not acknowledge every batch");
     }

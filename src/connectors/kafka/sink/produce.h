@@ -15,6 +15,12 @@ struct OutgoingBatch {
   int64_t base_offset = -1;  // Set once every in-sync replica has the batch.
 };
 
+// A broker refuses a batch for the size, the timestamp or the key of a record.
+class RejectedBatchError : public JobError {
+ public:
+  using JobError::JobError;
+};
+
 // Fetches the leaders of `topic` again. Throws JobError if it was deleted or recreated.
 void RefreshTopic(KafkaClient& client, TopicMetadata& topic);
 

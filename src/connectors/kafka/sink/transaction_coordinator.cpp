@@ -17,6 +17,11 @@ ProducerIdentity TransactionCoordinator::InitializeProducer(ProducerIdentity cur
   return producer;
 }
 
+std::optional<ProducerIdentity> TransactionCoordinator::AdvanceEpoch(ProducerIdentity producer) {
+  const ProducerIdentity next = InitializeProducer(producer);
+  return next.id == producer.id && next.epoch == producer.epoch + 1 ? std::optional(next) : std::nullopt;
+}
+
 void TransactionCoordinator::AddPartitions(ProducerIdentity producer, const std::vector<TopicPartitions>& topics) {
   WireWriter request;
   request.WriteString(transactional_id_).WriteInt64(producer.id).WriteInt16(producer.epoch).WriteLength(topics.size());
@@ -40,10 +45,10 @@ void TransactionCoordinator::AddPartitions(ProducerIdentity producer, const std:
   });
 }
 
-void TransactionCoordinator::Commit(ProducerIdentity producer) {
+void TransactionCoordinator::EndTransaction(ProducerIdentity producer, bool commits) {
   WireWriter request;
   request.WriteString(transactional_id_).WriteInt64(producer.id).WriteInt16(producer.epoch);
-  Call(kEndTxnApi, request.WriteInt8(/*commit*/ 1).EndStruct(),
+  Call(kEndTxnApi, request.WriteInt8(commits ? 1 : 0).EndStruct(),
        [](WireReader& response) { return KafkaError{response.ReadInt16()}; });
 }
 

@@ -29,10 +29,16 @@ class TransactionCoordinator {
   // fences any other producer and aborts its open transaction. With it, it fails if another producer has done so.
   ProducerIdentity InitializeProducer(ProducerIdentity current = {});
 
+  // Ends the epoch of `producer` as InitializeProducer does. Returns the next one only if no other producer has had the
+  // transactional id in between, so that what the caller has read during its epoch is still current.
+  std::optional<ProducerIdentity> AdvanceEpoch(ProducerIdentity producer);
+
   void AddPartitions(ProducerIdentity producer, const std::vector<TopicPartitions>& topics);
-  void Commit(ProducerIdentity producer);
+  void Commit(ProducerIdentity producer) { EndTransaction(producer, true); }
+  void Abort(ProducerIdentity producer) { EndTransaction(producer, false); }
 
  private:
+  void EndTransaction(ProducerIdentity producer, bool commits);
   // `read_error` parses the response after its throttle time.
   void Call(const KafkaApi& api, const WireWriter& request, const std::function<KafkaError(WireReader&)>& read_error);
 

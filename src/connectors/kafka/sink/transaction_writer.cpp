@@ -31,29 +31,34 @@ int32_t ChoosePartitionForKey(std::string_view key, size_t partition_count) {
   return static_cast<int32_t>((HashKey(key) & 0x7fffffff) % partition_count);
 }
 
-TransactionWriter::TransactionWriter(const KafkaSinkOptions& options, int shard_index, SinkLedger& ledger,
-                                     TransactionCoordinator& coordinator, ProducerIdentity producer)
+TransactionWriter::TransactionWriter(const KafkaSinkOptions& options, const PublisherOptions& publisher,
+                                     SinkCommitLog& commit_log, TransactionCoordinator& coordinator,
+                                     ProducerIdentity producer)
     : options_(options),
-      shard_index_(shard_index),
-      ledger_(ledger),
+      publisher_(publisher),
+      max_batch_size_(std::min(options.max_batch_size, options.validator->GetMaxBatchSize())),
+      commit_log_(commit_log),
       coordinator_(coordinator),
       producer_(producer),
-      partitions_(ledger.output_topic().leaders.size()),
-      sticky_partition_(static_cast<int32_t>((shard_index + producer.epoch) % partitions_.size())) {}
+      partitions_(commit_log.output_topic().leaders.size()),
+      sticky_partition_(static_cast<int32_t>((publisher.shard_index + producer.epoch) % partitions_.size())) {}
 
-void TransactionWriter::AppendStaged(std::string_view staged_bytes) {
+void TransactionWriter::AppendStaged(uint64_t checkpoint_id, std::string_view staged_bytes) {
   const int64_t now = GetKafkaTimestampNow();
   const auto partition_count = static_cast<int32_t>(partitions_.size());
   const auto choose_partition = [&](std::string_view key) {
-    if (options_.partitioner == KafkaPartitioner::kFixed) return shard_index_ % partition_count;
+    if (options_.partitioner == KafkaPartitioner::kFixed) return publisher_.shard_index % partition_count;
     return key.data() == nullptr ? sticky_partition_ : ChoosePartitionForKey(key, partition_count);
   };
   for (ByteReader reader(staged_bytes); !reader.remaining().empty();) {
     const StagedMessage message = ReadStagedMessage(reader);
+    if (options_.validator->IsSkipped(message)) {
+      commit_log_.RecordSkippedRow(checkpoint_id, message);
+      continue;
+    }
     const size_t size = message.body.size() + kMaxRecordOverhead;
     RecordBatchBuilder* builder = &partitions_[choose_partition(message.GetKey())].builder;
-    if ((builder->record_count() > 0 && builder->size() + size > options_.max_batch_size) ||
-        pending_size_ >= kMaxPendingSize) {
+    if ((builder->record_count() > 0 && builder->size() + size > max_batch_size_) || pending_size_ >= kMaxPendingSize) {
       Flush({});
       sticky_partition_ = (sticky_partition_ + 1) % partition_count;
       builder = &partitions_[choose_partition(message.GetKey())].builder;
@@ -64,11 +69,18 @@ void TransactionWriter::AppendStaged(std::string_view staged_bytes) {
 }
 
 void TransactionWriter::Commit(PublishProgress progress) {
-  Flush({ledger_.MakeProgressBatch(shard_index_, progress, producer_)});
+  const int64_t marker_offset =
+      Flush({commit_log_.MakeProgressBatch(publisher_, progress, producer_)}).front().base_offset;
+  try {
+    commit_log_.CheckEarlierProgress(publisher_, marker_offset);
+  } catch (const std::runtime_error&) {
+    coordinator_.Abort(producer_);  // The other copy of the job would wait for this transaction's timeout.
+    throw;
+  }
   coordinator_.Commit(producer_);
 }
 
-void TransactionWriter::Flush(std::vector<OutgoingBatch> batches) {
+std::vector<OutgoingBatch> TransactionWriter::Flush(std::vector<OutgoingBatch> batches) {
   std::vector<TopicPartitions> new_partitions;
   new_partitions.reserve(batches.size() + 1);
   for (const OutgoingBatch& batch : batches) new_partitions.push_back({batch.topic->name, {batch.partition}});
@@ -78,12 +90,13 @@ void TransactionWriter::Flush(std::vector<OutgoingBatch> batches) {
     if (builder.record_count() == 0) continue;
     if (next_sequence == 0) new_output_partitions.partitions.push_back(index);
     const int32_t base_sequence = std::exchange(next_sequence, next_sequence + builder.record_count());
-    batches.push_back({&ledger_.output_topic(), index, builder.Finish(options_.codec, producer_, base_sequence)});
+    batches.push_back({&commit_log_.output_topic(), index, builder.Finish(options_.codec, producer_, base_sequence)});
   }
   if (!new_output_partitions.partitions.empty()) new_partitions.push_back(std::move(new_output_partitions));
   if (!new_partitions.empty()) coordinator_.AddPartitions(producer_, new_partitions);
-  ProduceBatches(ledger_.client(), coordinator_.transactional_id(), batches);
+  ProduceBatches(commit_log_.client(), coordinator_.transactional_id(), batches);
   pending_size_ = 0;
+  return batches;
 }
 
 }  // namespace lockstep

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "connectors/kafka/sink/sink_ledger.h"
+#include "connectors/kafka/sink/sink_commit_log.h"
 #include "connectors/kafka/sink/transaction_coordinator.h"
 
 namespace lockstep {
@@ -15,10 +15,10 @@ int32_t ChoosePartitionForKey(std::string_view key, size_t partition_count);
 // The constructor's references must outlive the writer. Not thread-safe.
 class TransactionWriter {
  public:
-  TransactionWriter(const KafkaSinkOptions& options, int shard_index, SinkLedger& ledger,
+  TransactionWriter(const KafkaSinkOptions& options, const PublisherOptions& publisher, SinkCommitLog& commit_log,
                     TransactionCoordinator& coordinator, ProducerIdentity producer);
 
-  void AppendStaged(std::string_view staged_bytes);
+  void AppendStaged(uint64_t checkpoint_id, std::string_view staged_bytes);
 
   // Commits the messages together with the shard's progress marker.
   void Commit(PublishProgress progress);
@@ -29,12 +29,13 @@ class TransactionWriter {
     int32_t next_sequence = 0;
   };
 
-  // Sends `batches` and every partition's pending records.
-  void Flush(std::vector<OutgoingBatch> batches);
+  // Sends `batches` and every partition's pending records, and returns them with their offsets.
+  std::vector<OutgoingBatch> Flush(std::vector<OutgoingBatch> batches);
 
   const KafkaSinkOptions& options_;
-  const int shard_index_;
-  SinkLedger& ledger_;
+  const PublisherOptions& publisher_;
+  const size_t max_batch_size_;
+  SinkCommitLog& commit_log_;
   TransactionCoordinator& coordinator_;
   const ProducerIdentity producer_;
   std::vector<PartitionState> partitions_;

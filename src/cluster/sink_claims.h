@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// Claims the sinks of one job on the leader. Use it on the executor.
+class SinkClaims {
+ public:
+  explicit SinkClaims(NodeContext& context) : context_(context), scope_(context.executor) {}
+
+  // Takes over the claims that an earlier leader made for the current attempt of `job`.
+  void AdoptClaims(const proto::JobRecord& job);
+
+  // Calls one of the callbacks in `scope`. A claim that has succeeded is not repeated, or a job with many unreliable
+  // sinks would never start.
+  void ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, const std::string& job_id,
+                  const std::shared_ptr<const proto::Manifest>& manifest, const TaskScope& scope,
+                  const Task& on_success, const FailureHandler& on_failure);
+
+  void RecordDestinations(proto::JobRecord& job) const;
+
+ private:
+  void CheckNewSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const;
+
+  NodeContext& context_;
+  std::map<int, ClaimedDestination> destinations_;  // By table index.
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

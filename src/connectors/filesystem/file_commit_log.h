@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "connectors/checkpoint_history.h"
+#include "store/object_store.h"
+
+// The commit log of a filesystem sink names the last checkpoint that has begun to publish there. Its entries are
+// numbered and written by conditional create, so only one of two diverged copies of a job can extend it. Calls block.
+namespace lockstep {
+
+struct FileCommit {
+  uint64_t sequence = 0;
+  CheckpointIdentity checkpoint;
+};
+
+std::optional<FileCommit> ReadLastFileCommit(ObjectStore& store);
+
+// Tries to append `checkpoint` after `last_commit`, and returns the log's last entry, which may be another writer's.
+FileCommit AppendFileCommit(ObjectStore& store, const std::optional<FileCommit>& last_commit,
+                            CheckpointIdentity checkpoint);
+
+}  // namespace lockstep

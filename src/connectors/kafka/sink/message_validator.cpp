@@ -1,0 +1,173 @@
+#include "connectors/kafka/sink/message_validator.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include "connectors/kafka/sink/produce.h"
+#include "connectors/kafka/sink/topic_settings.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kRowIdLength = 32;
+constexpr size_t kExcerptSize = 200;
+constexpr size_t kMaxListedRowCount = 100;
+constexpr int64_t kMaxBatchOverhead = 128;  // The headers of a batch and of one record.
+
+std::set<std::string> ReadSkippedRowIds(OptionReader& options) {
+  const std::string text = options.FindString("sink.skip.rows").value_or("");
+  std::set<std::string> row_ids;
+  for (const absl::string_view field : absl::StrSplit(text, ';', absl::SkipWhitespace())) {
+    const std::string row_id(absl::StripAsciiWhitespace(field));
+    if (row_id.size() != kRowIdLength || row_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+      options.RefuseOption("sink.skip.rows", "expected row ids of 32 hexadecimal digits, separated by ';'");
+    }
+    row_ids.insert(row_id);
+  }
+  return row_ids;
+}
+
+// Compression can enlarge a batch slightly.
+int64_t GetSafeBatchSize(int64_t max_batch_size) {
+  return std::max<int64_t>(max_batch_size - max_batch_size / 8 - kMaxBatchOverhead, 1);
+}
+
+}  // namespace
+
+std::string ComputeRowId(const StagedMessage& message) {
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(message.body.data(), message.body.size(), message.timestamp);
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::string DescribeMessage(const StagedMessage& message) {
+  return fmt::format("row {} ({} bytes: {}{})", ComputeRowId(message), message.body.size(),
+                     absl::CHexEscape(std::string(message.GetValue().substr(0, kExcerptSize))),
+                     message.GetValue().size() > kExcerptSize ? "..." : "");
+}
+
+MessageValidator::MessageValidator(OptionReader& options, std::shared_ptr<ConnectionContext> connection_context,
+                                   std::string topic, KafkaCodec codec)
+    : connection_context_(std::move(connection_context)),
+      table_name_(options.table().name),
+      topic_(std::move(topic)),
+      codec_(codec),
+      skipped_row_ids_(ReadSkippedRowIds(options)) {}
+
+size_t MessageValidator::GetMaxBatchSize() { return GetSafeBatchSize(GetLimits(false).max_batch_size); }
+
+void MessageValidator::CheckKeyIsOptional() {
+  if (!GetLimits(true).requires_key) return;
+  throw JobError(
+      "topic '{}' of sink `{}` is compacted, so it rejects messages without a key; set 'key.format' and 'key.fields'",
+      topic_, table_name_);
+}
+
+void MessageValidator::ValidateStaged(std::string_view staged_bytes) {
+  if (!DescribeInvalidRows(staged_bytes, GetLimits(false))) return;
+  if (const auto description = DescribeInvalidRows(staged_bytes, GetLimits(true))) throw JobError("{}", *description);
+}
+
+void MessageValidator::ExplainRejection(const OutputUnit& unit, std::string_view broker_error) {
+  const int64_t assumed_batch_size = GetLimits(false).max_batch_size;
+  const TopicLimits limits = GetLimits(true);
+  std::pair<size_t, std::string> largest_row;
+  std::pair<int64_t, std::string> latest_row(-1, "");
+  for (const auto& load_segment : unit.segment_loaders) {
+    const std::string segment = load_segment();
+    if (const auto description = DescribeInvalidRows(segment, limits)) throw JobError("{}", *description);
+    for (ByteReader reader(segment); !reader.remaining().empty();) {
+      const StagedMessage message = ReadStagedMessage(reader);
+      if (IsSkipped(message)) continue;
+      if (message.body.size() > largest_row.first) largest_row = {message.body.size(), DescribeMessage(message)};
+      if (message.timestamp > latest_row.first) {
+        latest_row = {message.timestamp, ", and the latest timestamp is that of " + DescribeMessage(message)};
+      }
+    }
+  }
+  if (limits.max_batch_size < assumed_batch_size) throw TransientError("{}", broker_error);
+  throw JobError(
+      "{}. The largest row of sink `{}` in checkpoint {} is {}{}. Change the topic's settings, lower "
+      "'properties.max.request.size', or add the rejected row's id to 'sink.skip.rows', and resume the job",
+      broker_error, table_name_, unit.checkpoint_id, largest_row.second, latest_row.second);
+}
+
+// A failure is not retried, so that an unreachable sink does not delay every checkpoint.
+MessageValidator::TopicLimits MessageValidator::GetLimits(bool forces_refresh) {
+  if (const std::scoped_lock lock(mutex_); limits_ && !forces_refresh) return *limits_;
+  TopicLimits limits;
+  try {
+    limits = FetchLimits();
+  } catch (const std::runtime_error& error) {
+    spdlog::info("the rows of sink `{}` are not validated before they are checkpointed: {}", table_name_, error.what());
+  }
+  const std::scoped_lock lock(mutex_);
+  limits_ = limits;
+  return limits;
+}
+
+MessageValidator::TopicLimits MessageValidator::FetchLimits() const {
+  KafkaClient client(connection_context_);
+  std::map<std::string, std::string> settings = DescribeTopicSettings(
+      client, topic_,
+      {"cleanup.policy", "max.message.bytes", "message.timestamp.type", "message.timestamp.after.max.ms",
+       "message.timestamp.before.max.ms", "message.timestamp.difference.max.ms"});
+  const auto get_limit = [&](const char* key) {
+    int64_t value = 0;
+    return absl::SimpleAtoi(settings[key], &value) ? value : INT64_MAX;
+  };
+  TopicLimits limits{.max_batch_size = get_limit("max.message.bytes"),
+                     .requires_key = absl::StrContains(settings["cleanup.policy"], "compact")};
+  if (settings["message.timestamp.type"] == "CreateTime") {
+    const int64_t max_difference_ms = get_limit("message.timestamp.difference.max.ms");  // Before Kafka 4.
+    limits.max_timestamp_lead_ms = std::min(get_limit("message.timestamp.after.max.ms"), max_difference_ms);
+    limits.max_timestamp_lag_ms = std::min(get_limit("message.timestamp.before.max.ms"), max_difference_ms);
+  }
+  return limits;
+}
+
+std::optional<std::string> MessageValidator::FindViolation(const StagedMessage& message, const TopicLimits& limits,
+                                                           int64_t now_ms) const {
+  if (limits.requires_key && message.GetKey().data() == nullptr) return "it has no key, and cleanup.policy is compact";
+  if (message.timestamp >= 0 && message.timestamp - now_ms > limits.max_timestamp_lead_ms) {
+    return fmt::format("its timestamp {} exceeds message.timestamp.after.max.ms={}", message.timestamp,
+                       limits.max_timestamp_lead_ms);
+  }
+  if (message.timestamp >= 0 && now_ms - message.timestamp > limits.max_timestamp_lag_ms) {
+    return fmt::format("its timestamp {} exceeds message.timestamp.before.max.ms={}", message.timestamp,
+                       limits.max_timestamp_lag_ms);
+  }
+  if (std::ssize(message.body) <= GetSafeBatchSize(limits.max_batch_size)) return std::nullopt;
+  // The limit applies after compression, and a row of this size gets a batch of its own.
+  RecordBatchBuilder builder;
+  builder.AddRecord(now_ms, message.body);
+  const int64_t batch_size = std::ssize(builder.Finish(codec_, {}, 0));
+  if (batch_size <= limits.max_batch_size) return std::nullopt;
+  return fmt::format("its batch of {} bytes exceeds max.message.bytes={}", batch_size, limits.max_batch_size);
+}
+
+std::optional<std::string> MessageValidator::DescribeInvalidRows(std::string_view staged_bytes,
+                                                                 const TopicLimits& limits) const {
+  const int64_t now_ms = GetKafkaTimestampNow();
+  std::string first_cause;
+  std::set<std::string> row_ids;
+  for (ByteReader reader(staged_bytes); !reader.remaining().empty() && row_ids.size() < kMaxListedRowCount;) {
+    const StagedMessage message = ReadStagedMessage(reader);
+    const std::optional<std::string> violation = FindViolation(message, limits, now_ms);
+    if (!violation || IsSkipped(message)) continue;
+    if (row_ids.empty()) first_cause = fmt::format("{}: {}", DescribeMessage(message), *violation);
+    row_ids.insert(ComputeRowId(message));
+  }
+  if (row_ids.empty()) return std::nullopt;
+  return fmt::format(
+      "topic '{}' of sink `{}` rejects {}. Change the topic's setting and resume the job. Or, to skip {} rejected "
+      "row(s) and keep the job's state, add '{}' to the option 'sink.skip.rows' of table '{}'",
+      topic_, table_name_, first_cause, row_ids.size(), fmt::join(row_ids, ";"), table_name_);
+}
+
+}  // namespace lockstep

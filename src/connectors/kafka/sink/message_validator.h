@@ -1,0 +1,69 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/protocol/record_batch.h"
+#include "connectors/kafka/sink/staged_messages.h"
+
+namespace lockstep {
+
+// Returns the name of a row in 'sink.skip.rows': a hash of its key, value, headers and timestamp.
+std::string ComputeRowId(const StagedMessage& message);
+
+// Returns the row's id, size and first bytes, as printable ASCII.
+std::string DescribeMessage(const StagedMessage& message);
+
+// Applies the rules by which the brokers reject a message of one topic, and the option 'sink.skip.rows'. It reads the
+// topic's settings at the first use, and again before it rejects a row. While they cannot be read, every row is valid.
+// Thread-safe. All calls but IsSkipped may block.
+class MessageValidator {
+ public:
+  // Performs no I/O.
+  MessageValidator(OptionReader& options, std::shared_ptr<ConnectionContext> connection_context, std::string topic,
+                   KafkaCodec codec);
+
+  bool IsSkipped(const StagedMessage& message) const {
+    return !skipped_row_ids_.empty() && skipped_row_ids_.contains(ComputeRowId(message));
+  }
+
+  // Returns an uncompressed size up to which the topic accepts a batch.
+  size_t GetMaxBatchSize();
+
+  // Throws JobError if the topic is compacted.
+  void CheckKeyIsOptional();
+
+  // As Sink::ValidateStaged.
+  void ValidateStaged(std::string_view staged_bytes);
+
+  // Throws a JobError that names the rows of `unit` for which a broker has reported `broker_error`.
+  [[noreturn]] void ExplainRejection(const OutputUnit& unit, std::string_view broker_error);
+
+ private:
+  struct TopicLimits {
+    int64_t max_batch_size = INT32_MAX;
+    int64_t max_timestamp_lead_ms = INT64_MAX;
+    int64_t max_timestamp_lag_ms = INT64_MAX;
+    bool requires_key = false;
+  };
+
+  TopicLimits GetLimits(bool forces_refresh);
+  TopicLimits FetchLimits() const;
+  std::optional<std::string> FindViolation(const StagedMessage& message, const TopicLimits& limits,
+                                           int64_t now_ms) const;
+  // Returns the message of an error if any row is invalid.
+  std::optional<std::string> DescribeInvalidRows(std::string_view staged_bytes, const TopicLimits& limits) const;
+
+  const std::shared_ptr<ConnectionContext> connection_context_;
+  const std::string table_name_;
+  const std::string topic_;
+  const KafkaCodec codec_;
+  const std::set<std::string> skipped_row_ids_;
+  std::mutex mutex_;
+  std::optional<TopicLimits> limits_;  // Guarded by `mutex_`.
+};
+
+}  // namespace lockstep

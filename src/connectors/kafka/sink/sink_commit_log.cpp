@@ -1,0 +1,171 @@
+#include "connectors/kafka/sink/sink_commit_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "connectors/sink_errors.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+TopicMetadata FindOutputTopic(KafkaClient& client, const KafkaSinkOptions& options) {
+  std::optional<TopicMetadata> topic;
+  RetryKafkaOperation(
+      [&](bool /*is_retry*/) { topic = client.FindTopic(options.topic, /*allows_topic_creation=*/true); });
+  if (!topic) throw JobError("topic '{}' of sink `{}` does not exist", options.topic, options.table_name);
+  return *std::move(topic);
+}
+
+PublishProgress ParseProgress(const std::string& key, const Marker& marker) {
+  try {
+    return {marker.value.at("checkpoint_id").get<uint64_t>(), marker.value.at("segment_count").get<uint64_t>()};
+  } catch (const nlohmann::json::exception& error) {
+    throw JobError("the Kafka sink's marker '{}' at offset {} is malformed: {}", key, marker.offset, error.what());
+  }
+}
+
+}  // namespace
+
+SinkCommitLog::SinkCommitLog(std::shared_ptr<const KafkaSinkOptions> options, std::string job_id)
+    : options_(std::move(options)),
+      job_id_(std::move(job_id)),
+      client_(options_->connection_context),
+      output_topic_(FindOutputTopic(client_, *options_)),
+      log_(client_, options_->marker_topic, output_topic_.replica_count) {}
+
+ClaimedDestination SinkCommitLog::Claim(const SinkClaim& claim) {
+  Markers markers = log_.ReadFromStart().committed;
+  if (claim.is_new && FindOwner(markers).empty()) {
+    // Each job writes a key of its own, so compaction keeps the first claim.
+    log_.Write(GetClaimPrefix() + job_id_, {{"topic", options_->topic}, {"job_id", job_id_}});
+    markers = log_.ReadFromStart().committed;
+  }
+  CheckOwner(markers);
+  return {.id = GetDestinationId(), .has_rows = CheckHistory(markers, claim.history, [] {})};
+}
+
+OutgoingBatch SinkCommitLog::MakeCompletenessBatch(uint64_t checkpoint_id, int64_t watermark,
+                                                   ProducerIdentity producer) {
+  return log_.MakeBatch(GetCompletenessKey(),
+                        {{"job_id", job_id_}, {"checkpoint_id", checkpoint_id}, {"watermark", watermark}}, producer);
+}
+
+int64_t SinkCommitLog::ReadCompleteness() {
+  const Markers markers = log_.ReadFromStart().committed;
+  const auto marker = markers.find(GetCompletenessKey());
+  if (marker == markers.end() || marker->second.value.at("job_id") != job_id_) return kMinWatermark;
+  return marker->second.value.at("watermark");
+}
+
+PublishProgress SinkCommitLog::ReadProgress(const PublisherOptions& publisher) {
+  const Markers markers = log_.ReadFromStart().committed;
+  CheckOwner(markers);
+  if (publisher.destination_id && publisher.destination_id != GetDestinationId()) {
+    throw JobError("{} is not the topic that the leader claimed; give all nodes the same brokers, and resume the job",
+                   DescribeDestination());
+  }
+  CheckHistory(markers, publisher.history, publisher.confirm_ownership);
+  const auto marker = markers.find(GetProgressPrefix() + std::to_string(publisher.shard_index));
+  return marker == markers.end() ? PublishProgress{} : ParseProgress(marker->first, marker->second);
+}
+
+OutgoingBatch SinkCommitLog::MakeProgressBatch(const PublisherOptions& publisher, PublishProgress progress,
+                                               ProducerIdentity producer) {
+  return log_.MakeBatch(GetProgressPrefix() + std::to_string(publisher.shard_index),
+                        {{"checkpoint_id", progress.checkpoint_id},
+                         {"segment_count", progress.segment_count},
+                         {"branch_id", publisher.history.IdentifyCheckpoint(progress.checkpoint_id).branch_id},
+                         {"topic", options_->topic}},
+                        producer);
+}
+
+void SinkCommitLog::CheckEarlierProgress(const PublisherOptions& publisher, int64_t marker_offset) {
+  const MarkerSnapshot markers = log_.ReadUntil(marker_offset);
+  CheckHistory(markers.committed, publisher.history, publisher.confirm_ownership);
+  for (const auto& [key, marker] : markers.uncommitted) {
+    const std::optional<CheckpointIdentity> checkpoint = FindPublishedCheckpoint(key, marker);
+    if (marker.offset < marker_offset && checkpoint && !publisher.history.ContainsCheckpoint(*checkpoint)) {
+      throw TransientError("another copy of the job is publishing its checkpoint {} to {}", checkpoint->checkpoint_id,
+                           DescribeDestination());
+    }
+  }
+}
+
+void SinkCommitLog::RecordSkippedRow(uint64_t checkpoint_id, const StagedMessage& message) {
+  const std::string description = DescribeMessage(message);
+  log_.Write(fmt::format("skipped/{}/{}/{}", options_->topic, checkpoint_id, ComputeRowId(message)),
+             {{"job_id", job_id_}, {"table", options_->table_name}, {"row", description}});
+  spdlog::warn("sink `{}` skips {}, because 'sink.skip.rows' lists it", options_->table_name, description);
+}
+
+std::string SinkCommitLog::DescribeDestination() const {
+  return fmt::format("topic '{}' of sink `{}`", options_->topic, options_->table_name);
+}
+
+// A topic's id is a random UUID.
+uint64_t SinkCommitLog::GetDestinationId() const {
+  uint64_t id = 0;
+  std::memcpy(&id, output_topic_.id.data(), sizeof(id));
+  return id;
+}
+
+std::optional<CheckpointIdentity> SinkCommitLog::FindPublishedCheckpoint(const std::string& key,
+                                                                         const Marker& marker) const {
+  if (!key.starts_with(fmt::format("progress/{}/", job_id_))) return std::nullopt;
+  const uint64_t checkpoint_id = ParseProgress(key, marker).checkpoint_id;
+  // This table's markers count even if they are of another topic, because its publishers resume from them.
+  if (marker.value.value("topic", options_->topic) != options_->topic && !key.starts_with(GetProgressPrefix())) {
+    return std::nullopt;
+  }
+  return CheckpointIdentity{checkpoint_id, marker.value.value("branch_id", uint64_t{0})};
+}
+
+bool SinkCommitLog::CheckHistory(const Markers& markers, const CheckpointHistory& history,
+                                 const std::function<void()>& confirm_ownership) const {
+  bool has_output = false;
+  for (const auto& [key, marker] : markers) {
+    const std::optional<CheckpointIdentity> checkpoint = FindPublishedCheckpoint(key, marker);
+    if (!checkpoint) continue;
+    has_output = true;
+    if (history.ContainsCheckpoint(*checkpoint)) continue;
+    confirm_ownership();  // A stale attempt does not know the branches of its successors.
+    throw MakeDivergedHistoryError(DescribeDestination(), *checkpoint);
+  }
+  return has_output;
+}
+
+// With the topic's id in the key, a recreated topic is unclaimed.
+std::string SinkCommitLog::GetClaimPrefix() const { return fmt::format("claim/{}/", FormatTopicId(output_topic_.id)); }
+
+std::string SinkCommitLog::GetCompletenessKey() const {
+  return fmt::format("complete/{}/{}", options_->topic, options_->table_name);
+}
+
+std::string SinkCommitLog::GetProgressPrefix() const {
+  return fmt::format("progress/{}/{}/", job_id_, options_->table_name);
+}
+
+std::string SinkCommitLog::FindOwner(const Markers& markers) const {
+  const std::string prefix = GetClaimPrefix();
+  std::map<int64_t, std::string> claimants;
+  for (const auto& [key, marker] : markers) {
+    if (key.starts_with(prefix)) claimants[marker.offset] = key.substr(prefix.size());
+  }
+  return claimants.empty() ? "" : claimants.begin()->second;
+}
+
+void SinkCommitLog::CheckOwner(const Markers& markers) const {
+  const std::string owner = FindOwner(markers);
+  if (owner.empty()) {
+    throw MakeMissingClaimError(
+        fmt::format("{} or its marker topic '{}'", DescribeDestination(), options_->marker_topic));
+  }
+  if (owner != job_id_) {
+    throw JobError(
+        "topic '{}' of sink `{}` belongs to another job ({}); resume that job with its store, choose another topic, "
+        "or stop that job and delete the marker topic '{}'",
+        options_->topic, options_->table_name, owner, options_->marker_topic);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "connectors/kafka/sink/marker_log.h"
+#include "connectors/kafka/sink/message_validator.h"
+#include "connectors/sink.h"
+
+namespace lockstep {
+
+enum class KafkaPartitioner { kDefault, kFixed };
+
+struct KafkaSinkOptions {
+  std::string table_name;
+  std::string topic;
+  std::string marker_topic;
+  std::string transactional_id_prefix;
+  std::chrono::milliseconds transaction_timeout{};
+  KafkaPartitioner partitioner = KafkaPartitioner::kDefault;
+  KafkaCodec codec = KafkaCodec::kNone;
+  size_t max_batch_size = 0;
+  std::shared_ptr<ConnectionContext> connection_context;
+  std::shared_ptr<MessageValidator> validator;
+
+  std::string GetTransactionalId(std::string_view job_id, std::string_view writer_name) const {
+    return fmt::format("{}-{}-{}-{}", transactional_id_prefix, job_id, table_name, writer_name);
+  }
+};
+
+// How much of a shard's output is committed: every earlier unit, and this many segments of this checkpoint's.
+struct PublishProgress {
+  uint64_t checkpoint_id = 0;
+  uint64_t segment_count = 0;
+
+  auto operator<=>(const PublishProgress& other) const = default;
+};
+
+// What one job's sink records in its marker topic: who owns the output topic, how far each shard has published, and
+// up to which watermark the output is complete. Calls block. Not thread-safe.
+class SinkCommitLog {
+ public:
+  // Looks both topics up. Throws JobError if the output topic is missing and the brokers do not create it.
+  SinkCommitLog(std::shared_ptr<const KafkaSinkOptions> options, std::string job_id);
+  SinkCommitLog(const SinkCommitLog&) = delete;
+  SinkCommitLog& operator=(const SinkCommitLog&) = delete;
+
+  KafkaClient& client() { return client_; }
+  TopicMetadata& output_topic() { return output_topic_; }
+  const std::string& job_id() const { return job_id_; }
+
+  // As in Sink.
+  ClaimedDestination Claim(const SinkClaim& claim);
+  int64_t ReadCompleteness();
+  OutgoingBatch MakeCompletenessBatch(uint64_t checkpoint_id, int64_t watermark, ProducerIdentity producer);
+
+  // The result is final only while the caller's producer epoch for the shard is the current one.
+  PublishProgress ReadProgress(const PublisherOptions& publisher);
+  OutgoingBatch MakeProgressBatch(const PublisherOptions& publisher, PublishProgress progress,
+                                  ProducerIdentity producer);
+
+  // Call it between writing a progress marker at `marker_offset` and committing it. Throws if an earlier marker is
+  // outside the publisher's history: JobError if that one is committed, and TransientError if it is undecided. So only
+  // one of two diverged copies of a job commits, whatever their transactional ids.
+  void CheckEarlierProgress(const PublisherOptions& publisher, int64_t marker_offset);
+
+  // Keeps a permanent record of a row that 'sink.skip.rows' withholds.
+  void RecordSkippedRow(uint64_t checkpoint_id, const StagedMessage& message);
+
+ private:
+  using Markers = std::map<std::string, Marker>;
+
+  std::string DescribeDestination() const;
+  uint64_t GetDestinationId() const;
+  // Returns the checkpoint of a marker that records output of the job in the output topic, through any table.
+  std::optional<CheckpointIdentity> FindPublishedCheckpoint(const std::string& key, const Marker& marker) const;
+  // Returns whether the job has output. Calls `confirm_ownership` before it throws for output outside `history`.
+  bool CheckHistory(const Markers& markers, const CheckpointHistory& history,
+                    const std::function<void()>& confirm_ownership) const;
+  std::string GetClaimPrefix() const;
+  std::string GetCompletenessKey() const;
+  std::string GetProgressPrefix() const;
+  // Returns the job that claimed the output topic first, or an empty string.
+  std::string FindOwner(const Markers& markers) const;
+  void CheckOwner(const Markers& markers) const;
+
+  std::shared_ptr<const KafkaSinkOptions> options_;
+  std::string job_id_;
+  KafkaClient client_;
+  TopicMetadata output_topic_;
+  MarkerLog log_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,32 @@
+#include "connectors/kafka/sink/topic_settings.h"
+
+namespace lockstep {
+
+std::map<std::string, std::string> DescribeTopicSettings(KafkaClient& client, const std::string& topic,
+                                                         const std::vector<std::string>& keys) {
+  constexpr int8_t kTopicResourceType = 2;
+  WireWriter request;
+  request.WriteLength(1).WriteInt8(kTopicResourceType).WriteString(topic).WriteLength(keys.size());
+  for (const std::string& key : keys) request.WriteString(key);
+  request.EndStruct().WriteInt8(/*include synonyms*/ 0).WriteInt8(/*include documentation*/ 0).EndStruct();
+  std::map<std::string, std::string> settings;
+  client.CallAnyBroker(kDescribeConfigsApi, request, [&](WireReader& response) {
+    response.ReadInt32();   // Throttle time.
+    response.ReadLength();  // One topic follows.
+    const KafkaError error{response.ReadInt16()};
+    CheckKafkaError(error, fmt::format("describing the settings of topic '{}'", topic), response.ReadString());
+    response.ReadInt8();    // Resource type.
+    response.ReadString();  // Resource name.
+    response.ReadStructs([&] {
+      const std::string key = response.ReadString();
+      settings[key] = response.ReadString();
+      response.SkipBytes(3);  // Read-only, source and sensitive.
+      response.ReadLength();  // No synonyms.
+      response.ReadInt8();    // Type.
+      response.ReadString();  // Documentation.
+    });
+  });
+  return settings;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "connectors/kafka/client/kafka_client.h"
+
+namespace lockstep {
+
+// Returns the effective values of those `keys` that the brokers know. Blocks. Throws JobError if access is denied.
+std::map<std::string, std::string> DescribeTopicSettings(KafkaClient& client, const std::string& topic,
+                                                         const std::vector<std::string>& keys);
+
+}  // namespace lockstep

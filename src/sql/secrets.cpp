@@ -1,0 +1,123 @@
+#include "sql/secrets.h"
+
+#include <re2/re2.h>
+#include <unicode/utf8.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+using Groups = std::array<re2::StringPiece, 3>;  // The match and up to two capture groups.
+
+// Matches bytes, since the text may not be UTF-8, and ignores case.
+RE2 CompilePattern(const std::string& pattern) { return {"(?is)" + pattern, RE2::Latin1}; }
+
+void ForEachMatch(std::string_view text, const RE2& pattern, const std::function<void(const Groups&)>& consume) {
+  Groups groups;
+  for (size_t offset = 0;
+       pattern.Match({text.data(), text.size()}, offset, text.size(), RE2::UNANCHORED, groups.data(), groups.size());) {
+    offset = groups[0].data() + groups[0].size() - text.data();
+    consume(groups);
+  }
+}
+
+// Captures the password of a URL.
+const RE2& GetUrlPasswordPattern() {
+  static const RE2 kPattern = CompilePattern(R"(://(?:\$\{env:\w+\}|[^\s'/:@$])*:([^\s'/,]+)@)");
+  return kPattern;
+}
+
+// Whether `value` has literal text where a credential belongs.
+bool HasLiteralCredential(std::string_view key, re2::StringPiece value) {
+  static const RE2 kReferences = CompilePattern(R"((?:\$\{env:[^}]+\}|[\s"'])*)");
+  static const RE2 kUserName = CompilePattern(R"((?:\$\{env:[^}]+\}|[^:$])*:)");
+  static const RE2 kLoginOption = CompilePattern(R"(([\w.-]+)\s*=\s*("(?:\\.|[^"\\])*"|''.*?''|[^\s;]+))");
+  if (key.find("jaas") == std::string_view::npos) {
+    if (key.ends_with("info")) RE2::Consume(&value, kUserName);
+    return !RE2::FullMatch(value, kReferences);
+  }
+  bool has_literal = false;
+  ForEachMatch({value.data(), value.size()}, kLoginOption, [&](const Groups& groups) {
+    has_literal |= IsSecretKey({groups[1].data(), groups[1].size()}) && !RE2::FullMatch(groups[2], kReferences);
+  });
+  return has_literal;
+}
+
+[[noreturn]] void RefuseSecret(std::string_view sql, const char* position, std::string_view subject) {
+  const std::string_view prefix(sql.data(), position);
+  const std::string_view line = prefix.substr(prefix.rfind('\n') + 1);
+  const SqlLocation location{
+      static_cast<int>(std::ranges::count(prefix, '\n')) + 1,
+      static_cast<int>(std::ranges::count_if(line, [](char byte) { return !U8_IS_TRAIL(byte); })) + 1};
+  throw PlanError(location,
+                  "{} holds a secret, and the cluster would store it. Write ${{env:NAME}} instead, and set NAME in the "
+                  "environment of every node",
+                  subject);
+}
+
+}  // namespace
+
+bool IsSecretKey(std::string_view key) {
+  static const RE2 kSecret = CompilePattern(
+      R"(password|passphrase|secret|jaas|token|credential|user[.-]info|key\.pem|\.sas\.|(?:api|access|account|private|keystore|encryption)[._-]?key)");
+  static const RE2 kPublic =
+      CompilePattern(R"((?:[.-](?:url|location|source|class|ms|provider|enabled|backoff|time-ratio)|tokenauth)$)");
+  const re2::StringPiece text(key.data(), key.size());
+  return RE2::PartialMatch(text, kSecret) && !RE2::PartialMatch(text, kPublic);
+}
+
+// Misplaced quotes make the end of a value unknown, so it extends to the next line that clearly starts something else.
+std::string HideSecrets(std::string_view sql) {
+  static const RE2 kWord = CompilePattern(R"(([\w.-]+)(['"`]|\s*[=:])?)");
+  static const RE2 kValueEnd =
+      CompilePattern(R"(\n[ \t]*(?:,?\s*'[\w.-]+'\s*=|\)|(?:CREATE|INSERT|SET|RESET|EXECUTE|FROM|WHERE)\s))");
+  std::vector<bool> is_hidden(sql.size());
+  size_t hidden_end = 0;
+  ForEachMatch(sql, kWord, [&](const Groups& groups) {
+    const std::string_view word(groups[1].data(), groups[1].size());
+    const size_t begin = groups[0].data() + groups[0].size() - sql.data();
+    const bool is_key = !groups[2].empty() || word.find_first_of(".-") != std::string_view::npos;
+    if (begin < hidden_end || !is_key || !IsSecretKey(word)) return;
+    re2::StringPiece end;
+    const bool has_end = kValueEnd.Match({sql.data(), sql.size()}, begin, sql.size(), RE2::UNANCHORED, &end, 1);
+    hidden_end = has_end ? end.data() - sql.data() : sql.size();
+    std::fill(is_hidden.begin() + begin, is_hidden.begin() + hidden_end, true);
+  });
+  ForEachMatch(sql, GetUrlPasswordPattern(), [&](const Groups& groups) {
+    std::fill_n(is_hidden.begin() + (groups[1].data() - sql.data()), groups[1].size(), true);
+  });
+  std::string result;
+  for (size_t index = 0; index < sql.size(); ++index) {
+    if (!is_hidden[index] || sql[index] == '\n') {
+      result += sql[index];
+    } else if (!U8_IS_TRAIL(sql[index])) {
+      result += '*';
+    }
+  }
+  return result;
+}
+
+void RefuseLiteralSecrets(std::string_view sql) {
+  static const RE2 kOption = CompilePattern(
+      fmt::format(R"('([\w.-]+)'{0}={0}'((?:[^']|'')*)')", R"((?:\s|--[^\n]*\n|/\*(?:[^*]|\*+[^*/])*\*+/)*)"));
+  static const RE2 kUnquotedSetting = CompilePattern(R"(\bSET\s+([\w.-]+)\s*=\s*([^;\n]*))");
+  for (const RE2* pattern : {&kOption, &kUnquotedSetting}) {
+    ForEachMatch(sql, *pattern, [&](const Groups& groups) {
+      const std::string_view key(groups[1].data(), groups[1].size());
+      if (IsSecretKey(key) && HasLiteralCredential(key, groups[2])) {
+        RefuseSecret(sql, groups[0].data(), fmt::format("option '{}'", key));
+      }
+    });
+  }
+  ForEachMatch(sql, GetUrlPasswordPattern(), [&](const Groups& groups) {
+    if (HasLiteralCredential("password", groups[1])) RefuseSecret(sql, groups[1].data(), "the URL");
+  });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+// Finds secrets in SQL text. It uses no lexer, because the text may be invalid and comments can hold secrets too.
+namespace lockstep {
+
+// Whether the value of an option or setting with this key is a credential.
+bool IsSecretKey(std::string_view key);
+
+// Replaces each code point that may belong to a secret with an asterisk, so that lines and columns are unchanged.
+std::string HideSecrets(std::string_view sql);
+
+// Throws PlanError if storing `sql` would store a secret, that is, one that is not written as ${env:NAME}.
+void RefuseLiteralSecrets(std::string_view sql);
+
+}  // namespace lockstep
