@@ -95,10 +95,13 @@ std::string EncodeOverrides(const std::vector<WatermarkOverride>& overrides) {
   proto::OverrideList list;
   for (const WatermarkOverride& decision : overrides) {
     proto::Override& entry = *list.add_overrides();
-    entry.set_is_outlier(decision.kind == WatermarkOverride::Kind::kOutlier);
+    entry.set_kind(static_cast<uint32_t>(decision.kind));
     entry.set_partition_id(decision.partition_id);
     entry.set_position(decision.position);
     entry.set_watermark(decision.watermark);
+    entry.set_step(decision.step);
+    entry.set_delayed_step(decision.delayed_step);
+    entry.set_offset_count(decision.offset_count);
   }
   return list.SerializeAsString();
 }
@@ -118,8 +121,11 @@ std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::stri
       throw JobError("the overrides of job {} are corrupt", job_id);
     }
     for (const proto::Override& entry : list.overrides()) {
-      overrides.push_back({entry.is_outlier() ? Kind::kOutlier : Kind::kAdvance, entry.partition_id(), entry.position(),
-                           entry.watermark()});
+      if (entry.kind() > static_cast<uint32_t>(Kind::kPassTable)) {
+        throw JobError("job {} has an override of the unknown kind {}", job_id, entry.kind());
+      }
+      overrides.push_back({static_cast<Kind>(entry.kind()), entry.partition_id(), entry.position(), entry.watermark(),
+                           entry.step(), entry.delayed_step(), entry.offset_count()});
     }
   });
   std::ranges::sort(overrides, {}, [](const WatermarkOverride& decision) {

@@ -19,10 +19,16 @@ struct RowOrder {
   ColumnPtr positions;
   // BYTES: the rank of a row that a timer emitted, as bytes that compare with memcmp (native/sort_key.h).
   ColumnPtr sort_keys;
+  // BIGINT, only for source rows in append order: a number that ascends with the steps of all tables that meet in an
+  // operator. It replaces the watermark in the OrderKey, and both are constant over a run of one partition's rows.
+  ColumnPtr step_numbers;
+
+  // The first component of the OrderKey.
+  const ColumnPtr& GetRanks() const { return step_numbers ? step_numbers : watermarks; }
 };
 
 inline constexpr std::array kOrderColumns = {&RowOrder::watermarks, &RowOrder::partition_ids, &RowOrder::positions,
-                                             &RowOrder::sort_keys};
+                                             &RowOrder::sort_keys, &RowOrder::step_numbers};
 
 // Rows in columnar form. Copies share the immutable columns. A batch without rows may also be without columns.
 struct Batch {

@@ -27,29 +27,64 @@ inline constexpr int64_t kMaxOffset = std::numeric_limits<int64_t>::max() >> kRo
 constexpr int64_t MakePosition(int64_t offset, int64_t row_index = 0) { return offset << kRowIndexBits | row_index; }
 constexpr int64_t GetOffset(int64_t position) { return position >> kRowIndexBits; }
 
+// A step of append order combines a tick with the index of the step in that tick, and sorts by both. The index
+// saturates at kMaxStepIndex. A partition's clock starts at kMinClock, and timestamps are limited to kMaxClock.
+inline constexpr int kStepIndexBits = 14;
+inline constexpr int64_t kMaxStepIndex = (int64_t{1} << kStepIndexBits) - 1;
+inline constexpr int64_t kMaxClock = int64_t{1} << 48;
+inline constexpr int64_t kMinClock = -kMaxClock;
+constexpr int64_t MakeStep(int64_t tick, int64_t step_index = 0) {
+  return tick << kStepIndexBits | (step_index < kMaxStepIndex ? step_index : kMaxStepIndex);
+}
+constexpr int64_t GetTick(int64_t step) { return step >> kStepIndexBits; }
+
 // A row's rank in the canonical order.
 struct OrderKey {
-  int64_t watermark = kMinWatermark;  // Of the row's own partition, before the row.
+  // In watermark order: the watermark of the row's own partition, before the row. In append order: its step.
+  int64_t watermark = kMinWatermark;
   int64_t partition_id = -1;
   int64_t position = 0;
 
   auto operator<=>(const OrderKey& other) const = default;
 };
 
-// A decision about a partition's watermark that its records do not determine. Both engines replay it.
+// A decision about a partition that its records do not determine. Both engines replay it.
 struct WatermarkOverride {
+  // The values are stored. The first two kinds belong to watermark order, and the others to append order.
   enum class Kind : uint8_t {
     // Raises the watermark to `watermark` before the first row at or after `position`. It is a step of the canonical
     // order of its own, with the order key (watermark before it, partition_id, position).
     kAdvance,
     // The row at `position` is a timestamp outlier that proposed `watermark`, and does not move the watermark.
     kOutlier,
+    // The rows below `position` took effect in watermark order, before the first step. The partition enters append
+    // order at `position` with kMinClock and exactly `watermark`, which is kMaxWatermark if it had ended. The table's
+    // watermark is updated before the first step.
+    kStartAppendOrder,
+    // Raises the clock to the start of the tick of `step`, before the first record at or after `position`.
+    kRaiseClock,
+    // The timestamps of the `offset_count` offsets from `position` on leave the clock unchanged.
+    kIgnoreTimestamps,
+    // From the end of `step` on, the partition is left out of (kIdle) or included in (kActive) its table's minimum.
+    // `step` ends even if it has no record; kMinWatermark ends before the first step. Those of one step apply by
+    // (position, kind), and the watermark is updated once after all of them. If all partitions are idle, the table is
+    // idle and takes their greatest watermark. A new partition is idle from kMinWatermark until the step that it joins.
+    kIdle,
+    kActive,
+    // Delays the table relative to other tables, and changes neither its own order nor its own watermarks. It applies
+    // to the table's rows with a key of at least (step, partition_id, position), and to the ends of `step` and all
+    // later steps. The tables of a query merge by (max(own step, greatest applicable `delayed_step`), own step, is the
+    // end of a step, table index, partition, position).
+    kPassTable,
   };
 
   Kind kind = Kind::kAdvance;
   int64_t partition_id = 0;
   int64_t position = 0;
   int64_t watermark = kMinWatermark;
+  int64_t step = 0;
+  int64_t delayed_step = 0;
+  int64_t offset_count = 0;
 
   auto operator<=>(const WatermarkOverride& other) const = default;
 };

@@ -14,7 +14,7 @@ using OverridesByPartition = std::map<int64_t, std::vector<WatermarkOverride>>;
 
 inline OverridesByPartition GroupOverrides(std::vector<WatermarkOverride> overrides) {
   std::ranges::sort(overrides, {}, [](const WatermarkOverride& entry) {
-    return std::tuple(entry.position, entry.kind == WatermarkOverride::Kind::kOutlier, entry.watermark);
+    return std::tuple(entry.position, entry.kind, entry.watermark, entry.step);
   });
   OverridesByPartition groups;
   for (const WatermarkOverride& entry : overrides) groups[entry.partition_id].push_back(entry);

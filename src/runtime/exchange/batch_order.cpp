@@ -9,7 +9,7 @@ namespace lockstep {
 namespace {
 
 std::span<const int64_t> GetWatermarks(const BatchSlice& slice) {
-  return {slice.batch->order.watermarks->data<int64_t>() + slice.begin, slice.end - slice.begin};
+  return {slice.batch->order.GetRanks()->data<int64_t>() + slice.begin, slice.end - slice.begin};
 }
 
 // Merges neighbouring sorted runs of `entries` until one remains. `bounds` holds each run's start, and then the end.
@@ -151,7 +151,7 @@ std::vector<uint32_t> SortByWatermark(std::span<const BatchSlice> slices) {
   if (range.is_sorted) return {};
   if (range.GetDistance(range.max) > 8 * range.row_count) {
     const auto make_entry = [](const Batch& batch, size_t row, uint32_t index) {
-      return std::pair(batch.order.watermarks->data<int64_t>()[row], index);
+      return std::pair(batch.order.GetRanks()->data<int64_t>()[row], index);
     };
     return SortByMerging(slices, range.row_count, make_entry, kGetSecond);
   }

@@ -10,7 +10,7 @@ namespace lockstep {
 
 // `batch` must have order keys.
 inline OrderKey GetOrderKey(const Batch& batch, size_t row) {
-  return {batch.order.watermarks->data<int64_t>()[row], batch.order.partition_ids->data<int64_t>()[row],
+  return {batch.order.GetRanks()->data<int64_t>()[row], batch.order.partition_ids->data<int64_t>()[row],
           batch.order.positions->data<int64_t>()[row]};
 }
 
