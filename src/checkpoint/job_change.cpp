@@ -1,55 +1,22 @@
 #include "checkpoint/job_change.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <set>
 #include <thread>
 
+#include "checkpoint/identity_migration.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
-#include "checkpoint/stored_message.h"
-#include "physical/query_nodes.h"
+#include "checkpoint/query_change.h"
+#include "checkpoint/repeated_field.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
 namespace {
 
-constexpr int kNewQuery = -1;
 constexpr std::chrono::seconds kFirstReadTimeout{20};
 constexpr size_t kFirstReadBufferSize = 16 << 20;
 
 using SavedTable = proto::PlanIdentity::Table;
-
-// Returns the saved index of each current query, or kNewQuery.
-std::vector<int> MatchQueries(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
-  std::vector<int> saved_indexes(current.queries_size(), kNewQuery);
-  for (int saved_index = 0; saved_index < saved.queries_size(); ++saved_index) {
-    for (int index = 0; index < current.queries_size(); ++index) {
-      if (saved_indexes[index] != kNewQuery ||
-          current.queries(index).sink_name() != saved.queries(saved_index).sink_name() ||
-          current.queries(index).signature_hash() != saved.queries(saved_index).signature_hash()) {
-        continue;
-      }
-      saved_indexes[index] = saved_index;
-      break;
-    }
-  }
-  return saved_indexes;
-}
-
-template <typename T>
-void RemapByQuery(const std::vector<int>& saved_indexes, T new_value, google::protobuf::RepeatedField<T>& values) {
-  google::protobuf::RepeatedField<T> remapped;
-  for (const int index : saved_indexes)
-    remapped.Add(index != kNewQuery && index < values.size() ? values[index] : new_value);
-  values.Swap(&remapped);
-}
-
-template <typename Message, typename Predicate>
-void EraseIf(google::protobuf::RepeatedPtrField<Message>& messages, Predicate predicate) {
-  messages.erase(std::remove_if(messages.begin(), messages.end(), predicate), messages.end());
-}
 
 // Blocks, and throws what reading the start of each partition throws.
 void ReadFirstRecords(const Source& source, const std::vector<PartitionInfo>& partitions) {
@@ -70,15 +37,6 @@ void ReadFirstRecords(const Source& source, const std::vector<PartitionInfo>& pa
   }
 }
 
-bool ReadsWithAndWithoutOrder(const PhysicalPlan& plan, int query_index) {
-  std::set<bool> kinds;
-  for (const PhysicalNode* node : FindQueryNodes(plan, query_index)) {
-    if (const auto* source = std::get_if<SourceStep>(&node->step))
-      kinds.insert(plan.pipelines[source->pipeline_index].is_ordered);
-  }
-  return kinds.size() > 1;
-}
-
 // Returns `spec` with what earlier changes have recorded in `saved_spec`.
 proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& saved_spec) {
   *spec.mutable_min_window_starts() = saved_spec.min_window_starts();
@@ -87,51 +45,82 @@ proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& save
   *spec.mutable_unordered_source_indexes() = saved_spec.unordered_source_indexes();
   *spec.mutable_removed_source_indexes() = saved_spec.removed_source_indexes();
   *spec.mutable_changed_sink_indexes() = saved_spec.changed_sink_indexes();
+  *spec.mutable_state_names() = saved_spec.state_names();
+  *spec.mutable_removed_queries() = saved_spec.removed_queries();
+  *spec.mutable_output_gaps() = saved_spec.output_gaps();
+  *spec.mutable_event_time_bounds() = saved_spec.event_time_bounds();
   return spec;
+}
+
+// Copies the fields that a change of the job modifies. The parts are not among them, as a savepoint relocates them.
+void CopyJobFields(const proto::Manifest& source, proto::Manifest& destination) {
+  *destination.mutable_spec() = source.spec();
+  *destination.mutable_identity() = source.identity();
+  *destination.mutable_tables() = source.tables();
+  *destination.mutable_progress() = source.progress();
+  *destination.mutable_statistics() = source.statistics();
+  *destination.mutable_new_sink_indexes() = source.new_sink_indexes();
+  for (int index = 0; index < source.pending_size(); ++index) {
+    if (index == destination.pending_size()) destination.add_pending();
+    *destination.mutable_pending(index)->mutable_query_watermarks() = source.pending(index).query_watermarks();
+  }
+}
+
+// Whether two jobs have the same queries, up to state-keeping edits, over the same ranges of the same tables.
+bool HasSameInput(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
+  const auto get_state = [](const proto::PlanIdentity::Query& query) { return query.state_fingerprint(); };
+  const auto get_location = [](const SavedTable& table) {
+    return std::pair(table.table_index(), table.location_hash());
+  };
+  return std::ranges::equal(saved.queries(), current.queries(), {}, get_state, get_state) &&
+         std::ranges::equal(saved.tables(), current.tables(), {}, get_location, get_location) &&
+         !FindChangedFixedOption(saved, current);
+}
+
+// A job may move together with its store and its files.
+void CheckRelativePaths(const proto::JobSpec& saved_spec, const proto::JobSpec& spec, const PhysicalPlan& plan) {
+  const auto normalize = [](const proto::JobSpec& job) {
+    return (std::filesystem::path(job.working_directory()) / "").lexically_normal();
+  };
+  if (saved_spec.working_directory().empty() || normalize(saved_spec) == normalize(spec) ||
+      (!spec.relative_store_path().empty() && spec.relative_store_path() == saved_spec.relative_store_path())) {
+    return;
+  }
+  for (const TablePtr& table : plan.logical_plan.tables) {
+    const auto path = table->options.find("path");
+    const bool is_used =
+        plan.connectors.sources.contains(table->table_index) || plan.connectors.sinks.contains(table->table_index);
+    if (!is_used || path == table->options.end()) continue;
+    const std::string& value = path->second.value;
+    if (value.starts_with('/') || value.starts_with("file:") || value.find("://") != std::string::npos) continue;
+    throw PlanError(path->second.location,
+                    "the path of table '{}' is relative to '{}', where the job was started, but the working directory "
+                    "is '{}'; resume the job from the former",
+                    table->name, saved_spec.working_directory(), spec.working_directory());
+  }
 }
 
 class JobChange {
  public:
   JobChange(const PhysicalPlan& plan, proto::Manifest& manifest)
-      : plan_(plan),
-        manifest_(manifest),
-        saved_(manifest.identity()),
-        current_(ComputePlanIdentity(plan)),
-        saved_indexes_(MatchQueries(saved_, current_)) {}
+      : plan_(plan), manifest_(manifest), saved_(manifest.identity()), current_(ComputePlanIdentity(plan)) {}
 
-  void Apply(proto::JobSpec spec, bool has_published_all) {
+  ChangeReport Apply(proto::JobSpec spec, bool has_published_all) {
     CheckWindowEndBounds();
     ChangeTables(has_published_all, spec);
-    RecordChangedSinks(spec);
-    RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *spec.mutable_min_window_starts());
-    RemapByQuery<uint64_t>(saved_indexes_, 0, *spec.mutable_start_checkpoint_ids());
-    StartNewQueries(spec);
-    RecordStartCut(spec);
-    const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec));
-    CheckKeptState(plan);
-
-    RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_output_row_counts());
-    RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_late_row_counts());
-    for (proto::PendingCheckpoint& pending : *manifest_.mutable_pending()) {
-      RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *pending.mutable_query_watermarks());
-      if (has_published_all) pending.clear_parts();
-    }
+    ChangeReport report = ChangeQueries(plan_, spec, manifest_);
     *manifest_.mutable_spec() = std::move(spec);
-    *manifest_.mutable_identity() = ComputePlanIdentity(plan);
+    *manifest_.mutable_identity() = current_;
+    return report;
   }
 
  private:
-  const SavedTable* FindKeptTable(const proto::PlanIdentity& identity, const SavedTable& table) const {
-    const auto found = std::ranges::find(identity.tables(), table.name(), &SavedTable::name);
-    return found != identity.tables().end() && found->location_hash() == table.location_hash() ? &*found : nullptr;
-  }
-
   // Partition ids and staged output refer to a table by its index.
   void ChangeTables(bool has_published_all, proto::JobSpec& spec) {
     for (const SavedTable& table : current_.tables()) {
       const int index = table.table_index();
       const SqlLocation location = plan_.logical_plan.tables[index]->location;
-      const SavedTable* kept = FindKeptTable(saved_, table);
+      const SavedTable* kept = FindSameTable(saved_, table);
       const bool was_read = std::ranges::count(manifest_.tables(), index, &proto::TablePartitions::table_index) != 0 ||
                             std::ranges::count(spec.removed_source_indexes(), index) != 0;
       if (kept != nullptr ? kept->table_index() != index : was_read) {
@@ -144,7 +133,9 @@ class JobChange {
       if (kept == nullptr && plan_.connectors.sinks.contains(index)) manifest_.add_new_sink_indexes(index);
     }
     for (const SavedTable& table : saved_.tables()) {
-      if (FindKeptTable(current_, table) == nullptr && !has_published_all) {
+      // A Kafka sink records its progress under the table's name.
+      const SavedTable* kept = FindSameTable(current_, table);
+      if ((kept == nullptr || kept->name() != table.name()) && !has_published_all) {
         throw PlanError("table '{}' may have unpublished output; resume the job unchanged and stop it first",
                         table.name());
       }
@@ -158,11 +149,6 @@ class JobChange {
   }
 
   void ChangeKeptSource(const SavedTable& saved, const SavedTable& table, SqlLocation location, proto::JobSpec& spec) {
-    if (saved.watermark_hash() != table.watermark_hash()) {
-      throw PlanError(location,
-                      "the WATERMARK of table '{}' cannot change once the job has read it; declare a new table",
-                      table.name());
-    }
     const int index = table.table_index();
     if (table.is_read_in_order() && std::ranges::count(spec.unordered_source_indexes(), index) != 0) {
       throw PlanError(location,
@@ -204,24 +190,6 @@ class JobChange {
     }
   }
 
-  // A sink stays verifiable if it keeps all its queries, and those that it gains have one start cut.
-  void RecordChangedSinks(proto::JobSpec& spec) const {
-    for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
-      const Query& query = plan_.logical_plan.queries[index];
-      const int table_index = query.sink->table_index;
-      bool is_changed = saved_indexes_[index] == kNewQuery
-                            ? ReadsWithAndWithoutOrder(plan_, index)
-                            : FindKeptTable(saved_, *std::ranges::find(current_.tables(), table_index,
-                                                                       &SavedTable::table_index)) == nullptr;
-      for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) {
-        is_changed |= saved_.queries(saved_index).sink_name() == query.sink->name &&
-                      std::ranges::count(saved_indexes_, saved_index) == 0;
-      }
-      if (is_changed && std::ranges::count(spec.changed_sink_indexes(), table_index) == 0)
-        spec.add_changed_sink_indexes(table_index);
-    }
-  }
-
   // A bound may move only between windows that no query can have emitted or dropped yet.
   void CheckWindowEndBounds() const {
     int64_t max_watermark = kMinWatermark;
@@ -249,86 +217,54 @@ class JobChange {
     check_bound("until", saved_bounds.until, plan_.logical_plan.window_end_bounds.until);
   }
 
-  void StartNewQueries(proto::JobSpec& spec) const {
-    std::map<int, int64_t> max_watermarks;
-    for (const proto::PartitionProgress& progress : manifest_.progress()) {
-      if (!progress.is_ordered() || progress.row_count() == 0) continue;
-      // Without a watermark, as for a table that only stateless queries read, the rows so far may have any time.
-      const int64_t watermark = progress.watermark() == kMinWatermark ? kMaxWatermark : progress.watermark();
-      int64_t& max_watermark = max_watermarks.try_emplace(progress.table_index(), watermark).first->second;
-      max_watermark = std::max(max_watermark, watermark);
-    }
-    for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
-      if (saved_indexes_[index] != kNewQuery) continue;
-      const Query& query = plan_.logical_plan.queries[index];
-      spec.set_min_window_starts(index, FindFirstCompleteWindowStart(*query.root, max_watermarks));
-      spec.set_start_checkpoint_ids(index, manifest_.checkpoint_id());
-      spdlog::warn("the query that writes '{}' is new or changed, and emits only windows that it sees in full",
-                   query.sink->name);
-    }
-  }
-
-  // Keeps one cut for each checkpoint at which a current query started.
-  void RecordStartCut(proto::JobSpec& spec) const {
-    const auto is_used = [&](uint64_t id) { return std::ranges::count(spec.start_checkpoint_ids(), id) != 0; };
-    EraseIf(*spec.mutable_start_cuts(), [&](const proto::StartCut& cut) {
-      return cut.checkpoint_id() == manifest_.checkpoint_id() || !is_used(cut.checkpoint_id());
-    });
-    if (!is_used(manifest_.checkpoint_id())) return;
-    proto::StartCut& cut = *spec.add_start_cuts();
-    cut.set_checkpoint_id(manifest_.checkpoint_id());
-    for (const proto::PartitionProgress& progress : manifest_.progress()) {
-      proto::PartitionProgress& position = *cut.add_positions();
-      position.set_table_index(progress.table_index());
-      position.set_partition_index(progress.partition_index());
-      position.set_is_ordered(progress.is_ordered());
-      position.set_position(progress.position());
-    }
-  }
-
-  void CheckKeptState(const PhysicalPlan& plan) const {
-    const std::set<uint64_t> saved_hashes(saved_.state_id_hashes().begin(), saved_.state_id_hashes().end());
-    for (int index = 0; index < std::ssize(saved_indexes_); ++index) {
-      if (saved_indexes_[index] == kNewQuery) continue;
-      for (const PhysicalNode* node : FindQueryNodes(plan, index)) {
-        const auto* step = std::get_if<OperatorStep>(&node->step);
-        if (step == nullptr || step->state_id.empty() || saved_hashes.contains(ComputeChecksum(step->state_id)))
-          continue;
-        throw PlanError(
-            "checkpoint {} has no state for '{}', which an unchanged query needs. Resume with the --operators value "
-            "and the release that the job was started with",
-            manifest_.checkpoint_id(), node->description);
-      }
-    }
-  }
-
   const PhysicalPlan& plan_;
   proto::Manifest& manifest_;
   const proto::PlanIdentity saved_;
   const proto::PlanIdentity current_;
-  const std::vector<int> saved_indexes_;
 };
 
 }  // namespace
 
-void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bool has_published_all,
-                        proto::Manifest& manifest) {
+ChangeReport ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bool has_published_all,
+                                proto::Manifest& manifest) {
   if (manifest.checkpoint_id() == 0) {
     // Without a checkpoint, the manifest only fixes where the same job starts to read.
     const proto::PlanIdentity identity = ComputePlanIdentity(plan);
-    if (identity.SerializeAsString() != manifest.identity().SerializeAsString()) manifest.Clear();
+    if (manifest.has_identity()) MigrateIdentity(plan, manifest);
+    if (!HasSameInput(manifest.identity(), identity)) manifest.Clear();
     *manifest.mutable_identity() = identity;
     *manifest.mutable_spec() = spec;
-    return;
+    RecordStateNames(plan, *manifest.mutable_spec());
+    return {};
   }
   if (spec.replayed_overrides_hash() != manifest.spec().replayed_overrides_hash()) {
     throw PlanError("checkpoint {} was taken with {} --overrides; resume the job as it was started, or use a new store",
                     manifest.checkpoint_id(), manifest.spec().replayed_overrides_hash() == 0 ? "no" : "other");
   }
+  const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+  if (manifest.has_before_change() && FindDifference(manifest.identity(), identity)) {
+    CopyJobFields(manifest.before_change(), manifest);
+    manifest.clear_before_change();
+  }
+  // A changed query of an earlier fingerprint version is recognized only by the identity before its migration.
+  proto::Manifest before_change;
+  CopyJobFields(manifest, before_change);
+  MigrateIdentity(plan, manifest);
+  CheckRelativePaths(manifest.spec(), spec, plan);
+  CheckFixedOptions(plan, manifest);
   if (!spec.allows_changes() || manifest.is_final()) CheckJobMatchesManifest(plan, manifest);
   proto::JobSpec new_spec = KeepChangeHistory(spec, manifest.spec());
-  if (!manifest.is_final()) return JobChange(plan, manifest).Apply(std::move(new_spec), has_published_all);
-  *manifest.mutable_spec() = std::move(new_spec);
+  if (manifest.is_final()) {
+    *manifest.mutable_spec() = std::move(new_spec);
+    return {};
+  }
+  if (has_published_all) std::ranges::for_each(*manifest.mutable_pending(), &proto::PendingCheckpoint::clear_parts);
+  const bool has_pending_output = std::ranges::any_of(manifest.pending(), &proto::PendingCheckpoint::parts_size);
+  const bool is_changed = FindDifference(manifest.identity(), identity).has_value();
+  ChangeReport report = JobChange(plan, manifest).Apply(std::move(new_spec), !has_pending_output);
+  if (!is_changed) return {};
+  *manifest.mutable_before_change() = std::move(before_change);
+  return report;
 }
 
 }  // namespace lockstep

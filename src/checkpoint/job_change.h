@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
 
@@ -7,10 +8,12 @@ namespace lockstep {
 
 // Makes `manifest` that of a job with `spec`, which compiles to `plan`, and keeps its checkpoint.
 //
-// A query with the same sink and signature as a saved one keeps its state and its start. If spec.allows_changes(), the
-// others are dropped or start at the checkpoint; otherwise any difference throws PlanError. So does a change that
-// could lose, repeat or alter a row of a query that is kept. `has_published_all` tells that no output is pending.
-void ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bool has_published_all,
-                        proto::Manifest& manifest);
+// A query with the same sink and state fingerprint as a saved one keeps its state and its start. If
+// spec.allows_changes(), the others are dropped or start at the checkpoint; otherwise any difference throws PlanError.
+// So does a change that could lose or repeat a row. `has_published_all` tells that no output is pending.
+//
+// A change is final with the next checkpoint. Until then, another job is compared with the one before the change.
+ChangeReport ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& plan, bool has_published_all,
+                                proto::Manifest& manifest);
 
 }  // namespace lockstep

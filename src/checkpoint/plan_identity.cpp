@@ -1,25 +1,76 @@
 #include "checkpoint/plan_identity.h"
 
 #include <algorithm>
-#include <array>
 #include <optional>
 #include <set>
 
 #include "checkpoint/stored_message.h"
+#include "physical/node_properties.h"
+#include "physical/query_nodes.h"
+#include "plan/fingerprint.h"
+#include "plan/option_class.h"
 
 namespace lockstep {
 namespace {
 
-// The options that say which data a table is. Others, such as broker addresses and credentials, may change.
-constexpr std::array kLocationOptions = {"connector", "path", "topic", "topic-pattern"};
+using OptionHashes = google::protobuf::RepeatedPtrField<proto::PlanIdentity::Option>;
 
-uint64_t HashTableLocation(const TableDefinition& table) {
-  std::string text;
-  for (const char* key : kLocationOptions) {
-    const auto option = table.options.find(key);
-    if (option != table.options.end()) text += fmt::format("{}={}\n", key, option->second.value);
+void AddOption(const std::string& key, const std::string& value, OptionClass option_class, OptionHashes& options) {
+  if (option_class != OptionClass::kFixed && option_class != OptionClass::kResult) return;
+  proto::PlanIdentity::Option& option = *options.Add();
+  option.set_key(key);
+  option.set_value_hash(ComputeChecksum(value));
+  option.set_is_fixed(option_class == OptionClass::kFixed);
+}
+
+void DescribeTable(const TableDefinition& table, TableRoles roles, proto::PlanIdentity::Table& entry) {
+  entry.set_table_index(table.table_index);
+  entry.set_name(table.name);
+  std::string location;
+  for (const auto& [key, option] : table.options) {
+    const OptionClass option_class = ClassifyTableOption(key, roles).value_or(OptionClass::kResult);
+    if (option_class == OptionClass::kLocation) location += fmt::format("{}={}\n", key, option.value);
+    AddOption(key, option.value, option_class, *entry.mutable_options());
   }
-  return ComputeChecksum(text);
+  entry.set_location_hash(ComputeChecksum(location));
+  if (roles.is_source && table.watermark) {
+    entry.set_watermark_fingerprint(ComputeWatermarkFingerprint(table));
+    if (const std::optional<int64_t> delay = FindMaxWatermarkDelay(table)) entry.set_max_watermark_delay_ms(*delay);
+  }
+  if (!roles.is_sink) return;
+  FingerprintBuilder columns("columns");
+  for (const Field& column : table.physical_columns) columns.Add(column.name, column.type, column.is_not_null);
+  for (const MetadataColumn& column : table.metadata_columns) {
+    if (!column.is_virtual) columns.Add(column.key, column.type);
+  }
+  entry.set_column_fingerprint(columns.Finish());
+}
+
+// Covers the clock changes that this machine's time zone database has for `time_zone` from 1970 to 2100.
+std::string ComputeRulesFingerprint(const TimeZone& time_zone) {
+  absl::TimeZone zone;
+  if (time_zone.IsUtc() || !absl::LoadTimeZone(time_zone.name(), &zone)) return "";
+  FingerprintBuilder builder("time zone rules");
+  absl::Time time = absl::UnixEpoch();
+  absl::TimeZone::CivilTransition transition;
+  while (true) {
+    builder.Add(absl::ToUnixSeconds(time), zone.At(time).offset);
+    if (!zone.NextTransition(time, &transition) || transition.to.year() >= 2100) return builder.Finish();
+    time = zone.At(transition.to).trans;
+  }
+}
+
+// Returns the keys of the fixed or the other options that only one side has, or that have different values.
+std::set<std::string> FindChangedKeys(const OptionHashes& saved, const OptionHashes& current, bool is_fixed) {
+  std::set<std::string> keys;
+  for (const auto& [options, others] : {std::pair(&saved, &current), std::pair(&current, &saved)}) {
+    for (const proto::PlanIdentity::Option& option : *options) {
+      const auto other = std::ranges::find(*others, option.key(), &proto::PlanIdentity::Option::key);
+      const bool is_changed = other == others->end() || other->value_hash() != option.value_hash();
+      if (is_changed && option.is_fixed() == is_fixed) keys.insert(option.key());
+    }
+  }
+  return keys;
 }
 
 std::optional<std::string> FindQueryDifference(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
@@ -32,7 +83,7 @@ std::optional<std::string> FindQueryDifference(const proto::PlanIdentity& saved,
     if (saved_query.sink_name() != query.sink_name()) {
       return fmt::format("its query {} writes '{}', not '{}'", index + 1, saved_query.sink_name(), query.sink_name());
     }
-    if (saved_query.signature_hash() != query.signature_hash()) {
+    if (saved_query.fingerprint() != query.fingerprint()) {
       return fmt::format("query {}, which writes '{}', has changed", index + 1, query.sink_name());
     }
   }
@@ -49,6 +100,8 @@ std::optional<std::string> FindTableDifference(const proto::PlanIdentity& saved,
     if (saved_table->location_hash() != table.location_hash()) {
       return fmt::format("the connector, path or topic of table '{}' has changed", table.name());
     }
+    if (const auto changes = ListTableChanges(*saved_table, table); !changes.empty())
+      return changes.front() + " has changed";
   }
   return std::nullopt;
 }
@@ -57,11 +110,23 @@ std::optional<std::string> FindTableDifference(const proto::PlanIdentity& saved,
 
 proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
   proto::PlanIdentity identity;
+  identity.set_fingerprint_version(kFingerprintVersion);
   for (const Query& query : plan.logical_plan.queries) {
     auto& entry = *identity.add_queries();
     entry.set_sink_name(query.sink->name);
-    entry.set_signature_hash(ComputeChecksum(query.signature));
+    entry.set_sink_index(query.sink->table_index);
+    entry.set_fingerprint(ComputeFingerprint(*query.unfiltered_root));
+    entry.set_state_fingerprint(ComputeStateFingerprint(*query.unfiltered_root));
+    entry.set_is_stateful(!ListQueryStateNames(plan, identity.queries_size() - 1).empty());
+    for (const LogicalNode* scan : CollectScans(*query.root)) {
+      entry.add_source_indexes(std::get<ScanNode>(scan->operation).table->table_index);
+    }
   }
+  for (const auto& [key, setting] : plan.logical_plan.settings) {
+    if (key.starts_with("lockstep.window-end.")) continue;  // Stored as values below.
+    AddOption(key, setting.value, ClassifySetting(key).value(), *identity.mutable_settings());
+  }
+  identity.set_time_zone_rules_fingerprint(ComputeRulesFingerprint(plan.logical_plan.tables.front()->time_zone));
   const WindowEndBounds& bounds = plan.logical_plan.window_end_bounds;
   if (bounds.after != kMinWatermark) identity.set_window_end_after(bounds.after);
   if (bounds.until != kMaxWatermark) identity.set_window_end_until(bounds.until);
@@ -69,20 +134,13 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
     const int index = table->table_index;
     if (!plan.connectors.sources.contains(index) && !plan.connectors.sinks.contains(index)) continue;
     auto& entry = *identity.add_tables();
-    entry.set_table_index(index);
-    entry.set_name(table->name);
-    entry.set_location_hash(HashTableLocation(*table));
-    if (table->watermark) entry.set_watermark_hash(ComputeChecksum(ToString(*table->watermark)));
+    DescribeTable(*table, {plan.connectors.sources.contains(index), plan.connectors.sinks.contains(index)}, entry);
     for (const PhysicalNode& node : plan.nodes) {
       const auto* source = std::get_if<SourceStep>(&node.step);
       if (source == nullptr || source->table->table_index != index) continue;
       plan.pipelines[source->pipeline_index].is_ordered ? entry.set_is_read_in_order(true)
                                                         : entry.set_is_read_without_order(true);
     }
-  }
-  for (const PhysicalNode& node : plan.nodes) {
-    const auto* step = std::get_if<OperatorStep>(&node.step);
-    if (step != nullptr && !step->state_id.empty()) identity.add_state_id_hashes(ComputeChecksum(step->state_id));
   }
   return identity;
 }
@@ -97,15 +155,96 @@ PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   for (int index = 0; index < spec.start_checkpoint_ids_size(); ++index) {
     options.query_starts.push_back({spec.start_checkpoint_ids(index), spec.min_window_starts(index)});
   }
+  for (const proto::StateName& name : spec.state_names()) {
+    options.state_names[name.key()] = {name.key(), name.state_id(), name.member_id()};
+  }
   return options;
 }
 
+void AddStateName(const StateName& name, proto::JobSpec& spec) {
+  proto::StateName& entry = *spec.add_state_names();
+  entry.set_key(name.key);
+  entry.set_state_id(name.state_id);
+  entry.set_member_id(name.member_id);
+}
+
+void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec) {
+  spec.clear_state_names();
+  for (const PhysicalNode& node : plan.nodes) {
+    const auto* step = std::get_if<OperatorStep>(&node.step);
+    if (step == nullptr) continue;
+    for (const StateName& name : step->state_names) AddStateName(name, spec);
+  }
+}
+
+const proto::PlanIdentity::Table* FindSameTable(const proto::PlanIdentity& identity,
+                                                const proto::PlanIdentity::Table& table) {
+  const auto is_source = [](const auto& entry) { return entry.is_read_in_order() || entry.is_read_without_order(); };
+  auto found = std::ranges::find(identity.tables(), table.name(), &proto::PlanIdentity::Table::name);
+  if (found == identity.tables().end()) {
+    found = std::ranges::find(identity.tables(), table.table_index(), &proto::PlanIdentity::Table::table_index);
+    if (found == identity.tables().end() || is_source(*found) || is_source(table)) return nullptr;
+  }
+  return found->location_hash() == table.location_hash() ? &*found : nullptr;
+}
+
+std::vector<std::string> ListTableChanges(const proto::PlanIdentity::Table& saved,
+                                          const proto::PlanIdentity::Table& current) {
+  std::vector<std::string> changes;
+  if (saved.watermark_fingerprint() != current.watermark_fingerprint())
+    changes.emplace_back("the event time or WATERMARK");
+  if (saved.column_fingerprint() != current.column_fingerprint()) changes.emplace_back("a column");
+  for (const std::string& key : FindChangedKeys(saved.options(), current.options(), /*is_fixed=*/false)) {
+    changes.push_back(fmt::format("option '{}'", key));
+  }
+  for (std::string& change : changes) change += fmt::format(" of table '{}'", current.name());
+  return changes;
+}
+
+std::vector<std::string> ListSettingChanges(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
+  std::vector<std::string> changes;
+  for (const std::string& key : FindChangedKeys(saved.settings(), current.settings(), /*is_fixed=*/false)) {
+    changes.push_back(fmt::format("the setting '{}'", key));
+  }
+  if (saved.time_zone_rules_fingerprint() != current.time_zone_rules_fingerprint()) {
+    changes.emplace_back("the time zone database's entry for 'table.local-time-zone'");
+  }
+  return changes;
+}
+
+std::optional<std::string> FindChangedFixedOption(const proto::PlanIdentity& saved,
+                                                  const proto::PlanIdentity& current) {
+  std::set<std::string> keys = FindChangedKeys(saved.settings(), current.settings(), /*is_fixed=*/true);
+  if (!keys.empty()) return fmt::format("the setting '{}'", *keys.begin());
+  for (const auto& table : current.tables()) {
+    const auto* saved_table = FindSameTable(saved, table);
+    if (saved_table != nullptr) keys = FindChangedKeys(saved_table->options(), table.options(), /*is_fixed=*/true);
+    if (!keys.empty()) return fmt::format("option '{}' of table '{}'", *keys.begin(), table.name());
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> FindDifference(const proto::PlanIdentity& saved, const proto::PlanIdentity& current) {
+  if (GetWindowEndBounds(saved) != GetWindowEndBounds(current)) return "'lockstep.window-end.*' has changed";
+  if (auto difference = FindQueryDifference(saved, current)) return difference;
+  if (auto difference = FindTableDifference(saved, current)) return difference;
+  if (const auto changes = ListSettingChanges(saved, current); !changes.empty())
+    return changes.front() + " has changed";
+  if (const auto option = FindChangedFixedOption(saved, current)) return *option + " has changed";
+  return std::nullopt;
+}
+
+void CheckFixedOptions(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  if (const auto option = FindChangedFixedOption(manifest.identity(), ComputePlanIdentity(plan))) {
+    throw PlanError(
+        "{} cannot change, because checkpoint {} depends on it. Resume with its earlier value; another value needs a "
+        "new job, or a new table with a new sink",
+        *option, manifest.checkpoint_id());
+  }
+}
+
 void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  const proto::PlanIdentity& saved = manifest.identity();
-  const proto::PlanIdentity current = ComputePlanIdentity(plan);
-  std::optional<std::string> difference = FindQueryDifference(saved, current);
-  if (!difference) difference = FindTableDifference(saved, current);
-  if (GetWindowEndBounds(saved) != GetWindowEndBounds(current)) difference = "'lockstep.window-end.*' has changed";
+  const std::optional<std::string> difference = FindDifference(manifest.identity(), ComputePlanIdentity(plan));
   if (difference) {
     throw PlanError(
         "the store holds checkpoint {} of another job: {}. Resume with the original SQL, change the job with "
@@ -114,19 +253,22 @@ void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& ma
   }
 }
 
+void CheckStateIsSaved(const PhysicalPlan& plan, int query_index, const proto::Manifest& manifest) {
+  for (const StateName& name : ListQueryStateNames(plan, query_index)) {
+    if (std::ranges::count(manifest.spec().state_names(), name.key, &proto::StateName::key) != 0) continue;
+    throw PlanError(
+        "checkpoint {} was taken with other operators, and has no state for those of the query that writes '{}'. "
+        "Resume with the "
+        "--operators value and the release that the job was started with",
+        manifest.checkpoint_id(), plan.logical_plan.queries[query_index].sink->name);
+  }
+}
+
 void CheckPlanMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest) {
   if (manifest.checkpoint_id() == 0) return;
   CheckJobMatchesManifest(plan, manifest);
   if (manifest.is_final()) return;
-  const proto::PlanIdentity& saved = manifest.identity();
-  const proto::PlanIdentity current = ComputePlanIdentity(plan);
-  const std::set<uint64_t> saved_hashes(saved.state_id_hashes().begin(), saved.state_id_hashes().end());
-  if (!std::ranges::all_of(current.state_id_hashes(), [&](uint64_t hash) { return saved_hashes.contains(hash); })) {
-    throw PlanError(
-        "checkpoint {} was taken with other operators, and this plan cannot restore their state. Resume with the "
-        "--operators value and the release that the job was started with",
-        manifest.checkpoint_id());
-  }
+  for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index) CheckStateIsSaved(plan, index, manifest);
 }
 
 }  // namespace lockstep

@@ -1,19 +1,49 @@
 #pragma once
 
+#include <optional>
+#include <string>
+#include <vector>
+
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {
 
-// Contains names and hashes, and no option value.
+// Contains names and hashes, and nothing that derives from a secret.
 proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan);
 
 WindowEndBounds GetWindowEndBounds(const proto::PlanIdentity& identity);
 
 PlannerOptions GetPlannerOptions(const proto::JobSpec& spec);
 
-// Throws PlanError, naming the difference, unless `plan` has the manifest's queries and tables.
+void AddStateName(const StateName& name, proto::JobSpec& spec);
+
+// Replaces the state names of `spec` with those of `plan`.
+void RecordStateNames(const PhysicalPlan& plan, proto::JobSpec& spec);
+
+// Returns the table of `identity` that has the data of `table`, or nullptr. A sink may have another name.
+const proto::PlanIdentity::Table* FindSameTable(const proto::PlanIdentity& identity,
+                                                const proto::PlanIdentity::Table& table);
+
+// Both name what differs and changes later rows, such as "option 'csv.null-literal' of table 'bid'".
+std::vector<std::string> ListTableChanges(const proto::PlanIdentity::Table& saved,
+                                          const proto::PlanIdentity::Table& current);
+std::vector<std::string> ListSettingChanges(const proto::PlanIdentity& saved, const proto::PlanIdentity& current);
+
+// Names an option or a setting of the class kFixed that differs, if there is one.
+std::optional<std::string> FindChangedFixedOption(const proto::PlanIdentity& saved, const proto::PlanIdentity& current);
+
+// Describes a difference between the queries, tables or settings of two jobs, if there is one.
+std::optional<std::string> FindDifference(const proto::PlanIdentity& saved, const proto::PlanIdentity& current);
+
+// Throws PlanError if `plan` has another value for an option or a setting that the manifest's checkpoint fixes.
+void CheckFixedOptions(const PhysicalPlan& plan, const proto::Manifest& manifest);
+
+// Throws PlanError, naming the difference, unless `plan` has the manifest's queries, tables and settings.
 void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& manifest);
+
+// Throws PlanError unless the manifest's checkpoint has all the state of the query with `query_index`.
+void CheckStateIsSaved(const PhysicalPlan& plan, int query_index, const proto::Manifest& manifest);
 
 // Throws PlanError, naming the difference, unless `plan` continues exactly what the manifest's checkpoint began.
 // Any plan may replace a job that has no checkpoint.

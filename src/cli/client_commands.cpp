@@ -42,9 +42,10 @@ struct ClientArguments {
   }
 };
 
-Json SendSubmission(const ApiClientOptions& options, const proto::JobSpec& spec, const std::string& job_path) {
+Json SendSubmission(const ApiClientOptions& options, const std::string& endpoint, const proto::JobSpec& spec,
+                    const std::string& job_path) {
   try {
-    return SendApiRequest(options, "/api/v1/jobs", EncodeSubmission(spec));
+    return SendApiRequest(options, endpoint, EncodeSubmission(spec));
   } catch (const PlanError& error) {
     if (error.location().line == 0) throw;
     throw QuoteJobFile({job_path, spec.sql()}, error);
@@ -79,7 +80,11 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   spec.set_sql(ReadSqlFile(job.path));
   spec.set_working_directory(std::filesystem::current_path());
   const ApiClientOptions options = client.CreateOptions();
-  const Json accepted = WaitForStart(options, job_path, SendSubmission(options, spec, job.path));
+  const Json reply = SendSubmission(options, job.is_dry_run ? "/api/v1/dry-run" : "/api/v1/jobs", spec, job.path);
+  const ChangeReport changes = DecodeChangeReport(reply.value("changes", Json::array()));
+  if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport(changes));
+  fmt::print("{}", FormatChangeReport(changes));
+  const Json accepted = WaitForStart(options, job_path, reply);
   if (waits || accepted["state"] != "running") return WaitForEnd(options, job_path, accepted, false);
   fmt::print("Job '{}' is running.\n", client.job_name);
 }

@@ -25,6 +25,8 @@ void JobArguments::AddTo(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--allow-changes", allows_changes,
                    "Resume with added, changed or removed queries; the others keep their state");
+  command.add_flag("--dry-run", is_dry_run,
+                   "Print what --allow-changes would keep, discard and emit, and start nothing");
   command.add_option("--from-savepoint", savepoint_location, "Start from this savepoint if the store lacks the job")
       ->type_name("LOCATION");
   command.add_option("--batch-size", batch_size, "The most rows that a node reads from a table at once")

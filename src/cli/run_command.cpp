@@ -88,11 +88,21 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
                            report["cpu_seconds"].get<double>()));
 }
 
+// Returns an empty string unless `store` is a directory inside the working directory.
+std::string GetRelativeStorePath(const std::string& store) {
+  if (store.find("://") != std::string::npos) return "";
+  const std::filesystem::path path =
+      std::filesystem::absolute(store).lexically_normal().lexically_relative(std::filesystem::current_path());
+  return path.empty() || *path.begin() == ".." ? "" : path.string();
+}
+
 void RunJob(const RunArguments& arguments) {
   const auto start_time = std::chrono::steady_clock::now();
   NodeConfiguration configuration = ConfigureNode(arguments.node, arguments.node_count);
   proto::JobSpec spec = arguments.job.CreateSpec();
   spec.set_name(kRunJobName);
+  spec.set_working_directory(std::filesystem::current_path());
+  spec.set_relative_store_path(GetRelativeStorePath(arguments.node.store));
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
   const JobFile job = LoadJobFile(arguments.job.path);
@@ -110,10 +120,13 @@ void RunJob(const RunArguments& arguments) {
   const std::shared_ptr<const PhysicalPlan> plan = plan_provider(spec);
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
+  if (arguments.job.is_dry_run) return fmt::print("{}", FormatDryRunReport(PreviewAdmission(*store, spec, *plan)));
   // A directory's creates are hard links, which every supported file system makes atomic.
   if (arguments.node.store.starts_with("s3://")) VerifyAtomicCreate(*store);
   std::mt19937_64 random(CreateRandomSeed());
-  const proto::LogEntry entry = TakeOverStore(*store, spec, *plan, random);
+  ChangeReport changes;
+  const proto::LogEntry entry = TakeOverStore(*store, spec, *plan, random, changes);
+  fmt::print(stderr, "{}", FormatChangeReport(changes));
 
   ResourceUsage child_usage;
   if (IsJobActive(entry.jobs(0))) {

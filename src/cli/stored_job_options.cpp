@@ -1,5 +1,6 @@
 #include "cli/stored_job_options.h"
 
+#include "checkpoint/identity_migration.h"
 #include "checkpoint/plan_identity.h"
 #include "cli/job_file.h"
 
@@ -12,8 +13,11 @@ void StoredJobArguments::AddTo(CLI::App& command) {
 }
 
 PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job) {
-  PhysicalPlan plan = PlanJobFile(LoadJobFile(job_path), GetPlannerOptions(job.manifest.spec()));
-  CheckPlanMatchesManifest(plan, job.manifest);
+  const JobFile job_file = LoadJobFile(job_path);
+  proto::Manifest manifest = job.manifest;
+  PhysicalPlan plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
+  if (MigrateIdentity(plan, manifest)) plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
+  CheckPlanMatchesManifest(plan, manifest);
   return plan;
 }
 

@@ -34,14 +34,16 @@ struct AttemptRunner::Restoration {
 
 namespace {
 
-// Nodes with different releases or environment variables could compile different plans from one job.
-void CheckPlanIdentity(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  if (ComputePlanIdentity(plan).SerializeAsString() != manifest.identity().SerializeAsString()) {
-    throw JobError(
-        "a node compiles job '{}' to another plan than the leader; all nodes need the same release and the "
-        "same values for ${{env:...}}",
-        manifest.spec().name());
-  }
+// The manifest has what the leader resolved when it admitted the job. A node that resolves anything else must not run
+// it.
+void CheckPlanIdentity(const PhysicalPlan& plan, const proto::Manifest& manifest, const std::string& node_address) {
+  const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+  if (identity.SerializeAsString() == manifest.identity().SerializeAsString()) return;
+  throw JobError(
+      "node {} compiles job '{}' to another plan than the leader: {}. All nodes need the same release, time zone "
+      "database and values for ${{env:...}}; correct or remove the node, and submit the job again",
+      node_address, manifest.spec().name(),
+      FindDifference(manifest.identity(), identity).value_or("its release differs"));
 }
 
 proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& part) {
@@ -78,7 +80,7 @@ AttemptRunner::AttemptRunner(NodeContext& context, ViewChannel& channel, proto::
 void AttemptRunner::Start() {
   scope_.RunBlocking(
       [store = context_.store, plan_provider = context_.plan_provider, start = start_, previous_plan = compiled_plan_,
-       node_index = channel_.node_index(), node_count = channel_.node_count()] {
+       node_index = channel_.node_index(), node_count = channel_.node_count(), address = context_.member.address()] {
         Restoration restoration{previous_plan};
         std::string manifest_bytes;
         AppendDecompressed(Codec::kZstd, start.manifest(), INT32_MAX, manifest_bytes);
@@ -90,7 +92,7 @@ void AttemptRunner::Start() {
         if (previous_plan.plan == nullptr || spec_bytes != previous_plan.spec_bytes) {
           restoration.compiled_plan = {std::move(spec_bytes), plan_provider(manifest.spec())};
         }
-        CheckPlanIdentity(*restoration.compiled_plan.plan, manifest);
+        CheckPlanIdentity(*restoration.compiled_plan.plan, manifest, address);
         restoration.assignment = DecodeAssignment(start, manifest);
         restoration.state = LoadRestoredState(store, manifest, restoration.assignment.key_groups.at(node_index));
         restoration.ReadUnpublishedParts(*store, node_index, node_count);

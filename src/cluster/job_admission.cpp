@@ -35,19 +35,28 @@ proto::LogEntry CreateTakeoverEntry(proto::LogEntry entry, uint64_t run_id) {
 
 // Returns false if a running process has replaced the manifest since `entry` was read.
 bool AdmitRunJob(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan, std::mt19937_64& random,
-                 proto::LogEntry& entry) {
+                 proto::LogEntry& entry, ChangeReport& changes) {
   const proto::JobRecord record = FindOrCreateRecord(entry, spec.name(), random);
   entry.set_last_issued_id(entry.last_issued_id() + 1);
   try {
     const std::string manifest_key = GetManifestKey(record.job_id(), entry.last_issued_id(), random());
-    const proto::JobRecord admitted = AdmitJob(store, record, spec, plan, manifest_key);
+    const Admission admission = AdmitJob(store, record, spec, plan, manifest_key);
     entry.clear_jobs();
-    *entry.add_jobs() = admitted;
+    *entry.add_jobs() = admission.record;
+    changes = admission.changes;
     return true;
   } catch (const JobError&) {
     if (ReadEntryAfter(store, entry.sequence())) return false;
     throw;
   }
+}
+
+// A savepoint may be restored on another machine, where relative paths start at another directory.
+proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
+  proto::Manifest manifest = savepoint.manifest();
+  manifest.mutable_spec()->clear_working_directory();
+  if (manifest.has_before_change()) manifest.mutable_before_change()->mutable_spec()->clear_working_directory();
+  return manifest;
 }
 
 }  // namespace
@@ -69,37 +78,59 @@ proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::str
   return record;
 }
 
-proto::JobRecord AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec,
-                          const PhysicalPlan& plan, std::string manifest_key) {
+Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                   std::string manifest_key) {
   proto::Manifest manifest;
   if (!record.manifest_key().empty()) {
     manifest = ReadManifest(store, record.manifest_key());
   } else if (!spec.savepoint_location().empty()) {
     const proto::Savepoint savepoint = ImportSavepoint(*OpenObjectStore(spec.savepoint_location()), store);
-    manifest = savepoint.manifest();
+    manifest = GetRelocatableManifest(savepoint);
     manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint.record().job_id()));
     // Sinks know the job by its id, and refuse it if they have rows from after the savepoint.
     record.set_job_id(savepoint.record().job_id());
     record.set_shard_count(savepoint.record().shard_count());
     record.set_is_drained(savepoint.record().is_drained());
   }
-  ApplyJobToManifest(spec, plan, record.is_drained(), manifest);
-  if (record.state() == proto::JobRecord::FINISHED) return record;
+  const ChangeReport changes = ApplyJobToManifest(spec, plan, record.is_drained(), manifest);
+  if (record.state() == proto::JobRecord::FINISHED) return {record};
 
   WriteStoredMessage(store, manifest_key, manifest);
   record.set_manifest_key(manifest_key);
   record.set_state(proto::JobRecord::RUNNING);
   record.set_attempt_id(0);
   record.clear_error();
-  return record;
+  return {record, changes};
+}
+
+ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan) {
+  spec.set_allows_changes(true);
+  while (true) {
+    const proto::LogEntry entry = ReadLatestEntry(store);
+    const proto::JobRecord* record = FindJob(entry, spec.name());
+    if (record == nullptr) break;
+    proto::Manifest manifest;
+    try {
+      manifest = ReadManifest(store, record->manifest_key());
+    } catch (const JobError&) {
+      // A running job deletes a manifest once it has a later one.
+      if (ReadEntryAfter(store, entry.sequence())) continue;
+      throw;
+    }
+    return ApplyJobToManifest(spec, plan, record->is_drained() || IsJobActive(*record), manifest);
+  }
+  if (spec.savepoint_location().empty()) return {};
+  const proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
+  proto::Manifest manifest = GetRelocatableManifest(savepoint);
+  return ApplyJobToManifest(spec, plan, savepoint.record().is_drained(), manifest);
 }
 
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
-                              std::mt19937_64& random) {
+                              std::mt19937_64& random, ChangeReport& changes) {
   const uint64_t run_id = random() | 1;
   while (true) {
     proto::LogEntry entry = ReadRunEntry(store);
-    if (!AdmitRunJob(store, spec, plan, random, entry)) continue;
+    if (!AdmitRunJob(store, spec, plan, random, entry, changes)) continue;
     if (entry.jobs(0).state() == proto::JobRecord::FINISHED) return entry;
     entry = CreateTakeoverEntry(std::move(entry), run_id);
     if (AppendEntry(store, entry)) return entry;

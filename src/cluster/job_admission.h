@@ -4,6 +4,7 @@
 #include <random>
 #include <string>
 
+#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
 #include "store/object_store.h"
@@ -20,14 +21,22 @@ void CheckJobName(const std::string& name);
 // Returns the job's record in `entry`, or a new one with a random id.
 proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::string& name, std::mt19937_64& random);
 
+struct Admission {
+  proto::JobRecord record;
+  ChangeReport changes;
+};
+
 // Writes a manifest with `spec` and the job's last checkpoint or savepoint, if any, under `manifest_key`, and returns
 // `record` ready to run from it. A finished job is returned unchanged.
-proto::JobRecord AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec,
-                          const PhysicalPlan& plan, std::string manifest_key);
+Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                   std::string manifest_key);
+
+// Returns what admitting the job would change if it had stopped at its last checkpoint. Writes nothing.
+ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan);
 
 // Makes the store that of a new invocation of `lockstep run`, which fences an earlier one, and lets its nodes start a
 // term at once. Returns the new entry, or the current one, with nothing written, if the job has finished.
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
-                              std::mt19937_64& random);
+                              std::mt19937_64& random, ChangeReport& changes);
 
 }  // namespace lockstep

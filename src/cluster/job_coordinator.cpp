@@ -6,6 +6,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/identity_migration.h"
 #include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
@@ -35,8 +36,8 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
   proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
   const std::string stored_bytes = manifest.SerializeAsString();
   if (job.plan == nullptr) job.plan = plan_provider(manifest.spec());
+  if (MigrateIdentity(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
   CheckPlanMatchesManifest(*job.plan, manifest);
-  *manifest.mutable_identity() = ComputePlanIdentity(*job.plan);
   UpdatePartitions(*job.plan, manifest);
   const bool has_new_manifest = manifest.SerializeAsString() != stored_bytes;
   if (has_new_manifest) WriteStoredMessage(store, new_key, manifest);

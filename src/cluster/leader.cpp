@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
-#include "cluster/job_admission.h"
 #include "cluster/view_channel.h"
 
 namespace lockstep {
@@ -183,7 +182,8 @@ void Leader::Resign() {
   log_.Persist([this] { host_.EndTerm(std::nullopt); });
 }
 
-void Leader::SubmitJob(const proto::JobSpec& spec, const RecordHandler& on_accepted, const FailureHandler& on_failure) {
+void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_accepted,
+                       const FailureHandler& on_failure) {
   const std::string& name = spec.name();
   const auto existing = jobs_.find(name);
   if ((existing != jobs_.end() && !existing->second->has_ended()) || !admitting_names_.insert(name).second) {
@@ -194,13 +194,14 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const RecordHandler& on_accep
   scope_.RunBlocking([store = context_.store, plan_provider = context_.plan_provider, record, spec,
                       key = log_.IssueManifestKey(
                           record.job_id())] { return AdmitJob(*store, record, spec, *plan_provider(spec), key); },
-                     [this, on_accepted](const proto::JobRecord& admitted) {
+                     [this, on_accepted](const Admission& admission) {
+                       const proto::JobRecord& admitted = admission.record;
                        proto::JobRecord* current = FindJob(log_.entry(), admitted.name());
                        *(current != nullptr ? current : log_.entry().add_jobs()) = admitted;
                        // A sink is claimed under the job's id, so the id must be durable first.
-                       log_.Persist(scope_.Guard([this, admitted, on_accepted] {
-                         StartSubmittedJob(admitted);
-                         on_accepted(admitted);
+                       log_.Persist(scope_.Guard([this, admission, on_accepted] {
+                         StartSubmittedJob(admission.record);
+                         on_accepted(admission);
                        }));
                      },
                      [this, name, on_failure](const proto::Failure& failure) {

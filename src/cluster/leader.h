@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/job_admission.h"
 #include "cluster/job_coordinator.h"
 #include "cluster/membership.h"
 #include "cluster/slow_node_detector.h"
@@ -30,7 +31,7 @@ class LeaderHost {
   virtual void EndTerm(std::optional<proto::Failure> failure) = 0;
 };
 
-using RecordHandler = std::function<void(const proto::JobRecord& record)>;
+using AdmissionHandler = std::function<void(const Admission& admission)>;
 
 // One term of leadership: chooses the views, and coordinates the jobs. Use it on the executor.
 class Leader {
@@ -51,7 +52,7 @@ class Leader {
   void Resign();
 
   // Starts a job, or resumes the stopped or failed one with this name. Exactly one handler runs unless the term ends.
-  void SubmitJob(const proto::JobSpec& spec, const RecordHandler& on_accepted, const FailureHandler& on_failure);
+  void SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_accepted, const FailureHandler& on_failure);
 
   // Returns false if no job has this name.
   bool StopJob(const std::string& name);

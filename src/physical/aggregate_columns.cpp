@@ -10,20 +10,15 @@
 #include "native/expression/column_evaluator.h"
 #include "native/row_store.h"
 #include "native/timestamp_truncation.h"
+#include "plan/fingerprint.h"
 #include "plan/fire_time_order.h"
 
 namespace lockstep {
 namespace {
 
-// Returns text that identifies `expression` by the signatures of its columns instead of their indexes.
+// Identifies `expression` by the signatures of its columns instead of their indexes.
 std::string ComputeExpressionSignature(const ExpressionPtr& expression, const AggregateInput& input) {
-  if (input.column_signatures.empty()) return ToString(*expression);
-  return ToString(*ReplaceColumns(expression, [&](const Expression& column) {
-    return std::make_shared<Expression>(
-        Expression{.kind = Expression::Kind::kCall,
-                   .type = column.type,
-                   .function_name = "$" + input.column_signatures[column.column_index]});
-  }));
+  return input.signature_scheme->identify_expression(*expression, input.column_signatures);
 }
 
 // Returns the start of an attached window, if there is one, and then the time that selects the slice.
@@ -46,12 +41,7 @@ bool IsComparison(const Expression& expression) {
                               [](const ExpressionPtr& argument) { return argument->kind == Expression::Kind::kCall; });
 }
 
-// The order of strings depends on `is_serialized`, which ToString omits.
-std::string IdentifyComparison(const ExpressionPtr& comparison) {
-  std::string text = ToString(*comparison);
-  for (const ExpressionPtr& argument : comparison->arguments) text += argument->is_serialized ? 's' : 'o';
-  return text;
-}
+std::string IdentifyComparison(const ExpressionPtr& comparison) { return ComputeFingerprint(*comparison); }
 
 // Returns `filter` with `replace(comparison)` for each comparison that it combines with AND and OR.
 ExpressionPtr ReplaceComparisons(const ExpressionPtr& filter,
@@ -152,12 +142,13 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
 
 AggregateColumns::AggregateColumns(std::span<const BoundAggregate* const> aggregates)
     : time_(aggregates.front()->time), columns_(aggregates.front()->keys) {
-  for (size_t index = 0; index < columns_.size(); ++index) column_indexes_.emplace(ToString(*columns_[index]), index);
-  std::vector<std::string> filter_texts;
+  for (size_t index = 0; index < columns_.size(); ++index)
+    column_indexes_.emplace(ComputeFingerprint(*columns_[index]), index);
+  std::vector<std::string> filter_fingerprints;
   std::vector<ExpressionPtr> filters;
   for (const BoundAggregate* aggregate : aggregates) {
     if (!aggregate->filter) return;
-    if (FindOrAppend(filter_texts, ToString(*aggregate->filter)) == std::ssize(filters)) {
+    if (FindOrAppend(filter_fingerprints, ComputeFingerprint(*aggregate->filter)) == std::ssize(filters)) {
       filters.push_back(aggregate->filter);
     }
   }
@@ -166,7 +157,7 @@ AggregateColumns::AggregateColumns(std::span<const BoundAggregate* const> aggreg
 }
 
 int AggregateColumns::AddColumn(const ExpressionPtr& expression) {
-  const auto [entry, is_new] = column_indexes_.try_emplace(ToString(*expression), columns_.size());
+  const auto [entry, is_new] = column_indexes_.try_emplace(ComputeFingerprint(*expression), columns_.size());
   if (is_new) columns_.push_back(expression);
   return entry->second;
 }

@@ -1,7 +1,6 @@
 #include "physical/aggregate_planner.h"
 
 #include <fmt/ranges.h>
-#include <xxhash.h>
 
 #include <numeric>
 
@@ -34,12 +33,10 @@ Strategy ChooseStrategy(const AggregateInput& input, const BoundAggregate& aggre
   return needs_order ? Strategy::kOrderedSlices : Strategy::kCombine;
 }
 
-AggregateMemberPtr CreateMember(const BoundAggregate& aggregate, std::vector<AccumulatorSpec> specs,
-                                int filter_column) {
-  const std::string& signature = aggregate.request->signature;
-  auto member = std::make_shared<AggregateMember>(AggregateMember{aggregate.definition, RecordLayout(std::move(specs)),
-                                                                  filter_column,
-                                                                  XXH3_64bits(signature.data(), signature.size())});
+AggregateMemberPtr CreateMember(const BoundAggregate& aggregate, std::vector<AccumulatorSpec> specs, int filter_column,
+                                const StateName& state_name) {
+  auto member = std::make_shared<AggregateMember>(
+      AggregateMember{aggregate.definition, RecordLayout(std::move(specs)), filter_column, state_name.member_id});
   if (aggregate.request->counts_last_key) member->count_layout = CreateCountLayout(aggregate.keys.back()->type);
   return member;
 }
@@ -58,19 +55,28 @@ OperatorStep CreateKeyedStep(const AggregateList& aggregates, std::vector<Stream
 class AggregatePlanner {
  public:
   AggregatePlanner(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
-                   std::vector<PhysicalNode>& nodes)
-      : input_(input), nodes_(nodes), timed_input_(BindAggregates(input, requests, nodes)), outputs_(requests.size()) {}
+                   std::vector<PhysicalNode>& nodes, const StateNames& state_names)
+      : input_(input),
+        nodes_(nodes),
+        state_names_(state_names),
+        timed_input_(BindAggregates(input, requests, nodes)),
+        outputs_(requests.size()) {}
 
   std::vector<StreamId> Plan() {
     AggregateList combined;
-    std::map<std::pair<Strategy, std::string>, AggregateList> ordered_groups;
+    std::map<std::tuple<Strategy, std::string, std::string>, AggregateList> ordered_groups;
     for (const BoundAggregate& aggregate : timed_input_.aggregates) {
       const Strategy strategy = ChooseStrategy(input_, aggregate);
-      (strategy == Strategy::kCombine ? combined : ordered_groups[{strategy, aggregate.grouping_signature}])
-          .push_back(&aggregate);
+      if (strategy == Strategy::kCombine) {
+        combined.push_back(&aggregate);
+      } else {
+        const StateName name = NameOrderedState(aggregate, strategy == Strategy::kSessions);
+        ordered_groups[{strategy, aggregate.grouping_signature, name.state_id}].push_back(&aggregate);
+      }
     }
     for (const CombinerGroup& group : GroupByCombiner(combined)) PlanCombined(group);
-    for (const auto& [key, aggregates] : ordered_groups) PlanOrdered(aggregates, key.first == Strategy::kSessions);
+    for (const auto& [key, aggregates] : ordered_groups)
+      PlanOrdered(aggregates, std::get<Strategy>(key) == Strategy::kSessions);
     return outputs_;
   }
 
@@ -108,9 +114,11 @@ class AggregatePlanner {
   }
 
   void PlanFinal(const BoundAggregate* aggregate, StreamId partials) {
-    const AggregateMemberPtr member = CreateMember(*aggregate, aggregate->definition.accumulators(), -1);
+    const StateName name = FindOrCreateStateName(state_names_, "final aggregate 1: ", aggregate->request->signature);
+    const AggregateMemberPtr member = CreateMember(*aggregate, aggregate->definition.accumulators(), -1, name);
     OperatorStep step = CreateKeyedStep({aggregate}, {partials});
-    step.state_id = ComputeStateId("final aggregate 1: " + aggregate->request->signature);
+    step.state_id = name.state_id;
+    step.state_names = {name};
     step.cost = kFinalCost;
     step.create_operator = [member](const OperatorContext&) {
       return CreateSliceOperator(member, InputForm::kPartials);
@@ -118,24 +126,35 @@ class AggregatePlanner {
     GetOutput(aggregate) = {AddOperator(DescribeNode(*aggregate->request->node), std::move(step))};
   }
 
+  bool NeedsReordering() const { return input_.needs_reordering || !input_.has_order_keys; }
+
+  StateName NameOrderedState(const BoundAggregate& aggregate, bool has_sessions) const {
+    const std::string& signature = aggregate.request->signature;
+    if (NeedsReordering()) return FindOrCreateStateName(state_names_, "reordered aggregate 1: ", signature);
+    const std::string layout = fmt::format("ordered {} 1: ", has_sessions ? "sessions" : "slices");
+    return FindOrCreateStateName(state_names_, layout, signature,
+                                 fmt::format("{}{} by {}", layout, input_.signature, aggregate.grouping_signature));
+  }
+
   void PlanOrdered(const AggregateList& aggregates, bool has_sessions) {
     AggregateColumns columns(aggregates);
     std::vector<AggregateMemberPtr> members;
     std::vector<std::string> descriptions;
+    std::vector<StateName> names;
     for (const BoundAggregate* aggregate : aggregates) {
       const int filter_column = columns.AddFilter(*aggregate);
-      members.push_back(CreateMember(*aggregate, columns.AddAccumulators(*aggregate, has_sessions), filter_column));
+      names.push_back(NameOrderedState(*aggregate, has_sessions));
+      members.push_back(
+          CreateMember(*aggregate, columns.AddAccumulators(*aggregate, has_sessions), filter_column, names.back()));
       descriptions.push_back(DescribeNode(*aggregate->request->node));
     }
     OperatorStep step = CreateKeyedStep(aggregates, columns.PlanInput(timed_input_.streams, nodes_));
-    const bool needs_reordering = input_.needs_reordering || !input_.has_order_keys;
+    const bool needs_reordering = NeedsReordering();
     step.inputs[0].is_ordered = !needs_reordering;
     step.has_small_state =
         std::ranges::none_of(members, [](auto& member) { return member->layout.owns_heap_memory(); });
-    step.state_id =
-        ComputeStateId(needs_reordering ? "reordered aggregate 1: " + aggregates.front()->request->signature
-                                        : fmt::format("ordered {} 1: {} by {}", has_sessions ? "sessions" : "slices",
-                                                      input_.signature, aggregates.front()->grouping_signature));
+    step.state_id = names.front().state_id;
+    step.state_names = std::move(names);
     const auto member_count = static_cast<double>(members.size());
     step.cost = has_sessions ? kSessionLookupCost + kSessionMemberCost * member_count : kSliceMemberCost * member_count;
     const OperatorFactory create_instance = has_sessions ? CompileSessionOperator(members) : [=] {
@@ -151,20 +170,21 @@ class AggregatePlanner {
 
   const AggregateInput& input_;
   std::vector<PhysicalNode>& nodes_;
+  const StateNames& state_names_;
   TimedInput timed_input_;
   std::vector<StreamId> outputs_;
 };
 
 // `branch_outputs` starts with the outputs of the rewrite's branches.
 StreamId PlanDistinctCountMerge(const DistinctCountRewrite& rewrite, std::span<const StreamId> branch_outputs,
-                                std::vector<PhysicalNode>& nodes) {
+                                std::vector<PhysicalNode>& nodes, const StateNames& state_names) {
   AggregateInput input{.has_order_keys = false};
   for (size_t index = 0; index < rewrite.branches.size(); ++index) {
     input.streams.push_back(AddTransformNode(branch_outputs[index], "Align the branches of COUNT(DISTINCT)",
                                              CreateCalcTransform(nullptr, rewrite.branches[index].projections), nodes));
   }
   const std::vector<AggregateRequest> requests = {rewrite.merge};
-  return AggregatePlanner(input, requests, nodes).PlanUnordered();
+  return AggregatePlanner(input, requests, nodes, state_names).PlanUnordered();
 }
 
 }  // namespace
@@ -174,7 +194,7 @@ std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node) {
 }
 
 std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
-                                     std::vector<PhysicalNode>& nodes) {
+                                     std::vector<PhysicalNode>& nodes, const StateNames& state_names) {
   std::vector<std::optional<DistinctCountRewrite>> rewrites;
   std::vector<AggregateRequest> plain_requests;
   for (const AggregateRequest& request : requests) {
@@ -185,11 +205,12 @@ std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vec
       plain_requests.push_back(request);
     }
   }
-  const std::vector<StreamId> plain_outputs = AggregatePlanner(input, plain_requests, nodes).Plan();
+  const std::vector<StreamId> plain_outputs = AggregatePlanner(input, plain_requests, nodes, state_names).Plan();
   std::span remaining_outputs = plain_outputs;
   std::vector<StreamId> outputs;
   for (const std::optional<DistinctCountRewrite>& rewrite : rewrites) {
-    outputs.push_back(rewrite ? PlanDistinctCountMerge(*rewrite, remaining_outputs, nodes) : remaining_outputs.front());
+    outputs.push_back(rewrite ? PlanDistinctCountMerge(*rewrite, remaining_outputs, nodes, state_names)
+                              : remaining_outputs.front());
     remaining_outputs = remaining_outputs.subspan(rewrite ? rewrite->branches.size() : 1);
   }
   return outputs;

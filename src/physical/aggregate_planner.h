@@ -13,7 +13,7 @@ struct AggregateRequest {
   LogicalNodePtr node;                     // A WindowAggregateNode.
   ExpressionPtr filter;                    // Over the stream's columns, or nullptr. It cannot fail.
   std::vector<ExpressionPtr> projections;  // The node's input columns over the stream's columns. None can fail.
-  std::string signature;                   // ComputeSignature of the node.
+  std::string signature;                   // ReplacedNode::signature.
   std::vector<int> query_indexes;
   bool needs_sort_keys = false;  // Whether the output must have RowOrder::sort_keys.
   bool counts_last_key = false;  // See AggregateMember::count_layout.
@@ -30,6 +30,7 @@ struct AggregateInput {
   // The rows come from keep-first deduplication and can update a slice that has fired, so the only request must be
   // planned like an order-sensitive one without order keys.
   bool needs_reordering = false;
+  const SignatureScheme* signature_scheme = &kFingerprintScheme;
 };
 
 // Returns why the node's result depends on the order of its input rows, or an empty string.
@@ -38,6 +39,6 @@ std::string DescribeOrderSensitivity(const LogicalNode& aggregate_node);
 // Appends the native nodes that compute all `requests` with as much shared work as possible. Returns each request's
 // output, which has the node's schema.
 std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vector<AggregateRequest>& requests,
-                                     std::vector<PhysicalNode>& nodes);
+                                     std::vector<PhysicalNode>& nodes, const StateNames& state_names = {});
 
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "native/row_store.h"
+#include "plan/fingerprint.h"
 
 namespace lockstep {
 namespace {
@@ -112,11 +113,11 @@ void AssignAccumulators(const std::vector<AccumulatorSpec>& specs, CombinerPlan&
 
 // Returns the index of each key of `coarse` among the keys of `fine`, if it has them all.
 std::optional<std::vector<int>> FindKeys(const BoundAggregate& coarse, const BoundAggregate& fine) {
-  const auto get_text = [](const ExpressionPtr& key) { return ToString(*key); };
+  const auto get_fingerprint = [](const ExpressionPtr& key) { return ComputeFingerprint(*key); };
   std::vector<int> indexes;
   for (const ExpressionPtr& key : coarse.keys) {
     const auto found = &coarse == &fine ? fine.keys.begin() + std::ssize(indexes)
-                                        : std::ranges::find(fine.keys, get_text(key), get_text);
+                                        : std::ranges::find(fine.keys, get_fingerprint(key), get_fingerprint);
     if (found == fine.keys.end()) return std::nullopt;
     indexes.push_back(static_cast<int>(found - fine.keys.begin()));
   }
@@ -135,7 +136,8 @@ bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine) {
   const BoundAggregate& coarse_first = *coarse.aggregates.front();
   const BoundAggregate& fine_first = *fine.aggregates.front();
   if (coarse_first.keys.size() >= fine_first.keys.size() ||
-      ToString(*coarse_first.time) != ToString(*fine_first.time) || !FindKeys(coarse_first, fine_first)) {
+      ComputeFingerprint(*coarse_first.time) != ComputeFingerprint(*fine_first.time) ||
+      !FindKeys(coarse_first, fine_first)) {
     return false;
   }
   const std::vector<const BoundAggregate*> all = CombinerGroup{fine.aggregates, coarse.aggregates}.ListAll();

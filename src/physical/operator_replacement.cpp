@@ -200,15 +200,19 @@ void AddToReport(const ReplacedNode& node, QueryReport& report) {
 
 }  // namespace
 
-ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options) {
-  ReplacedNode node{.logical = root, .signature = ComputeSignature(*root)};
-  for (const LogicalNodePtr& input : root->inputs) node.inputs.push_back(ReplaceOperators(input, options));
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id) {
+  ReplacedNode node{.logical = root,
+                    .signature = options.signature_scheme->identify_node(*root, start_checkpoint_id),
+                    .start_checkpoint_id = start_checkpoint_id};
+  for (const LogicalNodePtr& input : root->inputs)
+    node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id));
   node.fallback_reason = FindMissingNativeReason(*root);
   if (node.fallback_reason.empty() && IsChosenForReference(node, options)) {
     node.fallback_reason = "reference operators were requested";
   }
   if (!node.fallback_reason.empty()) node.mode = ExecutionMode::kReference;
   if (IsStateful(*root)) {
+    node.subtree_signature = options.signature_scheme->identify_subtree(*root, start_checkpoint_id);
     node.needs_ordered_input = !DescribeNodeOrderSensitivity(*root).empty();
     ReplaceStatefulNode(node);
   } else {

@@ -36,9 +36,11 @@ struct ReplacedNode {
   ExecutionMode mode = ExecutionMode::kNative;
   std::string fallback_reason;  // Unless kNative.
   std::string signature;
+  uint64_t start_checkpoint_id = 0;  // Of its query.
   StreamProperties output;
 
   // The remaining members are for stateful nodes.
+  std::string subtree_signature;  // Replaces `signature` in the identity of a kReferenceSubtree.
   bool needs_ordered_input = false;
   bool needs_ordered_output = false;
   // The rows of an input come from timers, and must wait in CreateReorderingOperator.
@@ -50,7 +52,8 @@ struct ReplacedNode {
 };
 
 // Chooses a native operator for each node of one query where an exact one exists (journal/derived-row-order.md).
-ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options);
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options,
+                              uint64_t start_checkpoint_id = 0);
 
 QueryReport CreateQueryReport(const ReplacedNode& root);
 

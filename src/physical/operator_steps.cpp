@@ -113,16 +113,17 @@ std::string_view GetModeName(ExecutionMode mode) {
 }  // namespace
 
 std::string GetOperatorIdentity(const ReplacedNode& node) {
-  return fmt::format("{}{}{} {}", GetModeName(node.mode), node.needs_ordered_input ? ", ordered" : "",
-                     node.needs_reordering ? ", reordered" : "",
-                     node.has_native_stages ? "native stages " + node.signature : node.signature);
+  return fmt::format("{}{}{} {}{}", GetModeName(node.mode), node.needs_ordered_input ? ", ordered" : "",
+                     node.needs_reordering ? ", reordered" : "", node.has_native_stages ? "native stages " : "",
+                     node.mode == ExecutionMode::kReferenceSubtree ? node.subtree_signature : node.signature);
 }
 
 bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == RowOrigin::kSerial; }
 
 PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
-                                std::vector<int> query_indexes, StreamBuilder& builder) {
-  OperatorStep step{.state_id = ComputeStateId(GetOperatorIdentity(node)), .query_indexes = {std::move(query_indexes)}};
+                                std::vector<int> query_indexes, const StateNames& state_names, StreamBuilder& builder) {
+  const StateName name = FindOrCreateStateName(state_names, "", GetOperatorIdentity(node));
+  OperatorStep step{.state_id = name.state_id, .query_indexes = {std::move(query_indexes)}, .state_names = {name}};
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
   if (IsSerialOperator(node)) {

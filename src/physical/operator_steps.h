@@ -8,7 +8,7 @@
 
 namespace lockstep {
 
-// Equal for two stateful nodes if and only if they can be one operator. Its hash is the operator's state id.
+// Equal for two stateful nodes if and only if they can be one operator.
 std::string GetOperatorIdentity(const ReplacedNode& node);
 
 // Whether the operator has one instance that reads the watermarks of its tables.
@@ -23,6 +23,6 @@ struct OperatorStreams {
 // Returns the operator of any stateful node except a native aggregate, and adds the transforms that precede its
 // exchange to `builder`.
 PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
-                                std::vector<int> query_indexes, StreamBuilder& builder);
+                                std::vector<int> query_indexes, const StateNames& state_names, StreamBuilder& builder);
 
 }  // namespace lockstep

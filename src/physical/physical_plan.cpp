@@ -39,14 +39,17 @@ bool ReadsColumn(const CalcNode& calc, int column) {
 // Plans operators by ascending depth, so that all the aggregates over one stream are known together.
 class PhysicalPlanner {
  public:
-  explicit PhysicalPlanner(PhysicalPlan& plan) : plan_(plan), pipelines_(plan.logical_plan), builder_(plan.nodes) {}
+  PhysicalPlanner(PhysicalPlan& plan, const PlannerOptions& options)
+      : plan_(plan), options_(options), pipelines_(plan.logical_plan), builder_(plan.nodes) {}
 
-  void PlanQueries(const PlannerOptions& options) {
+  void PlanQueries() {
     std::vector<ReplacedNode> roots;
     int max_depth = 0;
     for (const Query& query : plan_.logical_plan.queries) {
       const auto query_index = static_cast<int>(roots.size());
-      const ReplacedNode& root = roots.emplace_back(ReplaceOperators(query.root, options));
+      const uint64_t start_checkpoint_id =
+          options_.query_starts.empty() ? 0 : options_.query_starts.at(query_index).checkpoint_id;
+      const ReplacedNode& root = roots.emplace_back(ReplaceOperators(query.root, options_, start_checkpoint_id));
       plan_.query_reports.push_back(CreateQueryReport(root));
       RegisterOperators(root, query_index);
       max_depth = std::max(max_depth, root.depth);
@@ -84,12 +87,15 @@ class PhysicalPlanner {
         continue;
       }
       const std::vector query_indexes(shared->query_indexes.begin(), shared->query_indexes.end());
-      plan_.nodes.push_back(CreateOperatorNode(node, PlanOperatorStreams(node), query_indexes, builder_));
+      plan_.nodes.push_back(
+          CreateOperatorNode(node, PlanOperatorStreams(node), query_indexes, options_.state_names, builder_));
       shared->output = {static_cast<int>(plan_.nodes.size()) - 1};
     }
     for (AggregateGroup& group : groups) {
-      group.input.column_signatures = builder_.GetColumnSignatures(group.input.streams.front());
-      const std::vector<StreamId> outputs = PlanAggregates(group.input, group.requests, plan_.nodes);
+      group.input.column_signatures =
+          builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
+      const std::vector<StreamId> outputs =
+          PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
       for (size_t index = 0; index < outputs.size(); ++index) group.operators[index]->output = outputs[index];
     }
   }
@@ -99,7 +105,7 @@ class PhysicalPlanner {
     for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
     if (!IsSerialOperator(node)) return streams;
     for (const LogicalNode* scan : CollectScans(*node.logical)) {
-      const StreamView view = PlanScan(*scan, true);
+      const StreamView view = PlanScan(*scan, node.start_checkpoint_id, true);
       const int table_index = std::get<ScanNode>(scan->operation).table->table_index;
       streams.watermarks_by_table[table_index] = {view.stream.node_index, SourceStep::kWatermarkOutput};
       if (node.mode == ExecutionMode::kReferenceSubtree) streams.inputs.push_back({builder_.Materialize(view)});
@@ -116,7 +122,8 @@ class PhysicalPlanner {
     const AggregateInput input{.streams = is_hoisted ? std::vector{view.stream} : MaterializeViews(views),
                                .has_order_keys = source.output.HasOrderKeys(),
                                .signature = view.signature,
-                               .needs_reordering = node.needs_reordering};
+                               .needs_reordering = node.needs_reordering,
+                               .signature_scheme = options_.signature_scheme};
 
     auto group = std::ranges::find_if(groups, [&](const AggregateGroup& candidate) {
       return candidate.input.streams == input.streams && candidate.input.signature == input.signature &&
@@ -138,7 +145,7 @@ class PhysicalPlanner {
     if (IsStateful(logical)) {
       return {CreateStreamView(operators_.at(GetOperatorIdentity(node)).output, node.signature, logical.schema)};
     }
-    if (HasOperation<ScanNode>(logical)) return {PlanScan(logical, feeds_state)};
+    if (HasOperation<ScanNode>(logical)) return {PlanScan(logical, node.start_checkpoint_id, feeds_state)};
 
     std::vector<StreamView> views;
     const auto* calc = node.mode == ExecutionMode::kNative ? std::get_if<CalcNode>(&logical.operation) : nullptr;
@@ -171,10 +178,12 @@ class PhysicalPlanner {
     return CreateStreamView(stream, signature, node.logical->schema);
   }
 
-  StreamView PlanScan(const LogicalNode& node, bool feeds_state) {
+  StreamView PlanScan(const LogicalNode& node, uint64_t start_checkpoint_id, bool feeds_state) {
+    const LogicalNode rows{.operation = ScanNode{std::get<ScanNode>(node.operation).table}};
     const int table_index = std::get<ScanNode>(node.operation).table->table_index;
     const bool is_ordered = feeds_state || plan_.connectors.sources.at(table_index)->IsBounded();
-    return builder_.AddScan(node, pipelines_.GetPipelineIndex(table_index, is_ordered), is_ordered);
+    return builder_.AddScan(node, options_.signature_scheme->identify_node(rows, start_checkpoint_id),
+                            pipelines_.GetPipelineIndex(table_index, is_ordered), is_ordered);
   }
 
   std::vector<StreamId> MaterializeViews(const std::vector<StreamView>& views) {
@@ -185,18 +194,35 @@ class PhysicalPlanner {
   }
 
   PhysicalPlan& plan_;
+  const PlannerOptions& options_;
   PipelineAssignment pipelines_;
   StreamBuilder builder_;
   std::map<std::string, SharedOperator> operators_;  // By identity.
   std::vector<SharedOperator*> ordered_operators_;   // By first use.
 };
 
+// Assigned names can demand one operator for aggregates that no longer have the same input or keys.
+void CheckStateIdsAreUnique(const PhysicalPlan& plan) {
+  std::map<std::string, const PhysicalNode*> nodes_by_state_id;
+  for (const PhysicalNode& node : plan.nodes) {
+    const auto* step = std::get_if<OperatorStep>(&node.step);
+    if (step == nullptr || step->state_id.empty()) continue;
+    const auto [entry, is_new] = nodes_by_state_id.emplace(step->state_id, &node);
+    if (is_new) continue;
+    throw PlanError(
+        "'{}' and '{}' have one state in the checkpoint, but cannot be one operator; remove one of their queries with "
+        "--allow-changes, and then add it again",
+        entry->second->description, node.description);
+  }
+}
+
 }  // namespace
 
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
   ApplyQueryStarts(options.query_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
-  PhysicalPlanner(plan).PlanQueries(options);
+  PhysicalPlanner(plan, options).PlanQueries();
+  CheckStateIdsAreUnique(plan);
   return plan;
 }
 

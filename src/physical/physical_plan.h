@@ -9,6 +9,8 @@
 
 #include "connectors/connector.h"
 #include "native/operator.h"
+#include "physical/signature_scheme.h"
+#include "physical/state_id.h"
 #include "plan/logical_plan.h"
 #include "plan/result_bounds.h"
 #include "types/override_groups.h"
@@ -71,8 +73,7 @@ struct OperatorStep {
   std::vector<OperatorInput> inputs;
   Distribution distribution = Distribution::kHash;
   int output_count = 1;
-  // Identifies the state in checkpoints. It is unique in the plan, changes with the meaning or the layout of the state,
-  // and does not depend on other queries. Empty for kLocal.
+  // Identifies the state in checkpoints, and is unique in the plan. Empty for kLocal.
   std::string state_id;
   // Relative CPU time per source row, 1 being a sum by an integer key. It guides the number of shards per node.
   double cost = 1;
@@ -81,6 +82,7 @@ struct OperatorStep {
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;
+  std::vector<StateName> state_names;  // For each output. Empty for kLocal.
 };
 
 // Encodes its rows in the task that produced them.
@@ -122,6 +124,8 @@ struct PlannerOptions {
   double reference_fraction = 0;
   uint64_t seed = 0;
   std::vector<QueryStart> query_starts;  // By query index, or empty.
+  StateNames state_names;                // Those that the job has assigned.
+  const SignatureScheme* signature_scheme = &kFingerprintScheme;
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.

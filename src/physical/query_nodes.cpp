@@ -15,6 +15,15 @@ std::vector<StreamId> GetInputStreams(const PhysicalNode& node) {
   return streams;
 }
 
+void AppendInputStateNames(const PhysicalPlan& plan, const PhysicalNode& node, std::vector<StateName>& names) {
+  for (const StreamId stream : GetInputStreams(node)) {
+    const PhysicalNode& producer = plan.nodes[stream.node_index];
+    const auto* step = std::get_if<OperatorStep>(&producer.step);
+    if (step != nullptr && !step->state_id.empty()) names.push_back(step->state_names.at(stream.output_index));
+    AppendInputStateNames(plan, producer, names);
+  }
+}
+
 }  // namespace
 
 std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int query_index) {
@@ -28,6 +37,12 @@ std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int qu
     for (const StreamId stream : GetInputStreams(node)) producer_indexes.insert(stream.node_index);
   }
   return nodes;
+}
+
+std::vector<StateName> ListQueryStateNames(const PhysicalPlan& plan, int query_index) {
+  std::vector<StateName> names;
+  AppendInputStateNames(plan, *FindQueryNodes(plan, query_index).front(), names);
+  return names;
 }
 
 }  // namespace lockstep

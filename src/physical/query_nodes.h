@@ -9,4 +9,7 @@ namespace lockstep {
 // Returns the query's sink and every node that it depends on, consumers first.
 std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int query_index);
 
+// Returns the names of the query's state, in an order that does not depend on what it shares with other queries.
+std::vector<StateName> ListQueryStateNames(const PhysicalPlan& plan, int query_index);
+
 }  // namespace lockstep

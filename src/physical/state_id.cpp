@@ -10,4 +10,12 @@ std::string ComputeStateId(std::string_view identity) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
+StateName FindOrCreateStateName(const StateNames& assigned_names, const std::string& layout,
+                                const std::string& signature, std::string_view operator_identity) {
+  const std::string key = ComputeStateId(layout + signature);
+  if (const auto assigned = assigned_names.find(key); assigned != assigned_names.end()) return assigned->second;
+  return {key, operator_identity.empty() ? key : ComputeStateId(operator_identity),
+          XXH3_64bits(signature.data(), signature.size())};
+}
+
 }  // namespace lockstep

@@ -7,7 +7,7 @@
 #include "expression/connective.h"
 #include "native/expression/column_evaluator.h"
 #include "native/timestamp_truncation.h"
-#include "plan/surrogate_marker.h"
+#include "plan/fingerprint.h"
 
 namespace lockstep {
 namespace {
@@ -27,18 +27,6 @@ ExpressionPtr AddField(SourceStep& source, const FieldPath& path, const DataType
   return MakeColumnReference(static_cast<int>(index), type);
 }
 
-// Returns the path that a chain of FIELD calls over a column of the stored row reads, or an empty path.
-FieldPath FindFieldPath(const Expression& expression) {
-  if (expression.kind == Expression::Kind::kColumn) return {expression.column_index};
-  if (expression.function_name != "FIELD") return {};
-  FieldPath path = FindFieldPath(*expression.arguments[0]);
-  const std::vector<Field>& fields = expression.arguments[0]->type.fields;
-  const auto* name = std::get_if<std::string>(&expression.arguments[1]->literal.data);
-  if (path.empty() || name == nullptr) return {};
-  path.push_back(static_cast<int>(std::ranges::find(fields, *name, &Field::name) - fields.begin()));
-  return path;
-}
-
 // Rewrites an expression over the stored row to one over the source's fields.
 ExpressionPtr BindToFields(const ExpressionPtr& expression, SourceStep& source) {
   if (const FieldPath path = FindFieldPath(*expression); !path.empty()) return AddField(source, path, expression->type);
@@ -47,21 +35,11 @@ ExpressionPtr BindToFields(const ExpressionPtr& expression, SourceStep& source) 
   return bound;
 }
 
-std::string GetFieldName(const TableDefinition& table, const FieldPath& path) {
-  const auto metadata_index = path.front() - std::ssize(table.physical_columns);
-  Field field = metadata_index < 0
-                    ? table.physical_columns[path.front()]
-                    : Field{table.metadata_columns[metadata_index].name, table.metadata_columns[metadata_index].type};
-  for (const int index : RemoveSurrogateMarker(path).subspan(1)) {
-    field = {field.name + FormatPathStep(field.type, index), GetChildType(field.type, index)};
-  }
-  return path.back() == kSurrogateMarker ? field.name + " with surrogates" : field.name;
-}
-
-std::vector<std::string> GetFieldNames(const SourceStep& source) {
+std::vector<std::string> MapFields(const SourceStep& source,
+                                   std::string (*map_field)(const TableDefinition&, const FieldPath&)) {
   std::vector<std::string> names;
   names.reserve(source.fields.size());
-  for (const FieldPath& path : source.fields) names.push_back(GetFieldName(*source.table, path));
+  for (const FieldPath& path : source.fields) names.push_back(map_field(*source.table, path));
   return names;
 }
 
@@ -84,7 +62,8 @@ StreamView CreateStreamView(StreamId stream, std::string signature, const Schema
   return view;
 }
 
-StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, int pipeline_index, bool is_ordered) {
+StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index,
+                                  bool is_ordered) {
   const auto& scan = std::get<ScanNode>(scan_node.operation);
   const auto [entry, is_new] =
       source_node_indexes_.try_emplace({pipeline_index, scan.table->table_index}, nodes_.size());
@@ -92,8 +71,7 @@ StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, int pipeline_ind
   auto& source = std::get<SourceStep>(nodes_[entry->second].step);
   if (is_new && is_ordered && scan.table->watermark) source.watermark = BindToFields(scan.table->watermark, source);
 
-  StreamView view{{entry->second, SourceStep::kRowOutput},
-                  ComputeSignature({.operation = ScanNode{scan.table, {}, scan.start_checkpoint_id}})};
+  StreamView view{{entry->second, SourceStep::kRowOutput}, std::move(signature)};
   for (size_t index = 0; index < scan.fields.size(); ++index) {
     view.projections.push_back(AddField(source, scan.fields[index], scan_node.schema[index].type));
   }
@@ -125,13 +103,14 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
 
 StreamId StreamBuilder::Materialize(const StreamView& view) {
   if (view.filter) return Materialize(ApplySharedFilter(view));
-  const std::string text = JoinExpressions(view.projections);
-  return AddTransform(view.stream, text, "Project " + text,
+  FingerprintBuilder identity("projections");
+  for (const ExpressionPtr& projection : view.projections) identity.Add(ComputeFingerprint(*projection));
+  return AddTransform(view.stream, identity.Finish(), "Project " + JoinExpressions(view.projections),
                       [&] { return CreateCalcTransform(nullptr, view.projections); });
 }
 
 StreamView StreamBuilder::ApplySharedFilter(const StreamView& view) {
-  const auto [entry, is_new] = filters_.try_emplace({view.stream, ToString(*view.filter)});
+  const auto [entry, is_new] = filters_.try_emplace({view.stream, ComputeFingerprint(*view.filter)});
   SharedFilter& shared = entry->second;
   if (is_new) {
     shared = {{static_cast<int>(nodes_.size())}, view.filter};
@@ -160,23 +139,24 @@ StreamId StreamBuilder::AddTransform(StreamId input, const std::string& identity
 StreamId StreamBuilder::AddTruncation(StreamId input, const std::vector<int>& columns) {
   if (columns.empty()) return input;
   const std::string description = fmt::format("Truncate ${} to milliseconds", fmt::join(columns, ", $"));
-  return AddTransform(input, description, description, [&] { return CreateTimestampTruncation(columns); });
+  return AddTransform(input, FingerprintBuilder("truncation").Add(columns).Finish(), description,
+                      [&] { return CreateTimestampTruncation(columns); });
 }
 
-std::vector<std::string> StreamBuilder::GetColumnSignatures(StreamId stream) const {
+std::vector<std::string> StreamBuilder::GetColumnSignatures(StreamId stream, const SignatureScheme& scheme) const {
   const auto* source = std::get_if<SourceStep>(&nodes_[stream.node_index].step);
-  return source != nullptr ? GetFieldNames(*source) : std::vector<std::string>{};
+  return source != nullptr ? MapFields(*source, scheme.identify_field) : std::vector<std::string>{};
 }
 
 void StreamBuilder::Finish() {
   for (const auto& [key, node_index] : source_node_indexes_) {
     const auto& source = std::get<SourceStep>(nodes_[node_index].step);
     nodes_[node_index].description =
-        fmt::format("Read {} ({})", source.table->name, fmt::join(GetFieldNames(source), ", "));
+        fmt::format("Read {} ({})", source.table->name, fmt::join(MapFields(source, FormatFieldName), ", "));
   }
   for (const auto& [key, shared] : filters_) {
     PhysicalNode& node = nodes_[shared.output.node_index];
-    node.description = fmt::format("Filter {}, keep {}", key.second, JoinExpressions(shared.columns));
+    node.description = fmt::format("Filter {}, keep {}", ToString(*shared.filter), JoinExpressions(shared.columns));
     std::get<TransformStep>(node.step).transform = CreateCalcTransform(shared.filter, shared.columns);
   }
 }

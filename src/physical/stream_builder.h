@@ -28,8 +28,8 @@ class StreamBuilder {
   // `nodes` must outlive it. Others may append to it too.
   explicit StreamBuilder(std::vector<PhysicalNode>& nodes) : nodes_(nodes) {}
 
-  // Adds the scan's fields to the source of its table in the pipeline.
-  StreamView AddScan(const LogicalNode& scan_node, int pipeline_index, bool is_ordered);
+  // Adds the scan's fields to the source of its table in the pipeline. `signature` is that of the table's rows.
+  StreamView AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index, bool is_ordered);
 
   // The signatures are those of the logical input and result. The calc is evaluated at once if it can fail.
   StreamView ApplyCalc(StreamView view, const CalcNode& calc, const std::string& input_signature,
@@ -46,7 +46,7 @@ class StreamBuilder {
   StreamId AddTruncation(StreamId input, const std::vector<int>& columns);
 
   // See AggregateInput::column_signatures.
-  std::vector<std::string> GetColumnSignatures(StreamId stream) const;
+  std::vector<std::string> GetColumnSignatures(StreamId stream, const SignatureScheme& scheme) const;
 
   // Completes the nodes that gain columns as consumers are added. Call it last.
   void Finish();

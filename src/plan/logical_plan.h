@@ -18,8 +18,6 @@ namespace lockstep {
 struct ScanNode {
   TablePtr table;
   std::vector<FieldPath> fields;
-  // Not 0 in a query that joined a running job. It is part of the signature, so the query shares no older state.
-  uint64_t start_checkpoint_id = 0;
 };
 
 // Outputs `projections` for each row whose `filter`, if any, is TRUE.
@@ -152,7 +150,7 @@ struct Query {
   TablePtr sink;
   LogicalNodePtr root;
   SqlLocation location;
-  std::string signature;           // Of the root without the filters of plan/result_bounds.h.
+  std::string version1_signature;  // Of the root without the filters of plan/result_bounds.h.
   LogicalNodePtr unfiltered_root;  // The root without those filters.
 };
 
@@ -171,9 +169,9 @@ struct LogicalPlan {
   WindowEndBounds window_end_bounds;            // Every query's root applies them.
 };
 
-// Returns text that is equal for two subtrees if and only if they compute the same rows in the same way. It depends
-// on no column alias, location, table option or other query, and is stable between releases: it identifies state.
-std::string ComputeSignature(const LogicalNode& node);
+// Returns the text that identified a subtree in fingerprint version 1, for a query that started at the checkpoint with
+// `start_checkpoint_id`. Only the migration of such checkpoints uses it; see plan/fingerprint.h.
+std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_checkpoint_id);
 
 // Returns one line that describes the node itself, for people.
 std::string DescribeNode(const LogicalNode& node);

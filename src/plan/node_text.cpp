@@ -5,8 +5,7 @@
 #include "plan/logical_plan.h"
 #include "plan/surrogate_marker.h"
 
-// ComputeSignature and DescribeNode share one printer, so that a field cannot be described and yet be missing from the
-// signature. Signatures identify checkpointed state: changing their text invalidates that state.
+// The text with `is_signature` is frozen: it locates the state in checkpoints of fingerprint version 1.
 namespace lockstep {
 namespace {
 
@@ -56,7 +55,8 @@ Field ResolveField(const TableDefinition& table, const FieldPath& path) {
 
 class NodePrinter {
  public:
-  NodePrinter(const LogicalNode& node, bool is_signature) : node_(node), is_signature_(is_signature) {}
+  NodePrinter(const LogicalNode& node, bool is_signature, uint64_t start_checkpoint_id = 0)
+      : node_(node), is_signature_(is_signature), start_checkpoint_id_(start_checkpoint_id) {}
 
   std::string operator()(const ScanNode& scan) const {
     const auto format_field = [&](const FieldPath& path) {
@@ -66,7 +66,7 @@ class NodePrinter {
       return is_signature_ ? field.name + " " + field.type.ToString() : field.name;
     };
     std::string text = fmt::format("Scan {} [{}]", scan.table->name, FormatList(scan.fields, format_field));
-    if (scan.start_checkpoint_id != 0) text += fmt::format(" since checkpoint {}", scan.start_checkpoint_id);
+    if (start_checkpoint_id_ != 0) text += fmt::format(" since checkpoint {}", start_checkpoint_id_);
     if (!is_signature_ || scan.table->watermark == nullptr) return text;
     std::vector<FieldPath> paths;
     std::map<int, int> indexes;
@@ -196,13 +196,18 @@ class NodePrinter {
 
   const LogicalNode& node_;
   bool is_signature_;
+  uint64_t start_checkpoint_id_;
 };
 
 }  // namespace
 
-std::string ComputeSignature(const LogicalNode& node) {
-  return fmt::format("{} {{{}}}", std::visit(NodePrinter(node, /*is_signature=*/true), node.operation),
-                     FormatList(node.inputs, [](const LogicalNodePtr& input) { return ComputeSignature(*input); }));
+std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_checkpoint_id) {
+  const auto format_input = [&](const LogicalNodePtr& input) {
+    return FormatVersion1Signature(*input, start_checkpoint_id);
+  };
+  return fmt::format("{} {{{}}}",
+                     std::visit(NodePrinter(node, /*is_signature=*/true, start_checkpoint_id), node.operation),
+                     FormatList(node.inputs, format_input));
 }
 
 std::string DescribeNode(const LogicalNode& node) {

@@ -19,6 +19,7 @@ class OptionReader {
   explicit OptionReader(const TableDefinition& table) : table_(table) {}
 
   const TableDefinition& table() const { return table_; }
+  const std::set<std::string>& known_keys() const { return known_keys_; }
 
   std::optional<std::string> FindString(const std::string& key);
   std::string GetRequiredString(const std::string& key);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "plan/fingerprint.h"
+
 namespace lockstep {
 namespace {
 
@@ -60,13 +62,6 @@ ExpressionPtr CompareWithTime(const std::string& comparison, const ExpressionPtr
   return MakeCall(comparison, {column, MakeLiteral({Timestamp{local_time}}, kWindowBoundType)});
 }
 
-LogicalNodePtr MarkScans(const LogicalNode& node, uint64_t start_checkpoint_id) {
-  auto copy = std::make_shared<LogicalNode>(node);
-  if (auto* scan = std::get_if<ScanNode>(&copy->operation)) scan->start_checkpoint_id = start_checkpoint_id;
-  for (LogicalNodePtr& input : copy->inputs) input = MarkScans(*input, start_checkpoint_id);
-  return copy;
-}
-
 // From where a node's rows are complete. kMaxWatermark means never.
 struct Completeness {
   int64_t event_time = kMinWatermark;
@@ -77,16 +72,33 @@ int64_t AddDelay(int64_t time, int64_t delay) {
   return time == kMinWatermark || time == kMaxWatermark ? time : time + delay;
 }
 
-// The most that a row's event time can exceed its partition's watermark after it.
-int64_t GetWatermarkDelay(const TableDefinition& table) {
-  const Expression& watermark = *table.watermark;
-  if (watermark.function_name != "-" && watermark.function_name != "+") {
-    if (watermark.kind == Expression::Kind::kColumn) return 0;
-  } else if (const Expression& delay = *watermark.arguments.back();
-             delay.kind == Expression::Kind::kLiteral && delay.type.kind == TypeKind::kIntervalMillis) {
-    return std::abs(delay.literal.Get<int64_t>());
+// Skips the casts that only change a timestamp's declared precision upward.
+const Expression& SkipWideningCasts(const Expression& time) {
+  if (time.function_name != "CAST") return time;
+  const Expression& argument = *time.arguments.front();
+  const bool is_widening = argument.type.kind == time.type.kind && argument.type.precision <= time.type.precision;
+  return is_widening ? SkipWideningCasts(argument) : time;
+}
+
+// Returns an upper bound of `event_time` - `time`.
+std::optional<int64_t> FindMaxDelay(const Expression& cast_time, const Expression& event_time) {
+  static const std::map<std::string, int64_t> kUnitLengths = {
+      {"SECOND", kMillisPerSecond}, {"MINUTE", kMillisPerMinute}, {"HOUR", kMillisPerHour}, {"DAY", kMillisPerDay}};
+  const Expression& time = SkipWideningCasts(cast_time);
+  if (ComputeFingerprint(time) == ComputeFingerprint(SkipWideningCasts(event_time))) return 0;
+  if (time.arguments.size() != 2) return std::nullopt;
+  const std::optional<int64_t> delay = FindMaxDelay(*time.arguments.front(), event_time);
+  const Expression& operand = *time.arguments.back();
+  if (!delay || operand.kind != Expression::Kind::kLiteral || operand.literal.IsNull()) return std::nullopt;
+  if (operand.type.kind == TypeKind::kIntervalMillis && (time.function_name == "-" || time.function_name == "+")) {
+    return *delay + std::abs(operand.literal.Get<int64_t>());
   }
-  throw PlanError(table.location, "the WATERMARK of table '{}' must be its event time minus an interval", table.name);
+  if (time.function_name != "FLOOR") return std::nullopt;
+  const auto unit = kUnitLengths.find(operand.literal.Get<std::string>());
+  if (unit == kUnitLengths.end()) return std::nullopt;
+  // A clock change lengthens a local hour or day.
+  const bool has_clock_changes = time.type.kind == TypeKind::kTimestampLtz && !time.time_zone.IsUtc();
+  return *delay + unit->second - 1 + (has_clock_changes ? 2 * kMillisPerHour : 0);
 }
 
 Completeness AssignWindows(const Completeness& input, const WindowSpec& window) {
@@ -100,15 +112,15 @@ Completeness AssignWindows(const Completeness& input, const WindowSpec& window) 
   return {input.event_time + window.size + slack, start};
 }
 
-Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64_t>& max_watermarks) {
+Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64_t>& max_event_times) {
   if (const auto* scan = std::get_if<ScanNode>(&node.operation)) {
-    const auto watermark = max_watermarks.find(scan->table->table_index);
-    if (watermark == max_watermarks.end() || !scan->table->watermark) return {};
-    return {AddDelay(watermark->second, GetWatermarkDelay(*scan->table) + 1)};
+    const auto event_time = max_event_times.find(scan->table->table_index);
+    if (event_time == max_event_times.end() || !scan->table->watermark) return {};
+    return {AddDelay(event_time->second, 1)};
   }
   Completeness input;
   for (const LogicalNodePtr& child : node.inputs) {
-    const Completeness other = FindCompleteness(*child, max_watermarks);
+    const Completeness other = FindCompleteness(*child, max_event_times);
     input = {std::max(input.event_time, other.event_time), std::max(input.window_start, other.window_start)};
   }
   if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) return AssignWindows(input, assign->window);
@@ -140,10 +152,13 @@ LogicalNodePtr RestrictWindowEnds(const LogicalNodePtr& root, const WindowEndBou
 }
 
 void ApplyQueryStarts(std::span<const QueryStart> starts, LogicalPlan& plan) {
+  if (!starts.empty() && starts.size() != plan.queries.size()) {
+    throw PlanError("the store holds another job: it has {} queries and this job has {}", starts.size(),
+                    plan.queries.size());
+  }
   for (size_t index = 0; index < starts.size(); ++index) {
     const QueryStart& start = starts[index];
     LogicalNodePtr& root = plan.queries.at(index).root;
-    if (start.checkpoint_id != 0) root = MarkScans(*root, start.checkpoint_id);
     if (start.min_window_start == kMinWatermark) continue;
     root = FilterLastOperators(root, [&](const std::optional<WindowColumns>& window) {
       return window ? CompareWithTime(">=", window->start, start.min_window_start) : nullptr;
@@ -159,8 +174,12 @@ bool EmitsRowsAtOnce(const LogicalNode& root) {
   return assign != nullptr ? assign->window.kind != WindowKind::kSession : !FindWindowColumns(root);
 }
 
-int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_watermarks_by_table) {
-  const int64_t window_start = FindCompleteness(root, max_watermarks_by_table).window_start;
+std::optional<int64_t> FindMaxWatermarkDelay(const TableDefinition& table) {
+  return table.watermark ? FindMaxDelay(*table.watermark, *table.event_time) : std::nullopt;
+}
+
+int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_event_times_by_table) {
+  const int64_t window_start = FindCompleteness(root, max_event_times_by_table).window_start;
   if (window_start == kMaxWatermark) {
     throw PlanError(
         root.location,

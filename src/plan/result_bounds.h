@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "plan/logical_plan.h"
@@ -20,14 +21,18 @@ struct QueryStart {
 };
 
 // Makes each query with a start in `starts`, which is by query index and may be empty, keep only the windows from its
-// `min_window_start` on and the results without a window, and gives it state of its own.
+// `min_window_start` on and the results without a window.
 void ApplyQueryStarts(std::span<const QueryStart> starts, LogicalPlan& plan);
 
 // Whether some result is emitted as its input arrives, without waiting for a watermark.
 bool EmitsRowsAtOnce(const LogicalNode& root);
 
-// Returns the least window start from which the query's results are complete although it has missed the rows of each
-// table up to a watermark. A table without an entry is read from its start. Throws PlanError if there is none.
-int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_watermarks_by_table);
+// Returns the most that a row's event time can exceed its WATERMARK value, or std::nullopt if that is unknown.
+std::optional<int64_t> FindMaxWatermarkDelay(const TableDefinition& table);
+
+// Returns the least window start from which the query's results are complete although it has missed rows of each table
+// up to an event time, which is kMaxWatermark if unknown. A table without an entry is read from its start. Throws
+// PlanError if there is none.
+int64_t FindFirstCompleteWindowStart(const LogicalNode& root, const std::map<int, int64_t>& max_event_times_by_table);
 
 }  // namespace lockstep

@@ -33,7 +33,8 @@ struct TableDefinition {
   std::vector<MetadataColumn> metadata_columns;
   ExpressionPtr watermark;  // A timestamp over the stored row, or nullptr.
   std::map<std::string, TableOption> options;
-  TimeZone time_zone;  // The job's zone.
+  TimeZone time_zone;        // The job's zone.
+  ExpressionPtr event_time;  // Over the stored row; nullptr without a watermark.
 };
 
 using TablePtr = std::shared_ptr<const TableDefinition>;
@@ -41,6 +42,12 @@ using TablePtr = std::shared_ptr<const TableDefinition>;
 // A column index in the stored row, followed by one index for each level to descend into: that of a ROW's field, or
 // that of an ARRAY's element, from 0. A missing element is NULL.
 using FieldPath = std::vector<int>;
+
+// Returns the path that a chain of FIELD calls over a column of the stored row reads, or an empty path.
+FieldPath FindFieldPath(const Expression& expression);
+
+// Returns the field's qualified name, for people: two fields can have the same.
+std::string FormatFieldName(const TableDefinition& table, const FieldPath& path);
 
 // Returns the type that the step `index` of a FieldPath reaches from `parent`.
 inline const DataType& GetChildType(const DataType& parent, int index) {

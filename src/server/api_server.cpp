@@ -113,15 +113,28 @@ Reply ReadJob(Node& node, const std::string& name, const std::string& store_loca
   });
 }
 
-Reply SubmitJob(Node& node, const std::string& body) {
+proto::JobSpec ParseSubmission(const std::string& body) {
   const auto limit_depth = [](int depth, Json::parse_event_t, Json&) {
     if (depth > kMaxRequestDepth) throw PlanError("the request body is nested more than {} deep", kMaxRequestDepth);
     return true;
   };
-  const proto::JobSpec spec = DecodeSubmission(Json::parse(body, limit_depth, false));
+  return DecodeSubmission(Json::parse(body, limit_depth, false));
+}
+
+Reply PreviewJob(const proto::JobSpec& spec, const std::string& store_location) {
+  const ChangeReport changes = PreviewAdmission(*OpenObjectStore(store_location), spec, *PlanSubmittedJob(spec));
+  return {200, Json{{"changes", EncodeChangeReport(changes)}}};
+}
+
+Reply SubmitJob(Node& node, const proto::JobSpec& spec) {
   return AskLeader(node, [spec](Leader& leader, const ReplyHandler& reply) {
     leader.SubmitJob(
-        spec, [reply](const proto::JobRecord& record) { reply({202, FormatJobStatus({.record = record})}); },
+        spec,
+        [reply](const Admission& admission) {
+          Json job = FormatJobStatus({.record = admission.record});
+          job["changes"] = EncodeChangeReport(admission.changes);
+          reply({202, job});
+        },
         [reply](const proto::Failure& failure) { reply(MakeFailureReply(failure)); });
   });
 }
@@ -247,7 +260,11 @@ void ApiServer::Start(Node& node) {
                 }));
   server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
-                  return SubmitJob(node, request.body);
+                  return SubmitJob(node, ParseSubmission(request.body));
+                }));
+  server_->Post("/api/v1/dry-run", CreateHandler([this](const Request& request) {
+                  if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
+                  return PreviewJob(ParseSubmission(request.body), options_.store_location);
                 }));
   std::thread([this] { server_->listen_after_bind(); }).detach();
 }

@@ -68,6 +68,21 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
   return spec;
 }
 
+nlohmann::json EncodeChangeReport(const ChangeReport& report) {
+  nlohmann::json changes = nlohmann::json::array();
+  for (const QueryChange& change : report) {
+    changes.push_back({{"sink", change.sink_name}, {"effect", change.effect}, {"description", change.description}});
+  }
+  return changes;
+}
+
+ChangeReport DecodeChangeReport(const nlohmann::json& changes) {
+  ChangeReport report;
+  for (const nlohmann::json& change : changes)
+    report.push_back({change.at("sink"), change.at("effect"), change.at("description")});
+  return report;
+}
+
 std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec) {
   LogicalPlan plan = CompileJob(spec.sql());
   JobConnectors connectors = CreateConnectors(plan, spec.working_directory());

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
 
@@ -16,6 +17,10 @@ inline constexpr int64_t kMaxCheckpointIntervalMs = int64_t{24} * 60 * 60 * 1000
 // and for SQL with a secret, because the store keeps a submitted job's SQL.
 nlohmann::json EncodeSubmission(const proto::JobSpec& spec);
 proto::JobSpec DecodeSubmission(const nlohmann::json& body);
+
+// Convert between a report and the field 'changes' of the reply.
+nlohmann::json EncodeChangeReport(const ChangeReport& report);
+ChangeReport DecodeChangeReport(const nlohmann::json& changes);
 
 // The PlanProvider of a cluster. Throws PlanError for anything unsupported.
 std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec);

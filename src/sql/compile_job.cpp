@@ -111,7 +111,7 @@ class JobCompiler {
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(root, *sink.definition);
     queries_.push_back({sink.definition, RestrictWindowEnds(output, window_end_bounds_), insert.location,
-                        ComputeSignature(*root), output});
+                        FormatVersion1Signature(*root, 0), output});
   }
 
   OptionMap settings_;

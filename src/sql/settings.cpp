@@ -4,10 +4,10 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <array>
 
 #include "common/nearest_name.h"
 #include "expression/row_evaluator.h"
+#include "plan/option_class.h"
 #include "plan/option_reader.h"
 #include "sql/relation/expression_rewrite.h"
 
@@ -22,40 +22,6 @@ constexpr const char* kTickIntervalKey = "pipeline.auto-watermark-interval";
 constexpr const char* kStepOffsetsKey = "lockstep.step-offsets";
 constexpr const char* kWindowEndAfterKey = "lockstep.window-end.after";
 constexpr const char* kWindowEndUntilKey = "lockstep.window-end.until";
-
-// Settings that choose among Flink's legal schedules, or configure its deployment.
-constexpr std::array<std::string_view, 32> kHarmlessPrefixes = {"classloader.",
-                                                                "cluster.",
-                                                                "env.",
-                                                                "execution.",
-                                                                "fs.",
-                                                                "heartbeat.",
-                                                                "high-availability",
-                                                                "jobmanager.",
-                                                                "kubernetes.",
-                                                                "metrics.",
-                                                                "parallelism.",
-                                                                "pipeline.",
-                                                                "rest.",
-                                                                "restart-strategy",
-                                                                "s3.",
-                                                                "security.",
-                                                                "sql-client.",
-                                                                "state.",
-                                                                "table.display.",
-                                                                "table.dml-sync",
-                                                                "table.dynamic-table-options.",
-                                                                "table.exec.async-",
-                                                                "table.exec.local-hash-agg.",
-                                                                "table.exec.mini-batch.",
-                                                                "table.exec.rank.",
-                                                                "table.exec.resource.",
-                                                                "table.exec.sink.keyed-shuffle",
-                                                                "table.exec.uid.",
-                                                                "table.generated-code.",
-                                                                "table.optimizer.",
-                                                                "taskmanager.",
-                                                                "yarn."};
 
 // Settings that change results, with the values that Lockstep implements.
 const std::map<std::string, std::vector<std::string>>& GetRestrictedSettings() {
@@ -73,6 +39,12 @@ const std::map<std::string, std::vector<std::string>>& GetRestrictedSettings() {
 }
 
 void ValidateSetting(const SyntaxName& key, const std::string& value) {
+  if (!ClassifySetting(key.text)) {
+    std::vector<std::string> names = {kTimeZoneKey,       kStateRetentionKey, kIdleTimeoutKey,
+                                      kWindowEndAfterKey, kWindowEndUntilKey, "parallelism.default"};
+    for (const auto& entry : GetRestrictedSettings()) names.push_back(entry.first);
+    throw PlanError(key.location, "the setting '{}' is not supported{}", key.text, SuggestNearestName(key.text, names));
+  }
   if (const auto restricted = GetRestrictedSettings().find(key.text); restricted != GetRestrictedSettings().end()) {
     const std::vector<std::string>& choices = restricted->second;
     if (std::ranges::any_of(choices, [&](const std::string& choice) { return absl::EqualsIgnoreCase(choice, value); }))
@@ -92,13 +64,6 @@ void ValidateSetting(const SyntaxName& key, const std::string& value) {
     if (int32_t offset_count = 0; absl::SimpleAtoi(value, &offset_count) && offset_count > 0) return;
     throw PlanError(key.location, "the setting '{}' needs a positive 32-bit integer, but is '{}'", key.text, value);
   }
-  const auto is_prefix = [&](std::string_view prefix) { return key.text.starts_with(prefix); };
-  if (key.text == kWindowEndAfterKey || key.text == kWindowEndUntilKey) return;
-  if (key.text == kTimeZoneKey || std::ranges::any_of(kHarmlessPrefixes, is_prefix)) return;
-  std::vector<std::string> names = {kTimeZoneKey,       kStateRetentionKey, kIdleTimeoutKey,
-                                    kWindowEndAfterKey, kWindowEndUntilKey, "parallelism.default"};
-  for (const auto& entry : GetRestrictedSettings()) names.push_back(entry.first);
-  throw PlanError(key.location, "the setting '{}' is not supported{}", key.text, SuggestNearestName(key.text, names));
 }
 
 std::string GetSetting(const OptionMap& settings, const std::string& key) {

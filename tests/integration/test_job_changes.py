@@ -92,7 +92,7 @@ def test_kept_queries_are_unaffected_and_new_ones_emit_only_whole_windows(seed, 
 def test_a_changed_query_repeats_no_window(directory, expected_rows):
     write_job(directory, ["bidder_count_10s"])
     run_until_output(directory)
-    write_job(directory, [INSERTS["bidder_count_10s"].replace("COUNT(*)", "-COUNT(*)")])
+    write_job(directory, [INSERTS["bidder_count_10s"].replace("COUNT(*)", "-COUNT(bid_id)")])
     run_lockstep(directory, "run", "job.sql", "--allow-changes")
     rows = read_committed_rows(directory / "output")["bidder_count_10s"]
     assert {get_field(row, "bid_count") > 0 for row in rows} == {False, True}
@@ -189,16 +189,6 @@ def test_a_source_can_be_added_and_removed_but_not_read_again(directory, expecte
     write_job(directory, [SECOND_INSERT], definitions=DEFINITIONS + SECOND_SOURCE)
     run_lockstep(directory, "run", "job.sql")
     assert read_committed_rows(directory / "output")["bidder_count_1m"] == expected_rows["bidder_count_1m"]
-
-
-def test_the_watermark_of_a_table_cannot_change(directory):
-    write_job(directory, ["bidder_count_10s"])
-    run_until_output(directory)
-    write_job(
-        directory, ["bidder_count_10s"], definitions=DEFINITIONS.replace("INTERVAL '4' SECOND", "INTERVAL '1' SECOND")
-    )
-    result = run_lockstep(directory, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
-    assert "WATERMARK of table 'bid' cannot change" in result.stderr
 
 
 def test_a_cutover_cannot_split_a_window_that_is_partly_emitted(directory):

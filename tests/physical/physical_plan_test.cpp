@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <set>
 
+#include "physical/query_nodes.h"
+#include "plan/fingerprint.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -125,6 +127,33 @@ TEST(PhysicalPlanTest, StateIdsDependOnModeAndMeaningButNotOnOtherQueries) {
   EXPECT_THAT(state_ids, IsSubsetOf(CollectStateIds(PlanQueries({std::string(kIntervalJoin), query}))));
   EXPECT_NE(state_ids, CollectStateIds(PlanQueries({query}, {.reference_fraction = 1})));
   EXPECT_NE(state_ids, CollectStateIds(PlanQueries({query + " AND n <= 2"})));
+}
+
+TEST(PhysicalPlanTest, AnAddedQuerySharesOperatorsButNotAccumulatorsWithAnOlderOne) {
+  const PlannerOptions options{.query_starts = {{}, {.checkpoint_id = 7}}};
+  const std::string combined_query = MakeAggregate("a", "CAST(SUM(v) AS DOUBLE)");
+  const PhysicalPlan plan = PlanQueries({combined_query, combined_query}, options);
+  EXPECT_EQ(CountNodes(plan, "Combine"), 1);
+  EXPECT_THAT(CollectStateIds(plan), SizeIs(2));
+  for (const char* window : {"TUMBLE", "SESSION"}) {
+    const std::string query = MakeAggregate("a", "SUM(x)", window);
+    const auto steps = CollectSteps<OperatorStep>(PlanQueries({query, query}, options));
+    ASSERT_THAT(steps, SizeIs(1));
+    ASSERT_THAT(steps[0].state_names, SizeIs(2));
+    EXPECT_NE(steps[0].state_names[0].member_id, steps[0].state_names[1].member_id);
+  }
+}
+
+// Checkpoints store these keys. A failure calls for a new kFingerprintVersion and a migration, not for a new value.
+TEST(PhysicalPlanTest, StateKeysAreStable) {
+  const PhysicalPlan plan =
+      PlanQueries({MakeTopN("sums", "v"), std::string(kIntervalJoin), MakeAggregate("first_rows", "SUM(x * 2)", "HOP"),
+                   MakeAggregate("mixed", "SUM(x)", "SESSION")});
+  FingerprintBuilder keys("keys");
+  for (int index = 0; index < 4; ++index) {
+    for (const StateName& name : ListQueryStateNames(plan, index)) keys.Add(name.key);
+  }
+  EXPECT_EQ(keys.Finish(), "9a3209a5ace413f5a0bdd054465a1401");
 }
 
 TEST(PhysicalPlanTest, TopNNeedsNoOrderIfItSortsByTheUpstreamKey) {

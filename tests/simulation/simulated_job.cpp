@@ -116,7 +116,7 @@ void SimulatedJob::SubmitIfIdle() {
   Node* node = machine_index ? cluster_.FindNode(*machine_index) : nullptr;
   if (node == nullptr) return;
   node->CallLeader([spec = spec_](Leader* leader, const std::string&) {
-    if (leader != nullptr) leader->SubmitJob(spec, [](const proto::JobRecord&) {}, [](const proto::Failure&) {});
+    if (leader != nullptr) leader->SubmitJob(spec, [](const Admission&) {}, [](const proto::Failure&) {});
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "plan/fingerprint.h"
 #include "sql/compile_job.h"
 #include "sql/test_job.h"
 
@@ -10,13 +11,13 @@ namespace {
 
 using testing::ElementsAre;
 
-std::string ComputeJobSignature(const std::string& sql, size_t query_index = 0) {
-  return ComputeSignature(*CompileJob(sql).queries.at(query_index).root);
+std::string ComputeJobFingerprint(const std::string& sql, size_t query_index = 0) {
+  return ComputeFingerprint(*CompileJob(sql).queries.at(query_index).root);
 }
 
 TEST(Statements, SpellingsOfOneJobGiveOnePlan) {
   const std::string tables = "CREATE TABLE a (x INT); CREATE TABLE b (y INT); ";
-  const std::string expected = ComputeJobSignature(tables + "INSERT INTO b SELECT x + 1 FROM a;");
+  const std::string expected = ComputeJobFingerprint(tables + "INSERT INTO b SELECT x + 1 FROM a;");
   for (const std::string& sql : {
            "\xEF\xBB\xBF-- note\r\n" + tables + "\r\n\r\ninsert into b /* note */ select x+1 from a",
            tables + ";; EXECUTE STATEMENT SET BEGIN INSERT INTO b SELECT x + 1 FROM a; END;",
@@ -30,7 +31,7 @@ TEST(Statements, SpellingsOfOneJobGiveOnePlan) {
            tables + "DROP TABLE IF EXISTS c; CREATE TABLE IF NOT EXISTS a (z STRING); INSERT INTO b SELECT x + 1 FROM "
                     "((TABLE a))",
        }) {
-    EXPECT_EQ(ComputeJobSignature(sql), expected) << sql;
+    EXPECT_EQ(ComputeJobFingerprint(sql), expected) << sql;
   }
 }
 
@@ -77,28 +78,34 @@ TEST(Statements, HintDeclaresASeparateTable) {
       "'q') */ t");
   ASSERT_EQ(plan.tables.size(), 2);
   EXPECT_EQ(plan.tables[1]->options.at("path").value, "q");
-  EXPECT_NE(ComputeSignature(*plan.queries[0].root), ComputeSignature(*plan.queries[1].root));
-  EXPECT_EQ(ComputeSignature(*plan.queries[1].root), ComputeSignature(*plan.queries[2].root));
+  EXPECT_NE(ComputeFingerprint(*plan.queries[0].root), ComputeFingerprint(*plan.queries[1].root));
+  EXPECT_EQ(ComputeFingerprint(*plan.queries[1].root), ComputeFingerprint(*plan.queries[2].root));
 }
 
 TEST(Statements, RedeclaredTableHasAnotherSignature) {
   const std::string half = "CREATE TABLE a (x INT); INSERT INTO a SELECT x FROM a; DROP TABLE a;";
-  EXPECT_NE(ComputeJobSignature(half + half, 0), ComputeJobSignature(half + half, 1));
+  EXPECT_NE(ComputeJobFingerprint(half + half, 0), ComputeJobFingerprint(half + half, 1));
 }
 
-TEST(Statements, SignatureIgnoresOrderOfDeclarationsButNotTheWatermark) {
-  const std::string sink = "CREATE TABLE b (n BIGINT);";
-  const std::string insert = "INSERT INTO b SELECT COUNT(x) FROM a GROUP BY TUMBLE(ts, INTERVAL '1' SECOND)";
-  const std::string expected =
-      ComputeJobSignature("CREATE TABLE a (x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts);" + sink + insert);
-  EXPECT_EQ(
-      ComputeJobSignature(
-          sink + "CREATE TABLE a (y INT, x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('k' = 'v');" + insert),
-      expected);
-  EXPECT_NE(
-      ComputeJobSignature("CREATE TABLE a (x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);" +
-                          sink + insert),
-      expected);
+TEST(Statements, FingerprintIgnoresDeclarationsThatStateDoesNotDependOn) {
+  const auto compute_fingerprint = [](const std::string& columns, const std::string& other_table = "") {
+    return ComputeJobFingerprint(
+        other_table + "CREATE TABLE a (" + columns +
+        "); CREATE TABLE b AS SELECT SUM(x) AS total "
+        "FROM TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' MINUTE) GROUP BY window_start, window_end");
+  };
+  const std::string expected = compute_fingerprint("x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts");
+  for (const char* columns : {"unused STRING, x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts",
+                              "x INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND",
+                              "x INT, t1 TIMESTAMP(3), t2 TIMESTAMP(3), ts AS COALESCE(t1, t2), WATERMARK FOR ts AS ts",
+                              "t1 TIMESTAMP(3), t2 TIMESTAMP(3), ts AS COALESCE(t1, t2), x INT, WATERMARK FOR ts AS ts",
+                              "ts TIMESTAMP(3), x INT, WATERMARK FOR ts AS ts",
+                              "x INT, t STRING, ts AS CAST(t AS TIMESTAMP(0)), WATERMARK FOR ts AS ts",
+                              "x INT, r ROW<u INT, t TIMESTAMP(3)>, ts AS r.t, WATERMARK FOR ts AS ts"}) {
+    EXPECT_EQ(compute_fingerprint(columns, "CREATE TABLE other (y INT);"), expected) << columns;
+  }
+  EXPECT_NE(compute_fingerprint("x BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts"), expected);
+  EXPECT_NE(compute_fingerprint("y INT, x AS y + 1, ts TIMESTAMP(3), WATERMARK FOR ts AS ts"), expected);
 }
 
 TEST(Statements, ExpandsEnvironmentVariablesAndUnicodeEscapes) {

@@ -181,7 +181,10 @@ BoundTable BindTable(CreateTableStatement statement, int table_index, const Time
   scan_operation.table = table;
   const RelationPtr scan = MakeRelation(std::move(scan_operation), {}, location);
   ProjectRelation project = BindDeclaredColumns(statement, *scan, time_zone);
-  if (statement.watermark) table->watermark = BindWatermark(*statement.watermark, *scan, time_zone, project);
+  if (statement.watermark) {
+    table->watermark = BindWatermark(*statement.watermark, *scan, time_zone, project);
+    table->event_time = project.expressions[project.event_time_column];
+  }
   return {std::move(statement), table, MakeRelation(std::move(project), {scan}, location)};
 }
 

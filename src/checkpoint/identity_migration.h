@@ -1,0 +1,15 @@
+#pragma once
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+// Brings a manifest of fingerprint version 1 to the current version, and returns whether it was one. Its state stays in
+// place: the spec gains the names under which the checkpoint has it, so the job must be planned again.
+//
+// Version 1 stored only hashes of display text, so only the queries that `plan` has unchanged get a fingerprint. It
+// stored no options, so those of `plan` are taken as the saved ones. Throws PlanError for a later version.
+bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest);
+
+}  // namespace lockstep

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "checkpoint/change_report.h"
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+// Decides which queries of `plan` continue one of the manifest's, and where the others start. Records that in `spec`,
+// and renumbers the manifest's values by query. The manifest must have the saved spec and identity, and the positions
+// from which `plan` reads. Throws PlanError if a query could emit a row twice or a window in part.
+ChangeReport ChangeQueries(const PhysicalPlan& plan, proto::JobSpec& spec, proto::Manifest& manifest);
+
+}  // namespace lockstep

@@ -1,0 +1,45 @@
+#include "physical/signature_scheme.h"
+
+#include <algorithm>
+
+#include "physical/node_properties.h"
+#include "plan/fingerprint.h"
+
+namespace lockstep {
+namespace {
+
+bool ContainsStatefulNode(const LogicalNode& node) {
+  return IsStateful(node) ||
+         std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return ContainsStatefulNode(*input); });
+}
+
+std::string IdentifyNode(const LogicalNode& node, uint64_t start_checkpoint_id) {
+  return FingerprintBuilder("started node")
+      .Add(ComputeFingerprint(node), ContainsStatefulNode(node) ? start_checkpoint_id : 0)
+      .Finish();
+}
+
+std::string IdentifySubtree(const LogicalNode& root, uint64_t start_checkpoint_id) {
+  FingerprintBuilder builder("subtree");
+  builder.Add(IsStateful(root) ? IdentifyNode(root, start_checkpoint_id) : "");
+  for (const LogicalNodePtr& input : root.inputs) builder.Add(IdentifySubtree(*input, start_checkpoint_id));
+  return builder.Finish();
+}
+
+std::string FormatVersion1Expression(const Expression& expression, std::span<const std::string> column_signatures) {
+  if (column_signatures.empty()) return ToString(expression);
+  return ToString(*ReplaceColumns(std::make_shared<Expression>(expression), [&](const Expression& column) {
+    return std::make_shared<Expression>(Expression{.kind = Expression::Kind::kCall,
+                                                   .type = column.type,
+                                                   .function_name = "$" + column_signatures[column.column_index]});
+  }));
+}
+
+}  // namespace
+
+const SignatureScheme kFingerprintScheme = {IdentifyNode, IdentifySubtree, ComputeFieldFingerprint, ComputeFingerprint};
+
+const SignatureScheme kVersion1Scheme = {FormatVersion1Signature, FormatVersion1Signature, FormatFieldName,
+                                         FormatVersion1Expression};
+
+}  // namespace lockstep

@@ -1,0 +1,240 @@
+#include "plan/fingerprint.h"
+
+#include <xxhash.h>
+
+#include "plan/surrogate_marker.h"
+
+namespace lockstep {
+namespace {
+
+using Fingerprints = std::vector<std::string>;
+
+// Columns are identified apart from rows, so that a projection that only copies columns changes no fingerprint.
+struct Lineage {
+  std::string rows;
+  Fingerprints columns;
+};
+
+// `find_column` returns the fingerprint of a subexpression that is an input column, and otherwise an empty string.
+template <typename FindColumn>
+std::string HashExpression(const Expression& expression, const FindColumn& find_column) {
+  if (std::string column = find_column(expression); !column.empty()) return column;
+  LOCKSTEP_CHECK(expression.kind != Expression::Kind::kColumn, "column {} has no fingerprint", expression.column_index);
+  if (expression.kind == Expression::Kind::kLiteral) {
+    std::string bytes;
+    ByteWriter writer(bytes);
+    WriteValue(expression.literal, writer);
+    return FingerprintBuilder("literal").Add(expression.type, bytes).Finish();
+  }
+  FingerprintBuilder builder("call");
+  builder.Add(expression.function_name, expression.type,
+              expression.time_zone.IsUtc() ? "" : expression.time_zone.name());
+  for (const ExpressionPtr& argument : expression.arguments) {
+    // The order of strings depends on `is_serialized`.
+    builder.Add(HashExpression(*argument, find_column),
+                argument->type.kind == TypeKind::kString && argument->is_serialized);
+  }
+  return builder.Finish();
+}
+
+std::string HashStoredRowExpression(const ExpressionPtr& expression, const TableDefinition& table) {
+  if (expression == nullptr) return "";
+  return HashExpression(*expression, [&](const Expression& part) {
+    const FieldPath path = FindFieldPath(part);
+    return path.empty() ? "" : ComputeFieldFingerprint(table, path);
+  });
+}
+
+// Adds the parameters of an operation. A structured binding stops compiling when its struct gains a member.
+class OperationHasher {
+ public:
+  explicit OperationHasher(FingerprintBuilder& builder) : builder_(builder) {}
+
+  void operator()(const UnionNode& /*node*/) { builder_.Add("union"); }
+
+  void operator()(const WindowAssignNode& node) {
+    const auto& [window, time_column, key_columns] = node;
+    builder_.Add("window assign", time_column, key_columns);
+    AddWindow(window);
+  }
+
+  void operator()(const WindowAggregateNode& node) {
+    const auto& [window, time_column, key_columns, aggregates] = node;
+    builder_.Add("window aggregate", time_column, key_columns);
+    AddWindow(window);
+    for (const auto& [function, argument_column, filter_column, is_distinct, delimiter, result_type] : aggregates) {
+      builder_.Add(function, argument_column, filter_column, is_distinct, delimiter, result_type);
+    }
+  }
+
+  void operator()(const WindowTopNNode& node) {
+    const auto& [window, key_columns, sort_columns, first_rank, last_rank, sorts_by_event_time] = node;
+    builder_.Add("window top-n", key_columns, first_rank, last_rank);
+    AddWindow(window);
+    for (const auto& [column, is_descending, has_nulls_first] : sort_columns) {
+      builder_.Add(column, is_descending, has_nulls_first);
+    }
+  }
+
+  void operator()(const WindowDeduplicateNode& node) {
+    const auto& [window, key_columns, time_column, keeps_last] = node;
+    builder_.Add("window deduplicate", key_columns, time_column, keeps_last);
+    AddWindow(window);
+  }
+
+  void operator()(const DeduplicateNode& node) {
+    const auto& [key_columns, time_column] = node;
+    builder_.Add("deduplicate", key_columns, time_column);
+  }
+
+  void operator()(const WindowJoinNode& node) {
+    const auto& [condition, left_window, right_window] = node;
+    builder_.Add("window join");
+    AddWindow(left_window);
+    AddWindow(right_window);
+    AddCondition(condition);
+  }
+
+  void operator()(const IntervalJoinNode& node) {
+    const auto& [condition, left_time_column, right_time_column, lower_bound, upper_bound] = node;
+    builder_.Add("interval join", left_time_column, right_time_column, lower_bound, upper_bound);
+    AddCondition(condition);
+  }
+
+ private:
+  void AddWindow(const WindowSpec& window) {
+    const auto& [kind, size, step, offset, is_legacy, time_zone] = window;
+    builder_.Add(kind, size, step, offset, is_legacy, time_zone.IsUtc() ? "" : time_zone.name());
+  }
+
+  void AddWindow(const AttachedWindow& window) {
+    const auto& [spec, start_column, end_column] = window;
+    AddWindow(spec);
+    builder_.Add(start_column, end_column);
+  }
+
+  void AddCondition(const JoinCondition& condition) {
+    const auto& [type, keys, residual] = condition;
+    builder_.Add(type, residual ? ComputeFingerprint(*residual) : "");
+    for (const auto& [left_column, right_column, matches_null] : keys) {
+      builder_.Add(left_column, right_column, matches_null);
+    }
+  }
+
+  FingerprintBuilder& builder_;
+};
+
+Lineage ComputeLineage(const LogicalNode& node);
+
+// Returns the lineage of `node`, with a constant for each column that is the event time of the scan below its Calcs.
+Lineage ComputeOutputLineage(const LogicalNode& node) {
+  Lineage lineage = ComputeLineage(node);
+  const LogicalNode* source = &node;
+  while (std::holds_alternative<CalcNode>(source->operation)) source = source->inputs.front().get();
+  const auto* scan = std::get_if<ScanNode>(&source->operation);
+  if (scan != nullptr && scan->table->event_time != nullptr) {
+    std::ranges::replace(lineage.columns, HashStoredRowExpression(scan->table->event_time, *scan->table),
+                         FingerprintBuilder("event time").Add(scan->table->event_time->type).Finish());
+  }
+  return lineage;
+}
+
+Lineage ComputeOperationLineage(const ScanNode& scan, const LogicalNode& /*node*/) {
+  Lineage lineage{FingerprintBuilder("scan").Add(scan.table->name).Finish()};
+  for (const FieldPath& path : scan.fields) lineage.columns.push_back(ComputeFieldFingerprint(*scan.table, path));
+  return lineage;
+}
+
+Lineage ComputeOperationLineage(const CalcNode& calc, const LogicalNode& node) {
+  const Lineage input = ComputeLineage(*node.inputs.front());
+  Lineage lineage{input.rows};
+  if (calc.filter) {
+    lineage.rows =
+        FingerprintBuilder("filter").Add(input.rows, ComputeFingerprint(*calc.filter, input.columns)).Finish();
+  }
+  for (const ExpressionPtr& projection : calc.projections) {
+    lineage.columns.push_back(ComputeFingerprint(*projection, input.columns));
+  }
+  return lineage;
+}
+
+// An operator may store its input rows, so all their columns count, in order.
+template <typename Operation>
+Lineage ComputeOperationLineage(const Operation& operation, const LogicalNode& node) {
+  FingerprintBuilder builder("operator");
+  builder.Add(node.inputs.size());
+  for (const LogicalNodePtr& input : node.inputs) {
+    const Lineage lineage = ComputeOutputLineage(*input);
+    builder.Add(lineage.rows, lineage.columns);
+  }
+  OperationHasher{builder}(operation);
+  Lineage lineage{builder.Finish()};
+  for (const Field& field : node.schema) {
+    lineage.columns.push_back(
+        FingerprintBuilder("output").Add(lineage.rows, lineage.columns.size(), field.type).Finish());
+  }
+  return lineage;
+}
+
+Lineage ComputeLineage(const LogicalNode& node) {
+  return std::visit([&](const auto& operation) { return ComputeOperationLineage(operation, node); }, node.operation);
+}
+
+}  // namespace
+
+std::string FingerprintBuilder::Finish() const {
+  const XXH128_hash_t hash = XXH3_128bits(bytes_.data(), bytes_.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+void FingerprintBuilder::AddValue(const DataType& type) {
+  Add(type.kind, type.precision, type.scale, type.fields.size());
+  for (const Field& field : type.fields) Add(field.name, field.type);
+}
+
+std::string ComputeFingerprint(const Expression& expression, std::span<const std::string> column_fingerprints) {
+  return HashExpression(expression, [&](const Expression& part) -> std::string {
+    if (part.kind != Expression::Kind::kColumn) return "";
+    if (column_fingerprints.empty()) return FingerprintBuilder("column").Add(part.column_index).Finish();
+    LOCKSTEP_CHECK(part.column_index < std::ssize(column_fingerprints), "column {} of an input with {} columns",
+                   part.column_index, column_fingerprints.size());
+    return column_fingerprints[part.column_index];
+  });
+}
+
+std::string ComputeFingerprint(const LogicalNode& node) {
+  const Lineage lineage = ComputeOutputLineage(node);
+  return FingerprintBuilder("node").Add(lineage.rows, lineage.columns).Finish();
+}
+
+std::string ComputeStateFingerprint(const LogicalNode& root) {
+  if (std::holds_alternative<CalcNode>(root.operation)) return ComputeStateFingerprint(*root.inputs.front());
+  if (!std::holds_alternative<UnionNode>(root.operation)) return ComputeLineage(root).rows;
+  FingerprintBuilder builder("branches");
+  for (const LogicalNodePtr& input : root.inputs) builder.Add(ComputeStateFingerprint(*input));
+  return builder.Finish();
+}
+
+std::string ComputeFieldFingerprint(const TableDefinition& table, const FieldPath& path) {
+  const auto metadata_index = path.front() - std::ssize(table.physical_columns);
+  const bool is_metadata = metadata_index >= 0;
+  const DataType* type =
+      is_metadata ? &table.metadata_columns.at(metadata_index).type : &table.physical_columns[path.front()].type;
+  FingerprintBuilder builder(is_metadata ? "metadata" : "field");
+  builder.Add(is_metadata ? table.metadata_columns[metadata_index].key : table.physical_columns[path.front()].name,
+              path.size(), path.back() == kSurrogateMarker);
+  for (const int index : RemoveSurrogateMarker(path).subspan(1)) {
+    builder.Add(type->kind);
+    type->kind == TypeKind::kArray ? builder.Add(index) : builder.Add(type->fields.at(index).name);
+    type = &GetChildType(*type, index);
+  }
+  return builder.Add(*type).Finish();
+}
+
+std::string ComputeWatermarkFingerprint(const TableDefinition& table) {
+  return FingerprintBuilder("watermark")
+      .Add(HashStoredRowExpression(table.event_time, table), HashStoredRowExpression(table.watermark, table))
+      .Finish();
+}
+
+}  // namespace lockstep

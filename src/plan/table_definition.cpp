@@ -1,0 +1,31 @@
+#include "plan/table_definition.h"
+
+#include <algorithm>
+
+#include "plan/surrogate_marker.h"
+
+namespace lockstep {
+
+FieldPath FindFieldPath(const Expression& expression) {
+  if (expression.kind == Expression::Kind::kColumn) return {expression.column_index};
+  if (expression.function_name != "FIELD") return {};
+  FieldPath path = FindFieldPath(*expression.arguments[0]);
+  const std::vector<Field>& fields = expression.arguments[0]->type.fields;
+  const auto* name = std::get_if<std::string>(&expression.arguments[1]->literal.data);
+  if (path.empty() || name == nullptr) return {};
+  path.push_back(static_cast<int>(std::ranges::find(fields, *name, &Field::name) - fields.begin()));
+  return path;
+}
+
+std::string FormatFieldName(const TableDefinition& table, const FieldPath& path) {
+  const auto metadata_index = path.front() - std::ssize(table.physical_columns);
+  Field field = metadata_index < 0
+                    ? table.physical_columns[path.front()]
+                    : Field{table.metadata_columns[metadata_index].name, table.metadata_columns[metadata_index].type};
+  for (const int index : RemoveSurrogateMarker(path).subspan(1)) {
+    field = {field.name + FormatPathStep(field.type, index), GetChildType(field.type, index)};
+  }
+  return path.back() == kSurrogateMarker ? field.name + " with surrogates" : field.name;
+}
+
+}  // namespace lockstep
