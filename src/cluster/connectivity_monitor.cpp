@@ -9,9 +9,9 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kMinSilence{1000};
 constexpr int kRequestPauseTicks = CountTicks(1500);
-// The suspect probes after the witness and waits longer, so that a server which is merely slow does not fail it alone.
-constexpr milliseconds kWitnessTimeout{500};
-constexpr milliseconds kSuspectTimeout{1000};
+// The direct probe follows the indirect one and waits longer, so that a slow server does not fail only the direct one.
+constexpr milliseconds kIndirectProbeTimeout{500};
+constexpr milliseconds kDirectProbeTimeout{1000};
 // The server may be gone for good, or the job may no longer use it.
 constexpr Duration kMaxStandbyTime = std::chrono::minutes(10);
 
@@ -41,12 +41,12 @@ void ConnectivityMonitor::HandleTick(const proto::View& view) {
       probe.set_table_index(table_index);
       probe.set_host(address->host);
       probe.set_port(address->port);
-      return AskWitness(view, probe);
+      return RequestIndirectProbe(view, probe);
     }
   }
 }
 
-void ConnectivityMonitor::AskWitness(const proto::View& view, const proto::ServerProbe& probe) {
+void ConnectivityMonitor::RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe) {
   pause_tick_count_ = kRequestPauseTicks;
   auto index = static_cast<int>(context_.random() % (view.members_size() - 1));
   if (view.members(index).node_id() == context_.member.node_id()) index = view.members_size() - 1;
@@ -57,17 +57,17 @@ void ConnectivityMonitor::AskWitness(const proto::View& view, const proto::Serve
 }
 
 void ConnectivityMonitor::HandleMessage(const Endpoint& sender, const proto::ControlMessage& message) {
-  message.has_probe_server() ? ServeAsWitness(sender, message) : ConfirmLoss(message.server_reached());
+  message.has_probe_server() ? HandleProbeRequest(sender, message) : ConfirmLoss(message.server_reached());
 }
 
-void ConnectivityMonitor::ServeAsWitness(const Endpoint& sender, const proto::ControlMessage& request) {
+void ConnectivityMonitor::HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request) {
   const proto::ServerProbe& probe = request.probe_server();
   const std::shared_ptr<const ServerMonitor> monitor = FindMonitor(probe);
   if (monitor == nullptr) return;
   proto::ControlMessage response;
   response.set_view_id(request.view_id());
   *response.mutable_server_reached() = probe;
-  scope_.RunBlocking([monitor, probe] { return monitor->ProbeServer({probe.host(), probe.port()}, kWitnessTimeout); },
+  scope_.RunBlocking([monitor, probe] { return monitor->ProbeServer({probe.host(), probe.port()}, kIndirectProbeTimeout); },
                      [this, sender, response](bool is_reached) {
                        if (is_reached) links_.SendControl(sender, response);
                      },
@@ -80,7 +80,7 @@ void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {
   const Standby::HealthCheck is_healthy = [monitor, probe, &environment = context_.environment,
                                            deadline = context_.environment.GetMonotonicTime() + kMaxStandbyTime] {
     return environment.GetMonotonicTime() > deadline ||
-           monitor->ProbeServer({probe.host(), probe.port()}, kSuspectTimeout);
+           monitor->ProbeServer({probe.host(), probe.port()}, kDirectProbeTimeout);
   };
   scope_.RunBlocking(
       is_healthy,

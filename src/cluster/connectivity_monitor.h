@@ -21,8 +21,8 @@ class ConnectivityMonitor {
   void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);
 
  private:
-  void AskWitness(const proto::View& view, const proto::ServerProbe& probe);
-  void ServeAsWitness(const Endpoint& sender, const proto::ControlMessage& request);
+  void RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe);
+  void HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request);
   void ConfirmLoss(const proto::ServerProbe& probe);
   std::shared_ptr<const ServerMonitor> FindMonitor(const proto::ServerProbe& probe) const;
 

@@ -21,7 +21,7 @@ bool Membership::Contains(uint64_t node_id) const {
 bool Membership::AddJoining(const proto::Member& member) {
   const auto history = histories_.find(member.node_id());
   if (history != histories_.end() && environment_.GetMonotonicTime() < history->second.readmission_time) {
-    history->second.accuser_id = 0;
+    history->second.reporter_id = 0;
     return false;
   }
   return member.weight() > 0 && joining_.emplace(member.node_id(), member).second;
@@ -57,20 +57,20 @@ uint64_t Membership::ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id)
   const uint64_t leader_id = members_.front().node_id();
   if (reporter_id == leader_id) return suspect_id;
   if (suspect_id == leader_id) return reporter_id;
-  ForgiveAccusers();
+  ClearFailureReports();
   const int reporter_count = ++RecordFailure(reporter_id).failed_link_count;
   History& suspect = RecordFailure(suspect_id);
   if (reporter_count > ++suspect.failed_link_count) return reporter_id;
-  suspect.accuser_id = reporter_id;
+  suspect.reporter_id = reporter_id;
   return suspect_id;
 }
 
-// A suspect that did not ask to join during its exclusion was dead or paused, which says nothing about its accuser.
-void Membership::ForgiveAccusers() {
+// A suspect that did not ask to join during its exclusion was dead or paused, which says nothing about its reporter.
+void Membership::ClearFailureReports() {
   for (auto& [node_id, history] : histories_) {
     if (environment_.GetMonotonicTime() < history.readmission_time) continue;
-    const auto accuser = histories_.find(std::exchange(history.accuser_id, 0));
-    if (accuser != histories_.end()) --accuser->second.failed_link_count;
+    const auto reporter = histories_.find(std::exchange(history.reporter_id, 0));
+    if (reporter != histories_.end()) --reporter->second.failed_link_count;
   }
 }
 

@@ -42,14 +42,14 @@ class Membership {
   struct History {
     int failed_link_count = 0;
     int exclusion_count = 0;
-    uint64_t accuser_id = 0;  // Who reported it, until it shows that it is alive.
+    uint64_t reporter_id = 0;  // Who reported it, until it shows that it is alive.
     Duration last_failure_time{};
     Duration readmission_time{};
   };
 
   History& RecordFailure(uint64_t node_id);
   void RemoveMember(uint64_t node_id);
-  void ForgiveAccusers();
+  void ClearFailureReports();
 
   const Environment& environment_;
   std::vector<proto::Member> members_;

@@ -314,7 +314,7 @@ void Node::HandleUnreachablePeer(uint64_t node_id, bool is_timeout) {
   if (leader_ != nullptr) return leader_->HandleUnreachableNode(context_.member.node_id(), node_id, !is_timeout);
   const bool is_leader = node_id == last_view_.members(0).node_id();
   if (is_leader && !is_timeout) election_.PresumeLeaderDead(last_view_.term());
-  // A node that hears nobody is itself at fault, and must not accuse others.
+  // A node that hears nobody is itself at fault, and must not report others.
   if (node_id == channel_->GetParentId() || (is_timeout && is_parent_silent)) return AbandonView();
   proto::Report report;
   report.set_unreachable_node_id(node_id);
