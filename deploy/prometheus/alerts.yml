@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: The watermark of table {{ $labels.table }} in job {{ $labels.job_name }} has stopped.
           description: No window closes. The status page names the partition; check its producer, or set an idle timeout.
+      - alert: LockstepConnectorUnavailable
+        expr: max by (job, job_name, kind) (lockstep_job_warnings{kind=~"sink|source"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A {{ $labels.kind }} of job {{ $labels.job_name }} is unreachable or slow.
+          description: '"lockstep status" names the table and the error.'
       - alert: LockstepOutputDelayed
         expr: max by (job, job_name) (lockstep_query_output_lag_seconds) > 300
         for: 5m

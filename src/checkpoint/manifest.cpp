@@ -116,6 +116,19 @@ void SetPartitions(proto::Manifest& manifest, int table_index, const std::vector
   }
 }
 
+std::vector<int64_t> GetResumeOffsets(const proto::Manifest& manifest, int table_index) {
+  std::vector<int64_t> offsets(GetPartitions(manifest, table_index).size(), -1);
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.table_index() != table_index) continue;
+    int64_t& offset = offsets.at(progress.partition_index());
+    // The position after a record's last row still has that record's offset.
+    const int64_t next_offset = GetOffset(progress.position() - 1) + 1;
+    if (offset < 0 || next_offset < offset) offset = next_offset;
+  }
+  std::ranges::replace(offsets, -1, 0);
+  return offsets;
+}
+
 InputCounts CountInput(const proto::Manifest& manifest) {
   std::map<int64_t, InputCounts> partition_counts;
   for (const proto::PartitionProgress& progress : manifest.progress()) {

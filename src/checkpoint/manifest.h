@@ -32,6 +32,9 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state);
 std::vector<PartitionInfo> GetPartitions(const proto::Manifest& manifest, int table_index);
 void SetPartitions(proto::Manifest& manifest, int table_index, const std::vector<PartitionInfo>& partitions);
 
+// Returns, by partition index, the least offset of which some pipeline has consumed no row; 0 before any checkpoint.
+std::vector<int64_t> GetResumeOffsets(const proto::Manifest& manifest, int table_index);
+
 struct InputCounts {
   uint64_t row_count = 0;
   uint64_t malformed_record_count = 0;

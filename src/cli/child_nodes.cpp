@@ -50,6 +50,9 @@ ChildNodes::ChildNodes(NodeConfiguration configuration, int node_count) : config
 }
 
 void ChildNodes::Spawn(int child_index) {
+  if (configuration_.api && (child_index > 0 || configuration_.api->listen_address.port == 0)) {
+    api_ports_.try_emplace(child_index, configuration_.api->listen_address.host);
+  }
   std::array<int, 2> pipe_descriptors{};
   std::fflush(nullptr);
   const pid_t parent_id = getpid();
@@ -66,7 +69,7 @@ void ChildNodes::RunChild(int child_index, pid_t parent_id, int error_descriptor
   int status = 0;
   try {
     NodeConfiguration configuration = configuration_;
-    if (configuration.api && child_index > 0) configuration.api->listen_address.port = 0;
+    if (api_ports_.contains(child_index)) configuration.api->listen_address.port = api_ports_.at(child_index).port();
     RunNode(std::move(configuration));
   } catch (const std::exception& error) {
     status = GetExitStatus(error);

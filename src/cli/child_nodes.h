@@ -8,6 +8,7 @@
 #include <string>
 
 #include "cli/node_process.h"
+#include "cli/reserved_port.h"
 
 namespace lockstep {
 
@@ -37,7 +38,8 @@ class ChildNodes {
   ChildNodes& operator=(const ChildNodes&) = delete;
   ~ChildNodes() { KillAll(); }
 
-  // Only child 0 uses the configured API port.
+  // Only child 0 uses the configured API port. A replacement has the port of its predecessor, so that open status pages
+  // and scrapers find it.
   void Spawn(int child_index);
 
   bool IsEmpty() const { return children_.empty(); }
@@ -65,6 +67,7 @@ class ChildNodes {
 
   NodeConfiguration configuration_;
   std::map<pid_t, Child> children_;
+  std::map<int, ReservedPort> api_ports_;  // By child index.
   ResourceUsage usage_;
   bool is_stopping_ = false;
 };

@@ -17,9 +17,11 @@ constexpr uint64_t kMinMemoryLimit = uint64_t{1} << 10;
 
 void JobArguments::AddTo(CLI::App& command) {
   command.add_option("job", path, "The SQL file")->required()->type_name("JOB.sql");
-  command.add_option("--checkpoint-interval", checkpoint_interval, "Time between checkpoints, which release output")
-      ->type_name("DURATION")
-      ->capture_default_str();
+  command
+      .add_option("--checkpoint-interval", checkpoint_interval,
+                  "Time between checkpoints, which release output (default: the job's "
+                  "execution.checkpointing.interval, or 10s)")
+      ->type_name("DURATION");
   command.add_option("--operators", operators, "Whether native operators replace the reference's")
       ->check(CLI::IsMember({"native", "reference"}))
       ->capture_default_str();
@@ -34,13 +36,13 @@ void JobArguments::AddTo(CLI::App& command) {
 }
 
 proto::JobSpec JobArguments::CreateSpec() const {
-  const std::optional<int64_t> interval_ms = ParseDurationMs(checkpoint_interval);
-  if (!interval_ms || *interval_ms < 1 || *interval_ms > kMaxCheckpointIntervalMs) {
+  const int64_t interval_ms = ParseDurationMs(checkpoint_interval).value_or(0);
+  if (!checkpoint_interval.empty() && (interval_ms < 1 || interval_ms > kMaxCheckpointIntervalMs)) {
     throw PlanError("--checkpoint-interval must be a duration from 1ms to 24h, such as 200ms or 10s, not '{}'",
                     checkpoint_interval);
   }
   proto::JobSpec spec;
-  spec.set_checkpoint_interval_ms(*interval_ms);
+  spec.set_checkpoint_interval_ms(interval_ms);
   spec.set_batch_size(batch_size);
   spec.set_allows_changes(allows_changes);
   const bool is_path = !savepoint_location.empty() && !savepoint_location.starts_with("s3://");

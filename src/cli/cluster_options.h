@@ -16,7 +16,7 @@ inline constexpr const char* kDefaultStore = ".lockstep";
 // How a job runs.
 struct JobArguments {
   std::string path;
-  std::string checkpoint_interval = "10s";
+  std::string checkpoint_interval;  // If empty, the spec has 0; see ResolveCheckpointInterval.
   std::string operators = "native";
   uint64_t batch_size = 0;
   bool allows_changes = false;

@@ -17,6 +17,7 @@
 #include "cli/progress_line.h"
 #include "cluster/job_admission.h"
 #include "reference/driver/override_text.h"
+#include "server/job_submission.h"
 #include "server/status_json.h"
 
 namespace lockstep {
@@ -67,7 +68,7 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
                    std::chrono::duration<double> elapsed_time) {
   nlohmann::json report = FormatJobStatus(status);
   const ResourceUsage own_usage = GetOwnResourceUsage();
-  report.erase("attempt");
+  for (const char* key : {"attempt", "warnings", "unread_records"}) report.erase(key);
   report["cpu_seconds"] = own_usage.cpu_seconds + child_usage.cpu_seconds;
   report["peak_rss_bytes"] = own_usage.peak_rss_bytes + child_usage.peak_rss_bytes;
   report["wall_seconds"] = elapsed_time.count();
@@ -106,6 +107,11 @@ void RunJob(const RunArguments& arguments) {
   spec.set_reference_fraction(std::max(spec.reference_fraction(), arguments.planner.reference_fraction));
   spec.set_planner_seed(arguments.planner.seed);
   const JobFile job = LoadJobFile(arguments.job.path);
+  try {
+    ResolveCheckpointInterval(job.plan, spec);
+  } catch (const PlanError& error) {
+    throw QuoteJobFile(job, error);
+  }
   std::optional<OverridesByPartition> replayed_overrides;
   if (!arguments.override_path.empty()) {
     const std::vector<WatermarkOverride> overrides = ReadOverrideFile(job.plan, arguments.override_path);

@@ -26,10 +26,12 @@ std::string FormatBytes(const Json& value) {
 
 std::string FormatTime(const Json& value) { return value.is_null() ? "-" : FormatWatermark(value); }
 
+std::string FormatRecordCount(const Json& value) { return value.is_null() ? "?" : value.dump(); }
+
 std::string FormatAttemptText(const Json& attempt) {
   std::string text =
       fmt::format("  now: {:.0f} events/s; unread {} records, {}; {} open groups in {}; {} unpublished\n",
-                  attempt["input_events_per_second"].get<double>(), attempt["unread_records"].dump(),
+                  attempt["input_events_per_second"].get<double>(), FormatRecordCount(attempt["unread_records"]),
                   FormatBytes(attempt["unread_bytes"]), attempt["open_groups"].dump(),
                   FormatBytes(attempt["state_bytes"]), FormatBytes(attempt["unpublished_bytes"]));
   if (const Json& checkpoint = attempt["last_checkpoint"]; !checkpoint.is_null()) {
@@ -64,12 +66,19 @@ std::string FormatQueriesText(const Json& queries) {
 std::string FormatJobText(const Json& job) {
   std::string text = fmt::format("Job '{}': {}\n", FormatText(job["name"]), FormatText(job["state"]));
   if (!job["error"].is_null()) text += fmt::format("  error: {}\n", FormatText(job["error"]));
+  for (const Json& warning : job.value("warnings", Json::array())) {
+    text += fmt::format("  warning: table '{}': {}\n", FormatText(warning["table"]), FormatText(warning["message"]));
+  }
   if (!job.contains("queries")) return text;
   text += fmt::format(
       "  at checkpoint {}: {} input events, {} output rows, {} late rows, {} malformed records, {} recoveries\n",
       job["checkpoint_count"].dump(), job["input_events"].dump(), job["output_rows"].dump(), job["late_rows"].dump(),
       job["malformed_records"].dump(), job["recovery_count"].dump());
-  if (!job["attempt"].is_null()) text += FormatAttemptText(job["attempt"]);
+  if (!job["attempt"].is_null()) {
+    text += FormatAttemptText(job["attempt"]);
+  } else if (job["state"] != "finished" && !job.value("unread_records", Json()).is_null()) {
+    text += fmt::format("  now: unread {} records\n", job["unread_records"].dump());
+  }
   return text + "\n" + FormatQueriesText(job["queries"]);
 }
 
@@ -82,6 +91,10 @@ std::string FormatClusterText(const Json& cluster) {
   }
   std::string text = fmt::format("Cluster: {} node(s), {} job(s)\n", cluster["nodes"].size(), cluster["jobs"].size());
   text += FormatTable(rows);
+  for (const Json& node : cluster.value("lost_nodes", Json::array())) {
+    text += fmt::format("  lost node {} ({}) at {} UTC: {}\n", FormatText(node["id"]), FormatText(node["address"]),
+                        FormatTime(node["time"]), FormatText(node["reason"]));
+  }
   for (const Json& job : cluster["jobs"]) text += "\n" + FormatJobText(job);
   return text;
 }

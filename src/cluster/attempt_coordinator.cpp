@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
 constexpr Duration kMinPauseAfterRestore = std::chrono::seconds(1);
+constexpr Duration kRateWindow = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -33,10 +34,12 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       tracker_(
           context, job.plan, GetRecord(), node_count, job.manifest, [this] { CheckDrained(); },
           [this](const proto::Failure& failure) { ReportFailure(failure); }),
+      offset_committer_(context, *job.plan, [this] { CheckDrained(); }),
       is_draining_(job.manifest->is_final()),
-      metrics_time_(context.environment.GetMonotonicTime()),
+      input_row_counts_{{context.environment.GetMonotonicTime(), 0}},
       timer_scope_(context.executor),
       scope_(context.executor) {
+  if (is_draining_) offset_committer_.CommitCheckpoint(job.manifest);
   const bool is_restored = IsRestored(GetRecord(), *job.manifest);
   if (is_restored) recovery_end_time_ = context.environment.GetMonotonicTime() + kRecoveryPeriod;
   ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
@@ -128,6 +131,7 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   spdlog::debug("job '{}': saved checkpoint {} ({} bytes) in {} ms", job_.name, job_.manifest->checkpoint_id(),
                 written_bytes_, duration / std::chrono::milliseconds(1));
   tracker_.SetManifest(job_.manifest);
+  offset_committer_.CommitCheckpoint(job_.manifest);
   proto::Command command;
   command.set_attempt_id(attempt_id_);
   command.mutable_commit_checkpoint()->set_checkpoint_id(job_.manifest->checkpoint_id());
@@ -158,7 +162,8 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
 }
 
 void AttemptCoordinator::CheckDrained() {
-  if (is_draining_ && !is_checkpointing_ && tracker_.IsComplete()) scope_.Post(callbacks_.on_drained);
+  if (is_draining_ && !is_checkpointing_ && tracker_.IsComplete() && !offset_committer_.IsPending())
+    scope_.Post(callbacks_.on_drained);
 }
 
 void AttemptCoordinator::ReportFailure(const proto::Failure& failure) {
@@ -167,10 +172,8 @@ void AttemptCoordinator::ReportFailure(const proto::Failure& failure) {
 
 void AttemptCoordinator::HandleMetrics(const proto::AttemptMetrics& metrics) {
   const Duration now = context_.environment.GetMonotonicTime();
-  const double seconds = std::chrono::duration<double>(now - std::exchange(metrics_time_, now)).count();
-  if (seconds > 0 && metrics.input_row_count() >= metrics_.input_row_count()) {
-    input_rows_per_second_ = static_cast<double>(metrics.input_row_count() - metrics_.input_row_count()) / seconds;
-  }
+  input_row_counts_.emplace_back(now, metrics.input_row_count());
+  while (now - input_row_counts_[1].first >= kRateWindow) input_row_counts_.pop_front();
   metrics_ = metrics;
 }
 
@@ -178,7 +181,14 @@ void AttemptCoordinator::DescribeAttempt(JobStatus& status) const {
   status.has_attempt = true;
   status.last_checkpoint = last_checkpoint_;
   status.metrics = metrics_;
-  status.input_rows_per_second = input_rows_per_second_;
+  status.has_all_metrics = std::cmp_greater_equal(metrics_.reading_node_count(), node_count_);
+  status.offset_commit_errors = offset_committer_.GetErrors();
+  const auto& [first_time, first_count] = input_row_counts_.front();
+  const auto& [last_time, last_count] = input_row_counts_.back();
+  if (last_time > first_time && last_count > first_count) {
+    status.input_rows_per_second =
+        static_cast<double>(last_count - first_count) / std::chrono::duration<double>(last_time - first_time).count();
+  }
   for (const auto& [table_index, sink] : job_.plan->connectors.sinks) {
     status.complete_watermarks[table_index] = tracker_.GetCompleteWatermark(table_index);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,6 +10,7 @@
 #include "cluster/cluster_status.h"
 #include "cluster/completeness_tracker.h"
 #include "cluster/log_writer.h"
+#include "cluster/offset_committer.h"
 
 namespace lockstep {
 
@@ -67,6 +69,7 @@ class AttemptCoordinator {
   CommandSender send_command_;
   Callbacks callbacks_;
   CompletenessTracker tracker_;
+  OffsetCommitter offset_committer_;
 
   bool is_checkpointing_ = false;
   bool has_output_ = false;  // Some node has reported its first.
@@ -81,8 +84,7 @@ class AttemptCoordinator {
   CheckpointTiming last_checkpoint_;
 
   proto::AttemptMetrics metrics_;
-  Duration metrics_time_;
-  double input_rows_per_second_ = 0;
+  std::deque<std::pair<Duration, uint64_t>> input_row_counts_;  // Recent samples with their times, oldest first.
 
   TaskScope timer_scope_;
   TaskScope scope_;

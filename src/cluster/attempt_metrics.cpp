@@ -16,6 +16,16 @@ void MergeSlowestPartition(const proto::AttemptMetrics::SlowestPartition& partit
   *total.add_slowest_partitions() = partition;
 }
 
+void MergeDelayedSink(const proto::AttemptMetrics::DelayedSink& sink, proto::AttemptMetrics& total) {
+  for (auto& merged : *total.mutable_delayed_sinks()) {
+    if (merged.table_index() != sink.table_index()) continue;
+    merged.set_delay_ns(std::max(merged.delay_ns(), sink.delay_ns()));
+    if (merged.error().empty()) merged.set_error(sink.error());
+    return;
+  }
+  *total.add_delayed_sinks() = sink;
+}
+
 }  // namespace
 
 proto::AttemptMetrics EncodeMetrics(const EngineMetrics& metrics) {
@@ -24,6 +34,7 @@ proto::AttemptMetrics EncodeMetrics(const EngineMetrics& metrics) {
   encoded.set_input_byte_count(metrics.input_byte_count);
   encoded.set_unread_byte_count(metrics.unread_byte_count);
   encoded.set_unread_record_count(metrics.unread_record_count);
+  encoded.set_reading_node_count(metrics.has_opened_partitions ? 1 : 0);
   encoded.set_open_group_count(metrics.open_group_count);
   encoded.set_state_bytes(metrics.state_bytes);
   encoded.set_busy_time_ns(metrics.busy_time.count());
@@ -56,6 +67,7 @@ void MergeMetrics(const proto::AttemptMetrics& metrics, proto::AttemptMetrics& t
   total.set_input_byte_count(total.input_byte_count() + metrics.input_byte_count());
   total.set_unread_byte_count(total.unread_byte_count() + metrics.unread_byte_count());
   total.set_unread_record_count(total.unread_record_count() + metrics.unread_record_count());
+  total.set_reading_node_count(total.reading_node_count() + metrics.reading_node_count());
   total.set_open_group_count(total.open_group_count() + metrics.open_group_count());
   total.set_state_bytes(total.state_bytes() + metrics.state_bytes());
   total.set_busy_time_ns(total.busy_time_ns() + metrics.busy_time_ns());
@@ -70,6 +82,7 @@ void MergeMetrics(const proto::AttemptMetrics& metrics, proto::AttemptMetrics& t
     sum.set_state_bytes(sum.state_bytes() + query.state_bytes());
     sum.set_busy_time_ns(sum.busy_time_ns() + query.busy_time_ns());
   }
+  for (const auto& sink : metrics.delayed_sinks()) MergeDelayedSink(sink, total);
   for (const auto& partition : metrics.slowest_partitions()) MergeSlowestPartition(partition, total);
   for (const proto::Override& outlier : metrics.recent_outliers()) {
     if (total.recent_outliers_size() < kMaxOutlierCount) *total.add_recent_outliers() = outlier;

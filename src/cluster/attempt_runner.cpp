@@ -189,7 +189,7 @@ void AttemptRunner::ReportFirstOutput() {
 
 proto::AttemptMetrics AttemptRunner::GetMetrics() const {
   proto::AttemptMetrics metrics = engine_ != nullptr ? EncodeMetrics(engine_->GetMetrics()) : proto::AttemptMetrics();
-  if (publisher_) metrics.set_unpublished_bytes(publisher_->GetUnpublishedBytes());
+  if (publisher_) publisher_->AddMetrics(metrics);
   return metrics;
 }
 

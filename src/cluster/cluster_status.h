@@ -18,14 +18,19 @@ struct CheckpointTiming {
 
 struct JobStatus {
   proto::JobRecord record;
-  // Both are nullptr until this leader has prepared an attempt.
+  // Both are nullptr until this leader has loaded them.
   std::shared_ptr<const PhysicalPlan> plan;
   std::shared_ptr<const proto::Manifest> manifest;
   bool has_attempt = false;
   std::string last_failure;  // Of an attempt, since the last checkpoint.
   CheckpointTiming last_checkpoint;
   proto::AttemptMetrics metrics;
+  bool has_all_metrics = false;  // `metrics` covers the partitions of every node.
   double input_rows_per_second = 0;
+  // Records after the last checkpoint, by table index, for the tables whose servers report their end offsets.
+  std::map<int, uint64_t> backlog_record_counts;
+  std::map<int, std::string> backlog_errors;  // For those whose servers do not respond.
+  std::map<int, std::string> offset_commit_errors;
   std::map<int, int64_t> complete_watermarks;  // By the sink's table index.
 };
 
@@ -33,6 +38,7 @@ struct JobStatus {
 struct ClusterStatus {
   uint64_t term = 0;
   std::vector<proto::Member> members;  // The first is the leader.
+  std::vector<proto::LostNode> lost_nodes;
   std::vector<JobStatus> jobs;
 };
 

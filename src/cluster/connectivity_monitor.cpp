@@ -67,11 +67,12 @@ void ConnectivityMonitor::HandleProbeRequest(const Endpoint& sender, const proto
   proto::ControlMessage response;
   response.set_view_id(request.view_id());
   *response.mutable_server_reached() = probe;
-  scope_.RunBlocking([monitor, probe] { return monitor->ProbeServer({probe.host(), probe.port()}, kIndirectProbeTimeout); },
-                     [this, sender, response](bool is_reached) {
-                       if (is_reached) links_.SendControl(sender, response);
-                     },
-                     LogFailure);
+  scope_.RunBlocking(
+      [monitor, probe] { return monitor->ProbeServer({probe.host(), probe.port()}, kIndirectProbeTimeout); },
+      [this, sender, response](bool is_reached) {
+        if (is_reached) links_.SendControl(sender, response);
+      },
+      LogFailure);
 }
 
 void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {

@@ -16,6 +16,8 @@ constexpr int kMaxJoinWaitTicks = CountTicks(2000);
 constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
+constexpr int kMaxLostNodeCount = 16;
+constexpr int64_t kLostNodeRetentionMs = 3'600'000;
 
 std::vector<proto::Member> PrependLeader(const proto::Member& leader, std::vector<proto::Member> followers) {
   followers.insert(followers.begin(), leader);
@@ -40,6 +42,10 @@ Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, st
 }
 
 void Leader::AddCoordinator(const std::string& name) {
+  // A job that was just submitted may have other tables than before.
+  monitors_.erase(name);
+  if (proto::JobRecord& record = *FindJob(log_.entry(), name); record.attempt_id() == 0)
+    record.clear_watermark_advances();
   JobCoordinator::Callbacks callbacks{
       [this](const proto::Command& command) { host_.SendCommand(command); },
       [this] { return static_cast<int>(std::ranges::count_if(log_.entry().jobs(), IsJobActive)); },
@@ -94,6 +100,7 @@ void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bo
 void Leader::ExcludeNode(uint64_t node_id, std::string_view reason) {
   if (!membership_.Contains(node_id)) return;
   spdlog::warn("continuing without node {:016x}: {}", node_id, reason);
+  RecordLostNode(*std::ranges::find(membership_.members(), node_id, &proto::Member::node_id), reason);
   membership_.Exclude(node_id);
   ChangeView(false);
 }
@@ -103,7 +110,29 @@ void Leader::HandleMetrics(const proto::SubtreeMetrics& metrics) {
   if (view_ && !is_changing_view_) slow_node_detector_->HandleLoad(metrics.load());
 }
 
+void Leader::RecordLostNode(const proto::Member& member, std::string_view reason) {
+  auto& lost_nodes = *log_.entry().mutable_lost_nodes();
+  if (lost_nodes.size() == kMaxLostNodeCount) lost_nodes.erase(lost_nodes.begin());
+  proto::LostNode& node = *lost_nodes.Add();
+  *node.mutable_member() = member;
+  node.set_wall_time_ms(context_.environment.GetWallTimeMs());
+  node.set_reason(std::string(reason));
+}
+
+void Leader::UpdateMonitoring() {
+  for (proto::JobRecord& record : *log_.entry().mutable_jobs()) {
+    monitors_.try_emplace(record.name(), context_).first->second.HandleTick(GetCoordinatorStatus(record), record);
+  }
+  const auto is_obsolete = [this](const proto::LostNode& node) {
+    return membership_.Contains(node.member().node_id()) ||
+           context_.environment.GetWallTimeMs() - node.wall_time_ms() > kLostNodeRetentionMs;
+  };
+  auto& lost_nodes = *log_.entry().mutable_lost_nodes();
+  lost_nodes.erase(std::remove_if(lost_nodes.begin(), lost_nodes.end(), is_obsolete), lost_nodes.end());
+}
+
 void Leader::HandleTick() {
+  UpdateMonitoring();
   log_.HandleTick();
   // Followers that still hear this node would never replace it. The only node of a run has no replacement.
   if (log_.IsStalled() && context_.options.initial_node_count != 1) {
@@ -225,12 +254,18 @@ bool Leader::StopJob(const std::string& name) {
   return FindJob(log_.entry(), name) != nullptr;
 }
 
+JobStatus Leader::GetCoordinatorStatus(const proto::JobRecord& record) const {
+  const auto job = jobs_.find(record.name());
+  return job != jobs_.end() ? job->second->GetStatus() : JobStatus{.record = record};
+}
+
 ClusterStatus Leader::GetStatus() const {
   ClusterStatus status{.term = log_.entry().term(), .members = membership_.members()};
   for (const proto::JobRecord& record : log_.entry().jobs()) {
-    const auto job = jobs_.find(record.name());
-    status.jobs.push_back(job != jobs_.end() ? job->second->GetStatus() : JobStatus{.record = record});
+    JobStatus& job = status.jobs.emplace_back(GetCoordinatorStatus(record));
+    if (const auto monitor = monitors_.find(record.name()); monitor != monitors_.end()) monitor->second.AddFigures(job);
   }
+  status.lost_nodes.assign(log_.entry().lost_nodes().begin(), log_.entry().lost_nodes().end());
   return status;
 }
 

@@ -10,6 +10,7 @@
 
 #include "cluster/job_admission.h"
 #include "cluster/job_coordinator.h"
+#include "cluster/job_monitor.h"
 #include "cluster/membership.h"
 #include "cluster/slow_node_detector.h"
 
@@ -48,6 +49,9 @@ class Leader {
   void HandleMetrics(const proto::SubtreeMetrics& metrics);
   void HandleTick();
 
+  // Lists the node in the status, until it rejoins or for an hour.
+  void RecordLostNode(const proto::Member& member, std::string_view reason);
+
   // Lets another node start a term at once.
   void Resign();
 
@@ -60,6 +64,8 @@ class Leader {
   ClusterStatus GetStatus() const;
 
  private:
+  JobStatus GetCoordinatorStatus(const proto::JobRecord& record) const;
+  void UpdateMonitoring();
   void AddCoordinator(const std::string& name);
   void StartSubmittedJob(const proto::JobRecord& record);
   void ExcludeNode(uint64_t node_id, std::string_view reason);
@@ -77,6 +83,7 @@ class Leader {
   std::optional<proto::View> view_;                              // The last one announced.
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
   std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.
+  std::map<std::string, JobMonitor> monitors_;                   // By job name.
   std::set<std::string> admitting_names_;
   bool is_changing_view_ = false;
   bool awaits_replacement_ = false;

@@ -235,6 +235,10 @@ void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
       followers.push_back(last_view_.members(index));
   }
   leader_ = std::make_unique<Leader>(context_, static_cast<LeaderHost&>(*this), entry, std::move(followers));
+  if (last_view_.term() == previous_term && last_view_.members_size() > 0 &&
+      last_view_.members(0).node_id() != context_.member.node_id()) {
+    leader_->RecordLostNode(last_view_.members(0), fmt::format("it stopped leading term {}", previous_term));
+  }
   for (const auto& [node_id, message] : std::exchange(early_joins_, {})) leader_->HandleJoin(message.join(), 0);
 }
 

@@ -24,6 +24,7 @@ constexpr uint64_t kMaxHeldBytes = uint64_t{12} << 20;
 constexpr uint64_t kMemoryShareDivisor = 16;
 // A sink that blocks stops counting after this time, so that it does not block the others.
 constexpr Duration kReservationTimeout = std::chrono::seconds(1);
+constexpr std::chrono::seconds kMinReportedDelay{5};
 
 }  // namespace
 
@@ -108,6 +109,7 @@ void OutputPublisher::AddUnits(uint64_t checkpoint_id, const PartIndexes& indexe
             return other.destination() < output.destination() &&
                    destinations_.at(output.destination()).shared_table_indexes.contains(other.destination());
           }));
+      queued.enqueue_time = context_.environment.GetMonotonicTime();
       for (const proto::Extent& segment : output.segments()) {
         queued.byte_count += segment.size();
         queued.unit.segment_loaders.emplace_back(
@@ -157,6 +159,27 @@ uint64_t OutputPublisher::GetUnpublishedBytes(uint64_t before_checkpoint_id) con
     }
   }
   return byte_count;
+}
+
+void OutputPublisher::AddMetrics(proto::AttemptMetrics& metrics) const {
+  metrics.set_unpublished_bytes(GetUnpublishedBytes());
+  const Duration now = context_.environment.GetMonotonicTime();
+  for (const auto& [table_index, sink] : plan_->connectors.sinks) {
+    const Destination& destination = destinations_.at(table_index);
+    const Duration delay = destination.units.empty() ? Duration{} : now - destination.units.front().enqueue_time;
+    std::string error = destination.failure_count > 0 ? destination.last_error : "";
+    // A request to a server that hangs fails only after the client's timeout.
+    if (const auto monitor = sink->GetServerMonitor(); monitor != nullptr && error.empty()) {
+      if (const auto address = monitor->FindSilentServer(kMinReportedDelay)) {
+        error = fmt::format("server {}:{} does not respond", address->host, address->port);
+      }
+    }
+    if (delay < kMinReportedDelay && error.empty()) continue;
+    proto::AttemptMetrics::DelayedSink& entry = *metrics.add_delayed_sinks();
+    entry.set_table_index(table_index);
+    entry.set_delay_ns(delay.count());
+    entry.set_error(error);
+  }
 }
 
 bool OutputPublisher::IsBacklogged(uint64_t committed_checkpoint_id) const {
@@ -223,6 +246,7 @@ void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_b
 
 void OutputPublisher::HandleFailure(int destination_id, const proto::Failure& failure) {
   if (failure.kind() != proto::Failure::TRANSIENT) return on_failure_(failure);
+  destinations_.at(destination_id).last_error = failure.message();
   spdlog::warn("publishing output failed and will be retried: {}", failure.message());
   scope_.PostDelayed(ComputeBackoff(++destinations_.at(destination_id).failure_count),
                      [this, destination_id] { EnqueueDestination(destination_id); });

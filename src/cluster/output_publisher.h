@@ -41,6 +41,9 @@ class OutputPublisher {
   bool IsIdle() const { return unit_count_ == 0 && unread_checkpoints_.empty(); }
   uint64_t GetUnpublishedBytes(uint64_t before_checkpoint_id = UINT64_MAX) const;
 
+  // Sets the unpublished bytes and the delayed sinks.
+  void AddMetrics(proto::AttemptMetrics& metrics) const;
+
   // Whether a sink is so far behind `committed_checkpoint_id` that the node should produce no more output.
   bool IsBacklogged(uint64_t committed_checkpoint_id) const;
 
@@ -49,6 +52,7 @@ class OutputPublisher {
     int shard_index = 0;
     uint64_t byte_count = 0;
     OutputUnit unit;
+    Duration enqueue_time{};
   };
 
   struct Destination {
@@ -57,6 +61,7 @@ class OutputPublisher {
     std::map<int, std::shared_ptr<SinkPublisher>> publishers;  // By shard index.
     std::set<int> shared_table_indexes;                        // The sinks with the same directory or topic.
     int failure_count = 0;
+    std::string last_error;  // Valid while `failure_count` is positive.
     bool is_preparing = false;
   };
 

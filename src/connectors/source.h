@@ -8,6 +8,7 @@
 
 #include "common/environment.h"
 #include "connectors/server_monitor.h"
+#include "connectors/source_offsets.h"
 #include "formats/format.h"
 
 namespace lockstep {
@@ -140,6 +141,7 @@ class Source {
 
   // nullptr if the source has no servers of its own.
   virtual std::shared_ptr<const ServerMonitor> GetServerMonitor() const { return nullptr; }
+  virtual std::shared_ptr<SourceOffsets> GetOffsets() const { return nullptr; }
 
   // The session prefetches at most about `max_buffered_bytes` for all its readers.
   virtual std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const = 0;

@@ -103,6 +103,7 @@ class EpochProtocol {
     metrics.busy_time = scheduler_.GetBusyTime();
     metrics.blocked_time = blocked_time_ + (block_time_ ? scheduler_.GetTime() - *block_time_ : Duration{});
     if (!are_pipelines_open_) return metrics;
+    metrics.has_opened_partitions = true;
     for (const auto& pipeline : pipelines_) pipeline->AddMetrics(metrics);
     return metrics;
   }

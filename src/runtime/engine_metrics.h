@@ -31,6 +31,7 @@ struct EngineMetrics {
   uint64_t input_byte_count = 0;
   uint64_t unread_byte_count = 0;  // Of the partitions that can estimate them.
   uint64_t unread_record_count = 0;
+  bool has_opened_partitions = false;
   uint64_t malformed_record_count = 0;
   uint64_t epoch_count = 0;
   uint64_t sent_frame_count = 0;

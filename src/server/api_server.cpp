@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "checkpoint/cluster_log.h"
-#include "checkpoint/manifest.h"
 #include "server/job_submission.h"
 #include "server/monitoring/monitoring_endpoints.h"
 #include "server/status_json.h"
@@ -21,6 +20,7 @@ constexpr size_t kMaxRequestBytes = size_t{16} << 20;
 constexpr int kMaxRequestDepth = 4;
 constexpr size_t kThreadCount = 8;
 constexpr std::chrono::seconds kLeaderTimeout{60};
+constexpr std::chrono::seconds kJobLoadTimeout{5};
 
 struct Reply {
   int status = 200;
@@ -91,26 +91,22 @@ Reply QueryStatus(Node& node, const std::function<Reply(const ClusterStatus& sta
   return reply.status == 200 ? format_status(*status) : reply;
 }
 
-// A leader knows only the record of a job that ended before its term. Blocks.
-JobStatus AddStoredFigures(JobStatus job, const std::string& store_location) {
-  if (job.manifest != nullptr || IsJobActive(job.record) || store_location.empty()) return job;
-  try {
-    const proto::Manifest manifest = ReadManifest(*OpenObjectStore(store_location), job.record.manifest_key());
-    job.plan = PlanSubmittedJob(manifest.spec());
-    job.manifest = std::make_shared<const proto::Manifest>(manifest);
-  } catch (const std::exception& error) {
-    job.last_failure = fmt::format("the job's checkpoint cannot be described: {}", error.what());
+// A new leader first has to load the figures of a job that ended before its term, so this waits for them.
+Reply ReadJob(Node& node, const std::string& name) {
+  const auto deadline = std::chrono::steady_clock::now() + kJobLoadTimeout;
+  while (true) {
+    bool is_loading = false;
+    Reply reply = QueryStatus(node, [&](const ClusterStatus& status) {
+      for (const JobStatus& job : status.jobs) {
+        if (job.record.name() != name) continue;
+        is_loading = job.manifest == nullptr && !IsJobActive(job.record) && job.last_failure.empty();
+        return Reply{200, FormatJobStatus(job)};
+      }
+      return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));
+    });
+    if (!is_loading || std::chrono::steady_clock::now() > deadline) return reply;
+    std::this_thread::sleep_for(kTickInterval / 4);
   }
-  return job;
-}
-
-Reply ReadJob(Node& node, const std::string& name, const std::string& store_location) {
-  return QueryStatus(node, [&](const ClusterStatus& status) {
-    for (const JobStatus& job : status.jobs) {
-      if (job.record.name() == name) return Reply{200, FormatJobStatus(AddStoredFigures(job, store_location))};
-    }
-    return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));
-  });
 }
 
 proto::JobSpec ParseSubmission(const std::string& body) {
@@ -139,12 +135,12 @@ Reply SubmitJob(Node& node, const proto::JobSpec& spec) {
   });
 }
 
-Reply StopJob(Node& node, const std::string& name, const std::string& store_location) {
+Reply StopJob(Node& node, const std::string& name) {
   const Reply reply = AskLeader(node, [name](Leader& leader, const ReplyHandler& send_reply) {
     leader.StopJob(name);
     send_reply({});
   });
-  return reply.status == 200 ? ReadJob(node, name, store_location) : reply;
+  return reply.status == 200 ? ReadJob(node, name) : reply;
 }
 
 bool HasLoopbackHost(const std::string& host_header) {
@@ -188,8 +184,8 @@ httplib::Server::Handler CreateHandler(std::function<Reply(const httplib::Reques
   return [handle = std::move(handle)](const httplib::Request& request, httplib::Response& response) {
     try {
       WriteReply(handle(request), request, response);
-    } catch (const PlanError& error) {
-      WriteReply(MakeErrorReply(400, error.what()), request, response);
+    } catch (const PlanError&) {
+      WriteReply(MakeFailureReply(DescribeFailure(std::current_exception())), request, response);
     }
   };
 }
@@ -252,12 +248,10 @@ void ApiServer::Start(Node& node) {
                  return QueryStatus(
                      node, [](const ClusterStatus& status) { return Reply{200, FormatClusterStatus(status)}; });
                }));
-  server_->Get("/api/v1/jobs/([^/]{1,64})", CreateHandler([this, &node](const Request& request) {
-                 return ReadJob(node, request.matches[1], options_.store_location);
-               }));
-  server_->Post("/api/v1/jobs/([^/]{1,64})/stop", CreateHandler([this, &node](const Request& request) {
-                  return StopJob(node, request.matches[1], options_.store_location);
-                }));
+  server_->Get("/api/v1/jobs/([^/]{1,64})",
+               CreateHandler([&node](const Request& request) { return ReadJob(node, request.matches[1]); }));
+  server_->Post("/api/v1/jobs/([^/]{1,64})/stop",
+                CreateHandler([&node](const Request& request) { return StopJob(node, request.matches[1]); }));
   server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
                   return SubmitJob(node, ParseSubmission(request.body));

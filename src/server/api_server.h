@@ -22,7 +22,7 @@ struct ApiServerOptions {
   std::string certificate_path;
   std::string private_key_path;
   bool accepts_jobs = true;
-  std::string store_location;  // Of a cluster, for the status of jobs that this leader has not run.
+  std::string store_location;  // Of a cluster, for dry runs.
 };
 
 // A node's HTTP API (docs/http-api.md), on threads of its own. It serves until the process exits.

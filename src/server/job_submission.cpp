@@ -22,21 +22,33 @@ std::string DecodeString(const std::string& key, const nlohmann::json& value) {
 
 }  // namespace
 
+void ResolveCheckpointInterval(const LogicalPlan& plan, proto::JobSpec& spec) {
+  if (spec.checkpoint_interval_ms() != 0) return;
+  const auto setting = plan.settings.find("execution.checkpointing.interval");
+  if (setting == plan.settings.end()) return spec.set_checkpoint_interval_ms(kDefaultCheckpointIntervalMs);
+  const int64_t interval_ms = ParseDurationMs(setting->second.value).value_or(0);
+  if (interval_ms < 1 || interval_ms > kMaxCheckpointIntervalMs) {
+    throw PlanError(setting->second.location, "the setting '{}' must be a duration from 1 ms to 24 h, not '{}'",
+                    setting->first, setting->second.value);
+  }
+  spec.set_checkpoint_interval_ms(interval_ms);
+}
+
 nlohmann::json EncodeSubmission(const proto::JobSpec& spec) {
-  return {{"name", spec.name()},
-          {"sql", spec.sql()},
-          {"working_directory", spec.working_directory()},
-          {"checkpoint_interval_ms", spec.checkpoint_interval_ms()},
-          {"batch_size", spec.batch_size()},
-          {"allow_changes", spec.allows_changes()},
-          {"from_savepoint", spec.savepoint_location()},
-          {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
+  nlohmann::json body = {{"name", spec.name()},
+                         {"sql", spec.sql()},
+                         {"working_directory", spec.working_directory()},
+                         {"batch_size", spec.batch_size()},
+                         {"allow_changes", spec.allows_changes()},
+                         {"from_savepoint", spec.savepoint_location()},
+                         {"operators", spec.reference_fraction() == 1 ? "reference" : "native"}};
+  if (spec.checkpoint_interval_ms() != 0) body["checkpoint_interval_ms"] = spec.checkpoint_interval_ms();
+  return body;
 }
 
 proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
   if (!body.is_object()) throw PlanError("the request body must be a JSON object");
   proto::JobSpec spec;
-  spec.set_checkpoint_interval_ms(kDefaultCheckpointIntervalMs);
   spec.set_working_directory(std::filesystem::current_path());
   for (const auto& [key, value] : body.items()) {
     if (key == "name") {
@@ -65,6 +77,7 @@ proto::JobSpec DecodeSubmission(const nlohmann::json& body) {
   CheckJobName(spec.name());
   if (spec.sql().empty()) throw PlanError("field 'sql' is required");
   RefuseLiteralSecrets(spec.sql());
+  if (spec.checkpoint_interval_ms() == 0) ResolveCheckpointInterval(CompileJob(spec.sql()), spec);
   return spec;
 }
 

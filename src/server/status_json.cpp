@@ -58,6 +58,10 @@ Json FormatQuery(const JobStatus& status, int index) {
     // The metrics can be older than the last checkpoint.
     query["watermark"] = FormatWatermark(std::max(metrics.watermark(), complete_watermark));
     query["complete_watermark"] = FormatWatermark(complete_watermark);
+    query["publish_delay_seconds"] = 0;
+    for (const auto& delayed : status.metrics.delayed_sinks()) {
+      if (delayed.table_index() == sink.table_index) query["publish_delay_seconds"] = ToSeconds(delayed.delay_ns());
+    }
     query["state_bytes"] = metrics.state_bytes();
     query["busy_seconds"] = ToSeconds(metrics.busy_time_ns());
   } else if (status.record.is_drained() && !status.manifest->pending().empty()) {
@@ -67,6 +71,46 @@ Json FormatQuery(const JobStatus& status, int index) {
   return query;
 }
 
+// Null if the backlog is unknown. A node's estimate is as old as its last read, so the servers' end offsets come first.
+Json FormatUnreadRecords(const JobStatus& status) {
+  if (status.manifest->is_final()) return 0;
+  uint64_t record_count = 0;
+  bool needs_estimate = false;
+  for (const auto& [table_index, source] : status.plan->connectors.sources) {
+    if (source->GetOffsets() == nullptr) {
+      needs_estimate = true;
+    } else if (status.backlog_record_counts.contains(table_index)) {
+      record_count += status.backlog_record_counts.at(table_index);
+    } else {
+      return nullptr;
+    }
+  }
+  if (!status.has_attempt && status.backlog_record_counts.empty()) return nullptr;
+  return needs_estimate ? std::max(record_count, status.metrics.unread_record_count()) : record_count;
+}
+
+Json FormatWarnings(const JobStatus& status) {
+  Json warnings = Json::array();
+  const auto add_warning = [&](const char* kind, int table_index, const std::string& message) {
+    warnings.push_back(
+        {{"kind", kind}, {"table", status.plan->logical_plan.tables.at(table_index)->name}, {"message", message}});
+  };
+  for (const auto& sink : status.metrics.delayed_sinks()) {
+    const std::string cause = sink.error().empty() ? "the sink is slow" : sink.error();
+    add_warning("sink", sink.table_index(),
+                sink.delay_ns() == 0
+                    ? cause
+                    : fmt::format("output is unpublished for {:.0f} s: {}", ToSeconds(sink.delay_ns()), cause));
+  }
+  for (const auto& [table_index, error] : status.backlog_errors) {
+    add_warning("source", table_index, "the backlog is unknown: " + error);
+  }
+  for (const auto& [table_index, error] : status.offset_commit_errors) {
+    add_warning("offset_commit", table_index, "offsets are not committed: " + error);
+  }
+  return warnings;
+}
+
 Json FormatAttempt(const JobStatus& status) {
   const proto::AttemptMetrics& metrics = status.metrics;
   Json attempt = {{"id", status.record.attempt_id()},
@@ -74,7 +118,7 @@ Json FormatAttempt(const JobStatus& status) {
                   {"input_bytes", metrics.input_byte_count()},
                   {"input_events_per_second", status.input_rows_per_second},
                   {"unread_bytes", metrics.unread_byte_count()},
-                  {"unread_records", metrics.unread_record_count()},
+                  {"unread_records", FormatUnreadRecords(status)},
                   {"open_groups", metrics.open_group_count()},
                   {"state_bytes", metrics.state_bytes()},
                   {"unpublished_bytes", metrics.unpublished_bytes()},
@@ -104,6 +148,7 @@ void AddCheckpointedFigures(const JobStatus& status, Json& job) {
   const proto::JobStatistics& statistics = status.manifest->statistics();
   const InputCounts input = CountInput(*status.manifest);
   job.update({{"input_events", input.row_count},
+              {"unread_records", FormatUnreadRecords(status)},
               {"malformed_records", input.malformed_record_count},
               {"skipped_records", input.skipped_record_count},
               {"partial_records", input.partial_record_count},
@@ -129,6 +174,7 @@ Json FormatJobStatus(const JobStatus& status) {
               {"id", record.job_id()},
               {"state", absl::AsciiStrToLower(proto::JobRecord::State_Name(record.state()))},
               {"error", error.empty() ? Json() : Json(error)},
+              {"warnings", FormatWarnings(status)},
               {"recovery_count", record.recovery_count()},
               {"attempt", status.has_attempt ? FormatAttempt(status) : Json()}};
   if (status.manifest != nullptr) AddCheckpointedFigures(status, job);
@@ -136,13 +182,20 @@ Json FormatJobStatus(const JobStatus& status) {
 }
 
 Json FormatClusterStatus(const ClusterStatus& status) {
-  Json cluster = {{"term", status.term}, {"nodes", Json::array()}, {"jobs", Json::array()}};
+  Json cluster = {
+      {"term", status.term}, {"nodes", Json::array()}, {"lost_nodes", Json::array()}, {"jobs", Json::array()}};
   for (const proto::Member& member : status.members) {
     cluster["nodes"].push_back({{"id", fmt::format("{:016x}", member.node_id())},
                                 {"address", member.address()},
                                 {"api_url", member.api_url()},
                                 {"weight", member.weight()},
                                 {"is_leader", cluster["nodes"].empty()}});
+  }
+  for (const proto::LostNode& node : status.lost_nodes) {
+    cluster["lost_nodes"].push_back({{"id", fmt::format("{:016x}", node.member().node_id())},
+                                     {"address", node.member().address()},
+                                     {"time", node.wall_time_ms()},
+                                     {"reason", node.reason()}});
   }
   for (const JobStatus& job : status.jobs) cluster["jobs"].push_back(FormatJobStatus(job));
   return cluster;

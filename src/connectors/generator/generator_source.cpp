@@ -20,6 +20,8 @@ namespace lockstep {
 namespace {
 
 constexpr std::chrono::milliseconds kWakeInterval(10);
+// Stands for 'start-time' = 'now': the wall time in the partitions' descriptor.
+constexpr int64_t kJobStartTime = INT64_MIN;
 
 int64_t GetWallTimeMs() { return absl::ToUnixMillis(absl::Now()); }
 
@@ -54,18 +56,24 @@ class GeneratorSession final : public SourceSession {
   std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                  const ReadPosition& position, Task on_readable) override {
     const int64_t start_wall_ms = std::stoll(partition.descriptor.substr(partition.descriptor.rfind(' ')));
-    return std::make_unique<Reader>(*this, partition_index, position, parameters_.start_ms - start_wall_ms,
+    VireoParameters parameters = parameters_;
+    if (parameters.start_ms == kJobStartTime) {
+      parameters.end_ms = start_wall_ms + (parameters.end_ms - parameters.start_ms);
+      parameters.start_ms = start_wall_ms;
+    }
+    return std::make_unique<Reader>(*this, parameters, partition_index, position, parameters.start_ms - start_wall_ms,
                                     std::move(on_readable));
   }
 
  private:
   class Reader final : public PartitionReader {
    public:
-    Reader(GeneratorSession& session, int partition_index, const ReadPosition& position, int64_t clock_offset_ms,
-           Task on_readable)
+    Reader(GeneratorSession& session, const VireoParameters& parameters, int partition_index,
+           const ReadPosition& position, int64_t clock_offset_ms, Task on_readable)
         : session_(session),
           partition_index_(partition_index),
-          partition_(session.parameters_, partition_index, session.rates_[partition_index]),
+          partition_(parameters, partition_index, session.rates_[partition_index]),
+          end_ms_(parameters.end_ms),
           start_offset_(position.offset),
           clock_offset_ms_(clock_offset_ms),
           on_readable_(std::move(on_readable)) {
@@ -83,7 +91,7 @@ class GeneratorSession final : public SourceSession {
         partition_.WriteNextBid(skipped);
       }
       if (partition_.IsFinished()) return {ReadStatus::kFinished, nullptr, 0, 0};
-      int64_t end_ms = session_.parameters_.end_ms;
+      int64_t end_ms = end_ms_;
       if (session_.waker_.joinable()) end_ms = std::min(end_ms, GetWallTimeMs() + clock_offset_ms_);
       if (partition_.GetNextArrivalMs() < end_ms) {
         std::unique_ptr<RecordChunk> chunk = GenerateChunk(max_bytes, end_ms);
@@ -126,6 +134,7 @@ class GeneratorSession final : public SourceSession {
     GeneratorSession& session_;
     const int partition_index_;
     VireoPartition partition_;
+    const int64_t end_ms_;
     const int64_t start_offset_;
     const int64_t clock_offset_ms_;  // Arrival time minus wall time.
     const Task on_readable_;
@@ -183,7 +192,10 @@ VireoParameters ReadParameters(OptionReader& options) {
   parameters.partition_count = static_cast<int>(partition_count);
   const int64_t duration_ms = options.GetDurationMs("duration", 90'000);
   parameters.start_ms = VireoParameters::GetDefaultStartMs(duration_ms);
-  if (const auto text = options.FindString("start-time")) {
+  if (const auto text = options.FindString("start-time"); text == "now") {
+    if (!options.GetBool("real-time", false)) options.RefuseOption("start-time", "'now' requires 'real-time' = 'true'");
+    parameters.start_ms = kJobStartTime;
+  } else if (text) {
     const std::optional<Timestamp> start = ParseFormattedTimestamp(*text, {});
     if (!start) options.RefuseOption("start-time", "it must have the form 'yyyy-MM-dd HH:mm:ss'");
     parameters.start_ms = start->millis;

@@ -35,7 +35,7 @@ constexpr MetricDefinition kJobMetrics[] = {
     {"lockstep_job_spilled_bytes_total", "/spilled_bytes", "Bytes written to the spill directories."},
     {"lockstep_job_input_events_total", "/attempt/input_events", "Events read by the current attempt."},
     {"lockstep_job_input_bytes_total", "/attempt/input_bytes", "Bytes read by the current attempt."},
-    {"lockstep_job_unread_records", "/attempt/unread_records", "Backlog of the sources that count records."},
+    {"lockstep_job_unread_records", "/unread_records", "Backlog of the sources that count records."},
     {"lockstep_job_unread_bytes", "/attempt/unread_bytes", "Backlog of the sources that count bytes."},
     {"lockstep_job_open_groups", "/attempt/open_groups", "Groups in operator state."},
     {"lockstep_job_state_bytes", "/attempt/state_bytes", "Size of operator state."},
@@ -58,6 +58,8 @@ constexpr MetricDefinition kQueryMetrics[] = {
     {"lockstep_query_late_rows_total", "/late_rows", "Rows dropped as late up to the last checkpoint."},
     {"lockstep_query_state_bytes", "/state_bytes", "Size of the query's share of operator state."},
     {"lockstep_query_busy_seconds_total", "/busy_seconds", "The query's share of the time in operators."},
+    {"lockstep_query_publish_delay_seconds", "/publish_delay_seconds",
+     "Age of the oldest unpublished output of a delayed sink."},
     {"lockstep_query_watermark_timestamp_seconds", "/watermark", "Watermark of the query's output.",
      Conversion::kWatermarkToSeconds},
     {"lockstep_query_watermark_lag_seconds", "/watermark", "Wall clock minus the query's watermark.",
@@ -129,6 +131,12 @@ void AddJobMetrics(const Json& job, int64_t wall_time_ms, MetricCollection& metr
                       {job_label, {"state", state}});
   }
   metrics.AddFields(kJobMetrics, job, {job_label}, wall_time_ms);
+  for (const char* kind : {"sink", "source", "offset_commit"}) {
+    const auto count =
+        std::ranges::count_if(job["warnings"], [&](const Json& warning) { return warning["kind"] == kind; });
+    metrics.AddSample("lockstep_job_warnings", "Tables with a warning of this kind.", static_cast<double>(count),
+                      {job_label, {"kind", kind}});
+  }
   // Several queries may write to one sink.
   std::map<std::string, int> query_counts;
   for (const Json& query : job.value("queries", Json::array())) {
@@ -161,6 +169,8 @@ std::string FormatClusterMetrics(const ClusterStatus& status, int64_t wall_time_
   MetricCollection metrics;
   metrics.AddSample("lockstep_cluster_nodes", "Nodes in the cluster's view.",
                     static_cast<double>(status.members.size()));
+  metrics.AddSample("lockstep_cluster_lost_nodes", "Nodes that were lost in the last hour and have not rejoined.",
+                    static_cast<double>(status.lost_nodes.size()));
   metrics.AddSample("lockstep_cluster_term", "Grows with every change of leader.", static_cast<double>(status.term));
   for (const JobStatus& job : status.jobs) AddJobMetrics(FormatJobStatus(job), wall_time_ms, metrics);
   return metrics.Serialize();

@@ -4,18 +4,20 @@ import { addRates, initializeCharts, renderCharts } from "./charts.js";
 import { createBadge, createElement, getElement, updateChildren } from "./elements.js";
 import { formatQuantity, formatTimeOfDay } from "./format.js";
 import { renderGraph } from "./graph.js";
-import { renderSummary } from "./summary.js";
+import { getJobCondition, renderSummary } from "./summary.js";
 import { initializeQueries, renderCheckpoints, renderNodes, renderQueries } from "./tables.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
+const MAX_NODE_LINK_COUNT = 3;
 const TOKEN_KEY = "lockstep-token";
-const STATE_TONES = { running: "good", stopping: "warning", stopped: "muted", finished: "accent", failed: "error" };
+const CONDITION_TONES = { running: "good", stopped: "muted", unknown: "muted", finished: "accent", failed: "error" };
 
 class UnauthorizedError extends Error {}
 
 let cachedPlan = { key: "", steps: [] };
 let lastUpdateTime = null;
+let lastCluster = null;
 let refreshCount = 0;
 let pollTimer;
 
@@ -41,8 +43,9 @@ async function fetchView() {
   const node = await fetchDocument("node");
   if (!node.is_leader) return { node };
   const cluster = await fetchDocument("status");
-  const job = cluster.jobs.find(({ name }) => `#${name}` === location.hash)
-    ?? cluster.jobs.find(({ state }) => state === "running") ?? cluster.jobs[0];
+  const findJob = (expectedState) => cluster.jobs.find(({ state }) => state === expectedState);
+  const job = location.hash ? cluster.jobs.find(({ name }) => `#${name}` === location.hash)
+    : findJob("running") ?? findJob("failed") ?? cluster.jobs[0];
   if (!job) return { node, cluster };
   const [history, plan] = await Promise.all([fetchDocument(`jobs/${job.name}/history`), fetchPlan(job)]);
   return { node, cluster, job, plan, history: { ...history, samples: addRates(history.samples) } };
@@ -53,12 +56,44 @@ function showConnectionProblem(...children) {
   updateChildren("connection", ...children);
 }
 
-function showLeaderLink(leaderUrl) {
-  if (!/^https?:\/\//.test(leaderUrl)) return showConnectionProblem("The cluster has no leader at the moment.");
+function renderJobLinks(jobs, getCondition) {
+  updateChildren("jobs", ...jobs.map((job) => createElement("a", { href: `#${job.name}`, "aria-current": `#${job.name}` === location.hash },
+    job.name, createBadge(getCondition(job), CONDITION_TONES[getCondition(job)] ?? "warning"))));
+}
+
+function markFiguresStale(...explanation) {
+  if (!lastCluster) return showConnectionProblem(...explanation);
+  showConnectionProblem(...explanation, ` The figures are out of date: they are from ${formatTimeOfDay(lastUpdateTime)} UTC.`);
+  document.body.classList.add("stale");
+  document.title = "Out of date · Lockstep";
+  renderJobLinks(lastCluster.jobs, () => "unknown");
+}
+
+function isHttpUrl(text) {
+  return /^https?:\/\//.test(text);
+}
+
+function createPageLink(apiUrl) {
+  return createElement("a", { href: new URL(location.hash, apiUrl) }, apiUrl);
+}
+
+function listNodeOrigins() {
+  return (lastCluster?.nodes ?? []).map((node) => node.api_url).filter(isHttpUrl).map((url) => new URL(url).origin);
+}
+
+function followLeader(leaderUrl) {
+  if (!isHttpUrl(leaderUrl)) return markFiguresStale("The cluster has no leader at the moment.");
+  markFiguresStale("This node does not lead the cluster. The leader's page is at ", createPageLink(leaderUrl), ".");
+  // Behind a forwarded port or a proxy, the leader's own host may be unreachable.
   const url = new URL(location.hash, leaderUrl);
-  // Behind a forwarded port or a proxy, the leader's own host may be out of reach.
-  if (url.hostname === location.hostname && lastUpdateTime === null) return location.replace(url);
-  showConnectionProblem("This node does not lead the cluster. The leader's page is at ", createElement("a", { href: url }, leaderUrl), ".");
+  const isReachable = url.hostname === location.hostname || listNodeOrigins().includes(location.origin);
+  if (isReachable && url.origin !== location.origin) location.replace(url);
+}
+
+function showUnreachableNode(error) {
+  const links = listNodeOrigins().filter((origin) => origin !== location.origin).slice(0, MAX_NODE_LINK_COUNT)
+    .flatMap((origin, index) => [index === 0 ? " Other nodes: " : ", ", createPageLink(origin)]);
+  markFiguresStale(`Cannot read the status from this node (${error.message}). Retrying.`, ...links, links.length ? "." : "");
 }
 
 function showSections(visibilityById) {
@@ -67,26 +102,35 @@ function showSections(visibilityById) {
 
 function renderView({ node, cluster, job, history, plan }) {
   showSections({ login: false });
-  if (!cluster) return showLeaderLink(node.leader_url);
+  if (!cluster) return followLeader(node.is_member ? node.leader_url : "");
   showConnectionProblem();
   lastUpdateTime = history?.time ?? Date.now();
-  showSections({ "no-jobs": !job, job, details: true, "graph-card": plan?.steps.length, "checkpoint-card": job, "query-card": job?.queries });
-  document.title = job ? `${job.name}: ${job.state} · Lockstep` : "Lockstep";
-  updateChildren("jobs", ...cluster.jobs.map(({ name, state }) =>
-    createElement("a", { href: `#${name}`, "aria-current": name === job.name }, name, createBadge(state, STATE_TONES[state]))));
+  lastCluster = cluster;
+  document.body.classList.remove("stale");
+  // The page stays with this job when its state changes.
+  if (job && !location.hash) window.history.replaceState(null, "", `#${job.name}`);
+  updateChildren("unknown-job", `No such job: the cluster has no job '${location.hash.slice(1)}'.`);
+  updateChildren("failed-jobs", ...cluster.jobs.filter((other) => other !== job && other.state === "failed").map(({ name }) =>
+    createElement("p", { class: "banner error" }, "Job ", createElement("a", { href: `#${name}` }, name), " has failed.")));
+  showSections({ "no-jobs": !job && !location.hash, "unknown-job": !job && location.hash, "failed-jobs": true });
+  showSections({ job, details: true, "graph-card": plan?.steps.length, "checkpoint-card": job, "query-card": job?.queries });
+  document.title = job ? `${job.name}: ${getJobCondition(job)} · Lockstep` : "Lockstep";
+  renderJobLinks(cluster.jobs, getJobCondition);
   updateChildren("cluster-summary",
     `${formatQuantity(cluster.nodes.length, "node")} · version ${node.version} · updated ${formatTimeOfDay(lastUpdateTime)} UTC`);
-  renderNodes(cluster.nodes);
+  renderNodes(cluster.nodes, cluster.lost_nodes);
   if (!job) return;
   renderSummary(job, history);
   renderCheckpoints(history.checkpoints);
   renderQueries(job.queries ?? []);
   renderGraph(plan.key, plan.steps);
-  renderCharts(history.samples);
+  // The legends show the last sample, and a job without an attempt has no current values.
+  const lastSample = history.samples.at(-1);
+  renderCharts(job.attempt || !lastSample ? history.samples : [...history.samples, { time: lastSample.time + 1 }]);
 }
 
 function showLogin() {
-  showSections({ login: true, "no-jobs": false, job: false, details: false, "query-card": false });
+  showSections({ login: true, "no-jobs": false, "unknown-job": false, "failed-jobs": false, job: false, details: false, "query-card": false });
   showConnectionProblem(...(sessionStorage.getItem(TOKEN_KEY) ? ["The cluster refused that token."] : []));
   sessionStorage.removeItem(TOKEN_KEY);
   getElement("token").focus();
@@ -103,8 +147,7 @@ async function refreshPage() {
   } catch (error) {
     if (refreshNumber !== refreshCount) return;
     if (error instanceof UnauthorizedError) return showLogin();
-    const age = lastUpdateTime === null ? "" : ` The figures are from ${formatTimeOfDay(lastUpdateTime)} UTC.`;
-    showConnectionProblem(`Cannot read the status from this node (${error.message}). Retrying.${age}`);
+    showUnreachableNode(error);
   }
   pollTimer = setTimeout(refreshPage, POLL_INTERVAL_MS);
 }

@@ -11,9 +11,21 @@ function createFigure(title, value, detail, tone = "") {
     createElement("strong", {}, value), createElement("span", { class: "muted" }, detail));
 }
 
-function formatBacklog(attempt) {
-  if (!attempt) return "–";
-  return attempt.unread_bytes > 0 ? formatBytes(attempt.unread_bytes) : formatCount(attempt.unread_records);
+function isStalled(holder) {
+  return holder.stalled_seconds >= STALL_WARNING_SECONDS;
+}
+
+// Returns the job's state, or what keeps a running job from delivering output.
+export function getJobCondition(job) {
+  if (job.state !== "running") return job.state;
+  if (job.error) return "restarting";
+  if (!job.attempt) return "starting";
+  if (job.warnings.some(({ kind }) => kind !== "offset_commit")) return "degraded";
+  return job.attempt.watermark_holders.some(isStalled) ? "stalled" : "running";
+}
+
+function formatBacklog({ attempt, unread_records: recordCount }) {
+  return attempt?.unread_bytes > 0 ? formatBytes(attempt.unread_bytes) : formatCount(recordCount);
 }
 
 function createFigures(job, history) {
@@ -22,11 +34,12 @@ function createFigures(job, history) {
   const checkpointAge = checkpointTime && `${formatDuration(1000 * Math.round((history.time - checkpointTime) / 1000) || 1000)} ago`;
   const recoveries = formatQuantity(job.recovery_count, "recovery", "recoveries");
   return [
-    createFigure("Events per second", formatCount(attempt && Math.round(history.samples.at(-1)?.event_rate ?? 0)),
+    createFigure("Events per second", formatCount(attempt && Math.round(attempt.input_events_per_second)),
       `${formatCount(job.input_events)} checkpointed`),
-    createFigure("Unread input", formatBacklog(attempt), attempt ? `${formatBytes(attempt.input_bytes)} read by this attempt` : NO_ATTEMPT),
+    createFigure("Unread input", formatBacklog(job), attempt ? `${formatBytes(attempt.input_bytes)} read by this attempt` : NO_ATTEMPT),
     createFigure("Output rows", formatCount(job.output_rows),
-      attempt ? `${formatBytes(attempt.unpublished_bytes)} unpublished` : "at the last checkpoint"),
+      attempt ? `checkpointed, ${formatBytes(attempt.unpublished_bytes)} unpublished` : "at the last checkpoint",
+      job.warnings.some(({ kind }) => kind === "sink") ? "warning" : ""),
     createFigure("Late rows", formatCount(job.late_rows), formatQuantity(job.malformed_records, "malformed record"),
       job.malformed_records > 0 ? "warning" : ""),
     createFigure("Open groups", formatCount(attempt?.open_groups),
@@ -40,13 +53,12 @@ function describePartition({ partition, partition_name: name }) {
 }
 
 function createHolderBanner(holder) {
-  const isStalled = holder.stalled_seconds >= STALL_WARNING_SECONDS;
   const watermark = formatWatermark(holder.watermark);
-  return createElement("p", { class: `banner ${isStalled ? "warning" : "good"}` },
+  return createElement("p", { class: `banner ${isStalled(holder) ? "warning" : "good"}` },
     "The watermark of ", createElement("b", {}, holder.table),
     ...(watermark === "–" ? [" is not set yet"] : [" is ", createElement("b", {}, watermark)]),
     ", held by ", ...describePartition(holder), " for ", createElement("b", {}, formatDuration(1000 * holder.stalled_seconds)),
-    isStalled ? ". No window closes until it advances. Check its producer, or set an idle timeout." : ".");
+    isStalled(holder) ? ". No window closes until it advances. Check its producer, or set an idle timeout." : ".");
 }
 
 function createOutlierBanner(outliers) {
@@ -59,6 +71,8 @@ function createOutlierBanner(outliers) {
 export function renderSummary(job, history) {
   getElement("job-error").hidden = !job.error;
   updateChildren("job-error", createElement("b", {}, job.state === "failed" ? "Failed: " : "Last failure: "), job.error ?? "");
+  updateChildren("warnings", ...job.warnings.map(({ kind, table, message }) =>
+    createElement("p", { class: "banner warning" }, kind === "sink" ? "Sink " : "Source ", createElement("b", {}, table), `: ${message}`)));
   updateChildren("figures", ...createFigures(job, history));
   const { watermark_holders: holders = [], recent_outliers: outliers = [] } = job.attempt ?? {};
   updateChildren("watermarks", ...holders.map(createHolderBanner), ...(outliers.length ? [createOutlierBanner(outliers)] : []));

@@ -27,12 +27,16 @@ export function renderCheckpoints(checkpoints) {
     : createElement("p", { class: "muted" }, "This leader has seen none yet."));
 }
 
-export function renderNodes(nodes) {
+export function renderNodes(nodes, lostNodes) {
   const totalWeight = nodes.reduce((sum, node) => sum + node.weight, 0);
-  updateChildren("nodes", createTable(["Address", "Role", "Share"], nodes.map((node) => [
+  const lostRows = lostNodes.toReversed().map((node) => [
+    createElement("span", { title: `Node ${node.id}: ${node.reason}` }, node.address),
+    createBadge(`lost at ${formatTimeOfDay(node.time)}`, "error"), "–"]);
+  const memberRows = nodes.map((node) => [
     createElement("span", { title: `Node ${node.id}, API ${node.api_url}` }, node.address),
     node.is_leader ? createBadge("leader", "accent") : createBadge("follower", "muted"),
-    `${Math.round((100 * node.weight) / totalWeight)}%`])));
+    `${Math.round((100 * node.weight) / totalWeight)}%`]);
+  updateChildren("nodes", createTable(["Address", "Role", "Share"], [...lostRows, ...memberRows]));
 }
 
 function createSortHeader({ title, key }) {

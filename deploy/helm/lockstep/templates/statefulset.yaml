@@ -83,12 +83,16 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: spill, mountPath: /var/cache/lockstep}
+            - {name: temporary, mountPath: /tmp}
             {{- if .Values.tlsSecret }}
             - {name: tls, mountPath: /etc/lockstep/tls, readOnly: true}
             {{- end }}
             {{- with .Values.extraVolumeMounts }}{{ toYaml . | nindent 12 }}{{ end }}
       volumes:
         - name: spill
+          emptyDir: {sizeLimit: {{ .Values.spillSizeLimit }}}
+        # The root file system is read-only, and commands such as verify write temporary files.
+        - name: temporary
           emptyDir: {sizeLimit: {{ .Values.spillSizeLimit }}}
         {{- if .Values.tlsSecret }}
         - name: tls

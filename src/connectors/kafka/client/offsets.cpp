@@ -56,7 +56,8 @@ std::vector<int64_t> ListOffsets(KafkaClient& client, const TopicMetadata& topic
   return OrderByPartition(offsets, topic);
 }
 
-std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id) {
+std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
+                                       std::set<std::string>* metadata_values) {
   WireWriter request;
   request.WriteString(group_id).WriteLength(1).WriteString(topic.name).WriteLength(topic.leaders.size());
   for (int32_t partition = 0; partition < std::ssize(topic.leaders); ++partition) request.WriteInt32(partition);
@@ -67,14 +68,47 @@ std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata&
   coordinator.Call(kOffsetFetchApi, request, [&](WireReader& response) {
     ReadPartitionOffsets(response, offsets, [&] {
       const int64_t offset = response.ReadInt64();
-      response.ReadInt32();   // Leader epoch.
-      response.ReadString();  // Metadata.
+      response.ReadInt32();  // Leader epoch.
+      const std::string metadata = response.ReadString();
+      if (offset >= 0 && metadata_values != nullptr) metadata_values->insert(metadata);
       CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
       return offset;
     });
     CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
   });
   return OrderByPartition(offsets, topic);
+}
+
+void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets,
+                        const std::string& metadata) {
+  WireWriter request;
+  request.WriteString(group_id).WriteInt32(/*generation*/ -1).WriteString(/*member id*/ "");
+  request.WriteInt8(/*null instance id*/ 0).WriteLength(offsets.size());
+  for (const auto& [topic, partition_offsets] : offsets) {
+    request.WriteString(topic).WriteLength(partition_offsets.size());
+    for (const auto& [partition, offset] : partition_offsets) {
+      request.WriteInt32(partition)
+          .WriteInt64(offset)
+          .WriteInt32(/*leader epoch*/ -1)
+          .WriteString(metadata)
+          .EndStruct();
+    }
+    request.EndStruct();
+  }
+  BrokerConnection& coordinator = client.GetConnection(client.FindCoordinator(CoordinatorKind::kGroup, group_id));
+  coordinator.Call(kOffsetCommitApi, request.EndStruct(), [&](WireReader& response) {
+    response.ReadInt32();  // Throttle time.
+    response.ReadStructs([&] {
+      const std::string topic = response.ReadString();
+      response.ReadStructs([&] {
+        const int32_t partition = response.ReadInt32();
+        const KafkaError error{response.ReadInt16()};
+        if (error == KafkaError::kNone) return;
+        if (error == KafkaError::kUnknownMemberId) throw JobError("group '{}' has active members", group_id);
+        ThrowKafkaError(error, fmt::format("committing the offset of {}-{} to group '{}'", topic, partition, group_id));
+      });
+    });
+  });
 }
 
 }  // namespace lockstep

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "connectors/kafka/client/kafka_client.h"
 
-// Both functions block, and return one offset for each partition of the topic.
+// The functions block. A returned vector has one offset for each partition of the topic.
 namespace lockstep {
 
 inline constexpr int64_t kLatestTimestamp = -1;
@@ -16,7 +18,14 @@ inline constexpr int64_t kEarliestTimestamp = -2;
 // high watermark, which counts open transactions.
 std::vector<int64_t> ListOffsets(KafkaClient& client, const TopicMetadata& topic, int64_t timestamp);
 
-// Returns -1 for a partition without a committed offset.
-std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id);
+// Returns -1 for a partition without a committed offset. Adds the metadata of the others to `metadata_values`.
+std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
+                                       std::set<std::string>* metadata_values = nullptr);
+
+using GroupOffsets = std::map<std::string, std::map<int32_t, int64_t>>;  // By topic and partition.
+
+// Commits without joining the group. The broker refuses that while the group has members.
+void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets,
+                        const std::string& metadata);
 
 }  // namespace lockstep

@@ -18,6 +18,7 @@ inline constexpr KafkaApi kProduceApi{"Produce", 0, 9};
 inline constexpr KafkaApi kFetchApi{"Fetch", 1, 13};
 inline constexpr KafkaApi kListOffsetsApi{"ListOffsets", 2, 6};
 inline constexpr KafkaApi kMetadataApi{"Metadata", 3, 12};
+inline constexpr KafkaApi kOffsetCommitApi{"OffsetCommit", 8, 8};
 inline constexpr KafkaApi kOffsetFetchApi{"OffsetFetch", 9, 7};
 inline constexpr KafkaApi kFindCoordinatorApi{"FindCoordinator", 10, 3};
 inline constexpr KafkaApi kSaslHandshakeApi{"SaslHandshake", 17, 1, false};
@@ -34,6 +35,7 @@ enum class KafkaError : int16_t {
   kNone = 0,
   kOffsetOutOfRange = 1,
   kUnknownTopicOrPartition = 3,
+  kUnknownMemberId = 25,
   kTopicAlreadyExists = 36,
   kOutOfOrderSequenceNumber = 45,
   kInvalidProducerEpoch = 47,

@@ -1,5 +1,6 @@
 #include "connectors/kafka/kafka_connector.h"
 #include "connectors/kafka/metadata_columns.h"
+#include "connectors/kafka/source/consumer_offsets.h"
 #include "connectors/kafka/source/fetch_session.h"
 #include "connectors/kafka/source/message_decoder.h"
 #include "connectors/kafka/source/partition_listing.h"
@@ -25,6 +26,7 @@ class KafkaSource final : public Source {
         connection_context_(
             std::make_shared<ConnectionContext>(ReadKafkaClientOptions(context.options, context.working_directory))),
         lister_(context.options),
+        offsets_(CreateConsumerOffsets(context.options, connection_context_->options())),
         layout_(ReadMessageLayout(context.options)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
         watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)) {
@@ -37,6 +39,7 @@ class KafkaSource final : public Source {
   bool HasDeterministicOutliers() const override { return false; }
   WatermarkOptions GetWatermarkOptions() const override { return watermark_options_; }
   std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return connection_context_; }
+  std::shared_ptr<SourceOffsets> GetOffsets() const override { return offsets_; }
 
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override {
     KafkaClient client(connection_context_);
@@ -61,6 +64,7 @@ class KafkaSource final : public Source {
   TablePtr table_;
   std::shared_ptr<ConnectionContext> connection_context_;
   PartitionLister lister_;
+  std::shared_ptr<SourceOffsets> offsets_;
   MessageLayout layout_;
   ConsumeOptions consume_options_;
   WatermarkOptions watermark_options_;

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_status.h"
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+// Keeps the figures of a job that outlast its attempts: the backlog, the time since each watermark advanced, and the
+// last checkpoint of a job that ended before this term. It never affects the job. Use it on the leader's executor.
+class JobMonitor {
+ public:
+  explicit JobMonitor(NodeContext& context) : context_(context), scope_(context.executor) {}
+
+  // `status` is what the job's coordinator knows. Updates `record.watermark_advances`, which the log's next entry takes
+  // to later leaders.
+  void HandleTick(JobStatus status, proto::JobRecord& record);
+
+  void AddFigures(JobStatus& status) const;
+
+ private:
+  // A request that is repeated, one at a time.
+  struct Poll {
+    Duration next_time{};  // Duration::max() while it runs.
+    int failure_count = 0;
+    std::string error;
+  };
+
+  struct Table {
+    Poll poll;
+    std::vector<OffsetRange> ranges;
+  };
+
+  bool BeginPoll(Poll& poll) const;
+  FailureHandler CreateFailureHandler(Poll& poll) const;
+  void LoadEndedJob(const std::string& manifest_key);
+  void PollOffsets(const JobStatus& status);
+  void RecordWatermarks(const JobStatus& status, proto::JobRecord& record) const;
+  void AddStoredJob(JobStatus& status) const;
+  void AddBacklog(JobStatus& status) const;
+
+  NodeContext& context_;
+  Poll load_poll_;
+  std::shared_ptr<const PhysicalPlan> stored_plan_;
+  std::shared_ptr<const proto::Manifest> stored_manifest_;
+  std::map<int, Table> tables_;  // By table index.
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

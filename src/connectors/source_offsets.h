@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace lockstep {
+
+struct PartitionInfo;
+
+// The offsets that a table covers in one partition at the moment. `end` is exclusive.
+struct OffsetRange {
+  int64_t begin = 0;
+  int64_t end = 0;
+};
+
+// The offsets that a source's servers keep. They serve monitoring only: a job resumes from its checkpoint. Vectors are
+// by partition index. Thread-safe. The methods block, and throw TransientError or JobError.
+class SourceOffsets {
+ public:
+  virtual ~SourceOffsets() = default;
+
+  virtual std::vector<OffsetRange> ListOffsetRanges(const std::vector<PartitionInfo>& partitions) = 0;
+
+  // Tells the servers, if the table asks for that, that a checkpoint covers the records before `next_offsets`.
+  virtual void CommitOffsets(const std::vector<PartitionInfo>& partitions,
+                             const std::vector<int64_t>& next_offsets) = 0;
+};
+
+}  // namespace lockstep
