@@ -33,6 +33,11 @@ HandlePool& GetPool() {
   return *pool;
 }
 
+size_t AppendDownload(char* bytes, size_t /*element_size*/, size_t size, void* body) {
+  static_cast<std::string*>(body)->append(bytes, size);
+  return size;
+}
+
 }  // namespace
 
 CurlHandle TakeCurlHandle(const std::string& server) {
@@ -55,6 +60,22 @@ void ReturnCurlHandle(std::string server, CurlHandle handle) {
   const std::scoped_lock lock(pool.mutex);
   pool.idle_handles.push_front({std::move(server), std::move(handle)});
   if (pool.idle_handles.size() > kMaxIdleHandleCount) pool.idle_handles.pop_back();
+}
+
+void PrepareCurlRequest(const CurlHandle& handle, const std::string& url, const std::string& ca_bundle_path,
+                        std::string& response_body) {
+  curl_easy_setopt(handle.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(handle.get(), CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle.get(), CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, AppendDownload);
+  curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &response_body);
+  if (!ca_bundle_path.empty()) curl_easy_setopt(handle.get(), CURLOPT_CAINFO, ca_bundle_path.c_str());
+}
+
+std::string EncodeUrlComponent(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> encoded(
+      curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), curl_free);
+  return encoded.get();
 }
 
 }  // namespace lockstep

@@ -13,4 +13,10 @@ using CurlHandle = std::unique_ptr<void, void (*)(void*)>;
 CurlHandle TakeCurlHandle(const std::string& server);
 void ReturnCurlHandle(std::string server, CurlHandle handle);
 
+// Sets the options that every request has. An empty `ca_bundle_path` selects the system's certificates.
+void PrepareCurlRequest(const CurlHandle& handle, const std::string& url, const std::string& ca_bundle_path,
+                        std::string& response_body);
+
+std::string EncodeUrlComponent(const std::string& text);
+
 }  // namespace lockstep

@@ -8,11 +8,11 @@
 #include <pugixml.hpp>
 
 #include <algorithm>
-#include <cstdlib>
 #include <random>
 #include <thread>
 
 #include "common/error.h"
+#include "store/aws_credential_cache.h"
 #include "store/curl_handle_pool.h"
 
 namespace lockstep {
@@ -23,19 +23,6 @@ using namespace std::chrono_literals;
 constexpr int kMaxAttemptCount = 8;
 constexpr auto kFirstBackoff = 25ms;
 constexpr curl_off_t kMaxInlineBodySize = 64 << 10;
-
-std::string GetFirstVariable(std::initializer_list<const char*> names, const std::string& default_value = "") {
-  for (const char* name : names) {
-    if (const char* value = std::getenv(name); value != nullptr && *value != '\0') return value;
-  }
-  return default_value;
-}
-
-std::string EncodeUrlComponent(const std::string& text) {
-  const std::unique_ptr<char, decltype(&curl_free)> encoded(
-      curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), curl_free);
-  return encoded.get();
-}
 
 // The server rejects a body that does not match the signed digest, so it is also the upload's checksum.
 std::string ComputeSha256(std::span<const std::string_view> parts) {
@@ -57,11 +44,6 @@ size_t ReadUpload(char* destination, size_t /*element_size*/, size_t capacity, v
   for (; !parts.empty() && position == parts.front().size(); position = 0) parts = parts.subspan(1);
   const size_t size = parts.empty() ? 0 : parts.front().copy(destination, capacity, position);
   position += size;
-  return size;
-}
-
-size_t AppendDownload(char* bytes, size_t /*element_size*/, size_t size, void* body) {
-  static_cast<std::string*>(body)->append(bytes, size);
   return size;
 }
 
@@ -88,18 +70,13 @@ void SetMethod(CURL* handle, const S3Request& request, Upload& upload) {
 }
 
 void SetConnectionOptions(CURL* handle, const S3Options& options) {
-  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
-  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, 256L << 10);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, static_cast<long>(options.stall_timeout.count()));
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, static_cast<long>(options.stall_timeout.count()));
-  if (!options.ca_bundle_path.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, options.ca_bundle_path.c_str());
   curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options.region).c_str());
-  curl_easy_setopt(handle, CURLOPT_USERNAME, options.access_key_id.c_str());
-  curl_easy_setopt(handle, CURLOPT_PASSWORD, options.secret_access_key.c_str());
 }
 
 // The rest of an error's body can quote the request's credentials.
@@ -119,7 +96,7 @@ bool IsAnswer(const S3Response& response) {
 bool IsRetriable(const S3Response& response) {
   return (response.status >= 500 && response.status != 501) || response.status == 408 || response.status == 409 ||
          response.status == 429 || response.error_code == "RequestTimeout" || response.error_code == "IncompleteBody" ||
-         response.error_code == "RequestTimeTooSkewed";
+         response.error_code == "RequestTimeTooSkewed" || response.error_code == "ExpiredToken";
 }
 
 }  // namespace
@@ -127,9 +104,6 @@ bool IsRetriable(const S3Response& response) {
 S3Options ReadS3Environment() {
   return {.endpoint = GetFirstVariable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}),
           .region = GetFirstVariable({"AWS_REGION", "AWS_DEFAULT_REGION"}, S3Options().region),
-          .access_key_id = GetFirstVariable({"AWS_ACCESS_KEY_ID"}),
-          .secret_access_key = GetFirstVariable({"AWS_SECRET_ACCESS_KEY"}),
-          .session_token = GetFirstVariable({"AWS_SESSION_TOKEN"}),
           .ca_bundle_path = GetFirstVariable({"AWS_CA_BUNDLE"})};
 }
 
@@ -137,9 +111,6 @@ S3Client::S3Client(S3Options options, std::string bucket) : options_(std::move(o
 
 S3Response S3Client::Send(const S3Request& request) {
   const std::string operation = fmt::format("{} s3://{}/{}", request.method, bucket_, request.key);
-  if (options_.access_key_id.empty() || options_.secret_access_key.empty()) {
-    throw JobError("{} requires the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", operation);
-  }
   const std::string body_digest = ComputeSha256(request.body);
   std::string cause;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -163,7 +134,8 @@ S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_
   std::vector<std::string> headers = request.headers;
   headers.push_back("x-amz-content-sha256: " + body_digest);
   if (request.method == "PUT") headers.emplace_back("Content-Type: application/octet-stream");
-  if (!options_.session_token.empty()) headers.push_back("x-amz-security-token: " + options_.session_token);
+  const AwsCredentials credentials = GetAwsCredentials();
+  if (!credentials.session_token.empty()) headers.push_back("x-amz-security-token: " + credentials.session_token);
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> header_list(nullptr, curl_slist_free_all);
   for (const std::string& header : headers) header_list.reset(curl_slist_append(header_list.release(), header.c_str()));
 
@@ -173,10 +145,10 @@ S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_
   CurlHandle handle = TakeCurlHandle(server);
   SetConnectionOptions(handle.get(), options_);
   SetMethod(handle.get(), request, upload);
-  curl_easy_setopt(handle.get(), CURLOPT_URL, BuildUrl(request).c_str());
+  PrepareCurlRequest(handle, BuildUrl(request), options_.ca_bundle_path, response.body);
+  curl_easy_setopt(handle.get(), CURLOPT_USERNAME, credentials.access_key_id.c_str());
+  curl_easy_setopt(handle.get(), CURLOPT_PASSWORD, credentials.secret_access_key.c_str());
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, header_list.get());
-  curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, AppendDownload);
-  curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &response.body);
   const CURLcode result = curl_easy_perform(handle.get());
   if (result == CURLE_PEER_FAILED_VERIFICATION || result == CURLE_SSL_CACERT_BADFILE || result == CURLE_URL_MALFORMAT ||
       result == CURLE_UNSUPPORTED_PROTOCOL) {
@@ -188,6 +160,7 @@ S3Response S3Client::SendOnce(const S3Request& request, const std::string& body_
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);
   response.status = static_cast<int>(status);
   if (status >= 300) response.error_code = ParseErrorCode(response.body);
+  if (response.error_code == "ExpiredToken") InvalidateAwsCredentials(credentials);
   curl_header* writer = nullptr;
   if (curl_easy_header(handle.get(), kS3WriterHeader, 0, CURLH_HEADER, -1, &writer) == CURLHE_OK) {
     response.writer_id = writer->value;

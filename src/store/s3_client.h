@@ -9,18 +9,14 @@
 
 namespace lockstep {
 
-// It holds secrets: only the endpoint and the region may appear in a message.
 struct S3Options {
   std::string endpoint;  // Empty for Amazon S3. OpenS3Store also accepts several, separated by commas.
   std::string region = "us-east-1";
-  std::string access_key_id;
-  std::string secret_access_key;
-  std::string session_token;
   std::string ca_bundle_path;
   std::chrono::seconds stall_timeout{10};  // The longest time without a transferred byte.
 };
 
-// Reads the AWS SDKs' environment variables. No other source of credentials is consulted.
+// Reads the AWS SDKs' environment variables.
 S3Options ReadS3Environment();
 
 struct S3Request {
@@ -40,7 +36,7 @@ struct S3Response {
 
 inline constexpr const char* kS3WriterHeader = "x-amz-meta-lockstep-writer";
 
-// Sends signed requests for one bucket, over connections that all clients share. Thread-safe.
+// Sends signed requests for one bucket, with the connections and credentials that all clients share. Thread-safe.
 class S3Client {
  public:
   S3Client(S3Options options, std::string bucket);

@@ -6,6 +6,7 @@ import pytest
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from lockstep_command import BINARY
+from minio_server import MinioServer
 from tool_requirements import require_program
 from vireo_workload import generate_vireo_input
 
@@ -40,6 +41,12 @@ def kafka(require_micromamba, tmp_path_factory):
     }
     with KafkaCluster(tmp_path_factory.mktemp("kafka"), is_secured=True, settings=settings) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def minio(require_micromamba, tmp_path_factory):
+    with MinioServer(tmp_path_factory.mktemp("minio")) as server:
+        yield server
 
 
 @pytest.fixture(scope="session")

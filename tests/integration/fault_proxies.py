@@ -44,6 +44,7 @@ def run_s3_proxy(target_port, choose_fault):
 
         def forward_request(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.server.last_session_token = self.headers["x-amz-security-token"]
             fault = choose_fault(self.command, self.path)
             self.close_connection = fault in ("lose_request", "lose_response", "cut_response", "hang")
             if isinstance(fault, int):
@@ -83,6 +84,7 @@ def run_s3_proxy(target_port, choose_fault):
     http.server.ThreadingHTTPServer.request_queue_size = 128
     server = http.server.ThreadingHTTPServer((LOOPBACK_HOST, 0), Handler)
     server.connection_count = server.continue_count = 0
+    server.last_session_token = None
     return serve_in_background(server)
 
 

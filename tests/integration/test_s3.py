@@ -26,12 +26,6 @@ ROW_COUNT = 300_000
 FAULTS = [409, 500, 503, "lose_request", "lose_response", "cut_response"]
 
 
-@pytest.fixture(scope="module")
-def minio(require_micromamba, tmp_path_factory):
-    with MinioServer(tmp_path_factory.mktemp("minio")) as server:
-        yield server
-
-
 @pytest.fixture
 def use_endpoint(minio, monkeypatch):
     """Directs child processes to MinIO, and returns a function that directs them to a proxy's port instead."""

@@ -3,6 +3,8 @@ store: ""
 # Required. A Secret whose keys become environment variables: LOCKSTEP_TOKEN, the AWS_* credentials of the store, and
 # any variable that a job names with ${env:NAME}.
 environmentSecret: ""
+# A service account with an IAM role, instead of AWS_* credentials in the Secret.
+serviceAccountName: ""
 
 # No image is published. Build deploy/Dockerfile and push it to your registry.
 image:

@@ -19,6 +19,9 @@ spec:
     spec:
       # After SIGTERM a node waits for a checkpoint of every job.
       terminationGracePeriodSeconds: 90
+      {{- with .Values.serviceAccountName }}
+      serviceAccountName: {{ . | quote }}
+      {{- end }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
