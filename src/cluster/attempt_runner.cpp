@@ -155,6 +155,11 @@ size_t AttemptRunner::GetMemoryLimit() const {
   return context_.options.engine.memory_limit / std::max(start_.job_count(), 1U);
 }
 
+void AttemptRunner::SetJobCount(uint32_t job_count) {
+  start_.set_job_count(job_count);
+  if (engine_ != nullptr) engine_->SetMemoryLimit(GetMemoryLimit());
+}
+
 void AttemptRunner::HandleCommand(const proto::Command& command) {
   if (command.has_commit_checkpoint()) {
     HandleCommit(command.commit_checkpoint());

@@ -34,6 +34,9 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
 
   // Commands and frames may arrive before Start.
   void Start();
+  // Gives the attempt an equal share of the node's memory among `job_count` jobs.
+  void SetJobCount(uint32_t job_count);
+
   void HandleCommand(const proto::Command& command);
   void ReceiveFrame(int node_index, std::string frame);
   void HandleTick();

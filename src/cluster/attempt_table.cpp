@@ -6,13 +6,21 @@ void AttemptTable::HandleCommand(ViewChannel& channel, const proto::Command& com
   if (command.has_start_attempt()) return StartAttempt(channel, command.start_attempt());
   Job* job = FindJob(command.attempt_id());
   if (job == nullptr) return;
-  if (command.has_end_attempt()) return StopRunner(*job);
-  job->runner->HandleCommand(command);
+  if (!command.has_end_attempt()) return job->runner->HandleCommand(command);
+  StopRunner(*job);
+  DivideMemory(std::ranges::count_if(jobs_, [](const auto& item) { return item.second.runner != nullptr; }));
+}
+
+void AttemptTable::DivideMemory(uint32_t job_count) {
+  for (auto& [name, job] : jobs_) {
+    if (job.runner != nullptr) job.runner->SetJobCount(job_count);
+  }
 }
 
 void AttemptTable::StartAttempt(ViewChannel& channel, const proto::StartAttempt& start) {
   Job& job = jobs_[start.job().name()];
   StopRunner(job);
+  DivideMemory(start.job_count());
   job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan);
   const uint64_t attempt_id = start.job().attempt_id();
   for (EarlyFrame& frame : std::exchange(early_frames_[attempt_id], {})) {

@@ -47,6 +47,7 @@ class AttemptTable {
   };
 
   void StartAttempt(ViewChannel& channel, const proto::StartAttempt& start);
+  void DivideMemory(uint32_t job_count);
   void StopRunner(Job& job);
   Job* FindJob(uint64_t attempt_id);
 

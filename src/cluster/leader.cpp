@@ -242,8 +242,6 @@ void Leader::SubmitJob(const proto::JobSpec& spec, const AdmissionHandler& on_ac
 void Leader::StartSubmittedJob(const proto::JobRecord& record) {
   admitting_names_.erase(record.name());
   if (!IsJobActive(record)) return;
-  // The running jobs give up part of their memory.
-  for (auto& [name, job] : jobs_) job->RestartAfterCheckpoint();
   AddCoordinator(record.name());
   if (view_ && !is_changing_view_) jobs_.at(record.name())->Start(*view_);
 }

@@ -87,8 +87,16 @@ class EpochProtocol {
     block_time_ = is_blocked ? std::optional(scheduler_.GetTime()) : std::nullopt;
   }
 
+  void SetMemoryLimit(size_t limit_bytes) {
+    executor_.SetMemoryLimit(limit_bytes);
+    pending_input_limits_ = ComputeInputLimits(limit_bytes);
+  }
+
   void MakeProgress() {
     if (!are_pipelines_open_) return;
+    if (const auto limits = std::exchange(pending_input_limits_, std::nullopt)) {
+      for (const auto& pipeline : pipelines_) pipeline->SetLimits(*limits);
+    }
     uint64_t epoch_count = 0;
     do {
       epoch_count = executor_.started_epoch_count();
@@ -117,18 +125,21 @@ class EpochProtocol {
     return context;
   }
 
-  void OpenPipelines(const std::vector<PartitionState>& partitions) {
-    const MemoryBudget budget(options_.memory_limit);
+  PipelineInput::Limits ComputeInputLimits(size_t memory_limit) const {
+    const MemoryBudget budget(memory_limit);
     const size_t pipeline_count = graph_.plan().pipelines.size();
     const size_t expansion =
         std::ranges::all_of(graph_.plan().query_reports, &QueryReport::is_native) ? 1 : kReferenceExpansion;
-    for (size_t index = 0; index < pipeline_count; ++index) {
-      const PipelineInput::Limits limits{
-          .batch_size = options_.batch_size,
-          .epoch_bytes = budget.epochs / (pipeline_count * max_epochs_in_flight_ * expansion),
-          .read_ahead_bytes = budget.read_ahead / pipeline_count,
-          .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
-          .parallelism = options_.parallelism};
+    return {.batch_size = options_.batch_size,
+            .epoch_bytes = budget.epochs / (pipeline_count * max_epochs_in_flight_ * expansion),
+            .read_ahead_bytes = budget.read_ahead / pipeline_count,
+            .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
+            .parallelism = options_.parallelism};
+  }
+
+  void OpenPipelines(const std::vector<PartitionState>& partitions) {
+    const PipelineInput::Limits limits = ComputeInputLimits(options_.memory_limit);
+    for (size_t index = 0; index < graph_.plan().pipelines.size(); ++index) {
       pipelines_.push_back(std::make_unique<PipelineInput>(graph_, static_cast<int>(index), assignment_,
                                                            options_.node_index, partitions, limits, scheduler_,
                                                            environment_));
@@ -198,6 +209,7 @@ class EpochProtocol {
   EpochExecutor executor_;
   CutCoordinator coordinator_;
   std::vector<std::unique_ptr<PipelineInput>> pipelines_;
+  std::optional<PipelineInput::Limits> pending_input_limits_;
   bool are_pipelines_open_ = false;
   int restoring_task_count_ = 0;
 
@@ -233,6 +245,10 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
 
   void SetOutputBlocked(bool is_blocked) override {
     scheduler_->PostEvent([this, is_blocked] { protocol_->SetOutputBlocked(is_blocked); });
+  }
+
+  void SetMemoryLimit(size_t limit_bytes) override {
+    scheduler_->PostEvent([this, limit_bytes] { protocol_->SetMemoryLimit(limit_bytes); });
   }
 
   EngineMetrics GetMetrics() const override {

@@ -83,6 +83,9 @@ class Engine {
   // While any node's output is blocked, no node consumes input or fires windows. Checkpoints continue.
   virtual void SetOutputBlocked(bool is_blocked) = 0;
 
+  // Replaces EngineOptions::memory_limit.
+  virtual void SetMemoryLimit(size_t limit_bytes) = 0;
+
   virtual EngineMetrics GetMetrics() const = 0;
 
   // Ends the attempt on this node. `on_stopped` runs once the engine has freed its state and will not call the host

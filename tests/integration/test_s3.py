@@ -18,7 +18,7 @@ from fault_proxies import run_s3_proxy
 from kafka_jobs import write_job
 from live_job import compute_expected_rows, write_live_job
 from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
-from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
+from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY
 
 pytestmark = pytest.mark.xdist_group("minio")
 

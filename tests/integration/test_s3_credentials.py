@@ -42,7 +42,9 @@ class CredentialHandler(http.server.BaseHTTPRequestHandler):
         form = dict(parse_qsl(self.rfile.read(int(self.headers["Content-Length"])).decode()))
         action = "AssumeRoleWithWebIdentity"
         assert (form["Action"], form["RoleArn"], form["RoleSessionName"]) == (action, ROLE_ARN, "lockstep")
-        text = "".join(f"<{name}>{value}</{name}>" for name, value in self.record_request(form["WebIdentityToken"]).items())
+        text = "".join(
+            f"<{name}>{value}</{name}>" for name, value in self.record_request(form["WebIdentityToken"]).items()
+        )
         for name in ("Credentials", f"{action}Result", f"{action}Response"):
             text = f"<{name}>{text}</{name}>"
         self.send_reply(text)
@@ -56,7 +58,11 @@ class CredentialHandler(http.server.BaseHTTPRequestHandler):
         status = self.server.status
         self.send_response_only(status)
         self.end_headers()
-        self.wfile.write(text.encode() if status == 200 else b"<ErrorResponse><Error><Code>AccessDenied</Code></Error></ErrorResponse>")
+        self.wfile.write(
+            text.encode()
+            if status == 200
+            else b"<ErrorResponse><Error><Code>AccessDenied</Code></Error></ErrorResponse>"
+        )
 
 
 @pytest.fixture
@@ -109,20 +115,32 @@ def test_credentials_are_refreshed_before_they_expire(credential_server, store_o
 
 def test_refusal_names_its_cause(credential_server, store_options, tmp_path):
     credential_server.status = 403
-    assert "HTTP status 403" in run_lockstep(tmp_path, "run", "job.sql", *store_options, expected_status=FAILED_STATUS).stderr
+    assert (
+        "HTTP status 403"
+        in run_lockstep(tmp_path, "run", "job.sql", *store_options, expected_status=FAILED_STATUS).stderr
+    )
 
 
 def test_profiles(store_options, minio, monkeypatch, tmp_path):
     write_live_job(tmp_path / "job.sql", seconds=1, is_real_time=False)
     fields = issue_credentials(minio)
     (tmp_path / ".aws").mkdir()
-    (tmp_path / ".aws/config").write_text("[profile billing]\ns3 =\n  addressing_style = path\n[profile sso]\nsso_session = a")
+    (tmp_path / ".aws/config").write_text(
+        "[profile billing]\ns3 =\n  addressing_style = path\n[profile sso]\nsso_session = a"
+    )
     (tmp_path / ".aws/credentials").write_text(
         f"# Rotated daily.\r\n[billing]\r\naws_access_key_id = {fields['AccessKeyId']}\r\n"
         f"aws_secret_access_key={fields['SecretAccessKey']}\r\n\r\naws_session_token = {fields['SessionToken']}"
     )
-    for profile, expected_error in {"": "S3 requires credentials", "other": "does not exist", "sso": "'sso_session'"}.items():
+    for profile, expected_error in {
+        "": "S3 requires credentials",
+        "other": "does not exist",
+        "sso": "'sso_session'",
+    }.items():
         monkeypatch.setenv("AWS_PROFILE", profile)
-        assert expected_error in run_lockstep(tmp_path, "run", "job.sql", *store_options, expected_status=FAILED_STATUS).stderr
+        assert (
+            expected_error
+            in run_lockstep(tmp_path, "run", "job.sql", *store_options, expected_status=FAILED_STATUS).stderr
+        )
     monkeypatch.setenv("AWS_PROFILE", "billing")
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 1, *store_options)

@@ -48,6 +48,8 @@ class EpochExecutor {
   uint64_t finished_epoch_count() const { return finished_epoch_count_; }
   uint8_t report_flags() const { return report_flags_; }             // As of the last finished epoch.
   size_t source_row_bytes() const { return source_width_.bytes(); }  // After the widest transform.
+  void SetMemoryLimit(size_t limit_bytes) { memory_->SetLimit(limit_bytes); }
+
   EngineMetrics GetMetrics() const;
 
   // Tasks of earlier epochs and later stages come first, so that rows leave memory before more enter it.

@@ -29,6 +29,9 @@ class PipelineInput {
                 const std::vector<PartitionState>& restored_partitions, Limits limits, TaskScheduler& scheduler,
                 Environment& environment);
 
+  // The open sessions keep their `prefetch_bytes`.
+  void SetLimits(const Limits& limits) { limits_ = limits; }
+
   void StartReads(uint64_t priority);
 
   // Expressions can make rows far wider than they are decoded, so batches are sized by the wider form.
@@ -80,7 +83,7 @@ class PipelineInput {
 
   const int pipeline_index_;
   const bool has_cuts_;  // False if no operator needs order: every epoch then takes all buffered rows.
-  const Limits limits_;
+  Limits limits_;
   TaskScheduler& scheduler_;
   std::deque<TableReading> tables_;
   std::vector<Entry> entries_;  // By partition id.

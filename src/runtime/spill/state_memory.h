@@ -13,13 +13,21 @@ struct StateMemory {
   // More fragments at once would each be so small that their log entries have only a few rows.
   static constexpr size_t kMinLoadBytes = size_t{8} << 20;
 
-  StateMemory(MemoryBudget budget, int parallelism, int shard_count, std::filesystem::path spill_directory)
+  StateMemory(const MemoryBudget& budget, int parallelism, int shard_count, std::filesystem::path spill_directory)
       : budget(budget),
-        max_loaded_count(std::max(2, static_cast<int>(std::min<size_t>(parallelism, budget.state / kMinLoadBytes)))),
-        fragment_bytes(budget.state / (4 * max_loaded_count) + 1),
-        max_unpaged_bytes(budget.state / 2),
+        parallelism(parallelism),
         shard_count(shard_count),
-        spill_file(std::make_shared<SpillFile>(std::move(spill_directory))) {}
+        spill_file(std::make_shared<SpillFile>(std::move(spill_directory))) {
+    SetLimit(budget.limit);
+  }
+
+  // Shards that are over a lower limit spill in their next epoch.
+  void SetLimit(size_t limit_bytes) {
+    budget.SetLimit(limit_bytes);
+    max_loaded_count = std::max(2, static_cast<int>(std::min<size_t>(parallelism, budget.state / kMinLoadBytes)));
+    fragment_bytes = budget.state / (4 * max_loaded_count) + 1;
+    max_unpaged_bytes = budget.state / 2;
+  }
 
   bool IsOverBudget() const { return resident_bytes > budget.state; }
 
@@ -29,10 +37,11 @@ struct StateMemory {
     return spill_file->Write(bytes);
   }
 
-  const MemoryBudget budget;
-  const int max_loaded_count;
-  const size_t fragment_bytes;     // Spilled state is divided into fragments of about this size.
-  const size_t max_unpaged_bytes;  // A larger fragment is loaded into the paged heap.
+  MemoryBudget budget;
+  const int parallelism;
+  std::atomic<int> max_loaded_count;
+  std::atomic<size_t> fragment_bytes;     // Spilled state is divided into fragments of about this size.
+  std::atomic<size_t> max_unpaged_bytes;  // A larger fragment is loaded into the paged heap.
   const int shard_count;
   const std::shared_ptr<SpillFile> spill_file;
 
