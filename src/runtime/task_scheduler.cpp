@@ -24,11 +24,11 @@ TaskScheduler::TaskScheduler(Environment& environment, int parallelism, Task on_
   std::iota(free_worker_indexes_.begin(), free_worker_indexes_.end(), 0);
 }
 
-TaskScheduler::QueueLock TaskScheduler::LockQueues() {
+void TaskScheduler::QueueMutex::Lock() {
   for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
-    if (queue_mutex_.try_lock()) return {queue_mutex_, std::adopt_lock};
+    if (mutex_.try_lock()) return;
   }
-  return QueueLock(queue_mutex_);
+  mutex_.lock();
 }
 
 void TaskScheduler::Schedule(uint64_t priority, Work work) {
@@ -37,10 +37,9 @@ void TaskScheduler::Schedule(uint64_t priority, Work work) {
 
 void TaskScheduler::ScheduleBlocking(std::function<Task()> work) {
   environment_.PostBlocking([self = shared_from_this(), work = std::move(work)] {
-    QueueLock lock = self->LockQueues();
-    if (self->is_halted_) return;
-    self->Execute(work, lock);
-    self->UnlockAndStartWorkers(lock);
+    self->queue_mutex_.Lock();
+    if (!self->is_halted_) self->Execute(work);
+    self->UnlockAndStartWorkers();
   });
 }
 
@@ -57,25 +56,28 @@ void TaskScheduler::WakeAt(Duration time) {
 }
 
 Duration TaskScheduler::GetBusyTime() {
-  const QueueLock lock = LockQueues();
-  return busy_time_;
+  queue_mutex_.Lock();
+  const Duration busy_time = busy_time_;
+  queue_mutex_.Unlock();
+  return busy_time;
 }
 
 void TaskScheduler::PostEvent(Task event) {
-  QueueLock lock = LockQueues();
-  AddEvent(std::move(event), lock);
-  UnlockAndStartWorkers(lock);
+  queue_mutex_.Lock();
+  AddEvent(std::move(event));
+  UnlockAndStartWorkers();
 }
 
 void TaskScheduler::Stop(Task on_stopped) {
-  const QueueLock lock = LockQueues();
+  queue_mutex_.Lock();
   is_halted_ = true;
   on_stopped_ = std::move(on_stopped);
   NotifyIfStopped();
+  queue_mutex_.Unlock();
 }
 
 void TaskScheduler::RunWorker() {
-  QueueLock lock = LockQueues();
+  queue_mutex_.Lock();
   --posted_worker_count_;
   const int worker_index = free_worker_indexes_.back();
   free_worker_indexes_.pop_back();
@@ -85,36 +87,36 @@ void TaskScheduler::RunWorker() {
     queue_.pop_back();
     const Duration start_time = GetTime();
     // The work's captures, which can be large, are freed without a lock too.
-    Execute([&] { return std::exchange(work, nullptr)(worker_index); }, lock);
+    Execute([&] { return std::exchange(work, nullptr)(worker_index); });
     busy_time_ += GetTime() - start_time;
   }
   free_worker_indexes_.push_back(worker_index);
-  UnlockAndStartWorkers(lock);
+  UnlockAndStartWorkers();
 }
 
-void TaskScheduler::Execute(const std::function<Task()>& work, QueueLock& lock) {
+void TaskScheduler::Execute(const std::function<Task()>& work) {
   ++running_task_count_;
-  UnlockAndStartWorkers(lock);
+  UnlockAndStartWorkers();
   Task event;
   try {
     event = work();
   } catch (...) {
     event = [error = std::current_exception()] { std::rethrow_exception(error); };
   }
-  lock = LockQueues();
+  queue_mutex_.Lock();
   --running_task_count_;
-  AddEvent(std::move(event), lock);
+  AddEvent(std::move(event));
 }
 
-void TaskScheduler::AddEvent(Task event, QueueLock& lock) {
+void TaskScheduler::AddEvent(Task event) {
   events_.push_back(std::move(event));
   if (std::exchange(is_running_events_, true)) return;
   while (!events_.empty() && !is_halted_) {
     std::vector<Task> events = std::exchange(events_, {});
-    UnlockAndStartWorkers(lock);
+    UnlockAndStartWorkers();
     const bool has_failed = !RunEvents(events);
     events.clear();  // Their captures are freed without a lock.
-    lock = LockQueues();
+    queue_mutex_.Lock();
     is_halted_ |= has_failed;
     for (Entry& entry : scheduled_entries_) {
       queue_.push_back(std::move(entry));
@@ -139,13 +141,13 @@ bool TaskScheduler::RunEvents(const std::vector<Task>& events) {
   }
 }
 
-void TaskScheduler::UnlockAndStartWorkers(QueueLock& lock) {
+void TaskScheduler::UnlockAndStartWorkers() {
   const size_t needed_count = is_halted_ ? 0 : std::min(queue_.size(), free_worker_indexes_.size());
   const size_t added_count = needed_count - std::min(needed_count, posted_worker_count_);
   posted_worker_count_ += added_count;
   // The engine may stop and release this scheduler as soon as the lock is free.
   const std::shared_ptr<TaskScheduler> self = added_count != 0 ? shared_from_this() : nullptr;
-  lock.unlock();
+  queue_mutex_.Unlock();
   for (size_t count = 0; count < added_count; ++count) environment_.PostCompute([self] { self->RunWorker(); });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <cstdint>
 #include <exception>
 #include <functional>
@@ -42,7 +44,15 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   std::unique_lock<std::mutex> Lock() { return std::unique_lock(control_mutex_); }
 
  private:
-  using QueueLock = std::unique_lock<std::mutex>;
+  // Spins before it sleeps.
+  class ABSL_LOCKABLE QueueMutex {
+   public:
+    void Lock() ABSL_EXCLUSIVE_LOCK_FUNCTION();
+    void Unlock() ABSL_UNLOCK_FUNCTION() { mutex_.unlock(); }
+
+   private:
+    std::mutex mutex_;
+  };
 
   struct Entry {
     uint64_t priority;
@@ -54,14 +64,13 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
     }
   };
 
-  QueueLock LockQueues();
-  void RunWorker();
-  // These release `lock` in between.
-  void Execute(const std::function<Task()>& work, QueueLock& lock);
-  void AddEvent(Task event, QueueLock& lock);
-  void UnlockAndStartWorkers(QueueLock& lock);
-  bool RunEvents(const std::vector<Task>& events);  // Returns false after a failure.
-  void NotifyIfStopped();
+  void RunWorker() ABSL_LOCKS_EXCLUDED(queue_mutex_);
+  // These two release the mutex in between.
+  void Execute(const std::function<Task()>& work) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_mutex_);
+  void AddEvent(Task event) ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_mutex_);
+  void UnlockAndStartWorkers() ABSL_UNLOCK_FUNCTION(queue_mutex_);
+  bool RunEvents(const std::vector<Task>& events) ABSL_LOCKS_EXCLUDED(queue_mutex_);  // Returns false after a failure.
+  void NotifyIfStopped() ABSL_EXCLUSIVE_LOCKS_REQUIRED(queue_mutex_);
 
   Environment& environment_;
   const Task on_progress_;
@@ -72,16 +81,16 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   uint64_t next_sequence_ = 0;
   Duration wake_time_ = Duration::max();
 
-  std::mutex queue_mutex_;    // Guards the rest.
-  std::vector<Entry> queue_;  // A heap.
-  std::vector<Task> events_;
-  bool is_running_events_ = false;
-  std::vector<int> free_worker_indexes_;
-  size_t posted_worker_count_ = 0;  // Posted and not yet running.
-  int running_task_count_ = 0;
-  Duration busy_time_{};
-  bool is_halted_ = false;
-  Task on_stopped_;
+  QueueMutex queue_mutex_;
+  std::vector<Entry> queue_ ABSL_GUARDED_BY(queue_mutex_);  // A heap.
+  std::vector<Task> events_ ABSL_GUARDED_BY(queue_mutex_);
+  bool is_running_events_ ABSL_GUARDED_BY(queue_mutex_) = false;
+  std::vector<int> free_worker_indexes_ ABSL_GUARDED_BY(queue_mutex_);
+  size_t posted_worker_count_ ABSL_GUARDED_BY(queue_mutex_) = 0;  // Posted and not yet running.
+  int running_task_count_ ABSL_GUARDED_BY(queue_mutex_) = 0;
+  Duration busy_time_ ABSL_GUARDED_BY(queue_mutex_) = Duration::zero();
+  bool is_halted_ ABSL_GUARDED_BY(queue_mutex_) = false;
+  Task on_stopped_ ABSL_GUARDED_BY(queue_mutex_);
 };
 
 }  // namespace lockstep

@@ -21,37 +21,44 @@ using BlockByteIndexes = std::make_index_sequence<kLanePadding>;
 
 // Only AVX-512 permutes the bytes of a whole block with one instruction.
 template <size_t kWidth, size_t... kIndexes>
-void PackValues(std::span<const int64_t> values, uint64_t base, int shift, char* output, std::index_sequence<kIndexes...>) {
-  const auto pack = []<InstructionSet kSet>(std::span<const int64_t> values, uint64_t base, int shift, char* output) LOCKSTEP_INLINE {
-    size_t index = 0;
-    if constexpr (kSet == InstructionSet::kAvx512) {
-      for (; index + kBlockWordCount <= values.size(); index += kBlockWordCount) {
-        WordBlock words;
-        std::memcpy(&words, &values[index], sizeof(words));
-        const auto bytes = __builtin_bit_cast(PackedBlock, (words - base) >> shift);
-        const PackedBlock packed = __builtin_shufflevector(bytes, bytes, (kIndexes / kWidth * kWordSize + kIndexes % kWidth) % kLanePadding...);
-        std::memcpy(output + index * kWidth, &packed, std::bit_ceil(kWidth) * kBlockWordCount);
-      }
-    }
-    for (; index < values.size(); ++index) {
-      const uint64_t distance = (static_cast<uint64_t>(values[index]) - base) >> shift;
-      std::memcpy(output + index * kWidth, &distance, std::bit_ceil(kWidth));
-    }
-  };
-  RunVectorized([&]<InstructionSet kSet>() LOCKSTEP_INLINE { pack.template operator()<kSet>(values, base, shift, output); });
+void PackValues(std::span<const int64_t> values, uint64_t base, int shift, char* output,
+                std::index_sequence<kIndexes...>) {
+  const auto pack = []<InstructionSet kSet>(std::span<const int64_t> values, uint64_t base, int shift, char* output)
+                        LOCKSTEP_INLINE {
+                          size_t index = 0;
+                          if constexpr (kSet == InstructionSet::kAvx512) {
+                            for (; index + kBlockWordCount <= values.size(); index += kBlockWordCount) {
+                              WordBlock words;
+                              std::memcpy(&words, &values[index], sizeof(words));
+                              const auto bytes = __builtin_bit_cast(PackedBlock, (words - base) >> shift);
+                              const PackedBlock packed = __builtin_shufflevector(
+                                  bytes, bytes, (kIndexes / kWidth * kWordSize + kIndexes % kWidth) % kLanePadding...);
+                              std::memcpy(output + index * kWidth, &packed, std::bit_ceil(kWidth) * kBlockWordCount);
+                            }
+                          }
+                          for (; index < values.size(); ++index) {
+                            const uint64_t distance = (static_cast<uint64_t>(values[index]) - base) >> shift;
+                            std::memcpy(output + index * kWidth, &distance, std::bit_ceil(kWidth));
+                          }
+                        };
+  RunVectorized([&]<InstructionSet kSet>()
+                    LOCKSTEP_INLINE { pack.template operator()<kSet>(values, base, shift, output); });
 }
 
 // Writes `count` words to `output`.
 template <size_t kWidth, size_t... kIndexes>
-void UnpackValues(const char* input, size_t count, uint64_t base, int shift, char* output, std::index_sequence<kIndexes...>) {
-  const auto unpack = []<InstructionSet kSet>(const char* input, size_t count, uint64_t base, int shift, char* output) LOCKSTEP_INLINE {
+void UnpackValues(const char* input, size_t count, uint64_t base, int shift, char* output,
+                  std::index_sequence<kIndexes...>) {
+  const auto unpack = []<InstructionSet kSet>(const char* input, size_t count, uint64_t base, int shift,
+                                              char* output) LOCKSTEP_INLINE {
     const uint64_t mask = MakeLowMask(kWidth * 8);
     size_t index = 0;
     if constexpr (kSet == InstructionSet::kAvx512) {
       for (; index + kBlockWordCount <= count; index += kBlockWordCount) {
         PackedBlock packed;
         std::memcpy(&packed, input + index * kWidth, sizeof(packed));
-        const PackedBlock bytes = __builtin_shufflevector(packed, packed, (kIndexes / kWordSize * kWidth + kIndexes % kWordSize)...);
+        const PackedBlock bytes =
+            __builtin_shufflevector(packed, packed, (kIndexes / kWordSize * kWidth + kIndexes % kWordSize)...);
         const WordBlock words = ((__builtin_bit_cast(WordBlock, bytes) & mask) << shift) + base;
         std::memcpy(output + index * kWordSize, &words, sizeof(words));
       }
@@ -61,7 +68,8 @@ void UnpackValues(const char* input, size_t count, uint64_t base, int shift, cha
       std::memcpy(output + index * kWordSize, &word, kWordSize);
     }
   };
-  RunVectorized([&]<InstructionSet kSet>() LOCKSTEP_INLINE { unpack.template operator()<kSet>(input, count, base, shift, output); });
+  RunVectorized([&]<InstructionSet kSet>()
+                    LOCKSTEP_INLINE { unpack.template operator()<kSet>(input, count, base, shift, output); });
 }
 
 // Calls `function.template operator()<width>()`.
@@ -78,7 +86,9 @@ void ReadWords(ByteReader& reader, size_t count, void* output) {
   if (width > kWordSize) throw JobError("malformed data: a lane is {} bytes wide", width);
   const auto base = reader.Read<uint64_t>();
   const char* input = reader.ReadBytes(count * width).data();
-  VisitWidth(width, [&]<size_t kWidth>() { UnpackValues<kWidth>(input, count, base, shift, static_cast<char*>(output), BlockByteIndexes()); });
+  VisitWidth(width, [&]<size_t kWidth>() {
+    UnpackValues<kWidth>(input, count, base, shift, static_cast<char*>(output), BlockByteIndexes());
+  });
 }
 
 struct LaneSummary {

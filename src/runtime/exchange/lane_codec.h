@@ -6,8 +6,9 @@
 
 #include "common/bytes.h"
 
-// A lane is a sequence of one or more integers, stored as its minimum and each one's distance from it in the fewest whole
-// bytes. Low bits that are equal in all of them, such as the row index in positions, are shifted out four at a time.
+// A lane is a sequence of one or more integers, stored as its minimum and each one's distance from it in the fewest
+// whole bytes. Low bits that are equal in all of them, such as the row index in positions, are shifted out four at a
+// time.
 namespace lockstep {
 
 // This many bytes after the end of a reader's input must be readable.
