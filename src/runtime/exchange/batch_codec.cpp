@@ -11,6 +11,11 @@
 namespace lockstep {
 namespace {
 
+// Checkpoints store batches with one flag byte for each of these. Step numbers follow the watermarks, under their flag.
+constexpr std::array kFlaggedOrderColumns = {&RowOrder::watermarks, &RowOrder::partition_ids, &RowOrder::positions,
+                                             &RowOrder::sort_keys};
+constexpr uint8_t kHasStepNumbers = 2;
+
 constexpr uint64_t kMaxRowCount = uint64_t{1} << 28;
 constexpr int kMaxTypeDepth = 256;
 constexpr size_t kPrefetchDistance = 16;
@@ -73,10 +78,12 @@ class BatchWriter {
     if (count_ == 0) return;
     writer.WriteVarint(batch.columns.size());
     for (const ColumnPtr& column : batch.columns) WriteColumn(*column);
-    for (const auto member : kOrderColumns) {
+    for (const auto member : kFlaggedOrderColumns) {
       const ColumnPtr& column = batch.order.*member;
-      writer.Write<uint8_t>(column != nullptr);
+      const bool has_step_numbers = member == &RowOrder::watermarks && column && batch.order.step_numbers;
+      writer.Write<uint8_t>(has_step_numbers ? kHasStepNumbers : column != nullptr);
       if (column) WriteColumn(*column);
+      if (has_step_numbers) WriteColumn(*batch.order.step_numbers);
     }
   }
 
@@ -192,8 +199,10 @@ Batch EncodedBuffer::ReadBatch(ByteReader& reader) const {
   for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
     batch.columns.push_back(ReadColumn(reader, batch.row_count, padded_bytes_));
   }
-  for (const auto member : kOrderColumns) {
-    if (reader.Read<uint8_t>() != 0) batch.order.*member = ReadColumn(reader, batch.row_count, padded_bytes_);
+  for (const auto member : kFlaggedOrderColumns) {
+    const auto flag = reader.Read<uint8_t>();
+    if (flag != 0) batch.order.*member = ReadColumn(reader, batch.row_count, padded_bytes_);
+    if (flag == kHasStepNumbers) batch.order.step_numbers = ReadColumn(reader, batch.row_count, padded_bytes_);
   }
   return batch;
 }
