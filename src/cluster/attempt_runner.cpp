@@ -10,6 +10,7 @@
 #include "checkpoint/store_layout.h"
 #include "cluster/assignment.h"
 #include "cluster/attempt_metrics.h"
+#include "cluster/input_validation.h"
 #include "formats/compression.h"
 
 namespace lockstep {
@@ -105,6 +106,7 @@ void AttemptRunner::Start() {
 void AttemptRunner::Launch(Restoration restoration) {
   compiled_plan_ = restoration.compiled_plan;
   compiled_plan_.attempt_id = attempt_id();
+  tables_ = restoration.manifest.tables();
   awaits_first_output_ = IsRestored(start_.job(), restoration.manifest);
   spdlog::debug("job '{}': attempt {} has read its part indexes", start_.job().name(), attempt_id());
   committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
@@ -233,7 +235,8 @@ void AttemptRunner::SaveSnapshot(NodeSnapshot snapshot) {
 }
 
 void AttemptRunner::ReportFailure(std::exception_ptr error) {
-  scope_.Post([this, failure = DescribeFailure(error)] { Fail(failure); });
+  scope_.Post(
+      [this, error] { Fail(DescribeFailure(LocateRecordError(error, compiled_plan_.plan->logical_plan, tables_))); });
 }
 
 void AttemptRunner::ReportEndOfInput() {

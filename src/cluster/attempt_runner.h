@@ -70,6 +70,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   ViewChannel& channel_;
   proto::StartAttempt start_;
   CompiledPlan compiled_plan_;
+  google::protobuf::RepeatedPtrField<proto::TablePartitions> tables_;
 
   std::shared_ptr<Engine> engine_;
   std::optional<PartStager> stager_;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "connectors/record_skips.h"
+#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
@@ -50,6 +51,25 @@ void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) 
       source->second->CheckFinishedPartition(index, partitions.at(index), {progress.resume_token(), offset});
     }
     UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), unread_offsets, table);
+  }
+}
+
+std::exception_ptr LocateRecordError(const std::exception_ptr& error, const LogicalPlan& plan,
+                                     const google::protobuf::RepeatedPtrField<proto::TablePartitions>& tables) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const RecordError& cause) {
+    const int table_index = GetTableIndex(cause.partition_id());
+    const int partition_index = GetPartitionIndex(cause.partition_id());
+    const auto table = std::ranges::find(tables, table_index, &proto::TablePartitions::table_index);
+    if (table == tables.end() || partition_index >= table->partitions_size()) return error;
+    const std::string& table_name = plan.tables.at(table_index)->name;
+    const std::string& partition_name = table->partitions(partition_index).name();
+    return std::make_exception_ptr(JobError(
+        "table '{}', partition {}, offset {} ({}): {}. {}", table_name, partition_index, cause.offset(), partition_name,
+        cause.what(), DescribeSkipRemedy(table_name, partition_name, cause.offset(), cause.offset())));
+  } catch (...) {
+    return error;
   }
 }
 

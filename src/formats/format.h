@@ -72,6 +72,9 @@ class Encoder {
   // Appends each row's payload and then `terminator` to `output`, and the size of `output` after it to `row_ends`.
   virtual void Encode(const Batch& rows, std::string_view terminator, std::string& output,
                       std::vector<size_t>& row_ends) = 0;
+
+  // Whether the message of `row` has a null key or value instead of the empty payload that Encode gives it.
+  virtual bool WritesNullPayload(const Batch& /*rows*/, size_t /*row*/) const { return false; }
 };
 
 struct SplitResult {

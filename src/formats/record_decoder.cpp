@@ -133,7 +133,7 @@ bool RecordDecoder::ParseRecord(const Record& record, std::vector<MalformedRecor
   const auto report_record = [&](MalformedRecord::Kind kind, const char* reason) {
     malformed_records.push_back({record.offset, reason, std::string(record.payload), kind});
   };
-  if (record.payload.data() == nullptr) {
+  if (record.payload.data() == nullptr && !parser_->ReadsNullPayloads()) {
     report_record(kSkipped, "it is null");
     return true;
   }

@@ -34,6 +34,9 @@ class RecordParser {
 
   // Appends the record's rows. Throws MalformedError, possibly after appending some.
   virtual void Parse(std::string_view payload, std::vector<Row>& rows) = 0;
+
+  // Whether Parse takes a payload whose data pointer is null. Otherwise such a record is skipped.
+  virtual bool ReadsNullPayloads() const { return false; }
 };
 
 // Decodes common records straight into columns, with the results of the format's RecordParser. Not thread-safe.

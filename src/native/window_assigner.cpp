@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "plan/fire_time_order.h"
+
 namespace lockstep {
 namespace {
 
@@ -96,13 +98,14 @@ int64_t WindowAssigner::GetFirstUnfiredEnd(int64_t watermark) const {
   if (watermark >= kMaxFiniteTime) return kAfterAllWindows;
   if (spec_.time_zone.IsUtc()) return RoundUpToWindowEnd(watermark + 2);
   const int64_t estimate = RoundUpToWindowEnd(spec_.time_zone.ToLocalTime(watermark) + 2);
-  if (spec_.GetFireTime(estimate) > watermark && spec_.GetFireTime(estimate - spec_.step) <= watermark) return estimate;
+  if (GetOrderedFireTime(spec_, estimate) > watermark && GetOrderedFireTime(spec_, estimate - spec_.step) <= watermark)
+    return estimate;
   // Near a transition, search the fire times, which do not decrease. No zone is two days from UTC.
   int64_t fired_end = RoundUpToWindowEnd(watermark - 2 * kMillisPerDay) - spec_.step;
   int64_t unfired_end = RoundUpToWindowEnd(watermark + 2 * kMillisPerDay);
   while (unfired_end - fired_end > spec_.step) {
     const int64_t middle_end = fired_end + (unfired_end - fired_end) / spec_.step / 2 * spec_.step;
-    (spec_.GetFireTime(middle_end) > watermark ? unfired_end : fired_end) = middle_end;
+    (GetOrderedFireTime(spec_, middle_end) > watermark ? unfired_end : fired_end) = middle_end;
   }
   return unfired_end;
 }

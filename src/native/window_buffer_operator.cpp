@@ -103,7 +103,7 @@ class WindowBufferOperator final : public Operator {
   void UpdateBuffer(WindowBounds bounds, Update update) {
     const WindowSpec& spec = inputs_.front().window().spec;
     if (!windows_.contains(bounds) && IsNearUnorderedClockChange(spec, bounds.end))
-      ThrowUnorderedClockChange(bounds.end);
+      ThrowUnorderedClockChange(spec.time_zone, bounds.end);
     OpenWindow& window = windows_[bounds];
     if (window.buffer) {
       SubtractMetrics(*window.buffer);

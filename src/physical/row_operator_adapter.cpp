@@ -9,6 +9,7 @@
 #include "physical/state_estimate.h"
 #include "physical/value_block.h"
 #include "reference/row_operator.h"
+#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
@@ -16,6 +17,15 @@ namespace {
 // The first byte of a block's header, which the operator's watermark follows.
 constexpr char kStateTag = 's';
 constexpr char kResultsTag = 'r';
+
+void ProcessBatchRow(RowOperator& row_operator, int input_index, const Batch& input, size_t row,
+                     RowCollector& collector) {
+  try {
+    row_operator.ProcessRow(input_index, input.GetRow(row), collector);
+  } catch (const JobError& error) {
+    ThrowRowError(input, row, error.what());
+  }
+}
 
 class ReferenceTransform final : public Transform {
  public:
@@ -25,7 +35,7 @@ class ReferenceTransform final : public Transform {
     std::unique_ptr<RowOperator> row_operator = AcquireOperator();
     Collector collector;
     for (uint32_t row = 0; row < input.row_count; ++row) {
-      row_operator->ProcessRow(0, input.GetRow(row), collector);
+      ProcessBatchRow(*row_operator, 0, input, row, collector);
       collector.input_rows.resize(collector.rows.size(), row);
     }
     Batch output = MakeBatch(types_, collector.rows);
@@ -76,7 +86,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
     std::vector<std::vector<uint32_t>> late_rows(inputs.size());
     for (size_t index = 0; (index = FindNextInput(inputs, next_rows)) < inputs.size(); ++next_rows[index]) {
       RaiseWatermark(GetRowWatermark(inputs[index], next_rows[index]));
-      row_operator_->ProcessRow(static_cast<int>(index), inputs[index].GetRow(next_rows[index]), *this);
+      ProcessBatchRow(*row_operator_, static_cast<int>(index), inputs[index], next_rows[index], *this);
       late_rows[index].insert(late_rows[index].end(), std::exchange(late_report_count_, 0), next_rows[index]);
     }
     size_t row_count = 0;

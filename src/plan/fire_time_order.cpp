@@ -1,7 +1,9 @@
 #include "plan/fire_time_order.h"
 
 #include <array>
+#include <functional>
 #include <map>
+#include <numeric>
 
 #include "common/error.h"
 
@@ -11,18 +13,35 @@ namespace {
 constexpr int64_t kLastYearStart = ToEpochDays(std::chrono::year(2037) / 1 / 1) * kMillisPerDay;
 constexpr int64_t kLastYearEnd = kLastYearStart + 365 * kMillisPerDay;
 
-bool FiresInOrderAround(const WindowSpec& window, int64_t local_time) {
+bool IsSkippedTime(const TimeZone& time_zone, int64_t local_time) {
+  return time_zone.ToLocalTime(time_zone.ToInstant(local_time)) != local_time;
+}
+
+// Returns the first local time of the gap that contains `skipped_time`.
+int64_t FindGapStart(const TimeZone& time_zone, int64_t skipped_time) {
+  int64_t existing_time = skipped_time - (time_zone.ToLocalTime(time_zone.ToInstant(skipped_time)) - skipped_time);
+  while (skipped_time - existing_time > 1) {
+    const int64_t middle_time = std::midpoint(existing_time, skipped_time);
+    (IsSkippedTime(time_zone, middle_time) ? skipped_time : existing_time) = middle_time;
+  }
+  return skipped_time;
+}
+
+using FireTimeFunction = std::function<int64_t(const WindowSpec& window, int64_t window_end)>;
+
+bool FiresInOrderAround(const WindowSpec& window, int64_t local_time, const FireTimeFunction& get_fire_time) {
   const bool has_hourly_ends = window.kind != WindowKind::kSession && window.size % kMillisPerHour == 0 &&
                                window.step % kMillisPerHour == 0 && window.offset % kMillisPerHour == 0;
   const int64_t step = has_hourly_ends ? kMillisPerHour : kMillisPerMinute;
   const int64_t first_end = FloorDivide(local_time - kUnorderedFiringRadius, kMillisPerHour) * kMillisPerHour;
   for (int64_t end = first_end; end < local_time + kUnorderedFiringRadius; end += step) {
-    if (window.GetFireTime(end + step) < window.GetFireTime(end)) return false;
+    if (get_fire_time(window, end + step) < get_fire_time(window, end)) return false;
   }
   return true;
 }
 
-std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t first_instant) {
+std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t first_instant,
+                                               const FireTimeFunction& get_fire_time) {
   const auto get_offset = [&](int64_t instant) { return window.time_zone.ToLocalTime(instant) - instant; };
   std::vector<int64_t> local_times;
   if (window.time_zone.IsUtc()) return local_times;
@@ -35,7 +54,7 @@ std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t
     while (get_offset(instant) == offset) instant += kMillisPerHour;
     while (get_offset(instant - kMillisPerMinute) != offset) instant -= kMillisPerMinute;
     const auto [entry, is_new] = is_ordered_by_change.try_emplace({offset, get_offset(instant), instant - day});
-    if (is_new) entry->second = FiresInOrderAround(window, instant + offset);
+    if (is_new) entry->second = FiresInOrderAround(window, instant + offset, get_fire_time);
     if (!entry->second) local_times.push_back(instant + offset);
   }
   return local_times;
@@ -43,12 +62,20 @@ std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t
 
 }  // namespace
 
+int64_t GetOrderedFireTime(const WindowSpec& window, int64_t window_end) {
+  if (window.kind == WindowKind::kTumble && IsSkippedTime(window.time_zone, window_end - 1)) {
+    const int64_t gap_start = FindGapStart(window.time_zone, window_end - 1);
+    if ((gap_start - window.offset) % window.size == 0) return window.GetFireTime(gap_start);
+  }
+  return window.GetFireTime(window_end);
+}
+
 std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window) {
-  return ListUnorderedChangesSince(window, 0);
+  return ListUnorderedChangesSince(window, 0, GetOrderedFireTime);
 }
 
 bool FiresOutOfOrderEveryYear(const WindowSpec& window) {
-  return !ListUnorderedChangesSince(window, kLastYearStart).empty();
+  return !ListUnorderedChangesSince(window, kLastYearStart, &WindowSpec::GetFireTime).empty();
 }
 
 bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time) {
@@ -56,14 +83,14 @@ bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time) {
   if (window.time_zone.IsUtc() || local_time < -kMaxDistance || local_time > kMaxDistance) return false;
   const int64_t local_duration = window.time_zone.ToLocalTime(local_time + kMillisPerDay) -
                                  window.time_zone.ToLocalTime(local_time - kMillisPerDay);
-  return local_duration != 2 * kMillisPerDay && !FiresInOrderAround(window, local_time);
+  return local_duration != 2 * kMillisPerDay && !FiresInOrderAround(window, local_time, GetOrderedFireTime);
 }
 
-void ThrowUnorderedClockChange(int64_t local_time) {
+void ThrowUnorderedClockChange(const TimeZone& time_zone, int64_t local_time) {
   throw JobError(
-      "the local time {} ms is near a past clock change at which Flink fires windows out of order, which native "
-      "operators do not reproduce; run the job with --operators reference",
-      local_time);
+      "the local time {} is near a clock change of time zone '{}' at which Flink fires these windows out of order, "
+      "which native operators do not reproduce; run the job with --operators reference",
+      absl::FormatTime("%F %T", absl::FromUnixMillis(local_time), absl::UTCTimeZone()), time_zone.name());
 }
 
 }  // namespace lockstep

@@ -12,8 +12,12 @@ namespace lockstep {
 // A window whose end is further than this from every such change fires in order.
 inline constexpr int64_t kUnorderedFiringRadius = 4 * kMillisPerHour;
 
-// Returns the ascending local times, to within a minute, of the changes from 1970 to 2037 around which `window` can
-// fire out of order.
+// Returns window.GetFireTime(window_end), except that a window within skipped local time fires with the window before
+// the gap, if it is a TUMBLE window. It holds no row, and so need not put the others out of order.
+int64_t GetOrderedFireTime(const WindowSpec& window, int64_t window_end);
+
+// Returns the ascending local times, to within a minute, of the changes from 1970 to 2037 around which windows
+// with rows can fire out of order.
 std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window);
 
 // Whether the zone's current rules repeat such a change every year.
@@ -23,6 +27,6 @@ bool FiresOutOfOrderEveryYear(const WindowSpec& window);
 bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time);
 
 // Throws the JobError of a native operator that has met `local_time` near such a change.
-[[noreturn]] void ThrowUnorderedClockChange(int64_t local_time);
+[[noreturn]] void ThrowUnorderedClockChange(const TimeZone& time_zone, int64_t local_time);
 
 }  // namespace lockstep

@@ -16,6 +16,10 @@ def append_lines(directory, name, lines):
         file.writelines(f"{line}\n" for line in lines)
 
 
+def format_grouping(function):
+    return f"FROM {function}(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end"
+
+
 def read_audit_kinds(directory):
     lines = run_lockstep(directory, "audit", "job.sql", "--records").stdout.splitlines()
     return {record["offset"]: record["kind"] for record in map(json.loads, lines)}
@@ -62,3 +66,28 @@ def test_records_appended_to_a_finished_file_fail_the_job(tmp_path):
     run_job(write_job(tmp_path, source | {"scan.skip.records": "short:10-12"}, FILE_SINK, columns, query=query))
     assert sum(read_file_ids(tmp_path)) == event_count
     run_lockstep(tmp_path, "verify", "job.sql")
+
+
+@pytest.mark.parametrize("options", [["--nodes=2"], ["--operators=reference"]])
+@pytest.mark.parametrize(
+    ("line", "query", "expected_id"),
+    [
+        ('{"id":1}', f"SELECT SUM(id) {format_grouping('TUMBLE')}", 4),
+        ('{"id":1}', f"SELECT FIRST_VALUE(id) {format_grouping('TUMBLE')}", 2),
+        ('{"id":1}', f"SELECT SUM(id) {format_grouping('SESSION')}", 4),
+        ('{"id":0,"ms":0}', f"SELECT SUM(6 / id) {format_grouping('TUMBLE')}", 6),
+        ('{"id":0,"ms":0}', "SELECT 6 / id FROM events WHERE ms = 0", 3),
+    ],
+)
+def test_failing_row_is_located_and_skipped(tmp_path, options, line, query, expected_id):
+    append_lines(tmp_path, "a", [])
+    append_lines(tmp_path, "b", ['{"id":2,"ms":0}', line, '{"id":2,"ms":1}'])
+    columns = "id INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts"
+    write_job(tmp_path, SOURCE, FILE_SINK, columns, query=query)
+    arguments = ["run", "job.sql", "--parallelism=2", *options]
+    error = run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
+    assert "table 'events', partition 1, offset 1 (b)" in error
+    assert "add 'b:1' to the option 'scan.skip.records'" in error
+    write_job(tmp_path, SOURCE | {"scan.skip.records": "b:1"}, FILE_SINK, columns, query=query)
+    run_lockstep(tmp_path, *arguments)
+    assert read_file_ids(tmp_path) == [expected_id]

@@ -2,6 +2,7 @@
 
 import json
 from datetime import datetime, timedelta
+from random import Random
 
 import pytest
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
@@ -21,6 +22,7 @@ RANK_QUERY = """SELECT window_end, row_number_value FROM (SELECT *,
   ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY {sort_key}) AS row_number_value FROM windows)
   WHERE row_number_value <= {last_rank}"""
 QUERIES = {
+    "count": "SELECT window_end, COUNT(*) FROM windows GROUP BY window_start, window_end",
     "cascade": """SELECT window_end, SUM(row_count)
       FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '4' MINUTE)) GROUP BY window_start, window_end""",
     "top_n": RANK_QUERY.format(sort_key="ts DESC", last_rank=2),
@@ -73,9 +75,32 @@ def test_yearly_change_refuses_merged_windows(tmp_path, zone, change_time, windo
 
 
 @pytest.mark.parametrize("query_name", QUERIES)
-def test_past_change_fails_native_operators(tmp_path, query_name):
-    write_case(tmp_path, *PAST_CHANGE, TUMBLE, query_name)
-    assert "--operators reference" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+def test_window_that_ends_in_a_past_gap_fails_native_operators(tmp_path, query_name):
+    write_case(tmp_path, *PAST_CHANGE, TUMBLE.replace("'10'", "'11'"), query_name)
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert "time zone 'America/Sao_Paulo'" in error
+    assert "--operators reference" in error
+
+
+@pytest.mark.parametrize(("zone", "change_time"), [PAST_CHANGE, ("America/Mexico_City", datetime(2022, 4, 3, 8))])
+@pytest.mark.parametrize("query_name", QUERIES)
+@pytest.mark.parametrize("batch_size", [1, 1000])
+def test_tumble_across_a_past_gap_matches_the_reference(tmp_path, zone, change_time, query_name, batch_size):
+    write_case(tmp_path, zone, change_time, TUMBLE, query_name)
+    random = Random(1)
+    minutes = [minute - random.choice([0, 0, 5, 15, 70]) for minute in range(-100, 100)]
+    lines = [json.dumps({"ts": f"{change_time + timedelta(minutes=minute)}Z"}) + "\n" for minute in minutes]
+    (tmp_path / "input" / "part-1").write_text("".join(lines))
+    assert_run_matches_reference(tmp_path, f"--batch-size={batch_size}")
+
+
+def test_windows_with_one_fire_time_are_emitted_once(tmp_path):
+    """In Casablanca, the steps that end at 03:00 and 04:00 fire together, and Flink can emit the second twice."""
+    window = "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' HOUR, INTERVAL '6' HOUR)"
+    write_case(tmp_path, "Africa/Casablanca", datetime(2023, 4, 23, 2), window, "count")
+    assert_run_matches_reference(tmp_path)
+    rows = sorted(read_committed_rows(tmp_path / "output")["results"])
+    assert [json.loads(row)["row_count"] for row in rows] == [6, 15, 15, 23, 29, 29]
 
 
 @pytest.mark.parametrize("query_name", QUERIES)

@@ -56,7 +56,7 @@ def read_audit(directory, option):
     return [json.loads(line) for line in run_lockstep(directory, "audit", "job.sql", option).stdout.splitlines()]
 
 
-@pytest.mark.parametrize("payload", ["{broken"])
+@pytest.mark.parametrize("payload", ["{broken", "{}"])
 def test_poison_record_is_skipped(kafka, driver, tmp_path, payload):
     topic = create_topic(driver)
     source = get_table_options(kafka, topic)

@@ -12,26 +12,26 @@ namespace {
 class FieldDecoder {
  public:
   // `fields` and `columns` are those at or below the field.
-  FieldDecoder(const AvroReading& reading, std::span<const FieldPath> fields, std::span<Column> columns,
+  FieldDecoder(const AvroSchemaResolution& resolution, std::span<const FieldPath> fields, std::span<Column> columns,
                RecordTile& tile, std::vector<uint32_t>& failed_rows)
-      : reading_(reading),
+      : resolution_(resolution),
         fields_(fields),
         columns_(columns),
         tile_(tile),
         failed_rows_(failed_rows),
-        usual_(&reading) {
+        usual_(&resolution) {
     // The usual branch of a union is its first that is not null.
-    const std::vector<const AvroType*>& branches = reading.writer->children;
-    if (reading.writer->kind == AvroKind::kUnion && branches.size() >= 2) {
+    const std::vector<const AvroType*>& branches = resolution.writer->children;
+    if (resolution.writer->kind == AvroKind::kUnion && branches.size() >= 2) {
       usual_index_ = branches[0]->kind == AvroKind::kNull;
-      if (reading.field != nullptr) usual_ = &reading.children[usual_index_];
+      if (resolution.field != nullptr) usual_ = &resolution.children[usual_index_];
     }
-    usual_kind_ = usual_index_ < 0 ? reading.writer->kind : branches[usual_index_]->kind;
+    usual_kind_ = usual_index_ < 0 ? resolution.writer->kind : branches[usual_index_]->kind;
   }
 
   void Decode() {
-    const TypeKind target = reading_.field == nullptr ? TypeKind::kNull : reading_.field->type.kind;
-    const bool is_skipped = reading_.field == nullptr;
+    const TypeKind target = resolution_.field == nullptr ? TypeKind::kNull : resolution_.field->type.kind;
+    const bool is_skipped = resolution_.field == nullptr;
     if (!usual_->mismatch.empty()) return DecodeUnusual();
     if (usual_kind_ == AvroKind::kInt || usual_kind_ == AvroKind::kLong) {
       if (target == TypeKind::kTimestamp || target == TypeKind::kTimestampLtz) return DecodeIntegers<Timestamp>();
@@ -41,7 +41,8 @@ class FieldDecoder {
     }
     if (usual_kind_ == AvroKind::kString || usual_kind_ == AvroKind::kBytes) {
       if (target != TypeKind::kDecimal) return DecodeStrings(target == TypeKind::kString);
-      return GetStorage(reading_.field->type) == Storage::kInt64 ? DecodeDecimals<int64_t>() : DecodeDecimals<Int128>();
+      return GetStorage(resolution_.field->type) == Storage::kInt64 ? DecodeDecimals<int64_t>()
+                                                                    : DecodeDecimals<Int128>();
     }
     if (usual_kind_ == AvroKind::kDouble) return DecodeFixedSize<double, double>([](double value) { return value; });
     if (usual_kind_ == AvroKind::kFloat) return DecodeFixedSize<float, double>([](float value) { return value; });
@@ -115,7 +116,7 @@ class FieldDecoder {
 
   template <typename Element>
   void DecodeDecimals() {
-    const int precision = reading_.field->type.precision;
+    const int precision = resolution_.field->type.precision;
     DecodeUsual<Element>([=](const char* position, const char*, Element* element) LOCKSTEP_INLINE -> const char* {
       const size_t size = static_cast<uint8_t>(*position) / 2;
       if ((*position & 1) != 0 || size - 1 >= 8) return nullptr;
@@ -130,7 +131,7 @@ class FieldDecoder {
   const char* ReadAnyValue(const char* position, const char* end, uint32_t row) {
     try {
       AvroInput input({position, end});
-      const Value value = reading_.Read(input);
+      const Value value = resolution_.Read(input);
       for (size_t index = 0; index < columns_.size(); ++index) {
         const std::span<const int> path = std::span(fields_[index]).subspan(1);
         columns_[index].SetValue(row, path.empty() || value.IsNull() ? value : GetFieldValue(value.Get<Row>(), path));
@@ -141,23 +142,24 @@ class FieldDecoder {
     }
   }
 
-  const AvroReading& reading_;
+  const AvroSchemaResolution& resolution_;
   std::span<const FieldPath> fields_;
   std::span<Column> columns_;
   RecordTile& tile_;
   std::vector<uint32_t>& failed_rows_;
-  const AvroReading* usual_;
+  const AvroSchemaResolution* usual_;
   int usual_index_ = -1;
   AvroKind usual_kind_ = AvroKind::kNull;
 };
 
 }  // namespace
 
-void DecodeAvroTile(const AvroReading& reading, std::span<const FieldPath> fields, std::span<Column> columns,
-                    RecordTile& tile, std::vector<uint32_t>& failed_rows) {
-  const bool is_nullable = reading.writer->kind == AvroKind::kUnion && reading.children.size() == 2;
-  const AvroReading& record = is_nullable ? reading.children[1] : reading;
-  const bool is_readable = record.writer->kind == AvroKind::kRecord && record.mismatch.empty();
+void DecodeAvroTile(const AvroSchemaResolution& resolution, std::span<const FieldPath> fields,
+                    std::span<Column> columns, RecordTile& tile, std::vector<uint32_t>& failed_rows) {
+  const bool is_nullable = resolution.writer->kind == AvroKind::kUnion && resolution.children.size() == 2;
+  const AvroSchemaResolution& record = is_nullable ? resolution.children[1] : resolution;
+  const bool is_readable =
+      record.writer->kind == AvroKind::kRecord && record.mismatch.empty() && record.defaults.empty();
   tile.Advance(failed_rows, [&](const RecordCursor& cursor) -> const char* {
     if (!is_readable || cursor.position == cursor.end || (is_nullable && *cursor.position != 2)) return nullptr;
     return cursor.position + is_nullable;
@@ -166,7 +168,7 @@ void DecodeAvroTile(const AvroReading& reading, std::span<const FieldPath> field
 
   const auto get_column_index = [](const FieldPath& field) { return static_cast<size_t>(field[0]); };
   std::vector<bool> is_written(columns.size());
-  for (const AvroReading& child : record.children) {
+  for (const AvroSchemaResolution& child : record.children) {
     const auto child_fields = std::ranges::equal_range(fields, child.field_index, {}, get_column_index);
     const size_t first = child_fields.begin() - fields.begin();
     const size_t count = child.field == nullptr ? 0 : child_fields.size();

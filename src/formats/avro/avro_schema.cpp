@@ -120,9 +120,16 @@ void SkipNestedValue(const AvroType& type, AvroInput& input, int depth) {
 
 std::string_view GetAvroKindName(AvroKind kind) { return kKindNames[static_cast<size_t>(kind)]; }
 
-AvroSchema::AvroSchema(std::string_view json) : json_(json) {
+AvroSchema::AvroSchema(std::string_view json, const std::vector<const AvroSchema*>& references) : json_(json) {
+  for (const AvroSchema* schema : references)
+    named_types_.insert(schema->named_types_.begin(), schema->named_types_.end());
+  // A record takes three levels of JSON. Defaults are printed recursively, and so need the limit too.
+  const auto check_depth = [](int depth, nlohmann::json::parse_event_t /*event*/, nlohmann::json& /*value*/) {
+    if (depth > 4 * kMaxAvroDepth) throw MalformedError("the Avro schema nests deeper than {} levels", kMaxAvroDepth);
+    return true;
+  };
   try {
-    root_ = ParseType(nlohmann::json::parse(json), "", 0);
+    root_ = ParseType(nlohmann::json::parse(json, check_depth), "", 0);
   } catch (const nlohmann::json::exception& error) {
     throw MalformedError("invalid Avro schema: {}", error.what());
   }
@@ -149,8 +156,13 @@ const AvroType* AvroSchema::ParseType(const nlohmann::json& json, const std::str
   AvroType& type = types_.emplace_back(AvroType{.kind = kind});
   type.fixed_size = kind == AvroKind::kDouble ? 8 : kind == AvroKind::kFloat ? 4 : kind == AvroKind::kBoolean ? 1 : 0;
   if (!json.is_object()) return &type;
-  type.logical_type = json.value("logicalType", "");
-  if (type.logical_type == "decimal") type.scale = json.value("scale", 0);
+  // Avro ignores an invalid logical type.
+  const auto logical_type = json.find("logicalType");
+  const auto scale = json.find("scale");
+  if (logical_type != json.end() && logical_type->is_string() && (scale == json.end() || scale->is_number_integer())) {
+    type.logical_type = *logical_type;
+    if (type.logical_type == "decimal") type.scale = json.value("scale", 0);
+  }
   if (kind == AvroKind::kArray || kind == AvroKind::kMap) {
     type.children = {ParseType(json.at(kind == AvroKind::kArray ? "items" : "values"), name_space, depth + 1)};
     return &type;
@@ -166,12 +178,18 @@ const AvroType* AvroSchema::ParseNamedType(AvroType& type, const nlohmann::json&
   name_space = name.substr(0, name.rfind('.'));
   named_types_[name] = &type;
   if (type.kind == AvroKind::kFixed) type.fixed_size = json.at("size").get<uint32_t>();
-  if (type.kind == AvroKind::kEnum) type.names = json.at("symbols").get<std::vector<std::string>>();
+  if (type.kind == AvroKind::kEnum) {
+    type.names = json.at("symbols").get<std::vector<std::string>>();
+    if (json.contains("default") && json["default"].is_string()) type.default_symbol = json["default"];
+  }
   if (type.kind != AvroKind::kRecord) return &type;
   for (const nlohmann::json& field : json.at("fields")) {
     type.names.push_back(field.at("name").get<std::string>());
     type.children.push_back(ParseType(field.at("type"), name_space, depth + 1));
-    type.has_field_defaults |= field.contains("aliases") || (field.contains("default") && !field["default"].is_null());
+    type.field_defaults.push_back(field.contains("default") ? field["default"].dump() : "null");
+    for (const std::string& alias : field.value("aliases", std::vector<std::string>())) {
+      type.field_indexes_by_alias[alias] = type.names.size() - 1;
+    }
   }
   return &type;
 }

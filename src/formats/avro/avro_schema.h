@@ -38,8 +38,10 @@ struct AvroType {
   AvroKind kind = AvroKind::kNull;
   // A record's fields, a union's branches, or the items of an array or a map. A named type may contain itself.
   std::vector<const AvroType*> children;
-  std::vector<std::string> names;   // Of a record's fields, or an enum's symbols.
-  bool has_field_defaults = false;  // Some field of this record has aliases, or a default other than null.
+  std::vector<std::string> names;  // Of a record's fields, or an enum's symbols.
+  std::map<std::string, size_t> field_indexes_by_alias;
+  std::vector<std::string> field_defaults;  // As JSON; "null" for a field without one.
+  std::string default_symbol;               // Of an enum; empty without one.
   size_t fixed_size = 0;
   std::string logical_type;
   int scale = 0;
@@ -48,8 +50,8 @@ struct AvroType {
 // A parsed schema. Immutable.
 class AvroSchema {
  public:
-  // Throws MalformedError.
-  explicit AvroSchema(std::string_view json);
+  // It may use the named types of `references`, which outlive it. Throws MalformedError.
+  explicit AvroSchema(std::string_view json, const std::vector<const AvroSchema*>& references = {});
   AvroSchema(const AvroSchema&) = delete;
   AvroSchema& operator=(const AvroSchema&) = delete;
 

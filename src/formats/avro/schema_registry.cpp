@@ -68,18 +68,33 @@ SchemaRegistry::SchemaRegistry(const std::string& option_prefix, OptionReader& o
 
 const AvroSchema& SchemaRegistry::FetchSchema(int32_t schema_id) {
   const std::lock_guard lock(mutex_);
-  std::unique_ptr<AvroSchema>& schema = schemas_[schema_id];
-  if (schema) return *schema;
-  const Response response = Send(fmt::format("/schemas/ids/{}", schema_id), "");
+  return LoadSchema(fmt::format("/schemas/ids/{}", schema_id), fmt::format("id {}", schema_id), 0);
+}
+
+const AvroSchema& SchemaRegistry::LoadSchema(const std::string& path, const std::string& description, int depth) {
+  if (const auto entry = schemas_.find(path); entry != schemas_.end()) return entry->second;
+  if (depth > kMaxAvroDepth) throw MalformedError("the references of the schema with {} form a cycle", description);
+  const Response response = Send(path, "");
   if (response.status == kNotFoundStatus)
-    throw MalformedError("the schema registry has no schema with id {}", schema_id);
+    throw MalformedError("the schema registry has no schema with {}", description);
   const nlohmann::json text = FindMember(response.body, "schema");
   const nlohmann::json schema_type = FindMember(response.body, "schemaType");
   if (!text.is_string() || (!schema_type.is_null() && schema_type != "AVRO")) {
-    throw MalformedError("the registry's answer for id {} is not an Avro schema", schema_id);
+    throw MalformedError("the registry's answer for {} is not an Avro schema", description);
   }
-  schema = std::make_unique<AvroSchema>(text.get<std::string>());
-  return *schema;
+  std::vector<const AvroSchema*> references;
+  try {
+    nlohmann::json answer = nlohmann::json::parse(response.body);
+    for (const nlohmann::json& reference : answer["references"]) {
+      const auto subject = reference.at("subject").get<std::string>();
+      const int version = reference.at("version");
+      references.push_back(&LoadSchema(fmt::format("/subjects/{}/versions/{}", EscapePathSegment(subject), version),
+                                       fmt::format("subject '{}' and version {}", subject, version), depth + 1));
+    }
+  } catch (const nlohmann::json::exception& error) {
+    throw MalformedError("the schema with {} has an invalid reference: {}", description, error.what());
+  }
+  return schemas_.try_emplace(path, text.get<std::string>(), references).first->second;
 }
 
 int32_t SchemaRegistry::RegisterSchema(const std::string& subject, const AvroSchema& schema) {

@@ -32,6 +32,8 @@ class SchemaRegistry {
     std::string body;
   };
 
+  // Also loads the schemas that it refers to. Requires the mutex.
+  const AvroSchema& LoadSchema(const std::string& path, const std::string& description, int depth);
   // Tries each server, several times. An empty `body` makes it a GET request. Returns a success or the status 404.
   Response Send(const std::string& path, const std::string& body) const;
   Response SendOnce(const std::string& url, const std::string& body) const;
@@ -44,7 +46,7 @@ class SchemaRegistry {
   std::optional<std::string> keystore_path_;
   std::optional<std::string> keystore_password_;
   std::mutex mutex_;
-  std::map<int32_t, std::unique_ptr<AvroSchema>> schemas_;
+  std::map<std::string, AvroSchema> schemas_;      // By request path.
   std::map<std::string, int32_t> registered_ids_;  // By subject.
 };
 

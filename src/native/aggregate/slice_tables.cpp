@@ -6,6 +6,7 @@
 
 #include "common/simd.h"
 #include "state/prefetch.h"
+#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
@@ -180,8 +181,10 @@ class SliceSplitter {
 
 const int64_t* GetLocalTimes(const Batch& input) {
   const Column& times = *input.columns.back();
-  if (times.nulls() != nullptr && std::ranges::count(std::span(times.nulls(), input.row_count), 1) != 0) {
-    throw JobError("the event time of a row in a window aggregate is NULL");
+  const std::span nulls(times.nulls(), times.nulls() != nullptr ? input.row_count : 0);
+  if (std::ranges::count(nulls, 1) != 0) {
+    ThrowRowError(input, std::ranges::find(nulls, 1) - nulls.begin(),
+                  "the event time of a row in a window aggregate is NULL");
   }
   return times.data<int64_t>();
 }

@@ -5,18 +5,22 @@
 #include "native/expression/column_evaluator.h"
 #include "native/window_assigner.h"
 #include "plan/fire_time_order.h"
+#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
 
-void CheckFiringOrder(const Column& timestamps, std::span<const int64_t> times, const std::vector<int64_t>& changes) {
+void CheckFiringOrder(const Column& timestamps, std::span<const int64_t> times, const TimeColumn& conversion) {
+  const std::vector<int64_t>& changes = conversion.unordered_clock_changes;
   const auto is_near_change = [&](int64_t min_time, int64_t max_time) {
     const auto change = std::ranges::lower_bound(changes, min_time - kUnorderedFiringRadius);
     return change != changes.end() && *change <= max_time + kUnorderedFiringRadius;
   };
   if (changes.empty() || !is_near_change(std::ranges::min(times), std::ranges::max(times))) return;
   for (size_t row = 0; row < times.size(); ++row) {
-    if (!timestamps.IsNull(row) && is_near_change(times[row], times[row])) ThrowUnorderedClockChange(times[row]);
+    if (!timestamps.IsNull(row) && is_near_change(times[row], times[row])) {
+      ThrowUnorderedClockChange(conversion.time_zone, times[row]);
+    }
   }
 }
 
@@ -24,7 +28,7 @@ ColumnPtr ConvertTimestamps(const Column& timestamps, const TimeColumn& conversi
   auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, timestamps.size());
   const std::span times(column->mutable_data<int64_t>(), timestamps.size());
   ComputeLocalTimes(timestamps, conversion.time_zone, times);
-  CheckFiringOrder(timestamps, times, conversion.unordered_clock_changes);
+  CheckFiringOrder(timestamps, times, conversion);
   if (conversion.kind == TimeColumn::Kind::kWindowEnd) {
     for (int64_t& time : times) --time;
   } else if (conversion.kind == TimeColumn::Kind::kEventTime && timestamps.nulls() != nullptr) {
@@ -45,6 +49,11 @@ class TimeTransform final : public Transform {
 
   Batch Apply(const Batch& input) const override {
     if (input.row_count == 0) return {};
+    return ApplyWithRowErrors(input, [this](const Batch& rows) { return PrependColumns(rows); });
+  }
+
+ private:
+  Batch PrependColumns(const Batch& input) const {
     Batch output{.row_count = input.row_count, .order = input.order};
     output.columns.reserve(time_columns_.size() + conditions_.size() + input.columns.size());
     for (size_t index = 0; index < time_columns_.size(); ++index) {
@@ -55,7 +64,6 @@ class TimeTransform final : public Transform {
     return output;
   }
 
- private:
   std::vector<TimeColumn> time_columns_;
   std::vector<ColumnEvaluator> evaluators_;
   std::vector<ColumnEvaluator> conditions_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "native/expression/column_program.h"
+#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
@@ -22,6 +23,11 @@ class CalcTransform final : public Transform {
 
   Batch Apply(const Batch& input) const override {
     if (input.row_count == 0) return {};
+    return ApplyWithRowErrors(input, [this](const Batch& rows) { return FilterAndProject(rows); });
+  }
+
+ private:
+  Batch FilterAndProject(const Batch& input) const {
     if (!filter_) return Project(input);
     // The element of a NULL row is 0, so the values alone say which rows pass.
     const std::vector<uint32_t> rows = SelectRows({filter_->Evaluate(input)->data<uint8_t>(), input.row_count});
@@ -32,7 +38,6 @@ class CalcTransform final : public Transform {
     return Project(selected);
   }
 
- private:
   Batch Project(const Batch& input) const {
     Batch output{.row_count = input.row_count, .order = input.order};
     output.columns.reserve(projections_.size());

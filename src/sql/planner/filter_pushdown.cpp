@@ -75,6 +75,48 @@ RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr
   return MakeRelation(input->operation, std::move(branches), input->location);
 }
 
+// Whether `expression` simplifies further once it is merged with the projections of `input` or of one of its branches.
+bool SimplifiesInBranch(const ExpressionPtr& expression, const Relation& input) {
+  if (std::holds_alternative<UnionRelation>(input.operation)) {
+    return std::ranges::any_of(input.inputs,
+                               [&](const RelationPtr& branch) { return SimplifiesInBranch(expression, *branch); });
+  }
+  if (const ProjectRelation* project = FindMergeableProjection(input)) {
+    return SimplifiesInBranch(SubstituteColumns(expression, project->expressions, input.location), *input.inputs[0]);
+  }
+  return ToString(*SimplifyPredicates(expression)) != ToString(*expression);
+}
+
+// Flink computes the arguments of an aggregate in each branch of a UNION ALL. A comparison of two columns that one
+// branch fills with the same value becomes a constant there, which changes its result for NaN. Moves such arguments
+// of `aggregate` into columns of the result.
+RelationPtr ComputeArgumentsBelowUnion(RelationOperation& aggregate, const RelationPtr& input, SqlLocation location) {
+  if (!std::holds_alternative<UnionRelation>(input->operation)) return input;
+  ProjectRelation project;
+  for (int column = 0; column < input->column_count(); ++column) {
+    project.expressions.push_back(input->MakeReference(column));
+    project.names.push_back(input->columns[column].name);
+  }
+  ExpressionSet arguments;
+  const auto is_floating_point = [&](int column) { return input->columns[column].type.IsFloatingPoint(); };
+  for (ExpressionPtr* argument : CollectExpressions(aggregate)) {
+    if (!ContainsPredicate(**argument) || std::ranges::none_of(CollectColumns(**argument), is_floating_point) ||
+        !SimplifiesInBranch(SimplifyPredicates(*argument), *input)) {
+      continue;
+    }
+    Expression reference =
+        *MakeColumnReference(input->column_count() + arguments.FindOrAdd(*argument), (*argument)->type);
+    reference.is_not_null = (*argument)->is_not_null;
+    *argument = std::make_shared<Expression>(std::move(reference));
+  }
+  if (arguments.size() == 0) return input;
+  for (const ExpressionPtr& argument : arguments.expressions()) {
+    project.names.push_back(fmt::format("$f{}", project.expressions.size()));
+    project.expressions.push_back(argument);
+  }
+  return ProjectBelowUnions(project, input, location);
+}
+
 bool IsSessionKey(const Relation& relation, int column) {
   if (const auto* project = std::get_if<ProjectRelation>(&relation.operation)) {
     const Expression& source = *project->expressions[column];
@@ -227,8 +269,10 @@ class FilterPusher {
     aggregate.has_uncertain_slicing = aggregate.expanded_key_count > 0 && !key_conjuncts.empty();
     const RelationPtr& input = relation_->inputs[0];
     Expressions conjuncts = SubstituteConjuncts(key_conjuncts, aggregate.keys, *input, relation_->location);
-    return MakeSimplifiedRelation(std::move(aggregate), PushConjuncts(input, std::move(conjuncts), propagation_),
-                                  relation_->location);
+    RelationOperation operation = std::move(aggregate);
+    const RelationPtr new_input = ComputeArgumentsBelowUnion(
+        operation, PushConjuncts(input, std::move(conjuncts), propagation_), relation_->location);
+    return MakeSimplifiedRelation(std::move(operation), new_input, relation_->location);
   }
 
   RelationPtr operator()(RankRelation rank) const {

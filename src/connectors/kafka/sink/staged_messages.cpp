@@ -19,11 +19,13 @@ class PartEncoder {
     payloads_.clear();
     row_ends_.clear();
     encoder_->Encode(projection, "", payloads_, row_ends_);
+    is_null_.resize(rows.row_count);
+    for (size_t row = 0; row < rows.row_count; ++row) is_null_[row] = encoder_->WritesNullPayload(projection, row);
   }
 
   // Null without a format.
   std::string_view GetPayload(size_t row) const {
-    if (!encoder_) return {};
+    if (!encoder_ || is_null_[row]) return {};
     const size_t start = row == 0 ? 0 : row_ends_[row - 1];
     return {payloads_.data() + start, row_ends_[row] - start};
   }
@@ -33,6 +35,7 @@ class PartEncoder {
   std::vector<int> column_indexes_;
   std::string payloads_;
   std::vector<size_t> row_ends_;
+  std::vector<bool> is_null_;
 };
 
 void AppendHeaders(const Value& headers, std::string& body) {

@@ -1,4 +1,4 @@
-#include "formats/avro/avro_reading.h"
+#include "formats/avro/avro_schema_resolution.h"
 
 #include <simdjson.h>
 #include <spdlog/spdlog.h>
@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "expression/map_order.h"
+#include "formats/avro/avro_default.h"
 #include "types/decimal.h"
 
 namespace lockstep {
@@ -20,11 +21,9 @@ bool IsPromotable(AvroKind writer, AvroKind reader) {
   return writer == reader || (IsText(writer) && IsText(reader));
 }
 
-// Returns the child of `reader`, looking through a union with null.
+// Returns the child of `reader`, or nullptr if it has none.
 const AvroType* FindReaderChild(const AvroType* reader, size_t index) {
-  if (reader == nullptr) return nullptr;
-  if (reader->kind == AvroKind::kUnion) reader = reader->children[reader->children[0]->kind == AvroKind::kNull];
-  return index < reader->children.size() ? reader->children[index] : reader;
+  return reader != nullptr && index < reader->children.size() ? reader->children[index] : nullptr;
 }
 
 // Flink ignores the writer's logical type, so the result equals its result but is probably not what was meant.
@@ -49,9 +48,13 @@ Value ConvertDecimal(std::string_view bytes, const DataType& type) {
 
 }  // namespace
 
-AvroReading::AvroReading(const AvroType& writer_type, const Field* declared_field, const AvroType* reader)
+AvroSchemaResolution::AvroSchemaResolution(const AvroType& writer_type, const Field* declared_field,
+                                           const AvroType* reader)
     : writer(&writer_type), field(declared_field) {
   if (field == nullptr) return;
+  if (reader != nullptr && reader->kind == AvroKind::kUnion) {
+    reader = reader->children[reader->children[0]->kind == AvroKind::kNull];
+  }
   if (writer->kind == AvroKind::kUnion) {
     for (const AvroType* branch : writer->children) children.emplace_back(*branch, field, reader);
   } else if (writer->kind == AvroKind::kNull) {
@@ -61,6 +64,8 @@ AvroReading::AvroReading(const AvroType& writer_type, const Field* declared_fiel
                            field->type.ToString());
   } else if (writer->kind == AvroKind::kRecord) {
     ResolveRecord(reader);
+  } else if (writer->kind == AvroKind::kEnum) {
+    ResolveEnum(reader);
   } else if (field->type.IsNested()) {
     children.emplace_back(*writer->children[0], &field->type.fields.back(), FindReaderChild(reader, 0));
   } else {
@@ -68,27 +73,54 @@ AvroReading::AvroReading(const AvroType& writer_type, const Field* declared_fiel
   }
 }
 
-void AvroReading::ResolveRecord(const AvroType* reader) {
+void AvroSchemaResolution::ResolveRecord(const AvroType* reader) {
   const Schema& fields = field->type.fields;
   std::vector<bool> is_written(fields.size());
   for (size_t index = 0; index < writer->children.size(); ++index) {
-    const size_t match = std::ranges::find(fields, writer->names[index], &Field::name) - fields.begin();
+    const std::string& name = writer->names[index];
+    const size_t match = reader != nullptr && reader->field_indexes_by_alias.contains(name)
+                             ? reader->field_indexes_by_alias.at(name)
+                             : std::ranges::find(fields, name, &Field::name) - fields.begin();
     const bool is_declared = match < fields.size() && !is_written[match];
     children.emplace_back(*writer->children[index], is_declared ? &fields[match] : nullptr,
                           FindReaderChild(reader, match));
     children.back().field_index = match;
     if (is_declared) is_written[match] = true;
   }
-  const bool has_defaults = reader != nullptr && FindReaderChild(reader, fields.size())->has_field_defaults;
   for (size_t index = 0; index < fields.size(); ++index) {
-    if (is_written[index] || !(fields[index].is_not_null || has_defaults)) continue;
-    mismatch = fmt::format(
-        "the writer's schema lacks field '{}', {}", fields[index].name,
-        has_defaults ? "and the defaults and aliases of the option 'schema' are not supported" : "which is NOT NULL");
+    if (!is_written[index]) ResolveDefault(reader, index);
   }
 }
 
-Value AvroReading::Read(AvroInput& input) const {
+void AvroSchemaResolution::ResolveDefault(const AvroType* reader, size_t index) {
+  const Field& missing_field = field->type.fields[index];
+  if (reader == nullptr || reader->field_defaults.at(index) == "null") {
+    if (missing_field.is_not_null) {
+      mismatch = fmt::format("the writer's schema lacks field '{}', which is NOT NULL", missing_field.name);
+    }
+    return;
+  }
+  const AvroType& type = *reader->children[index];
+  try {
+    std::string bytes = EncodeAvroDefault(type, reader->field_defaults[index]);
+    const size_t size = bytes.size();
+    AvroInput input(std::string_view(bytes.append(Record::kPadding, '\0')).substr(0, size));
+    defaults.resize(field->type.fields.size());
+    defaults[index] = AvroSchemaResolution(type, &missing_field, &type).Read(input);
+  } catch (const MalformedError& error) {
+    mismatch = fmt::format("field '{}': {}", missing_field.name, error.what());
+  }
+}
+
+void AvroSchemaResolution::ResolveEnum(const AvroType* reader) {
+  symbols = writer->names;
+  if (reader == nullptr || reader->kind != AvroKind::kEnum) return;
+  for (std::string& symbol : symbols) {
+    if (std::ranges::count(reader->names, symbol) == 0) symbol = reader->default_symbol;
+  }
+}
+
+Value AvroSchemaResolution::Read(AvroInput& input) const {
   if (field == nullptr) {
     SkipAvroValue(*writer, input);
     return {};
@@ -111,7 +143,7 @@ Value AvroReading::Read(AvroInput& input) const {
   }
 }
 
-Value AvroReading::ReadNumber(AvroInput& input) const {
+Value AvroSchemaResolution::ReadNumber(AvroInput& input) const {
   if (writer->kind == AvroKind::kFloat) return {double{LoadUnaligned<float>(input.ReadFixed(4).data())}};
   if (writer->kind == AvroKind::kDouble) return {LoadUnaligned<double>(input.ReadFixed(8).data())};
   const int64_t value = input.ReadLong();
@@ -135,11 +167,17 @@ Value AvroReading::ReadNumber(AvroInput& input) const {
   }
 }
 
-Value AvroReading::ReadText(AvroInput& input) const {
-  const std::string_view bytes = writer->kind == AvroKind::kEnum
-                                     ? std::string_view(writer->names[input.ReadIndex(writer->names.size())])
-                                 : writer->kind == AvroKind::kFixed ? input.ReadFixed(writer->fixed_size)
-                                                                    : input.ReadBytes();
+Value AvroSchemaResolution::ReadText(AvroInput& input) const {
+  std::string_view bytes;
+  if (writer->kind == AvroKind::kEnum) {
+    const size_t index = input.ReadIndex(symbols.size());
+    bytes = symbols[index];
+    if (bytes.empty()) {
+      throw MalformedError("field '{}': the enum has no symbol '{}' and no default", field->name, writer->names[index]);
+    }
+  } else {
+    bytes = writer->kind == AvroKind::kFixed ? input.ReadFixed(writer->fixed_size) : input.ReadBytes();
+  }
   if (field->type.kind == TypeKind::kDecimal) return ConvertDecimal(bytes, field->type);
   if (field->type.kind == TypeKind::kString && !simdjson::validate_utf8(bytes)) {
     throw MalformedError("field '{}' is not valid UTF-8", field->name);
@@ -147,16 +185,16 @@ Value AvroReading::ReadText(AvroInput& input) const {
   return {std::string(bytes)};
 }
 
-Row AvroReading::ReadRecord(AvroInput& input) const {
+Row AvroSchemaResolution::ReadRecord(AvroInput& input) const {
   Row row(field->type.fields.size());
-  for (const AvroReading& child : children) {
+  for (const AvroSchemaResolution& child : children) {
     Value value = child.Read(input);
     if (child.field != nullptr) row[child.field_index] = std::move(value);
   }
   return row;
 }
 
-Row AvroReading::ReadCollection(AvroInput& input) const {
+Row AvroSchemaResolution::ReadCollection(AvroInput& input) const {
   Row items;
   input.ReadBlocks([&] {
     if (writer->kind == AvroKind::kMap) {
