@@ -94,6 +94,6 @@ Runs of a few hundred jobs after each change had found nothing.
 | 102,200 native jobs | `run --overrides` skipped an override that raises nothing, and so ended a partition earlier than the reference and Flink. | It is a step now. |
 | | Three jobs with memory limits of 1 and 64 KiB did not end in 120 s. The two that were profiled had written checkpoints and output, and were busy firing and spilling fragments. | Open. Seeds 1906005364, 1907003260 and 1909001743. |
 | 3,495 Flink jobs | A comparison with a CASE, and IS NULL over a view below a window function | Both are modelled. Simplifying in every merged Calc was wrong for a window function without an aggregate. |
-| 3,497 Flink jobs | A comparison of two columns that one branch of a union fills from the same NaN | Open. Seed 1802000700. |
+| 3,497 Flink jobs | A comparison of two columns that one branch of a union fills from the same NaN | Seed 1802000700. Flink computes a legacy window's aggregate arguments in each branch, which is now modelled. A window function in between prevents it. |
 | About 101,000 native jobs | The first fix of the override that raises nothing gave 18 wrong jobs: its watermark change had the next row's key and undid that row's. | It emits no change. |
 | 89,219 native jobs | No row differed. Two jobs timed out. | Open. Seeds 2105002184 and 2120002362. |

@@ -31,10 +31,8 @@ std::vector<Factory<Source>> ListSourceFactories() {
 
 std::vector<Factory<Sink>> ListSinkFactories() {
   return {
-      {"filesystem", &CreateFileSink},
-      {"kafka", &CreateKafkaSink},
-      {"print", &CreatePrintSink},
-      {"blackhole", &CreateBlackholeSink},
+      {"filesystem", &CreateFileSink}, {"kafka", &CreateKafkaSink},         {"upsert-kafka", &CreateUpsertKafkaSink},
+      {"print", &CreatePrintSink},     {"blackhole", &CreateBlackholeSink},
   };
 }
 

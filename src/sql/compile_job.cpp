@@ -7,6 +7,7 @@
 #include "plan/result_bounds.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/upsert_sink.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/calc.h"
 #include "sql/planner/rewrites.h"
@@ -102,8 +103,10 @@ class JobCompiler {
     relation = PruneColumns(relation, columns, PruningPhase::kAfterReduction);
 
     const LogicalNodePtr root = AttachLocation(insert.location, [&] {
-      return PushFieldAccess(
-          SelectStringOrder(EnforceNotNull(CreateOperators(*relation), sink, DropsNullViolations(settings_))));
+      std::vector<bool> is_window_column;
+      const LogicalNodePtr operators = CreateOperators(*relation, is_window_column);
+      ValidateUpsertKey(sink, EmitsRowsAtOnce(*operators) ? std::vector<bool>(columns.size()) : is_window_column);
+      return PushFieldAccess(SelectStringOrder(EnforceNotNull(operators, sink, DropsNullViolations(settings_))));
     });
     RefuseRemovableRelations(relation);
     RefuseUnrecognizedRanks(*root);

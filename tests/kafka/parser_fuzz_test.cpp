@@ -103,7 +103,8 @@ TEST_F(ParserFuzzTest, FetchResponsesAndRecordBatches) {
     FragmentingStream stream(response, random_);
     WireReader reader(stream, response.size());
     PrefetchState state(std::make_shared<KafkaPartition>(), {}, true);
-    for (FetchedPartition& fetched : ReadFetchResponse(reader, *pool)) state.AcceptResponse(std::move(fetched), {});
+    for (FetchedPartition& fetched : ReadFetchResponse(reader, *pool, {}, kFetchApi.version))
+      state.AcceptResponse(std::move(fetched), {});
     BatchCursor cursor = MakeCursor({}, {.keeps_details = true});
     for (FetchedPartition& fetched : state.TakeFetches()) cursor.Append(std::move(fetched));
 

@@ -98,7 +98,9 @@ public class KafkaDriver {
   private List<Long> produce(String topic, JsonNode request) throws Exception {
     boolean isTransactional = request.get("settings").has("transactional.id");
     Producer<String, String> producer = producers.computeIfAbsent(request.get("settings"), key -> {
-      var created = new KafkaProducer<>(readClientSettings(request), new StringSerializer(), new StringSerializer());
+      var settings = readClientSettings(request);
+      settings.putAll(Map.of("key.serializer", StringSerializer.class, "value.serializer", StringSerializer.class));
+      var created = new KafkaProducer<String, String>(settings);
       if (isTransactional) {
         created.initTransactions();
         created.beginTransaction();

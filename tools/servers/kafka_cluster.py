@@ -132,6 +132,8 @@ class KafkaCluster:
             "plain": f'{package}.plain.PlainLoginModule required user_{SASL_USERNAME}="{SASL_PASSWORD}";',
             "scram-sha-256": f"{package}.scram.ScramLoginModule required;",
             "scram-sha-512": f"{package}.scram.ScramLoginModule required;",
+            # It accepts unsigned tokens that have not expired.
+            "oauthbearer": f'{package}.oauthbearer.OAuthBearerLoginModule required unsecuredLoginStringClaim_sub="b";',
         }
         return {
             "ssl.keystore.type": "PEM",

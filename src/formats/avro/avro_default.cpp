@@ -18,34 +18,27 @@ std::string DecodeDefaultBytes(const std::string& text) {
   return bytes;
 }
 
-void AppendDefault(const AvroType& type, const nlohmann::json& json, std::string& output) {
-  ByteWriter writer(output);
-  const auto append_long = [&](int64_t value) { writer.WriteVarint(EncodeZigzag(value)); };
-  const auto append_text = [&](const std::string& text) {
-    append_long(std::ssize(text));
-    output += text;
-  };
+void AppendDefault(const AvroType& type, const nlohmann::json& json, OutputBuffer& output) {
   switch (type.kind) {
     case AvroKind::kNull:
       return;
     case AvroKind::kBoolean:
-      return output.push_back(json.get<bool>() ? 1 : 0);
+      return AppendRawBytes(json.get<bool>(), output);
     case AvroKind::kInt:
     case AvroKind::kLong:
-      return append_long(json.get<int64_t>());
+      return AppendAvroLong(json.get<int64_t>(), output);
     case AvroKind::kFloat:
-      return writer.Write(json.get<float>());
+      return AppendRawBytes(json.get<float>(), output);
     case AvroKind::kDouble:
-      return writer.Write(json.get<double>());
+      return AppendRawBytes(json.get<double>(), output);
     case AvroKind::kBytes:
-      return append_text(DecodeDefaultBytes(json));
+      return AppendAvroBytes(DecodeDefaultBytes(json), output);
     case AvroKind::kString:
-      return append_text(json);
+      return AppendAvroBytes(json.get<std::string>(), output);
     case AvroKind::kFixed:
-      output += DecodeDefaultBytes(json);
-      return;
+      return output.Append(DecodeDefaultBytes(json));
     case AvroKind::kEnum:
-      return append_long(std::ranges::find(type.names, json.get<std::string>()) - type.names.begin());
+      return AppendAvroLong(std::ranges::find(type.names, json.get<std::string>()) - type.names.begin(), output);
     case AvroKind::kRecord:
       for (size_t index = 0; index < type.names.size(); ++index) {
         AppendDefault(*type.children[index],
@@ -54,16 +47,16 @@ void AppendDefault(const AvroType& type, const nlohmann::json& json, std::string
       return;
     case AvroKind::kArray:
     case AvroKind::kMap:
-      if (!json.empty()) append_long(std::ssize(json));
+      if (!json.empty()) AppendAvroLong(std::ssize(json), output);
       for (const auto& item : json.items()) {
-        if (type.kind == AvroKind::kMap) append_text(item.key());
+        if (type.kind == AvroKind::kMap) AppendAvroBytes(item.key(), output);
         AppendDefault(*type.children[0], item.value(), output);
       }
-      return append_long(0);
+      return AppendAvroLong(0, output);
     case AvroKind::kUnion: {
       // A table's own schema has only unions of null and one other type.
       const int branch = (type.children[0]->kind == AvroKind::kNull) == json.is_null() ? 0 : 1;
-      append_long(branch);
+      AppendAvroLong(branch, output);
       return AppendDefault(*type.children.at(branch), json, output);
     }
   }
@@ -72,13 +65,13 @@ void AppendDefault(const AvroType& type, const nlohmann::json& json, std::string
 }  // namespace
 
 std::string EncodeAvroDefault(const AvroType& type, const std::string& json) {
-  std::string output;
+  OutputBuffer output;
   try {
     AppendDefault(type, nlohmann::json::parse(json), output);
   } catch (const nlohmann::json::exception&) {
     throw MalformedError("the default {} is not an Avro {}", json, GetAvroKindName(type.kind));
   }
-  return output;
+  return std::string(output.view());
 }
 
 }  // namespace lockstep

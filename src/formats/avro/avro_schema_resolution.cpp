@@ -186,7 +186,8 @@ Value AvroSchemaResolution::ReadText(AvroInput& input) const {
 }
 
 Row AvroSchemaResolution::ReadRecord(AvroInput& input) const {
-  Row row(field->type.fields.size());
+  Row row = defaults;
+  row.resize(field->type.fields.size());
   for (const AvroSchemaResolution& child : children) {
     Value value = child.Read(input);
     if (child.field != nullptr) row[child.field_index] = std::move(value);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "formats/avro/avro_schema.h"
+#include "formats/http_request.h"
 #include "plan/option_reader.h"
 
 namespace lockstep {
@@ -27,24 +28,14 @@ class SchemaRegistry {
   int32_t RegisterSchema(const std::string& subject, const AvroSchema& schema);
 
  private:
-  struct Response {
-    long status = 0;
-    std::string body;
-  };
-
   // Also loads the schemas that it refers to. Requires the mutex.
   const AvroSchema& LoadSchema(const std::string& path, const std::string& description, int depth);
   // Tries each server, several times. An empty `body` makes it a GET request. Returns a success or the status 404.
-  Response Send(const std::string& path, const std::string& body) const;
-  Response SendOnce(const std::string& url, const std::string& body) const;
+  HttpResult Send(const std::string& path, const std::string& body) const;
 
   std::string table_name_;
-  std::vector<std::string> urls_;  // They may hold secrets, like the next members.
-  std::optional<std::string> user_info_;
-  std::optional<std::string> bearer_token_;
-  std::optional<std::string> truststore_path_;
-  std::optional<std::string> keystore_path_;
-  std::optional<std::string> keystore_password_;
+  std::vector<std::string> urls_;  // They may hold secrets.
+  HttpRequestOptions request_;     // What all requests share.
   std::mutex mutex_;
   std::map<std::string, AvroSchema> schemas_;      // By request path.
   std::map<std::string, int32_t> registered_ids_;  // By subject.

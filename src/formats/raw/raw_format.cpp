@@ -3,8 +3,7 @@
 #include <simdjson.h>
 
 #include <bit>
-#include <cmath>
-#include <limits>
+#include <map>
 
 #include "formats/record_decoder.h"
 
@@ -74,9 +73,7 @@ class RawCodec final : public RecordParser, public Encoder {
   uint64_t ConvertToBits(const Value& value) const {
     if (type_.kind == TypeKind::kBoolean) return value.Get<bool>() ? 1 : 0;
     if (!type_.IsFloatingPoint()) return value.Get<int64_t>();
-    // Java writes every NaN alike.
-    const double number =
-        std::isnan(value.Get<double>()) ? std::numeric_limits<double>::quiet_NaN() : value.Get<double>();
+    const double number = value.Get<double>();
     return type_.kind == TypeKind::kFloat ? std::bit_cast<uint32_t>(static_cast<float>(number))
                                           : std::bit_cast<uint64_t>(number);
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/upsert_sink.h"
 
 namespace lockstep {
 namespace {
@@ -177,6 +178,7 @@ BoundTable BindTable(CreateTableStatement statement, int table_index, const Time
   for (const auto& [key, option] : statement.options) {
     table->options[key] = {ExpandEnvironmentVariables(key, option), option.location};
   }
+  DeriveUpsertKeyFields(statement, *table);
   ScanRelation scan_operation = DeclareStoredColumns(statement, *table);
   scan_operation.table = table;
   const RelationPtr scan = MakeRelation(std::move(scan_operation), {}, location);

@@ -145,6 +145,11 @@ ExpressionSet MakeColumnSet(const PlannedStream& stream) {
   return columns;
 }
 
-LogicalNodePtr CreateOperators(const Relation& relation) { return CreateStream(relation).node; }
+LogicalNodePtr CreateOperators(const Relation& relation, std::vector<bool>& is_window_column) {
+  const PlannedStream stream = CreateStream(relation);
+  is_window_column.clear();
+  for (const ColumnTraits& traits : stream.traits) is_window_column.push_back(traits.window_role != WindowRole::kNone);
+  return stream.node;
+}
 
 }  // namespace lockstep

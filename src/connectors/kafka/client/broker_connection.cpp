@@ -26,6 +26,12 @@ SSL_CTX& ConnectionContext::GetTlsContext() {
   return *tls_context_;
 }
 
+SaslOptions ConnectionContext::GetSaslCredentials() {
+  SaslOptions sasl = options_.sasl;
+  if (sasl.mechanism == "OAUTHBEARER") sasl.password = token_cache_.GetToken(options_.sasl);
+  return sasl;
+}
+
 void ConnectionContext::RecordCallStart(const BrokerAddress& address) {
   const std::scoped_lock lock(mutex_);
   BrokerActivity& activity = activities_[address];
@@ -68,19 +74,34 @@ bool ConnectionContext::ProbeServer(const Address& address, std::chrono::millise
 }
 
 void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {
+  CallNegotiated(api, [&](const KafkaApi& negotiated_api) { Exchange(negotiated_api, request, parse_response); });
+}
+
+std::vector<FetchedPartition> BrokerConnection::FetchPartitions(std::span<const PartitionFetch> partitions,
+                                                                bool reads_committed, BufferPool& pool) {
+  std::vector<FetchedPartition> response;
+  CallNegotiated(kFetchApi, [&](const KafkaApi& api) {
+    Exchange(api, WriteFetchRequest(partitions, reads_committed, api.version),
+             [&](WireReader& reader) { response = ReadFetchResponse(reader, pool, partitions, api.version); });
+  });
+  return response;
+}
+
+void BrokerConnection::CallNegotiated(KafkaApi api, const std::function<void(const KafkaApi& api)>& exchange) {
   context_.RecordCallStart(address_);
   // Every failure to get a response closes the socket.
   const absl::Cleanup record_end = [this] { context_.RecordCallEnd(address_, socket_.has_value()); };
   if (!socket_ || Clock::now() >= session_expiry_ || socket_->IsClosedByPeer()) Connect();
   const auto [min_version, max_version] = version_ranges_[api.key];
-  if (api.version < min_version || api.version > max_version) {
-    throw JobError("Kafka broker {} does not support version {} of the {} request; Lockstep needs Kafka 3.1 or later",
+  if (api.version < min_version || api.min_version > max_version) {
+    throw JobError("Kafka broker {} does not support version {} of the {} request; Lockstep needs Kafka 2.8 or later",
                    address_.ToString(), api.version, api.name);
   }
   const bool is_short = api.key == kMetadataApi.key || api.key == kFindCoordinatorApi.key;
   const auto timeout = context_.options().request_timeout;
   socket_->set_timeout(is_short ? std::min(timeout, kShortTimeout) : timeout);
-  Exchange(api, request, parse_response);
+  api.version = std::min(api.version, max_version);
+  exchange(api);
 }
 
 void BrokerConnection::Connect() {
@@ -110,7 +131,7 @@ void BrokerConnection::ReadApiVersions() {
 }
 
 void BrokerConnection::Authenticate() {
-  const SaslOptions& sasl = context_.options().sasl;
+  const SaslOptions sasl = context_.GetSaslCredentials();
   const std::string operation =
       fmt::format("{} authentication to Kafka broker {}", sasl.mechanism, address_.ToString());
   Exchange(kSaslHandshakeApi, WireWriter().WriteLegacyString(sasl.mechanism),

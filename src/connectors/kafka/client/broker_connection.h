@@ -9,7 +9,9 @@
 
 #include "connectors/kafka/client/broker_socket.h"
 #include "connectors/kafka/client/client_options.h"
+#include "connectors/kafka/client/oauth_token.h"
 #include "connectors/kafka/protocol/api.h"
+#include "connectors/kafka/protocol/fetch.h"
 #include "connectors/server_monitor.h"
 
 namespace lockstep {
@@ -23,6 +25,8 @@ class ConnectionContext final : public ServerMonitor {
 
   // Loads the certificates on first use.
   SSL_CTX& GetTlsContext();
+  // Returns the SASL options, for OAUTHBEARER with a current token as the password. May block.
+  SaslOptions GetSaslCredentials();
 
   void RecordCallStart(const BrokerAddress& address);
   void RecordCallEnd(const BrokerAddress& address, bool has_response);
@@ -40,6 +44,7 @@ class ConnectionContext final : public ServerMonitor {
   mutable std::mutex mutex_;
   std::map<BrokerAddress, BrokerActivity> activities_;
   std::shared_ptr<SSL_CTX> tls_context_;
+  OAuthTokenCache token_cache_;
 };
 
 using ResponseParser = std::function<void(WireReader& response)>;
@@ -56,10 +61,16 @@ class BrokerConnection {
   // if the request may or may not have taken effect, and JobError for rejected credentials or too old a broker.
   void Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);
 
+  // As Call, for the request of WriteFetchRequest.
+  std::vector<FetchedPartition> FetchPartitions(std::span<const PartitionFetch> partitions, bool reads_committed,
+                                                BufferPool& pool);
+
   // Call does this on demand. Throws as Call does.
   void Connect();
 
  private:
+  // Runs `exchange` on a connection, with `api` in the newest version that the broker supports.
+  void CallNegotiated(KafkaApi api, const std::function<void(const KafkaApi& api)>& exchange);
   void ReadApiVersions();
   void Authenticate();
   void Exchange(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);

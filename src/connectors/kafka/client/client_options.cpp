@@ -16,7 +16,27 @@ constexpr std::string_view kAcceptedProperties =
     "max.block.ms max.in.flight.requests.per.connection max.partition.fetch.bytes max.poll.interval.ms "
     "max.poll.records max.request.size metadata.max.age.ms partition.discovery.interval.ms receive.buffer.bytes "
     "reconnect.backoff.max.ms reconnect.backoff.ms register.consumer.metrics register.producer.metrics retries "
-    "retry.backoff.ms send.buffer.bytes session.timeout.ms transaction.timeout.ms";
+    "retry.backoff.ms send.buffer.bytes session.timeout.ms transaction.timeout.ms "
+    "auto.include.jmx.reporter compression.gzip.level compression.lz4.level compression.zstd.level enable.metrics.push "
+    "group.instance.id group.protocol group.remote.assignor metadata.max.idle.ms "
+    "metadata.recovery.rebootstrap.trigger.ms metadata.recovery.strategy metric.reporters metrics.num.samples "
+    "metrics.recording.level metrics.sample.window.ms partition.assignment.strategy "
+    "partitioner.adaptive.partitioning.enable partitioner.availability.timeout.ms retry.backoff.max.ms "
+    "sasl.login.connect.timeout.ms sasl.login.read.timeout.ms sasl.login.refresh.buffer.seconds "
+    "sasl.login.refresh.min.period.seconds sasl.login.refresh.window.factor sasl.login.refresh.window.jitter "
+    "sasl.login.retry.backoff.max.ms sasl.login.retry.backoff.ms socket.connection.setup.timeout.max.ms "
+    "socket.connection.setup.timeout.ms ssl.keymanager.algorithm ssl.protocol ssl.trustmanager.algorithm";
+
+// The format encodes messages, so only classes that would pass its bytes on are accepted.
+void CheckSerializers(OptionReader& options) {
+  for (const char* name : {"key.serializer", "value.serializer", "key.deserializer", "value.deserializer"}) {
+    const std::string key = fmt::format("properties.{}", name);
+    const std::optional<std::string> class_name = options.FindString(key);
+    if (class_name && !RE2::FullMatch(*class_name, R"(.*\.(ByteArray|String)(Des|S)erializer)")) {
+      options.RefuseOption(key, "messages are encoded by the table's format; remove this property");
+    }
+  }
+}
 
 std::vector<BrokerAddress> ReadBootstrapServers(OptionReader& options) {
   const std::string key = "properties.bootstrap.servers";
@@ -40,18 +60,44 @@ std::string UnquoteJaasValue(std::string value) {
   return value;
 }
 
+// `sasl` holds the values of the JAAS configuration, which newer properties replace.
+SaslOptions ReadOAuthOptions(OptionReader& options, SaslOptions sasl) {
+  const std::string handler_key = "properties.sasl.login.callback.handler.class";
+  if (const auto handler = options.FindString(handler_key);
+      handler && !handler->ends_with(".OAuthBearerLoginCallbackHandler")) {
+    options.RefuseOption(handler_key, "only the behaviour of Kafka's OAuthBearerLoginCallbackHandler is built in");
+  }
+  const std::string prefix = "properties.sasl.oauthbearer.";
+  sasl.username = options.FindString(prefix + "client.credentials.client.id").value_or(sasl.username);
+  sasl.password = options.FindString(prefix + "client.credentials.client.secret").value_or(sasl.password);
+  sasl.scope = options.FindString(prefix + "scope").value_or(sasl.scope);
+  const std::string url_key = prefix + "token.endpoint.url";
+  sasl.token_url = options.GetRequiredString(url_key);
+  if (!RE2::PartialMatch(sasl.token_url, "^(https?://|file:/)")) {
+    options.RefuseOption(url_key, "it must start with https://, http:// or file:/");
+  }
+  if (sasl.token_url.starts_with("http") && (sasl.username.empty() || sasl.password.empty())) {
+    options.RefuseOption("properties.sasl.jaas.config", "it needs a clientId and a clientSecret");
+  }
+  return sasl;
+}
+
 SaslOptions ReadSaslOptions(OptionReader& options) {
   SaslOptions sasl;
   options.GetRequiredString("properties.sasl.mechanism");  // The Java client's default is GSSAPI.
-  sasl.mechanism = options.GetChoice("properties.sasl.mechanism", {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"});
+  sasl.mechanism =
+      options.GetChoice("properties.sasl.mechanism", {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER"});
   const std::string key = "properties.sasl.jaas.config";
   const std::string config = options.GetRequiredString(key);
   const RE2 pattern(R"(([\w.]+)\s*=\s*("(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|[^\s;"']+))");
   re2::StringPiece remaining(config);
   for (std::string name, value; RE2::FindAndConsume(&remaining, pattern, &name, &value);) {
-    if (name == "username") sasl.username = UnquoteJaasValue(value);
-    if (name == "password") sasl.password = UnquoteJaasValue(value);
+    if (name == "username" || name == "clientId") sasl.username = UnquoteJaasValue(value);
+    if (name == "password" || name == "clientSecret") sasl.password = UnquoteJaasValue(value);
+    if (name == "scope") sasl.scope = UnquoteJaasValue(value);
+    if (name.starts_with("extension_")) sasl.extensions[name.substr(name.find('_') + 1)] = UnquoteJaasValue(value);
   }
+  if (sasl.mechanism == "OAUTHBEARER") return ReadOAuthOptions(options, std::move(sasl));
   if (sasl.username.empty() || sasl.password.empty()) options.RefuseOption(key, "it needs a username and a password");
   return sasl;
 }
@@ -102,6 +148,7 @@ KafkaClientOptions ReadKafkaClientOptions(OptionReader& options, const std::file
   for (const absl::string_view name : absl::StrSplit(std::string(kAcceptedProperties), ' ')) {
     options.FindString("properties." + std::string(name));
   }
+  CheckSerializers(options);
   return client;
 }
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -26,9 +27,13 @@ struct TlsOptions {
 };
 
 struct SaslOptions {
-  std::string mechanism;  // PLAIN, SCRAM-SHA-256 or SCRAM-SHA-512; empty without SASL.
+  std::string mechanism;  // PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 or OAUTHBEARER; empty without SASL.
   std::string username;
   std::string password;
+  // For OAUTHBEARER, whose username and password are the client's id and secret.
+  std::string token_url;
+  std::string scope;
+  std::map<std::string, std::string> extensions;
 };
 
 // How to reach a Kafka cluster. It holds secrets: no part but the addresses may appear in a message.

@@ -63,11 +63,21 @@ void AuthenticateWithScram(const EVP_MD* hash, const SaslOptions& options, const
   }
 }
 
+void AuthenticateWithToken(const SaslOptions& options, const SaslExchange& exchange) {
+  std::string message = fmt::format("n,,\1auth=Bearer {}\1", options.password);
+  for (const auto& [name, value] : options.extensions) message += fmt::format("{}={}\1", name, value);
+  if (const std::string reply = exchange(message + '\1'); !reply.empty()) {
+    throw JobError("OAUTHBEARER authentication failed: the broker answered {}", absl::CHexEscape(reply.substr(0, 200)));
+  }
+}
+
 }  // namespace
 
 void AuthenticateWithSasl(const SaslOptions& options, const std::string& nonce, const SaslExchange& exchange) {
   if (options.mechanism == "PLAIN") {
     exchange('\0' + options.username + '\0' + options.password);
+  } else if (options.mechanism == "OAUTHBEARER") {
+    AuthenticateWithToken(options, exchange);
   } else {
     AuthenticateWithScram(options.mechanism == "SCRAM-SHA-256" ? EVP_sha256() : EVP_sha512(), options, nonce, exchange);
   }

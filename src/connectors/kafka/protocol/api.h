@@ -6,18 +6,19 @@
 
 namespace lockstep {
 
-// A request type and the one version of it that Lockstep sends. Kafka 3.1 to 4.x accept them all.
+// A request type and the versions of it that Lockstep can send. Kafka 2.8 to 4.x accept one of each.
 struct KafkaApi {
   std::string_view name;
   int16_t key = 0;
   int16_t version = 0;
   bool is_flexible = true;
+  int16_t min_version = version;  // For a broker that lacks `version`.
 };
 
 inline constexpr KafkaApi kProduceApi{"Produce", 0, 9};
-inline constexpr KafkaApi kFetchApi{"Fetch", 1, 13};
+inline constexpr KafkaApi kFetchApi{"Fetch", 1, 13, true, 12};
 inline constexpr KafkaApi kListOffsetsApi{"ListOffsets", 2, 6};
-inline constexpr KafkaApi kMetadataApi{"Metadata", 3, 12};
+inline constexpr KafkaApi kMetadataApi{"Metadata", 3, 12, true, 11};
 inline constexpr KafkaApi kOffsetCommitApi{"OffsetCommit", 8, 8};
 inline constexpr KafkaApi kOffsetFetchApi{"OffsetFetch", 9, 7};
 inline constexpr KafkaApi kFindCoordinatorApi{"FindCoordinator", 10, 3};

@@ -1,5 +1,7 @@
 #include "connectors/kafka/protocol/fetch.h"
 
+#include <algorithm>
+
 namespace lockstep {
 namespace {
 
@@ -35,9 +37,15 @@ FetchedPartition ReadFetchedPartition(const TopicId& topic_id, WireReader& reade
   return fetched;
 }
 
+TopicId FindTopicId(std::span<const PartitionFetch> partitions, std::string_view topic_name) {
+  const auto partition = std::ranges::find(partitions, topic_name, &PartitionFetch::topic_name);
+  if (partition == partitions.end()) throw TransientError("a fetch returned the unrequested topic '{}'", topic_name);
+  return partition->topic_id;
+}
+
 }  // namespace
 
-WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed) {
+WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version) {
   // The order matters to the broker, so only neighbours share a topic entry.
   std::vector<std::span<const PartitionFetch>> topics;
   for (const PartitionFetch& partition : partitions) {
@@ -52,7 +60,12 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
   request.WriteInt32(kMaxResponseBytes).WriteInt8(reads_committed ? 1 : 0);
   request.WriteInt32(/*session id*/ 0).WriteInt32(/*session epoch: no session*/ -1).WriteLength(topics.size());
   for (const std::span<const PartitionFetch> topic : topics) {
-    request.WriteTopicId(topic.front().topic_id).WriteLength(topic.size());
+    if (version >= kFirstFetchVersionWithTopicIds) {
+      request.WriteTopicId(topic.front().topic_id);
+    } else {
+      request.WriteString(topic.front().topic_name);
+    }
+    request.WriteLength(topic.size());
     for (const PartitionFetch& partition : topic) {
       request.WriteInt32(partition.partition).WriteInt32(partition.leader_epoch).WriteInt64(partition.offset);
       request.WriteInt32(partition.last_fetched_epoch).WriteInt64(/*log start offset*/ -1);
@@ -64,18 +77,20 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
   return request;
 }
 
-std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool) {
+std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool,
+                                                std::span<const PartitionFetch> partitions, int16_t version) {
   reader.ReadInt32();  // Throttle time. The broker enforces it by not reading the next request.
   CheckKafkaError(KafkaError{reader.ReadInt16()}, "a fetch");
   reader.ReadInt32();  // Session id.
-  std::vector<FetchedPartition> partitions;
+  std::vector<FetchedPartition> response;
   reader.ReadStructs([&] {
-    const TopicId topic_id = reader.ReadTopicId();
+    const TopicId topic_id =
+        version >= kFirstFetchVersionWithTopicIds ? reader.ReadTopicId() : FindTopicId(partitions, reader.ReadString());
     for (size_t count = reader.ReadLength(); count > 0; --count) {
-      partitions.push_back(ReadFetchedPartition(topic_id, reader, pool));
+      response.push_back(ReadFetchedPartition(topic_id, reader, pool));
     }
   });
-  return partitions;
+  return response;
 }
 
 }  // namespace lockstep

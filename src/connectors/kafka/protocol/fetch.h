@@ -11,6 +11,9 @@
 
 namespace lockstep {
 
+// Older versions identify topics by name.
+inline constexpr int16_t kFirstFetchVersionWithTopicIds = 13;
+
 struct PartitionFetch {
   TopicId topic_id{};
   int32_t partition = 0;
@@ -18,6 +21,7 @@ struct PartitionFetch {
   int64_t offset = 0;
   int32_t last_fetched_epoch = -1;  // Of the record before `offset`. The broker reports if its log differs.
   int32_t max_bytes = 0;
+  std::string_view topic_name;
 };
 
 struct AbortedTransaction {
@@ -40,8 +44,10 @@ struct FetchedPartition {
 
 // Returns a request that the broker answers at once. Each partition may appear once. The first one that has data gets
 // at least one batch, whatever its size.
-WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed);
+WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version);
 
-std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool);
+// `partitions` and `version` are those of the request.
+std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool,
+                                                std::span<const PartitionFetch> partitions, int16_t version);
 
 }  // namespace lockstep

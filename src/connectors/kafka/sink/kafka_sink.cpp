@@ -144,4 +144,12 @@ std::shared_ptr<const Sink> CreateKafkaSink(const ConnectorContext& context) {
   return std::make_shared<KafkaSink>(context);
 }
 
+std::shared_ptr<const Sink> CreateUpsertKafkaSink(const ConnectorContext& context) {
+  context.options.GetRequiredString("key.format");
+  // Flink's buffer only drops messages that a later one replaces.
+  context.options.GetInteger("sink.buffer-flush.max-rows", 0);
+  context.options.GetDurationMs("sink.buffer-flush.interval", 0);
+  return CreateKafkaSink(context);
+}
+
 }  // namespace lockstep

@@ -146,11 +146,9 @@ MarkerSnapshot MarkerLog::ReadUntil(int64_t end_offset) {
     RetryKafkaOperation([&](bool is_retry) {
       if (is_retry) RefreshTopic(client_, topic_);
       const PartitionLeader& leader = topic_.GetLeader(0);
-      const PartitionFetch fetch{topic_.id, 0, leader.epoch, next_offset_, -1, kFetchSize};
+      const PartitionFetch fetch{topic_.id, 0, leader.epoch, next_offset_, -1, kFetchSize, topic_.name};
       std::vector<FetchedPartition> response;
-      client_.GetConnection(leader.address)
-          .Call(kFetchApi, WriteFetchRequest({&fetch, 1}, /*reads_committed=*/false),
-                [&](WireReader& reader) { response = ReadFetchResponse(reader, *pool); });
+      response = client_.GetConnection(leader.address).FetchPartitions({&fetch, 1}, /*reads_committed=*/false, *pool);
       for (FetchedPartition& fetched : response) {
         CheckKafkaError(fetched.error,
                         fmt::format("reading offset {} of the marker topic '{}'", next_offset_, topic_.name));

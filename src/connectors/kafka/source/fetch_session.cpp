@@ -303,8 +303,7 @@ class FetchSession final : public SourceSession {
     std::vector<FetchedPartition> response;
     std::exception_ptr error;
     try {
-      connection.Call(kFetchApi, WriteFetchRequest(request, options_.reads_committed),
-                      [&](WireReader& reader) { response = ReadFetchResponse(reader, *pool_); });
+      response = connection.FetchPartitions(request, options_.reads_committed, *pool_);
     } catch (...) {
       error = std::current_exception();
     }

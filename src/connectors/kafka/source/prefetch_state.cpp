@@ -27,7 +27,8 @@ PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget) con
           .leader_epoch = leader_epoch,
           .offset = probe_offset_.value_or(position_.offset),
           .last_fetched_epoch = probe_offset_ ? -1 : position_.previous_epoch,
-          .max_bytes = static_cast<int32_t>(std::min(max_bytes, kMaxBatchContentSize))};
+          .max_bytes = static_cast<int32_t>(std::min(max_bytes, kMaxBatchContentSize)),
+          .topic_name = partition_->topic};
 }
 
 bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time) {

@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "connectors/kafka/source/prefetch_state.h"
+#include "kafka/batch_fixture.h"
+
+namespace lockstep {
+namespace {
+
+// The job has read up to offset 2 in leader epoch 1, and the leader's epoch 0 ends at `diverging_offset`.
+PrefetchState ReportDivergence(int64_t diverging_offset) {
+  PrefetchState state(std::make_shared<KafkaPartition>(), {.offset = 2, .previous_epoch = 1}, true);
+  state.AcceptResponse({.diverging_offset = diverging_offset}, {});
+  return state;
+}
+
+TEST(LogDivergenceTest, ShorterLogFails) { EXPECT_THROW(ReportDivergence(1), JobError); }
+
+TEST(LogDivergenceTest, ReplacedRecordFails) {
+  PrefetchState state = ReportDivergence(2);
+  EXPECT_EQ(state.MakeFetch(2, 1000).offset, 1);
+  const std::string batch = MakeBatch({.base_offset = 1, .values = {"a"}, .leader_epoch = 0});
+  EXPECT_THROW(state.AcceptResponse(MakeFetched(batch), {}), JobError);
+}
+
+TEST(LogDivergenceTest, CompactedEpochContinues) {
+  PrefetchState state = ReportDivergence(2);
+  EXPECT_EQ(state.MakeFetch(2, 1000).last_fetched_epoch, -1);
+  EXPECT_TRUE(state.AcceptResponse(MakeFetched(MakeBatch({.base_offset = 2, .values = {"a"}, .leader_epoch = 2})), {}));
+  EXPECT_EQ(state.MakeFetch(2, 1000).offset, 3);
+  EXPECT_EQ(state.MakeFetch(2, 1000).last_fetched_epoch, 2);
+}
+
+}  // namespace
+}  // namespace lockstep
