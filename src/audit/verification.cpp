@@ -77,7 +77,9 @@ void SetInputs(const proto::Manifest& manifest, bool is_unordered, ReferenceOpti
         return progress.is_ordered() && MakePartitionId(progress.table_index(), progress.partition_index()) == id;
       });
       // A partition that was discovered after the checkpoint's cut has not held the watermark.
-      if (!has_joined && !is_unordered) options.overrides.push_back({.partition_id = id, .watermark = kMaxWatermark});
+      if (has_joined || is_unordered) continue;
+      options.overrides.push_back({.partition_id = id, .watermark = kMaxWatermark});
+      options.overrides.push_back({.kind = WatermarkOverride::Kind::kIdle, .partition_id = id, .step = kMinWatermark});
     }
   }
 }

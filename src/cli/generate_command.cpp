@@ -17,6 +17,7 @@ struct GenerateArguments {
   std::string start_time;
   std::string directory;
   uint64_t sample_divisor = 1;
+  bool writes_archive = false;
   std::string brokers;
   VireoTopic topic{.name = "bid"};
   std::vector<std::string> properties;
@@ -48,8 +49,9 @@ int64_t GenerateBids(const GenerateArguments& arguments, const VireoParameters& 
   const int default_thread_count = arguments.brokers.empty() ? core_count : std::min(core_count, 8);
   const int thread_count = arguments.thread_count > 0 ? arguments.thread_count : default_thread_count;
   if (!arguments.directory.empty()) {
-    return WriteVireoFiles(parameters, std::filesystem::path(arguments.directory) / "input" / "bid",
-                           arguments.sample_divisor, thread_count);
+    VireoFiles files{std::filesystem::path(arguments.directory) / "input" / "bid", arguments.sample_divisor};
+    if (arguments.writes_archive) files.clock_offset_ms = arguments.topic.clock_offset_ms;
+    return WriteVireoFiles(parameters, files, thread_count);
   }
   if (arguments.brokers.empty()) return DiscardVireoBids(parameters, thread_count);
   VireoTopic topic = arguments.topic;
@@ -102,11 +104,11 @@ void AddGenerateCommand(CLI::App& app) {
   CLI::Option* kafka = destination->add_option("--kafka", arguments->brokers, "Produce to these brokers (HOST:PORT)");
   destination->add_flag("--discard")->description("Keep nothing, to measure the generator's CPU time");
   command->add_option("--topic", arguments->topic.name, "Created if it is missing")->needs(kafka);
-  CLI::Option* live =
-      command->add_flag("--live", arguments->topic.is_live, "Send each bid at its arrival time")->needs(kafka);
-  command->add_option("--clock-offset-ms", arguments->topic.clock_offset_ms, "Wall time minus arrival time")
-      ->check(CLI::Range(-1e15, 1e15))
-      ->needs(live);
+  command->add_flag("--live", arguments->topic.is_live, "Send each bid at its arrival time")->needs(kafka);
+  command->add_option("--clock-offset-ms", arguments->topic.clock_offset_ms, "Send time minus arrival time")
+      ->check(CLI::Range(-1e15, 1e15));
+  command->add_flag("--archive", arguments->writes_archive, "Add each bid's Kafka timestamp as the field append_time")
+      ->needs(directory);
   command->add_option("--sample", arguments->sample_divisor, "Write only what one in N users and bidders depends on")
       ->check(CLI::Range(1, 1'000'000'000))
       ->needs(directory);

@@ -69,6 +69,19 @@ int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, 
   return node_index;
 }
 
+std::vector<int> OperatorTree::ListLeavesOfStatefulAncestor(int leaf_index) const {
+  int ancestor_index = leaf_node_indexes_[leaf_index];
+  while (ancestor_index >= 0 && !nodes_[ancestor_index].is_stateful)
+    ancestor_index = nodes_[ancestor_index].parent_index;
+  std::vector<int> leaf_indexes;
+  for (int index = 0; index < std::ssize(leaves_); ++index) {
+    for (int node_index = leaf_node_indexes_[index]; node_index >= 0; node_index = nodes_[node_index].parent_index) {
+      if (node_index == ancestor_index) leaf_indexes.push_back(index);
+    }
+  }
+  return leaf_indexes;
+}
+
 void OperatorTree::ProcessRow(int leaf_index, Row row, RowCollector& output) {
   EmitRow(leaf_node_indexes_[leaf_index], std::move(row), nullptr, /*is_result=*/false, output);
 }

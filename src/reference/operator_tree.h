@@ -24,6 +24,9 @@ class OperatorTree {
   // From left to right.
   const std::vector<LogicalNodePtr>& leaves() const { return leaves_; }
 
+  // Returns the indexes of the leaves below the nearest stateful operator above `leaf_index`, if there is one.
+  std::vector<int> ListLeavesOfStatefulAncestor(int leaf_index) const;
+
   // `output` receives the root's rows and the late rows of every operator.
   void ProcessRow(int leaf_index, Row row, RowCollector& output);
 

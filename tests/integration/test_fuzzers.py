@@ -10,6 +10,7 @@ from lockstep_command import PROJECT_ROOT
 def run_fuzzer(link, job_count, worker_count, directory):
     """Returns the fuzzer's counts by name."""
     options = [f"--jobs={job_count}", f"--workers={worker_count}", f"--failure-directory={directory}"]
+    options += [] if link == "flink" else ["--order=watermark"]
     command = [sys.executable, "-m", "tools.fuzz", link, "--first-seed=0", "--shrink-timeout=10", *options]
     result = subprocess.run(command, cwd=PROJECT_ROOT, capture_output=True, text=True, timeout=1200)
     assert result.returncode == 0, result.stdout + result.stderr

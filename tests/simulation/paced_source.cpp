@@ -33,6 +33,7 @@ class PacedReader final : public PartitionReader {
     RecordChunk& chunk = *result.chunk;
     if (chunk.next_offset > end_offset) {
       std::erase_if(chunk.records, [&](const Record& record) { return record.offset >= end_offset; });
+      if (!chunk.append_timestamps.empty()) chunk.append_timestamps.resize(chunk.records.size());
       chunk.next_offset = end_offset;
       reader_ = nullptr;
     }

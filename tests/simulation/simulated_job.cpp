@@ -20,7 +20,7 @@ class ReplayedSource final : public Source {
  public:
   explicit ReplayedSource(const Source& source) : source_(source) {}
 
-  bool IsBounded() const override { return true; }
+  bool IsBounded() const override { return false; }
   bool HasDeterministicOutliers() const override { return false; }
   WatermarkOptions GetWatermarkOptions() const override { return source_.GetWatermarkOptions(); }
   std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override { return known; }

@@ -78,6 +78,7 @@ def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
     counts["jobs that emit rows"] += any(rows.values())
     counts["jobs with late rows"] += bool(result.reference_report.get("late_rows"))
     counts["jobs with outliers"] += bool(result.reference_report.get("outliers"))
+    counts["jobs in append order"] += any("'scan.order'" in table.definition for table in job.list_used_tables())
     counts["queries"] += len(job.queries)
     counts["rows compared"] += sum(sink_rows.total() for sink_rows in rows.values())
     for query in job.queries:
@@ -88,7 +89,8 @@ def count_coverage(job: Job, result: CaseResult) -> Counter[str]:
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
     counts: Counter[str] = Counter()
-    job = get_link(arguments.link).generate_job(seed, counts)
+    uses_append_order = arguments.order == "append" if arguments.order else seed % 2 == 1
+    job = get_link(arguments.link).generate_job(seed, uses_append_order, counts)
     if not job.queries:
         return SeedResult(counts)
     failure_directory = arguments.failure_directory / f"{arguments.link}_{seed}"
@@ -116,6 +118,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("link", choices=LINKS, help="the engine to compare with the reference")
     parser.add_argument("--jobs", type=int, default=100, help="the number of seeds")
     parser.add_argument("--first-seed", type=int, help="default: derived from the clock")
+    parser.add_argument("--order", choices=("append", "watermark"), help="default: append order for odd seeds")
     parser.add_argument("--workers", type=int, default=max(1, (os.cpu_count() or 1) // 2))
     parser.add_argument("--max-differences", type=int, default=10, help="stop after this many")
     parser.add_argument("--max-seconds", type=float, default=float("inf"), help="stop after this time")

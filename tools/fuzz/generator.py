@@ -3,6 +3,7 @@
 import itertools
 from random import Random
 
+from .append_order import generate_append_timeline
 from .job import Job
 from .queries import QueryGenerator
 from .relations import Relation, generate_window
@@ -15,7 +16,8 @@ LARGE_ROW_COUNT = 40_000
 PLANNER_JOB_FRACTION = 0.25
 
 
-def generate_job(seed: int, allows_overrides: bool) -> Job:
+def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, allows_idle_inputs: bool = True) -> Job:
+    """Without `allows_idle_inputs`, no table of a job with several is ever wholly idle."""
     random = Random(seed)
     timeline = generate_timeline(random)
     stresses_planner = random.random() < PLANNER_JOB_FRACTION
@@ -37,8 +39,21 @@ def generate_job(seed: int, allows_overrides: bool) -> Job:
     if random.random() < 0.01 and not any("join" in operator for query in queries for operator in query.operators):
         row_count = LARGE_ROW_COUNT
     row_count = min(row_count, *(query.max_table_row_count for query in queries))
-    has_advances = random.random() < 0.2 and allows_overrides
-    tables = tuple(
-        table.generate_table(row_count, has_advances) for table in table_generators if table.name in used_names
-    )
-    return Job(seed, timeline.time_zone, tables, queries)
+    has_overrides = random.random() < (0.4 if uses_append_order else 0.2) and allows_overrides
+    used_generators = [table for table in table_generators if table.name in used_names]
+    if not uses_append_order:
+        tables = [generator.generate_table(row_count, has_overrides) for generator in used_generators]
+        return Job(seed, timeline.time_zone, tuple(tables), queries, ())
+
+    append_timeline = generate_append_timeline(random, timeline.start)
+    # Every query reads an archive. The other tables are plain files, which take the order of their queries.
+    archive_names = {random.choice(sorted(query.table_names)) for query in queries}
+    tables = []
+    for generator in used_generators:
+        if generator.name in archive_names or random.random() < 0.5:
+            generator.append_timeline = append_timeline
+        table = generator.generate_table(row_count, has_advances=False)
+        if has_overrides and generator.append_timeline:
+            table = append_timeline.add_overrides(random, table, allows_idle_inputs or len(used_names) == 1)
+        tables.append(table)
+    return Job(seed, timeline.time_zone, tuple(tables), queries, append_timeline.list_settings())

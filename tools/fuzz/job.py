@@ -7,14 +7,14 @@ from pathlib import Path
 
 
 @dataclass(frozen=True)
-class Advance:
-    """A watermark override that is applied before the next record of its partition."""
+class Override:
+    """An override at the offset of its partition's next record. `fields` are the others of its JSON form."""
 
-    watermark: int
+    fields: Mapping[str, object]
 
 
 # A record's line, or an override.
-PartitionEntry = str | Advance
+PartitionEntry = str | Override
 
 
 @dataclass(frozen=True)
@@ -68,12 +68,14 @@ class Job:
     time_zone: str
     tables: tuple[Table, ...]
     queries: tuple[Query, ...]
+    settings: tuple[tuple[str, str], ...]
 
     def list_used_tables(self) -> list[Table]:
         return [table for table in self.tables if any(table.name in query.table_names for query in self.queries)]
 
     def format_sql(self) -> str:
         parts = [f"-- Generated from seed {self.seed}.\nSET 'table.local-time-zone' = '{self.time_zone}';"]
+        parts += [f"SET '{key}' = '{value}';" for key, value in self.settings]
         parts += [table.definition for table in self.list_used_tables()]
         parts += [query.format_definitions() for query in self.queries]
         inserts = [query.format_insert() for query in self.queries]
@@ -95,7 +97,7 @@ class Job:
                         lines.append(entry + "\n")
                     else:
                         position = {"table": table.name, "partition": index, "offset": len(lines)}
-                        overrides.append({"kind": "advance", **position, "watermark": entry.watermark})
+                        overrides.append({**entry.fields, **position})
                 (table_directory / f"part-{index:03}.{table.file_extension}").write_text("".join(lines))
         write_json_lines(directory / "overrides.jsonl", overrides)
 

@@ -35,7 +35,7 @@ class CaseResult:
 
 
 class Link(Protocol):
-    def generate_job(self, seed: int, counts: Counter[str]) -> Job: ...
+    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job: ...
 
     def check_case(self, case: Path, job: Job) -> CaseResult: ...
 
@@ -62,13 +62,22 @@ def write_outliers(case: Path, job: Job) -> None:
     write_json_lines(case / "outliers.jsonl", report.get("outliers", []))
 
 
+def remove_single_partition_queries(job: Job) -> Job:
+    """Flink's queries share a source, so the outlier rule must apply to all queries of a table or to none."""
+    joined_names = {name for query in job.queries if len(query.table_names) > 1 for name in query.table_names}
+    excluded_sets = [{table.name} for table in job.tables if len(table.partitions) == 1 and table.name in joined_names]
+    return replace(job, queries=tuple(query for query in job.queries if query.table_names not in excluded_sets))
+
+
 class FlinkLink:
     def __init__(self) -> None:
         self.oracle = FlinkOracle()
 
-    def generate_job(self, seed: int, counts: Counter[str]) -> Job:
+    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
         """Leaves out the queries whose result Flink does not determine, and counts them."""
-        job = generate_job(seed, allows_overrides=True)
+        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order, allows_idle_inputs=False)
+        if not uses_append_order:
+            job = remove_single_partition_queries(job)
         for query in job.queries:
             counts["section 14, choices of an order-insensitive form"] += query.avoided_order_count
             counts["section 14, excluded queries"] += bool(query.open_constructs)
@@ -113,8 +122,8 @@ def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | N
 
 
 class NativeLink:
-    def generate_job(self, seed: int, counts: Counter[str]) -> Job:
-        return generate_job(seed, allows_overrides=True)
+    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
+        return generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order)
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         expected, reference_report = run_reference(case)
@@ -152,9 +161,9 @@ class NativeLink:
 class SimulationLink(NativeLink):
     """Leaves the schedule and the comparison to the cluster simulator, which repeats exactly from a seed."""
 
-    def generate_job(self, seed: int, counts: Counter[str]) -> Job:
+    def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
         """The simulator makes its own overrides, from live input."""
-        return generate_job(seed, allows_overrides=False)
+        return generate_job(seed, allows_overrides=False, uses_append_order=uses_append_order)
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)

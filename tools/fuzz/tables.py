@@ -6,8 +6,9 @@ from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from random import Random
 
+from .append_order import AppendTimeline
 from .columns import SCALAR_KINDS, TYPE_KINDS, Column, Kind, generate_key_values, generate_value
-from .job import Advance, PartitionEntry, Table
+from .job import Override, PartitionEntry, Table
 
 SECOND = 1000
 MINUTE = 60 * SECOND
@@ -121,6 +122,7 @@ class TableGenerator:
     """Generates one table. Its event time column is `ts`."""
 
     def __init__(self, random: Random, timeline: Timeline, name: str, favors_extremes: bool) -> None:
+        self.append_timeline: AppendTimeline | None = None  # If set, the table is an archive in append order.
         self.random = random
         self.timeline = timeline
         self.name = name
@@ -136,11 +138,16 @@ class TableGenerator:
         time_type = self.timeline.get_time_type()
         lines = ["id BIGINT", "ms BIGINT" if self.has_computed_time else f"ts {time_type}"]
         lines += [f"{column.name} {column.sql_type}" for column in self.stored_columns]
+        lines += ["append_time BIGINT"] if self.append_timeline else []
         lines += ["twice AS c0 * 2", *(["ts AS TO_TIMESTAMP_LTZ(ms, 3)"] if self.has_computed_time else [])]
         delay = self.timeline.unit * self.random.choice((0, 1, 2, 5))
         lines.append("WATERMARK FOR ts AS ts" + (f" - {format_interval(delay)}" if delay else ""))
         options = f"'connector'='filesystem', 'path'='input/{self.name}', "
         options += "'format'='csv', 'csv.null-literal'='null'" if self.is_csv else "'format'='json'"
+        if self.append_timeline:
+            options += ", 'scan.order'='append', 'scan.order.timestamp-column'='append_time'"
+            if self.random.random() < 0.3:
+                options += f", 'scan.watermark.max-lead'='{self.timeline.unit * self.random.choice((0, 2, 10))} ms'"
         return f"CREATE TABLE {self.name} (\n  " + ",\n  ".join(lines) + f"\n) WITH ({options});"
 
     def format_time(self, time: int) -> str:
@@ -152,14 +159,17 @@ class TableGenerator:
         suffix = "Z" if self.timeline.time_kind == Kind.INSTANT else ""
         return f'"{format_second(time // SECOND)}.{time % SECOND:03}{digits}{suffix}"'
 
-    def format_records(self, times: list[int]) -> list[str]:
+    def format_records(self, times: list[int], partition_sizes: list[int]) -> list[str]:
         fields = [list(map(str, range(len(times)))), list(map(self.format_time, times))]
         fields += [
             generate_fields(self.random, column, len(times), self.extreme_fraction) for column in self.stored_columns
         ]
+        names = ["id", "ms" if self.has_computed_time else "ts", *(column.name for column in self.stored_columns)]
+        if self.append_timeline:
+            names.append("append_time")
+            fields.append(list(map(json.dumps, self.append_timeline.generate_timestamps(self.random, partition_sizes))))
         if self.is_csv:
             return [",".join(map(convert_to_csv, values)) for values in zip(*fields, strict=True)]
-        names = ["id", "ms" if self.has_computed_time else "ts", *(column.name for column in self.stored_columns)]
         template = "{" + ",".join(f'"{name}":%s' for name in names) + "}"
         return [template % values for values in zip(*fields, strict=True)]
 
@@ -171,7 +181,7 @@ class TableGenerator:
         has_outliers = random.random() < (0.25 if partition_count > 1 else 0.02)
         counts = [round(row_count * weight / sum(weights)) for weight in weights]
         partition_times = [generate_times(random, self.timeline, count, has_outliers) for count in counts]
-        records = iter(self.format_records([time for times in partition_times for time in times]))
+        records = iter(self.format_records([time for times in partition_times for time in times], counts))
         partitions = []
         for times in partition_times:
             entries: list[PartitionEntry] = [next(records) for _ in times]
@@ -179,6 +189,6 @@ class TableGenerator:
                 progress = random.random()
                 unit_index = int(progress * self.timeline.unit_count) + random.randint(-1, 4)
                 watermark = self.timeline.start + unit_index * self.timeline.unit - random.randint(0, 1)
-                entries.insert(round(progress * len(entries)), Advance(watermark))
+                entries.insert(round(progress * len(entries)), Override({"kind": "advance", "watermark": watermark}))
             partitions.append(tuple(entries))
         return Table(self.name, self.format_definition(), "csv" if self.is_csv else "jsonl", tuple(partitions))

@@ -8,11 +8,14 @@
 #include <numeric>
 
 #include "connectors/generator/topic_producer.h"
+#include "connectors/source.h"
+#include "types/calendar.h"
 
 namespace lockstep {
 namespace {
 
 constexpr size_t kBufferSize = 256 << 10;
+constexpr size_t kMaxLineSize = VireoPartition::kMaxBidSize + 64;
 // The arrival times in one batch, when the producer does not wait for the clock.
 constexpr int64_t kBacklogBatchDurationMs = 200;
 
@@ -49,13 +52,23 @@ int64_t GenerateInParallel(const VireoParameters& parameters, int thread_count, 
   return bid_count;
 }
 
+// Writes the next bid and a line break to `output`, which has room for kMaxLineSize bytes. Returns the end.
+char* WriteNextLine(VireoPartition& bids, const VireoFiles& files, char* output) {
+  const int64_t arrival_ms = bids.GetNextArrivalMs();
+  output = bids.WriteNextBid(output);
+  if (files.clock_offset_ms) {  // The field overwrites the closing brace.
+    output = fmt::format_to(output - 1, R"(,"append_time":{}}})", arrival_ms + *files.clock_offset_ms);
+  }
+  *output++ = '\n';
+  return output;
+}
+
 // Returns the next lines of `bids`, in `buffer`.
-std::string_view GenerateLines(VireoPartition& bids, std::vector<char>& buffer) {
-  buffer.resize(kBufferSize + VireoPartition::kMaxBidSize);
+std::string_view GenerateLines(VireoPartition& bids, const VireoFiles& files, std::vector<char>& buffer) {
+  buffer.resize(kBufferSize + kMaxLineSize);
   char* output = buffer.data();
   while (!bids.IsFinished() && output < buffer.data() + kBufferSize) {
-    output = bids.WriteNextBid(output);
-    *output++ = '\n';
+    output = WriteNextLine(bids, files, output);
   }
   return {buffer.data(), output};
 }
@@ -66,36 +79,41 @@ bool IsSampled(const VireoPartition::BidKeys& bid, uint64_t sample_divisor) {
 }
 
 // Each sampled bid follows the bid with the greatest timestamp before it, and so meets the same watermark as in the
-// whole stream.
-void WriteSample(VireoPartition& bids, uint64_t sample_divisor, std::ostream& file) {
-  char bid[VireoPartition::kMaxBidSize];
+// whole stream. Append order also needs that bid at the end of each tick of the default length.
+void WriteSample(VireoPartition& bids, const VireoFiles& files, std::ostream& file) {
+  const auto get_next_tick = [&] {
+    return FloorDivide(bids.GetNextArrivalMs() + files.clock_offset_ms.value_or(0),
+                       WatermarkOptions().tick_interval_ms);
+  };
+  char bid[kMaxLineSize];
   std::string watermark_line;  // Empty once it is written.
   int64_t max_event_ms = INT64_MIN;
   while (file && !bids.IsFinished()) {
-    char* end = bids.WriteNextBid(bid);
-    *end++ = '\n';
-    const bool is_sampled = IsSampled(bids.last_bid_keys(), sample_divisor);
+    const int64_t tick = get_next_tick();
+    char* end = WriteNextLine(bids, files, bid);
+    const bool is_sampled = IsSampled(bids.last_bid_keys(), files.sample_divisor);
     if (is_sampled) file << std::exchange(watermark_line, {}) << std::string_view(bid, end);
-    if (bids.last_bid_keys().event_ms <= max_event_ms) continue;
-    max_event_ms = bids.last_bid_keys().event_ms;
-    if (!is_sampled) watermark_line.assign(bid, end);
+    if (bids.last_bid_keys().event_ms > max_event_ms) {
+      max_event_ms = bids.last_bid_keys().event_ms;
+      if (!is_sampled) watermark_line.assign(bid, end);
+    }
+    if (files.clock_offset_ms && get_next_tick() > tick) file << std::exchange(watermark_line, {});
   }
 }
 
 }  // namespace
 
-int64_t WriteVireoFiles(const VireoParameters& parameters, const std::filesystem::path& directory,
-                        uint64_t sample_divisor, int thread_count) {
-  std::filesystem::create_directories(directory);
+int64_t WriteVireoFiles(const VireoParameters& parameters, const VireoFiles& files, int thread_count) {
+  std::filesystem::create_directories(files.directory);
   // File-name order must be partition order.
   const size_t digit_count = std::max<size_t>(std::to_string(parameters.partition_count - 1).size(), 4);
   return GenerateInParallel(parameters, thread_count, [&](std::vector<IndexedPartition>& partitions) {
     std::vector<char> buffer;
     for (auto& [index, bids] : partitions) {
-      const std::filesystem::path path = directory / fmt::format("part-{:0{}}.jsonl", index, digit_count);
+      const std::filesystem::path path = files.directory / fmt::format("part-{:0{}}.jsonl", index, digit_count);
       std::ofstream file(path, std::ios::binary);
-      if (sample_divisor > 1 && !IsSparsePartition(index)) WriteSample(bids, sample_divisor, file);
-      while (file && !bids.IsFinished()) file << GenerateLines(bids, buffer);
+      if (files.sample_divisor > 1 && !IsSparsePartition(index)) WriteSample(bids, files, file);
+      while (file && !bids.IsFinished()) file << GenerateLines(bids, files, buffer);
       file.close();
       if (!file) throw JobError("cannot write {}: {}", path.string(), std::system_category().message(errno));
     }
@@ -106,7 +124,7 @@ int64_t DiscardVireoBids(const VireoParameters& parameters, int thread_count) {
   return GenerateInParallel(parameters, thread_count, [](std::vector<IndexedPartition>& partitions) {
     std::vector<char> buffer;
     for (IndexedPartition& partition : partitions) {
-      while (!partition.bids.IsFinished()) GenerateLines(partition.bids, buffer);
+      while (!partition.bids.IsFinished()) GenerateLines(partition.bids, {}, buffer);
     }
   });
 }

@@ -11,16 +11,18 @@ namespace {
 
 constexpr size_t kLookaheadRowCount = 16384;
 constexpr size_t kRefutingRowCount = 8;
+constexpr size_t kRefutingSpanRowCount = 16;
 constexpr int64_t kEndOfPartitionThresholdMs = kMillisPerHour;
 
-// The value of one row's WATERMARK expression.
+// One row's WATERMARK value and event time.
 struct Proposal {
   int64_t position = 0;
   std::optional<int64_t> watermark;
+  std::optional<int64_t> event_time;
 };
 
-bool IsBehind(const std::optional<int64_t>& watermark, int64_t raised_watermark, int64_t distance) {
-  return watermark && *watermark < raised_watermark - distance;
+bool IsBehind(const std::optional<int64_t>& time, int64_t raised_watermark, int64_t distance) {
+  return time && *time < raised_watermark - distance;
 }
 
 // `later_rows` are the partition's next rows, up to kLookaheadRowCount. `reaches_end` tells if the partition ends
@@ -28,17 +30,20 @@ bool IsBehind(const std::optional<int64_t>& watermark, int64_t raised_watermark,
 bool IsOutlier(int64_t watermark, int64_t raised_watermark, int64_t threshold_ms,
                const std::deque<Proposal>& later_rows, bool reaches_end) {
   if (!IsBehind(watermark, raised_watermark, threshold_ms)) return false;
-  size_t consecutive_count = 0;
-  for (const Proposal& row : later_rows) {
-    consecutive_count = IsBehind(row.watermark, raised_watermark, threshold_ms) ? consecutive_count + 1 : 0;
-    if (consecutive_count == kRefutingRowCount) return true;
+  const auto is_refuting = [&](size_t index) {
+    return IsBehind(later_rows[index].event_time, raised_watermark, threshold_ms);
+  };
+  size_t refuting_count = 0;  // Of the last kRefutingSpanRowCount rows.
+  for (size_t index = 0; index < later_rows.size(); ++index) {
+    if (index >= kRefutingSpanRowCount && is_refuting(index - kRefutingSpanRowCount)) --refuting_count;
+    if (is_refuting(index) && ++refuting_count == kRefutingRowCount) return true;
   }
   return reaches_end && !later_rows.empty() && later_rows.size() < kRefutingRowCount &&
          IsBehind(watermark, raised_watermark, kEndOfPartitionThresholdMs) &&
          std::ranges::all_of(
              later_rows,
              [&](const Proposal& row) {
-               return IsBehind(row.watermark, raised_watermark, kEndOfPartitionThresholdMs);
+               return IsBehind(row.event_time, raised_watermark, kEndOfPartitionThresholdMs);
              });
 }
 
@@ -54,7 +59,8 @@ std::vector<WatermarkOverride> FindOutliers(TableReader& table, PartitionCursor&
   while (true) {
     while (rows.size() <= kLookaheadRowCount && cursor.PeekPosition()) {
       const int64_t position = *cursor.PeekPosition();
-      rows.push_back({position, table.ComputeWatermark(cursor.TakeRow())});
+      const Row row = cursor.TakeRow();
+      rows.push_back({position, table.ComputeWatermark(row), table.ComputeEventTime(row)});
     }
     if (rows.empty() || rows.front().position >= stop_position) return outliers;
     Proposal row = rows.front();

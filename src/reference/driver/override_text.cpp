@@ -1,12 +1,25 @@
 #include "reference/driver/override_text.h"
 
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 
 namespace lockstep {
 namespace {
+
+using Kind = WatermarkOverride::Kind;
+
+// By Kind.
+constexpr std::array<std::string_view, 8> kKindNames = {
+    "advance", "outlier", "start_append_order", "raise_clock", "ignore_timestamps", "idle", "active", "pass_table"};
+
+bool HasWatermark(Kind kind) {
+  return kind == Kind::kAdvance || kind == Kind::kOutlier || kind == Kind::kStartAppendOrder;
+}
+bool HasStep(Kind kind) { return !HasWatermark(kind) && kind != Kind::kIgnoreTimestamps; }
 
 int64_t GetInteger(const nlohmann::json& object, const char* name, int64_t minimum, int64_t maximum) {
   const nlohmann::json value = object.value(name, nlohmann::json());
@@ -16,32 +29,56 @@ int64_t GetInteger(const nlohmann::json& object, const char* name, int64_t minim
   return value;
 }
 
+// A step is an object with a tick and an index, or null for the time before the first step.
+nlohmann::json EncodeStep(int64_t step) {
+  if (step == kMinWatermark) return nullptr;
+  return {{"tick", GetTick(step)}, {"index", step & kMaxStepIndex}};
+}
+
+int64_t DecodeStep(const nlohmann::json& step) {
+  if (step.is_null()) return kMinWatermark;
+  return MakeStep(GetInteger(step, "tick", GetTick(kMinWatermark), GetTick(kMaxWatermark)),
+                  GetInteger(step, "index", 0, kMaxStepIndex));
+}
+
 WatermarkOverride DecodeOverride(const LogicalPlan& plan, nlohmann::json object) {
   const std::string kind = object.value("kind", "advance");
-  if (kind != "advance" && kind != "outlier") throw PlanError("'kind' is '{}'; expected 'advance' or 'outlier'", kind);
+  const auto* kind_name = std::ranges::find(kKindNames, kind);
+  if (kind_name == kKindNames.end())
+    throw PlanError("'kind' is '{}'; expected one of '{}'", kind, fmt::join(kKindNames, "', '"));
   const std::string table_name = object.at("table");
   const auto table = std::ranges::find(plan.tables, table_name, &TableDefinition::name);
   if (table == plan.tables.end()) throw PlanError("the job has no table `{}`", table_name);
   object.emplace("row", 0);
-  return {
-      .kind = kind == "advance" ? WatermarkOverride::Kind::kAdvance : WatermarkOverride::Kind::kOutlier,
+  WatermarkOverride entry{
+      .kind = static_cast<Kind>(kind_name - kKindNames.begin()),
       .partition_id =
           MakePartitionId((*table)->table_index, GetInteger(object, "partition", 0, (1 << kPartitionIndexBits) - 1)),
       .position = MakePosition(GetInteger(object, "offset", 0, kMaxOffset),
                                GetInteger(object, "row", 0, kMaxRowsPerRecord - 1)),
-      .watermark = GetInteger(object, "watermark", kMinWatermark, kMaxWatermark),
   };
+  if (HasWatermark(entry.kind)) entry.watermark = GetInteger(object, "watermark", kMinWatermark, kMaxWatermark);
+  if (HasStep(entry.kind)) entry.step = DecodeStep(object.at("step"));
+  if (entry.kind == Kind::kRaiseClock && entry.step == kMinWatermark)
+    throw PlanError("'step' is null; expected a tick");
+  if (entry.kind == Kind::kPassTable) entry.delayed_step = DecodeStep(object.at("delayed_step"));
+  if (entry.kind == Kind::kIgnoreTimestamps) entry.offset_count = GetInteger(object, "offset_count", 1, kMaxOffset);
+  return entry;
 }
 
 }  // namespace
 
 nlohmann::json EncodeOverride(const LogicalPlan& plan, const WatermarkOverride& entry) {
-  return {{"kind", entry.kind == WatermarkOverride::Kind::kAdvance ? "advance" : "outlier"},
-          {"table", plan.tables[GetTableIndex(entry.partition_id)]->name},
-          {"partition", GetPartitionIndex(entry.partition_id)},
-          {"offset", GetOffset(entry.position)},
-          {"row", entry.position % kMaxRowsPerRecord},
-          {"watermark", entry.watermark}};
+  nlohmann::json object = {{"kind", kKindNames.at(static_cast<size_t>(entry.kind))},
+                           {"table", plan.tables[GetTableIndex(entry.partition_id)]->name},
+                           {"partition", GetPartitionIndex(entry.partition_id)},
+                           {"offset", GetOffset(entry.position)},
+                           {"row", entry.position % kMaxRowsPerRecord}};
+  if (HasWatermark(entry.kind)) object["watermark"] = entry.watermark;
+  if (HasStep(entry.kind)) object["step"] = EncodeStep(entry.step);
+  if (entry.kind == Kind::kPassTable) object["delayed_step"] = EncodeStep(entry.delayed_step);
+  if (entry.kind == Kind::kIgnoreTimestamps) object["offset_count"] = entry.offset_count;
+  return object;
 }
 
 std::vector<WatermarkOverride> ReadOverrideFile(const LogicalPlan& plan, const std::filesystem::path& path) {

@@ -45,6 +45,12 @@ class BlockingReader {
 
 namespace {
 
+std::optional<int64_t> EvaluateTime(const RowEvaluator& evaluate, const Row& row) {
+  if (!evaluate) return std::nullopt;
+  const Value value = evaluate(row);
+  return value.IsNull() ? std::nullopt : std::optional(value.Get<Timestamp>().millis);
+}
+
 int64_t FindEndOffset(BlockingReader& reader) {
   for (int64_t next_offset = 0;;) {
     const ReadResult result = reader.Read();
@@ -81,19 +87,19 @@ int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field) {
 
 TableReader::TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields)
     : session_(source.OpenSession(kSessionBufferBytes)) {
-  if (table.watermark) {
-    watermark_ = CompileRowEvaluator(ReplaceColumns(table.watermark, [&](const Expression& column) {
+  const auto compile_expression = [&](const ExpressionPtr& expression) {
+    return CompileRowEvaluator(ReplaceColumns(expression, [&](const Expression& column) {
       return MakeColumnReference(FindOrAppendField(fields, {column.column_index}), column.type);
     }));
-  }
+  };
+  if (table.watermark) watermark_ = compile_expression(table.watermark);
+  if (table.event_time) event_time_ = compile_expression(table.event_time);
   decoder_ = source.CreateDecoder(fields, DecodeMode::kPlain);
 }
 
-std::optional<int64_t> TableReader::ComputeWatermark(const Row& row) const {
-  if (!watermark_) return std::nullopt;
-  const Value value = watermark_(row);
-  return value.IsNull() ? std::nullopt : std::optional(value.Get<Timestamp>().millis);
-}
+std::optional<int64_t> TableReader::ComputeWatermark(const Row& row) const { return EvaluateTime(watermark_, row); }
+
+std::optional<int64_t> TableReader::ComputeEventTime(const Row& row) const { return EvaluateTime(event_time_, row); }
 
 PartitionCursor::PartitionCursor(TableReader& table, const TableInput& input, int partition_index)
     : table_(table), stop_position_(input.GetStopPosition(partition_index)) {
@@ -110,6 +116,17 @@ std::optional<int64_t> PartitionCursor::PeekPosition() {
   return position < stop_position_ ? std::optional(position) : std::nullopt;
 }
 
+std::optional<AppendedRecord> PartitionCursor::PeekRecord() {
+  while (records_.empty() && reader_) ReadChunk();
+  return records_.empty() ? std::nullopt : std::optional(records_.front());
+}
+
+bool PartitionCursor::RecordHasRow() const {
+  if (next_row_ == rows_.row_count) return false;
+  const int64_t position = rows_.order.positions->data<int64_t>()[next_row_];
+  return GetOffset(position) == records_.front().offset && position < stop_position_;
+}
+
 void PartitionCursor::ReadChunk() {
   const ReadResult result = reader_->Read();
   if (result.status != ReadStatus::kData) {
@@ -120,6 +137,11 @@ void PartitionCursor::ReadChunk() {
   // A malformed record beyond the stop position must not fail the job, so it is not decoded.
   std::vector<Record>& records = result.chunk->records;
   while (!records.empty() && MakePosition(records.back().offset) >= stop_position_) records.pop_back();
+  const std::vector<int64_t>& timestamps = result.chunk->append_timestamps;
+  records_.clear();
+  for (size_t index = 0; index < records.size(); ++index) {
+    records_.push_back({records[index].offset, timestamps.empty() ? kNoAppendTimestamp : timestamps[index]});
+  }
   DecodedRows decoded = table_.decoder().Decode(*result.chunk);
   rows_ = std::move(decoded.rows);
   next_row_ = 0;

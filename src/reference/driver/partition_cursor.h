@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -33,16 +34,23 @@ class TableReader {
   // Rows have `fields`, followed by any other columns that the WATERMARK expression needs.
   TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields);
 
-  // Returns nothing if the table has no WATERMARK or its expression is NULL.
+  // Both return nothing if the table has no WATERMARK or the value is NULL.
   std::optional<int64_t> ComputeWatermark(const Row& row) const;
+  std::optional<int64_t> ComputeEventTime(const Row& row) const;
 
   SourceSession& session() { return *session_; }
   ChunkDecoder& decoder() { return *decoder_; }
 
  private:
   RowEvaluator watermark_;
+  RowEvaluator event_time_;
   std::unique_ptr<SourceSession> session_;
   std::unique_ptr<ChunkDecoder> decoder_;
+};
+
+struct AppendedRecord {
+  int64_t offset = 0;
+  int64_t timestamp = kNoAppendTimestamp;
 };
 
 // Reads the rows of one partition in order, holding one small chunk. Calls block. `table` must outlive it.
@@ -57,7 +65,13 @@ class PartitionCursor {
   // Requires that PeekPosition has returned a position.
   Row TakeRow() { return rows_.GetRow(next_row_++); }
 
-  // Once PeekPosition has returned nothing: whether the partition has ended, as opposed to stopped.
+  // Returns the first record that FinishRecord has not passed, or nothing as PeekPosition. It may have no rows.
+  // A caller that uses these three methods takes rows only while RecordHasRow.
+  std::optional<AppendedRecord> PeekRecord();
+  bool RecordHasRow() const;
+  void FinishRecord() { records_.pop_front(); }
+
+  // Once PeekRecord or PeekPosition has returned nothing: whether the partition has ended, as opposed to stopped.
   bool HasEnded() const { return has_ended_; }
 
   int64_t malformed_record_count() const { return malformed_record_count_; }
@@ -68,6 +82,7 @@ class PartitionCursor {
   TableReader& table_;
   int64_t stop_position_;
   std::unique_ptr<class BlockingReader> reader_;  // nullptr once there is nothing more to read.
+  std::deque<AppendedRecord> records_;
   Batch rows_;
   size_t next_row_ = 0;
   bool has_ended_ = false;

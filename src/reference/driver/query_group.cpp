@@ -3,6 +3,8 @@
 #include <deque>
 #include <utility>
 
+#include "reference/driver/append_order.h"
+#include "reference/driver/watermark_order.h"
 #include "reference/operator_tree.h"
 #include "reference/stateful_operator.h"
 
@@ -21,6 +23,8 @@ class QueryRunner final : public RowCollector {
         tree_(job.plan.queries[query_index].root),
         encoder_(job.connectors.sinks.at(job.plan.queries[query_index].sink->table_index)->CreateEncoder()) {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
+    for (const LogicalNodePtr& leaf : tree_.leaves())
+      leaves_.push_back({std::get<ScanNode>(leaf->operation).table->table_index});
     const auto watermark = job.options.complete_watermarks.find(query_index);
     if (watermark != job.options.complete_watermarks.end()) complete_watermark_ = watermark->second;
     if (options_.start_positions.contains(query_index)) start_positions_ = options_.start_positions.at(query_index);
@@ -42,7 +46,8 @@ class QueryRunner final : public RowCollector {
     ++result_.late_result_count;
   }
 
-  void ProcessRow(int leaf_index, Row row, const OrderKey& order_key) {
+  void ProcessRow(int leaf_index, Row row, int64_t partition_id, int64_t position) {
+    const OrderKey order_key{leaves_[leaf_index].watermark, partition_id, position};
     const auto start = start_positions_.find(order_key.partition_id);
     if (start != start_positions_.end() && order_key.position < start->second) return;
     if (options_.intercept_row) return options_.intercept_row(query_index_, leaf_index, row, order_key);
@@ -50,12 +55,20 @@ class QueryRunner final : public RowCollector {
     tree_.ProcessRow(leaf_index, std::move(row), *this);
   }
 
-  void ProcessWatermark(int leaf_index, int64_t watermark) {
-    const bool is_below = tree_.GetOutputWatermark() < complete_watermark_;
-    if (is_below) result_.complete_row_count = result_.output_row_count;
-    tree_.ProcessWatermark(leaf_index, watermark, *this);
-    if (is_below && tree_.GetOutputWatermark() <= complete_watermark_) {
-      result_.complete_row_count = result_.output_row_count;
+  // A scan of an idle table follows the active tables that reach the same stateful operator.
+  void UpdateTable(int table_index, int64_t table_watermark, bool is_idle) {
+    for (Leaf& leaf : leaves_) {
+      if (leaf.table_index != table_index) continue;
+      leaf.table_watermark = table_watermark;
+      leaf.is_idle = is_idle;
+    }
+    for (int leaf_index = 0; leaf_index < std::ssize(leaves_); ++leaf_index) {
+      Leaf& leaf = leaves_[leaf_index];
+      const int64_t watermark =
+          std::max(leaf.table_watermark, leaf.is_idle ? FindActiveWatermark(leaf_index) : kMinWatermark);
+      if (watermark <= leaf.watermark) continue;
+      leaf.watermark = watermark;
+      ProcessWatermark(leaf_index, watermark);
     }
   }
 
@@ -70,6 +83,30 @@ class QueryRunner final : public RowCollector {
   int query_index() const { return query_index_; }
 
  private:
+  struct Leaf {
+    int table_index = 0;
+    int64_t table_watermark = kMinWatermark;
+    bool is_idle = false;
+    int64_t watermark = kMinWatermark;  // The last one that the operators have received.
+  };
+
+  int64_t FindActiveWatermark(int leaf_index) const {
+    int64_t watermark = kMaxWatermark;
+    for (const int index : tree_.ListLeavesOfStatefulAncestor(leaf_index)) {
+      if (!leaves_[index].is_idle) watermark = std::min(watermark, leaves_[index].table_watermark);
+    }
+    return watermark == kMaxWatermark ? kMinWatermark : watermark;
+  }
+
+  void ProcessWatermark(int leaf_index, int64_t watermark) {
+    const bool is_below = tree_.GetOutputWatermark() < complete_watermark_;
+    if (is_below) result_.complete_row_count = result_.output_row_count;
+    tree_.ProcessWatermark(leaf_index, watermark, *this);
+    if (is_below && tree_.GetOutputWatermark() <= complete_watermark_) {
+      result_.complete_row_count = result_.output_row_count;
+    }
+  }
+
   void FlushOutput() {
     if (output_rows_.empty()) return;
     std::string staged_bytes;
@@ -82,6 +119,7 @@ class QueryRunner final : public RowCollector {
   const ReferenceOptions& options_;
   const StagedOutputConsumer& consume_;
   OperatorTree tree_;
+  std::vector<Leaf> leaves_;
   std::unique_ptr<SinkEncoder> encoder_;
   std::vector<DataType> output_types_;
   std::vector<Row> output_rows_;
@@ -93,30 +131,25 @@ class QueryRunner final : public RowCollector {
 };
 
 // Passes the rows and watermarks of one table to all its scans, in the order in which they were added.
-class TableFeed final : public TableMerger::Consumer {
+class TableFeed final : public TableScan::Consumer {
  public:
   void AddScan(QueryRunner& query, int leaf_index, const ScanNode& scan) {
+    table_index_ = scan.table->table_index;
     Scan& added = scans_.emplace_back(Scan{.query = &query, .leaf_index = leaf_index});
     for (const FieldPath& field : scan.fields) added.columns.push_back(FindOrAppendField(fields_, field));
   }
 
-  void Start(const ReferenceJob& job, int table_index) {
-    merger_.emplace(*job.plan.tables[table_index], *job.connectors.sources.at(table_index),
-                    job.options.inputs.at(table_index), fields_, job.overrides, job.options.ends_at_stop);
-    merger_->Start(*this);
-  }
-
-  void ConsumeRow(const Row& row, const OrderKey& order_key) override {
+  void ConsumeRow(const Row& row, int64_t partition_id, int64_t position) override {
     for (const Scan& scan : scans_) {
-      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), order_key);
+      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), partition_id, position);
     }
   }
 
-  void ConsumeWatermark(int64_t watermark) override {
-    for (const Scan& scan : scans_) scan.query->ProcessWatermark(scan.leaf_index, watermark);
+  void ConsumeWatermark(int64_t watermark, bool is_idle) override {
+    for (const Scan& scan : scans_) scan.query->UpdateTable(table_index_, watermark, is_idle);
   }
 
-  TableMerger& merger() { return *merger_; }
+  const std::vector<FieldPath>& fields() const { return fields_; }
 
  private:
   struct Scan {
@@ -125,25 +158,14 @@ class TableFeed final : public TableMerger::Consumer {
     std::vector<int> columns;  // Indexes into `fields_`.
   };
 
+  int table_index_ = 0;
   std::vector<Scan> scans_;
   std::vector<FieldPath> fields_;
-  std::optional<TableMerger> merger_;
 };
 
-// Returns the feed with the least order key, or nullptr if no step is left.
-TableFeed* FindNextFeed(std::map<int, TableFeed>& feeds) {
-  TableFeed* next = nullptr;
-  for (auto& [table_index, feed] : feeds) {
-    const std::optional<TableMerger::StepKey> step = feed.merger().PeekStep();
-    if (step && (next == nullptr || *step < *next->merger().PeekStep())) next = &feed;
-  }
-  return next;
-}
-
-}  // namespace
-
-QueryGroupResult RunQueryGroup(const ReferenceJob& job, const std::vector<int>& query_indexes,
-                               const std::stop_token& stop_token) {
+// All of `query_indexes` read the same tables.
+void RunQueriesOfTables(const ReferenceJob& job, const std::vector<int>& query_indexes,
+                        const std::stop_token& stop_token, QueryGroupResult& result) {
   std::deque<QueryRunner> queries;
   std::map<int, TableFeed> feeds;
   for (const int query_index : query_indexes) {
@@ -154,17 +176,50 @@ QueryGroupResult RunQueryGroup(const ReferenceJob& job, const std::vector<int>& 
     }
   }
 
-  for (auto& [table_index, feed] : feeds) feed.Start(job, table_index);
-  while (TableFeed* feed = FindNextFeed(feeds)) {
-    if (stop_token.stop_requested()) return {};
-    feed->merger().TakeStep(*feed);
+  std::vector<WatermarkOverride> overrides = job.options.overrides;
+  if (HasOutlierRule(job, query_indexes.front()))
+    overrides.insert(overrides.end(), job.outliers.begin(), job.outliers.end());
+  const OverridesByPartition overrides_by_partition = GroupOverrides(std::move(overrides));
+  std::map<int, TableScan> scans;
+  std::vector<TableScan*> tables;
+  for (auto& [index, feed] : feeds) {
+    scans.try_emplace(index, *job.plan.tables[index], *job.connectors.sources.at(index), job.options.inputs.at(index),
+                      feed.fields(), overrides_by_partition, job.options.ends_at_stop, feed);
+    tables.push_back(&scans.at(index));
   }
+  if (UsesAppendOrder(*job.plan.queries[query_indexes.front()].root, job.connectors)) {
+    MergeInAppendOrder(tables, stop_token);
+  } else {
+    MergeInWatermarkOrder(tables, stop_token);
+  }
+  if (stop_token.stop_requested()) return;
 
-  QueryGroupResult result;
   for (QueryRunner& query : queries) result.queries[query.query_index()] = query.Finish();
-  for (auto& [table_index, feed] : feeds) {
-    result.tables[table_index] = {feed.merger().row_count(), feed.merger().CountMalformedRecords()};
+  for (const auto& [index, scan] : scans)
+    result.tables[index] = {scan.row_count(), scan.CountMalformedRecords(), scan.outliers()};
+}
+
+}  // namespace
+
+bool HasOutlierRule(const ReferenceJob& job, int query_index) {
+  const LogicalNode& root = *job.plan.queries[query_index].root;
+  size_t partition_count = 0;
+  for (const auto& [index, table] : ListScannedTables(root))
+    partition_count += job.options.inputs.at(index).partitions.size();
+  return partition_count >= 2 && !UsesAppendOrder(root, job.connectors);
+}
+
+QueryGroupResult RunQueryGroup(const ReferenceJob& job, const std::vector<int>& query_indexes,
+                               const std::stop_token& stop_token) {
+  std::map<std::vector<int>, std::vector<int>> queries_by_tables;
+  for (const int query_index : query_indexes) {
+    std::vector<int> table_indexes;
+    for (const auto& [index, table] : ListScannedTables(*job.plan.queries[query_index].root))
+      table_indexes.push_back(index);
+    queries_by_tables[table_indexes].push_back(query_index);
   }
+  QueryGroupResult result;
+  for (const auto& [table_indexes, queries] : queries_by_tables) RunQueriesOfTables(job, queries, stop_token, result);
   return result;
 }
 

@@ -34,20 +34,16 @@ auto RunOnThreads(int thread_count, const Function& function) {
   return results;
 }
 
-void CollectTableIndexes(const LogicalNode& node, std::set<int>& table_indexes) {
-  if (const auto* scan = std::get_if<ScanNode>(&node.operation)) table_indexes.insert(scan->table->table_index);
-  for (const LogicalNodePtr& input : node.inputs) CollectTableIndexes(*input, table_indexes);
-}
-
 void AppendTableOutliers(const ReferenceJob& job, int table_index, std::vector<WatermarkOverride>& outliers) {
   const TableDefinition& table = *job.plan.tables[table_index];
   const Source& source = *job.connectors.sources.at(table_index);
   const TableInput& input = job.options.inputs.at(table_index);
   const int64_t threshold_ms = source.GetWatermarkOptions().outlier_threshold_ms;
   const auto partition_count = static_cast<int>(input.partitions.size());
-  if (!table.watermark || !source.HasDeterministicOutliers() || threshold_ms == 0 || partition_count < 2) return;
+  if (!table.watermark || !source.HasDeterministicOutliers() || threshold_ms == 0 || partition_count == 0) return;
 
   const TableInput whole_input{.partitions = input.partitions};  // The rule looks past a stop position.
+  const OverridesByPartition overrides = GroupOverrides(job.options.overrides);
   const int thread_count = std::min(job.options.thread_count, partition_count);
   const auto find_outliers = [&](int thread_index, const std::stop_token& stop_token) {
     TableReader reader(table, source, {});
@@ -55,7 +51,7 @@ void AppendTableOutliers(const ReferenceJob& job, int table_index, std::vector<W
     for (int index = thread_index; index < partition_count && !stop_token.stop_requested(); index += thread_count) {
       const int64_t id = MakePartitionId(table_index, index);
       PartitionCursor cursor(reader, whole_input, index);
-      const auto given = job.overrides.contains(id) ? job.overrides.at(id) : std::vector<WatermarkOverride>();
+      const auto given = overrides.contains(id) ? overrides.at(id) : std::vector<WatermarkOverride>();
       std::ranges::copy(FindOutliers(reader, cursor, id, input.GetStopPosition(index), threshold_ms, given),
                         std::back_inserter(found));
     }
@@ -76,14 +72,15 @@ void RunQueries(const ReferenceJob& job, ReferenceResult& result) {
     }
     return RunQueryGroup(job, group, stop_token);
   };
-  std::map<int, TableCounts> tables;
+  std::map<int, TableResult> tables;
   for (QueryGroupResult& group_result : RunOnThreads(thread_count, run_group)) {
     result.queries.merge(group_result.queries);
     tables.merge(group_result.tables);
   }
-  for (const auto& [table_index, counts] : tables) {
-    result.input_row_count += counts.row_count;
-    result.malformed_record_count += counts.malformed_record_count;
+  for (const auto& [table_index, table] : tables) {
+    result.input_row_count += table.row_count;
+    result.malformed_record_count += table.malformed_record_count;
+    result.outliers.insert(result.outliers.end(), table.outliers.begin(), table.outliers.end());
   }
 }
 
@@ -95,20 +92,21 @@ ReferenceResult RunReference(const LogicalPlan& plan, const JobConnectors& conne
     options.query_indexes.resize(plan.queries.size());
     std::iota(options.query_indexes.begin(), options.query_indexes.end(), 0);
   }
-  std::set<int> table_indexes;
-  for (const int query_index : options.query_indexes)
-    CollectTableIndexes(*plan.queries[query_index].root, table_indexes);
-  for (const int index : table_indexes) {
-    if (!options.inputs.contains(index)) options.inputs[index] = ListTableInput(*connectors.sources.at(index));
+  ReferenceJob job{plan, connectors, options, {}, consume};
+  std::set<int> outlier_table_indexes;
+  for (const int query_index : options.query_indexes) {
+    const std::map<int, TablePtr> tables = ListScannedTables(*plan.queries[query_index].root);
+    for (const auto& [index, table] : tables) {
+      if (!options.inputs.contains(index)) options.inputs[index] = ListTableInput(*connectors.sources.at(index));
+    }
+    if (!HasOutlierRule(job, query_index)) continue;
+    for (const auto& [index, table] : tables) outlier_table_indexes.insert(index);
   }
+  for (const int table_index : outlier_table_indexes) AppendTableOutliers(job, table_index, job.outliers);
 
-  ReferenceJob job{plan, connectors, options, GroupOverrides(options.overrides), consume};
-  ReferenceResult result;
-  for (const int table_index : table_indexes) AppendTableOutliers(job, table_index, result.outliers);
-  std::ranges::sort(result.outliers);
-  options.overrides.insert(options.overrides.end(), result.outliers.begin(), result.outliers.end());
-  job.overrides = GroupOverrides(options.overrides);
+  ReferenceResult result{.outliers = job.outliers};
   RunQueries(job, result);
+  std::ranges::sort(result.outliers);
   return result;
 }
 

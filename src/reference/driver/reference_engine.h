@@ -25,7 +25,7 @@ struct ReferenceOptions {
   // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
   int thread_count = 1;
   // If set, it receives the rows of each query's scans, which are indexed from left to right, instead of the operators.
-  // Calls for different queries may be concurrent.
+  // In both orders, `order_key.watermark` is the scan's. Calls for different queries may be concurrent.
   std::function<void(int query_index, int leaf_index, const Row& row, const OrderKey& order_key)> intercept_row;
 };
 

@@ -1,5 +1,7 @@
 package oracle;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.flink.api.common.eventtime.TimestampAssigner;
 import org.apache.flink.api.common.eventtime.TimestampAssignerSupplier;
 import org.apache.flink.api.common.eventtime.WatermarkGenerator;
@@ -8,8 +10,17 @@ import org.apache.flink.api.common.eventtime.WatermarkOutput;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.table.data.RowData;
 
-/** Flink's watermark strategy for a table, except that its generator does not see timestamp outliers. */
-record OutlierSkippingStrategy(WatermarkStrategy<RowData> strategy) implements WatermarkStrategy<RowData> {
+/** Flink's watermark strategy for a table, except that outliers and idleness are given. */
+record ReplayingStrategy(WatermarkStrategy<RowData> strategy) implements WatermarkStrategy<RowData> {
+    /** What the reader has decided about one split. */
+    static final class SplitState {
+        boolean isEmittingOutlier;
+        boolean isIdle;
+    }
+
+    /** Those of the generators that this thread has created: the main output's, then one for each split in turn. */
+    static final ThreadLocal<List<SplitState>> SPLIT_STATES = ThreadLocal.withInitial(ArrayList::new);
+
     @Override
     public TimestampAssigner<RowData> createTimestampAssigner(TimestampAssignerSupplier.Context context) {
         return strategy.createTimestampAssigner(context);
@@ -18,10 +29,12 @@ record OutlierSkippingStrategy(WatermarkStrategy<RowData> strategy) implements W
     @Override
     public WatermarkGenerator<RowData> createWatermarkGenerator(WatermarkGeneratorSupplier.Context context) {
         WatermarkGenerator<RowData> generator = strategy.createWatermarkGenerator(context);
+        SplitState state = new SplitState();
+        SPLIT_STATES.get().add(state);
         return new WatermarkGenerator<>() {
             @Override
             public void onEvent(RowData row, long timestamp, WatermarkOutput output) {
-                if (!CanonicalSchedule.current.isEmittingOutlier) {
+                if (!state.isEmittingOutlier) {
                     generator.onEvent(row, timestamp, output);
                 }
             }
@@ -29,6 +42,11 @@ record OutlierSkippingStrategy(WatermarkStrategy<RowData> strategy) implements W
             @Override
             public void onPeriodicEmit(WatermarkOutput output) {
                 generator.onPeriodicEmit(output);
+                if (state.isIdle) {
+                    output.markIdle();
+                } else {
+                    output.markActive();
+                }
             }
         };
     }

@@ -1,0 +1,181 @@
+#include "reference/driver/append_order.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <tuple>
+
+#include "reference/driver/partition_clock.h"
+#include "reference/driver/watermark_order.h"
+
+namespace lockstep {
+namespace {
+
+using Kind = WatermarkOverride::Kind;
+
+// The rank of a row, or of the end of a step, among those of all tables.
+struct EventKey {
+  int64_t delayed_step = 0;  // Equals `step` unless the table has been passed.
+  int64_t step = 0;
+  bool is_step_end = false;
+  int64_t partition_id = 0;  // 0 for the end of a step, whose ties the table index breaks.
+  int64_t position = 0;
+
+  auto operator<=>(const EventKey& other) const = default;
+};
+
+// The rows and step ends of one table. Their order and the table's watermarks do not depend on other tables.
+class TableSequence {
+ public:
+  explicit TableSequence(TableScan& table) : table_(table) {
+    step_ends_[kMinWatermark];
+    for (TableScan::Partition& scan : table.partitions()) {
+      for (const WatermarkOverride& entry : scan.overrides) {
+        if (entry.kind == Kind::kIdle || entry.kind == Kind::kActive) step_ends_[entry.step].push_back(entry);
+        if (entry.kind == Kind::kPassTable)
+          passes_.emplace(std::tuple(entry.step, entry.partition_id, entry.position), entry.delayed_step);
+      }
+      Partition& partition = partitions_.emplace_back(Partition{scan, PartitionClock(table.options(), scan.overrides)});
+      if (!ScheduleNextRecord(partition) && table.is_bounded() && table.HasEnded(scan)) scan.watermark = kMaxWatermark;
+    }
+  }
+
+  // Returns nothing if no event is left.
+  std::optional<EventKey> PeekEvent() {
+    EventKey key;
+    if (IsRowNext()) {
+      const auto& [step, partition_id] = queue_.begin()->first;
+      key = {
+          .step = step, .partition_id = partition_id, .position = *queue_.begin()->second->scan.cursor->PeekPosition()};
+    } else if (!step_ends_.empty()) {
+      key = {.step = step_ends_.begin()->first, .is_step_end = true};
+    } else {
+      return std::nullopt;
+    }
+    const std::tuple own_key(key.step, key.is_step_end ? INT64_MAX : key.partition_id, key.position);
+    for (; !passes_.empty() && passes_.begin()->first <= own_key; passes_.erase(passes_.begin())) {
+      delayed_step_ = std::max(delayed_step_, passes_.begin()->second);
+    }
+    key.delayed_step = std::max(key.step, delayed_step_);
+    return key;
+  }
+
+  void TakeEvent() { IsRowNext() ? TakeRow() : EndStep(); }
+
+ private:
+  struct Partition {
+    TableScan::Partition& scan;
+    PartitionClock clock;
+    bool is_idle = false;
+  };
+
+  bool IsRowNext() const {
+    return !queue_.empty() && (step_ends_.empty() || queue_.begin()->first.first <= step_ends_.begin()->first);
+  }
+
+  // Queues the partition's next record that has a row. Returns false if there is none.
+  bool ScheduleNextRecord(Partition& partition) {
+    PartitionCursor& cursor = *partition.scan.cursor;
+    for (; std::optional<AppendedRecord> record = cursor.PeekRecord(); cursor.FinishRecord()) {
+      if (table_.options().order == ScanOrder::kInherited) record->timestamp = partition.scan.watermark;
+      const int64_t step = partition.clock.AssignStep(*record);
+      if (!cursor.RecordHasRow()) continue;
+      queue_[{step, partition.scan.id}] = &partition;
+      return true;
+    }
+    return false;
+  }
+
+  void TakeRow() {
+    step_ends_[queue_.begin()->first.first];
+    Partition& partition = *queue_.begin()->second;
+    TableScan::Partition& scan = partition.scan;
+    const int64_t position = *scan.cursor->PeekPosition();
+    if (const std::optional<int64_t> watermark = table_.EmitNextRow(scan); watermark > scan.watermark) {
+      const int64_t max_lead_ms = table_.options().max_watermark_lead_ms;
+      if (table_.options().order == ScanOrder::kAppend && max_lead_ms > 0 && scan.watermark != kMinWatermark &&
+          *watermark - std::max(partition.clock.time_ms(), scan.watermark) > max_lead_ms) {
+        table_.ReportOutlier({Kind::kOutlier, scan.id, position, *watermark});
+      } else {
+        scan.watermark = *watermark;
+      }
+    }
+    if (scan.cursor->RecordHasRow()) return;
+    queue_.erase(queue_.begin());
+    scan.cursor->FinishRecord();
+    ScheduleNextRecord(partition);
+  }
+
+  void EndStep() {
+    for (const WatermarkOverride& entry : step_ends_.begin()->second) {
+      partitions_[GetPartitionIndex(entry.partition_id)].is_idle = entry.kind == Kind::kIdle;
+    }
+    step_ends_.erase(step_ends_.begin());
+
+    bool has_ended = queue_.empty() && step_ends_.empty();
+    int64_t least_active = kMaxWatermark;
+    std::optional<int64_t> greatest_idle;
+    for (const Partition& partition : partitions_) {
+      const int64_t watermark = partition.scan.watermark;
+      if (watermark == kMaxWatermark) continue;
+      has_ended = has_ended && table_.HasEnded(partition.scan);
+      if (partition.is_idle) {
+        greatest_idle = std::max(greatest_idle.value_or(kMinWatermark), watermark);
+      } else {
+        least_active = std::min(least_active, watermark);
+      }
+    }
+    if (has_ended) return table_.EmitWatermark(kMaxWatermark);
+    const bool is_idle = least_active == kMaxWatermark && greatest_idle;
+    table_.EmitWatermark(is_idle ? *greatest_idle : least_active, is_idle);
+  }
+
+  TableScan& table_;
+  std::deque<Partition> partitions_;
+  std::map<std::pair<int64_t, int64_t>, Partition*> queue_;      // By the (step, partition id) of their next rows.
+  std::map<int64_t, std::vector<WatermarkOverride>> step_ends_;  // Steps that have yet to end, with idleness changes.
+  std::multimap<std::tuple<int64_t, int64_t, int64_t>, int64_t>
+      passes_;  // Delayed steps, by where they start to apply.
+  int64_t delayed_step_ = kMinWatermark;
+};
+
+// Emits the rows that precede overrides of kind kStartAppendOrder, and leaves each partition at its override.
+void ReplayWatermarkOrderPrefix(std::vector<TableScan*> tables, const std::stop_token& stop_token) {
+  PartitionEnds ends;
+  std::erase_if(tables, [&](TableScan* table) {
+    const size_t previous_count = ends.size();
+    for (const TableScan::Partition& partition : table->partitions()) {
+      const auto entry = std::ranges::find(partition.overrides, Kind::kStartAppendOrder, &WatermarkOverride::kind);
+      if (entry != partition.overrides.end()) ends[partition.id] = *entry;
+    }
+    return ends.size() == previous_count;
+  });
+  MergeInWatermarkOrder(tables, stop_token, &ends);
+  for (TableScan* table : tables) {
+    for (TableScan::Partition& partition : table->partitions()) {
+      const WatermarkOverride& end = ends[partition.id];  // A partition that was added later starts at the defaults.
+      partition.watermark = end.watermark;
+      PartitionCursor& cursor = *partition.cursor;
+      while (cursor.PeekRecord() && cursor.PeekRecord()->offset < GetOffset(end.position)) cursor.FinishRecord();
+    }
+  }
+}
+
+}  // namespace
+
+void MergeInAppendOrder(const std::vector<TableScan*>& tables, const std::stop_token& stop_token) {
+  ReplayWatermarkOrderPrefix(tables, stop_token);
+  std::deque<TableSequence> sequences;
+  for (TableScan* table : tables) sequences.emplace_back(*table);
+  while (!stop_token.stop_requested()) {
+    TableSequence* next = nullptr;
+    for (TableSequence& sequence : sequences) {
+      const std::optional<EventKey> key = sequence.PeekEvent();
+      if (key && (next == nullptr || key < next->PeekEvent())) next = &sequence;
+    }
+    if (next == nullptr) return;
+    next->TakeEvent();
+  }
+}
+
+}  // namespace lockstep

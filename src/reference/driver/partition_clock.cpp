@@ -1,0 +1,27 @@
+#include "reference/driver/partition_clock.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "types/calendar.h"
+
+namespace lockstep {
+
+int64_t PartitionClock::AssignStep(const AppendedRecord& record) {
+  for (; !overrides_.empty() && overrides_.front().position <= MakePosition(record.offset);
+       overrides_ = overrides_.subspan(1)) {
+    const WatermarkOverride& entry = overrides_.front();
+    if (entry.kind == WatermarkOverride::Kind::kRaiseClock) {
+      const int64_t max_tick = INT64_MAX / options_.tick_interval_ms;
+      time_ms_ = std::max(time_ms_, std::clamp(GetTick(entry.step), -max_tick, max_tick) * options_.tick_interval_ms);
+    } else if (entry.kind == WatermarkOverride::Kind::kIgnoreTimestamps) {
+      ignored_end_offset_ = std::max(ignored_end_offset_, GetOffset(entry.position) + entry.offset_count);
+    }
+  }
+  if (record.offset >= ignored_end_offset_) time_ms_ = std::max(time_ms_, std::min(record.timestamp, kMaxClock));
+  const int64_t tick = FloorDivide(time_ms_, options_.tick_interval_ms);
+  if (std::exchange(tick_, tick) != tick) tick_start_offset_ = record.offset;
+  return MakeStep(tick, (record.offset - tick_start_offset_) / options_.step_offset_count);
+}
+
+}  // namespace lockstep

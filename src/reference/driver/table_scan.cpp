@@ -1,0 +1,42 @@
+#include "reference/driver/table_scan.h"
+
+namespace lockstep {
+
+TableScan::TableScan(const TableDefinition& table, const Source& source, const TableInput& input,
+                     std::vector<FieldPath> fields, const OverridesByPartition& overrides, bool ends_at_stop,
+                     Consumer& consumer)
+    : reader_(table, source, std::move(fields)),
+      options_(source.GetWatermarkOptions()),
+      is_bounded_(source.IsBounded()),
+      ends_at_stop_(ends_at_stop),
+      consumer_(consumer) {
+  for (int index = 0; index < std::ssize(input.partitions); ++index) {
+    Partition& partition = partitions_.emplace_back();
+    partition.id = MakePartitionId(table.table_index, index);
+    partition.cursor = std::make_unique<PartitionCursor>(reader_, input, index);
+    if (overrides.contains(partition.id)) partition.overrides = overrides.at(partition.id);
+    std::erase_if(partition.overrides,
+                  [&](const WatermarkOverride& entry) { return entry.position > input.GetStopPosition(index); });
+  }
+}
+
+std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
+  const int64_t position = partition.cursor->PeekPosition().value();
+  const Row row = partition.cursor->TakeRow();
+  ++row_count_;
+  consumer_.ConsumeRow(row, partition.id, position);
+  return reader_.ComputeWatermark(row);
+}
+
+void TableScan::EmitWatermark(int64_t watermark, bool is_idle) {
+  watermark_ = std::max(watermark_, watermark);
+  consumer_.ConsumeWatermark(watermark_, is_idle);
+}
+
+int64_t TableScan::CountMalformedRecords() const {
+  int64_t count = 0;
+  for (const Partition& partition : partitions_) count += partition.cursor->malformed_record_count();
+  return count;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "reference/driver/partition_cursor.h"
+#include "types/override_groups.h"
+
+namespace lockstep {
+
+// The read state of one table. A merge (watermark_order.h, append_order.h) advances it. Not thread-safe.
+class TableScan {
+ public:
+  class Consumer {
+   public:
+    virtual ~Consumer() = default;
+    virtual void ConsumeRow(const Row& row, int64_t partition_id, int64_t position) = 0;
+    // `watermark` never decreases.
+    virtual void ConsumeWatermark(int64_t watermark, bool is_idle) = 0;
+  };
+
+  struct Partition {
+    int64_t id = 0;
+    std::unique_ptr<PartitionCursor> cursor;
+    std::vector<WatermarkOverride> overrides;  // Up to its stop position, by position.
+    int64_t watermark = kMinWatermark;
+  };
+
+  // With `ends_at_stop`, a partition that reaches its stop position ends. Otherwise it keeps its watermark.
+  // `consumer` must outlive the scan.
+  TableScan(const TableDefinition& table, const Source& source, const TableInput& input, std::vector<FieldPath> fields,
+            const OverridesByPartition& overrides, bool ends_at_stop, Consumer& consumer);
+
+  const WatermarkOptions& options() const { return options_; }
+  bool is_bounded() const { return is_bounded_; }
+  std::vector<Partition>& partitions() { return partitions_; }
+
+  // Requires that the partition's cursor has nothing left.
+  bool HasEnded(const Partition& partition) const { return ends_at_stop_ || partition.cursor->HasEnded(); }
+
+  // Passes the partition's next row to the consumer, and returns its WATERMARK value, or nothing for NULL.
+  std::optional<int64_t> EmitNextRow(Partition& partition);
+
+  // Raises the table's watermark to at least `watermark`.
+  void EmitWatermark(int64_t watermark, bool is_idle = false);
+
+  // The rows whose WATERMARK values append order has ignored.
+  void ReportOutlier(const WatermarkOverride& outlier) { outliers_.push_back(outlier); }
+  const std::vector<WatermarkOverride>& outliers() const { return outliers_; }
+
+  int64_t row_count() const { return row_count_; }
+  int64_t CountMalformedRecords() const;
+
+ private:
+  TableReader reader_;
+  WatermarkOptions options_;
+  bool is_bounded_;
+  bool ends_at_stop_;
+  Consumer& consumer_;
+  std::vector<Partition> partitions_;
+  std::vector<WatermarkOverride> outliers_;
+  int64_t watermark_ = kMinWatermark;
+  int64_t row_count_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,142 @@
+package oracle;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.flink.api.common.eventtime.Watermark;
+import org.apache.flink.api.connector.source.ReaderOutput;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.util.TimeUtils;
+
+/** Append order (docs/equality.md) of one table: Flink's periodic watermark emission runs at the end of each step. */
+final class AppendOrder {
+    record Settings(long tickIntervalMillis, long stepOffsetCount) {
+        static final String TICK_INTERVAL_KEY = "pipeline.auto-watermark-interval";
+
+        static Settings parse(Map<String, String> settings) {
+            return new Settings(TimeUtils.parseDuration(settings.getOrDefault(TICK_INTERVAL_KEY, "200 ms")).toMillis(),
+                    Long.parseLong(settings.getOrDefault("lockstep.step-offsets", "65536")));
+        }
+    }
+
+    record Step(long tick, long index) implements Comparable<Step> {
+        static final Step BEFORE_FIRST = new Step(Long.MIN_VALUE, 0);
+
+        @Override
+        public int compareTo(Step other) {
+            return tick != other.tick ? Long.compare(tick, other.tick) : Long.compare(index, other.index);
+        }
+    }
+
+    private static final long MAX_CLOCK = 1L << 48;
+    private static final long MAX_STEP_INDEX = (1 << 14) - 1;
+    /** The partition index in the sort key of a step's end. */
+    private static final long STEP_END = Long.MAX_VALUE;
+
+    private final CanonicalSchedule schedule = CanonicalSchedule.current;
+    private final PartitionedSource source;
+    private final ReaderOutput<RowData> output;
+    private final List<CanonicalSchedule.Event> events = new ArrayList<>();
+    private final List<WatermarkOverride> passes = new ArrayList<>();
+    /** Every step that ends, with its changes of idleness. */
+    private final TreeMap<Step, List<Runnable>> stepEnds = new TreeMap<>(Map.of(Step.BEFORE_FIRST, new ArrayList<>()));
+
+    AppendOrder(PartitionedSource source, ReaderOutput<RowData> output) {
+        this.source = source;
+        this.output = output;
+    }
+
+    List<CanonicalSchedule.Event> listEvents(Collection<PartitionedReader.Partition> partitions) {
+        partitions.forEach(this::addOverrides);
+        partitions.forEach(this::addRows);
+        Step lastStep = events.isEmpty() ? Step.BEFORE_FIRST : stepEnds.lastKey();
+        stepEnds.headMap(lastStep).forEach((step, changes) -> addEvent(step, STEP_END, 0, () -> {
+            changes.forEach(Runnable::run);
+            emitPeriodicWatermark();
+        }));
+        addEvent(lastStep, STEP_END, 0, () -> output.emitWatermark(Watermark.MAX_WATERMARK));
+        return events;
+    }
+
+    private void addOverrides(PartitionedReader.Partition partition) {
+        for (WatermarkOverride entry : schedule.listOverrides(source.tableName(), partition.split().index())) {
+            switch (entry.kind()) {
+                case "pass_table" -> passes.add(entry);
+                case "idle", "active" -> stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>())
+                        .add(() -> partition.state().isIdle = entry.kind().equals("idle"));
+                default -> {}
+            }
+        }
+    }
+
+    private void addRows(PartitionedReader.Partition partition) {
+        if (partition.rows().isEmpty()) {
+            output.releaseOutputForSplit(partition.split().splitId());
+        }
+        List<WatermarkOverride> overrides = schedule.listOverrides(source.tableName(), partition.split().index());
+        Settings settings = schedule.appendSettings;
+        int column = source.timestampColumnIndex();
+        WatermarkEvaluator evaluator = new WatermarkEvaluator(source.watermarks());
+        long watermark = Long.MIN_VALUE;
+        long clock = -MAX_CLOCK;
+        Map<Long, Long> tickStartOffsets = new TreeMap<>();
+        for (long offset = 0; !partition.rows().isEmpty(); offset++) {
+            RowData row = partition.rows().poll();
+            long timestamp = column < 0 ? watermark
+                    : row.isNullAt(column) || row.getLong(column) < 0 ? Long.MIN_VALUE : row.getLong(column);
+            for (WatermarkOverride entry : overrides) {
+                if (entry.offset() <= offset && entry.kind().equals("raise_clock")) {
+                    clock = Math.max(clock, entry.getStep("step").tick * settings.tickIntervalMillis);
+                } else if (entry.offset() <= offset && entry.kind().equals("ignore_timestamps")
+                        && offset < entry.offset() + entry.fields().required("offset_count").asLong()) {
+                    timestamp = Long.MIN_VALUE;
+                }
+            }
+            clock = Math.max(clock, Math.min(timestamp, MAX_CLOCK));
+            long tick = Math.floorDiv(clock, settings.tickIntervalMillis);
+            tickStartOffsets.putIfAbsent(tick, offset);
+            long stepIndex = (offset - tickStartOffsets.get(tick)) / settings.stepOffsetCount;
+            Step step = new Step(tick, Math.min(stepIndex, MAX_STEP_INDEX));
+
+            long raisedWatermark = evaluator.addRow(row);
+            boolean isOutlier = column >= 0 && source.maxLeadMillis() > 0 && watermark != Long.MIN_VALUE
+                    && raisedWatermark > Math.max(clock, watermark) + source.maxLeadMillis();
+            if (isOutlier) {
+                evaluator = new WatermarkEvaluator(source.watermarks());
+            } else {
+                watermark = Math.max(watermark, raisedWatermark);
+            }
+            stepEnds.putIfAbsent(step, new ArrayList<>());
+            addEvent(step, partition.split().index(), offset, () -> partition.emitRow(row, isOutlier));
+        }
+    }
+
+    private void addEvent(Step step, long partitionIndex, long offset, Runnable action) {
+        Step delayedStep = step;
+        for (WatermarkOverride pass : passes) {
+            long[] start = {pass.getStep("step").tick, pass.getStep("step").index, pass.partitionIndex(), pass.offset()};
+            if (Arrays.compare(start, new long[] {step.tick, step.index, partitionIndex, offset}) <= 0
+                    && pass.getStep("delayed_step").compareTo(delayedStep) > 0) {
+                delayedStep = pass.getStep("delayed_step");
+            }
+        }
+        long[] sortKey = {delayedStep.tick, delayedStep.index, step.tick, step.index,
+            partitionIndex == STEP_END ? 1 : 0, source.tableIndex(), partitionIndex, offset};
+        events.add(new CanonicalSchedule.Event(sortKey, Thread.currentThread(), action));
+    }
+
+    /** Calls what Flink's timer calls every pipeline.auto-watermark-interval. */
+    private void emitPeriodicWatermark() {
+        try {
+            Object splitOutputs = PipelineBarrier.readField(output.getClass(), output, "splitLocalOutputs");
+            var method = splitOutputs.getClass().getDeclaredMethod("emitPeriodicWatermark");
+            method.setAccessible(true);
+            method.invoke(splitOutputs);
+        } catch (ReflectiveOperationException failure) {
+            throw new IllegalStateException(failure);
+        }
+    }
+}
