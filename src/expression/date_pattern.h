@@ -23,17 +23,33 @@ class DatePattern {
     char letter = 0;
     size_t count = 0;
     std::string text;
+
+    bool IsOneOf(std::string_view letters) const { return letters.find(letter) != std::string_view::npos; }
+    bool IsParsedNumber() const { return IsOneOf("yudDHkKhmsS") || (IsOneOf("ML") && count <= 2); }
+  };
+
+  struct ParsedTime {
+    Timestamp local_time;              // With millisecond precision.
+    std::optional<int64_t> offset_ms;  // Only for kLegacy, since Flink ignores an offset that java.time has parsed.
   };
 
   // Throws PlanError for a pattern that is invalid, or whose Java result is not reproduced for `purpose`.
   DatePattern(std::string_view pattern, Dialect dialect, Purpose purpose);
 
-  void Format(Timestamp local_time, std::string& output) const;
+  void Format(Timestamp local_time, std::string& output, int64_t offset_ms = 0) const;
 
-  // Returns the local time with millisecond precision, or std::nullopt if `text` does not match.
-  std::optional<Timestamp> Parse(std::string_view text) const;
+  // Returns std::nullopt if `text` does not match. Throws JobError for the name of a time zone.
+  std::optional<ParsedTime> Parse(std::string_view text) const {
+    return dialect_ == Dialect::kLegacy ? ParseLegacy(text) : ParseJavaTime(text);
+  }
+  bool CanParseFail() const { return dialect_ == Dialect::kLegacy && CountTokens("zZ") > 0; }
 
  private:
+  int64_t CountTokens(std::string_view letters) const;
+  std::string_view FindParseRestriction(size_t token_index, bool is_optional) const;
+  std::optional<ParsedTime> ParseJavaTime(std::string_view text) const;
+  std::optional<ParsedTime> ParseLegacy(std::string_view text) const;
+
   Dialect dialect_;
   std::vector<Token> tokens_;
 };

@@ -115,7 +115,15 @@ ExpressionPtr ReplaceColumns(const ExpressionPtr& expression,
   copy->node_count = 1;
   for (ExpressionPtr& argument : copy->arguments) {
     const bool was_not_null_column = argument->kind == Expression::Kind::kColumn && argument->is_not_null;
+    const bool was_raw_json = ProducesRawJson(*argument);
     argument = ReplaceColumns(argument, get_replacement);
+    if (!was_raw_json && ProducesRawJson(*argument) &&
+        (ProducesRawJson(*copy) || copy->function_name == "JSON_STRING")) {
+      throw PlanError(
+          "{} of a column that {} computes is not supported: Flink's optimizer decides whether it becomes a string; "
+          "nest the calls directly",
+          copy->function_name, argument->function_name);
+    }
     if (was_not_null_column) argument = GuardAgainstOverflow(argument, copy->type);
     copy->node_count += argument->node_count;
   }

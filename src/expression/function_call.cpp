@@ -66,15 +66,16 @@ ExpressionPtr FinishCall(FunctionCall call, DataType type, KernelPtr kernel) {
   size_t node_count = 1;
   for (const ExpressionPtr& argument : call.arguments) node_count += argument->node_count;
   if (node_count > kMaxNodeCount) throw PlanError("an expression expands to more than {} terms", kMaxNodeCount);
-  return FoldConstantCall(std::make_shared<Expression>(Expression{.kind = Expression::Kind::kCall,
-                                                                  .type = std::move(type),
-                                                                  .function_name = call.name,
-                                                                  .arguments = call.arguments,
-                                                                  .time_zone = call.time_zone,
-                                                                  .kernel = std::move(kernel),
-                                                                  .is_serialized = call.is_serialized,
-                                                                  .is_not_null = is_not_null,
-                                                                  .node_count = node_count}));
+  auto result = std::make_shared<Expression>(Expression{.kind = Expression::Kind::kCall,
+                                                        .type = std::move(type),
+                                                        .function_name = call.name,
+                                                        .arguments = call.arguments,
+                                                        .time_zone = call.time_zone,
+                                                        .kernel = std::move(kernel),
+                                                        .is_serialized = call.is_serialized,
+                                                        .is_not_null = is_not_null,
+                                                        .node_count = node_count});
+  return ProducesRawJson(*result) ? result : FoldConstantCall(result);
 }
 
 }  // namespace

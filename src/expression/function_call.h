@@ -79,6 +79,11 @@ inline constexpr bool kCanFail = true;
 // Returns `argument` of such a call, wrapped so that its overflow fails the job.
 ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType& result_type);
 
+// Whether a JSON constructor embeds the result of `expression` as JSON instead of as a string.
+inline bool ProducesRawJson(const Expression& expression) {
+  return expression.function_name == "JSON_OBJECT" || expression.function_name == "JSON_ARRAY";
+}
+
 DataType MakeArrayType(DataType element_type);
 ExpressionPtr MakeStringLiteral(std::string text);
 

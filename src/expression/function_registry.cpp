@@ -41,6 +41,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterDateTimeFunctions(registry);
     RegisterDateTimeTextFunctions(registry);
     RegisterEncodingFunctions(registry);
+    RegisterJsonConstructorFunctions(registry);
     RegisterJsonFunctions(registry);
     RegisterLogicalFunctions(registry);
     RegisterMapFunctions(registry);

@@ -33,6 +33,7 @@ void RegisterComparisonFunctions(FunctionRegistry& registry);
 void RegisterDateTimeFunctions(FunctionRegistry& registry);
 void RegisterDateTimeTextFunctions(FunctionRegistry& registry);
 void RegisterEncodingFunctions(FunctionRegistry& registry);
+void RegisterJsonConstructorFunctions(FunctionRegistry& registry);
 void RegisterJsonFunctions(FunctionRegistry& registry);
 void RegisterLogicalFunctions(FunctionRegistry& registry);
 void RegisterMapFunctions(FunctionRegistry& registry);

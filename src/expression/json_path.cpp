@@ -35,6 +35,20 @@ class JsonScanner {
     return absl::ascii_isalpha(last_value_start_) && !absl::ascii_isalnum(rest_.front()) ? match_ : std::nullopt;
   }
 
+  std::vector<JsonMember> ListMembers() {
+    const bool is_object = rest_.front() == '{';
+    rest_.remove_prefix(1);
+    std::vector<JsonMember> members;
+    while (ScanValue({}, true, 0)) {
+      JsonMember& member = members.emplace_back();
+      if (is_object) member.key = *match_;
+      if (ConsumeToken(':')) ScanValue({}, true, 0);
+      member.value = *match_;
+      ConsumeToken(',');
+    }
+    return members;
+  }
+
  private:
   void SkipWhitespace() {
     while (!rest_.empty() && (rest_[0] == ' ' || rest_[0] == '\n' || rest_[0] == '\r' || rest_[0] == '\t'))
@@ -154,6 +168,8 @@ JsonPath::JsonPath(std::string_view path) {
 std::optional<std::string_view> JsonPath::Find(std::string_view document) const {
   return JsonScanner(document).Find(steps_);
 }
+
+std::vector<JsonMember> ListJsonMembers(std::string_view container) { return JsonScanner(container).ListMembers(); }
 
 bool AppendUnescapedJsonString(std::string_view token, std::string& output) {
   bool is_well_formed = true;

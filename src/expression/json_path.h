@@ -28,6 +28,14 @@ class JsonPath {
   std::vector<Step> steps_;
 };
 
+struct JsonMember {
+  std::string_view key;  // With its quotes; empty for an element of an array.
+  std::string_view value;
+};
+
+// `container` is the text of a valid object or array.
+std::vector<JsonMember> ListJsonMembers(std::string_view container);
+
 // Appends the content of a valid JSON string, given with its quotes. Returns false if it has an unpaired surrogate.
 bool AppendUnescapedJsonString(std::string_view token, std::string& output);
 

@@ -23,7 +23,9 @@ TEST(FunctionRefusalTest, GivesTheReason) {
   ExpectRefusal("SUBSTRNG", {}, "did you mean 'SUBSTRING'");
   ExpectRefusal("+", {MakeTextColumn(), MakeTextColumn()}, "(STRING, STRING)");
   ExpectRefusal("REGEXP", {MakeTextColumn(), MakeTextColumn()}, "must be a constant");
-  ExpectRefusal("DATE_FORMAT", {MakeTextColumn(), MakeStringLiteral("YYYY-ww")}, "'YYYY' is not supported");
+  ExpectRefusal("DATE_FORMAT", {MakeTextColumn(), MakeStringLiteral("HH:mm zzz")}, "'zzz' is not supported");
+  ExpectRefusal("TO_TIMESTAMP", {MakeTextColumn(), MakeStringLiteral("YYYY-ww")}, "can only be formatted");
+  ExpectRefusal("SIMILAR", {MakeTextColumn(), MakeStringLiteral("a)|(b")}, "misplaced ')'");
   ExpectRefusal("JSON_VALUE", {MakeTextColumn(), MakeStringLiteral("$..a")}, "JSON path");
 }
 

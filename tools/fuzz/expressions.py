@@ -58,6 +58,7 @@ TEMPLATES = {
         *(
             "JSON_VALUE({=}, '$.a')",
             "JSON_VALUE({=}, '$.b.c')",
+            "JSON_QUERY({=}, '$.b')",
             "LPAD({=}, 20, '*')",
             "MD5({=})",
             "IFNULL({=}, 'none')",
@@ -70,6 +71,7 @@ TEMPLATES = {
         *("({=} AND {=})", "({=} OR {=})", "({=} OR {=})", "(NOT {=})", "({=} IS NOT TRUE)", "({=} IS FALSE)"),
         *(
             "({INTEGER} > 0)",
+            "({STRING} SIMILAR TO '[a-c]+_%')",
             "({INTEGER} BETWEEN -3 AND 20)",
             "({INTEGER} IN (0, 1, 2, 5))",
             "(MOD({INTEGER}, 3) <> 0)",

@@ -21,8 +21,10 @@ constexpr int64_t kMaxEpochMillis = ToEpochDays(10'000, 1, 1) * kMillisPerDay - 
 
 // Unlike java.time, SimpleDateFormat reads a repeated local time as its second occurrence.
 std::optional<int64_t> ParseLegacyInstant(const DatePattern& pattern, const TimeZone& zone, std::string_view text) {
-  const std::optional<Timestamp> time = pattern.Parse(text);
-  if (!time) return std::nullopt;
+  const std::optional<DatePattern::ParsedTime> parsed = pattern.Parse(text);
+  if (!parsed) return std::nullopt;
+  const Timestamp* time = &parsed->local_time;
+  if (parsed->offset_ms) return SubtractWrapping(time->millis, *parsed->offset_ms);
   if (time->millis < ToEpochDays(1900, 1, 1) * kMillisPerDay) {
     return SubtractWrapping(time->millis, zone.ToLegacyLocalTime(time->millis) - time->millis);
   }
@@ -46,7 +48,7 @@ std::optional<Timestamp> ParseJdbcTimestamp(std::string_view text) {
       !consume_field(2, 1, 31, "")) {
     return std::nullopt;
   }
-  std::optional<Timestamp> time = (rest.empty() ? kDatePattern : kTimestampPattern).Parse(text);
+  const std::optional<DatePattern::ParsedTime> time = (rest.empty() ? kDatePattern : kTimestampPattern).Parse(text);
   int64_t nanos = 0;
   if (!rest.empty()) {
     constexpr int64_t kMax = std::numeric_limits<int32_t>::max();
@@ -59,17 +61,17 @@ std::optional<Timestamp> ParseJdbcTimestamp(std::string_view text) {
       nanos = ParseFractionNanos(ConsumeAsciiDigits(rest = rest.substr(1), 9));
     if (!rest.empty()) return std::nullopt;
   }
-  const CalendarDate date = ToHybridDate(FloorDivide(time->millis, kMillisPerDay));
+  const CalendarDate date = ToHybridDate(FloorDivide(time->local_time.millis, kMillisPerDay));
   const int64_t days = ToEpochDays(date.year > 0 ? date.year : 1 - date.year, date.month, date.day);
-  return Timestamp{days * kMillisPerDay + FloorModulo(time->millis, kMillisPerDay) + nanos / kNanosPerMilli,
+  return Timestamp{days * kMillisPerDay + FloorModulo(time->local_time.millis, kMillisPerDay) + nanos / kNanosPerMilli,
                    nanos % kNanosPerMilli};
 }
 
 auto CreateTimestampParser(const FunctionCall& call) {
   return [pattern = DatePattern(call.GetConstantString(1, "pattern"), kJavaTime, kParse)](std::string_view text,
                                                                                           StringRef /*pattern*/) {
-    const std::optional<Timestamp> time = pattern.Parse(text);
-    return time ? time : ParseJdbcTimestamp(text);
+    const std::optional<DatePattern::ParsedTime> time = pattern.Parse(text);
+    return time ? time->local_time : ParseJdbcTimestamp(text);
   };
 }
 
@@ -91,8 +93,8 @@ ExpressionPtr ResolveDateFormat(FunctionCall& call) {
   return call.Bind(TypeKind::kString, [source = DatePattern(kDefaultPattern, kLegacy, kParse),
                                        target = DatePattern(pattern_text, kLegacy, kFormat)](
                                           std::string_view text, StringRef /*pattern*/, std::string& output) {
-    const std::optional<Timestamp> time = source.Parse(text);
-    if (time) target.Format(*time, output);
+    const std::optional<DatePattern::ParsedTime> time = source.Parse(text);
+    if (time) target.Format(time->local_time, output);
     return time.has_value();
   });
 }
@@ -103,7 +105,9 @@ ExpressionPtr ResolveFromUnixTime(FunctionCall& call) {
   const auto format = [zone = call.time_zone,
                        pattern = DatePattern(call.GetConstantString(1, "pattern"), kLegacy, kFormat)](
                           int64_t seconds, StringRef /*pattern*/, std::string& output) {
-    pattern.Format({zone.ToLegacyLocalTime(MultiplyWrapping(seconds, kMillisPerSecond))}, output);
+    const int64_t instant = MultiplyWrapping(seconds, kMillisPerSecond);
+    const int64_t local_time = zone.ToLegacyLocalTime(instant);
+    pattern.Format({local_time}, output, SubtractWrapping(local_time, instant));
   };
   return call.Bind(TypeKind::kString, format);
 }
@@ -112,13 +116,12 @@ ExpressionPtr ResolveUnixTimestamp(FunctionCall& call) {
   if (call.size() == 0) throw PlanError("UNIX_TIMESTAMP() is not supported: its result is not determined by the input");
   call.RequireArguments({TypeFamily::kString, TypeFamily::kString}, 1);
   call.SetDefault(1, {std::string(kDefaultPattern)}, TypeKind::kString);
-  const auto parse = [zone = call.time_zone,
-                      pattern = DatePattern(call.GetConstantString(1, "pattern"), kLegacy, kParse)](
-                         std::string_view text, StringRef /*pattern*/) {
+  const DatePattern pattern(call.GetConstantString(1, "pattern"), kLegacy, kParse);
+  const auto parse = [zone = call.time_zone, pattern](std::string_view text, StringRef /*pattern*/) {
     const std::optional<int64_t> instant = ParseLegacyInstant(pattern, zone, text);
     return instant ? *instant / kMillisPerSecond : std::numeric_limits<int64_t>::min();
   };
-  return call.Bind(TypeKind::kBigInt, parse);
+  return call.Bind(TypeKind::kBigInt, parse, pattern.CanParseFail());
 }
 
 ExpressionPtr ResolveConvertTimeZone(FunctionCall& call) {
@@ -139,11 +142,12 @@ ExpressionPtr ResolveToDate(FunctionCall& call) {
   // Flink converts the least long to a date when the text does not match.
   constexpr int64_t kUnparsableDate =
       static_cast<int32_t>(FloorDivide(std::numeric_limits<int64_t>::min(), kMillisPerDay));
-  return call.Bind(TypeKind::kDate, [pattern = DatePattern(call.GetConstantString(1, "pattern"), kLegacy, kParse)](
-                                        std::string_view text, StringRef /*pattern*/) {
-    const std::optional<Timestamp> time = pattern.Parse(text);
-    return time ? static_cast<int32_t>(FloorDivide(time->millis, kMillisPerDay)) : kUnparsableDate;
-  });
+  const DatePattern pattern(call.GetConstantString(1, "pattern"), kLegacy, kParse);
+  const auto parse = [pattern, utc = TimeZone()](std::string_view text, StringRef /*pattern*/) {
+    const std::optional<int64_t> instant = ParseLegacyInstant(pattern, utc, text);
+    return instant ? static_cast<int32_t>(FloorDivide(*instant, kMillisPerDay)) : kUnparsableDate;
+  };
+  return call.Bind(TypeKind::kDate, parse, pattern.CanParseFail());
 }
 
 ExpressionPtr ResolveToTimestamp(FunctionCall& call) {

@@ -2,27 +2,14 @@
 
 #include "expression/function_registry.h"
 #include "expression/json_path.h"
-#include "expression/text_parsing.h"
+#include "expression/json_serialization.h"
 #include "expression/utf8.h"
 #include "types/number_text.h"
 
 namespace lockstep {
 namespace {
 
-bool IsNumberToken(std::string_view token) { return token[0] == '-' || (token[0] >= '0' && token[0] <= '9'); }
 bool IsIntegerToken(std::string_view token) { return IsNumberToken(token) && token.find_first_of(".eE") == token.npos; }
-
-// Jackson reads a number as an integer or a BigDecimal, neither of which has a negative zero.
-void AppendNumberToken(std::string_view token, std::string& output) {
-  const bool is_negative = ConsumeCharacter(token, '-');
-  std::string digits(ConsumeAsciiDigits(token));
-  const std::string_view fraction_digits = ConsumeCharacter(token, '.') ? ConsumeAsciiDigits(token) : "";
-  digits += fraction_digits;
-  digits.erase(0, std::min(digits.find_first_not_of('0'), digits.size() - 1));
-  const int64_t exponent = token.empty() ? 0 : std::stoll(std::string(token.substr(1)));
-  if (is_negative && digits != "0") output += '-';
-  AppendBigDecimal(digits, std::ssize(fraction_digits) - exponent, output);
-}
 
 void AppendScalarToken(std::string_view token, std::string& output) {
   if (IsNumberToken(token)) {
@@ -48,6 +35,12 @@ Value ConvertScalarToken(std::string_view token, const DataType& type) {
   throw JobError("JSON_VALUE cannot return {} as {}", GetPrefix(token, 200), type.ToString());
 }
 
+// Whether ON ERROR applies instead of ON EMPTY: in strict mode, and if the whole document is null.
+bool IsMismatchAnError(const JsonPath& path, std::string_view document) {
+  static const JsonPath kRoot("$");
+  return !path.is_lax() || (TrimJavaWhitespace(document).starts_with('n') && kRoot.Find(document));
+}
+
 class JsonValueFunction {
  public:
   explicit JsonValueFunction(const FunctionCall& call)
@@ -62,11 +55,9 @@ class JsonValueFunction {
     return token;
   }
 
-  // The result if there is no scalar: that is an error in strict mode, or if the whole document is null.
+  // The result if there is no scalar.
   const Value& GetFallback(std::string_view document) const {
-    static const JsonPath kRoot("$");
-    const bool is_error = !path_.is_lax() || (TrimJavaWhitespace(document).starts_with('n') && kRoot.Find(document));
-    const std::optional<Value>& behavior = is_error ? on_error_ : on_empty_;
+    const std::optional<Value>& behavior = IsMismatchAnError(path_, document) ? on_error_ : on_empty_;
     if (!behavior) throw JobError("JSON_VALUE finds no scalar at '{}' in '{}'", path_text_, GetPrefix(document, 200));
     return *behavior;
   }
@@ -112,6 +103,26 @@ ExpressionPtr ResolveJsonValue(FunctionCall& call) {
   }));
 }
 
+ExpressionPtr ResolveJsonQuery(FunctionCall& call) {
+  call.RequireCount(5, 5);
+  call.RequireVariadic(TypeFamily::kString, 5);
+  const auto query = [path = JsonPath(call.GetConstantString(1, "path"))](
+                         std::string_view document, std::string_view path_text, std::string_view wrapper,
+                         std::string_view on_empty, std::string_view on_error, std::string& output) {
+    const std::string_view token = path.Find(document).value_or("null");
+    const bool is_wrapped = wrapper == "UNCONDITIONAL" || (wrapper == "CONDITIONAL" && token.front() != '[');
+    if (token != "null" && (is_wrapped || token.front() == '{' || token.front() == '[')) {
+      output = is_wrapped ? "[" + NormalizeJson(token) + "]" : NormalizeJson(token);
+      return true;
+    }
+    output = IsMismatchAnError(path, document) ? on_error : on_empty;
+    if (output == "ERROR")
+      throw JobError("JSON_QUERY finds no array or object at '{}' in '{}'", path_text, GetPrefix(document, 200));
+    return output != "NULL";
+  };
+  return call.Bind(TypeKind::kString, query, kCanFail);
+}
+
 ExpressionPtr ResolveJsonExists(FunctionCall& call) {
   call.RequireArguments({TypeFamily::kString, TypeFamily::kString});
   return call.Bind(TypeKind::kBoolean,
@@ -124,6 +135,7 @@ ExpressionPtr ResolveJsonExists(FunctionCall& call) {
 
 void RegisterJsonFunctions(FunctionRegistry& registry) {
   registry["JSON_VALUE"] = ResolveJsonValue;
+  registry["JSON_QUERY"] = ResolveJsonQuery;
   registry["JSON_EXISTS"] = ResolveJsonExists;
 }
 

@@ -5,9 +5,10 @@
 #include "expression/function_registry.h"
 #include "expression/java_regex.h"
 #include "expression/like_pattern.h"
+#include "expression/similar_pattern.h"
 #include "expression/utf8.h"
 
-// LIKE and regular expressions.
+// LIKE, SIMILAR TO and regular expressions.
 namespace lockstep {
 namespace {
 
@@ -71,6 +72,21 @@ ExpressionPtr BindRegex(const FunctionCall& call, const DataType& type,
 }
 
 bool HasMatch(const JavaRegex& regex, std::string_view text) { return Matcher(regex, text).Find(); }
+
+ExpressionPtr ResolveSimilar(FunctionCall& call) {
+  call.RequireArguments({kString, kString, kString}, 1);
+  std::optional<char> escape;
+  if (call.size() == 3) {
+    const std::string& text = call.GetConstantString(2, "escape character");
+    if (text.size() != 1 || text == ":" || text == "[" || text == "]") {
+      throw PlanError("the escape of SIMILAR TO must be one ASCII character other than ':', '[' and ']'");
+    }
+    escape = text.front();
+  }
+  const JavaRegex regex(TranslateSimilarPattern(call.GetConstantString(1, "pattern"), escape));
+  const auto match = [regex](std::string_view text) { return HasMatch(regex, text); };
+  return call.BindKernel(CreateTypedKernel({TypeKind::kBoolean}, kCanFail, match));
+}
 
 OptionalText ExtractGroup(const JavaRegex& regex, std::string_view text, int64_t index) {
   Matcher matcher(regex, text);
@@ -147,6 +163,7 @@ ExpressionPtr ResolveRegexReplace(FunctionCall& call) {
 
 void RegisterPatternFunctions(FunctionRegistry& registry) {
   registry["LIKE"] = ResolveLike;
+  registry["SIMILAR"] = ResolveSimilar;
   registry["REGEXP"] = CreateRegexResolver(TypeKind::kBoolean, HasMatch);
   registry["REGEXP_COUNT"] = CreateRegexResolver(TypeKind::kInt, CountMatches);
   registry["REGEXP_INSTR"] = CreateRegexResolver(TypeKind::kInt, FindMatchPosition);

@@ -172,6 +172,7 @@ SyntaxExpressionPtr ParseIsTest(TokenCursor& cursor, SqlLocation location, const
   const std::string prefix = cursor.Accept("NOT") ? "IS NOT " : "IS ";
   std::string test = AcceptAny(cursor, {"NULL", "UNKNOWN", "TRUE", "FALSE", "DISTINCT FROM", "JSON"});
   if (test.empty()) cursor.ThrowExpected("NULL, TRUE, FALSE, UNKNOWN or DISTINCT FROM");
+  if (test == "JSON") throw PlanError(location, "IS JSON is not supported; use JSON_EXISTS(text, '$')");
   if (test == "DISTINCT FROM") return MakeSyntaxCall(location, prefix + test, {operand, ParseMembershipTest(cursor)});
   return MakeSyntaxCall(location, prefix + (test == "UNKNOWN" ? "NULL" : test), {operand});
 }

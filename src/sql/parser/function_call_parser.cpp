@@ -53,6 +53,54 @@ SyntaxExpressions ParseJsonValueArguments(TokenCursor& cursor) {
   return arguments;
 }
 
+// Returns the text, the path, the wrapper, and the results ON EMPTY and ON ERROR: 'NULL', 'ERROR', '[]' or '{}'.
+SyntaxExpressions ParseJsonQueryArguments(TokenCursor& cursor) {
+  const SqlLocation location = cursor.location();
+  SyntaxExpressions arguments = cursor.ParseList(ParseExpression);
+  if (arguments.size() != 2) throw PlanError(location, "JSON_QUERY takes a text and a path");
+  cursor.RefuseAt("RETURNING", "JSON_QUERY returns STRING");
+  std::string wrapper = "WITHOUT";
+  if (const bool has_wrapper = cursor.Accept("WITH"); has_wrapper || cursor.Accept("WITHOUT")) {
+    if (has_wrapper)
+      wrapper = !cursor.Accept("UNCONDITIONAL") && cursor.Accept("CONDITIONAL") ? "CONDITIONAL" : "UNCONDITIONAL";
+    cursor.Accept("ARRAY");
+    cursor.Expect("WRAPPER");
+  }
+  std::string on_empty = "NULL";
+  std::string on_error = "NULL";
+  while (cursor.IsAt("NULL") || cursor.IsAt("ERROR") || cursor.IsAt("EMPTY ARRAY") || cursor.IsAt("EMPTY OBJECT")) {
+    const std::string result = cursor.Accept("EMPTY ARRAY")    ? "[]"
+                               : cursor.Accept("EMPTY OBJECT") ? "{}"
+                                                               : cursor.TakeToken().text;
+    const bool is_on_empty = cursor.Accept("ON EMPTY");
+    if (!is_on_empty) cursor.Expect("ON ERROR");
+    (is_on_empty ? on_empty : on_error) = result;
+  }
+  for (const std::string& keyword : {wrapper, on_empty, on_error})
+    arguments.push_back(MakeKeywordLiteral(location, keyword));
+  return arguments;
+}
+
+// Returns the behavior for NULL, which is 'NULL' or 'ABSENT', and then the elements or the keys and values.
+SyntaxExpressions ParseJsonConstructorArguments(TokenCursor& cursor, bool is_object) {
+  const SqlLocation location = cursor.location();
+  const auto is_at_null_clause = [&] { return cursor.IsAt("NULL ON NULL") || cursor.IsAt("ABSENT ON NULL"); };
+  SyntaxExpressions arguments = {MakeKeywordLiteral(location, is_object ? "NULL" : "ABSENT")};
+  for (bool has_more = !cursor.IsAt(")") && !is_at_null_clause(); has_more; has_more = cursor.Accept(",")) {
+    if (is_object) {
+      cursor.Accept("KEY");
+      arguments.push_back(ParseExpression(cursor));
+      if (!cursor.Accept(":") && !cursor.Accept(",")) cursor.Expect("VALUE");
+    }
+    arguments.push_back(ParseExpression(cursor));
+  }
+  if (is_at_null_clause()) {
+    arguments[0] = MakeKeywordLiteral(location, cursor.TakeToken().text);
+    cursor.Expect("ON NULL");
+  }
+  return arguments;
+}
+
 // Parses the text between the parentheses.
 void ParseArguments(TokenCursor& cursor, SyntaxExpression& call) {
   const std::string& name = call.function_name;
@@ -76,6 +124,13 @@ void ParseArguments(TokenCursor& cursor, SyntaxExpression& call) {
     arguments = ParseTrimArguments(cursor);
   } else if (name == "JSON_VALUE") {
     arguments = ParseJsonValueArguments(cursor);
+  } else if (name == "JSON_QUERY") {
+    arguments = ParseJsonQueryArguments(cursor);
+  } else if (name == "JSON_OBJECT" || name == "JSON_ARRAY") {
+    arguments = ParseJsonConstructorArguments(cursor, name == "JSON_OBJECT");
+  } else if (name == "JSON_OBJECTAGG" || name == "JSON_ARRAYAGG") {
+    throw PlanError(call.location,
+                    "the aggregate function {} is not supported; apply LISTAGG to JSON_OBJECT or JSON_STRING", name);
   } else if (!cursor.IsAt(")")) {
     call.is_distinct = !cursor.Accept("ALL") && cursor.Accept("DISTINCT");
     arguments = cursor.ParseList(ParseExpression);
@@ -99,9 +154,12 @@ SyntaxSortKey ParseSortKey(TokenCursor& cursor) {
 
 OverClause ParseOverClause(TokenCursor& cursor) {
   OverClause over;
+  if (cursor.IsAtName())
+    throw PlanError(cursor.location(), "a named window is not supported; write its definition after OVER");
   cursor.Expect("(");
   if (cursor.Accept("PARTITION BY")) over.partition_keys = cursor.ParseList(ParseExpression);
   if (cursor.Accept("ORDER BY")) over.sort_keys = cursor.ParseList(ParseSortKey);
+  for (const std::string_view frame : {"ROWS", "RANGE"}) cursor.RefuseAt(frame, "ROW_NUMBER takes no frame");
   cursor.Expect(")");
   return over;
 }
@@ -115,6 +173,12 @@ SyntaxExpressionPtr ParseFunctionCall(TokenCursor& cursor) {
                         .function_name = absl::AsciiStrToUpper(name.text)};
   cursor.Expect("(");
   ParseArguments(cursor, call);
+  for (const std::string_view clause : {"IGNORE NULLS", "RESPECT NULLS"})
+    cursor.RefuseAt(clause, "aggregates ignore NULL");
+  cursor.RefuseAt("ORDER BY", "aggregates take their rows in the canonical order");
+  if (call.function_name == "JSON_EXISTS" && !cursor.Accept("FALSE ON ERROR") && cursor.IsAt("ON ERROR", 1)) {
+    throw PlanError(cursor.location(), "JSON_EXISTS supports only FALSE ON ERROR");
+  }
   cursor.Expect(")");
   cursor.RefuseAt("WITHIN GROUP", "aggregates take their rows in the canonical order");
   if (cursor.Accept("FILTER ( WHERE")) {
