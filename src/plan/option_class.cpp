@@ -31,10 +31,10 @@ const std::vector<Rule> kConnectorRules = {
      {"scan.order.max-append-delay", "scan.skip.*", "scan.topic-partition-discovery.interval",
       "scan.watermark.idle-timeout", "sink.skip.*"}},
     {kHarmless,
-     {"print-identifier", "properties.*", "real-time", "scan.fetch-interval", "scan.group-offsets.overwrite", "scan.parallelism",
-      "scan.watermark.alignment.*", "scan.watermark.emit.strategy", "sink.buffer-flush.*", "sink.delivery-guarantee",
-      "sink.parallelism", "sink.rolling-policy.*", "sink.transaction-naming-strategy", "source.report-statistics",
-      "standard-error"}},
+     {"print-identifier", "properties.*", "real-time", "scan.fetch-interval", "scan.group-offsets.overwrite",
+      "scan.parallelism", "scan.watermark.alignment.*", "scan.watermark.emit.strategy", "sink.buffer-flush.*",
+      "sink.delivery-guarantee", "sink.parallelism", "sink.rolling-policy.*", "sink.transaction-naming-strategy",
+      "source.report-statistics", "standard-error"}},
 };
 
 // Without the prefix 'key.' or 'value.'.

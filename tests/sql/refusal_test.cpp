@@ -135,6 +135,10 @@ TEST(Refusals, UpdatingOrUnboundedQueries) {
       {"SELECT id FROM bids WHERE id > ^(SELECT MAX(id) FROM asks)", "scalar subquery"},
       {"SELECT id FROM tumbled b WHERE ^EXISTS (SELECT * FROM tumbled_asks WHERE qty IS NOT DISTINCT FROM b.qty)",
        "matches no NULL"},
+      {"SELECT id FROM bids WHERE 'a' ^IS JSON OBJECT", "IS JSON is not supported"},
+      {"SELECT LAST_VALUE(id ^IGNORE NULLS) FROM bids", "aggregates ignore NULL"},
+      {"SELECT ^JSON_OBJECTAGG(KEY 'a' VALUE id) FROM bids", "JSON_OBJECTAGG is not supported"},
+      {"SELECT ROW_NUMBER() OVER ^w FROM bids", "named window"},
       {"SELECT id FROM bids, ^UNNEST(tags)", "table function UNNEST"},
   });
 }

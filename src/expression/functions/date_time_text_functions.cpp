@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "expression/date_fields.h"
@@ -37,8 +39,16 @@ std::optional<int64_t> ParseLegacyInstant(const DatePattern& pattern, const Time
 std::optional<Timestamp> ParseJdbcTimestamp(std::string_view text) {
   static const DatePattern kDatePattern("yyyy-MM-dd", kLegacy, kParse);
   static const DatePattern kTimestampPattern(kDefaultPattern, kLegacy, kParse);
-  std::string_view rest = text = TrimJavaWhitespace(text);
+  // Each field is read by Integer.parseInt, for which a plus sign equals a leading zero.
+  std::string unsigned_text(TrimJavaWhitespace(text));
+  for (size_t index = 0; (index = unsigned_text.find('+', index)) != std::string::npos; ++index) {
+    const bool starts_field =
+        index == 0 || std::string_view("- :").find(unsigned_text[index - 1]) != std::string_view::npos;
+    if (starts_field && absl::ascii_isdigit(unsigned_text[index + 1])) unsigned_text[index] = '0';
+  }
+  std::string_view rest = text = unsigned_text;
   const auto consume_field = [&](size_t max_size, int64_t min_value, int64_t max_value, std::string_view separator) {
+    if (min_value < 0) ConsumeCharacter(rest, '-');
     const std::optional<int64_t> value = ParseUnsignedInt(ConsumeAsciiDigits(rest, max_size));
     if (!value || *value < min_value || *value > max_value || !rest.starts_with(separator)) return false;
     rest.remove_prefix(separator.size());
@@ -53,8 +63,8 @@ std::optional<Timestamp> ParseJdbcTimestamp(std::string_view text) {
   if (!rest.empty()) {
     constexpr int64_t kMax = std::numeric_limits<int32_t>::max();
     rest.remove_prefix(1);
-    if (!time || !consume_field(10, 0, kMax, ":") || !consume_field(10, 0, kMax, ":") ||
-        !consume_field(10, 0, kMax, "")) {
+    if (!time || !consume_field(10, -kMax, kMax, ":") || !consume_field(10, -kMax, kMax, ":") ||
+        !consume_field(10, -kMax, kMax, "")) {
       return std::nullopt;
     }
     if (rest.size() > 1 && rest.front() == '.')

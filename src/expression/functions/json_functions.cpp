@@ -104,8 +104,10 @@ ExpressionPtr ResolveJsonValue(FunctionCall& call) {
 }
 
 ExpressionPtr ResolveJsonQuery(FunctionCall& call) {
-  call.RequireCount(5, 5);
-  call.RequireVariadic(TypeFamily::kString, 5);
+  call.RequireCount(2, 5);
+  call.RequireVariadic(TypeFamily::kString, 2);
+  call.SetDefault(2, {std::string("WITHOUT")}, TypeKind::kString);
+  for (const size_t index : {3, 4}) call.SetDefault(index, {std::string("NULL")}, TypeKind::kString);
   const auto query = [path = JsonPath(call.GetConstantString(1, "path"))](
                          std::string_view document, std::string_view path_text, std::string_view wrapper,
                          std::string_view on_empty, std::string_view on_error, std::string& output) {
