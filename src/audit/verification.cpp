@@ -6,6 +6,7 @@
 #include "audit/record_spool.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/query_change.h"
 #include "checkpoint/sink_destinations.h"
 #include "reference/driver/reference_engine.h"
 
@@ -149,6 +150,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   Verification verification{.checkpoint_id = job.manifest.checkpoint_id(), .override_count = overrides.size()};
   for (auto& [table_index, sink] : sinks) {
     if (sink.result.is_readable) CompareSink(sink, expected, options.max_example_count);
+    sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
     verification.sinks.push_back(std::move(sink.result));
   }
   return verification;

@@ -31,6 +31,7 @@ struct SinkVerification {
   int64_t unexpected_row_count = 0;  // Committed and not among the reference's rows.
   std::vector<DifferingRow> missing_examples;
   std::vector<DifferingRow> unexpected_examples;
+  std::vector<OutputGap> gaps;  // Their rows are not required.
 
   bool IsCorrect() const { return missing_row_count == 0 && unexpected_row_count == 0; }
 };

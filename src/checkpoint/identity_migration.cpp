@@ -105,7 +105,7 @@ bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
         table);
   }
   *identity.mutable_settings() = current.settings();
-  identity.set_time_zone_rules_fingerprint(current.time_zone_rules_fingerprint());
+  *identity.mutable_time_zones() = current.time_zones();
   identity.clear_version1_state_id_hashes();
   identity.set_fingerprint_version(kFingerprintVersion);
   return true;

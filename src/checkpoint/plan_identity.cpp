@@ -9,6 +9,7 @@
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
 #include "plan/option_class.h"
+#include "plan/time_zone_rules.h"
 
 namespace lockstep {
 namespace {
@@ -44,20 +45,6 @@ void DescribeTable(const TableDefinition& table, TableRoles roles, proto::PlanId
     if (!column.is_virtual) columns.Add(column.key, column.type);
   }
   entry.set_column_fingerprint(columns.Finish());
-}
-
-// Covers the clock changes that this machine's time zone database has for `time_zone` from 1970 to 2100.
-std::string ComputeRulesFingerprint(const TimeZone& time_zone) {
-  absl::TimeZone zone;
-  if (time_zone.IsUtc() || !absl::LoadTimeZone(time_zone.name(), &zone)) return "";
-  FingerprintBuilder builder("time zone rules");
-  absl::Time time = absl::UnixEpoch();
-  absl::TimeZone::CivilTransition transition;
-  while (true) {
-    builder.Add(absl::ToUnixSeconds(time), zone.At(time).offset);
-    if (!zone.NextTransition(time, &transition) || transition.to.year() >= 2100) return builder.Finish();
-    time = zone.At(transition.to).trans;
-  }
 }
 
 // Returns the keys of the fixed or the other options that only one side has, or that have different values.
@@ -126,7 +113,9 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
     if (key.starts_with("lockstep.window-end.")) continue;  // Stored as values below.
     AddOption(key, setting.value, ClassifySetting(key).value(), *identity.mutable_settings());
   }
-  identity.set_time_zone_rules_fingerprint(ComputeRulesFingerprint(plan.logical_plan.tables.front()->time_zone));
+  for (const auto& [name, fingerprint] : ComputeTimeZoneFingerprints(plan.logical_plan)) {
+    AddOption(name, fingerprint, OptionClass::kResult, *identity.mutable_time_zones());
+  }
   const WindowEndBounds& bounds = plan.logical_plan.window_end_bounds;
   if (bounds.after != kMinWatermark) identity.set_window_end_after(bounds.after);
   if (bounds.until != kMaxWatermark) identity.set_window_end_until(bounds.until);
@@ -206,8 +195,12 @@ std::vector<std::string> ListSettingChanges(const proto::PlanIdentity& saved, co
   for (const std::string& key : FindChangedKeys(saved.settings(), current.settings(), /*is_fixed=*/false)) {
     changes.push_back(fmt::format("the setting '{}'", key));
   }
-  if (saved.time_zone_rules_fingerprint() != current.time_zone_rules_fingerprint()) {
-    changes.emplace_back("the time zone database's entry for 'table.local-time-zone'");
+  for (const std::string& name : FindChangedKeys(saved.time_zones(), current.time_zones(), /*is_fixed=*/false)) {
+    const auto uses_zone = [&](const proto::PlanIdentity& identity) {
+      return std::ranges::count(identity.time_zones(), name, &proto::PlanIdentity::Option::key) != 0;
+    };
+    if (uses_zone(saved) && uses_zone(current))
+      changes.push_back(fmt::format("the time zone database's entry for '{}'", name));
   }
   return changes;
 }

@@ -47,13 +47,10 @@ void RemapByQuery(const std::vector<int>& saved_indexes, T new_value, google::pr
   values.Swap(&remapped);
 }
 
-bool ReadsWithAndWithoutOrder(const PhysicalPlan& plan, int query_index) {
-  std::set<bool> kinds;
-  for (const PhysicalNode* node : FindQueryNodes(plan, query_index)) {
-    if (const auto* source = std::get_if<SourceStep>(&node->step))
-      kinds.insert(plan.pipelines[source->pipeline_index].is_ordered);
-  }
-  return kinds.size() > 1;
+const Identity::Table& GetTable(const Identity& identity, int table_index) {
+  const auto table = std::ranges::find(identity.tables(), table_index, &Identity::Table::table_index);
+  LOCKSTEP_CHECK(table != identity.tables().end(), "the job does not use table {}", table_index);
+  return *table;
 }
 
 std::string FormatTime(int64_t millis) {
@@ -82,9 +79,9 @@ class QueryChanges {
       RecordRemovedQuery(saved_index);
       removed_queries.push_back(&saved_.queries(saved_index));
     }
-    const auto is_of_new_sink = [&](const auto& entry) { return IsNewSink(entry.sink_index()); };
-    EraseIf(*spec_.mutable_removed_queries(), is_of_new_sink);
-    EraseIf(*spec_.mutable_output_gaps(), is_of_new_sink);
+    EraseIf(*spec_.mutable_output_gaps(), [&](const proto::OutputGap& gap) {
+      return !plan_.connectors.sinks.contains(gap.sink_index()) || IsNewSink(gap.sink_index());
+    });
 
     ChangeReport report;
     for (int index = 0; index < current_.queries_size(); ++index) {
@@ -106,7 +103,7 @@ class QueryChanges {
   }
 
  private:
-  bool IsNewSink(int table_index) const { return std::ranges::count(manifest_.new_sink_indexes(), table_index) != 0; }
+  bool IsNewSink(int table_index) const { return FindSameTable(saved_, GetTable(current_, table_index)) == nullptr; }
 
   void MarkSinkChanged(int table_index) {
     if (std::ranges::count(spec_.changed_sink_indexes(), table_index) == 0) spec_.add_changed_sink_indexes(table_index);
@@ -144,17 +141,61 @@ class QueryChanges {
     }
   }
 
+  // Returns a local time after that of every row that the job has read in order from the query's tables.
+  int64_t FindLocalTimeBound(const Identity::Query& query) const {
+    int64_t bound = kMinWatermark;
+    for (const int table_index : query.source_indexes())
+      bound = std::max(bound, FindMaxEventTime(table_index).value_or(kMinWatermark));
+    if (bound == kMinWatermark || bound == kMaxWatermark) return bound;
+    return std::max(bound, plan_.logical_plan.tables.front()->time_zone.ToLocalTime(bound)) + 1;
+  }
+
+  // Extends the sink's gap that begins at `after_watermark`, or adds one.
+  void RecordGap(int sink_index, int64_t after_watermark, int64_t until_window_start) {
+    if (until_window_start == kMinWatermark) return;
+    auto& gaps = *spec_.mutable_output_gaps();
+    const auto found = std::ranges::find_if(gaps, [&](const proto::OutputGap& gap) {
+      return gap.sink_index() == sink_index && gap.after_watermark() == after_watermark;
+    });
+    if (found != gaps.end())
+      return found->set_until_window_start(std::max(found->until_window_start(), until_window_start));
+    proto::OutputGap& gap = *gaps.Add();
+    gap.set_sink_index(sink_index);
+    gap.set_after_watermark(after_watermark);
+    gap.set_until_window_start(until_window_start);
+  }
+
+  bool HasDestinationOf(int sink_index, const proto::RemovedQuery& query) const {
+    const auto& options = plan_.logical_plan.tables[sink_index]->options;
+    return query.sink_location_hash() == GetTable(current_, sink_index).location_hash() &&
+           (options.contains("path") || options.contains("topic") || query.sink_index() == sink_index);
+  }
+
+  // Returns the removed queries that wrote to the destination of the query with `index`, oldest first.
+  std::vector<proto::RemovedQuery> ListPredecessors(int index) const {
+    std::vector<proto::RemovedQuery> predecessors;
+    for (const proto::RemovedQuery& query : spec_.removed_queries()) {
+      if (HasDestinationOf(current_.queries(index).sink_index(), query)) predecessors.push_back(query);
+    }
+    return predecessors;
+  }
+
   void RecordRemovedQuery(int saved_index) {
     const Identity::Query& query = saved_.queries(saved_index);
     MarkSinkChanged(query.sink_index());
     proto::RemovedQuery& removed = *spec_.add_removed_queries();
     removed.set_sink_index(query.sink_index());
+    removed.set_sink_location_hash(GetTable(saved_, query.sink_index()).location_hash());
     LOCKSTEP_CHECK(!manifest_.pending().empty(), "checkpoint {} has no query watermarks", manifest_.checkpoint_id());
     removed.set_complete_watermark(manifest_.pending().rbegin()->query_watermarks().at(saved_index));
     removed.set_max_watermark(removed.complete_watermark());
     for (const proto::PartitionProgress& progress : manifest_.progress()) {
       if (std::ranges::count(query.source_indexes(), progress.table_index()) == 0) continue;
       removed.set_max_watermark(std::max(removed.max_watermark(), progress.watermark()));
+    }
+    for (const auto& [table_index, sink] : plan_.connectors.sinks) {
+      if (!query.is_stateful() || !HasDestinationOf(table_index, removed)) continue;
+      RecordGap(table_index, removed.complete_watermark(), FindLocalTimeBound(query));
     }
   }
 
@@ -164,6 +205,15 @@ class QueryChanges {
 
   QueryChange KeepQuery(int index) {
     const Identity::Query& query = current_.queries(index);
+    for (const auto& [table, is_ordered] : ListInputs(index)) {
+      const Identity::Table& saved = GetTable(saved_, table->table_index);
+      if (is_ordered ? saved.is_read_in_order() : saved.is_read_without_order()) continue;
+      throw PlanError(
+          table->location,
+          "checkpoint {} has no position in table '{}' for the query of '{}'; resume with the table's earlier options",
+          manifest_.checkpoint_id(), table->name, query.sink_name());
+    }
+    if (IsNewSink(query.sink_index())) RecordGap(query.sink_index(), kMinWatermark, FindLocalTimeBound(query));
     std::vector<std::string> changes = ListSettingChanges(saved_, current_);
     if (query.fingerprint() != saved_.queries(saved_indexes_[index]).fingerprint())
       changes.emplace_back("its output expressions");
@@ -184,19 +234,48 @@ class QueryChanges {
                         query.is_stateful() ? ", also of windows that are open," : "", fmt::join(changes, " and "))};
   }
 
-  // Returns the names of the tables for which the query has no saved position.
-  std::set<std::string> FindTablesReadFromStart(int index) const {
-    std::set<std::string> names;
+  // Returns each table of the query with `index`, and whether the query reads it in order.
+  std::vector<std::pair<TablePtr, bool>> ListInputs(int index) const {
+    std::vector<std::pair<TablePtr, bool>> inputs;
     for (const PhysicalNode* node : FindQueryNodes(plan_, index)) {
-      const auto* source = std::get_if<SourceStep>(&node->step);
-      if (source == nullptr) continue;
-      const auto is_of_source = [&](const proto::PartitionProgress& progress) {
-        return progress.table_index() == source->table->table_index &&
-               progress.is_ordered() == plan_.pipelines[source->pipeline_index].is_ordered;
-      };
-      if (std::ranges::none_of(manifest_.progress(), is_of_source)) names.insert(source->table->name);
+      if (const auto* source = std::get_if<SourceStep>(&node->step)) {
+        inputs.emplace_back(source->table, plan_.pipelines[source->pipeline_index].is_ordered);
+      }
     }
-    return names;
+    return inputs;
+  }
+
+  // Returns std::nullopt if there is no saved position.
+  std::optional<uint64_t> CountReadRows(const TableDefinition& table, bool is_ordered) const {
+    std::optional<uint64_t> row_count;
+    for (const proto::PartitionProgress& progress : manifest_.progress()) {
+      if (progress.table_index() != table.table_index || progress.is_ordered() != is_ordered) continue;
+      row_count = row_count.value_or(0) + progress.row_count();
+    }
+    return row_count;
+  }
+
+  // A query without a window bound must not read rows that its predecessors may have read.
+  void CheckNothingIsRepeated(int index, int64_t min_window_start) const {
+    const Query& query = plan_.logical_plan.queries[index];
+    const bool emits_rows_at_once = EmitsRowsAtOnce(*query.root);
+    for (const auto& [table, is_ordered] : ListInputs(index)) {
+      const std::optional<uint64_t> row_count = CountReadRows(*table, is_ordered);
+      if (!row_count && (emits_rows_at_once || min_window_start == kMinWatermark)) {
+        throw PlanError(
+            query.location,
+            "this query would read table '{}' from its startup position, and repeat results that an earlier "
+            "query has written to '{}'. Give it a new sink, or change the options or the WATERMARK of the "
+            "earlier query's table in its CREATE TABLE statement",
+            table->name, query.sink->name);
+      }
+      if (emits_rows_at_once && row_count < CountReadRows(*table, !is_ordered)) {
+        throw PlanError(query.location,
+                        "this query could repeat results in '{}', because other queries have read further in table "
+                        "'{}'. Give it a new sink, or run the earlier job until it has read all input",
+                        query.sink->name, table->name);
+      }
+    }
   }
 
   // The query's windows must be whole, and later than any that a removed query may have written to its sink.
@@ -206,9 +285,8 @@ class QueryChanges {
     for (const int table_index : query.source_indexes()) {
       std::optional<int64_t> max_time = FindMaxEventTime(table_index);
       if (!max_time) continue;
-      for (const proto::RemovedQuery& removed : spec_.removed_queries()) {
-        if (removed.sink_index() == query.sink_index()) max_time = std::max(*max_time, removed.max_watermark());
-      }
+      for (const proto::RemovedQuery& removed : ListPredecessors(index))
+        max_time = std::max(*max_time, removed.max_watermark());
       max_event_times[table_index] = *max_time;
     }
     return FindFirstCompleteWindowStart(*plan_.logical_plan.queries[index].root, max_event_times);
@@ -219,23 +297,20 @@ class QueryChanges {
     const Query& query = plan_.logical_plan.queries[index];
     const int sink_index = query.sink->table_index;
     const int64_t min_window_start = FindMinWindowStart(index);
-    const std::set<std::string> new_table_names = FindTablesReadFromStart(index);
-    const auto& removed = spec_.removed_queries();
-    const auto predecessor =
-        std::ranges::find(removed.rbegin(), removed.rend(), sink_index, &proto::RemovedQuery::sink_index);
-    const bool has_predecessor = predecessor != removed.rend();
-    if (has_predecessor && !new_table_names.empty() &&
-        (min_window_start == kMinWatermark || EmitsRowsAtOnce(*query.root))) {
-      throw PlanError(query.location,
-                      "this query would read table '{}' from its startup position, and repeat results that an earlier "
-                      "query has written to '{}'. Give it a new sink, or change the options or the WATERMARK of the "
-                      "earlier query's table in its CREATE TABLE statement",
-                      *new_table_names.begin(), query.sink->name);
+    const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
+    if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
+    RecordGap(sink_index, predecessors.empty() ? kMinWatermark : predecessors.back().complete_watermark(),
+              min_window_start != kMinWatermark ? min_window_start : FindLocalTimeBound(current_.queries(index)));
+    std::set<std::string> new_table_names;
+    std::set<bool> orderings;
+    for (const auto& [table, is_ordered] : ListInputs(index)) {
+      if (!CountReadRows(*table, is_ordered)) new_table_names.insert(table->name);
+      orderings.insert(is_ordered);
     }
     spec_.set_min_window_starts(index, min_window_start);
     spec_.set_start_checkpoint_ids(index, manifest_.checkpoint_id());
     // `verify` replays a query from one start cut.
-    if (ReadsWithAndWithoutOrder(plan_, index)) MarkSinkChanged(sink_index);
+    if (orderings.size() > 1) MarkSinkChanged(sink_index);
 
     std::vector<std::string> effects;
     const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);
@@ -247,10 +322,6 @@ class QueryChanges {
     for (const std::string& name : new_table_names)
       effects.push_back(fmt::format("it reads the history of table '{}' from its startup position", name));
     if (min_window_start != kMinWatermark) {
-      proto::OutputGap& gap = *spec_.add_output_gaps();
-      gap.set_sink_index(sink_index);
-      gap.set_after_watermark(has_predecessor ? predecessor->complete_watermark() : kMinWatermark);
-      gap.set_until_window_start(min_window_start);
       effects.push_back("it emits no window that starts before " + FormatTime(min_window_start));
     } else if (new_table_names.empty()) {
       effects.emplace_back("it starts at the job's positions");
@@ -301,6 +372,14 @@ class QueryChanges {
 
 ChangeReport ChangeQueries(const PhysicalPlan& plan, proto::JobSpec& spec, proto::Manifest& manifest) {
   return QueryChanges(plan, spec, manifest).Apply();
+}
+
+std::vector<OutputGap> ListOutputGaps(const proto::JobSpec& spec, const std::set<int>& table_indexes) {
+  std::vector<OutputGap> gaps;
+  for (const proto::OutputGap& gap : spec.output_gaps()) {
+    if (table_indexes.contains(gap.sink_index())) gaps.push_back({gap.after_watermark(), gap.until_window_start()});
+  }
+  return gaps;
 }
 
 }  // namespace lockstep

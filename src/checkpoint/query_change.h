@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <vector>
+
 #include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
@@ -10,5 +13,8 @@ namespace lockstep {
 // and renumbers the manifest's values by query. The manifest must have the saved spec and identity, and the positions
 // from which `plan` reads. Throws PlanError if a query could emit a row twice or a window in part.
 ChangeReport ChangeQueries(const PhysicalPlan& plan, proto::JobSpec& spec, proto::Manifest& manifest);
+
+// Returns the gaps that changes have left in the sinks with `table_indexes`.
+std::vector<OutputGap> ListOutputGaps(const proto::JobSpec& spec, const std::set<int>& table_indexes);
 
 }  // namespace lockstep

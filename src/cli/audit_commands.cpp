@@ -29,6 +29,16 @@ struct AuditArguments : StoredJobArguments {
   bool prints_json = false;
 };
 
+void PrintGaps(const SinkVerification& sink) {
+  for (const auto& [after_watermark, until_window_start] : sink.gaps) {
+    fmt::print("{}: a change of the job left a gap{}{}\n", sink.sink_name,
+               after_watermark == kMinWatermark ? "" : " after the watermark " + FormatWatermark(after_watermark),
+               until_window_start == kMaxWatermark
+                   ? ""
+                   : " in the windows that start before " + FormatWatermark(until_window_start));
+  }
+}
+
 void PrintDifferingRows(const SinkVerification& sink) {
   fmt::print("{}: {} of {} due rows are missing, and {} of {} committed rows are unexpected\n", sink.sink_name,
              sink.missing_row_count, sink.required_row_count, sink.unexpected_row_count, sink.committed_row_count);
@@ -58,6 +68,7 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
                     FormatWatermark(sink.complete_watermark)});
     row_count += sink.committed_row_count;
     if (!sink.IsCorrect()) PrintDifferingRows(sink);
+    PrintGaps(sink);
   }
   const bool is_correct = std::ranges::all_of(verification.sinks, &SinkVerification::IsCorrect);
   fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides\n", FormatTable(rows),

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/query_change.h"
 #include "checkpoint/sink_destinations.h"
 #include "cluster/backoff.h"
 #include "cluster/output_publisher.h"
@@ -77,6 +78,8 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   if (checkpoint == pending.rend()) return;
   const int64_t watermark = GetSinkWatermark(*checkpoint, sink);
   if (watermark <= sink.watermark) return;
+  const CompletenessMarker marker{job_id_, checkpoint->checkpoint_id(), watermark,
+                                  ListOutputGaps(manifest_->spec(), sink.shared_table_indexes)};
 
   sink.is_writing = true;
   const Task finish_write = [this, &sink] {
@@ -84,19 +87,18 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     UpdateMarker(sink);
     on_progress_();
   };
-  scope_.RunBlocking([connector = plan_->connectors.sinks.at(sink.destination_id), job_id = job_id_,
-                      checkpoint_id = checkpoint->checkpoint_id(),
-                      watermark] { connector->PublishCompleteness(job_id, checkpoint_id, watermark); },
-                     [&sink, watermark, finish_write] {
-                       sink.watermark = watermark;
-                       sink.failure_count = 0;
-                       finish_write();
-                     },
-                     [this, &sink, finish_write](const proto::Failure& failure) {
-                       if (!IsTransient(failure)) return on_failure_(failure);
-                       spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
-                       scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
-                     });
+  scope_.RunBlocking(
+      [connector = plan_->connectors.sinks.at(sink.destination_id), marker] { connector->PublishCompleteness(marker); },
+      [&sink, watermark, finish_write] {
+        sink.watermark = watermark;
+        sink.failure_count = 0;
+        finish_write();
+      },
+      [this, &sink, finish_write](const proto::Failure& failure) {
+        if (!IsTransient(failure)) return on_failure_(failure);
+        spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
+        scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
+      });
 }
 
 }  // namespace lockstep

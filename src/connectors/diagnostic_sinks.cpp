@@ -49,8 +49,7 @@ class DiagnosticSink final : public Sink {
     return std::make_unique<PrintPublisher>(publisher_);
   }
 
-  void PublishCompleteness(const std::string& /*job_id*/, uint64_t /*checkpoint_id*/,
-                           int64_t /*watermark*/) const override {}
+  void PublishCompleteness(const CompletenessMarker& /*marker*/) const override {}
 
   void ReadCommitted(const std::function<void(std::string_view payload)>& /*consume*/) const override {
     throw JobError("sink `{}` does not keep its rows, so they cannot be read", table_name_);

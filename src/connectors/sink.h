@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "connectors/checkpoint_history.h"
+#include "connectors/completeness_marker.h"
 #include "connectors/server_monitor.h"
 #include "types/batch.h"
 
@@ -93,9 +94,8 @@ class Sink {
   // Performs no I/O.
   virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;
 
-  // Tells consumers that every row due at or before `watermark` is visible, as of `checkpoint_id`. Has no
-  // effect unless `watermark` exceeds that of the current marker. Blocks.
-  virtual void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const = 0;
+  // Makes `marker` visible to consumers, if its watermark exceeds that of the current one. Blocks.
+  virtual void PublishCompleteness(const CompletenessMarker& marker) const = 0;
 
   // Returns the watermark of the last PublishCompleteness of `job_id`, which is kMinWatermark before the first, or
   // nothing if the sink keeps no rows. Blocks.

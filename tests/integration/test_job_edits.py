@@ -155,7 +155,9 @@ def test_an_added_query_emits_no_partial_window(total, watermark, job):
     job.produce_until(700)
     job.run_until_minute(8, "--allow-changes", sink="added")
     assert job.read_totals("added") == job.read_totals()[6:]
-    assert "not verifiable" not in verify_job(job.directory)
+    report = verify_job(job.directory)
+    assert "added: a change of the job left a gap in the windows that start before" in report
+    assert "not verifiable" not in report
 
 
 def test_a_query_cannot_be_added_if_the_watermark_does_not_bound_the_event_time(job):
@@ -216,6 +218,32 @@ def test_a_dry_run_stores_nothing_and_prints_what_the_change_prints(job):
     job.produce_until(250)
     assert "\n".join(report) in job.run_until_minute(3, "--allow-changes")
     assert job.read_totals() == [(0, 60), (1, 60), (3, 120)]
+
+
+def test_markers_list_the_gap_of_a_replaced_query_and_of_a_moved_sink(job, kafka, driver):
+    topic = create_topic(driver)
+    job.add_query(format_total_query("MAX(price)"))
+    job.replace_sql(format_options(FILE_SINK), format_options(get_table_options(kafka, topic)))
+    job.produce_until(150)
+    job.run_until_minute(1, sink="added")
+
+    def read_markers(directory_name):
+        values = [json.loads(message.value) for message in driver.consume(f"_lockstep.{topic}") if message.value]
+        path = max((job.directory / "output" / directory_name / "_lockstep").glob("complete-*"))
+        return [value for value in values if "watermark" in (value or {})][-1], json.loads(path.read_text())
+
+    kafka_marker, file_marker = read_markers("added")
+    assert "gaps" not in kafka_marker | file_marker
+    watermark = kafka_marker["watermark"]
+    job.replace_sql("SUM(price)", "SUM(price * 2)")
+    job.replace_sql("output/added", "output/moved")
+    job.produce_until(250)
+    job.run_until_minute(3, "--allow-changes", sink="moved")
+    job.produce_until(310)
+    job.run_until_minute(4, sink="moved")
+    kafka_marker, file_marker = read_markers("moved")
+    assert kafka_marker["gaps"] == [{"after_watermark": watermark, "until_window_start": watermark + 1001}]
+    assert file_marker["gaps"] == [{"after_watermark": None, "until_window_start": watermark + 1001}]
 
 
 def test_the_client_of_a_cluster_is_told_what_is_discarded(job):
@@ -283,17 +311,18 @@ def test_relative_paths_move_only_together_with_the_store(job, tmp_path_factory)
     assert job.read_totals() == list_whole_windows(range(4))
 
 
-@pytest.mark.parametrize("variable", ["TZDIR", "NULL_TEXT"])
-def test_a_node_with_another_environment_is_refused(variable, tmp_path):
-    (tmp_path / "zones" / "America").mkdir(parents=True)
-    shutil.copy("/usr/share/zoneinfo/America/Chicago", tmp_path / "zones" / "America" / "Mexico_City")
+@pytest.mark.parametrize(("variable", "zone"), [("TZDIR", "Mexico_City"), ("TZDIR", "Bogota"), ("NULL_TEXT", "Bogota")])
+def test_a_node_with_another_environment_is_refused(variable, zone, tmp_path):
+    zone_directory = shutil.copytree("/usr/share/zoneinfo/America", tmp_path / "zones" / "America")
+    shutil.copy(zone_directory / "Chicago", zone_directory / zone)
     (tmp_path / "input.csv").write_text("1,none\n")
     (tmp_path / "job.sql").write_text(f"""
         SET 'table.local-time-zone' = 'America/Mexico_City';
         CREATE TABLE bid (id INT, deal STRING) WITH (
           'connector' = 'filesystem', 'path' = 'input.csv', 'format' = 'csv',
           'csv.null-literal' = '${{env:NULL_TEXT}}');
-        CREATE TABLE results WITH ({format_options(FILE_SINK)}) AS SELECT * FROM bid;""")
+        CREATE TABLE results WITH ({format_options(FILE_SINK)})
+          AS SELECT id, CONVERT_TZ(deal, 'UTC', 'America/Bogota') AS deal FROM bid;""")
     environment = {"NULL_TEXT": "none"}
     other_environment = environment | {variable: str(tmp_path / "zones")}
     with (
@@ -302,7 +331,9 @@ def test_a_node_with_another_environment_is_refused(variable, tmp_path):
     ):
         wait_for_nodes(tmp_path, 2)
         error = submit_job(tmp_path, "job.sql", "--wait", expected_status=FAILED_STATUS).stderr
-    assert ("database's entry" if variable == "TZDIR" else "option 'csv.null-literal' of table 'bid'") in error
+    assert (
+        f"entry for 'America/{zone}'" if variable == "TZDIR" else "option 'csv.null-literal' of table 'bid'"
+    ) in error
     assert read_file_rows(tmp_path) == []
 
 

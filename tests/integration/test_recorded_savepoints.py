@@ -19,6 +19,7 @@ from recorded_savepoints import (
     produce_events,
     write_input,
 )
+from server_process import wait_until
 
 KAFKA_ARCHIVES = sorted(path.name for path in SAVEPOINT_DIRECTORY.glob("*-kafka.tar.xz"))
 FILE_ARCHIVES = sorted({path.name for path in SAVEPOINT_DIRECTORY.glob("*.tar.xz")} - set(KAFKA_ARCHIVES))
@@ -42,6 +43,20 @@ def test_file_job_is_restored(archive_name, origin, tmp_path):
     run_lockstep(tmp_path, "run", "job.sql", "--operators", operators, *RESTORE_OPTIONS[origin])
     if not (tmp_path / "expected").exists():
         run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("archive_name", ["version-1-native.tar.xz", "version-1-added-queries.tar.xz"])
+def test_migrated_state_survives_an_added_query_and_a_further_restart(archive_name, tmp_path):
+    extract_archive(archive_name, tmp_path)
+    write_input(tmp_path)
+    if not (tmp_path / "expected").exists():
+        run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    with (tmp_path / "job.sql").open("a") as sql:
+        sql.write("CREATE TABLE copies WITH ('connector' = 'blackhole') AS SELECT * FROM events;")
+    with RunningJob(tmp_path, "--allow-changes", "--batch-size", 1, "--checkpoint-interval", "10ms") as job:
+        wait_until(lambda: job.count_checkpoints() > 0, "a checkpoint")
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 1)
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
 
 

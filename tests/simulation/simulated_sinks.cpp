@@ -110,8 +110,9 @@ class TransactionalSink final : public ForwardingSink {
     return std::make_unique<FunctionPublisher>(publish, prepare);
   }
 
-  void PublishCompleteness(const std::string&, uint64_t checkpoint_id, int64_t) const override {
-    service_.Request([&] { topic_->complete_checkpoint_id = std::max(topic_->complete_checkpoint_id, checkpoint_id); });
+  void PublishCompleteness(const CompletenessMarker& marker) const override {
+    service_.Request(
+        [&] { topic_->complete_checkpoint_id = std::max(topic_->complete_checkpoint_id, marker.checkpoint_id); });
   }
 
   void ReadCommitted(const PayloadConsumer& consume) const override { ReadStaged(topic_->staged_bytes, consume); }
@@ -174,9 +175,9 @@ class CheckedSink final : public ForwardingSink {
     return std::make_unique<FunctionPublisher>(publish, [publisher] { publisher->Prepare(); });
   }
 
-  void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {
-    check_release_(checkpoint_id);
-    sink().PublishCompleteness(job_id, checkpoint_id, watermark);
+  void PublishCompleteness(const CompletenessMarker& marker) const override {
+    check_release_(marker.checkpoint_id);
+    sink().PublishCompleteness(marker);
   }
 
   void ReadCommitted(const PayloadConsumer& consume) const override { sink().ReadCommitted(consume); }

@@ -55,8 +55,8 @@ TEST_F(FileSinkTest, PublishingIsIdempotentDurableAndWritesNoEmptyFiles) {
   Publish(0, 9, {"1\n", "", "2\n"});
   Publish(0, 10, {""});
   Publish(1, 10, {});
-  sink_->PublishCompleteness("job", 10, 2000);
-  sink_->PublishCompleteness("job", 9, 1000);
+  sink_->PublishCompleteness({"job", 10, 2000});
+  sink_->PublishCompleteness({"job", 9, 1000});
   EXPECT_THAT(ListKeys(),
               ElementsAre("_lockstep/commit-000000000001.json", "_lockstep/complete-000000000010.json", "_lockstep/id",
                           "_lockstep/job", "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
@@ -102,10 +102,10 @@ TEST_F(FileSinkTest, AnExistingFileWithOtherContentIsReported) {
 }
 
 TEST_F(FileSinkTest, TheMarkerFollowsTheWatermarkAndNotTheCheckpointId) {
-  sink_->PublishCompleteness("job", 40, 2000);
-  sink_->PublishCompleteness("job", 41, 1000);
+  sink_->PublishCompleteness({"job", 40, 2000});
+  sink_->PublishCompleteness({"job", 41, 1000});
   EXPECT_EQ(sink_->ReadCompleteness("job"), 2000);
-  sink_->PublishCompleteness("job", 6, 3000);
+  sink_->PublishCompleteness({"job", 6, 3000});
   EXPECT_EQ(sink_->ReadCompleteness("job"), 3000);
 }
 

@@ -175,16 +175,16 @@ class FileSink final : public Sink {
 
   // Objects are immutable, so each marker has a new name, and the greatest name is the current one. The number in it
   // exceeds the checkpoint id if the job was restored from a savepoint that is older than the last marker.
-  void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {
-    const nlohmann::json marker = {{"job_id", job_id}, {"checkpoint_id", checkpoint_id}, {"watermark", watermark}};
+  void PublishCompleteness(const CompletenessMarker& marker) const override {
     while (true) {
-      const MarkerFiles markers = ReadMarkers(job_id);
-      if (!markers.files.empty() && markers.watermark >= watermark) return;
+      const MarkerFiles markers = ReadMarkers(marker.job_id);
+      if (!markers.files.empty() && markers.watermark >= marker.watermark) return;
       const uint64_t next_number =
           markers.files.empty() ? 0
                                 : std::stoull(markers.files.back().key.substr(std::strlen(kCompletenessPrefix))) + 1;
-      const std::string key = fmt::format("{}{:012}.json", kCompletenessPrefix, std::max(checkpoint_id, next_number));
-      if (!CreateObject(*store_, key, marker.dump() + '\n')) continue;
+      const std::string key =
+          fmt::format("{}{:012}.json", kCompletenessPrefix, std::max(marker.checkpoint_id, next_number));
+      if (!CreateObject(*store_, key, EncodeCompletenessMarker(marker).dump() + '\n')) continue;
       for (const ObjectInfo& file : markers.files) store_->Delete(file.key);
       return;
     }

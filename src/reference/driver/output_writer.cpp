@@ -27,7 +27,7 @@ class PublishingWriter final : public OutputWriter {
   void Finish(int64_t watermark) override {
     const std::lock_guard lock(mutex_);
     PublishPendingBytes();
-    sink_.PublishCompleteness(job_id_, unit_count_, watermark);
+    sink_.PublishCompleteness({job_id_, unit_count_, watermark});
   }
 
  private:

@@ -10,19 +10,19 @@ CompletenessWriter::CompletenessWriter(const std::shared_ptr<const KafkaSinkOpti
       coordinator_(commit_log_.client(), options->GetTransactionalId(job_id, "complete"),
                    options->transaction_timeout) {}
 
-void CompletenessWriter::RaiseWatermark(uint64_t checkpoint_id, int64_t watermark) {
+void CompletenessWriter::RaiseWatermark(const CompletenessMarker& marker) {
   if (!producer_) {
     const ProducerIdentity producer = coordinator_.InitializeProducer();
     watermark_ = commit_log_.ReadCompleteness();
     producer_ = producer;
   }
-  if (watermark <= watermark_) return;
+  if (marker.watermark <= watermark_) return;
   const ProducerIdentity producer = *std::exchange(producer_, std::nullopt);
-  std::vector<OutgoingBatch> batches = {commit_log_.MakeCompletenessBatch(checkpoint_id, watermark, producer)};
+  std::vector<OutgoingBatch> batches = {commit_log_.MakeCompletenessBatch(marker, producer)};
   coordinator_.AddPartitions(producer, {{batches.front().topic->name, {batches.front().partition}}});
   ProduceBatches(commit_log_.client(), coordinator_.transactional_id(), batches);
   coordinator_.Commit(producer);
-  watermark_ = watermark;
+  watermark_ = marker.watermark;
   producer_ = coordinator_.AdvanceEpoch(producer);
 }
 

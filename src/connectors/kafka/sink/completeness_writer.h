@@ -14,7 +14,7 @@ class CompletenessWriter {
   const std::string& job_id() const { return commit_log_.job_id(); }
 
   // As Sink::PublishCompleteness.
-  void RaiseWatermark(uint64_t checkpoint_id, int64_t watermark);
+  void RaiseWatermark(const CompletenessMarker& marker);
 
  private:
   SinkCommitLog commit_log_;

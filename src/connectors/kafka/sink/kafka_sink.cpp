@@ -98,11 +98,11 @@ class KafkaSink final : public Sink {
     return CreateKafkaPublisher(options_, std::move(options));
   }
 
-  void PublishCompleteness(const std::string& job_id, uint64_t checkpoint_id, int64_t watermark) const override {
+  void PublishCompleteness(const CompletenessMarker& marker) const override {
     const std::scoped_lock lock(mutex_);
-    if (!completeness_writer_ || completeness_writer_->job_id() != job_id)
-      completeness_writer_.emplace(options_, job_id);
-    completeness_writer_->RaiseWatermark(checkpoint_id, watermark);
+    if (!completeness_writer_ || completeness_writer_->job_id() != marker.job_id)
+      completeness_writer_.emplace(options_, marker.job_id);
+    completeness_writer_->RaiseWatermark(marker);
   }
 
   std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {

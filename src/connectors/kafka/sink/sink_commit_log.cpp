@@ -44,10 +44,8 @@ ClaimedDestination SinkCommitLog::Claim(const SinkClaim& claim) {
   return {.id = GetDestinationId(), .has_rows = CheckHistory(markers, claim.history, [] {})};
 }
 
-OutgoingBatch SinkCommitLog::MakeCompletenessBatch(uint64_t checkpoint_id, int64_t watermark,
-                                                   ProducerIdentity producer) {
-  return log_.MakeBatch(GetCompletenessKey(),
-                        {{"job_id", job_id_}, {"checkpoint_id", checkpoint_id}, {"watermark", watermark}}, producer);
+OutgoingBatch SinkCommitLog::MakeCompletenessBatch(const CompletenessMarker& marker, ProducerIdentity producer) {
+  return log_.MakeBatch(GetCompletenessKey(), EncodeCompletenessMarker(marker), producer);
 }
 
 int64_t SinkCommitLog::ReadCompleteness() {

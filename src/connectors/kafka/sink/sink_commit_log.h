@@ -54,7 +54,7 @@ class SinkCommitLog {
   // As in Sink.
   ClaimedDestination Claim(const SinkClaim& claim);
   int64_t ReadCompleteness();
-  OutgoingBatch MakeCompletenessBatch(uint64_t checkpoint_id, int64_t watermark, ProducerIdentity producer);
+  OutgoingBatch MakeCompletenessBatch(const CompletenessMarker& marker, ProducerIdentity producer);
 
   // The result is final only while the caller's producer epoch for the shard is the current one.
   PublishProgress ReadProgress(const PublisherOptions& publisher);
