@@ -185,7 +185,7 @@ class JobChange {
       if (progress.table_index() != table_index) continue;
       progress.set_is_ordered(false);
       progress.set_watermark(kMinWatermark);
-      progress.clear_is_watermark_provisional();
+      progress.clear_append();
       *manifest_.add_progress() = std::move(progress);
     }
   }

@@ -14,6 +14,44 @@ bool OverlapsKeyGroups(const Message& message, KeyGroupRange key_groups) {
   return message.key_group_begin() < key_groups.end && key_groups.begin < message.key_group_end();
 }
 
+AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
+  AppendProgress progress{{stored.clock(), stored.tick_first_offset()}, stored.is_idle()};
+  if (!stored.has_table()) return progress;
+  const proto::TableProgress& table = stored.table();
+  progress.table = {{table.cut_step(), table.cut_partition_id(), table.cut_position()},
+                    table.watermark(),
+                    table.is_idle(),
+                    table.delayed_step(),
+                    table.recorded_delayed_step(),
+                    table.next_step_number()};
+  for (const auto& followed : table.followed_watermarks()) {
+    progress.table->followed_watermarks.emplace(
+        std::vector(followed.table_indexes().begin(), followed.table_indexes().end()), followed.watermark());
+  }
+  return progress;
+}
+
+void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress& stored) {
+  stored.set_clock(progress.clock.time);
+  stored.set_tick_first_offset(progress.clock.tick_first_offset);
+  stored.set_is_idle(progress.is_idle);
+  if (!progress.table) return;
+  proto::TableProgress& table = *stored.mutable_table();
+  table.set_cut_step(progress.table->cut.watermark);
+  table.set_cut_partition_id(progress.table->cut.partition_id);
+  table.set_cut_position(progress.table->cut.position);
+  table.set_watermark(progress.table->watermark);
+  table.set_is_idle(progress.table->is_idle);
+  table.set_delayed_step(progress.table->delayed_step);
+  table.set_recorded_delayed_step(progress.table->recorded_delayed_step);
+  table.set_next_step_number(progress.table->next_step_number);
+  for (const auto& [table_indexes, watermark] : progress.table->followed_watermarks) {
+    auto& followed = *table.add_followed_watermarks();
+    followed.mutable_table_indexes()->Assign(table_indexes.begin(), table_indexes.end());
+    followed.set_watermark(watermark);
+  }
+}
+
 PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
   PartitionState state{.table_index = progress.table_index(),
                        .partition_index = progress.partition_index(),
@@ -27,7 +65,8 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
                        .skipped_record_count = progress.skipped_record_count(),
                        .partial_record_count = progress.partial_record_count(),
                        .outlier_count = progress.outlier_count()};
-  state.is_watermark_provisional = progress.is_watermark_provisional();
+  state.silence_ms = progress.silence_ms();
+  if (progress.has_append()) state.append = DecodeAppendProgress(progress.append());
   return state;
 }
 
@@ -82,7 +121,8 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state) {
   progress.set_resume_token(state.resume_token);
   progress.set_position(state.position);
   progress.set_watermark(state.watermark);
-  progress.set_is_watermark_provisional(state.is_watermark_provisional);
+  progress.set_silence_ms(state.silence_ms);
+  if (state.append) EncodeAppendProgress(*state.append, *progress.mutable_append());
   progress.set_is_finished(state.is_finished);
   progress.set_row_count(state.row_count);
   progress.set_malformed_record_count(state.malformed_record_count);

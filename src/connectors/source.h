@@ -56,6 +56,7 @@ struct ReadResult {
   std::unique_ptr<RecordChunk> chunk;
   int64_t unread_byte_count = -1;  // Estimates for progress and lag; -1 if unknown.
   int64_t unread_record_count = -1;
+  Duration caught_up_age = kMaxCaughtUpAge;  // With kCaughtUp: the confirmation is at most this old.
 };
 
 // Reads one partition in order. One thread at a time may use it; readers of different partitions are independent.

@@ -23,7 +23,7 @@ Batch FlattenOrderKeys(const Batch& batch) {
   LOCKSTEP_CHECK(batch.order.positions, "a batch of {} rows has no order keys", batch.row_count);
   Batch flattened{batch.row_count, batch.columns};
   flattened.columns.insert(flattened.columns.end(),
-                           {batch.order.watermarks, batch.order.partition_ids, batch.order.positions});
+                           {batch.order.GetRanks(), batch.order.partition_ids, batch.order.positions});
   return flattened;
 }
 
@@ -145,7 +145,7 @@ class SerialOperator final : public Operator {
       PendingRows* input = FindNextInput();
       if (input == nullptr || IsAhead(watermark) || AwaitsTimerRows()) break;
       if (input == &inputs_.back()) {
-        work_count += PublishWatermark(RaiseWatermark(*input), watermark, row_budget, stamping_output);
+        work_count += ProcessWatermarkChange(*input, watermark, row_budget, stamping_output);
         input->RemoveRow();
       } else {
         work_count += ProcessNextRow(*input, stamping_output);
@@ -251,12 +251,22 @@ class SerialOperator final : public Operator {
     return work_count;
   }
 
-  Table& RaiseWatermark(const PendingRows& changes) {
-    const int64_t partition_id = changes.batch().columns[0]->data<int64_t>()[changes.row()];
-    Table& table = FindTable(partition_id);
-    table.partitions.SetWatermark(GetPartitionIndex(partition_id),
-                                  changes.batch().columns[1]->data<int64_t>()[changes.row()]);
-    return table;
+  // The columns are those of SourceStep::kWatermarkOutput.
+  size_t ProcessWatermarkChange(const PendingRows& changes, int64_t input_watermark, size_t row_budget,
+                                OperatorOutput& output) {
+    const std::vector<ColumnPtr>& columns = changes.batch().columns;
+    const auto get_field = [&](size_t column) { return columns[column]->data<int64_t>()[changes.row()]; };
+    const bool is_append_order = columns.size() > 2;
+    Table& table = FindTable(get_field(0));
+    if (is_append_order && table.partitions.partition_count() != 1) {  // The snapshot was taken in watermark order.
+      table.partitions = TableWatermark(1);
+      table.joined_partition_count = 1;
+    }
+    table.partitions.SetWatermark(GetPartitionIndex(get_field(0)), get_field(1));
+    if (!is_append_order || get_field(2) < 0) return PublishWatermark(table, input_watermark, row_budget, output);
+    table.watermark = std::max(table.watermark, get_field(1));
+    UpdateMinWatermark();
+    return computation_->ProcessScanWatermark(get_field(2), get_field(3), min_watermark_, output);
   }
 
   // With timer inputs it does nothing until `input_watermark` shows that all their due rows have arrived, and it stops

@@ -24,6 +24,11 @@ class SerialComputation {
   // `min_watermark` is the minimum over all the tables.
   virtual size_t ProcessWatermark(int table_index, int64_t watermark, int64_t min_watermark,
                                   OperatorOutput& output) = 0;
+  // Raises only the scan `scan_index`, counted from the left, which matters only if the computation tells them apart.
+  virtual size_t ProcessScanWatermark(size_t /*scan_index*/, int64_t watermark, int64_t min_watermark,
+                                      OperatorOutput& output) {
+    return ProcessWatermark(/*table_index=*/-1, watermark, min_watermark, output);
+  }
   virtual void FinishSteps(OperatorOutput& output) = 0;
 
   virtual int64_t GetOutputWatermark() const = 0;
@@ -37,6 +42,7 @@ class SerialComputation {
 
 // Returns the only instance of an operator that runs `computation`. Its ordered inputs are `row_input_count` inputs of
 // rows, and then the united SourceStep::kWatermarkOutput of the tables in `partition_counts`, which is by table index.
+// A table in append order counts as one partition.
 // Its output has order keys, so that it looks like a source to its consumers.
 //
 // The inputs `timer_input_indexes`, which ascend, instead have rows from timers, in any order and with sort keys. Each

@@ -33,8 +33,8 @@ void TruncateInputTimestamps(const LogicalNode& node, OperatorStep& step, Stream
   }
 }
 
-void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>& watermarks_by_table,
-                        OperatorStep& step) {
+void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams, OperatorStep& step) {
+  const std::map<int, StreamId>& watermarks_by_table = streams.watermarks_by_table;
   const size_t row_input_count = step.inputs.size();
   step.inputs.emplace_back();
   for (const auto& [table_index, stream] : watermarks_by_table) step.inputs.back().streams.push_back(stream);
@@ -49,10 +49,11 @@ void PlanSerialOperator(const ReplacedNode& node, const std::map<int, StreamId>&
   step.cost = node.mode == ExecutionMode::kNative ? kJoinCost : kReferenceCost;
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
-                          row_input_count, watermarks_by_table, timer_input_indexes](const OperatorContext& context) {
+                          row_input_count, watermarks_by_table, timer_input_indexes,
+                          is_append_order = streams.is_append_order](const OperatorContext& context) {
     std::map<int, int> partition_counts;
     for (const auto& [table_index, stream] : watermarks_by_table) {
-      partition_counts[table_index] = context.partition_counts.at(table_index);
+      partition_counts[table_index] = is_append_order ? 1 : context.partition_counts.at(table_index);
     }
     return CreateSerialOperator(
         is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateSerialSubtree(logical, has_native_stages),
@@ -127,7 +128,7 @@ PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams&
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
   if (IsSerialOperator(node)) {
-    PlanSerialOperator(node, streams.watermarks_by_table, step);
+    PlanSerialOperator(node, streams, step);
   } else {
     PlanShardedOperator(node, step, builder);
   }

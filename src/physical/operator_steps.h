@@ -18,6 +18,7 @@ bool IsSerialOperator(const ReplacedNode& node);
 struct OperatorStreams {
   std::vector<std::vector<StreamId>> inputs;    // For each input, or for each scan of a reference subtree.
   std::map<int, StreamId> watermarks_by_table;  // For a serial operator.
+  bool is_append_order = false;
 };
 
 // Returns the operator of any stateful node except a native aggregate, and adds the transforms that precede its

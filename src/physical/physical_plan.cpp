@@ -40,7 +40,7 @@ bool ReadsColumn(const CalcNode& calc, int column) {
 class PhysicalPlanner {
  public:
   PhysicalPlanner(PhysicalPlan& plan, const PlannerOptions& options)
-      : plan_(plan), options_(options), pipelines_(plan.logical_plan), builder_(plan.nodes) {}
+      : plan_(plan), options_(options), pipelines_(plan.logical_plan, plan.connectors), builder_(plan.nodes) {}
 
   void PlanQueries() {
     std::vector<ReplacedNode> roots;
@@ -82,6 +82,7 @@ class PhysicalPlanner {
     for (SharedOperator* shared : ordered_operators_) {
       const ReplacedNode& node = shared->node;
       if (node.depth != depth) continue;
+      operator_scans_ = IsAppendOrder(node) ? ListScanWatermarks(*node.logical) : std::vector<ScanWatermark>();
       if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
         AddAggregateRequest(*shared, groups);
         continue;
@@ -100,8 +101,12 @@ class PhysicalPlanner {
     }
   }
 
+  bool IsAppendOrder(const ReplacedNode& node) const {
+    return pipelines_.IsAppendOrder(ListScannedTables(*node.logical).begin()->first);
+  }
+
   OperatorStreams PlanOperatorStreams(const ReplacedNode& node) {
-    OperatorStreams streams;
+    OperatorStreams streams{.is_append_order = IsAppendOrder(node)};
     for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
     if (!IsSerialOperator(node)) return streams;
     for (const LogicalNode* scan : CollectScans(*node.logical)) {
@@ -183,7 +188,8 @@ class PhysicalPlanner {
     const int table_index = std::get<ScanNode>(node.operation).table->table_index;
     const bool is_ordered = feeds_state || plan_.connectors.sources.at(table_index)->IsBounded();
     return builder_.AddScan(node, options_.signature_scheme->identify_node(rows, start_checkpoint_id),
-                            pipelines_.GetPipelineIndex(table_index, is_ordered), is_ordered);
+                            pipelines_.GetPipelineIndex(table_index, is_ordered), is_ordered,
+                            feeds_state ? operator_scans_ : std::vector<ScanWatermark>());
   }
 
   std::vector<StreamId> MaterializeViews(const std::vector<StreamView>& views) {
@@ -197,6 +203,7 @@ class PhysicalPlanner {
   const PlannerOptions& options_;
   PipelineAssignment pipelines_;
   StreamBuilder builder_;
+  std::vector<ScanWatermark> operator_scans_;        // SourceStep::scans for the operator that is being planned.
   std::map<std::string, SharedOperator> operators_;  // By identity.
   std::vector<SharedOperator*> ordered_operators_;   // By first use.
 };

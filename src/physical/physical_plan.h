@@ -25,15 +25,23 @@ struct StreamId {
   auto operator<=>(const StreamId& other) const = default;
 };
 
+// What determines the watermark of one scan in append order.
+struct ScanWatermark {
+  int table_index = 0;
+  std::vector<int> followed_tables;  // While its table is idle, it follows the active ones of these.
+
+  auto operator<=>(const ScanWatermark& other) const = default;
+};
+
 // Reads one table for one pipeline.
 struct SourceStep {
   // The requested fields, with watermarks, partition ids and positions, in canonical order.
   static constexpr int kRowOutput = 0;
   // One row for each change of a partition's watermark, with the BIGINT columns (partition id, new watermark) and the
   // order key of the row or override that caused it. The end of a partition is a second change, to kMaxWatermark, after
-  // that of its last row; for an empty partition it has partition id -1 in its order key. A change can lower a
-  // watermark, to take back a provisional one, but that has no lasting effect on the minimum. Computed only if
-  // consumed.
+  // that of its last row; for an empty partition it has partition id -1 in its order key. Computed only if consumed.
+  // In append order: one row for each change of a scan's watermark, with the columns (id of its table's partition 0,
+  // least watermark of that table's scans, index in `scans` or -1 for all scans of the table, the scan's watermark).
   static constexpr int kWatermarkOutput = 1;
 
   TablePtr table;
@@ -41,6 +49,10 @@ struct SourceStep {
   // A timestamp over `fields`. nullptr if the table has none or the pipeline is not ordered.
   ExpressionPtr watermark;
   int pipeline_index = 0;
+  ExpressionPtr event_time;  // Present together with `watermark`.
+  // In append order, for an operator over several tables: its scans, from left to right. The step then reads nothing
+  // itself. It repeats the rows of the pipeline's step without `scans`, with the least watermark of these scans.
+  std::vector<ScanWatermark> scans;
 };
 
 // Runs in the task that produced its input.
@@ -96,10 +108,12 @@ struct PhysicalNode {
   std::variant<SourceStep, TransformStep, OperatorStep, SinkStep> step;
 };
 
-// The tables that meet in stateful operators, and so share a cut.
+// The tables that share a cut: in watermark order all that meet in stateful operators, and otherwise one.
 struct Pipeline {
   // False for stateless queries over unbounded tables, which wait for no cut and have no watermarks.
   bool is_ordered = true;
+  bool is_append_order = false;
+  int group_id = 0;  // Equal for pipelines in append order whose tables meet in stateful operators.
 };
 
 struct QueryReport {

@@ -36,6 +36,12 @@ class SerialSubtree final : public SerialComputation {
     return FinishStep(output);
   }
 
+  size_t ProcessScanWatermark(size_t scan_index, int64_t watermark, int64_t /*min_watermark*/,
+                              OperatorOutput& output) override {
+    scans_.at(scan_index).trace.RaiseWatermark(step_count_++, watermark);
+    return FinishStep(output);
+  }
+
   void FinishSteps(OperatorOutput& output) override { RunSteps(output); }
 
   int64_t GetOutputWatermark() const override { return GetWatermark(nodes_.back()); }

@@ -63,18 +63,28 @@ StreamView CreateStreamView(StreamId stream, std::string signature, const Schema
 }
 
 StreamView StreamBuilder::AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index,
-                                  bool is_ordered) {
+                                  bool is_ordered, const std::vector<ScanWatermark>& operator_scans) {
   const auto& scan = std::get<ScanNode>(scan_node.operation);
   const auto [entry, is_new] =
       source_node_indexes_.try_emplace({pipeline_index, scan.table->table_index}, nodes_.size());
   if (is_new) nodes_.push_back({.step = SourceStep{.table = scan.table, .pipeline_index = pipeline_index}});
   auto& source = std::get<SourceStep>(nodes_[entry->second].step);
-  if (is_new && is_ordered && scan.table->watermark) source.watermark = BindToFields(scan.table->watermark, source);
+  if (is_new && is_ordered && scan.table->watermark) {
+    source.watermark = BindToFields(scan.table->watermark, source);
+    source.event_time = BindToFields(scan.table->event_time, source);
+  }
 
   StreamView view{{entry->second, SourceStep::kRowOutput}, std::move(signature)};
   for (size_t index = 0; index < scan.fields.size(); ++index) {
     view.projections.push_back(AddField(source, scan.fields[index], scan_node.schema[index].type));
   }
+  if (operator_scans.empty()) return view;
+  const auto [repeated, is_first] =
+      repeated_source_indexes_.try_emplace({entry->second, operator_scans}, nodes_.size());
+  SourceStep copy = source;
+  copy.scans = operator_scans;
+  (is_first ? nodes_.emplace_back() : nodes_[repeated->second]).step = std::move(copy);
+  view.stream.node_index = repeated->second;
   return view;
 }
 
@@ -153,6 +163,12 @@ void StreamBuilder::Finish() {
     const auto& source = std::get<SourceStep>(nodes_[node_index].step);
     nodes_[node_index].description =
         fmt::format("Read {} ({})", source.table->name, fmt::join(MapFields(source, FormatFieldName), ", "));
+  }
+  for (const auto& [key, node_index] : repeated_source_indexes_) {
+    auto& source = std::get<SourceStep>(nodes_[node_index].step);
+    source.fields = std::get<SourceStep>(nodes_[key.first].step).fields;
+    nodes_[node_index].description =
+        fmt::format("Repeat {} with the least watermark of {} scans", source.table->name, source.scans.size());
   }
   for (const auto& [key, shared] : filters_) {
     PhysicalNode& node = nodes_[shared.output.node_index];

@@ -29,7 +29,8 @@ class StreamBuilder {
   explicit StreamBuilder(std::vector<PhysicalNode>& nodes) : nodes_(nodes) {}
 
   // Adds the scan's fields to the source of its table in the pipeline. `signature` is that of the table's rows.
-  StreamView AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index, bool is_ordered);
+  StreamView AddScan(const LogicalNode& scan_node, std::string signature, int pipeline_index, bool is_ordered,
+                     const std::vector<ScanWatermark>& operator_scans);
 
   // The signatures are those of the logical input and result. The calc is evaluated at once if it can fail.
   StreamView ApplyCalc(StreamView view, const CalcNode& calc, const std::string& input_signature,
@@ -63,6 +64,8 @@ class StreamBuilder {
 
   std::vector<PhysicalNode>& nodes_;
   std::map<std::pair<int, int>, int> source_node_indexes_;  // By pipeline index and table index.
+  // The SourceSteps with `scans`, by the index of the step that reads their table.
+  std::map<std::pair<int, std::vector<ScanWatermark>>, int> repeated_source_indexes_;
   std::map<std::pair<StreamId, std::string>, StreamId> transforms_;
   std::map<std::pair<StreamId, std::string>, SharedFilter> filters_;
 };

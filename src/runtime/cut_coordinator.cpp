@@ -49,22 +49,25 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
                  .fires_windows = !is_blocked,
                  .is_checkpoint = checkpoint_request_.has_value(),
                  .rewrites_all_blocks = checkpoint_request_.value_or(false),
-                 .is_final = !report.Has(EpochReport::kIsUnfinished),
-                 .table_watermarks = report.table_watermarks};
+                 .is_final = !report.Has(EpochReport::kIsUnfinished)};
   bool has_ended = true;
+  bool has_progress = false;
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {
     const PipelineReport& reported = report.pipelines[index];
     PipelinePlan& pipeline = plan.pipelines[index];
     const bool is_stuck = reported.max_cut <= pipeline.cut && report.Has(EpochReport::kHasRowsAtCut);
     pipeline.cut = std::max(pipeline.cut, reported.max_cut);
-    pipeline.claimed_watermark = reported.min_claimed_watermark;
+    pipeline.clocks = reported.clocks;
+    pipeline.delayed_step = reported.delayed_step;
     if (report.Has(EpochReport::kHasIdlePartition)) {
       pipeline.idle_watermark = ChooseIdleWatermark(reported, is_stuck);
     }
+    const PipelinePlan& last = last_pipelines_[index];
+    has_progress |= pipeline.cut != last.cut || pipeline.idle_watermark != last.idle_watermark ||
+                    pipeline.clocks.settled != last.clocks.settled || pipeline.delayed_step != last.delayed_step;
     has_ended &= pipeline.cut == kLastOrderKey;
   }
 
-  const bool has_progress = plan.pipelines != last_pipelines_;
   const bool is_urgent =
       plan.is_checkpoint || (plan.fires_windows && report.Has(EpochReport::kHasDueWork)) ||
       (plan.consumes_input && ((report.Has(EpochReport::kHasBacklog) && has_progress) ||
@@ -83,6 +86,12 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
   next_epoch_time_ = now + current_interval_;
   last_pipelines_ = plan.pipelines;
   checkpoint_request_.reset();
+  for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {
+    const std::vector<StepSummary>& steps = report.pipelines[index].steps;
+    PipelinePlan& pipeline = plan.pipelines[index];
+    pipeline.steps.assign(steps.begin(),
+                          std::ranges::upper_bound(steps, pipeline.cut.watermark, {}, &StepSummary::step));
+  }
   return plan;
 }
 

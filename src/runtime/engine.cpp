@@ -6,6 +6,7 @@
 #include "runtime/cut_coordinator.h"
 #include "runtime/execution/epoch_executor.h"
 #include "runtime/input/pipeline_input.h"
+#include "runtime/input/step_merger.h"
 
 namespace lockstep {
 namespace {
@@ -144,6 +145,7 @@ class EpochProtocol {
                                                            options_.node_index, partitions, limits, scheduler_,
                                                            environment_));
     }
+    step_mergers_ = StepMerger::CreateAll(graph_, partitions, options_.node_index);
   }
 
   // Waits for reads only if nothing else wants an epoch, and for at most one epoch interval.
@@ -177,6 +179,7 @@ class EpochProtocol {
       return;
     }
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
+    for (const StepMerger& merger : step_mergers_) merger.AlignCuts(report);
     if (std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
       StartEpoch(*plan);
     } else {
@@ -190,10 +193,18 @@ class EpochProtocol {
     child_report_count_ = 0;
     has_reported_ = false;
     report_deadline_ = scheduler_.GetTime() + coordinator_.epoch_interval();
-    EpochInput input;
+    EpochInput input{.watermarks = std::vector(graph_.plan().nodes.size(), kMinWatermark)};
+    std::vector<int64_t> cut_ranks;
     for (const auto& pipeline : pipelines_) {
-      input.watermarks.push_back(pipeline->ApplyPlan(plan, input.tables));
+      cut_ranks.push_back(pipeline->ApplyPlan(plan, input.tables));
       if (plan.is_checkpoint) pipeline->AddPartitionStates(input.partition_states);
+    }
+    for (const int source_index : graph_.source_indexes()) {
+      input.watermarks[source_index] = cut_ranks[graph_.GetStep<SourceStep>(source_index).pipeline_index];
+    }
+    for (StepMerger& merger : step_mergers_) {
+      merger.ApplyPlan(plan, input.tables, input.watermarks);
+      merger.AddProgress(input.partition_states);
     }
     executor_.StartEpoch(plan, std::move(input));
   }
@@ -210,6 +221,7 @@ class EpochProtocol {
   CutCoordinator coordinator_;
   std::vector<std::unique_ptr<PipelineInput>> pipelines_;
   std::optional<PipelineInput::Limits> pending_input_limits_;
+  std::vector<StepMerger> step_mergers_;
   bool are_pipelines_open_ = false;
   int restoring_task_count_ = 0;
 

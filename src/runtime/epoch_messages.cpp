@@ -9,40 +9,85 @@ namespace {
 constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires_windows, &EpochPlan::is_checkpoint,
                                    &EpochPlan::rewrites_all_blocks, &EpochPlan::is_final};
 
-void WriteTableWatermarks(const TableWatermarks& watermarks, ByteWriter& writer) {
-  for (const auto& [source_index, watermark] : watermarks) {
-    writer.Write(source_index);
-    writer.Write(watermark);
-  }
+// Bounds the size of reports and plans on sparse input.
+constexpr size_t kMaxStepCount = 32768;
+
+template <typename Report>
+auto TieReportFields(Report& report) {
+  return std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark, report.clocks,
+                  report.caught_up_age);
 }
 
-// They fill the rest of the frame.
-TableWatermarks ReadTableWatermarks(ByteReader& reader) {
-  TableWatermarks watermarks;
-  while (!reader.remaining().empty()) {
-    const int source_index = reader.Read<int>();
-    watermarks[source_index] = reader.Read<int64_t>();
+template <typename Plan>
+auto TiePlanFields(Plan& plan) {
+  return std::tie(plan.cut, plan.idle_watermark, plan.clocks, plan.delayed_step);
+}
+
+template <typename Fields>
+void WritePipeline(const Fields& fields, const std::vector<StepSummary>& steps, ByteWriter& writer) {
+  std::apply([&](const auto&... field) { (writer.Write(field), ...); }, fields);
+  writer.WriteVarint(steps.size());
+  for (const StepSummary& step : steps) writer.Write(step);
+}
+
+template <typename Fields>
+void ReadPipeline(ByteReader& reader, const Fields& fields, std::vector<StepSummary>& steps) {
+  std::apply([&]<typename... Field>(Field&... field) { ((field = reader.Read<Field>()), ...); }, fields);
+  for (uint64_t count = reader.ReadVarint(); count > 0; --count) steps.push_back(reader.Read<StepSummary>());
+}
+
+// A summary holds until the next one of its list.
+std::vector<StepSummary> MergeSteps(const std::vector<StepSummary>& left, const std::vector<StepSummary>& right,
+                                    int64_t max_step) {
+  if (left.empty()) return right;
+  LOCKSTEP_CHECK(left.front().step == right.at(0).step, "two reports begin at steps {} and {}", left.front().step,
+                 right.front().step);
+  std::vector<StepSummary> merged;
+  for (auto next_left = left.begin(), next_right = right.begin();
+       next_left != left.end() || next_right != right.end();) {
+    const int64_t step = std::min(next_left == left.end() ? kMaxWatermark : next_left->step,
+                                  next_right == right.end() ? kMaxWatermark : next_right->step);
+    if (step > max_step) break;
+    bool has_rows = false;
+    if (next_left != left.end() && next_left->step == step) has_rows |= next_left++->has_rows;
+    if (next_right != right.end() && next_right->step == step) has_rows |= next_right++->has_rows;
+    const StepSummary& first = next_left[-1];
+    const StepSummary& second = next_right[-1];
+    merged.push_back({step, std::min(first.min_active_watermark, second.min_active_watermark),
+                      std::max(first.max_watermark, second.max_watermark),
+                      first.has_active_partition || second.has_active_partition, has_rows,
+                      first.has_ended && second.has_ended});
   }
-  return watermarks;
+  return merged;
+}
+
+void MergePipeline(const PipelineReport& added, PipelineReport& own) {
+  own.max_cut = std::min(own.max_cut, added.max_cut);
+  own.min_active_watermark = std::min(own.min_active_watermark, added.min_active_watermark);
+  own.max_idle_watermark = std::max(own.max_idle_watermark, added.max_idle_watermark);
+  own.caught_up_age = std::max(own.caught_up_age, added.caught_up_age);
+  own.clocks.latest = std::max(own.clocks.latest, added.clocks.latest);
+  std::ranges::transform(own.clocks.settled, added.clocks.settled, own.clocks.settled.begin(), std::ranges::max);
+  own.steps = MergeSteps(own.steps, added.steps, own.max_cut.watermark);
 }
 
 }  // namespace
 
-void EpochReport::LowerTableWatermark(int source_index, int64_t watermark) {
-  int64_t& minimum = table_watermarks.try_emplace(source_index, watermark).first->second;
-  minimum = std::min(minimum, watermark);
+int64_t TableClocks::GetSettledClock(Duration caught_up_age) const {
+  if (caught_up_age > kSampleInterval * (std::ssize(settled) - 1)) return kNoClock;
+  return settled[(std::max(caught_up_age, Duration{}) + kSampleInterval - Duration{1}) / kSampleInterval];
 }
 
 void EpochReport::Merge(const EpochReport& other) {
   flags |= other.flags;
-  for (const auto& [source_index, watermark] : other.table_watermarks) LowerTableWatermark(source_index, watermark);
   pipelines.resize(other.pipelines.size());
   for (size_t index = 0; index < pipelines.size(); ++index) {
     PipelineReport& own = pipelines[index];
-    const PipelineReport& added = other.pipelines[index];
-    own = {std::min(own.max_cut, added.max_cut), std::min(own.min_active_watermark, added.min_active_watermark),
-           std::max(own.max_idle_watermark, added.max_idle_watermark),
-           std::min(own.min_claimed_watermark, added.min_claimed_watermark)};
+    MergePipeline(other.pipelines[index], own);
+    if (own.steps.size() <= kMaxStepCount) continue;
+    own.max_cut = {own.steps[kMaxStepCount].step};
+    own.steps.resize(kMaxStepCount);
+    flags |= kHasBacklog;
   }
 }
 
@@ -51,15 +96,13 @@ std::string EpochReport::Serialize() const {
   ByteWriter writer(frame);
   writer.Write(FrameKind::kReport);
   writer.Write(flags);
-  for (const PipelineReport& pipeline : pipelines) writer.Write(pipeline);
-  WriteTableWatermarks(table_watermarks, writer);
+  for (const PipelineReport& pipeline : pipelines) WritePipeline(TieReportFields(pipeline), pipeline.steps, writer);
   return frame;
 }
 
 EpochReport EpochReport::Parse(ByteReader& reader, size_t pipeline_count) {
   EpochReport report{.pipelines = std::vector<PipelineReport>(pipeline_count), .flags = reader.Read<uint8_t>()};
-  for (PipelineReport& pipeline : report.pipelines) pipeline = reader.Read<PipelineReport>();
-  report.table_watermarks = ReadTableWatermarks(reader);
+  for (PipelineReport& pipeline : report.pipelines) ReadPipeline(reader, TieReportFields(pipeline), pipeline.steps);
   return report;
 }
 
@@ -68,16 +111,14 @@ std::string EpochPlan::Serialize() const {
   ByteWriter writer(frame);
   writer.Write(FrameKind::kPlan);
   for (const auto flag : kPlanFlags) writer.Write<uint8_t>(this->*flag);
-  for (const PipelinePlan& pipeline : pipelines) writer.Write(pipeline);
-  WriteTableWatermarks(table_watermarks, writer);
+  for (const PipelinePlan& pipeline : pipelines) WritePipeline(TiePlanFields(pipeline), pipeline.steps, writer);
   return frame;
 }
 
 EpochPlan EpochPlan::Parse(ByteReader& reader, size_t pipeline_count) {
   EpochPlan plan{.pipelines = std::vector<PipelinePlan>(pipeline_count)};
   for (const auto flag : kPlanFlags) plan.*flag = reader.Read<uint8_t>() != 0;
-  for (PipelinePlan& pipeline : plan.pipelines) pipeline = reader.Read<PipelinePlan>();
-  plan.table_watermarks = ReadTableWatermarks(reader);
+  for (PipelinePlan& pipeline : plan.pipelines) ReadPipeline(reader, TiePlanFields(pipeline), pipeline.steps);
   return plan;
 }
 

@@ -1,17 +1,21 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <map>
 #include <string>
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/environment.h"
 #include "types/order_key.h"
 
 namespace lockstep {
 
 inline constexpr OrderKey kFirstOrderKey{};
 inline constexpr OrderKey kLastOrderKey{kMaxWatermark, kMaxWatermark, 0};
+
+// The least cut that is above every row with this watermark or step. It does not end the step.
+constexpr OrderKey MakeCutAfter(int64_t rank) { return {rank, kMaxWatermark, 0}; }
 
 // The first byte of every frame between engines.
 enum class FrameKind : uint8_t {
@@ -30,15 +34,50 @@ struct HopId {
   auto operator<=>(const HopId& other) const = default;
 };
 
-// The minimum of a table's partition watermarks after the previous cut, by the index of its SourceStep. Only for tables
-// whose watermark changes an operator consumes.
-using TableWatermarks = std::map<int, int64_t>;
+// Some partitions of a table in append order, at the end of one step.
+struct StepSummary {
+  int64_t step = 0;
+  int64_t min_active_watermark = kMaxWatermark;
+  int64_t max_watermark = kMinWatermark;
+  bool has_active_partition = false;
+  bool has_rows = false;          // In this step, above the last cut.
+  bool has_ended = false;         // No later step exists.
+  std::array<char, 5> padding{};  // Frames hold its bytes.
+
+  bool IsIdle() const { return !has_active_partition && !has_ended; }
+  int64_t GetWatermark() const {
+    if (has_ended) return kMaxWatermark;
+    return has_active_partition ? min_active_watermark : max_watermark;
+  }
+};
+
+// The greatest clock of a table's records, now and in the recent past.
+struct TableClocks {
+  static constexpr int64_t kNoClock = kMinWatermark;
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds(200);
+
+  TableClocks() { settled.fill(kNoClock); }
+
+  // Returns the clock that no punctual record can precede if it was unreadable `caught_up_age` ago, or kNoClock.
+  int64_t GetSettledClock(Duration caught_up_age) const;
+
+  int64_t latest = kNoClock;
+  // Element i covers the records that were readable the maximum append delay plus i sample intervals ago.
+  std::array<int64_t, 12> settled{};
+};
 
 struct PipelineReport {
   OrderKey max_cut = kLastOrderKey;  // Every row below it is buffered, and they are not too many for one epoch.
+
+  // For watermark order.
   int64_t min_active_watermark = kMaxWatermark;  // Over the partitions that are neither idle nor finished.
   int64_t max_idle_watermark = kMinWatermark;
-  int64_t min_claimed_watermark = kMaxWatermark;  // Over all partitions, taking unconfirmed jumps at face value.
+
+  // For append order. `steps` has the last cut's step, and every step up to that of `max_cut` that changes something.
+  std::vector<StepSummary> steps;
+  TableClocks clocks;
+  Duration caught_up_age{};              // The greatest PartitionInput::GetCaughtUpAge.
+  int64_t delayed_step = kMinWatermark;  // Set on node 0, by StepMerger::AlignCuts.
 };
 
 // Says that a subtree of nodes is ready for the next epoch.
@@ -56,21 +95,19 @@ struct EpochReport {
 
   std::vector<PipelineReport> pipelines;
   uint8_t flags = 0;  // Each is set if it holds for any node.
-  TableWatermarks table_watermarks;
 
   bool Has(Flag flag) const { return (flags & flag) != 0; }
-  void LowerTableWatermark(int source_index, int64_t watermark);
   void Merge(const EpochReport& other);
   std::string Serialize() const;
   static EpochReport Parse(ByteReader& reader, size_t pipeline_count);
 };
 
 struct PipelinePlan {
-  OrderKey cut = kFirstOrderKey;              // The epoch has the rows from the previous cut up to this one.
-  int64_t idle_watermark = kMinWatermark;     // Idle partitions advance to it.
-  int64_t claimed_watermark = kMinWatermark;  // The cluster's PipelineReport::min_claimed_watermark.
-
-  bool operator==(const PipelinePlan& other) const = default;
+  OrderKey cut = kFirstOrderKey;           // The epoch has the rows from the previous cut up to this one.
+  int64_t idle_watermark = kMinWatermark;  // Idle partitions advance to it.
+  std::vector<StepSummary> steps;          // From the previous cut's step up to that of `cut`.
+  TableClocks clocks;
+  int64_t delayed_step = kMinWatermark;  // What follows `cut` is merged with other tables at this step or later.
 };
 
 // Starts the next epoch on every node.
@@ -81,7 +118,6 @@ struct EpochPlan {
   bool is_checkpoint = false;
   bool rewrites_all_blocks = false;
   bool is_final = false;
-  TableWatermarks table_watermarks;
 
   std::string Serialize() const;
   static EpochPlan Parse(ByteReader& reader, size_t pipeline_count);

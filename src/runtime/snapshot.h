@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,29 @@
 
 namespace lockstep {
 
+struct PartitionClock {
+  int64_t time = kMinClock;
+  int64_t tick_first_offset = -1;  // Of the partition's first record in the tick of `time`; -1 before any record.
+};
+
+// How far a table in append order has been consumed.
+struct TableProgress {
+  OrderKey cut;
+  int64_t watermark = kMinWatermark;
+  bool is_idle = false;
+  int64_t delayed_step = kMinWatermark;           // See WatermarkOverride::Kind::kPassTable.
+  int64_t recorded_delayed_step = kMinWatermark;  // Of the last such override.
+  int64_t next_step_number = 0;
+  // By ScanWatermark::followed_tables: how far those tables have raised the table's scans while it was idle.
+  std::map<std::vector<int>, int64_t> followed_watermarks;
+};
+
+struct AppendProgress {
+  PartitionClock clock;
+  bool is_idle = false;
+  std::optional<TableProgress> table;  // Only in partition 0.
+};
+
 // How far one pipeline has consumed one partition.
 struct PartitionState {
   int table_index = 0;
@@ -21,8 +46,8 @@ struct PartitionState {
   int64_t position = 0;  // Rows at lower positions have taken effect.
   int64_t watermark = kMinWatermark;
   bool is_finished = false;
-  // The row just before `position` raised the watermark, and later rows may still show that it is an outlier.
-  bool is_watermark_provisional = false;
+  int64_t silence_ms = 0;                // The time without records that counts toward the idle timeout.
+  std::optional<AppendProgress> append;  // Only in append order.
   // Totals since the job began.
   uint64_t row_count = 0;
   uint64_t malformed_record_count = 0;
@@ -37,6 +62,15 @@ struct PartitionState {
     if (record.kind == kPartial) partial_record_count += record.record_count;
   }
 };
+
+// Returns nullptr if `partitions` have not been read in append order.
+inline const TableProgress* FindTableProgress(const std::vector<PartitionState>& partitions, int table_index) {
+  for (const PartitionState& state : partitions) {
+    if (state.table_index == table_index && state.is_ordered && state.append && state.append->table)
+      return &*state.append->table;
+  }
+  return nullptr;
+}
 
 struct SnapshotBlock {
   uint64_t block_id = 0;  // Unique within the node's attempt, and tied to one content.

@@ -82,7 +82,7 @@ void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
   epoch.start_time = scheduler_.GetTime();
   epoch.snapshot.partitions = std::move(input.partition_states);
   for (const int source_index : graph_.source_indexes()) {
-    epoch.output_watermarks[source_index] = input.watermarks[graph_.GetStep<SourceStep>(source_index).pipeline_index];
+    epoch.output_watermarks[source_index] = input.watermarks[source_index];
     spans_[source_index].Advance(epoch.output_watermarks[source_index]);
   }
   epoch.spans = spans_;
@@ -94,7 +94,9 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
   const StreamId watermark_stream{source_index, SourceStep::kWatermarkOutput};
   epoch.collector->AddInputEvents(table, graph_.IsConsumed(watermark_stream));
   metrics_.malformed_record_count += table.malformed_records.size();
-  for (const ChunkSlice& slice : table.slices) metrics_.input_row_count += slice.end - slice.begin;
+  if (graph_.GetStep<SourceStep>(source_index).scans.empty()) {
+    for (const ChunkSlice& slice : table.slices) metrics_.input_row_count += slice.end - slice.begin;
+  }
   for (const WatermarkOverride& watermark_override : table.overrides) {
     if (watermark_override.kind != WatermarkOverride::Kind::kOutlier) continue;
     std::vector<WatermarkOverride>& outliers = metrics_.recent_outliers;

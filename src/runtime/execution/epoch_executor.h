@@ -16,7 +16,7 @@ namespace lockstep {
 // What the sources contribute to one epoch on one node.
 struct EpochInput {
   std::map<int, TableEpoch> tables;              // By the index of their SourceStep.
-  std::vector<int64_t> watermarks;               // By pipeline index.
+  std::vector<int64_t> watermarks;               // Likewise.
   std::vector<PartitionState> partition_states;  // Only for a checkpoint.
 };
 

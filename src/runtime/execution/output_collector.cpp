@@ -105,12 +105,19 @@ void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_o
   for (const WatermarkOverride& added : table.overrides) {
     if (added.kind == WatermarkOverride::Kind::kOutlier) {
       AppendAuditLine("outlier", added.partition_id, added.position, fmt::format(R"("watermark":{})", added.watermark));
-      if (plan_.connectors.sources.at(GetTableIndex(added.partition_id))->HasDeterministicOutliers()) continue;
+      if (table.is_append_order ||
+          plan_.connectors.sources.at(GetTableIndex(added.partition_id))->HasDeterministicOutliers())
+        continue;
     }
     const auto [last, is_first] = last_override_indexes_.try_emplace(added.partition_id, overrides_.size());
-    if (!is_first && !keeps_every_override && overrides_[last->second].position == added.position &&
-        overrides_[last->second].kind == added.kind) {
-      overrides_[last->second] = added;
+    WatermarkOverride* previous =
+        !is_first && overrides_[last->second].kind == added.kind ? &overrides_[last->second] : nullptr;
+    if (previous != nullptr && added.kind == WatermarkOverride::Kind::kAdvance && !keeps_every_override &&
+        previous->position == added.position) {
+      *previous = added;
+    } else if (previous != nullptr && added.kind == WatermarkOverride::Kind::kIgnoreTimestamps &&
+               GetOffset(previous->position) + previous->offset_count == GetOffset(added.position)) {
+      previous->offset_count += added.offset_count;
     } else {
       last->second = overrides_.size();
       overrides_.push_back(added);

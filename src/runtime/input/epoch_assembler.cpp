@@ -6,9 +6,37 @@
 #include "runtime/row_runs.h"
 
 namespace lockstep {
+namespace {
+
+bool IsAppendOrder(const ChunkSlice& slice) { return slice.chunk->rows.order.watermarks == nullptr; }
+
+// In append order each slice is a run of the canonical order, so only the slices are sorted.
+Batch AssembleRuns(std::span<const ChunkSlice> slices) {
+  std::vector<const ChunkSlice*> runs;
+  runs.reserve(slices.size());
+  for (const ChunkSlice& slice : slices) runs.push_back(&slice);
+  std::ranges::stable_sort(runs, {}, &ChunkSlice::step_number);
+  std::vector<BatchSlice> batch_slices;
+  batch_slices.reserve(runs.size());
+  for (const ChunkSlice* run : runs) batch_slices.push_back({&run->chunk->rows, run->begin, run->end});
+  Batch rows = ConcatenateSlices(batch_slices);
+  const auto make_column = [&](int64_t ChunkSlice::* member) {
+    auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
+    int64_t* values = column->mutable_data<int64_t>();
+    for (const ChunkSlice* run : runs) values = std::fill_n(values, run->end - run->begin, run->*member);
+    return column;
+  };
+  rows.order.watermarks = make_column(&ChunkSlice::watermark);
+  rows.order.partition_ids = make_column(&ChunkSlice::partition_id);
+  rows.order.step_numbers = make_column(&ChunkSlice::step_number);
+  return rows;
+}
+
+}  // namespace
 
 Batch AssembleRows(std::span<const ChunkSlice> slices) {
   if (slices.empty()) return {};
+  if (IsAppendOrder(slices.front())) return AssembleRuns(slices);
   std::vector<BatchSlice> batch_slices;
   batch_slices.reserve(slices.size());
   for (const ChunkSlice& slice : slices) batch_slices.push_back({&slice.chunk->rows, slice.begin, slice.end});
@@ -35,7 +63,7 @@ Batch AssembleRows(std::span<const ChunkSlice> slices) {
 void AssembleSmallBatches(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume) {
   // Successive batches then mostly belong to the same windows.
   std::ranges::stable_sort(slices, {}, [](const ChunkSlice& slice) {
-    return slice.chunk->rows.order.watermarks->data<int64_t>()[slice.begin];
+    return IsAppendOrder(slice) ? slice.step_number : slice.chunk->rows.order.watermarks->data<int64_t>()[slice.begin];
   });
   const auto count_rows = [](const ChunkSlice& slice) { return slice.end - slice.begin; };
   ForEachRun(slices, count_rows, [&](std::span<ChunkSlice> run) {
@@ -54,8 +82,14 @@ Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes) {
   const auto make_order_column = [&](int64_t OrderKey::* member) {
     return make_column([member](const WatermarkChange& change) { return change.cause.*member; });
   };
+  std::vector<ColumnPtr> columns = {make_column(&WatermarkChange::partition_id),
+                                    make_column(&WatermarkChange::watermark)};
+  if (!changes.empty() && changes.front().scan_index) {
+    columns.push_back(make_column([](const WatermarkChange& change) { return *change.scan_index; }));
+    columns.push_back(make_column(&WatermarkChange::scan_watermark));
+  }
   return {.row_count = changes.size(),
-          .columns = {make_column(&WatermarkChange::partition_id), make_column(&WatermarkChange::watermark)},
+          .columns = std::move(columns),
           .order = {make_order_column(&OrderKey::watermark), make_order_column(&OrderKey::partition_id),
                     make_order_column(&OrderKey::position)}};
 }

@@ -7,34 +7,29 @@ constexpr size_t kReadSize = 128 << 10;
 
 }  // namespace
 
-Lookahead::Lookahead(const TableReading& table, const PartitionBuffer& buffer, ReaderOpener open_reader,
+Lookahead::Lookahead(const TableScanState& table, const WatermarkOrderBuffer& buffer, ReaderOpener open_reader,
                      TaskScheduler& scheduler, Task on_change)
     : table_(table),
       start_(buffer.GetLookaheadPosition()),
-      first_position_(buffer.suspect()->position + 1),
+      first_position_(buffer.candidate()->position + 1),
       open_reader_(std::move(open_reader)),
       scheduler_(scheduler),
       on_change_(std::move(on_change)),
-      evidence_(*buffer.suspect(), table.buffer_options.outlier_threshold_ms),
-      last_row_time_(scheduler.GetTime()) {}
+      window_(*buffer.candidate(), table.watermark_options.outlier_threshold_ms) {}
 
-bool Lookahead::WasCaughtUpAt(Duration time) const {
-  return empty_scan_time_ && *empty_scan_time_ - time >= kMaxCaughtUpAge;
-}
-
-Verdict Lookahead::Judge(const Suspect& suspect) {
-  const Verdict verdict = evidence_.Judge(suspect);
-  if (verdict != Verdict::kAccepted && verdict != Verdict::kOutlier && is_readable_ && !is_running_) {
-    StartScan(suspect.row_number + OutlierEvidence::kLookaheadRowCount - last_row_number());
+Classification Lookahead::Classify(const OutlierCandidate& candidate) {
+  const Classification classification = window_.Classify(candidate);
+  if (classification == Classification::kNeedsMoreRows && is_readable_ && !is_running_) {
+    StartScan(candidate.row_number + LookaheadWindow::kLookaheadRowCount - last_row_number());
   }
-  return verdict;
+  return classification;
 }
 
 void Lookahead::StartScan(int64_t row_count) {
   is_readable_ = false;
   is_running_ = true;
-  scheduler_.Schedule(0, [this, row_count, start_time = scheduler_.GetTime()](int worker_index) -> Task {
-    Scan scan{start_time};
+  scheduler_.Schedule(0, [this, row_count](int worker_index) -> Task {
+    Scan scan;
     ReadRows(row_count, worker_index, scan);
     return [this, scan = std::move(scan)] { FinishScan(scan); };
   });
@@ -47,7 +42,7 @@ void Lookahead::ReadRows(int64_t row_count, int worker_index, Scan& scan) {
       if (!is_closing_) on_change_();
     });
   }
-  while (std::ssize(scan.proposals) < row_count) {
+  while (std::ssize(scan.rows) < row_count) {
     const ReadResult result = reader_->Read(kReadSize);
     scan.status = result.status;
     if (result.status != ReadStatus::kData) return;
@@ -59,7 +54,7 @@ void Lookahead::ReadRows(int64_t row_count, int worker_index, Scan& scan) {
     }
     for (size_t row = 0; row < chunk.rows.row_count; ++row) {
       if (chunk.rows.order.positions->data<int64_t>()[row] >= first_position_) {
-        scan.proposals.push_back(chunk.watermarks->data<int64_t>()[row]);
+        scan.rows.push_back({chunk.watermarks->data<int64_t>()[row], chunk.event_times->data<int64_t>()[row]});
       }
     }
   }
@@ -69,11 +64,8 @@ void Lookahead::FinishScan(const Scan& scan) {
   is_running_ = false;
   if (is_closing_) return Close();
   is_readable_ |= scan.status == ReadStatus::kData;
-  is_caught_up_ = scan.status == ReadStatus::kCaughtUp;
-  empty_scan_time_ = is_caught_up_ && scan.proposals.empty() ? std::optional(scan.start_time) : std::nullopt;
-  if (!scan.proposals.empty()) last_row_time_ = scheduler_.GetTime();
-  evidence_.AddRows(scan.proposals);
-  if (scan.status == ReadStatus::kFinished) evidence_.MarkFinished();
+  window_.AddRows(scan.rows);
+  if (scan.status == ReadStatus::kFinished) window_.MarkFinished();
   on_change_();
 }
 

@@ -1,14 +1,11 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "runtime/epoch_messages.h"
-#include "runtime/input/outlier_evidence.h"
 #include "runtime/input/table_decoder.h"
 #include "runtime/snapshot.h"
 
@@ -22,6 +19,10 @@ struct ChunkSlice {
   int64_t partition_id = 0;
   size_t begin = 0;
   size_t end = 0;
+  // In append order all rows of a slice share these, and the chunk has no RowOrder::watermarks.
+  int64_t step = 0;
+  int64_t step_number = 0;
+  int64_t watermark = kMinWatermark;
 };
 
 // A row of SourceStep::kWatermarkOutput.
@@ -29,111 +30,66 @@ struct WatermarkChange {
   OrderKey cause;
   int64_t partition_id = 0;
   int64_t watermark = 0;
+  std::optional<int64_t> scan_index;  // This and the next are only for append order.
+  int64_t scan_watermark = 0;
 };
 
-// What one table contributes to one epoch on one node.
+// What one SourceStep contributes to one epoch on one node.
 struct TableEpoch {
   std::vector<ChunkSlice> slices;  // By partition and position.
   std::vector<WatermarkChange> watermark_changes;
   std::vector<WatermarkOverride> overrides;  // With every outlier, also one that the records alone determine.
   std::vector<std::pair<int64_t, MalformedRecord>> malformed_records;  // With their partition ids.
+  bool is_append_order = false;                                        // The records then determine all outliers.
 };
 
-// The decoded rows of one partition that no cut has passed yet. It gives each row its order key ("stamps" it), and
-// stops at a suspect until it is told the verdict. Not thread-safe.
+// The decoded rows of one partition that no cut has passed yet. A subclass assigns their order keys. Not thread-safe.
 class PartitionBuffer {
  public:
-  struct Options {
-    int64_t outlier_threshold_ms = 0;  // 0 if no row is a suspect.
-    bool reports_watermark_changes = false;
-    bool is_bounded = false;
-  };
-
-  // `replayed_overrides` are in the order in which they take effect, and must outlive the buffer.
-  PartitionBuffer(PartitionState state, Options options, std::span<const WatermarkOverride> replayed_overrides = {});
+  virtual ~PartitionBuffer() = default;
 
   int64_t partition_id() const { return partition_id_; }
   size_t row_count() const { return row_count_; }
   size_t byte_size() const { return byte_size_; }
-  int64_t next_row_number() const { return next_row_number_; }
-  int64_t watermark() const { return watermark_; }  // After the last stamped row.
-  bool IsEmpty() const { return chunks_.empty() && overrides_.empty(); }
-  bool IsFullyStamped() const { return is_input_finished_ && !suspect_; }
-
-  // Whether Consume has something to do even if no row is below the cut.
-  bool NeedsCut() const;
+  int64_t watermark() const { return watermark_; }  // After the last row that has an order key.
 
   // Chunks must come in order. Throws the chunk's error.
   void AppendChunk(std::shared_ptr<DecodedChunk> chunk);
-  void MarkFinished();
+  virtual void MarkFinished() = 0;
 
-  // Raises the watermark after all rows so far. There must be no suspect.
-  void AdvanceWatermark(int64_t watermark);
+  // The time in milliseconds that ranks the next row: the watermark or the clock.
+  virtual int64_t GetOrderTime() const = 0;
 
-  // The row at which stamping has stopped, and where to read the rows after it.
-  const std::optional<Suspect>& suspect() const { return suspect_; }
-  ReadPosition GetLookaheadPosition() const;
+  // Whether Consume has something to do even if no row is below the cut.
+  virtual bool NeedsCut() const = 0;
 
-  // Stamps the suspect and raises the watermark, but no row after it, so that the verdict can still go either way.
-  void AcceptProvisionally();
-  bool is_provisional() const { return is_provisional_; }
+  // The least order key that is not assigned yet, and the least that is not consumed yet.
+  virtual OrderKey GetFrontier() const = 0;
+  virtual OrderKey GetHead() const = 0;
 
-  // Both resume stamping. No order key that RejectSuspect gives is below `cut`, and it does not take back the
-  // `table_watermark` that an operator may have acted on.
-  void AcceptSuspect();
-  void RejectSuspect(const OrderKey& cut, int64_t table_watermark);
-
-  // The least order key that is not stamped yet, and the least that is not consumed yet.
-  OrderKey GetFrontier() const;
-  OrderKey GetHead() const;
-
-  size_t CountRowsBelow(const OrderKey& cut) const;
-  OrderKey GetRowKey(size_t row_index) const;  // Counted from the first row that is not consumed.
+  virtual size_t CountRowsBelow(const OrderKey& cut) const = 0;
+  virtual OrderKey GetRowKey(size_t row_index) const = 0;  // Counted from the first row that is not consumed.
 
   // Moves everything below `cut`, which must not exceed the frontier, to `epoch`.
-  void Consume(const OrderKey& cut, TableEpoch& epoch);
+  virtual void Consume(const OrderKey& cut, TableEpoch& epoch) = 0;
 
   // The state after the last Consume.
-  PartitionState GetState() const;
+  virtual PartitionState GetState() const = 0;
 
- private:
-  struct BufferedChunk {
-    std::shared_ptr<DecodedChunk> chunk;
-    size_t consumed_end = 0;
-    size_t stamped_end = 0;
-    int64_t watermark_after = kMinWatermark;  // After the last stamped row.
-    size_t reported_malformed_count = 0;
-    mutable std::optional<OrderKey> head;  // Of the row at `consumed_end`, whose memory has left the cache.
-  };
+ protected:
+  explicit PartitionBuffer(PartitionState state);
 
-  OrderKey GetKey(const BufferedChunk& buffered, size_t row) const;
-  size_t FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const;
-  void StampRows();
-  void StampRowsBefore(BufferedChunk& buffered, size_t end);
-  void ReplayAdvances(int64_t position);
-  int64_t GetWatermarkAfter(const BufferedChunk& buffered, size_t row) const;
-  void StampSuspect(int64_t watermark_after);
-  void ConsumeRows(BufferedChunk& buffered, size_t end, TableEpoch& epoch);
-  void ConsumePositions(BufferedChunk& buffered, int64_t end_position, TableEpoch& epoch);
+  // The rows before `first_row` took effect before the restored checkpoint.
+  virtual void AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) = 0;
+
+  ChunkSlice& ConsumeSlice(const std::shared_ptr<DecodedChunk>& chunk, size_t begin, size_t end, TableEpoch& epoch);
+  void ConsumePositions(DecodedChunk& chunk, int64_t end_position, TableEpoch& epoch);
 
   const int64_t partition_id_;
-  const Options options_;
   PartitionState state_;
-  std::deque<BufferedChunk> chunks_;
-  size_t stamped_chunk_count_ = 0;
-  std::deque<std::pair<OrderKey, WatermarkOverride>> overrides_;
-  std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
   size_t row_count_ = 0;
   size_t byte_size_ = 0;
-
   int64_t watermark_;
-  int64_t next_position_;
-  int64_t next_row_number_ = 1;
-  std::optional<OrderKey> last_row_key_;
-  std::optional<Suspect> suspect_;
-  std::string suspect_resume_token_;
-  bool is_provisional_ = false;
-  bool is_input_finished_;
 };
 
 }  // namespace lockstep

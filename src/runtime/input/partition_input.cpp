@@ -7,7 +7,11 @@
 namespace lockstep {
 namespace {
 
-std::span<const WatermarkOverride> FindReplayedOverrides(const TableReading& table, const PartitionState& state) {
+constexpr Duration kStatusRefreshInterval = std::chrono::milliseconds(100);
+// Records are a backlog if their partition was last caught up longer ago than this.
+constexpr Duration kMinBacklogAge = 2 * kMaxCaughtUpAge;
+
+std::span<const WatermarkOverride> FindReplayedOverrides(const TableScanState& table, const PartitionState& state) {
   const int64_t partition_id = MakePartitionId(state.table_index, state.partition_index);
   if (table.replayed_overrides == nullptr || !table.replayed_overrides->contains(partition_id)) return {};
   return table.replayed_overrides->at(partition_id);
@@ -15,48 +19,58 @@ std::span<const WatermarkOverride> FindReplayedOverrides(const TableReading& tab
 
 }  // namespace
 
-PartitionInput::PartitionInput(TableReading& table, PartitionInfo info, const PartitionState& state,
-                               TaskScheduler& scheduler, Environment& environment, Task on_change)
+PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state,
+                               std::vector<WatermarkOverride> initial_overrides, TaskScheduler& scheduler,
+                               Environment& environment, Task on_change)
     : table_(table),
       info_(std::move(info)),
       start_{state.resume_token, GetOffset(state.position)},
       scheduler_(scheduler),
       environment_(environment),
       on_change_(std::move(on_change)),
-      buffer_(state, table.buffer_options, FindReplayedOverrides(table, state)),
       last_status_(state.is_finished ? ReadStatus::kFinished : ReadStatus::kPending),
-      last_data_time_(scheduler.GetTime()),
-      last_advance_time_(last_data_time_),
-      judge_(table, buffer_, std::bind_front(&PartitionInput::OpenReader, this), scheduler, environment,
-             [this] { NotifyChange(); }) {}
-
-bool PartitionInput::IsCaughtUp() const {
-  if (buffer_.suspect()) return judge_.IsCaughtUp();
-  return last_status_ == ReadStatus::kCaughtUp && running_read_count_ == 0;
+      last_data_time_(scheduler.GetTime() - std::chrono::milliseconds(state.silence_ms)),
+      last_advance_time_(scheduler.GetTime()) {
+  const std::span<const WatermarkOverride> replayed_overrides = FindReplayedOverrides(table, state);
+  if (state.append) {
+    buffer_ = &append_buffer_.emplace(state, table, std::move(initial_overrides), replayed_overrides);
+    return;
+  }
+  const WatermarkOrderBuffer::Options options{table.watermark_options.outlier_threshold_ms,
+                                              table.reports_watermark_changes, table.is_bounded};
+  buffer_ = &watermark_buffer_.emplace(state, options, replayed_overrides);
+  outlier_detector_.emplace(table, *watermark_buffer_, std::bind_front(&PartitionInput::OpenReader, this), scheduler,
+                            [this] { NotifyChange(); });
 }
+
+PartitionState PartitionInput::GetState() const {
+  PartitionState state = buffer_->GetState();
+  state.silence_ms = std::min<int64_t>((scheduler_.GetTime() - last_data_time_) / std::chrono::milliseconds(1),
+                                       table_.watermark_options.idle_timeout_ms);
+  return state;
+}
+
+bool PartitionInput::IsCaughtUp() const { return last_status_ == ReadStatus::kCaughtUp && running_read_count_ == 0; }
 
 bool PartitionInput::WasIdleAtLastRead() const {
-  return !table_.buffer_options.is_bounded && !buffer_.suspect() && last_status_ == ReadStatus::kCaughtUp &&
-         table_.ExceedsIdleTimeout(scheduler_.GetTime() - last_data_time_);
+  return last_status_ == ReadStatus::kCaughtUp && table_.ExceedsIdleTimeout(scheduler_.GetTime() - last_data_time_);
 }
 
-bool PartitionInput::IsIdle() const { return WasIdleAtLastRead() && running_read_count_ == 0 && !is_readable_; }
-
-int64_t PartitionInput::GetTrustedWatermark() const {
-  const int64_t watermark = judge_.GetClaimedFrontier().watermark;
-  return buffer_.is_provisional() ? std::min(watermark, environment_.GetWallTimeMs()) : watermark;
+Duration PartitionInput::GetCaughtUpAge(Duration now) const {
+  if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) return {};
+  return caught_up_time_ ? now - *caught_up_time_ : Duration::max();
 }
 
 std::optional<int64_t> PartitionInput::GetReadPriority() const {
-  if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished || buffer_.suspect())
-    return {};
-  if (running_read_count_ == 0) return buffer_.watermark();
-  return EstimateWatermark(running_read_count_);
+  if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished) return {};
+  if (watermark_buffer_ && watermark_buffer_->candidate()) return {};
+  if (running_read_count_ == 0) return buffer_->GetOrderTime();
+  return EstimateOrderTime(running_read_count_);
 }
 
-std::optional<int64_t> PartitionInput::EstimateWatermark(int read_count) const {
+std::optional<int64_t> PartitionInput::EstimateOrderTime(int read_count) const {
   if (running_read_count_ == 0 || !last_chunk_duration_ms_) return {};
-  return buffer_.watermark() + read_count * *last_chunk_duration_ms_;
+  return buffer_->GetOrderTime() + read_count * *last_chunk_duration_ms_;
 }
 
 void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
@@ -65,57 +79,94 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
   ++running_read_count_;
   scheduler_.Schedule(priority, [this, max_bytes, sequence = next_read_sequence_++](int worker_index) -> Task {
     if (!reader_) reader_ = OpenReader(start_, [this] { RefreshStatus(); });
+    const Duration start_time = scheduler_.GetTime();
     const ReadResult result = reader_->Read(max_bytes);
     if (result.status == ReadStatus::kFinished) reader_.reset();
     // Another worker may read on while this one decodes, so that one busy partition can use every thread.
-    scheduler_.PostEvent([this, status = result.status, byte_count = result.unread_byte_count,
-                          record_count = result.unread_record_count] { FinishRead(status, byte_count, record_count); });
-    std::shared_ptr<DecodedChunk> chunk;
-    if (result.chunk) chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*result.chunk, worker_index));
-    return [this, sequence, chunk = std::move(chunk)] { AppendChunk(sequence, chunk); };
+    scheduler_.PostEvent([this, status = result.status, has_records = result.chunk && !result.chunk->records.empty(),
+                          byte_count = result.unread_byte_count, record_count = result.unread_record_count] {
+      FinishRead(status, has_records, byte_count, record_count);
+    });
+    CompletedRead read{.unread_record_count = result.unread_record_count};
+    if (result.status == ReadStatus::kCaughtUp) read.caught_up_time = start_time - result.caught_up_age;
+    if (result.chunk)
+      read.chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*result.chunk, worker_index));
+    return [this, sequence, read = std::move(read)] { FinishDecoding(sequence, read); };
   });
 }
 
-void PartitionInput::FinishRead(ReadStatus status, int64_t unread_byte_count, int64_t unread_record_count) {
+void PartitionInput::FinishRead(ReadStatus status, bool has_records, int64_t unread_byte_count,
+                                int64_t unread_record_count) {
   is_reader_busy_ = false;
   is_readable_ |= status == ReadStatus::kData;
   is_deferred_ = status == ReadStatus::kCaughtUp;
   last_status_ = status;
+  if (has_records) last_data_time_ = scheduler_.GetTime();
   unread_byte_count_ = unread_byte_count;
   unread_record_count_ = unread_record_count;
   NotifyChange();
 }
 
-void PartitionInput::AppendChunk(uint64_t sequence, std::shared_ptr<DecodedChunk> chunk) {
-  early_chunks_.emplace(sequence, std::move(chunk));
-  while (auto entry = early_chunks_.extract(next_append_sequence_)) {
+void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
+  early_reads_.emplace(sequence, std::move(read));
+  while (auto entry = early_reads_.extract(next_append_sequence_)) {
     ++next_append_sequence_;
     --running_read_count_;
-    if (!entry.mapped()) continue;
-    input_byte_count_ += entry.mapped()->input_byte_count;
-    last_chunk_row_count_ = entry.mapped()->rows.row_count;
-    if (entry.mapped()->input_byte_count != 0) last_data_time_ = scheduler_.GetTime();
-    const int64_t old_watermark = buffer_.watermark();
-    buffer_.AppendChunk(std::move(entry.mapped()));
-    if (old_watermark != kMinWatermark || buffer_.watermark() == kMinWatermark) {
-      last_chunk_duration_ms_ = std::min(buffer_.watermark() - old_watermark, kMillisPerDay);
-    }
+    auto& [chunk, unread_record_count, caught_up_time] = entry.mapped();
+    if (chunk) AppendChunk(std::move(chunk), unread_record_count);
+    if (caught_up_time && append_buffer_) append_buffer_->MarkCaughtUp();
+    caught_up_time_ = std::max(caught_up_time_, caught_up_time);
   }
-  if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) buffer_.MarkFinished();
-  judge_.DecideSuspects(last_data_time_);
+  if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) buffer_->MarkFinished();
+  if (outlier_detector_) outlier_detector_->ClassifyCandidates();
   NotifyChange();
 }
 
-void PartitionInput::ApplyCut(const OrderKey& cut, int64_t claimed_watermark, TableEpoch& epoch) {
-  judge_.ApplyCut(cut, claimed_watermark);
-  buffer_.Consume(cut, epoch);
+void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count) {
+  const Duration now = scheduler_.GetTime();
+  if (GetOffset(chunk->end_position) > known_end_offset_) {
+    known_end_offset_ = GetOffset(chunk->end_position) + std::max<int64_t>(unread_record_count, 0);
+    known_end_time_ = now;
+  }
+  chunk->arrival = {now, environment_.GetWallTimeMs(), known_end_time_,
+                    !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge};
+  input_byte_count_ += chunk->input_byte_count;
+  last_chunk_row_count_ = chunk->rows.row_count;
+  const int64_t old_time = buffer_->GetOrderTime();
+  buffer_->AppendChunk(std::move(chunk));
+  if (old_time > kMinClock || buffer_->GetOrderTime() == old_time) {
+    last_chunk_duration_ms_ = std::min(buffer_->GetOrderTime() - old_time, kMillisPerDay);
+  }
+}
+
+void PartitionInput::ApplyCut(const OrderKey& cut, TableEpoch& epoch) {
+  buffer_->Consume(cut, epoch);
   NotifyChange();
 }
 
 void PartitionInput::AdvanceWatermark(int64_t watermark) {
-  if (watermark <= buffer_.watermark()) return;
-  buffer_.AdvanceWatermark(watermark);
+  if (watermark <= buffer_->watermark()) return;
+  watermark_buffer_->AdvanceWatermark(watermark);
   NotifyChange();
+}
+
+void PartitionInput::AdvanceWatermarkIfIdle(int64_t watermark) {
+  if (!WasIdleAtLastRead() || running_read_count_ != 0 || is_readable_) return;
+  AdvanceWatermark(watermark);
+  RefreshStatus();
+}
+
+void PartitionInput::UpdateIdleness(Duration now) {
+  if (append_buffer_->UpdateIdleness(WasIdleAtLastRead(), now)) NotifyChange();
+}
+
+void PartitionInput::RaiseClock(const TableClocks& clocks, Duration now) {
+  const int64_t clock = clocks.GetSettledClock(GetCaughtUpAge(now));
+  if (clock != TableClocks::kNoClock && append_buffer_->RaiseClockPast(clock)) NotifyChange();
+  if (IsCaughtUp() && !is_readable_ && now - last_refresh_time_ >= kStatusRefreshInterval) {
+    last_refresh_time_ = now;
+    RefreshStatus();
+  }
 }
 
 void PartitionInput::ResumeReading() {
@@ -129,11 +180,11 @@ void PartitionInput::RefreshStatus() {
 
 std::unique_ptr<PartitionReader> PartitionInput::OpenReader(const ReadPosition& position, Task on_readable) {
   Task notify = [this, on_readable = std::move(on_readable)] { scheduler_.PostEvent(on_readable); };
-  return table_.session->OpenPartition(GetPartitionIndex(buffer_.partition_id()), info_, position, std::move(notify));
+  return table_.session->OpenPartition(GetPartitionIndex(buffer_->partition_id()), info_, position, std::move(notify));
 }
 
 void PartitionInput::NotifyChange() {
-  if (std::exchange(last_watermark_, buffer_.watermark()) != buffer_.watermark()) {
+  if (std::exchange(last_watermark_, buffer_->watermark()) != buffer_->watermark()) {
     last_advance_time_ = scheduler_.GetTime();
   }
   on_change_();

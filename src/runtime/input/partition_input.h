@@ -5,7 +5,8 @@
 #include <optional>
 
 #include "runtime/engine.h"
-#include "runtime/input/outlier_judge.h"
+#include "runtime/input/append_order_buffer.h"
+#include "runtime/input/outlier_detector.h"
 #include "runtime/task_scheduler.h"
 
 namespace lockstep {
@@ -15,61 +16,75 @@ namespace lockstep {
 class PartitionInput {
  public:
   // `on_change` runs after a task or the connector has changed what the methods return.
-  PartitionInput(TableReading& table, PartitionInfo info, const PartitionState& state, TaskScheduler& scheduler,
-                 Environment& environment, Task on_change);
+  // The order is append order if `state` has `append`. Only that order takes `initial_overrides`.
+  PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state,
+                 std::vector<WatermarkOverride> initial_overrides, TaskScheduler& scheduler, Environment& environment,
+                 Task on_change);
 
-  const TableReading& table() const { return table_; }
-  const PartitionBuffer& buffer() const { return buffer_; }
+  const TableScanState& table() const { return table_; }
+  const PartitionBuffer& buffer() const { return *buffer_; }
+  const AppendOrderBuffer& append_buffer() const { return *append_buffer_; }
   int running_read_count() const { return running_read_count_; }
   size_t last_chunk_row_count() const { return last_chunk_row_count_; }
   uint64_t input_byte_count() const { return input_byte_count_; }
   int64_t unread_byte_count() const { return unread_byte_count_; }
   int64_t unread_record_count() const { return unread_record_count_; }
   Duration last_advance_time() const { return last_advance_time_; }
-  const OutlierJudge& judge() const { return judge_; }
-  OutlierJudge& judge() { return judge_; }
+  PartitionState GetState() const;
 
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
   bool WasIdleAtLastRead() const;
-  bool IsIdle() const;  // And no read is due or running, so the watermark may be raised.
+
+  // Every record that was readable this long ago is in the buffer. Duration::max() if that is unknown.
+  Duration GetCaughtUpAge(Duration now) const;
 
   // A partition that has caught up is not read again until this call, so that its records form few, large chunks.
   void ResumeReading();
 
-  // Makes the partition read again, so that it stays idle only while the broker keeps confirming that.
-  void RefreshStatus();
-
-  // The watermark that idle partitions may follow.
-  int64_t GetTrustedWatermark() const;
-
-  // Returns the estimated watermark after the running reads, if another read can start.
+  // Returns the estimated PartitionBuffer::GetOrderTime after the running reads, if another read can start.
   std::optional<int64_t> GetReadPriority() const;
-  // While reads are running, returns the estimated watermark after `read_count` of them.
-  std::optional<int64_t> EstimateWatermark(int read_count) const;
+  // While reads are running, returns that estimate after `read_count` of them.
+  std::optional<int64_t> EstimateOrderTime(int read_count) const;
   void StartRead(size_t max_bytes, uint64_t priority);
 
   // Moves the rows below `cut` to `epoch`.
-  void ApplyCut(const OrderKey& cut, int64_t claimed_watermark, TableEpoch& epoch);
+  void ApplyCut(const OrderKey& cut, TableEpoch& epoch);
 
-  // Raises the watermark of a partition that is new or idle.
+  // In watermark order: raise the watermark of a new partition, and that of an idle one.
   void AdvanceWatermark(int64_t watermark);
+  void AdvanceWatermarkIfIdle(int64_t watermark);
+
+  // In append order, on live input: call the first before each report, and the second with each plan.
+  void UpdateIdleness(Duration now);
+  void RaiseClock(const TableClocks& clocks, Duration now);
 
  private:
-  void FinishRead(ReadStatus status, int64_t unread_byte_count, int64_t unread_record_count);
-  void AppendChunk(uint64_t sequence, std::shared_ptr<DecodedChunk> chunk);
+  struct CompletedRead {
+    std::shared_ptr<DecodedChunk> chunk;
+    int64_t unread_record_count = -1;
+    std::optional<Duration> caught_up_time;
+  };
+
+  // Makes the partition read again, for a new confirmation that nothing is unread.
+  void RefreshStatus();
+  void FinishRead(ReadStatus status, bool has_records, int64_t unread_byte_count, int64_t unread_record_count);
+  void FinishDecoding(uint64_t sequence, CompletedRead read);
+  void AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count);
   // `on_readable` runs with the mutex.
   std::unique_ptr<PartitionReader> OpenReader(const ReadPosition& position, Task on_readable);
   void NotifyChange();
 
-  TableReading& table_;
+  TableScanState& table_;
   const PartitionInfo info_;
   const ReadPosition start_;
   TaskScheduler& scheduler_;
   Environment& environment_;
   const Task on_change_;
 
-  PartitionBuffer buffer_;
+  std::optional<AppendOrderBuffer> append_buffer_;
+  std::optional<WatermarkOrderBuffer> watermark_buffer_;
+  PartitionBuffer* buffer_ = nullptr;  // The one of them that exists.
   bool is_readable_ = true;
   bool is_deferred_ = false;
   bool is_reader_busy_ = false;
@@ -77,7 +92,7 @@ class PartitionInput {
   int running_read_count_ = 0;
   uint64_t next_read_sequence_ = 0;
   uint64_t next_append_sequence_ = 0;
-  std::map<uint64_t, std::shared_ptr<DecodedChunk>> early_chunks_;  // Decoded before their predecessors.
+  std::map<uint64_t, CompletedRead> early_reads_;  // Decoded before their predecessors.
   std::optional<int64_t> last_chunk_duration_ms_;
   size_t last_chunk_row_count_ = 0;
   uint64_t input_byte_count_ = 0;
@@ -86,8 +101,13 @@ class PartitionInput {
   Duration last_data_time_;
   Duration last_advance_time_;
   int64_t last_watermark_ = kMinWatermark;
+  Duration last_refresh_time_{};
+  std::optional<Duration> caught_up_time_;
+  // The log had reached this offset at this time.
+  int64_t known_end_offset_ = -1;
+  Duration known_end_time_{};
 
-  OutlierJudge judge_;
+  std::optional<OutlierDetector> outlier_detector_;
   std::unique_ptr<PartitionReader> reader_;
 };
 

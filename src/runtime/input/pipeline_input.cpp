@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "runtime/input/partition_start.h"
+#include "runtime/input/step_report.h"
+
 namespace lockstep {
 namespace {
 
@@ -13,9 +16,6 @@ constexpr size_t kReadsPerThread = 3;
 constexpr size_t kMinReadSize = 2 << 10;
 constexpr size_t kMaxReadSize = 256 << 10;
 
-// The least cut that is above every row with this watermark.
-OrderKey MakeCutAfter(int64_t watermark) { return {watermark, kMaxWatermark, 0}; }
-
 }  // namespace
 
 PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, const Assignment& assignment,
@@ -23,12 +23,14 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
                              TaskScheduler& scheduler, Environment& environment)
     : pipeline_index_(pipeline_index),
       has_cuts_(graph.HasOperators(pipeline_index)),
+      is_append_order_(has_cuts_ && graph.plan().pipelines[pipeline_index].is_append_order),
       limits_(limits),
       scheduler_(scheduler) {
   std::map<int, int> sources_by_table;
   for (const int source_index : graph.source_indexes()) {
     const SourceStep& step = graph.GetStep<SourceStep>(source_index);
-    if (step.pipeline_index == pipeline_index) sources_by_table[step.table->table_index] = source_index;
+    if (step.pipeline_index == pipeline_index && step.scans.empty())
+      sources_by_table[step.table->table_index] = source_index;
   }
   for (const auto& [table_index, source_index] : sources_by_table) {
     AddTable(graph, source_index, assignment.partitions.at(table_index), node_index, restored_partitions, environment);
@@ -46,45 +48,45 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
   const bool is_ordered = graph.plan().pipelines[pipeline_index_].is_ordered;
   const std::shared_ptr<const Source>& source = graph.plan().connectors.sources.at(table_index);
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
-  const bool makes_decisions = step.watermark && (!replayed_overrides || source->HasDeterministicOutliers());
-  const WatermarkOptions watermark_options = makes_decisions ? source->GetWatermarkOptions() : WatermarkOptions{0, 0};
-  TableReading& table = tables_.emplace_back(TableReading{
-      .node_index = source_index,
-      .watermark_options = watermark_options,
-      .buffer_options = {.outlier_threshold_ms = partitions.size() > 1 ? watermark_options.outlier_threshold_ms : 0,
-                         .reports_watermark_changes = graph.IsConsumed({source_index, SourceStep::kWatermarkOutput}),
-                         .is_bounded = source->IsBounded()},
-      .has_deterministic_outliers = source->HasDeterministicOutliers(),
-      .replayed_overrides = step.watermark && replayed_overrides ? &*replayed_overrides : nullptr,
+  TableScanState& table = tables_.emplace_back(TableScanState{
+      .source_index = source_index,
+      .watermark_options = source->GetWatermarkOptions(),
+      .is_bounded = source->IsBounded(),
+      .makes_timing_decisions = has_cuts_ && !replayed_overrides && !source->HasDeterministicOutliers(),
+      .reports_watermark_changes = graph.IsConsumed({source_index, SourceStep::kWatermarkOutput}),
+      .replayed_overrides = has_cuts_ && replayed_overrides ? &*replayed_overrides : nullptr,
       .session = source->OpenSession(limits_.prefetch_bytes),
-      .row_decoder = std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, limits_.parallelism),
-      .lookahead_decoder = std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, limits_.parallelism)});
-
-  std::map<int, const PartitionState*> restored_states;
-  int64_t table_watermark = kMaxWatermark;
-  for (const PartitionState& state : restored_partitions) {
-    if (state.table_index != table_index || state.is_ordered != is_ordered) continue;
-    restored_states[state.partition_index] = &state;
-    if (!state.is_finished) table_watermark = std::min(table_watermark, state.watermark);
+      .row_decoder =
+          std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, is_append_order_, limits_.parallelism)});
+  if (!table.IsLive() || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
+  if (step.watermark && table.is_bounded && !is_append_order_ && partitions.size() > 1 &&
+      (!replayed_overrides || source->HasDeterministicOutliers())) {
+    table.lookahead_decoder =
+        std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, false, limits_.parallelism);
+  } else {
+    table.watermark_options.outlier_threshold_ms = 0;
   }
-  if (table_watermark != kMaxWatermark) table.restored_watermark = table_watermark;
-  if (table.buffer_options.reports_watermark_changes) table.watermark = table.restored_watermark;
-  for (int partition_index = 0; partition_index < static_cast<int>(partitions.size()); ++partition_index) {
-    if (partitions[partition_index].node_index != node_index) continue;
-    const auto restored = restored_states.find(partition_index);
-    const bool is_restored = restored != restored_states.end();
-    const size_t index = entries_.size();
-    PartitionInput& input =
-        *(entries_.emplace_back().input = std::make_unique<PartitionInput>(
-              table, partitions[partition_index].info,
-              is_restored ? *restored->second : PartitionState{table_index, partition_index, is_ordered}, scheduler_,
-              environment, [this, index] { UpdateEntry(index); }));
-    if (is_restored) input.judge().ConfirmWatermark(table_watermark);
-    // A partition that joins a running job must start above every cut so far.
-    if (!is_restored && step.watermark && table_watermark != kMaxWatermark) {
-      entries_[index].has_joined_late = true;
-      input.AdvanceWatermark(GetWatermarkAbove(table_watermark));
+  if (const TableProgress* progress =
+          is_append_order_ ? FindTableProgress(restored_partitions, table_index) : nullptr) {
+    last_cut_ = table.last_cut = table.restored_cut = progress->cut;
+    // The open step must end even if no record follows.
+    if (last_cut_.watermark != kMinWatermark && last_cut_ != kLastOrderKey) {
+      table.clock_history.RecordClock(scheduler_.GetTime(), table.GetStartTime(last_cut_.watermark));
     }
+  }
+
+  const ScanOrder order = is_append_order_ ? ScanOrder::kAppend : ScanOrder::kWatermark;
+  for (PartitionStart& start :
+       PlanPartitionStarts(restored_partitions, *step.table, static_cast<int>(partitions.size()), is_ordered,
+                           has_cuts_ ? std::optional(order) : std::nullopt)) {
+    const AssignedPartition& partition = partitions[start.state.partition_index];
+    if (partition.node_index != node_index) continue;
+    const size_t index = entries_.size();
+    Entry& entry = entries_.emplace_back();
+    entry.input = std::make_unique<PartitionInput>(table, partition.info, start.state, std::move(start.overrides),
+                                                   scheduler_, environment, [this, index] { UpdateEntry(index); });
+    entry.has_joined_late = start.min_watermark.has_value();
+    if (start.min_watermark) entry.input->AdvanceWatermark(*start.min_watermark);
   }
 }
 
@@ -92,7 +94,7 @@ void PipelineInput::UpdateEntry(size_t index) {
   Entry& entry = entries_[index];
   const PartitionInput& input = *entry.input;
   const PartitionBuffer& buffer = input.buffer();
-  if (const OrderKey frontier = input.judge().GetFrontier(); frontier != entry.frontier) {
+  if (const OrderKey frontier = buffer.GetFrontier(); frontier != entry.frontier) {
     frontiers_.erase({std::exchange(entry.frontier, frontier), index});
     frontiers_.insert({frontier, index});
   }
@@ -122,7 +124,7 @@ size_t PipelineInput::GetBatchSize() const {
                             std::max(kDefaultBatchSize, kMinBatchRowsPerPartition * entries_.size()));
 }
 
-// Reads go to the least watermark, so only about one chunk of each partition lies above the frontier.
+// Reads go to the least order key, so only about one chunk of each partition lies above the frontier.
 bool PipelineInput::IsBufferFull() const {
   return row_count_ >= (has_cuts_ ? last_chunks_row_count_ : 0) + GetBatchSize() * 5 / 4 ||
          byte_size_ >= limits_.read_ahead_bytes;
@@ -133,7 +135,7 @@ bool PipelineInput::IsBufferFull() const {
 bool PipelineInput::IsFarAhead(const Entry& entry) const {
   if (!has_cuts_ || entry.row_count == 0 || frontiers_.empty()) return false;
   const std::optional<int64_t> horizon =
-      entries_[frontiers_.begin()->second].input->EstimateWatermark(limits_.parallelism);
+      entries_[frontiers_.begin()->second].input->EstimateOrderTime(limits_.parallelism);
   return horizon && *entry.read_priority > *horizon;
 }
 
@@ -172,6 +174,10 @@ bool PipelineInput::IsReady() const {
 
 void PipelineInput::AddToReport(EpochReport& report) {
   PipelineReport& pipeline = report.pipelines[pipeline_index_];
+  if (is_append_order_ && tables_.front().IsLive()) {
+    const Duration now = scheduler_.GetTime();
+    for (const Entry& entry : entries_) entry.input->UpdateIdleness(now);
+  }
   const OrderKey frontier = GetFrontier();
   if (!has_cuts_) {
     pipeline.max_cut = frontier == kLastOrderKey ? kLastOrderKey : kFirstOrderKey;
@@ -179,31 +185,34 @@ void PipelineInput::AddToReport(EpochReport& report) {
     return;
   }
   pipeline.max_cut = LimitCut(frontier);
-  for (const auto& [partition_frontier, index] : frontiers_) {
-    if (partition_frontier.watermark >= pipeline.min_claimed_watermark) break;
-    pipeline.min_claimed_watermark =
-        std::min(pipeline.min_claimed_watermark, entries_[index].input->judge().GetClaimedFrontier().watermark);
-  }
   if (pipeline.max_cut != frontier || IsBufferFull() ||
       (frontier == kLastOrderKey && last_cut_ != frontier && row_count_ != 0)) {
     report.flags |= EpochReport::kHasBacklog;
   }
-  ReportTableWatermarks(report);
-  ReportIdleness(report);
+  is_append_order_ ? ReportSteps(pipeline) : ReportIdleness(report);
 }
 
-void PipelineInput::ReportTableWatermarks(EpochReport& report) const {
+void PipelineInput::ReportSteps(PipelineReport& report) {
+  const Duration now = scheduler_.GetTime();
+  std::vector<const AppendOrderBuffer*> buffers;
+  buffers.reserve(entries_.size());
   for (const Entry& entry : entries_) {
-    const TableReading& table = entry.input->table();
-    if (table.buffer_options.reports_watermark_changes)
-      report.LowerTableWatermark(table.node_index, entry.head.watermark);
+    buffers.push_back(&entry.input->append_buffer());
+    report.caught_up_age = std::max(report.caught_up_age, entry.input->GetCaughtUpAge(now));
   }
+  report.steps = SummarizeSteps(buffers, last_cut_.watermark, report.max_cut.watermark);
+  // A raise moves a clock to the end of a tick, so a longer tick must wait longer to keep the same margin.
+  const WatermarkOptions& options = tables_.front().watermark_options;
+  const int64_t extra_delay_ms = std::max<int64_t>(options.tick_interval_ms - WatermarkOptions{}.tick_interval_ms, 0);
+  const std::chrono::milliseconds delay(
+      std::max(options.max_append_delay_ms + extra_delay_ms, options.tick_interval_ms));
+  report.clocks = tables_.front().clock_history.GetClocks(now - delay);
 }
 
 void PipelineInput::ReportIdleness(EpochReport& report) const {
   PipelineReport& pipeline = report.pipelines[pipeline_index_];
   if (std::ranges::none_of(tables_,
-                           [](const TableReading& table) { return table.watermark_options.idle_timeout_ms; })) {
+                           [](const TableScanState& table) { return table.watermark_options.idle_timeout_ms; })) {
     pipeline.min_active_watermark = GetFrontier().watermark;
     return;
   }
@@ -214,7 +223,7 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
       report.flags |= EpochReport::kHasIdlePartition;
       pipeline.max_idle_watermark = std::max(pipeline.max_idle_watermark, entry.frontier.watermark);
     } else {
-      pipeline.min_active_watermark = std::min(pipeline.min_active_watermark, entry.input->GetTrustedWatermark());
+      pipeline.min_active_watermark = std::min(pipeline.min_active_watermark, entry.frontier.watermark);
       if (entry.row_count != 0 && entry.head.watermark == last_cut_.watermark && IsBufferFull())
         report.flags |= EpochReport::kHasRowsAtCut;
     }
@@ -235,28 +244,28 @@ size_t PipelineInput::CountRowsBelow(const OrderKey& cut, size_t max_count) cons
 OrderKey PipelineInput::LimitCut(const OrderKey& frontier) {
   const size_t batch_size = GetBatchSize();
   if (row_count_ <= batch_size || CountRowsBelow(frontier, batch_size) <= batch_size) return frontier;
-  const int64_t first_watermark = std::ranges::min_element(entries_, {}, &Entry::head)->head.watermark;
-  const auto make_cut = [&](uint64_t duration_ms) {
-    return std::min(frontier, MakeCutAfter(static_cast<int64_t>(first_watermark + duration_ms)));
+  const int64_t first_rank = std::ranges::min_element(entries_, {}, &Entry::head)->head.watermark;
+  const auto make_cut = [&](uint64_t span) {
+    return std::min(frontier, MakeCutAfter(static_cast<int64_t>(first_rank + span)));
   };
-  if (first_watermark == kMinWatermark) return LimitCutWithinWatermark(make_cut(0));
+  if (first_rank == kMinWatermark) return LimitCutWithinRank(make_cut(0));
 
-  // Searches the span of watermarks, from the previous result, between one that fits and one that does not.
-  uint64_t fitting_ms = 0;
-  uint64_t excessive_ms = static_cast<uint64_t>(frontier.watermark) - first_watermark + 1;
-  uint64_t duration_ms = std::min(epoch_duration_ms_, excessive_ms - 1);
+  // Searches the span of ranks, from the previous result, between one that fits and one that does not.
+  uint64_t fitting_span = 0;
+  uint64_t excessive_span = static_cast<uint64_t>(frontier.watermark) - first_rank + 1;
+  uint64_t span = std::min(epoch_span_, excessive_span - 1);
   while (true) {
-    const size_t row_count = CountRowsBelow(make_cut(duration_ms), batch_size);
-    (row_count > batch_size ? excessive_ms : fitting_ms) = duration_ms;
-    if ((row_count <= batch_size && row_count * 4 >= batch_size * 3) || excessive_ms - fitting_ms <= 1) break;
-    duration_ms = std::min(fitting_ms + (excessive_ms - fitting_ms) / 2, duration_ms * 2 + 1);
+    const size_t row_count = CountRowsBelow(make_cut(span), batch_size);
+    (row_count > batch_size ? excessive_span : fitting_span) = span;
+    if ((row_count <= batch_size && row_count * 4 >= batch_size * 3) || excessive_span - fitting_span <= 1) break;
+    span = std::min(fitting_span + (excessive_span - fitting_span) / 2, span * 2 + 1);
   }
-  epoch_duration_ms_ = fitting_ms;
-  return fitting_ms == 0 ? LimitCutWithinWatermark(make_cut(0)) : make_cut(fitting_ms);
+  epoch_span_ = fitting_span;
+  return fitting_span == 0 ? LimitCutWithinRank(make_cut(0)) : make_cut(fitting_span);
 }
 
-// All rows below `cut` have one watermark, so their order is that of the partitions.
-OrderKey PipelineInput::LimitCutWithinWatermark(const OrderKey& cut) const {
+// All rows below `cut` have one rank, so their order is that of the partitions.
+OrderKey PipelineInput::LimitCutWithinRank(const OrderKey& cut) const {
   size_t free_row_count = GetBatchSize();
   for (const Entry& entry : entries_) {
     const size_t row_count = entry.head < cut ? entry.input->buffer().CountRowsBelow(cut) : 0;
@@ -267,38 +276,33 @@ OrderKey PipelineInput::LimitCutWithinWatermark(const OrderKey& cut) const {
 }
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
-  const auto& [cut, idle_watermark, claimed_watermark] = plan.pipelines[pipeline_index_];
+  const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
+  const OrderKey& cut = pipeline.cut;
   for (const Entry& entry : entries_) entry.input->ResumeReading();
   if (!plan.consumes_input) return last_cut_.watermark;
   last_cut_ = cut;
-  for (TableReading& table : tables_) {
-    if (cut.watermark >= table.restored_watermark) table.last_cut = cut;
-    if (const auto found = plan.table_watermarks.find(table.node_index); found != plan.table_watermarks.end()) {
-      table.watermark = std::max(table.watermark, found->second);
-    }
-  }
+  for (TableScanState& table : tables_) table.last_cut = cut;
+  const Duration now = scheduler_.GetTime();
   const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
   for (const Entry& entry : entries_) {
     PartitionInput& input = *entry.input;
     if (entry.head < local_cut || entry.needs_cut) {
-      TableEpoch& table = tables[input.table().node_index];
-      input.ApplyCut(local_cut, claimed_watermark, table);
+      TableEpoch& table = tables[input.table().source_index];
+      input.ApplyCut(local_cut, table);
       if (!table.slices.empty()) {
         const DecodedChunk& chunk = *table.slices.back().chunk;
         row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
       }
     }
-    if (input.IsIdle()) {
-      input.AdvanceWatermark(idle_watermark);
-      input.RefreshStatus();
-    }
+    if (!input.table().IsLive()) continue;
+    is_append_order_ ? input.RaiseClock(pipeline.clocks, now) : input.AdvanceWatermarkIfIdle(pipeline.idle_watermark);
   }
   return cut.watermark;
 }
 
 void PipelineInput::AddPartitionStates(std::vector<PartitionState>& states) const {
   for (const Entry& entry : entries_) {
-    PartitionState state = entry.input->buffer().GetState();
+    PartitionState state = entry.input->GetState();
     // Until its first override has taken effect, a restore must treat the partition as new again.
     if (entry.has_joined_late && state.watermark == kMinWatermark) continue;
     states.push_back(std::move(state));

@@ -12,7 +12,7 @@
 
 namespace lockstep {
 
-// One node's partitions of the tables that share a cut. It reads those with the least watermarks, a bounded amount
+// One node's partitions of the tables that share a cut. It reads those with the least order keys, a bounded amount
 // ahead, so memory is independent of backlog and skew. Thread safety is that of PartitionInput.
 class PipelineInput {
  public:
@@ -46,7 +46,8 @@ class PipelineInput {
   // Adds this pipeline's entry and flags to `report`.
   void AddToReport(EpochReport& report);
 
-  // Adds the rows of the epoch to `tables`, by the index of their SourceStep. Returns the watermark after them.
+  // Adds the rows of the epoch to `tables`, by the index of their SourceStep. Returns the rank of the cut, which
+  // in watermark order is the watermark after them.
   int64_t ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables);
 
   void AddPartitionStates(std::vector<PartitionState>& states) const;
@@ -75,17 +76,18 @@ class PipelineInput {
   bool IsBufferFull() const;
   bool HasRowsForEpoch() const;
   bool IsFarAhead(const Entry& entry) const;  // It must be readable.
-  void ReportTableWatermarks(EpochReport& report) const;
+  void ReportSteps(PipelineReport& report);
   void ReportIdleness(EpochReport& report) const;
   size_t CountRowsBelow(const OrderKey& cut, size_t max_count) const;
   OrderKey LimitCut(const OrderKey& frontier);
-  OrderKey LimitCutWithinWatermark(const OrderKey& cut) const;
+  OrderKey LimitCutWithinRank(const OrderKey& cut) const;
 
   const int pipeline_index_;
-  const bool has_cuts_;  // False if no operator needs order: every epoch then takes all buffered rows.
+  const bool has_cuts_;         // False if no operator needs order: every epoch then takes all buffered rows.
+  const bool is_append_order_;  // It then has cuts and one table.
   Limits limits_;
   TaskScheduler& scheduler_;
-  std::deque<TableReading> tables_;
+  std::deque<TableScanState> tables_;
   std::vector<Entry> entries_;  // By partition id.
   size_t read_size_ = 0;
 
@@ -97,8 +99,8 @@ class PipelineInput {
   size_t running_read_count_ = 0;
   int64_t read_count_ = 0;
   size_t computed_row_bytes_ = 0;
-  size_t row_byte_size_ = 256;      // Of recent rows.
-  uint64_t epoch_duration_ms_ = 0;  // The span of watermarks that last filled an epoch.
+  size_t row_byte_size_ = 256;  // Of recent rows.
+  uint64_t epoch_span_ = 0;     // The span of ranks that last filled an epoch.
   OrderKey last_cut_ = kFirstOrderKey;
 };
 

@@ -2,23 +2,54 @@
 
 #include <algorithm>
 
+#include "types/calendar.h"
+
 namespace lockstep {
+namespace {
+
+// With the run that the buffer keeps for it.
+constexpr size_t kBytesPerSegment = 160;
+
+// NULL becomes kMinWatermark, as does every row if `evaluate` is empty.
+std::shared_ptr<Column> EvaluateMilliseconds(const ColumnEvaluator& evaluate, const Batch& rows) {
+  auto result = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
+  int64_t* values = result->mutable_data<int64_t>();
+  if (!evaluate || rows.row_count == 0) {
+    std::fill_n(values, rows.row_count, kMinWatermark);
+    return result;
+  }
+  const ColumnPtr timestamps = evaluate(rows);
+  const auto* elements = timestamps->data<Timestamp>();
+  const uint8_t* nulls = timestamps->nulls();
+  for (size_t row = 0; row < rows.row_count; ++row) {
+    values[row] = nulls != nullptr && nulls[row] != 0 ? kMinWatermark : elements[row].millis;
+  }
+  return result;
+}
+
+}  // namespace
 
 TableDecoder::TableDecoder(const SourceStep& step, std::shared_ptr<const Source> source, DecodeMode mode,
-                           int worker_count)
-    : source_(std::move(source)), mode_(mode), fields_(step.fields), decoders_(worker_count) {
+                           bool is_append_order, int worker_count)
+    : source_(std::move(source)),
+      mode_(mode),
+      is_append_order_(is_append_order),
+      fields_(step.fields),
+      decoders_(worker_count) {
   if (!step.watermark) return;
-  ExpressionPtr watermark = step.watermark;
-  if (mode == DecodeMode::kScan) {
-    const std::vector<int> columns = CollectColumns(*watermark);
-    fields_.clear();
-    for (const int column : columns) fields_.push_back(step.fields[column]);
-    watermark = ReplaceColumns(watermark, [&](const Expression& column) {
-      const auto index = std::ranges::find(columns, column.column_index) - columns.begin();
-      return MakeColumnReference(static_cast<int>(index), column.type);
-    });
+  if (mode != DecodeMode::kScan) {
+    evaluate_watermark_ = CompileColumnEvaluator(step.watermark);
+    return;
   }
-  evaluate_watermark_ = CompileColumnEvaluator(watermark);
+  fields_.clear();
+  const auto add_field = [&](const Expression& column) {
+    const FieldPath& field = step.fields[column.column_index];
+    const auto index = std::ranges::find(fields_, field) - fields_.begin();
+    if (index == std::ssize(fields_)) fields_.push_back(field);
+    return MakeColumnReference(static_cast<int>(index), column.type);
+  };
+  evaluate_watermark_ = CompileColumnEvaluator(ReplaceColumns(step.watermark, add_field));
+  evaluate_event_time_ = CompileColumnEvaluator(ReplaceColumns(step.event_time, add_field));
 }
 
 DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
@@ -31,33 +62,58 @@ DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
   DecodedChunk decoded{.resume_token = chunk.resume_token, .end_position = MakePosition(chunk.next_offset)};
   try {
     DecodedRows result = decoder->Decode(chunk);
-    decoded.watermarks = ProposeWatermarks(result.rows);
+    decoded.watermarks = EvaluateMilliseconds(evaluate_watermark_, result.rows);
+    if (evaluate_event_time_) decoded.event_times = EvaluateMilliseconds(evaluate_event_time_, result.rows);
     decoded.rows = std::move(result.rows);
-    decoded.rows.order.watermarks = decoded.watermarks;
+    if (is_append_order_) {
+      FindSegments(chunk, decoded);
+    } else {
+      decoded.rows.order.watermarks = decoded.watermarks;
+    }
     decoded.malformed_records = std::move(result.malformed_records);
   } catch (const JobError&) {
     decoded.error = std::current_exception();
   }
   for (const Record& record : chunk.records) decoded.input_byte_count += record.payload.size();
-  decoded.byte_size = decoded.rows.ComputeByteSize();
+  decoded.byte_size += decoded.rows.ComputeByteSize();
   for (const MalformedRecord& record : decoded.malformed_records) decoded.byte_size += record.payload.size();
   return decoded;
 }
 
-std::shared_ptr<Column> TableDecoder::ProposeWatermarks(const Batch& rows) const {
-  auto proposals = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
-  int64_t* values = proposals->mutable_data<int64_t>();
-  if (!evaluate_watermark_ || rows.row_count == 0) {
-    std::fill_n(values, rows.row_count, kMinWatermark);
-    return proposals;
+// The summaries let the buffer, which runs under the engine's mutex, order a segment in constant time.
+void TableDecoder::FindSegments(const RecordChunk& chunk, DecodedChunk& decoded) const {
+  const WatermarkOptions options = source_->GetWatermarkOptions();
+  const bool has_timestamps = options.order == ScanOrder::kAppend;
+  const size_t record_count = chunk.records.size();
+  LOCKSTEP_CHECK(!has_timestamps || chunk.append_timestamps.size() == record_count,
+                 "a chunk has {} records and {} timestamps", record_count, chunk.append_timestamps.size());
+  const std::span<const int64_t> positions = decoded.GetPositions();
+  const int64_t* proposals = decoded.watermarks->data<int64_t>();
+  decoded.offsets.resize(record_count);
+  decoded.timestamps.resize(record_count);
+  RecordSegment segment;
+  int64_t tick_end = kMinClock;
+  int64_t watermark = kMinWatermark;  // Of the earlier segments.
+  for (size_t record = 0; record < record_count; segment.record_end = ++record) {
+    const int64_t timestamp =
+        std::clamp(has_timestamps ? chunk.append_timestamps[record] : std::max(watermark, segment.max_watermark),
+                   kMinClock, kMaxClock);
+    if (timestamp >= tick_end) {
+      if (record != 0) decoded.segments.push_back(segment);
+      watermark = std::max(watermark, segment.max_watermark);
+      segment = {record, record, segment.row_end};
+      tick_end = (FloorDivide(timestamp, options.tick_interval_ms) + 1) * options.tick_interval_ms;
+    }
+    const int64_t offset = decoded.offsets[record] = chunk.records[record].offset;
+    decoded.timestamps[record] = timestamp;
+    segment.max_timestamp = std::max(segment.max_timestamp, timestamp);
+    for (size_t& row = segment.row_end; row < positions.size() && GetOffset(positions[row]) <= offset; ++row) {
+      segment.max_watermark = std::max(segment.max_watermark, proposals[row]);
+    }
   }
-  const ColumnPtr timestamps = evaluate_watermark_(rows);
-  const auto* elements = timestamps->data<Timestamp>();
-  const uint8_t* nulls = timestamps->nulls();
-  for (size_t row = 0; row < rows.row_count; ++row) {
-    values[row] = nulls != nullptr && nulls[row] != 0 ? kMinWatermark : elements[row].millis;
-  }
-  return proposals;
+  if (record_count != 0) decoded.segments.push_back(segment);
+  decoded.byte_size +=
+      (2 * record_count + positions.size()) * sizeof(int64_t) + decoded.segments.size() * kBytesPerSegment;
 }
 
 }  // namespace lockstep

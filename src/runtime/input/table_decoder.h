@@ -10,35 +10,68 @@
 
 namespace lockstep {
 
+// Consecutive records of which none lies in a later tick than the chunk has reached with the first.
+struct RecordSegment {
+  size_t record_begin = 0;
+  size_t record_end = 0;
+  size_t row_end = 0;
+  int64_t max_timestamp = kMinClock;
+  int64_t max_watermark = kMinWatermark;
+};
+
+// When a chunk reached its buffer.
+struct ChunkArrival {
+  Duration time{};
+  int64_t wall_time_ms = 0;
+  Duration readable_time{};  // By then, all its records were in the log.
+  bool is_backlog = false;   // The partition has not been caught up recently.
+};
+
 // The rows of one RecordChunk.
 struct DecodedChunk {
   Batch rows;
-  // Also rows.order.watermarks. It first holds the watermark that each row proposes, or kMinWatermark for none;
-  // PartitionBuffer replaces each with the partition's watermark before the row.
+  // The watermark that each row proposes, or kMinWatermark for none. In watermark order it is also
+  // rows.order.watermarks, and the buffer replaces each value with the partition's watermark before the row.
   std::shared_ptr<Column> watermarks;
+  ColumnPtr event_times;  // Only with DecodeMode::kScan.
   std::vector<MalformedRecord> malformed_records;
   std::string resume_token;
   int64_t end_position = 0;
   size_t input_byte_count = 0;
   size_t byte_size = 0;
   std::exception_ptr error;  // It is thrown in partition order, so that a job names its first malformed record.
+  size_t reported_malformed_count = 0;
+
+  // Only in append order. The first two are by record, and a timestamp that moves no clock is kMinClock.
+  std::vector<int64_t> offsets;
+  std::vector<int64_t> timestamps;
+  std::vector<RecordSegment> segments;
+  ChunkArrival arrival;
+
+  std::span<const int64_t> GetPositions() const {
+    return rows.row_count == 0 ? std::span<const int64_t>()
+                               : std::span(rows.order.positions->data<int64_t>(), rows.row_count);
+  }
 };
 
 // Decodes one table's chunks and evaluates its watermark expression. Each worker may use it with its own index.
 class TableDecoder {
  public:
-  // Returns the step's fields, or with DecodeMode::kScan only those that the watermark needs.
-  TableDecoder(const SourceStep& step, std::shared_ptr<const Source> source, DecodeMode mode, int worker_count);
+  // Returns the step's fields, or with DecodeMode::kScan only those of the watermark and the event time.
+  TableDecoder(const SourceStep& step, std::shared_ptr<const Source> source, DecodeMode mode, bool is_append_order,
+               int worker_count);
 
   DecodedChunk Decode(const RecordChunk& chunk, int worker_index);
 
  private:
-  std::shared_ptr<Column> ProposeWatermarks(const Batch& rows) const;
+  void FindSegments(const RecordChunk& chunk, DecodedChunk& decoded) const;
 
   std::shared_ptr<const Source> source_;
   DecodeMode mode_;
+  bool is_append_order_;
   std::vector<FieldPath> fields_;
   ColumnEvaluator evaluate_watermark_;
+  ColumnEvaluator evaluate_event_time_;
   std::vector<std::unique_ptr<ChunkDecoder>> decoders_;  // By worker index.
 };
 

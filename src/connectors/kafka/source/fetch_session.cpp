@@ -147,7 +147,9 @@ class FetchSession final : public SourceSession {
           state.HasResponse() && state.HasBacklog()) {
         session_.budget_.Grow(subscription_->extra_quota_bytes);
       }
-      return {.status = status, .unread_record_count = state.CountUnreadRecords(cursor_.offset())};
+      return {.status = status,
+              .unread_record_count = state.CountUnreadRecords(cursor_.offset()),
+              .caught_up_age = state.GetConfirmationAge(Clock::now())};
     }
 
     void ReadChunk(size_t max_bytes, ReadResult& result) {

@@ -29,7 +29,7 @@ class KafkaSource final : public Source {
         offsets_(CreateConsumerOffsets(context.options, connection_context_->options())),
         layout_(ReadMessageLayout(context.options)),
         consume_options_(ReadConsumeOptions(context.options, layout_)),
-        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kWatermark)) {
+        watermark_options_(ReadWatermarkOptions(context, ScanOrder::kAppend)) {
     for (const MetadataColumn& column : table_->metadata_columns) ResolveMetadataKey(*table_, column);
     context.options.GetInteger("scan.parallelism", 1);
   }

@@ -47,6 +47,9 @@ class PrefetchState {
 
   // The status of a reader that has consumed everything that it took.
   ReadStatus GetStatus(TimePoint now) const;
+  Duration GetConfirmationAge(TimePoint now) const {
+    return confirmation_time_ ? now - *confirmation_time_ : kMaxCaughtUpAge;
+  }
   // The records from `offset` to the end of the partition, or -1 if that is unknown.
   int64_t CountUnreadRecords(int64_t offset) const;
 

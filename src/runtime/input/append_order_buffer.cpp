@@ -1,0 +1,372 @@
+#include "runtime/input/append_order_buffer.h"
+
+#include <algorithm>
+
+#include "runtime/input/lookahead_window.h"
+
+namespace lockstep {
+namespace {
+
+using Kind = WatermarkOverride::Kind;
+
+// A timestamp may be this far ahead of the wall clock, and of the lower quartile of its successors.
+constexpr int64_t kMaxTimestampLeadMs = 1000;
+constexpr size_t kSuccessorCount = 64;
+constexpr size_t kMinSuccessorCount = 4;
+
+}  // namespace
+
+AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table,
+                                     std::vector<WatermarkOverride> initial_overrides,
+                                     std::span<const WatermarkOverride> replayed_overrides)
+    : PartitionBuffer(std::move(state)),
+      table_(table),
+      input_state_(state_.is_finished ? InputState::kFinished : InputState::kOpen),
+      initial_overrides_(std::move(initial_overrides)),
+      replayed_overrides_(replayed_overrides),
+      clock_(state_.append->clock),
+      next_position_(state_.position),
+      min_key_(table.last_cut),
+      min_idle_step_(table.GetFirstStep(kMinClock)) {
+  const int64_t open_step = table.last_cut.watermark;
+  if (table.last_cut != kLastOrderKey) min_idle_step_ = std::max(min_idle_step_, open_step + 1);
+  for (const WatermarkOverride& entry : replayed_overrides) {
+    if (entry.kind <= Kind::kStartAppendOrder) {
+      throw JobError(
+          "the overrides of partition {} were recorded in watermark order; replay them with 'scan.order' = "
+          "'watermark', or with `lockstep reference` if the job changed its order",
+          state_.partition_index);
+    }
+    const bool is_ahead = entry.step > open_step || table.last_cut == kFirstOrderKey;
+    if ((entry.kind == Kind::kIdle || entry.kind == Kind::kActive) && is_ahead) idleness_changes_.push_back(entry);
+  }
+  std::ranges::stable_sort(idleness_changes_, {}, &WatermarkOverride::step);
+}
+
+void AppendOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) {
+  LOCKSTEP_CHECK(input_state_ == InputState::kOpen, "partition id {} has a chunk after its end", partition_id_);
+  pending_chunks_.push_back({std::move(chunk), first_row});
+  AssignOrderKeys(/*awaits_successors=*/true);
+}
+
+void AppendOrderBuffer::MarkCaughtUp() { AssignOrderKeys(/*awaits_successors=*/false); }
+
+void AppendOrderBuffer::MarkFinished() {
+  if (input_state_ != InputState::kOpen) return;
+  AssignOrderKeys(/*awaits_successors=*/false);
+  input_state_ = table_.IsLive() ? InputState::kRemoved : InputState::kFinished;
+}
+
+void AppendOrderBuffer::AssignOrderKeys(bool awaits_successors) {
+  for (; !pending_chunks_.empty(); pending_chunks_.pop_front()) {
+    PendingChunk& pending = pending_chunks_.front();
+    const DecodedChunk& chunk = *pending.chunk;
+    const size_t first_record = pending.record;
+    while (pending.record < chunk.offsets.size() && AdvanceClock(pending, awaits_successors)) ExtendRun(pending);
+    if (pending.record != first_record) table_.clock_history.RecordClock(chunk.arrival.readable_time, clock_.time);
+    if (pending.record < chunk.offsets.size()) return;
+    next_position_ = std::max(next_position_, chunk.end_position);
+    runs_.push_back({.chunk = pending.chunk,
+                     .step = kMinWatermark,
+                     .end_position = next_position_,
+                     .clock = clock_,
+                     .watermark = watermark_,
+                     .ends_chunk = true});
+  }
+}
+
+// Applies the timestamp of the next record. Returns false, without an effect, if that needs more of its successors.
+bool AppendOrderBuffer::AdvanceClock(const PendingChunk& pending, bool awaits_successors) {
+  const int64_t offset = pending.chunk->offsets[pending.record];
+  const int64_t position = MakePosition(offset);
+  int64_t& timestamp = pending.chunk->timestamps[pending.record];
+  if (position < next_position_) {  // The restored clock includes this record.
+    timestamp = kMinClock;
+    return true;
+  }
+  if (table_.watermark_options.order == ScanOrder::kInherited) timestamp = std::clamp(watermark_, kMinClock, kMaxClock);
+  ReplayOverrides(offset);
+  const std::optional<bool> is_ignored =
+      table_.makes_timing_decisions ? ShouldIgnoreTimestamp(pending, awaits_successors) : offset < ignored_end_offset_;
+  if (!is_ignored) return false;
+  if (*is_ignored) {
+    timestamp = kMinClock;
+    record_overrides_.push_back(
+        {.kind = Kind::kIgnoreTimestamps, .partition_id = partition_id_, .position = position, .offset_count = 1});
+  }
+  SetClock(timestamp, offset);
+  if (OrderKey{GetStep(offset), partition_id_, position} >= min_key_) return true;
+
+  int64_t tick = GetTick(min_key_.watermark);
+  if (OrderKey{MakeStep(tick), partition_id_, position} < min_key_) ++tick;
+  SetClock(tick * table_.watermark_options.tick_interval_ms, offset);
+  record_overrides_.push_back(
+      {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = position, .step = MakeStep(tick)});
+  return true;
+}
+
+// A timestamp that is too high would delay the partition's later records. Returns nothing if it needs more successors.
+std::optional<bool> AppendOrderBuffer::ShouldIgnoreTimestamp(const PendingChunk& pending, bool awaits_successors) {
+  const ChunkArrival& arrival = pending.chunk->arrival;
+  const int64_t timestamp = pending.chunk->timestamps[pending.record];
+  if (table_.GetFirstStep(timestamp) <= table_.GetFirstStep(clock_.time)) return false;
+  if (timestamp > arrival.wall_time_ms + kMaxTimestampLeadMs) {
+    // Steps must keep ending even if the clock of every producer is ahead.
+    table_.clock_history.RecordClock(arrival.time, arrival.wall_time_ms);
+    return true;
+  }
+  if (!arrival.is_backlog || timestamp <= clock_.time + kMaxTimestampLeadMs) return false;
+
+  size_t successor_count = 0;
+  size_t earlier_count = 0;
+  for (const PendingChunk& other : pending_chunks_) {
+    const std::vector<int64_t>& timestamps = other.chunk->timestamps;
+    for (size_t index = &other == &pending ? pending.record + 1 : 0;
+         index < timestamps.size() && successor_count < kSuccessorCount; ++index, ++successor_count) {
+      earlier_count += timestamps[index] != kMinClock && timestamps[index] < timestamp - kMaxTimestampLeadMs;
+    }
+  }
+  if (successor_count < kSuccessorCount && awaits_successors) return {};
+  if (successor_count >= kMinSuccessorCount && earlier_count * 4 > successor_count) return true;
+
+  // Live, the partition would have been idle during the gap. Taking the record early lets the watermark pass as well.
+  const int64_t idle_timeout_ms = table_.watermark_options.idle_timeout_ms;
+  if (idle_timeout_ms == 0 || timestamp - std::max(clock_.time, last_gap_timestamp_) <= idle_timeout_ms) return false;
+  last_gap_timestamp_ = timestamp;
+  return true;
+}
+
+void AppendOrderBuffer::ReplayOverrides(int64_t offset) {
+  for (; !replayed_overrides_.empty(); replayed_overrides_ = replayed_overrides_.subspan(1)) {
+    const WatermarkOverride& entry = replayed_overrides_.front();
+    if (entry.position > MakePosition(offset)) return;
+    if (entry.kind == Kind::kRaiseClock) {
+      min_key_ = std::max(min_key_, OrderKey{MakeStep(GetTick(entry.step))});
+    } else if (entry.kind == Kind::kIgnoreTimestamps) {
+      ignored_end_offset_ = std::max(ignored_end_offset_, GetOffset(entry.position) + entry.offset_count);
+    }
+  }
+}
+
+void AppendOrderBuffer::SetClock(int64_t time, int64_t offset) {
+  if (clock_.tick_first_offset < 0 || table_.GetFirstStep(time) > table_.GetFirstStep(clock_.time)) {
+    clock_.tick_first_offset = offset;
+  }
+  clock_.time = std::max(clock_.time, time);
+}
+
+// Adds the next record, whose timestamp has been applied, or its whole segment if the summary shows nothing unusual.
+void AppendOrderBuffer::ExtendRun(PendingChunk& pending) {
+  DecodedChunk& chunk = *pending.chunk;
+  const std::span<const int64_t> positions = chunk.GetPositions();
+  const int64_t step = GetStep(chunk.offsets[pending.record]);
+  LOCKSTEP_CHECK(step >= after_last_row_.watermark, "partition id {} returns from step {} to {}", partition_id_,
+                 after_last_row_.watermark, step);
+  if (runs_.empty() || runs_.back().step != step) {
+    runs_.push_back({.chunk = pending.chunk,
+                     .step = step,
+                     .first_record = pending.record,
+                     .first_row = pending.row,
+                     .row_begin = pending.row,
+                     .first_clock = clock_.time});
+  }
+
+  const RecordSegment& segment = chunk.segments[pending.segment];
+  const int64_t last_offset = chunk.offsets[segment.record_end - 1];
+  const bool has_replayed_override =
+      chunk.offsets[pending.record] < ignored_end_offset_ ||
+      (!replayed_overrides_.empty() && replayed_overrides_.front().position <= MakePosition(last_offset));
+  if (pending.record == segment.record_begin && !has_replayed_override && GetStep(last_offset) == step &&
+      table_.GetFirstStep(segment.max_timestamp) <= step && !ExceedsMaxLead(segment.max_watermark) &&
+      MakePosition(chunk.offsets[pending.record]) >= next_position_) {
+    clock_.time = std::max(clock_.time, segment.max_timestamp);
+    watermark_ = std::max(watermark_, segment.max_watermark);
+    pending.record = segment.record_end;
+    pending.row = segment.row_end;
+  } else {
+    const int64_t end_position = MakePosition(chunk.offsets[pending.record++] + 1);
+    while (pending.row < positions.size() && positions[pending.row] < end_position)
+      AdvanceWatermark(chunk, pending.row++);
+  }
+  if (pending.record == segment.record_end) ++pending.segment;
+
+  Run& run = runs_.back();
+  run.row_end = pending.row;
+  run.end_position = next_position_ = MakePosition(chunk.offsets[pending.record - 1] + 1);
+  run.clock = clock_;
+  run.watermark = watermark_;
+  if (run.HasRows()) after_last_row_ = {step, partition_id_, next_position_};
+}
+
+void AppendOrderBuffer::AdvanceWatermark(DecodedChunk& chunk, size_t row) {
+  int64_t& proposal = chunk.watermarks->mutable_data<int64_t>()[row];
+  if (watermark_ != kMinWatermark && ExceedsMaxLead(proposal)) {
+    record_overrides_.push_back(
+        {Kind::kOutlier, partition_id_, chunk.GetPositions()[row], std::exchange(proposal, kMinWatermark)});
+  }
+  watermark_ = std::max(watermark_, proposal);
+}
+
+bool AppendOrderBuffer::ExceedsMaxLead(int64_t watermark) const {
+  const WatermarkOptions& options = table_.watermark_options;
+  return options.order == ScanOrder::kAppend && options.max_watermark_lead_ms != 0 &&
+         ExceedsBy(watermark, std::max(clock_.time, watermark_), options.max_watermark_lead_ms);
+}
+
+int64_t AppendOrderBuffer::GetStep(int64_t offset) const {
+  const int64_t offset_count = clock_.tick_first_offset < 0 ? 0 : offset - clock_.tick_first_offset;
+  return MakeStep(GetTick(table_.GetFirstStep(clock_.time)), offset_count / table_.watermark_options.step_offset_count);
+}
+
+bool AppendOrderBuffer::RaiseClockPast(int64_t clock) {
+  const OrderKey key{table_.GetFirstStep(clock) + MakeStep(1)};
+  if (key <= GetFrontier()) return false;
+  min_key_ = key;
+  return true;
+}
+
+bool AppendOrderBuffer::UpdateIdleness(bool is_silent, Duration now) {
+  if (input_state_ == InputState::kFinished) return false;
+  const size_t change_count = idleness_changes_.size();
+  const int64_t open_step = table_.last_cut.watermark;
+  const bool is_idle =
+      idleness_changes_.empty() ? state_.append->is_idle : idleness_changes_.back().kind == Kind::kIdle;
+  if (is_idle && row_count_ != 0) {
+    if (idleness_changes_.empty()) {
+      idleness_changes_.push_back(
+          {.kind = Kind::kActive, .partition_id = partition_id_, .position = state_.position, .step = open_step});
+      min_idle_step_ = open_step + 1;
+    } else {
+      idleness_changes_.pop_back();
+    }
+  }
+  if (input_state_ == InputState::kRemoved) {
+    input_state_ = InputState::kFinished;
+    ScheduleIdleness(std::max(open_step, after_last_row_.watermark), now);
+  } else if (!is_idle && is_silent && row_count_ == 0) {
+    ScheduleIdleness(open_step, now);
+  }
+  return idleness_changes_.size() != change_count || input_state_ == InputState::kFinished;
+}
+
+void AppendOrderBuffer::ScheduleIdleness(int64_t step, Duration now) {
+  step = std::max(step, min_idle_step_);
+  idleness_changes_.push_back(
+      {.kind = Kind::kIdle, .partition_id = partition_id_, .position = state_.position, .step = step});
+  // Like a record, the change needs its step to end.
+  table_.clock_history.RecordClock(now, table_.GetStartTime(step));
+}
+
+PartitionStep AppendOrderBuffer::GetInitialStep() const {
+  const bool is_empty =
+      table_.is_bounded && input_state_ == InputState::kFinished && state_.row_count + row_count_ == 0;
+  return {.watermark = is_empty ? kMaxWatermark : state_.watermark, .is_idle = state_.append->is_idle};
+}
+
+bool AppendOrderBuffer::ListSteps(int64_t max_step, size_t partition_slot, std::vector<PartitionStep>& steps) const {
+  for (const Run& run : runs_) {
+    if (run.step > max_step) break;
+    if (run.HasRows()) steps.push_back({run.step, partition_slot, run.watermark});
+  }
+  for (const WatermarkOverride& change : idleness_changes_) {
+    if (change.step > max_step) return false;
+    steps.push_back({.step = change.step, .partition_slot = partition_slot, .is_idle = change.kind == Kind::kIdle});
+  }
+  return input_state_ == InputState::kFinished && after_last_row_.watermark <= max_step;
+}
+
+bool AppendOrderBuffer::NeedsCut() const {
+  if (!initial_overrides_.empty() || !idleness_changes_.empty()) return true;
+  return runs_.empty() ? (input_state_ == InputState::kFinished) != state_.is_finished : !runs_.front().HasRows();
+}
+
+OrderKey AppendOrderBuffer::GetFrontier() const {
+  if (input_state_ == InputState::kFinished) return kLastOrderKey;
+  // A bounded table ends with its last step, so a step must not end before a later row is known to exist.
+  if (table_.is_bounded) return std::max(after_last_row_, table_.restored_cut);
+  return std::max(min_key_, {GetStep(GetOffset(next_position_)), partition_id_, next_position_});
+}
+
+OrderKey AppendOrderBuffer::GetHead() const { return GetRowKey(0); }
+
+OrderKey AppendOrderBuffer::GetKey(const Run& run, size_t row) const {
+  return {run.step, partition_id_, run.chunk->GetPositions()[row]};
+}
+
+size_t AppendOrderBuffer::FindEnd(const Run& run, const OrderKey& cut) const {
+  const auto order = std::pair(run.step, partition_id_) <=> std::pair(cut.watermark, cut.partition_id);
+  if (order != 0) return order < 0 ? run.row_end : run.row_begin;
+  const auto positions = run.chunk->GetPositions().subspan(run.row_begin, run.row_end - run.row_begin);
+  return run.row_begin + (std::ranges::lower_bound(positions, cut.position) - positions.begin());
+}
+
+size_t AppendOrderBuffer::CountRowsBelow(const OrderKey& cut) const {
+  size_t row_count = 0;
+  for (const Run& run : runs_) {
+    const size_t end = FindEnd(run, cut);
+    row_count += end - run.row_begin;
+    if (end < run.row_end) break;
+  }
+  return row_count;
+}
+
+OrderKey AppendOrderBuffer::GetRowKey(size_t row_index) const {
+  for (const Run& run : runs_) {
+    if (row_index < run.row_end - run.row_begin) return GetKey(run, run.row_begin + row_index);
+    row_index -= run.row_end - run.row_begin;
+  }
+  return GetFrontier();
+}
+
+// Records without rows affect no operator, so they are consumed even above the cut.
+void AppendOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
+  LOCKSTEP_CHECK(cut <= GetFrontier(), "a cut at step {} passes step {} of partition id {}", cut.watermark,
+                 GetFrontier().watermark, partition_id_);
+  epoch.is_append_order = true;
+  for (; !runs_.empty(); runs_.pop_front()) {
+    Run& run = runs_.front();
+    if (const size_t end = FindEnd(run, cut); end != run.row_begin) {
+      ConsumeSlice(run.chunk, std::exchange(run.row_begin, end), end, epoch).step = run.step;
+    }
+    if (run.HasRows()) break;
+    ConsumePositions(*run.chunk, run.end_position, epoch);
+    state_.append->clock = run.clock;
+    state_.watermark = run.watermark;
+    if (run.ends_chunk) byte_size_ -= run.chunk->byte_size;
+  }
+  ConsumeOverrides(cut, epoch);
+  state_.is_finished = input_state_ == InputState::kFinished && runs_.empty() && idleness_changes_.empty();
+}
+
+void AppendOrderBuffer::ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch) {
+  std::vector<WatermarkOverride>& overrides = epoch.overrides;
+  std::ranges::copy(std::exchange(initial_overrides_, {}), std::back_inserter(overrides));
+  for (; !record_overrides_.empty() && record_overrides_.front().position < state_.position;
+       record_overrides_.pop_front()) {
+    overrides.push_back(record_overrides_.front());
+    state_.outlier_count += overrides.back().kind == Kind::kOutlier;
+  }
+  for (; !idleness_changes_.empty() && idleness_changes_.front().step <= cut.watermark; idleness_changes_.pop_front()) {
+    overrides.push_back(idleness_changes_.front());
+    state_.append->is_idle = overrides.back().kind == Kind::kIdle;
+  }
+}
+
+PartitionState AppendOrderBuffer::GetState() const {
+  PartitionState state = state_;
+  if (runs_.empty() || runs_.front().row_begin == runs_.front().first_row) return state;
+  // The cut lies inside this run, which holds for at most one partition of a table.
+  const Run& run = runs_.front();
+  const DecodedChunk& chunk = *run.chunk;
+  PartitionClock& clock = state.append->clock = {run.first_clock, run.clock.tick_first_offset};
+  for (size_t record = run.first_record;
+       record < chunk.offsets.size() && MakePosition(chunk.offsets[record]) < state.position; ++record) {
+    clock.time = std::max(clock.time, chunk.timestamps[record]);
+  }
+  for (size_t row = run.first_row; row < run.row_begin; ++row) {
+    state.watermark = std::max(state.watermark, chunk.watermarks->data<int64_t>()[row]);
+  }
+  return state;
+}
+
+}  // namespace lockstep

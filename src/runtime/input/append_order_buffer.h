@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+
+#include "runtime/input/partition_buffer.h"
+#include "runtime/input/table_scan_state.h"
+
+namespace lockstep {
+
+// What the end of a step changes in one partition.
+struct PartitionStep {
+  int64_t step = 0;
+  size_t partition_slot = 0;
+  int64_t watermark = kMinWatermark;
+  std::optional<bool> is_idle;  // Empty for the rows of a step.
+};
+
+// Divides one partition's records into runs of one step each (docs/equality.md, "Append order"). A record passes
+// through three states: pending while its timestamp needs its successors, then part of a run, then consumed.
+class AppendOrderBuffer final : public PartitionBuffer {
+ public:
+  // `state` must have `append`. No row gets a key below the last cut. `initial_overrides` go to the first epoch.
+  // `replayed_overrides` ascend by position. They and `table` must outlive the buffer.
+  AppendOrderBuffer(PartitionState state, TableScanState& table, std::vector<WatermarkOverride> initial_overrides,
+                    std::span<const WatermarkOverride> replayed_overrides);
+
+  // Orders the pending records without waiting for successors.
+  void MarkCaughtUp();
+
+  // No later record takes effect in the tick of `clock` or before. It becomes an override only if one would have.
+  // Like the next method, it returns whether anything has changed.
+  bool RaiseClockPast(int64_t clock);
+
+  // Makes the transition between active and idle that is due. No report may be outstanding. `is_silent` says that the
+  // partition has been confirmed empty after the idle timeout.
+  bool UpdateIdleness(bool is_silent, Duration now);
+
+  // The state at the table's last cut.
+  PartitionStep GetInitialStep() const;
+  // Adds the changes up to `max_step`. Returns whether the partition ends with them.
+  bool ListSteps(int64_t max_step, size_t partition_slot, std::vector<PartitionStep>& steps) const;
+
+  void MarkFinished() override;
+  int64_t GetOrderTime() const override { return clock_.time; }
+  bool NeedsCut() const override;
+  OrderKey GetFrontier() const override;
+  OrderKey GetHead() const override;
+  size_t CountRowsBelow(const OrderKey& cut) const override;
+  OrderKey GetRowKey(size_t row_index) const override;
+  void Consume(const OrderKey& cut, TableEpoch& epoch) override;
+  PartitionState GetState() const override;
+
+ private:
+  enum class InputState {
+    kOpen,
+    kRemoved,  // A partition of an unbounded table has ended, and is yet to become idle for good.
+    kFinished,
+  };
+
+  struct PendingChunk {
+    std::shared_ptr<DecodedChunk> chunk;
+    size_t row = 0;
+    size_t record = 0;
+    size_t segment = 0;
+  };
+
+  // Consecutive records of one chunk and one step. The last run of a chunk is empty and releases the chunk.
+  struct Run {
+    std::shared_ptr<DecodedChunk> chunk;
+    int64_t step = 0;
+    size_t first_record = 0;
+    size_t first_row = 0;
+    size_t row_begin = 0;  // The first that is not consumed.
+    size_t row_end = 0;
+    int64_t end_position = 0;
+    int64_t first_clock = 0;
+    PartitionClock clock;  // This and the next are the values after the run.
+    int64_t watermark = kMinWatermark;
+    bool ends_chunk = false;
+
+    bool HasRows() const { return row_begin != row_end; }
+  };
+
+  void AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) override;
+  void AssignOrderKeys(bool awaits_successors);
+  bool AdvanceClock(const PendingChunk& pending, bool awaits_successors);
+  std::optional<bool> ShouldIgnoreTimestamp(const PendingChunk& pending, bool awaits_successors);
+  void ReplayOverrides(int64_t offset);
+  void SetClock(int64_t time, int64_t offset);
+  void ExtendRun(PendingChunk& pending);
+  void AdvanceWatermark(DecodedChunk& chunk, size_t row);
+  bool ExceedsMaxLead(int64_t watermark) const;
+  int64_t GetStep(int64_t offset) const;
+  OrderKey GetKey(const Run& run, size_t row) const;
+  size_t FindEnd(const Run& run, const OrderKey& cut) const;
+  void ScheduleIdleness(int64_t step, Duration now);
+  void ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch);
+
+  TableScanState& table_;
+  InputState input_state_;
+  std::deque<PendingChunk> pending_chunks_;
+  std::deque<Run> runs_;
+
+  std::vector<WatermarkOverride> initial_overrides_;
+  std::deque<WatermarkOverride> record_overrides_;         // By position.
+  std::deque<WatermarkOverride> idleness_changes_;         // By step.
+  std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
+  int64_t ignored_end_offset_ = 0;                         // Of the last replayed kIgnoreTimestamps.
+
+  // The values after the last run.
+  PartitionClock clock_;
+  int64_t next_position_;
+  OrderKey after_last_row_ = kFirstOrderKey;
+  OrderKey min_key_;                        // Of the next record.
+  int64_t last_gap_timestamp_ = kMinClock;  // The last that was ignored because it followed a gap.
+  int64_t min_idle_step_;                   // Above the step of the last kActive, so that their order is unambiguous.
+};
+
+}  // namespace lockstep

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/input/lookahead.h"
+
+namespace lockstep {
+
+// Classifies the outlier candidates of one bounded partition in watermark order (docs/equality.md). Thread safety is
+// that of PartitionInput.
+class OutlierDetector {
+ public:
+  // `on_change` runs after a scan has changed the buffer.
+  OutlierDetector(const TableScanState& table, WatermarkOrderBuffer& buffer, ReaderOpener open_reader,
+                  TaskScheduler& scheduler, Task on_change);
+
+  // Call it after appending to the buffer.
+  void ClassifyCandidates();
+
+ private:
+  void CloseLookahead();
+
+  const TableScanState& table_;
+  WatermarkOrderBuffer& buffer_;
+  const ReaderOpener open_reader_;
+  TaskScheduler& scheduler_;
+  const Task on_change_;
+  std::unique_ptr<Lookahead> lookahead_;
+  std::vector<std::unique_ptr<Lookahead>> closing_lookaheads_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,255 @@
+#include "runtime/input/step_merger.h"
+
+#include <algorithm>
+
+#include "types/calendar.h"
+
+namespace lockstep {
+namespace {
+
+// A table that keeps receiving records is passed only if its clock is this far behind that of another.
+constexpr int64_t kMaxClockLagMs = 5000;
+
+// The rank in the merged order of the rows, or the end, of one table's step. See WatermarkOverride::Kind::kPassTable.
+struct MergeKey {
+  int64_t delayed_step = 0;
+  int64_t step = 0;
+  bool is_end = false;
+  int table_index = 0;
+
+  auto operator<=>(const MergeKey& other) const = default;
+};
+
+// Returns the least cut of a table that is not below `key`, which belongs to another table.
+OrderKey FindCut(const MergeKey& key, int table_index, int64_t delayed_step) {
+  if (delayed_step > key.delayed_step) return kFirstOrderKey;
+  if (delayed_step < key.delayed_step && key.step < key.delayed_step) return {key.delayed_step};
+  const bool is_earlier = table_index < key.table_index;
+  if (is_earlier != key.is_end) return MakeCutAfter(key.step);
+  return {is_earlier ? key.step + 1 : key.step};
+}
+
+OrderKey GetFirstKey(const WatermarkOverride& pass) { return {pass.step, pass.partition_id, pass.position}; }
+
+}  // namespace
+
+std::vector<StepMerger> StepMerger::CreateAll(const DataflowGraph& graph,
+                                              const std::vector<PartitionState>& restored_partitions, int node_index) {
+  std::map<int, size_t> indexes_by_group;
+  std::vector<StepMerger> mergers;
+  for (const int source_index : graph.source_indexes()) {
+    const int pipeline_index = graph.GetStep<SourceStep>(source_index).pipeline_index;
+    const Pipeline& pipeline = graph.plan().pipelines[pipeline_index];
+    if (!pipeline.is_append_order || !graph.HasOperators(pipeline_index)) continue;
+    const auto [entry, is_new] = indexes_by_group.try_emplace(pipeline.group_id, mergers.size());
+    if (is_new) mergers.emplace_back().is_first_node_ = node_index == 0;
+    mergers[entry->second].AddSource(graph, source_index, restored_partitions);
+  }
+  return mergers;
+}
+
+void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
+                           const std::vector<PartitionState>& restored_partitions) {
+  const SourceStep& step = graph.GetStep<SourceStep>(source_index);
+  const int table_index = step.table->table_index;
+  Output& output = outputs_.emplace_back(Output{source_index, table_index, step.scans});
+  if (output.scans.empty()) output.scans = {{table_index}};
+  output.scan_watermarks.resize(output.scans.size(), kMinWatermark);
+  output.reports_changes = is_first_node_ && graph.IsConsumed({source_index, SourceStep::kWatermarkOutput});
+  if (!step.scans.empty()) return;
+
+  const Source& source = *graph.plan().connectors.sources.at(table_index);
+  const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
+  tick_interval_ms_ = source.GetWatermarkOptions().tick_interval_ms;
+  Table& table =
+      tables_[table_index] = {table_index, step.pipeline_index, source_index,
+                              !replayed_overrides && !source.IsBounded() && !source.HasDeterministicOutliers()};
+  if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
+  next_step_number_ = std::max(next_step_number_, table.progress.next_step_number);
+  if (!replayed_overrides) return;
+  for (const auto& [partition_id, overrides] : *replayed_overrides) {
+    if (GetTableIndex(partition_id) != table_index) continue;
+    std::ranges::copy_if(overrides, std::back_inserter(table.replayed_passes), [](const WatermarkOverride& entry) {
+      return entry.kind == WatermarkOverride::Kind::kPassTable;
+    });
+  }
+  std::ranges::sort(table.replayed_passes, {}, GetFirstKey);
+}
+
+void StepMerger::AlignCuts(EpochReport& report) const {
+  MergeKey least_key{kMaxWatermark, kMaxWatermark};
+  for (const auto& [table_index, table] : tables_) {
+    OrderKey& cut = report.pipelines[table.pipeline_index].max_cut;
+    if (!table.replayed_passes.empty()) cut = std::min(cut, GetFirstKey(table.replayed_passes.front()));
+    cut = std::max(cut, table.progress.cut);
+    least_key = std::min(least_key, {std::max(cut.watermark, table.progress.delayed_step), cut.watermark,
+                                     cut == MakeCutAfter(cut.watermark), table_index});
+  }
+  for (const auto& [table_index, table] : tables_) {
+    PipelineReport& pipeline = report.pipelines[table.pipeline_index];
+    pipeline.delayed_step = table.progress.delayed_step;
+    if (least_key.step == kMaxWatermark) continue;
+    const OrderKey own_cut = pipeline.max_cut;
+    if (table_index != least_key.table_index) {
+      pipeline.max_cut =
+          std::clamp(FindCut(least_key, table_index, pipeline.delayed_step), table.progress.cut, own_cut);
+    }
+    if (table.can_be_passed && pipeline.max_cut == own_cut) {
+      pipeline.delayed_step = std::max(pipeline.delayed_step, ChooseDelayedStep(table, report));
+    }
+  }
+}
+
+int64_t StepMerger::GetStepAfter(int64_t clock) const {
+  return clock == TableClocks::kNoClock ? kMinWatermark : MakeStep(FloorDivide(clock, tick_interval_ms_) + 1);
+}
+
+int64_t StepMerger::ChooseDelayedStep(const Table& table, const EpochReport& report) const {
+  const PipelineReport& own = report.pipelines[table.pipeline_index];
+  int64_t clock = TableClocks::kNoClock;
+  for (const auto& [table_index, other] : tables_) {
+    if (&other == &table) continue;
+    clock = std::max(clock, report.pipelines[other.pipeline_index].clocks.GetSettledClock(own.caught_up_age));
+  }
+  // A table whose own steps are about to end is not passed, so that punctual records cause no override.
+  const bool is_drained = own.max_cut.watermark >= GetStepAfter(own.clocks.latest);
+  const bool is_lagging = own.clocks.settled.back() != TableClocks::kNoClock &&
+                          own.max_cut.watermark >= GetStepAfter(own.clocks.settled.back()) &&
+                          own.clocks.latest + kMaxClockLagMs < clock;
+  return is_drained || is_lagging ? GetStepAfter(clock) : kMinWatermark;
+}
+
+void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epochs, std::vector<int64_t>& watermarks) {
+  // An operator that the job has gained since the checkpoint needs the restored watermarks.
+  if (!std::exchange(has_started_, true)) UpdateOutputs(epochs);
+  if (plan.consumes_input) MergeSteps(plan, epochs);
+  for (const Output& output : outputs_) watermarks[output.source_index] = std::ranges::min(output.scan_watermarks);
+}
+
+void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& epochs) {
+  std::vector<std::pair<MergeKey, const StepSummary*>> events;
+  for (const auto& [table_index, table] : tables_) {
+    const PipelinePlan& pipeline = plan.pipelines[table.pipeline_index];
+    const auto sorted_count = std::ssize(events);
+    for (const StepSummary& summary : pipeline.steps) {
+      MergeKey key{std::max(summary.step, table.progress.delayed_step), summary.step, false, table_index};
+      events.emplace_back(key, &summary);
+      key.is_end = true;
+      if (summary.step < pipeline.cut.watermark) events.emplace_back(key, &summary);
+    }
+    std::inplace_merge(events.begin(), events.begin() + sorted_count, events.end());
+  }
+
+  std::map<int, std::vector<int64_t>> step_numbers;  // By table index.
+  for (Output& output : outputs_) output.step_watermarks.clear();
+  for (const auto& [key, summary] : events) {
+    Table& table = tables_.at(key.table_index);
+    TableProgress& progress = table.progress;
+    if (!key.is_end) {
+      if (summary->has_rows && plan.pipelines[table.pipeline_index].cut != progress.cut)
+        RecordPass(table, key.step, epochs);
+      step_numbers[key.table_index].push_back(next_step_number_++);
+      for (Output& output : outputs_) {
+        if (output.table_index == key.table_index)
+          output.step_watermarks.push_back(std::ranges::min(output.scan_watermarks));
+      }
+    } else if (summary->GetWatermark() > progress.watermark || summary->IsIdle() != progress.is_idle) {
+      RecordPass(table, key.step, epochs);
+      progress.watermark = std::max(progress.watermark, summary->GetWatermark());
+      progress.is_idle = summary->IsIdle();
+      UpdateOutputs(epochs);
+    }
+  }
+
+  for (auto& [table_index, table] : tables_) {
+    const PipelinePlan& pipeline = plan.pipelines[table.pipeline_index];
+    LabelSlices(table, pipeline.steps, step_numbers[table_index], epochs);
+    TableProgress& progress = table.progress;
+    LOCKSTEP_CHECK(pipeline.cut >= progress.cut, "the cut of table {} returns from step {} to {}", table_index,
+                   progress.cut.watermark, pipeline.cut.watermark);
+    progress.cut = pipeline.cut;
+    progress.delayed_step = std::max(progress.delayed_step, pipeline.delayed_step);
+    for (auto& passes = table.replayed_passes; !passes.empty() && GetFirstKey(passes.front()) <= progress.cut;
+         passes.pop_front()) {
+      progress.delayed_step = std::max(progress.delayed_step, passes.front().delayed_step);
+    }
+  }
+}
+
+void StepMerger::LabelSlices(const Table& table, std::span<const StepSummary> steps,
+                             std::span<const int64_t> step_numbers, std::map<int, TableEpoch>& epochs) const {
+  const auto epoch = epochs.find(table.source_index);
+  if (epoch == epochs.end()) return;
+  for (const Output& output : outputs_) {
+    if (output.table_index != table.table_index) continue;
+    std::vector<ChunkSlice>& slices = epochs[output.source_index].slices;
+    if (output.source_index != table.source_index) slices = epoch->second.slices;
+    for (ChunkSlice& slice : slices) {
+      const size_t index = std::ranges::lower_bound(steps, slice.step, {}, &StepSummary::step) - steps.begin();
+      LOCKSTEP_CHECK(index < steps.size() && steps[index].step == slice.step,
+                     "the plan lacks step {} of partition id {}", slice.step, slice.partition_id);
+      slice.step_number = step_numbers[index];
+      slice.watermark = output.step_watermarks[index];
+    }
+  }
+}
+
+// A pass becomes an override when it first delays something.
+void StepMerger::RecordPass(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const {
+  TableProgress& progress = table.progress;
+  if (step >= progress.delayed_step || progress.recorded_delayed_step == progress.delayed_step) return;
+  progress.recorded_delayed_step = progress.delayed_step;
+  if (!is_first_node_) return;
+  // A cut before or after all rows of a step names no partition, and an override must name one of its table.
+  const int64_t partition_id = std::clamp(progress.cut.partition_id, MakePartitionId(table.table_index, 0),
+                                          MakePartitionId(table.table_index + 1, 0) - 1);
+  epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kPassTable,
+                                                  .partition_id = partition_id,
+                                                  .position = progress.cut.position,
+                                                  .step = progress.cut.watermark,
+                                                  .delayed_step = progress.delayed_step});
+}
+
+int64_t StepMerger::UpdateScanWatermark(const ScanWatermark& scan) {
+  TableProgress& progress = tables_.at(scan.table_index).progress;
+  if (scan.followed_tables.empty()) return progress.watermark;
+  int64_t& followed = progress.followed_watermarks.try_emplace(scan.followed_tables, kMinWatermark).first->second;
+  if (progress.is_idle) {
+    int64_t active_watermark = kMaxWatermark;
+    for (const int table_index : scan.followed_tables) {
+      const TableProgress& other = tables_.at(table_index).progress;
+      if (!other.is_idle) active_watermark = std::min(active_watermark, other.watermark);
+    }
+    if (active_watermark != kMaxWatermark) followed = std::max(followed, active_watermark);
+  }
+  return std::max(progress.watermark, followed);
+}
+
+void StepMerger::UpdateOutputs(std::map<int, TableEpoch>& epochs) {
+  for (Output& output : outputs_) {
+    for (size_t index = 0; index < output.scans.size(); ++index) {
+      const int64_t watermark = UpdateScanWatermark(output.scans[index]);
+      if (watermark == std::exchange(output.scan_watermarks[index], watermark) || !output.reports_changes) continue;
+      const int table_index = output.scans[index].table_index;
+      int64_t table_watermark = watermark;
+      for (size_t other = 0; other < output.scans.size(); ++other) {
+        if (output.scans[other].table_index == table_index)
+          table_watermark = std::min(table_watermark, output.scan_watermarks[other]);
+      }
+      const int64_t partition_id = MakePartitionId(table_index, 0);
+      const int64_t scan_index = output.scans.size() == 1 ? -1 : static_cast<int64_t>(index);
+      epochs[output.source_index].watermark_changes.push_back(
+          {{next_step_number_++, partition_id}, partition_id, table_watermark, scan_index, watermark});
+    }
+  }
+}
+
+void StepMerger::AddProgress(std::vector<PartitionState>& states) const {
+  for (PartitionState& state : states) {
+    if (!state.append || state.partition_index != 0 || !tables_.contains(state.table_index)) continue;
+    state.append->table = tables_.at(state.table_index).progress;
+    state.append->table->next_step_number = next_step_number_;
+  }
+}
+
+}  // namespace lockstep

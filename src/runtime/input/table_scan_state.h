@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+
+#include "runtime/input/clock_history.h"
+#include "runtime/input/table_decoder.h"
+#include "types/calendar.h"
+#include "types/override_groups.h"
+
+namespace lockstep {
+
+// What the partitions of one table in one pipeline share.
+struct TableScanState {
+  int source_index = 0;                // Of the SourceStep in the physical plan.
+  WatermarkOptions watermark_options;  // Without the rules that do not apply to this scan.
+  bool is_bounded = false;
+  bool makes_timing_decisions = false;
+  bool reports_watermark_changes = false;
+  const OverridesByPartition* replayed_overrides = nullptr;
+  std::unique_ptr<SourceSession> session;
+  std::unique_ptr<TableDecoder> row_decoder;
+  std::unique_ptr<TableDecoder> lookahead_decoder;
+
+  // Only in append order.
+  OrderKey restored_cut = kFirstOrderKey;
+  OrderKey last_cut = kFirstOrderKey;
+  ClockHistory clock_history;
+
+  bool IsLive() const { return makes_timing_decisions && !is_bounded; }
+  int64_t GetFirstStep(int64_t clock) const { return MakeStep(FloorDivide(clock, watermark_options.tick_interval_ms)); }
+  int64_t GetStartTime(int64_t step) const { return GetTick(step) * watermark_options.tick_interval_ms; }
+
+  bool ExceedsIdleTimeout(Duration silence) const {
+    const std::chrono::milliseconds timeout(watermark_options.idle_timeout_ms);
+    return timeout.count() != 0 && silence >= timeout;
+  }
+};
+
+// Opens another reader of one partition. `on_readable` runs with the scheduler's mutex.
+using ReaderOpener = std::function<std::unique_ptr<PartitionReader>(const ReadPosition& position, Task on_readable)>;
+
+}  // namespace lockstep

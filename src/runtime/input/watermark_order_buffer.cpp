@@ -1,0 +1,242 @@
+#include "runtime/input/watermark_order_buffer.h"
+
+#include <algorithm>
+
+namespace lockstep {
+
+WatermarkOrderBuffer::WatermarkOrderBuffer(PartitionState state, Options options,
+                                           std::span<const WatermarkOverride> replayed_overrides)
+    : PartitionBuffer(std::move(state)),
+      options_(options),
+      replayed_overrides_(replayed_overrides),
+      next_position_(state_.position),
+      is_input_finished_(state_.is_finished) {
+  if (std::ranges::any_of(replayed_overrides, [](const WatermarkOverride& entry) {
+        return entry.kind > WatermarkOverride::Kind::kOutlier;
+      })) {
+    throw JobError("the overrides of partition {} were recorded in append order, and its table has watermark order",
+                   state_.partition_index);
+  }
+  if (!state_.is_finished) ReplayAdvances(next_position_);
+}
+
+void WatermarkOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) {
+  chunks_.push_back({.chunk = std::move(chunk), .consumed_end = first_row, .ordered_end = first_row});
+  AssignOrderKeys();
+}
+
+void WatermarkOrderBuffer::AdvanceWatermark(int64_t watermark) {
+  LOCKSTEP_CHECK(!candidate_, "partition id {} advances to {} behind an outlier candidate", partition_id_, watermark);
+  overrides_.push_back({{watermark_, partition_id_, next_position_},
+                        {WatermarkOverride::Kind::kAdvance, partition_id_, next_position_, watermark}});
+  watermark_ = watermark;
+}
+
+void WatermarkOrderBuffer::MarkFinished() {
+  is_input_finished_ = true;
+  AssignOrderKeys();
+}
+
+// Applies the replayed advances up to `position`, before which every row has its order key.
+void WatermarkOrderBuffer::ReplayAdvances(int64_t position) {
+  for (; !replayed_overrides_.empty(); replayed_overrides_ = replayed_overrides_.subspan(1)) {
+    const WatermarkOverride& entry = replayed_overrides_.front();
+    const bool is_advance = entry.kind == WatermarkOverride::Kind::kAdvance;
+    if (entry.position > position || (entry.position == position && !is_advance)) return;
+    // One that raises nothing is still a step, before which the partition does not end.
+    if (!is_advance || (entry.watermark <= watermark_ && entry.position < state_.position)) continue;
+    next_position_ = std::max(next_position_, entry.position);
+    AdvanceWatermark(std::max(entry.watermark, watermark_));
+    last_row_key_ = overrides_.back().first;
+  }
+}
+
+void WatermarkOrderBuffer::AssignOrderKeys() {
+  for (; !candidate_ && ordered_chunk_count_ < chunks_.size(); ++ordered_chunk_count_) {
+    BufferedChunk& buffered = chunks_[ordered_chunk_count_];
+    const std::span<const int64_t> positions = buffered.chunk->GetPositions();
+    while (buffered.ordered_end < positions.size()) {
+      const int64_t position = positions[buffered.ordered_end];
+      ReplayAdvances(position);
+      const int64_t end_position = replayed_overrides_.empty() ? INT64_MAX : replayed_overrides_.front().position;
+      if (end_position == position) {  // A replayed outlier.
+        overrides_.push_back({{watermark_, partition_id_, position}, replayed_overrides_.front()});
+        buffered.chunk->watermarks->mutable_data<int64_t>()[buffered.ordered_end] = kMinWatermark;
+        replayed_overrides_ = replayed_overrides_.subspan(1);
+        continue;
+      }
+      AssignOrderKeysBefore(buffered, std::ranges::lower_bound(positions, end_position) - positions.begin());
+      if (candidate_) return;
+    }
+    ReplayAdvances(buffered.chunk->end_position);
+    next_position_ = std::max(next_position_, buffered.chunk->end_position);
+  }
+  if (IsFullyOrdered() && !state_.is_finished) ReplayAdvances(INT64_MAX);
+}
+
+// Stops at a candidate.
+void WatermarkOrderBuffer::AssignOrderKeysBefore(BufferedChunk& buffered, size_t end) {
+  const int64_t threshold_ms = options_.outlier_threshold_ms;
+  const std::span<const int64_t> positions = buffered.chunk->GetPositions();
+  int64_t* values = buffered.chunk->watermarks->mutable_data<int64_t>();
+  int64_t watermark = watermark_;
+  size_t row = buffered.ordered_end;
+  for (; row < end; ++row) {
+    const int64_t raised = std::max(watermark, values[row]);
+    if (static_cast<uint64_t>(raised) - watermark > static_cast<uint64_t>(threshold_ms) && threshold_ms != 0) break;
+    values[row] = std::exchange(watermark, raised);
+  }
+  if (row != buffered.ordered_end) {
+    last_row_key_ = GetKey(buffered, row - 1);
+    next_row_number_ += static_cast<int64_t>(row - std::exchange(buffered.ordered_end, row));
+    buffered.watermark_after = watermark_ = watermark;
+  }
+  if (row == end) return;
+  candidate_ = OutlierCandidate{next_row_number_, positions[row], watermark_, values[row]};
+  next_position_ = positions[row];
+}
+
+ReadPosition WatermarkOrderBuffer::GetLookaheadPosition() const {
+  return {chunks_[ordered_chunk_count_].chunk->resume_token, GetOffset(candidate_->position)};
+}
+
+void WatermarkOrderBuffer::ResolveCandidate(bool is_outlier) {
+  const OutlierCandidate candidate = *std::exchange(candidate_, std::nullopt);
+  BufferedChunk& buffered = chunks_[ordered_chunk_count_];
+  buffered.chunk->watermarks->mutable_data<int64_t>()[buffered.ordered_end] = watermark_;
+  last_row_key_ = GetKey(buffered, buffered.ordered_end++);
+  if (is_outlier) {
+    overrides_.push_back(
+        {*last_row_key_,
+         {WatermarkOverride::Kind::kOutlier, partition_id_, candidate.position, candidate.proposed_watermark}});
+  } else {
+    watermark_ = candidate.proposed_watermark;
+  }
+  buffered.watermark_after = watermark_;
+  next_position_ = candidate.position + 1;
+  ++next_row_number_;
+  AssignOrderKeys();
+}
+
+OrderKey WatermarkOrderBuffer::GetFrontier() const {
+  if (IsFullyOrdered()) return kLastOrderKey;
+  if (options_.reports_watermark_changes && options_.is_bounded && !candidate_) {
+    // A partition's end is reported with its last row, or before any row if it is empty, so both wait for the next
+    // read.
+    if (last_row_key_) return *last_row_key_;
+    if (state_.row_count == 0) return kFirstOrderKey;
+  }
+  return {watermark_, partition_id_, next_position_};
+}
+
+bool WatermarkOrderBuffer::NeedsCut() const {
+  if (chunks_.empty()) return candidate_ || is_input_finished_ != state_.is_finished;
+  return candidate_ || chunks_.front().consumed_end == chunks_.front().ordered_end;
+}
+
+OrderKey WatermarkOrderBuffer::GetHead() const {
+  OrderKey head = GetFrontier();
+  if (!overrides_.empty()) head = std::min(head, overrides_.front().first);
+  for (const BufferedChunk& buffered : chunks_) {
+    if (buffered.consumed_end == buffered.ordered_end) continue;
+    if (!buffered.head) buffered.head = GetKey(buffered, buffered.consumed_end);
+    return std::min(head, *buffered.head);
+  }
+  return head;
+}
+
+OrderKey WatermarkOrderBuffer::GetKey(const BufferedChunk& buffered, size_t row) const {
+  return {buffered.chunk->watermarks->data<int64_t>()[row], partition_id_, buffered.chunk->GetPositions()[row]};
+}
+
+size_t WatermarkOrderBuffer::FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const {
+  size_t begin = buffered.consumed_end;
+  size_t end = buffered.ordered_end;
+  if (buffered.watermark_after < cut.watermark) return end;
+  const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
+  while (begin < end) {
+    const size_t middle = (begin + end) / 2;
+    if (watermarks[middle] < cut.watermark || (watermarks[middle] == cut.watermark && GetKey(buffered, middle) < cut)) {
+      begin = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return begin;
+}
+
+size_t WatermarkOrderBuffer::CountRowsBelow(const OrderKey& cut) const {
+  size_t row_count = 0;
+  for (const BufferedChunk& buffered : chunks_) {
+    const size_t end = FindEnd(buffered, cut);
+    row_count += end - buffered.consumed_end;
+    if (end < buffered.chunk->rows.row_count) break;
+  }
+  return row_count;
+}
+
+OrderKey WatermarkOrderBuffer::GetRowKey(size_t row_index) const {
+  for (const BufferedChunk& buffered : chunks_) {
+    const size_t row_count = buffered.ordered_end - buffered.consumed_end;
+    if (row_index < row_count) return GetKey(buffered, buffered.consumed_end + row_index);
+    row_index -= row_count;
+  }
+  return GetFrontier();
+}
+
+void WatermarkOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
+  for (; !chunks_.empty(); chunks_.pop_front(), --ordered_chunk_count_) {
+    BufferedChunk& buffered = chunks_.front();
+    ConsumeRows(buffered, FindEnd(buffered, cut), epoch);
+    if (ordered_chunk_count_ == 0 || buffered.consumed_end < buffered.ordered_end) break;
+    ConsumePositions(*buffered.chunk, buffered.chunk->end_position, epoch);
+    byte_size_ -= buffered.chunk->byte_size;
+  }
+  for (; !overrides_.empty() && overrides_.front().first < cut; overrides_.pop_front()) {
+    const auto& [key, watermark_override] = overrides_.front();
+    epoch.overrides.push_back(watermark_override);
+    if (watermark_override.kind == WatermarkOverride::Kind::kOutlier) {
+      ++state_.outlier_count;
+    } else if (options_.reports_watermark_changes && watermark_override.watermark != key.watermark) {
+      // An advance that raises nothing can have the key of the next row, whose change must stand.
+      epoch.watermark_changes.push_back({key, partition_id_, watermark_override.watermark});
+    }
+  }
+  if (state_.is_finished || !IsFullyOrdered() || !IsEmpty()) return;
+  state_.is_finished = true;
+  if (options_.reports_watermark_changes) {
+    const OrderKey cause = last_row_key_.value_or(OrderKey{kMinWatermark, -1, partition_id_});
+    epoch.watermark_changes.push_back({cause, partition_id_, kMaxWatermark});
+  }
+}
+
+void WatermarkOrderBuffer::ConsumeRows(BufferedChunk& buffered, size_t end, TableEpoch& epoch) {
+  const size_t begin = std::exchange(buffered.consumed_end, end);
+  if (begin == end) return;
+  buffered.head.reset();
+  ConsumeSlice(buffered.chunk, begin, end, epoch);
+  if (!options_.reports_watermark_changes) return;
+  const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
+  for (size_t row = begin; row < end; ++row) {
+    const int64_t after = GetWatermarkAfter(buffered, row);
+    if (after != watermarks[row]) epoch.watermark_changes.push_back({GetKey(buffered, row), partition_id_, after});
+  }
+}
+
+// Returns the watermark after an ordered row and before any override that follows it.
+int64_t WatermarkOrderBuffer::GetWatermarkAfter(const BufferedChunk& buffered, size_t row) const {
+  if (row + 1 == buffered.ordered_end) return buffered.watermark_after;
+  const int64_t watermark = buffered.chunk->watermarks->data<int64_t>()[row + 1];
+  if (overrides_.empty()) return watermark;
+  const auto next =
+      std::ranges::upper_bound(overrides_, GetKey(buffered, row), {}, &std::pair<OrderKey, WatermarkOverride>::first);
+  return next == overrides_.end() ? watermark : std::min(watermark, next->first.watermark);
+}
+
+PartitionState WatermarkOrderBuffer::GetState() const {
+  PartitionState state = state_;
+  state.watermark = std::min(GetHead().watermark, watermark_);
+  return state;
+}
+
+}  // namespace lockstep

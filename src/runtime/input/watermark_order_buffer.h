@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "runtime/input/lookahead_window.h"
+#include "runtime/input/partition_buffer.h"
+
+namespace lockstep {
+
+// Ranks each row by its partition's watermark before it. It stops at an outlier candidate until that is classified.
+class WatermarkOrderBuffer final : public PartitionBuffer {
+ public:
+  struct Options {
+    int64_t outlier_threshold_ms = 0;  // 0 if no row is a candidate.
+    bool reports_watermark_changes = false;
+    bool is_bounded = false;
+  };
+
+  // `replayed_overrides` are in the order in which they take effect, and must outlive the buffer.
+  WatermarkOrderBuffer(PartitionState state, Options options, std::span<const WatermarkOverride> replayed_overrides);
+
+  bool IsFullyOrdered() const { return is_input_finished_ && !candidate_; }
+  int64_t next_row_number() const { return next_row_number_; }
+
+  // Raises the watermark after all rows so far. There must be no candidate.
+  void AdvanceWatermark(int64_t watermark);
+
+  // The first row without an order key, if it may be an outlier, and where to read the rows after it.
+  const std::optional<OutlierCandidate>& candidate() const { return candidate_; }
+  ReadPosition GetLookaheadPosition() const;
+  void ResolveCandidate(bool is_outlier);
+
+  void MarkFinished() override;
+  int64_t GetOrderTime() const override { return watermark_; }
+  bool NeedsCut() const override;
+  OrderKey GetFrontier() const override;
+  OrderKey GetHead() const override;
+  size_t CountRowsBelow(const OrderKey& cut) const override;
+  OrderKey GetRowKey(size_t row_index) const override;
+  void Consume(const OrderKey& cut, TableEpoch& epoch) override;
+  PartitionState GetState() const override;
+
+ private:
+  struct BufferedChunk {
+    std::shared_ptr<DecodedChunk> chunk;
+    size_t consumed_end = 0;
+    size_t ordered_end = 0;
+    int64_t watermark_after = kMinWatermark;  // After the last ordered row.
+    mutable std::optional<OrderKey> head;     // Of the row at `consumed_end`, whose memory has left the cache.
+  };
+
+  void AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) override;
+  bool IsEmpty() const { return chunks_.empty() && overrides_.empty(); }
+  OrderKey GetKey(const BufferedChunk& buffered, size_t row) const;
+  size_t FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const;
+  void AssignOrderKeys();
+  void AssignOrderKeysBefore(BufferedChunk& buffered, size_t end);
+  void ReplayAdvances(int64_t position);
+  int64_t GetWatermarkAfter(const BufferedChunk& buffered, size_t row) const;
+  void ConsumeRows(BufferedChunk& buffered, size_t end, TableEpoch& epoch);
+
+  const Options options_;
+  std::deque<BufferedChunk> chunks_;
+  size_t ordered_chunk_count_ = 0;
+  std::deque<std::pair<OrderKey, WatermarkOverride>> overrides_;
+  std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
+
+  int64_t next_position_;
+  int64_t next_row_number_ = 1;
+  std::optional<OrderKey> last_row_key_;
+  std::optional<OutlierCandidate> candidate_;
+  bool is_input_finished_;
+};
+
+}  // namespace lockstep
