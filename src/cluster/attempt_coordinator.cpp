@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/checkpoint_builder.h"
+#include "cluster/partition_discovery.h"
 
 namespace lockstep {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
 constexpr Duration kMinPauseAfterRestore = std::chrono::seconds(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
+constexpr Duration kListingRetryDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -96,24 +98,40 @@ void AttemptCoordinator::BeginCheckpoint() {
 
 void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part) {
   parts_[node_index] = part;
-  if (std::ssize(parts_) == node_count_) WriteManifest();
+  if (std::ssize(parts_) == node_count_) ConfirmPartitions();
 }
 
-void AttemptCoordinator::WriteManifest() {
+void AttemptCoordinator::ConfirmPartitions() {
   std::vector<proto::PartSaved> parts;
   written_bytes_ = 0;
-  for (auto& [node_index, part] : std::exchange(parts_, {})) {
+  for (const auto& [node_index, part] : parts_) {
     written_bytes_ += part.written_bytes();
-    parts.push_back(std::move(part));
+    parts.push_back(part);
   }
   needs_compaction_ = NeedsCompaction(parts);
   const uint64_t released_id = tracker_.GetReleasedCheckpointId();
+  scope_.RunBlocking(
+      [job = job_, parts = std::move(parts), released_id, branch_id = GetRecord().branch_id()] {
+        auto manifest =
+            std::make_shared<const proto::Manifest>(BuildManifest(*job.manifest, parts, released_id, branch_id));
+        return HasPassedNewPartitions(*job.plan, *job.manifest, *manifest) ? nullptr : manifest;
+      },
+      [this, released_id](std::shared_ptr<const proto::Manifest> manifest) {
+        manifest != nullptr ? WriteManifest(std::move(manifest), released_id)
+                            : scope_.Post(callbacks_.on_new_partitions);
+      },
+      [this](const proto::Failure& failure) {
+        if (!IsTransient(failure)) return ReportFailure(failure);
+        spdlog::warn("job '{}': a checkpoint waits for the list of partitions: {}", job_.name, failure.message());
+        scope_.PostDelayed(kListingRetryDelay, [this] { ConfirmPartitions(); });
+      });
+}
+
+void AttemptCoordinator::WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id) {
+  parts_.clear();
   const std::string key = log_.IssueManifestKey(GetRecord().job_id());
   scope_.RunBlocking(
-      [store = context_.store, previous = job_.manifest, parts = std::move(parts), released_id, key,
-       branch_id = GetRecord().branch_id()] {
-        auto manifest =
-            std::make_shared<const proto::Manifest>(BuildManifest(*previous, parts, released_id, branch_id));
+      [store = context_.store, key, manifest = std::move(manifest)] {
         WriteStoredMessage(*store, key, *manifest);
         return manifest;
       },

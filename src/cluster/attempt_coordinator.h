@@ -31,6 +31,7 @@ class AttemptCoordinator {
     Task on_commit;
     Task on_drained;  // The last checkpoint is saved, and all its output is visible.
     FailureHandler on_failure;
+    Task on_new_partitions;  // A checkpoint was discarded because it lacks them. The attempt must end.
   };
 
   // The attempt in the job's record must be durable. `job` must outlive the coordinator, which updates it.
@@ -54,7 +55,8 @@ class AttemptCoordinator {
   void ScheduleCheckpoint(Duration delay);
   void BeginCheckpoint();
   void HandlePart(int node_index, const proto::PartSaved& part);
-  void WriteManifest();
+  void ConfirmPartitions();
+  void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
   void CheckDrained();
   void ReportFailure(const proto::Failure& failure);

@@ -139,9 +139,15 @@ void JobCoordinator::LaunchAttempt() {
     failure_count_ = 0;
     last_failure_.clear();
   };
+  const Task on_new_partitions = [this] {
+    spdlog::info("job '{}': returning to the last checkpoint to add new partitions", job_.name);
+    needs_listing_ = true;
+    GetRecord().set_has_unsaved_work(false);
+    PrepareAttempt();
+  };
   attempt_ = std::make_unique<AttemptCoordinator>(
       context_, log_, job_, view_->members_size(), callbacks_.send_command,
-      AttemptCoordinator::Callbacks{on_commit, [this] { HandleDrained(); }, CreateFailureHandler()});
+      AttemptCoordinator::Callbacks{on_commit, [this] { HandleDrained(); }, CreateFailureHandler(), on_new_partitions});
   if (GetRecord().state() == proto::JobRecord::STOPPING) attempt_->Drain();
   ScheduleDiscovery();
 }

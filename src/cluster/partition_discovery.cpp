@@ -22,6 +22,20 @@ bool CanGrow(const Source& source, const proto::Manifest& manifest, int table_in
           }));
 }
 
+bool HasNewPartitions(const Source& source, const proto::Manifest& manifest, int table_index) {
+  if (source.IsBounded() || !CanGrow(source, manifest, table_index)) return false;
+  const std::vector<PartitionInfo> known = GetPartitions(manifest, table_index);
+  return source.ListPartitions(known).size() > known.size();
+}
+
+// Returns kMinWatermark unless the table is in append order.
+int64_t GetAppendWatermark(const proto::Manifest& manifest, int table_index) {
+  const auto found = std::ranges::find_if(manifest.progress(), [&](const proto::PartitionProgress& progress) {
+    return progress.table_index() == table_index && progress.append().has_table();
+  });
+  return found == manifest.progress().end() ? kMinWatermark : found->append().table().watermark();
+}
+
 }  // namespace
 
 void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
@@ -42,11 +56,16 @@ void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
 }
 
 bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  return std::ranges::any_of(plan.connectors.sources,
+                             [&](const auto& item) { return HasNewPartitions(*item.second, manifest, item.first); });
+}
+
+bool HasPassedNewPartitions(const PhysicalPlan& plan, const proto::Manifest& previous,
+                            const proto::Manifest& checkpoint) {
   return std::ranges::any_of(plan.connectors.sources, [&](const auto& item) {
     const auto& [table_index, source] = item;
-    if (source->IsBounded() || !CanGrow(*source, manifest, table_index)) return false;
-    const std::vector<PartitionInfo> known = GetPartitions(manifest, table_index);
-    return source->ListPartitions(known).size() > known.size();
+    return GetAppendWatermark(checkpoint, table_index) > GetAppendWatermark(previous, table_index) &&
+           HasNewPartitions(*source, checkpoint, table_index);
   });
 }
 

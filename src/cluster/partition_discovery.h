@@ -3,7 +3,7 @@
 #include "checkpoint/checkpoint.pb.h"
 #include "physical/physical_plan.h"
 
-// Both functions block, and pass on the exceptions of Source::ListPartitions.
+// All functions block, and pass on the exceptions of Source::ListPartitions.
 namespace lockstep {
 
 // Validates the partitions in `manifest`, and adds the new ones. A bounded table is fixed by its first checkpoint.
@@ -11,5 +11,10 @@ void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest);
 
 // Whether an unbounded table has partitions that `manifest` lacks.
 bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest);
+
+// Whether `checkpoint` has raised a watermark in append order since `previous` although it lacks a partition. It must
+// then be discarded: the partition would have held that watermark, and its records would now be late.
+bool HasPassedNewPartitions(const PhysicalPlan& plan, const proto::Manifest& previous,
+                            const proto::Manifest& checkpoint);
 
 }  // namespace lockstep
