@@ -17,7 +17,7 @@ struct Rule {
 const std::vector<Rule> kConnectorRules = {
     {kLocation, {"connector", "path", "topic", "topic-pattern"}},
     {kFixed,
-     {"scan.bounded.*", "scan.order", "sink.marker-topic", "sink.transactional-id-prefix", "source.monitor-interval",
+     {"scan.bounded.*", "sink.marker-topic", "sink.transactional-id-prefix", "source.monitor-interval",
       "source.path.regex-pattern"}},
     // The generator's positions refer to one stream.
     {kFixed, {"duration", "partitions", "rate-factor", "scale", "seed", "start-time"}},
@@ -28,7 +28,7 @@ const std::vector<Rule> kConnectorRules = {
     {kHarmless, {"properties.auto.offset.reset", "properties.group.id", "scan.startup.*"}},
     // What these decide is recorded with the checkpoints, and replayed from there.
     {kHarmless,
-     {"scan.order.max-append-delay", "scan.skip.*", "scan.topic-partition-discovery.interval",
+     {"scan.order", "scan.order.max-append-delay", "scan.skip.*", "scan.topic-partition-discovery.interval",
       "scan.watermark.idle-timeout", "sink.skip.*"}},
     {kHarmless,
      {"print-identifier", "properties.*", "real-time", "scan.fetch-interval", "scan.group-offsets.overwrite",

@@ -1,0 +1,272 @@
+"""Append order on a real broker: wrong clocks, quiet tables, idleness, new partitions and repeatability."""
+
+import json
+import random
+import time
+
+import pytest
+from event_jobs import (
+    EVENT_COLUMNS,
+    RESULT_COLUMNS,
+    START_TIME,
+    YEAR_9999_SECONDS,
+    ObservedJob,
+    count_committed_events,
+    format_count_query,
+    format_event,
+    list_audit_records,
+    read_audit,
+    verify_job,
+    write_event_job,
+)
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver, Message
+from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, run_job
+from lockstep_command import read_committed_rows, run_lockstep
+
+pytestmark = pytest.mark.xdist_group("append_order")
+
+JOIN_QUERY = (
+    "SELECT e.t, e.k, 1, o.score FROM events e JOIN others o "
+    "ON e.k = o.k AND o.t BETWEEN e.t - INTERVAL '1' MINUTE AND e.t"
+)
+UNION_QUERY = format_count_query().replace("TABLE events", "TABLE all_events")
+
+
+@pytest.fixture(scope="module")
+def kafka(require_micromamba, tmp_path_factory):
+    with KafkaCluster(tmp_path_factory.mktemp("kafka"), settings={"log.retention.ms": "-1"}) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def create_event_topic(kafka):
+    with KafkaDriver(kafka.get_bootstrap_servers()) as driver:
+        yield lambda partition_count: TimedTopic(kafka, driver, partition_count)
+
+
+class TimedTopic:
+    def __init__(self, kafka, driver, partition_count):
+        self.driver = driver
+        self.name = create_topic(driver, partition_count)
+        self.options = get_table_options(kafka, self.name)
+
+    def produce(self, events):
+        """An event is (partition, event seconds, append seconds or None for now). Seconds count from START_TIME."""
+        messages = [
+            Message(format_event(seconds, index % 3), index, timestamp=convert_to_timestamp(append_seconds))
+            for index, seconds, append_seconds in events
+        ]
+        return self.driver.produce(self.name, messages)
+
+    def produce_now(self, partitions, times):
+        return self.produce([(index, seconds, None) for seconds in times for index in partitions])
+
+
+def convert_to_timestamp(seconds):
+    return None if seconds is None else round((START_TIME.timestamp() + seconds) * 1000)
+
+
+def make_backlog(partitions, times):
+    return [(index, seconds, seconds) for seconds in times for index in partitions]
+
+
+def write_two_table_job(directory, event_options, other_options, queries):
+    """`queries` are by the name of their sink, which has RESULT_COLUMNS."""
+    statements = [
+        f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(event_options)})",
+        f"CREATE TABLE others ({EVENT_COLUMNS}) WITH ({format_options(other_options)})",
+        "CREATE VIEW all_events AS SELECT * FROM events UNION ALL SELECT * FROM others",
+    ]
+    for name in queries:
+        options = format_options(FILE_SINK | {"path": f"output/{name}"})
+        statements.append(f"CREATE TABLE {name} ({RESULT_COLUMNS}) WITH ({options})")
+    statements += ["BEGIN STATEMENT SET", *(f"INSERT INTO {name} {text}" for name, text in queries.items()), "END;\n"]
+    directory.mkdir(exist_ok=True)
+    (directory / "job.sql").write_text(";\n".join(statements))
+    return directory
+
+
+def count_rows(directory, sink_name):
+    return len(read_committed_rows(directory / "output").get(sink_name, []))
+
+
+def export_overrides(directory):
+    overrides = read_audit(directory, "--overrides")
+    (directory / "overrides.jsonl").write_text("".join(json.dumps(entry) + "\n" for entry in overrides))
+    return overrides
+
+
+def test_punctual_records_give_the_same_rows_in_every_run(create_event_topic, tmp_path):
+    topic = create_event_topic(5)
+    # The longer delay keeps the records punctual on a loaded machine.
+    options = topic.options | {"scan.order.max-append-delay": "5 s"}
+    generator = random.Random(1)
+    live, backfill = (write_event_job(tmp_path / name, options, format_count_query(2)) for name in "ab")
+
+    def produce_events(begin, end):
+        for second in range(begin, end):
+            topic.produce([(generator.randrange(5), second - generator.expovariate(0.4), None) for _ in range(40)])
+            time.sleep(0.05)
+
+    for begin, arguments in [(0, ["--nodes", 3, "--batch-size", 7]), (30, ["--nodes", 2])]:
+        with ObservedJob(live, *arguments) as job:
+            produce_events(begin, begin + 30)
+            job.process.kill()
+    topic.produce_now(range(5), [100])
+    for directory in (live, backfill):
+        with ObservedJob(directory) as job:
+            job.wait_for_input(60 * 40 + 5)
+            job.wait_for_checkpoints(2)
+            late_count = job.wait_for_input(60 * 40 + 5)["late_rows"]
+            job.wait_for_committed_events(60 * 40 - late_count)
+            job.stop()
+        assert late_count > 0
+        assert read_audit(directory, "--overrides") == []
+    assert read_committed_rows(live / "output") == read_committed_rows(backfill / "output")
+    verify_job(live)
+
+
+def test_fast_device_clock_erases_no_other_record(create_event_topic, tmp_path):
+    topic = create_event_topic(4)
+    events = make_backlog(range(4), [index / 4 for index in range(480)])
+    events += [(0, second + 600, second) for second in range(30, 120)]
+    topic.produce(sorted(events, key=lambda event: event[2]))
+    run_job(write_event_job(tmp_path, topic.options | BOUNDED))
+    assert count_committed_events(tmp_path) == len(events)
+    verify_job(tmp_path)
+
+
+def test_far_future_event_time_is_ignored_at_a_start_and_after_a_restore(create_event_topic, tmp_path):
+    events, others = create_event_topic(1), create_event_topic(1)
+    write_two_table_job(tmp_path, events.options, others.options, {"results": UNION_QUERY})
+    offsets = []
+    for begin in (0, 102):
+        others.produce(make_backlog([0], range(begin, begin + 102)))
+        events.produce(make_backlog([0], range(begin, begin + 30)))
+        offsets += events.produce([(0, YEAR_9999_SECONDS, begin + 30)] * 10)
+        events.produce(make_backlog([0], range(begin + 30, begin + 102)))
+        with ObservedJob(tmp_path) as job:
+            job.wait_for_committed_events(2 * (begin // 100 + 1) * 100)
+            job.stop()
+    assert list_audit_records(tmp_path) == [("outlier", 0, offset) for offset in offsets]
+    verify_job(tmp_path)
+
+
+def test_timestamp_ahead_of_its_successors_is_ignored_in_a_backlog(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    topic.produce([*make_backlog([0, 1], range(20)), (1, 20, 5000), *make_backlog([0, 1], range(20, 100))])
+    run_job(write_event_job(tmp_path, topic.options | BOUNDED))
+    assert count_committed_events(tmp_path) == 201
+    assert [(entry["partition"], entry["offset"]) for entry in read_audit(tmp_path, "--overrides")] == [(1, 20)]
+    verify_job(tmp_path)
+
+
+def test_windows_close_although_every_producer_clock_is_ahead(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    future_seconds = time.time() - START_TIME.timestamp() + 1800
+    with ObservedJob(write_event_job(tmp_path, topic.options)) as job:
+        for begin in (0, 22):
+            topic.produce([(index, seconds, future_seconds) for seconds in range(begin, begin + 22) for index in (0, 1)])
+            job.wait_for_committed_events(2 * (begin // 20 + 1) * 20)
+        job.stop()
+    verify_job(tmp_path)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_quiet_table_delays_neither_another_query_nor_inner_matches(node_count, create_event_topic, tmp_path):
+    events, others = create_event_topic(2), create_event_topic(2)
+    queries = {"results": format_count_query(), "matches": JOIN_QUERY}
+    write_two_table_job(tmp_path, events.options, others.options, queries)
+    others.produce_now([0], [0])
+    with ObservedJob(tmp_path, "--nodes", node_count) as job:
+        job.wait_for_input(1)
+        for begin in (0, 22):
+            events.produce_now([0, 1], range(begin, begin + 22))
+            job.wait_for_committed_events(2 * (begin // 20 + 1) * 20)
+        job.wait_until(lambda: count_rows(tmp_path, "matches") == 44, "the matches of key 0")
+        job.stop()
+    verify_job(tmp_path)
+
+
+def test_join_does_not_change_a_query_on_a_table_that_has_an_outage(create_event_topic, tmp_path):
+    events, others = create_event_topic(1), create_event_topic(2)
+    idle = {"scan.watermark.idle-timeout": "300 ms"}
+    queries = {"results": format_count_query(), "matches": JOIN_QUERY, "totals": UNION_QUERY}
+    live, backfill = (
+        write_two_table_job(tmp_path / name, events.options | idle, others.options | idle, queries) for name in "ab"
+    )
+    events.produce(make_backlog([0], [index / 2 for index in range(44)]))
+    others.produce(make_backlog([0, 1], [index / 2 for index in range(204)]))
+    with ObservedJob(live, "--nodes", 2) as job:
+        job.wait_until(lambda: count_rows(live, "totals") == 20, "the union to pass the idle table")
+        events.produce(make_backlog([0], [index / 2 for index in range(44, 204)]))
+        job.wait_for_committed_events(200)
+        job.wait_for_input(3 * 204)
+        job.stop()
+    verify_job(live)
+
+    assert export_overrides(live)
+    with ObservedJob(backfill, "--overrides", live / "overrides.jsonl", "--batch-size", 5) as job:
+        job.wait_for_committed_events(200)
+        job.wait_for_input(3 * 204)
+        job.stop()
+    assert read_committed_rows(backfill / "output") == read_committed_rows(live / "output")
+
+
+def test_idleness_survives_a_restart(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    topic.produce_now([0], range(22))
+    for timeout, event_count in [("300 ms", 20), ("1 h", 40)]:
+        write_event_job(tmp_path, topic.options | {"scan.watermark.idle-timeout": timeout})
+        with ObservedJob(tmp_path) as job:
+            job.wait_for_committed_events(event_count)
+            job.stop()
+        topic.produce_now([0], range(event_count + 2, event_count + 22))
+    verify_job(tmp_path)
+
+
+def test_backfill_passes_sparse_and_empty_partitions_before_the_idle_timeout(create_event_topic, tmp_path):
+    topic = create_event_topic(3)
+    event_count = 60000
+    topic.produce([(int(index % 1000 == 999), index / 10, index / 10) for index in range(event_count)])
+    write_event_job(tmp_path, topic.options | {"scan.watermark.idle-timeout": "1 h"})
+    with ObservedJob(tmp_path, "--batch-size", 100, "--nodes", 2) as job:
+        assert job.wait_for_input(event_count)["late_rows"] == 0
+        job.stop()
+    assert count_committed_events(tmp_path) == 0
+
+
+def test_new_partition_loses_no_punctual_record(create_event_topic, tmp_path):
+    topic = create_event_topic(1)
+    topic.produce_now([0], range(12))
+    with ObservedJob(write_event_job(tmp_path, topic.options)) as job:
+        job.wait_for_committed_events(10)
+        topic.driver.grow_topic(topic.name, 2)
+        for begin in range(12, 102, 10):
+            topic.produce_now([0, 1], range(begin, begin + 10))
+            time.sleep(0.25)
+        job.wait_for_committed_events(12 + 2 * 88)
+        job.stop()
+    assert list_audit_records(tmp_path) == []
+    verify_job(tmp_path)
+
+
+def test_job_in_watermark_order_continues_in_append_order(create_event_topic, tmp_path):
+    events, others = create_event_topic(3), create_event_topic(2)
+    queries = {"results": format_count_query(), "matches": JOIN_QUERY, "totals": UNION_QUERY}
+
+    def write_job(order):
+        options = {"scan.order": order}
+        write_two_table_job(tmp_path, events.options | options, others.options | options, queries)
+
+    for begin, order in [(0, "watermark"), (25, None)]:
+        write_job(order)
+        events.produce_now(range(3), range(begin, begin + 25))
+        others.produce_now(range(2), range(begin, begin + 25))
+        with ObservedJob(tmp_path, "--nodes", 2) as job:
+            job.wait_for_committed_events(3 * (begin // 20 + 1) * 20)
+            job.stop()
+        verify_job(tmp_path)
+    write_job("watermark")
+    assert "cannot return to watermark order" in run_lockstep(tmp_path, "run", "job.sql", expected_status=3).stderr
