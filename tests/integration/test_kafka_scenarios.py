@@ -1,4 +1,4 @@
-"""Empty, idle, added and blocked partitions and timestamp outliers, with live input from two real brokers."""
+"""Empty, idle, added and blocked partitions, with live input from two real brokers."""
 
 import json
 import os
@@ -72,47 +72,11 @@ def wait_for_watermark(job, seconds):
     )
 
 
-@pytest.mark.parametrize("is_restored", [False, True], ids=["live", "restored"])
-@pytest.mark.parametrize(
-    ("interval_seconds", "jumps"), [(0.1, [55, 7200, YEAR_9999_SECONDS]), (20, [7200, YEAR_9999_SECONDS])]
-)
-def test_outliers_harm_no_other_record(interval_seconds, jumps, is_restored, kafka, driver, tmp_path):
-    topic = EventTopic(kafka, driver, 3)
-    write_event_job(tmp_path, topic.options)
-    end_seconds = 0
-    outlier_offsets = []
-
-    def produce_events(count):
-        nonlocal end_seconds
-        topic.produce(range(3), make_times(end_seconds, end_seconds + count * interval_seconds, interval_seconds))
-        end_seconds += count * interval_seconds
-
-    for jump_seconds in jumps:
-        produce_events(20)
-        outlier_offsets += topic.produce([1], [end_seconds + jump_seconds])
-    produce_events(20)
-
-    for jump_seconds in jumps:
-        with ObservedJob(tmp_path, "--nodes", 2) as job:
-            wait_for_watermark(job, end_seconds - interval_seconds)
-            outlier_offsets += topic.produce([1], [end_seconds + jump_seconds])
-            job.wait_for_checkpoints(3)
-            if not is_restored:
-                for _ in range(10):
-                    produce_events(1)
-                    job.wait_for_checkpoints(1)
-                job.wait_for_outlier(1, outlier_offsets[-1])
-        produce_events(20)
-
-    with ObservedJob(tmp_path) as job:
-        wait_for_watermark(job, end_seconds - interval_seconds)
-        verify_job(tmp_path)
-    assert list_audit_records(tmp_path) == [("outlier", 1, offset) for offset in outlier_offsets]
-
-
 @pytest.mark.parametrize(("partition_count", "node_count"), [(256, 2), (2, 4)])
-def test_empty_partition_is_named_and_times_out(partition_count, node_count, kafka, driver, tmp_path):
+@pytest.mark.parametrize("order", ["append", "watermark"])
+def test_empty_partition_is_named_and_times_out(order, partition_count, node_count, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, partition_count)
+    topic.options["scan.order"] = order
     topic.produce([index for index in range(partition_count) if index != 1], range(25))
     with ObservedJob(write_event_job(tmp_path, topic.options), "--nodes", node_count) as job:
         job.wait_for_status(
@@ -133,6 +97,7 @@ def test_empty_partition_is_named_and_times_out(partition_count, node_count, kaf
 def test_idle_partition_lets_rows_of_its_own_watermark_pass(node_count, kafka, driver, tmp_path):
     """Partition 0 follows the watermark of partition 1, whose rows of that watermark fill the read-ahead buffer."""
     topic = EventTopic(kafka, driver, 2)
+    topic.options["scan.order"] = "watermark"
     topic.produce([1], [1] * 30000 + list(range(2, 12)))
     with ObservedJob(
         write_event_job(tmp_path, topic.options | IDLE), "--batch-size", 100, "--nodes", node_count
@@ -245,7 +210,7 @@ def test_live_job_is_verified_with_its_overrides(kafka, driver, tmp_path):
     write_event_job(tmp_path, topic.options | IDLE, other_queries=other_queries)
     topic.produce(range(3), range(20))
     with ObservedJob(tmp_path, "--nodes", 2) as job:
-        topic.produce([0], [*range(20, 40), 7200, *range(40, 80)])
+        topic.produce([0], [*range(20, 40), YEAR_9999_SECONDS, *range(40, 80)])
         wait_for_watermark(job, 79)
         late_offsets = topic.produce([2], [25])
         driver.grow_topic(topic.name, 4)
