@@ -167,7 +167,9 @@ def test_windows_close_although_every_producer_clock_is_ahead(create_event_topic
     future_seconds = time.time() - START_TIME.timestamp() + 1800
     with ObservedJob(write_event_job(tmp_path, topic.options)) as job:
         for begin in (0, 22):
-            topic.produce([(index, seconds, future_seconds) for seconds in range(begin, begin + 22) for index in (0, 1)])
+            topic.produce(
+                [(index, seconds, future_seconds) for seconds in range(begin, begin + 22) for index in (0, 1)]
+            )
             job.wait_for_committed_events(2 * (begin // 20 + 1) * 20)
         job.stop()
     verify_job(tmp_path)

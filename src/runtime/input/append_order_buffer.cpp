@@ -41,6 +41,9 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
     if ((entry.kind == Kind::kIdle || entry.kind == Kind::kActive) && is_ahead) idleness_changes_.push_back(entry);
   }
   std::ranges::stable_sort(idleness_changes_, {}, &WatermarkOverride::step);
+  if (!idleness_changes_.empty() && idleness_changes_.back().step != kMinWatermark) {
+    table.clock_history.RecordClock(Duration::min(), table.GetStartTime(idleness_changes_.back().step));
+  }
 }
 
 void AppendOrderBuffer::AddChunk(std::shared_ptr<DecodedChunk> chunk, size_t first_row) {

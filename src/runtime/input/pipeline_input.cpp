@@ -294,7 +294,8 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
         row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
       }
     }
-    if (!input.table().IsLive()) continue;
+    if (input.table().is_bounded) continue;
+    // Clocks are raised during a replay of overrides too, or its last step would never end.
     is_append_order_ ? input.RaiseClock(pipeline.clocks, now) : input.AdvanceWatermarkIfIdle(pipeline.idle_watermark);
   }
   return cut.watermark;

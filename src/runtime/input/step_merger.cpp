@@ -61,9 +61,8 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   const Source& source = *graph.plan().connectors.sources.at(table_index);
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   tick_interval_ms_ = source.GetWatermarkOptions().tick_interval_ms;
-  Table& table =
-      tables_[table_index] = {table_index, step.pipeline_index, source_index,
-                              !replayed_overrides && !source.IsBounded() && !source.HasDeterministicOutliers()};
+  Table& table = tables_[table_index] = {table_index, step.pipeline_index, source_index,
+                                         !source.IsBounded() && !source.HasDeterministicOutliers()};
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   next_step_number_ = std::max(next_step_number_, table.progress.next_step_number);
   if (!replayed_overrides) return;
