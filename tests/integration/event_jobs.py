@@ -33,6 +33,9 @@ def format_count_query(window_seconds=10):
     )
 
 
+UNION_QUERY = format_count_query().replace("TABLE events", "TABLE all_events")
+
+
 def write_event_job(directory, source=FILE_SOURCE, query=None, sink=FILE_SINK, other_queries=()):
     """Each of `other_queries` is the name, columns, options and query of a further sink."""
     queries = [("results", RESULT_COLUMNS, sink, query or format_count_query()), *other_queries]
@@ -43,6 +46,22 @@ def write_event_job(directory, source=FILE_SOURCE, query=None, sink=FILE_SINK, o
     statements += [f"INSERT INTO {name} {text}" for name, _, _, text in queries]
     directory.mkdir(exist_ok=True)
     (directory / "job.sql").write_text(";\n".join([*statements, "END;\n"]))
+    return directory
+
+
+def write_two_table_job(directory, event_options, other_options, queries):
+    """`queries` are by the name of their sink, which has RESULT_COLUMNS."""
+    statements = [
+        f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(event_options)})",
+        f"CREATE TABLE others ({EVENT_COLUMNS}) WITH ({format_options(other_options)})",
+        "CREATE VIEW all_events AS SELECT * FROM events UNION ALL SELECT * FROM others",
+    ]
+    for name in queries:
+        options = format_options(FILE_SINK | {"path": f"output/{name}"})
+        statements.append(f"CREATE TABLE {name} ({RESULT_COLUMNS}) WITH ({options})")
+    statements += ["BEGIN STATEMENT SET", *(f"INSERT INTO {name} {text}" for name, text in queries.items()), "END;\n"]
+    directory.mkdir(exist_ok=True)
+    (directory / "job.sql").write_text(";\n".join(statements))
     return directory
 
 

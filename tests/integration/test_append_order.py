@@ -6,9 +6,8 @@ import time
 
 import pytest
 from event_jobs import (
-    EVENT_COLUMNS,
-    RESULT_COLUMNS,
     START_TIME,
+    UNION_QUERY,
     YEAR_9999_SECONDS,
     ObservedJob,
     count_committed_events,
@@ -18,10 +17,11 @@ from event_jobs import (
     read_audit,
     verify_job,
     write_event_job,
+    write_two_table_job,
 )
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
-from kafka_jobs import BOUNDED, FILE_SINK, create_topic, format_options, get_table_options, run_job
+from kafka_jobs import BOUNDED, create_topic, get_table_options, run_job
 from lockstep_command import read_committed_rows, run_lockstep
 
 pytestmark = pytest.mark.xdist_group("append_order")
@@ -30,7 +30,6 @@ JOIN_QUERY = (
     "SELECT e.t, e.k, 1, o.score FROM events e JOIN others o "
     "ON e.k = o.k AND o.t BETWEEN e.t - INTERVAL '1' MINUTE AND e.t"
 )
-UNION_QUERY = format_count_query().replace("TABLE events", "TABLE all_events")
 
 
 @pytest.fixture(scope="module")
@@ -69,22 +68,6 @@ def convert_to_timestamp(seconds):
 
 def make_backlog(partitions, times):
     return [(index, seconds, seconds) for seconds in times for index in partitions]
-
-
-def write_two_table_job(directory, event_options, other_options, queries):
-    """`queries` are by the name of their sink, which has RESULT_COLUMNS."""
-    statements = [
-        f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(event_options)})",
-        f"CREATE TABLE others ({EVENT_COLUMNS}) WITH ({format_options(other_options)})",
-        "CREATE VIEW all_events AS SELECT * FROM events UNION ALL SELECT * FROM others",
-    ]
-    for name in queries:
-        options = format_options(FILE_SINK | {"path": f"output/{name}"})
-        statements.append(f"CREATE TABLE {name} ({RESULT_COLUMNS}) WITH ({options})")
-    statements += ["BEGIN STATEMENT SET", *(f"INSERT INTO {name} {text}" for name, text in queries.items()), "END;\n"]
-    directory.mkdir(exist_ok=True)
-    (directory / "job.sql").write_text(";\n".join(statements))
-    return directory
 
 
 def count_rows(directory, sink_name):

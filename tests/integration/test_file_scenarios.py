@@ -10,6 +10,7 @@ from background_process import RunningJob
 from event_jobs import (
     FILE_SOURCE,
     RESULT_COLUMNS,
+    UNION_QUERY,
     YEAR_9999_SECONDS,
     ObservedJob,
     count_committed_events,
@@ -20,6 +21,7 @@ from event_jobs import (
     verify_job,
     write_event_job,
     write_partitions,
+    write_two_table_job,
 )
 from kafka_jobs import FILE_SINK, read_file_rows
 from lockstep_command import run_lockstep
@@ -120,3 +122,17 @@ def test_memory_of_a_backfill_is_independent_of_the_backlog(tmp_path):
         assert count_committed_events(directory) == sum(map(len, partitions))
     assert reports[1]["peak_open_groups"] <= 2 * reports[0]["peak_open_groups"]
     assert reports[1]["peak_rss_bytes"] <= reports[0]["peak_rss_bytes"] + (32 << 20)
+
+
+def test_outlier_rule_covers_a_single_partition_in_a_union(tmp_path):
+    write_partitions(tmp_path / "input", [map(format_event, [*range(30), 7200, *range(30, 100)])])
+    write_partitions(tmp_path / "other", [map(format_event, range(100))])
+    other_source = FILE_SOURCE | {"path": "other"}
+    write_two_table_job(tmp_path, FILE_SOURCE, other_source, {"results": UNION_QUERY})
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert count_committed_events(tmp_path) == 201
+    verify_job(tmp_path)
+
+    write_two_table_job(tmp_path, FILE_SOURCE, other_source, {"both": UNION_QUERY, "one": format_count_query()})
+    result = run_lockstep(tmp_path, "run", "job.sql", "--store", "second-store", expected_status=3)
+    assert "offset 30 of the only partition of table 'events'" in result.stderr

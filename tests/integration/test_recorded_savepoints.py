@@ -4,6 +4,7 @@ import tarfile
 
 import pytest
 from background_process import RunningJob
+from event_jobs import verify_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
 from lockstep_command import read_committed_rows, run_lockstep
@@ -67,7 +68,8 @@ def select_complete_rows(rows):
 
 @pytest.mark.parametrize("origin", RESTORE_OPTIONS)
 @pytest.mark.parametrize("archive_name", KAFKA_ARCHIVES)
-def test_kafka_job_is_restored(archive_name, origin, require_micromamba, tmp_path, monkeypatch):
+@pytest.mark.parametrize("order", ["watermark", "append"])
+def test_kafka_job_is_restored(order, archive_name, origin, require_micromamba, tmp_path, monkeypatch):
     extract_archive(archive_name, tmp_path)
     with (
         KafkaCluster(tmp_path / "kafka", settings=BROKER_SETTINGS) as cluster,
@@ -76,7 +78,7 @@ def test_kafka_job_is_restored(archive_name, origin, require_micromamba, tmp_pat
         monkeypatch.setenv(SERVERS_VARIABLE, cluster.get_bootstrap_servers())
         produce_events(driver, range(STOP_EVENT_COUNT, 2 * STOP_EVENT_COUNT))
         bounds = {"scan.startup.mode": "earliest-offset", "scan.bounded.mode": "latest-offset"}
-        source = get_kafka_table("events") | bounds
+        source = get_kafka_table("events") | bounds | {"scan.order": "watermark"}
         sql = format_job(KAFKA_QUERY_NAMES, source, lambda name: get_file_sink(name) | {"format": "json"})
         (tmp_path / "bounded.sql").write_text(sql)
         run_lockstep(tmp_path, "reference", "bounded.sql")
@@ -89,6 +91,17 @@ def test_kafka_job_is_restored(archive_name, origin, require_micromamba, tmp_pat
                 for name in KAFKA_QUERY_NAMES
             }
 
+        if order == "append":
+            with RunningJob(tmp_path, *RESTORE_OPTIONS[origin]) as job:
+                row_count = len(expected_rows["tumble_combined"])
+                job.wait_until(lambda: len(consume_rows()["tumble_combined"]) >= row_count, "the last window")
+                job.stop()
+            verify_job(tmp_path, *(["--store", "new-store"] if origin == "savepoint" else []))
+            return
+
+        startup_option = "'scan.startup.mode'"
+        sql = (tmp_path / "job.sql").read_text()
+        (tmp_path / "job.sql").write_text(sql.replace(startup_option, f"'scan.order' = 'watermark', {startup_option}"))
         with RunningJob(tmp_path, *RESTORE_OPTIONS[origin]) as job:
             job.wait_until(
                 lambda: all(len(rows) >= len(expected_rows[name]) for name, rows in consume_rows().items()), "all rows"

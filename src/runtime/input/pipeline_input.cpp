@@ -1,7 +1,9 @@
 #include "runtime/input/pipeline_input.h"
 
 #include <algorithm>
+#include <set>
 
+#include "physical/node_properties.h"
 #include "runtime/input/partition_start.h"
 #include "runtime/input/step_report.h"
 
@@ -15,6 +17,25 @@ constexpr size_t kMinBatchRowsPerPartition = 64;
 constexpr size_t kReadsPerThread = 3;
 constexpr size_t kMinReadSize = 2 << 10;
 constexpr size_t kMaxReadSize = 256 << 10;
+
+bool HasStateOverTable(const LogicalNode& node, int table_index) {
+  if (IsStateful(node)) return ListScannedTables(node).contains(table_index);
+  return std::ranges::any_of(node.inputs, [&](const auto& input) { return HasStateOverTable(*input, table_index); });
+}
+
+// The rule applies to the queries that read two or more partitions.
+OutlierRuleScope FindOutlierRuleScope(const LogicalPlan& plan, const Assignment& assignment, int table_index) {
+  std::set<bool> has_rule;
+  for (const Query& query : plan.queries) {
+    if (!HasStateOverTable(*query.root, table_index)) continue;
+    size_t partition_count = 0;
+    for (const auto& [index, table] : ListScannedTables(*query.root))
+      partition_count += assignment.partitions.at(index).size();
+    has_rule.insert(partition_count > 1);
+  }
+  if (!has_rule.contains(true)) return OutlierRuleScope::kNoQuery;
+  return has_rule.contains(false) ? OutlierRuleScope::kSomeQueries : OutlierRuleScope::kAllQueries;
+}
 
 }  // namespace
 
@@ -33,23 +54,25 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
       sources_by_table[step.table->table_index] = source_index;
   }
   for (const auto& [table_index, source_index] : sources_by_table) {
-    AddTable(graph, source_index, assignment.partitions.at(table_index), node_index, restored_partitions, environment);
+    AddTable(graph, source_index, assignment, node_index, restored_partitions, environment);
   }
   for (size_t index = 0; index < entries_.size(); ++index) UpdateEntry(index);
   read_size_ = std::clamp(limits.read_ahead_bytes / (entries_.size() + 1), kMinReadSize, kMaxReadSize);
 }
 
-void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
-                             const std::vector<AssignedPartition>& partitions, int node_index,
+void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const Assignment& assignment, int node_index,
                              const std::vector<PartitionState>& restored_partitions, Environment& environment) {
   SourceStep step = graph.GetStep<SourceStep>(source_index);
   if (!has_cuts_) step.watermark = nullptr;
   const int table_index = step.table->table_index;
+  const std::vector<AssignedPartition>& partitions = assignment.partitions.at(table_index);
   const bool is_ordered = graph.plan().pipelines[pipeline_index_].is_ordered;
   const std::shared_ptr<const Source>& source = graph.plan().connectors.sources.at(table_index);
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   TableScanState& table = tables_.emplace_back(TableScanState{
       .source_index = source_index,
+      .name = step.table->name,
+      .outlier_rule_scope = FindOutlierRuleScope(graph.plan().logical_plan, assignment, table_index),
       .watermark_options = source->GetWatermarkOptions(),
       .is_bounded = source->IsBounded(),
       .makes_timing_decisions = has_cuts_ && !replayed_overrides && !source->HasDeterministicOutliers(),
@@ -59,7 +82,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index,
       .row_decoder =
           std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, is_append_order_, limits_.parallelism)});
   if (!table.IsLive() || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
-  if (step.watermark && table.is_bounded && !is_append_order_ && partitions.size() > 1 &&
+  if (step.watermark && table.is_bounded && !is_append_order_ &&
+      table.outlier_rule_scope != OutlierRuleScope::kNoQuery &&
       (!replayed_overrides || source->HasDeterministicOutliers())) {
     table.lookahead_decoder =
         std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, false, limits_.parallelism);

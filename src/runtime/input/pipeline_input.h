@@ -68,8 +68,8 @@ class PipelineInput {
     size_t running_read_count = 0;
   };
 
-  void AddTable(const DataflowGraph& graph, int source_index, const std::vector<AssignedPartition>& partitions,
-                int node_index, const std::vector<PartitionState>& restored_partitions, Environment& environment);
+  void AddTable(const DataflowGraph& graph, int source_index, const Assignment& assignment, int node_index,
+                const std::vector<PartitionState>& restored_partitions, Environment& environment);
   void UpdateEntry(size_t index);
   OrderKey GetFrontier() const;
   size_t GetBatchSize() const;

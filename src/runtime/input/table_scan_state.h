@@ -11,9 +11,13 @@
 
 namespace lockstep {
 
+enum class OutlierRuleScope { kNoQuery, kSomeQueries, kAllQueries };
+
 // What the partitions of one table in one pipeline share.
 struct TableScanState {
-  int source_index = 0;                // Of the SourceStep in the physical plan.
+  int source_index = 0;  // Of the SourceStep in the physical plan.
+  std::string name;
+  OutlierRuleScope outlier_rule_scope = OutlierRuleScope::kNoQuery;
   WatermarkOptions watermark_options;  // Without the rules that do not apply to this scan.
   bool is_bounded = false;
   bool makes_timing_decisions = false;
