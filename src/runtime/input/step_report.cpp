@@ -13,6 +13,9 @@ std::vector<StepSummary> SummarizeSteps(std::span<const AppendOrderBuffer* const
   int64_t max_watermark = kMinWatermark;
   int active_count = 0;
   const auto apply_change = [&](size_t slot, const PartitionStep& change) {
+    // A partition at +infinity is neither active nor idle.
+    if (buffers[slot]->GetInitialStep().watermark == kMaxWatermark)
+      return active_watermarks.SetWatermark(slot, kMaxWatermark);
     PartitionStep& partition = partitions[slot];
     const bool is_idle = change.is_idle.value_or(*partition.is_idle);
     active_count += static_cast<int>(*partition.is_idle) - static_cast<int>(is_idle);
