@@ -228,7 +228,9 @@ void StepMerger::UpdateOutputs(std::map<int, TableEpoch>& epochs) {
   for (Output& output : outputs_) {
     for (size_t index = 0; index < output.scans.size(); ++index) {
       const int64_t watermark = UpdateScanWatermark(output.scans[index]);
-      if (watermark == std::exchange(output.scan_watermarks[index], watermark) || !output.reports_changes) continue;
+      if (watermark == std::exchange(output.scan_watermarks[index], watermark)) continue;
+      const int64_t step_number = next_step_number_++;  // Every node must count it.
+      if (!output.reports_changes) continue;
       const int table_index = output.scans[index].table_index;
       int64_t table_watermark = watermark;
       for (size_t other = 0; other < output.scans.size(); ++other) {
@@ -238,7 +240,7 @@ void StepMerger::UpdateOutputs(std::map<int, TableEpoch>& epochs) {
       const int64_t partition_id = MakePartitionId(table_index, 0);
       const int64_t scan_index = output.scans.size() == 1 ? -1 : static_cast<int64_t>(index);
       epochs[output.source_index].watermark_changes.push_back(
-          {{next_step_number_++, partition_id}, partition_id, table_watermark, scan_index, watermark});
+          {{step_number, partition_id}, partition_id, table_watermark, scan_index, watermark});
     }
   }
 }
