@@ -12,28 +12,33 @@ constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires
 // Bounds the size of reports and plans on sparse input.
 constexpr size_t kMaxStepCount = 32768;
 
+// Both return the fields of every pipeline, and those that only a pipeline with steps has.
 template <typename Report>
 auto TieReportFields(Report& report) {
-  return std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark, report.clocks,
-                  report.caught_up_age);
+  return std::pair(std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark),
+                   std::tie(report.clocks, report.caught_up_age));
 }
 
 template <typename Plan>
 auto TiePlanFields(Plan& plan) {
-  return std::tie(plan.cut, plan.idle_watermark, plan.clocks, plan.delayed_step);
+  return std::pair(std::tie(plan.cut, plan.idle_watermark), std::tie(plan.clocks, plan.delayed_step));
 }
 
 template <typename Fields>
 void WritePipeline(const Fields& fields, const std::vector<StepSummary>& steps, ByteWriter& writer) {
-  std::apply([&](const auto&... field) { (writer.Write(field), ...); }, fields);
+  const auto write_fields = [&](const auto&... field) { (writer.Write(field), ...); };
+  std::apply(write_fields, fields.first);
   writer.WriteVarint(steps.size());
   for (const StepSummary& step : steps) writer.Write(step);
+  if (!steps.empty()) std::apply(write_fields, fields.second);
 }
 
 template <typename Fields>
 void ReadPipeline(ByteReader& reader, const Fields& fields, std::vector<StepSummary>& steps) {
-  std::apply([&]<typename... Field>(Field&... field) { ((field = reader.Read<Field>()), ...); }, fields);
+  const auto read_fields = [&]<typename... Field>(Field&... field) { ((field = reader.Read<Field>()), ...); };
+  std::apply(read_fields, fields.first);
   for (uint64_t count = reader.ReadVarint(); count > 0; --count) steps.push_back(reader.Read<StepSummary>());
+  if (!steps.empty()) std::apply(read_fields, fields.second);
 }
 
 // A summary holds until the next one of its list.
