@@ -10,6 +10,7 @@ from kafka_jobs import (
     BOUNDED,
     FILE_SINK,
     create_topic,
+    format_options,
     get_table_options,
     make_messages,
     read_file_ids,
@@ -97,11 +98,11 @@ def test_consumed_records_may_expire(kafka, driver, tmp_path):
         for partition, times_ms in enumerate(times_by_partition):
             driver.produce(topic, [Message(event.value, partition) for event in make_events(*times_ms)])
 
-    produce_events([0, 1900], [1000])
+    produce_events([0, 60_000], [1000])
     run_until_counts(write_count_job(tmp_path, get_table_options(kafka, topic)), [1])
     driver.delete_records(topic, 0, before_offset=2)
-    produce_events([2000], [2000])
-    run_until_counts(tmp_path, [1, 2])
+    produce_events([60_001] * 20 + [61_000], [60_001] * 20 + [61_000])
+    run_until_counts(tmp_path, [1, 1, 41])
 
 
 def test_earliest_offset_may_expire_before_the_first_checkpoint(kafka, driver, tmp_path):
@@ -125,6 +126,24 @@ def test_deleted_topic_is_skipped(kafka, driver, tmp_path, successor_suffix):
     run_until_counts(write_count_job(tmp_path, source | remedy), [1, 2])
     (record,) = read_audit(tmp_path, "--records")
     assert (record["kind"], record["partition"], record["offset"]) == ("skipped", 0, 2)
+
+
+def test_windows_behind_a_future_watermark_are_recomputed(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    source = get_table_options(kafka, topic)
+    open_second_window(driver, topic, tmp_path, source)
+    driver.produce(topic, make_events(3_600_000, 1001, 2000))
+    run_until_counts(tmp_path, [1, 1])
+
+    declarations = (tmp_path / "job.sql").read_text().partition("INSERT")[0]
+    (tmp_path / "job.sql").write_text(f"""{declarations}
+        CREATE TABLE repaired ({COLUMNS}) WITH ({format_options(source | {"scan.skip.records": f"{topic}-0:2"})});
+        CREATE TABLE recomputed (id INT) WITH ({format_options(FILE_SINK | {"path": "new/output/results"})});
+        INSERT INTO recomputed {COUNT_QUERY.replace("events", "repaired")};""")
+    with RunningJob(tmp_path, "--allow-changes") as job:
+        job.wait_until(lambda: read_file_ids(tmp_path / "new") == [1, 2], "the recomputed windows")
+        job.stop()
+    assert "verified: 2 committed rows" in run_lockstep(tmp_path, "verify", "job.sql").stdout
 
 
 def test_messages_without_rows_are_audited(kafka, driver, tmp_path):
