@@ -13,6 +13,7 @@ void ThrowRowError(const Batch& rows, size_t row, std::string_view cause) {
 }
 
 void ThrowFirstRowError(const Batch& rows, const std::function<void(const Batch& row)>& function) {
+  if (!rows.order.partition_ids) return;
   for (uint32_t row = 0; row < rows.row_count; ++row) {
     try {
       function(TakeRows(rows, {&row, 1}));

@@ -76,18 +76,23 @@ def test_records_appended_to_a_finished_file_fail_the_job(tmp_path):
         ('{"id":1}', f"SELECT FIRST_VALUE(id) {format_grouping('TUMBLE')}", 2),
         ('{"id":1}', f"SELECT SUM(id) {format_grouping('SESSION')}", 4),
         ('{"id":0,"ms":0}', f"SELECT SUM(6 / id) {format_grouping('TUMBLE')}", 6),
-        ('{"id":0,"ms":0}', "SELECT 6 / id FROM events WHERE ms = 0", 3),
+        ('{"id":0,"ms":0}', "SELECT 6 / id FROM events WHERE ms = '0'", 3),
+        ('{"id":1,"ms":"text"}', f"SELECT SUM(id) {format_grouping('TUMBLE')}", 4),
     ],
 )
 def test_failing_row_is_located_and_skipped(tmp_path, options, line, query, expected_id):
     append_lines(tmp_path, "a", [])
     append_lines(tmp_path, "b", ['{"id":2,"ms":0}', line, '{"id":2,"ms":1}'])
-    columns = "id INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts"
+    columns = "id INT, ms STRING, ts AS TO_TIMESTAMP_LTZ(CAST(ms AS BIGINT), 3), WATERMARK FOR ts AS ts"
     write_job(tmp_path, SOURCE, FILE_SINK, columns, query=query)
     arguments = ["run", "job.sql", "--parallelism=2", *options]
     error = run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
     assert "table 'events', partition 1, offset 1 (b)" in error
     assert "add 'b:1' to the option 'scan.skip.records'" in error
+    reference_options = ["job.sql", "--output-directory=expected"]
+    assert (
+        "offset 1 (b)" in run_lockstep(tmp_path, "reference", *reference_options, expected_status=FAILED_STATUS).stderr
+    )
     write_job(tmp_path, SOURCE | {"scan.skip.records": "b:1"}, FILE_SINK, columns, query=query)
     run_lockstep(tmp_path, *arguments)
     assert read_file_ids(tmp_path) == [expected_id]

@@ -49,21 +49,17 @@ class TimeTransform final : public Transform {
 
   Batch Apply(const Batch& input) const override {
     if (input.row_count == 0) return {};
-    return ApplyWithRowErrors(input, [this](const Batch& rows) { return PrependColumns(rows); });
-  }
-
- private:
-  Batch PrependColumns(const Batch& input) const {
     Batch output{.row_count = input.row_count, .order = input.order};
     output.columns.reserve(time_columns_.size() + conditions_.size() + input.columns.size());
     for (size_t index = 0; index < time_columns_.size(); ++index) {
-      output.columns.push_back(ConvertTimestamps(*evaluators_[index](input), time_columns_[index]));
+      output.columns.push_back(ConvertTimestamps(*ApplyWithRowErrors(input, evaluators_[index]), time_columns_[index]));
     }
-    for (const ColumnEvaluator& condition : conditions_) output.columns.push_back(condition(input));
+    for (const ColumnEvaluator& condition : conditions_) output.columns.push_back(ApplyWithRowErrors(input, condition));
     output.columns.insert(output.columns.end(), input.columns.begin(), input.columns.end());
     return output;
   }
 
+ private:
   std::vector<TimeColumn> time_columns_;
   std::vector<ColumnEvaluator> evaluators_;
   std::vector<ColumnEvaluator> conditions_;

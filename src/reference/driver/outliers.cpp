@@ -59,8 +59,9 @@ std::vector<WatermarkOverride> FindOutliers(TableReader& table, PartitionCursor&
   while (true) {
     while (rows.size() <= kLookaheadRowCount && cursor.PeekPosition()) {
       const int64_t position = *cursor.PeekPosition();
-      const Row row = cursor.TakeRow();
-      rows.push_back({position, table.ComputeWatermark(row), table.ComputeEventTime(row)});
+      cursor.ConsumeRow([&](const Row& row) {
+        rows.push_back({position, table.ComputeWatermark(row), table.ComputeEventTime(row)});
+      });
     }
     if (rows.empty() || rows.front().position >= stop_position) return outliers;
     Proposal row = rows.front();

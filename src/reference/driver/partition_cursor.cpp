@@ -86,7 +86,7 @@ int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field) {
 }
 
 TableReader::TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields)
-    : session_(source.OpenSession(kSessionBufferBytes)) {
+    : table_name_(table.name), session_(source.OpenSession(kSessionBufferBytes)) {
   const auto compile_expression = [&](const ExpressionPtr& expression) {
     return CompileRowEvaluator(ReplaceColumns(expression, [&](const Expression& column) {
       return MakeColumnReference(FindOrAppendField(fields, {column.column_index}), column.type);
@@ -102,7 +102,10 @@ std::optional<int64_t> TableReader::ComputeWatermark(const Row& row) const { ret
 std::optional<int64_t> TableReader::ComputeEventTime(const Row& row) const { return EvaluateTime(event_time_, row); }
 
 PartitionCursor::PartitionCursor(TableReader& table, const TableInput& input, int partition_index)
-    : table_(table), stop_position_(input.GetStopPosition(partition_index)) {
+    : table_(table),
+      partition_index_(partition_index),
+      partition_name_(input.partitions[partition_index].name),
+      stop_position_(input.GetStopPosition(partition_index)) {
   if (stop_position_ == 0) return;
   reader_ = std::make_unique<BlockingReader>(table.session(), partition_index, input.partitions[partition_index]);
 }
@@ -125,6 +128,16 @@ bool PartitionCursor::RecordHasRow() const {
   if (next_row_ == rows_.row_count) return false;
   const int64_t position = rows_.order.positions->data<int64_t>()[next_row_];
   return GetOffset(position) == records_.front().offset && position < stop_position_;
+}
+
+void PartitionCursor::ConsumeRow(const std::function<void(const Row& row)>& consume) {
+  const int64_t offset = GetOffset(rows_.order.positions->data<int64_t>()[next_row_]);
+  try {
+    consume(rows_.GetRow(next_row_++));
+  } catch (const JobError& error) {
+    throw JobError("table '{}', partition {}, offset {} ({}): {}", table_.table_name(), partition_index_, offset,
+                   partition_name_, error.what());
+  }
 }
 
 void PartitionCursor::ReadChunk() {

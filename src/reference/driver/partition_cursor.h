@@ -38,10 +38,12 @@ class TableReader {
   std::optional<int64_t> ComputeWatermark(const Row& row) const;
   std::optional<int64_t> ComputeEventTime(const Row& row) const;
 
+  const std::string& table_name() const { return table_name_; }
   SourceSession& session() { return *session_; }
   ChunkDecoder& decoder() { return *decoder_; }
 
  private:
+  std::string table_name_;
   RowEvaluator watermark_;
   RowEvaluator event_time_;
   std::unique_ptr<SourceSession> session_;
@@ -62,8 +64,9 @@ class PartitionCursor {
   // Returns the position of the next row, or nothing if the partition has ended or reached its stop position.
   std::optional<int64_t> PeekPosition();
 
-  // Requires that PeekPosition has returned a position.
-  Row TakeRow() { return rows_.GetRow(next_row_++); }
+  // Passes the next row to `consume`, and adds the row's record to a JobError from it. Requires that PeekPosition has
+  // returned a position.
+  void ConsumeRow(const std::function<void(const Row& row)>& consume);
 
   // Returns the first record that FinishRecord has not passed, or nothing as PeekPosition. It may have no rows.
   // A caller that uses these three methods takes rows only while RecordHasRow.
@@ -80,6 +83,8 @@ class PartitionCursor {
   void ReadChunk();
 
   TableReader& table_;
+  int partition_index_;
+  std::string partition_name_;
   int64_t stop_position_;
   std::unique_ptr<class BlockingReader> reader_;  // nullptr once there is nothing more to read.
   std::deque<AppendedRecord> records_;

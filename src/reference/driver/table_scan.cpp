@@ -22,10 +22,13 @@ TableScan::TableScan(const TableDefinition& table, const Source& source, const T
 
 std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
   const int64_t position = partition.cursor->PeekPosition().value();
-  const Row row = partition.cursor->TakeRow();
   ++row_count_;
-  consumer_.ConsumeRow(row, partition.id, position);
-  return reader_.ComputeWatermark(row);
+  std::optional<int64_t> watermark;
+  partition.cursor->ConsumeRow([&](const Row& row) {
+    consumer_.ConsumeRow(row, partition.id, position);
+    watermark = reader_.ComputeWatermark(row);
+  });
+  return watermark;
 }
 
 void TableScan::EmitWatermark(int64_t watermark, bool is_idle) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "types/calendar.h"
+#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
@@ -10,15 +11,29 @@ namespace {
 // With the run that the buffer keeps for it.
 constexpr size_t kBytesPerSegment = 160;
 
+// Decoded rows have no partition ids yet, so they get them only to locate an error.
+ColumnPtr EvaluateTimestamps(const ColumnEvaluator& evaluate, const Batch& rows, int64_t partition_id) {
+  try {
+    return evaluate(rows);
+  } catch (const JobError&) {
+    auto partition_ids = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
+    std::fill_n(partition_ids->mutable_data<int64_t>(), rows.row_count, partition_id);
+    Batch located_rows = rows;
+    located_rows.order.partition_ids = std::move(partition_ids);
+    ThrowFirstRowError(located_rows, evaluate);
+    throw;
+  }
+}
+
 // NULL becomes kMinWatermark, as does every row if `evaluate` is empty.
-std::shared_ptr<Column> EvaluateMilliseconds(const ColumnEvaluator& evaluate, const Batch& rows) {
+std::shared_ptr<Column> EvaluateMilliseconds(const ColumnEvaluator& evaluate, const Batch& rows, int64_t partition_id) {
   auto result = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
   int64_t* values = result->mutable_data<int64_t>();
   if (!evaluate || rows.row_count == 0) {
     std::fill_n(values, rows.row_count, kMinWatermark);
     return result;
   }
-  const ColumnPtr timestamps = evaluate(rows);
+  const ColumnPtr timestamps = EvaluateTimestamps(evaluate, rows, partition_id);
   const auto* elements = timestamps->data<Timestamp>();
   const uint8_t* nulls = timestamps->nulls();
   for (size_t row = 0; row < rows.row_count; ++row) {
@@ -32,6 +47,7 @@ std::shared_ptr<Column> EvaluateMilliseconds(const ColumnEvaluator& evaluate, co
 TableDecoder::TableDecoder(const SourceStep& step, std::shared_ptr<const Source> source, DecodeMode mode,
                            bool is_append_order, int worker_count)
     : source_(std::move(source)),
+      table_index_(step.table->table_index),
       mode_(mode),
       is_append_order_(is_append_order),
       fields_(step.fields),
@@ -62,8 +78,10 @@ DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
   DecodedChunk decoded{.resume_token = chunk.resume_token, .end_position = MakePosition(chunk.next_offset)};
   try {
     DecodedRows result = decoder->Decode(chunk);
-    decoded.watermarks = EvaluateMilliseconds(evaluate_watermark_, result.rows);
-    if (evaluate_event_time_) decoded.event_times = EvaluateMilliseconds(evaluate_event_time_, result.rows);
+    const int64_t partition_id = MakePartitionId(table_index_, chunk.partition_index);
+    decoded.watermarks = EvaluateMilliseconds(evaluate_watermark_, result.rows, partition_id);
+    if (evaluate_event_time_)
+      decoded.event_times = EvaluateMilliseconds(evaluate_event_time_, result.rows, partition_id);
     decoded.rows = std::move(result.rows);
     if (is_append_order_) {
       FindSegments(chunk, decoded);

@@ -67,6 +67,7 @@ class TableDecoder {
   void FindSegments(const RecordChunk& chunk, DecodedChunk& decoded) const;
 
   std::shared_ptr<const Source> source_;
+  int table_index_;
   DecodeMode mode_;
   bool is_append_order_;
   std::vector<FieldPath> fields_;
