@@ -42,6 +42,20 @@ TEST(BatchCursorTest, AnyChangedContentByteFailsTheChecksum) {
   }
 }
 
+TEST(BatchCursorTest, CorruptBatchCanBeSkipped) {
+  std::string corrupt = MakeBatch({1, {"b", "c"}});
+  corrupt.back() ^= 1;
+  const auto read_records = [&](const std::string& skips) {
+    const TableDefinition table{.options = {{RecordSkips::kOptionKey, {skips}}}};
+    OptionReader options(table);
+    BatchCursor cursor = MakeCursor({.topic = "bids"}, {.skips = KafkaSkips(options)});
+    cursor.Append(MakeFetched(MakeBatch({0, {"a"}}) + corrupt + MakeBatch({3, {"d"}})));
+    return DrainCursor(cursor);
+  };
+  EXPECT_THAT([&] { read_records("bids-0:1"); }, ThrowsMessage<JobError>(HasSubstr("add 'bids-0:1-2'")));
+  EXPECT_THAT(read_records("bids-0:2; bids-0:1"), testing::ElementsAre("0=a", "3=d"));
+}
+
 TEST(BatchCursorTest, DecompressesBatchesThatOutgrowTheEstimate) {
   const std::string value(3 << 20, 'x');
   for (const KafkaCodec codec : {KafkaCodec::kGzip, KafkaCodec::kSnappy, KafkaCodec::kLz4, KafkaCodec::kZstd}) {

@@ -58,7 +58,7 @@ inline FetchedPartition MakeFetched(const std::string& batches, int64_t high_wat
 inline BatchCursor MakeCursor(const KafkaPartition& partition = {}, ConsumeOptions options = {}) {
   return {std::make_shared<KafkaPartition>(partition),
           {partition.start_offset},
-          options,
+          std::move(options),
           std::make_shared<BufferPool>(1 << 20)};
 }
 

@@ -38,7 +38,8 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
     try {
       chunk_size += RecordBatch::kHeaderSize + ReadBatch(batch, max_bytes - chunk_size, *chunk);
     } catch (const JobError& error) {
-      throw JobError("cannot read the batch at offset {}: {}", batch.base_offset(), error.what());
+      SkipCorruptBatch(batch, error, *chunk);
+      chunk_size += batch.size();
     }
     position_ = {std::max(position_.offset, std::min(batch.next_offset(), partition_->stop_offset)),
                  batch.leader_epoch()};
@@ -48,7 +49,7 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
       fetches_.pop_front();
       aborting_producer_ids_.clear();
     }
-  } while (!fetches_.empty() && chunk_size < max_bytes && !IsFinished());
+  } while (!fetches_.empty() && chunk_size < max_bytes && !IsFinished() && !chunk->skipped_range);
   records_per_byte_ = static_cast<double>(chunk->records.size()) / static_cast<double>(chunk_size);
   chunk->next_offset = position_.offset;
   chunk->resume_token = MakeResumeToken(begin, position_);
@@ -67,6 +68,20 @@ std::unique_ptr<KafkaChunk> BatchCursor::SkipOffsets(int64_t end_offset, std::st
                           .kind = MalformedRecord::Kind::kSkipped,
                           .record_count = position_.offset - begin.offset};
   return chunk;
+}
+
+void BatchCursor::SkipCorruptBatch(const RecordBatch& batch, const JobError& error, KafkaChunk& chunk) const {
+  const int64_t begin = std::max(position_.offset, batch.base_offset());
+  const int64_t end = std::min(batch.next_offset(), partition_->stop_offset);
+  const std::string name = partition_->GetName();
+  if (options_.skips.records().FindNextOffset(name, begin) < std::max(end, begin + 1)) {
+    throw JobError("cannot read the batch at offset {}: {}. {}", batch.base_offset(), error.what(),
+                   DescribeSkipRemedy(options_.skips.table_name(), name, begin, end - 1));
+  }
+  std::erase_if(chunk.records, [&](const Record& record) { return record.offset >= begin; });
+  chunk.append_timestamps.resize(chunk.records.size());
+  if (options_.keeps_details) chunk.details.resize(chunk.records.size());
+  chunk.skipped_range = {begin, error.what(), "", MalformedRecord::Kind::kSkipped, std::max<int64_t>(end - begin, 0)};
 }
 
 size_t BatchCursor::ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {

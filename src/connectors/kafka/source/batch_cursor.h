@@ -22,7 +22,7 @@ class BatchCursor {
   void Append(FetchedPartition fetched);
 
   // Returns at least one batch, and more up to about `max_bytes` of uncompressed records. Requires buffered bytes.
-  // Throws JobError for a corrupt batch.
+  // Throws JobError for a corrupt batch that the table does not skip.
   std::unique_ptr<KafkaChunk> ReadChunk(size_t max_bytes);
 
   // Returns a chunk without records that reports the offsets up to `end_offset` as skipped. Requires no buffered bytes.
@@ -35,6 +35,8 @@ class BatchCursor {
  private:
   // Returns the size of the batch's uncompressed records.
   size_t ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
+  // Throws JobError unless the table skips every offset of `batch`, which could not be read because of `error`.
+  void SkipCorruptBatch(const RecordBatch& batch, const JobError& error, KafkaChunk& chunk) const;
   bool IsAborted(const RecordBatch& batch);
   std::string_view Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
   void AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const;

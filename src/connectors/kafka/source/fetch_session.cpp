@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "connectors/kafka/client/kafka_client.h"
-#include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/batch_cursor.h"
 #include "connectors/kafka/source/prefetch_budget.h"
 #include "connectors/kafka/source/prefetch_state.h"
@@ -179,24 +178,12 @@ class FetchSession final : public SourceSession {
           session_.options_.skips.records().FindNextOffset(state.partition().GetName(), cursor_.offset());
       if (end_offset == cursor_.offset()) {
         lock.unlock();
-        ThrowOffsetOutOfRange(state.partition(), end_offset);
+        KafkaClient client(session_.context_, session_.cancellation_.get());
+        session_.options_.skips.ThrowOffsetOutOfRange(client, state.partition(), end_offset);
       }
       state.ResumeAt(end_offset);
       return cursor_.SkipOffsets(end_offset,
                                  fmt::format("it has expired, and is listed in '{}'", RecordSkips::kOptionKey));
-    }
-
-    // Blocks: a failed fetch does not tell where the log starts.
-    [[noreturn]] void ThrowOffsetOutOfRange(const KafkaPartition& partition, int64_t offset) const {
-      KafkaClient client(session_.context_, session_.cancellation_.get());
-      const std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
-      if (!topic || topic->id != partition.topic_id) throw TransientError("topic '{}' was deleted", partition.topic);
-      const int64_t start_offset = ListOffsets(client, *topic, kEarliestTimestamp).at(partition.partition);
-      if (offset >= start_offset) throw JobError("offset {} is out of range: the log was truncated", offset);
-      throw JobError(
-          "offset {} is out of range: retention or an administrator deleted the records before offset {}. {}", offset,
-          start_offset,
-          DescribeSkipRemedy(session_.options_.skips.table_name(), partition.GetName(), offset, start_offset - 1));
     }
 
     FetchSession& session_;

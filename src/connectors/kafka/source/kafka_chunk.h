@@ -28,7 +28,7 @@ struct KafkaChunk : RecordChunk {
   std::shared_ptr<const KafkaPartition> partition;
   std::vector<MessageDetails> details;  // One for each record, if ConsumeOptions::keeps_details.
   std::vector<std::shared_ptr<char[]>> buffers;
-  std::optional<MalformedRecord> skipped_range;  // Offsets that the broker no longer has. Then there are no records.
+  std::optional<MalformedRecord> skipped_range;  // Offsets after `records` that are expired or corrupt.
 };
 
 struct ConsumeOptions {

@@ -5,6 +5,9 @@
 
 #include <algorithm>
 
+#include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/source/kafka_partition.h"
+
 namespace lockstep {
 namespace {
 
@@ -33,6 +36,15 @@ void KafkaSkips::CheckDeletion(const std::string& topic, bool is_recreated) cons
       "topic '{}' was deleted{}, with any records that the job had not read. To skip it and keep the job's state, add "
       "'{}' to the option '{}' of table '{}'",
       topic, is_recreated ? " and recreated" : "", topic, kDeletedTopicsKey, table_name_);
+}
+
+void KafkaSkips::ThrowOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset) const {
+  const std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
+  if (!topic || topic->id != partition.topic_id) throw TransientError("topic '{}' was deleted", partition.topic);
+  const int64_t start_offset = ListOffsets(client, *topic, kEarliestTimestamp).at(partition.partition);
+  if (offset >= start_offset) throw JobError("offset {} is out of range: the log was truncated", offset);
+  throw JobError("offset {} is out of range: retention or an administrator deleted the records before offset {}. {}",
+                 offset, start_offset, DescribeSkipRemedy(table_name_, partition.GetName(), offset, start_offset - 1));
 }
 
 }  // namespace lockstep

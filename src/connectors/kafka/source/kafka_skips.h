@@ -7,6 +7,9 @@
 
 namespace lockstep {
 
+class KafkaClient;
+struct KafkaPartition;
+
 // The losses of input that an operator has accepted for a Kafka table (docs/incidents.md). Immutable.
 class KafkaSkips {
  public:
@@ -20,6 +23,10 @@ class KafkaSkips {
   bool AllowsDeletion(const std::string& topic) const;
   // Throws JobError, with the remedy, unless AllowsDeletion(topic).
   void CheckDeletion(const std::string& topic, bool is_recreated) const;
+
+  // Throws JobError, with the remedy if `offset` has expired. Blocks: a failed fetch does not tell where the log
+  // starts.
+  [[noreturn]] void ThrowOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset) const;
 
  private:
   std::string table_name_;
