@@ -132,8 +132,9 @@ def test_windows_behind_a_future_watermark_are_recomputed(kafka, driver, tmp_pat
     topic = create_topic(driver)
     source = get_table_options(kafka, topic)
     open_second_window(driver, topic, tmp_path, source)
-    driver.produce(topic, make_events(3_600_000, 1001, 2000))
+    driver.produce(topic, make_events(3_600_000))
     run_until_counts(tmp_path, [1, 1])
+    driver.produce(topic, make_events(1001, 2000))
 
     declarations = (tmp_path / "job.sql").read_text().partition("INSERT")[0]
     (tmp_path / "job.sql").write_text(f"""{declarations}
