@@ -35,7 +35,7 @@ class TableSequence {
         if (entry.kind == Kind::kPassTable)
           passes_.emplace(std::tuple(entry.step, entry.partition_id, entry.position), entry.delayed_step);
       }
-      Partition& partition = partitions_.emplace_back(Partition{scan, PartitionClock(table.options(), scan.overrides)});
+      Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
       if (!ScheduleNextRecord(partition) && table.is_bounded() && table.HasEnded(scan)) scan.watermark = kMaxWatermark;
     }
   }
@@ -65,7 +65,7 @@ class TableSequence {
  private:
   struct Partition {
     TableScan::Partition& scan;
-    PartitionClock clock;
+    ReferenceClock clock;
     bool is_idle = false;
   };
 

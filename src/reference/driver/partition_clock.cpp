@@ -7,7 +7,7 @@
 
 namespace lockstep {
 
-int64_t PartitionClock::AssignStep(const AppendedRecord& record) {
+int64_t ReferenceClock::AssignStep(const AppendedRecord& record) {
   for (; !overrides_.empty() && overrides_.front().position <= MakePosition(record.offset);
        overrides_ = overrides_.subspan(1)) {
     const WatermarkOverride& entry = overrides_.front();

@@ -10,10 +10,10 @@
 namespace lockstep {
 
 // Assigns the records of one partition to the steps of append order (docs/equality.md).
-class PartitionClock {
+class ReferenceClock {
  public:
   // `overrides` are the partition's, by position. Both arguments must outlive the clock.
-  PartitionClock(const WatermarkOptions& options, std::span<const WatermarkOverride> overrides)
+  ReferenceClock(const WatermarkOptions& options, std::span<const WatermarkOverride> overrides)
       : options_(options), overrides_(overrides) {}
 
   // Call it once for each record, by ascending offset.
