@@ -54,6 +54,8 @@ native operators rely on derived rows never being late.
   because the raise that ends the last step affects no record and is never stored.
 - A fifth order column seemed to concern only the exchange. Checkpoints use the same encoding, and the recorded
   savepoints failed to open.
+- The outlier rule seemed to fit every bounded table. The real-time generator is bounded too, and its first row waited for
+  16,384 successors. The rule now needs records that all exist already, so Kafka has no second reader.
 
 ## Backfill
 

@@ -124,7 +124,7 @@ class Source {
   // Whether every partition ends.
   virtual bool IsBounded() const = 0;
 
-  // Whether the records alone decide which timestamps are outliers, as for files. Otherwise overrides do, as for Kafka.
+  // Whether all records exist already and no decision depends on timing, as for files. The outlier rule requires it.
   virtual bool HasDeterministicOutliers() const = 0;
 
   virtual WatermarkOptions GetWatermarkOptions() const = 0;

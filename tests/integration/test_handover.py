@@ -134,6 +134,8 @@ class Migration:
     def write_sql(self, name, session_condition=None, window_condition=None, start_seconds=0):
         start = {"scan.startup.mode": "timestamp", "scan.startup.timestamp-millis": get_epoch_millis(start_seconds)}
         source = get_table_options(self._kafka, self._input_topic) | start
+        if name == "job.sql":
+            source["scan.order"] = "watermark"  # In append order, the engines would agree on the split session.
         statements = [f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(source)})"]
         for sink, topic in self._topics.items():
             options = get_table_options(self._kafka, topic) | {

@@ -7,7 +7,7 @@
 
 namespace lockstep {
 
-// Classifies the outlier candidates of one bounded partition in watermark order (docs/equality.md). Thread safety is
+// Classifies the outlier candidates of one file in watermark order (docs/equality.md). Thread safety is
 // that of PartitionInput.
 class OutlierDetector {
  public:

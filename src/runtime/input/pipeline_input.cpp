@@ -82,9 +82,8 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
       .row_decoder =
           std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, is_append_order_, limits_.parallelism)});
   if (!table.IsLive() || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
-  if (step.watermark && table.is_bounded && !is_append_order_ &&
-      table.outlier_rule_scope != OutlierRuleScope::kNoQuery &&
-      (!replayed_overrides || source->HasDeterministicOutliers())) {
+  if (step.watermark && source->HasDeterministicOutliers() && !is_append_order_ &&
+      table.outlier_rule_scope != OutlierRuleScope::kNoQuery) {
     table.lookahead_decoder =
         std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, false, limits_.parallelism);
   } else {
