@@ -73,10 +73,10 @@ int64_t AddDelay(int64_t time, int64_t delay) {
 }
 
 // Skips the casts that only change a timestamp's declared precision upward.
-const Expression& SkipWideningCasts(const Expression& time) {
-  if (time.function_name != "CAST") return time;
-  const Expression& argument = *time.arguments.front();
-  const bool is_widening = argument.type.kind == time.type.kind && argument.type.precision <= time.type.precision;
+const Expression* SkipWideningCasts(const Expression* time) {
+  if (time->function_name != "CAST") return time;
+  const Expression* argument = time->arguments.front().get();
+  const bool is_widening = argument->type.kind == time->type.kind && argument->type.precision <= time->type.precision;
   return is_widening ? SkipWideningCasts(argument) : time;
 }
 
@@ -84,8 +84,8 @@ const Expression& SkipWideningCasts(const Expression& time) {
 std::optional<int64_t> FindMaxDelay(const Expression& cast_time, const Expression& event_time) {
   static const std::map<std::string, int64_t> kUnitLengths = {
       {"SECOND", kMillisPerSecond}, {"MINUTE", kMillisPerMinute}, {"HOUR", kMillisPerHour}, {"DAY", kMillisPerDay}};
-  const Expression& time = SkipWideningCasts(cast_time);
-  if (ComputeFingerprint(time) == ComputeFingerprint(SkipWideningCasts(event_time))) return 0;
+  const Expression& time = *SkipWideningCasts(&cast_time);
+  if (ComputeFingerprint(time) == ComputeFingerprint(*SkipWideningCasts(&event_time))) return 0;
   if (time.arguments.size() != 2) return std::nullopt;
   const std::optional<int64_t> delay = FindMaxDelay(*time.arguments.front(), event_time);
   const Expression& operand = *time.arguments.back();
