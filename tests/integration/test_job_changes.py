@@ -12,6 +12,7 @@ from event_jobs import (
     ObservedJob,
     format_count_query,
     format_event,
+    get_watermark,
     read_audit,
     verify_job,
     write_event_job,
@@ -210,9 +211,17 @@ def produce_events(driver, topic, times):
     driver.produce(topic, [Message(format_event(seconds, index), index) for seconds in times for index in (0, 1)])
 
 
-def run_until_input(directory, event_count, *arguments):
+def run_until_input(directory, event_count, *arguments, last_seconds=None):
+    """Also waits for the watermark of an event at `last_seconds`, which advances only once its step has ended."""
     with ObservedJob(directory, *arguments) as job:
         job.wait_for_input(event_count)
+        if last_seconds is not None:
+            job.wait_for_status(
+                lambda status: (
+                    get_watermark(last_seconds) in [query.get("complete_watermark") for query in status["queries"]]
+                ),
+                "the last watermark",
+            )
         job.wait_for_checkpoints(3)
         job.stop()
 
@@ -225,14 +234,14 @@ def check_reference_replays_job(directory):
 
 @pytest.mark.parametrize("operators", ["native", "reference"])
 def test_added_queries_start_at_their_cut_and_are_replayed_exactly(operators, kafka, driver, tmp_path):
-    """The outlier precedes the cut and lies in a later window. One new query equals the old one."""
+    """The event at 65 s precedes the cut, so new windows start after it. One new query equals the old one."""
     topic = create_topic(driver, 2)
     source = get_table_options(kafka, topic)
     write_event_job(tmp_path, source)
     produce_events(driver, topic, range(10))
     driver.produce(topic, [Message(format_event(65), 0)])
     produce_events(driver, topic, range(10, 25))
-    run_until_input(tmp_path, 49, "--operators", operators)
+    run_until_input(tmp_path, 51, "--operators", operators, last_seconds=24)
     read_count = sum(partition["read"] for partition in read_audit(tmp_path, "--json"))
 
     added_queries = [
@@ -240,10 +249,10 @@ def test_added_queries_start_at_their_cut_and_are_replayed_exactly(operators, ka
         for name, seconds in (("same", 10), ("coarse", 20))
     ]
     write_event_job(tmp_path, source, other_queries=[*added_queries, COPIES])
-    produce_events(driver, topic, range(25, 90))
-    run_until_input(tmp_path, 181, "--allow-changes", "--operators", operators, "--nodes", 2)
+    produce_events(driver, topic, range(25, 130))
+    run_until_input(tmp_path, 261, "--allow-changes", "--operators", operators, "--nodes", 2, last_seconds=129)
     rows = read_committed_rows(tmp_path / "output")
-    assert len(rows["copies"]) == 181 - read_count
+    assert len(rows["copies"]) == 261 - read_count
     assert [get_field(row, "event_count") for row in rows["same"]] == [10] * 10
     assert [get_field(row, "event_count") for row in rows["coarse"]] == [20] * 4
     assert 11 in [get_field(row, "event_count") for row in rows["results"]]
@@ -258,7 +267,7 @@ def test_an_unbounded_table_gains_its_first_stateful_query(kafka, driver, tmp_pa
     run_until_input(tmp_path, 50)
     write_event_job(tmp_path, source, COPY_QUERY, other_queries=[COUNTS])
     produce_events(driver, topic, range(25, 45))
-    run_until_input(tmp_path, 90, "--allow-changes")
+    run_until_input(tmp_path, 90, "--allow-changes", last_seconds=44)
     rows = read_committed_rows(tmp_path / "output")
     assert len(rows["results"]) == 90
     assert [get_field(row, "event_count") for row in rows["counts"]] == [10] * 8
