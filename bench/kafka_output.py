@@ -22,6 +22,7 @@ FILE_SOURCE_OPTIONS = "'connector' = 'filesystem', 'path' = 'input/bid'"
 SINK_NAMES = re.findall(r"'output/(\w+)'", VIREO_JOB)
 HOUR_BOUNDARY_MS = 1799236800000
 WATERMARK_DELAY_MS = 4000
+TICK_INTERVAL_MS = 200
 MAX_REFERENCE_EVENT_COUNT = 20_000_000
 MIN_SAMPLED_KEY_COUNT = 10_000
 
@@ -76,13 +77,32 @@ class Stream:
             *live_options,
         ]
 
-    def build_generator_job(self) -> str:
+    def compute_clock_offset_ms(self, start_wall_time: float) -> int:
+        """Returns whole ticks, so that a live run has the same steps as the generator."""
+        return (int(start_wall_time * 1000) - self.start_ms) // TICK_INTERVAL_MS * TICK_INTERVAL_MS
+
+    def build_generator_job(self, order: str = "watermark") -> str:
         options = (
             f"'connector' = 'vireo-generator', 'scale' = '{self.rate / 2e6}', 'seed' = '{self.seed}', "
             f"'partitions' = '{self.partition_count}', 'duration' = '{self.seconds} s', "
-            f"'rate-factor' = '{self.rate_factor}', 'start-time' = '{self.format_start_time()}'"
+            f"'rate-factor' = '{self.rate_factor}', 'start-time' = '{self.format_start_time()}', "
+            f"'scan.order' = '{order}'"
         )
         return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options)
+
+
+def build_archive_job(path: str) -> str:
+    """Returns the job in append order, on files whose bids have the field append_time."""
+    options = f"'connector' = 'filesystem', 'path' = '{path}', "
+    options += "'scan.order' = 'append', 'scan.order.timestamp-column' = 'append_time'"
+    return VIREO_JOB.replace(FILE_SOURCE_OPTIONS, options).replace("WATERMARK FOR", "append_time BIGINT, WATERMARK FOR")
+
+
+def shift_override(line: str, shift_ms: int) -> str:
+    override = json.loads(line)
+    if step := override.get("step"):
+        step["tick"] += shift_ms // TICK_INTERVAL_MS
+    return json.dumps(override)
 
 
 class Digest(NamedTuple):
@@ -152,18 +172,24 @@ def compute_single_node_output(binary: Path, directory: Path, stream: Stream, ov
         "--checkpoint-interval=5s",
         "--report=report.json",
     ]
-    return compute_output(directory, stream, stream.build_generator_job(), command)
+    return compute_output(directory, stream, stream.build_generator_job("append"), command)
 
 
 def compute_sample_output(binary: Path, directory: Path, stream: Stream, overrides: list[str]) -> Output:
     """Runs the reference engine on the bids of the sampled users and bidders."""
-    generate = [*stream.build_generate_command(binary), f"--sample={stream.sample_divisor}"]
+    generate = [*stream.build_generate_command(binary), "--archive", f"--sample={stream.sample_divisor}"]
     subprocess.run([*generate, f"--directory={directory}"], check=True, stdout=subprocess.DEVNULL)
-    # Only these offsets mean the same in the sample. The others lie at the end of the stream, or fail the check.
-    overrides = [line for line in overrides if (item := json.loads(line))["partition"] % 64 == 63 or not item["offset"]]
+    # Only the sparse partitions keep their offsets in the sample. A clock override in another one can fail the check.
+    overrides = [
+        line
+        for line in overrides
+        if (item := json.loads(line))["partition"] % 64 == 63
+        or not item["offset"]
+        or item["kind"] in ("idle", "active")
+    ]
     sinks = re.findall(r"CREATE TABLE (\w+) \(window_start[^\n]*(?:user_id|bidder_id)", VIREO_JOB)
     command = [*build_replay_command(binary, "reference", directory, overrides), *(f"--sink={sink}" for sink in sinks)]
-    return compute_output(directory, stream, VIREO_JOB, command)
+    return compute_output(directory, stream, build_archive_job("input/bid"), command)
 
 
 def compare_digests(actual: Output, expected: Output, watermarks: Mapping[str, int], is_sample: bool = False) -> int:
@@ -180,12 +206,19 @@ def compare_digests(actual: Output, expected: Output, watermarks: Mapping[str, i
 
 
 def check_output(
-    binary: Path, directory: Path, stream: Stream, actual: Output, watermarks: Mapping[str, int], overrides: list[str]
+    binary: Path,
+    directory: Path,
+    stream: Stream,
+    actual: Output,
+    watermarks: Mapping[str, int],
+    overrides: list[str],
+    clock_offset_ms: int,
 ) -> None:
     """Raises ValueError unless every sink has exactly the expected rows up to its entry of `watermarks`."""
+    overrides = [shift_override(line, -clock_offset_ms) for line in overrides]
     if stream.rate * stream.rate_factor * stream.seconds <= MAX_REFERENCE_EVENT_COUNT:
         command = build_replay_command(binary, "reference", directory / "reference", overrides)
-        expected = compute_output(directory / "reference", stream, stream.build_generator_job(), command)
+        expected = compute_output(directory / "reference", stream, stream.build_generator_job("append"), command)
         print(f"{compare_digests(actual, expected, watermarks)} rows equal the reference's")
         return
     sample = compute_sample_output(binary, directory / "sample", stream, overrides)

@@ -63,7 +63,7 @@ def main() -> None:
     with digest_output(directory / "actual", stream, "kafka", arguments.kafka, "", *SINK_NAMES):
         subprocess.run([binary, "submit", directory / "kafka.sql", f"--name={JOB_NAME}", store], check=True)
         start_time = arguments.start_at or time.time() + STARTUP_SECONDS
-        clock_offset_ms = int(start_time * 1000) - stream.start_ms
+        clock_offset_ms = stream.compute_clock_offset_ms(start_time)
         produce = stream.build_produce_command(binary, arguments.kafka, arguments.compression, clock_offset_ms)
         print(shlex.join(produce), flush=True)
         with contextlib.nullcontext() if arguments.start_at else start_process(produce, directory):
@@ -75,7 +75,7 @@ def main() -> None:
     overrides = subprocess.check_output([binary, "audit", directory / "kafka.sql", "--overrides", store], text=True)
     (directory / "overrides.jsonl").write_text(overrides)
     if not arguments.no_check:
-        check_output(binary, directory, stream, output, watermarks, overrides.splitlines())
+        check_output(binary, directory, stream, output, watermarks, overrides.splitlines(), clock_offset_ms)
 
 
 if __name__ == "__main__":

@@ -202,7 +202,15 @@ class MainJob:
             [binary, "audit", "kafka.sql", "--overrides"], cwd=self._directory, text=True
         )
         output = Output(self._directory / "actual")
-        check_output(binary, self._directory, self._stream, output, self._watermarks, overrides.splitlines())
+        check_output(
+            binary,
+            self._directory,
+            self._stream,
+            output,
+            self._watermarks,
+            overrides.splitlines(),
+            self._clock_offset_ms,
+        )
 
     def _read_broker_seconds(self) -> float:
         return sum(read_cpu_seconds(broker.pid) for broker in self._cluster.brokers)
@@ -215,7 +223,7 @@ class MainJob:
         arguments = self._arguments
         timeout_option = f"'scan.watermark.idle-timeout' = '{arguments.idle_timeout_ms} ms'"
         write_kafka_job(self._directory, self._servers, timeout_option)
-        self._clock_offset_ms = int((time.time() + STARTUP_SECONDS) * 1000) - self._stream.start_ms
+        self._clock_offset_ms = self._stream.compute_clock_offset_ms(time.time() + STARTUP_SECONDS)
         produce_command = self._stream.build_produce_command(
             arguments.binary, self._servers, arguments.compression, self._clock_offset_ms
         )

@@ -10,7 +10,6 @@ from lockstep_command import PROJECT_ROOT
 def run_fuzzer(link, job_count, worker_count, directory):
     """Returns the fuzzer's counts by name."""
     options = [f"--jobs={job_count}", f"--workers={worker_count}", f"--failure-directory={directory}"]
-    options += [] if link == "flink" else ["--order=watermark"]
     command = [sys.executable, "-m", "tools.fuzz", link, "--first-seed=0", "--shrink-timeout=10", *options]
     result = subprocess.run(command, cwd=PROJECT_ROOT, capture_output=True, text=True, timeout=1200)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -22,6 +21,7 @@ def test_native_operators_match_the_reference(tmp_path):
     counts = run_fuzzer("native", 200, 2, tmp_path)
     assert counts["jobs that emit rows"] >= 0.9 * counts["jobs"]
     assert counts["jobs that share state"] > 0
+    assert counts["jobs in append order"] >= 0.4 * counts["jobs"]
     assert counts["native queries"] > counts["reference queries"] > 0
 
 

@@ -45,7 +45,7 @@ def make_record():
         log=[make_save(15_000, 1, 11_000, 1), make_save(27_000, 2, 23_000, 2)]
         + [make_save(35_000, 2, 30_000, 3, "stopped")],
         listings=[Listing(16_000, {"log/1": 90, "parts/job-0/01-01-0": 500}), Listing(38_000, {"log/1": 90})],
-        overrides=[Override(1, 13, 11_000), Override(1, 13, 23_000)],
+        overrides=[Override(1, 13, "idle"), Override(1, 13, "active")],
         faults=[Fault(22_000, "power loss", "first")],
     )
     rows = [
@@ -97,13 +97,14 @@ ALTERATIONS = {
     "retracted_row": ("no_retraction", lambda _, sink: sink.reread_rows.pop(0)),
     "later_row": ("no_retraction", lambda _, sink: sink.reread_rows.append(Row(40_000, 0, 6, 29_999, "third"))),
     "late_input": ("after_watermark", delay_input),
-    "missing_override": ("after_watermark", lambda run, _: run.overrides.pop()),
+    "missing_override": ("after_watermark", lambda run, _: run.overrides.pop(0)),
     "early_row": ("after_checkpoint", lambda _, sink: change_row(sink, 1, receive_time=26_900)),
     "early_first_row": ("after_checkpoint", lambda _, sink: change_row(sink, 0, receive_time=14_900)),
     "open_window": ("after_checkpoint", lambda run, _: setattr(run.log[1].checkpoint, "watermark", 19_000)),
     "early_marker": ("completeness", lambda _, sink: sink.markers.insert(1, Marker(27_050, [2], 23_000))),
     "missing_marker": ("completeness", lambda _, sink: sink.markers.pop()),
-    "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, 17_000))),
+    "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "idle"))),
+    "false_clock_raise": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "raise_clock"))),
     "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
     "slow_producer": ("input_rate", lambda run, _: run.partitions[0].steps.append((40_100, 35_099))),
     "rewound_checkpoint": ("durability", rewind_second_checkpoint),

@@ -8,16 +8,31 @@ namespace {
 constexpr size_t kScanBytes = size_t{1} << 20;
 constexpr uint64_t kMaxBurstCount = 12;
 constexpr int64_t kIdleTimeoutMs = 1500;
+constexpr int64_t kMaxPunctualDelayMs = 800;
+
+// The records below `end_offset` exist from `time` on.
+struct Burst {
+  Duration time{};
+  int64_t end_offset = 0;
+};
+
+struct PartitionSchedule {
+  std::vector<Burst> bursts;        // By time.
+  std::vector<int64_t> timestamps;  // By offset, or empty to keep those of the recorded table.
+};
+
+using TableSchedule = std::vector<PartitionSchedule>;
 
 class PacedReader final : public PartitionReader {
  public:
   PacedReader(SourceSession& session, int partition_index, PartitionInfo partition, ReadPosition position,
-              const std::vector<Burst>& bursts, Scheduler& scheduler, Task on_readable)
+              const PartitionSchedule& schedule, Scheduler& scheduler, Task on_readable)
       : session_(session),
         partition_index_(partition_index),
         partition_(std::move(partition)),
         position_(std::move(position)),
-        bursts_(bursts),
+        bursts_(schedule.bursts),
+        timestamps_(schedule.timestamps),
         scheduler_(scheduler),
         on_readable_(std::make_shared<Task>(std::move(on_readable))) {}
 
@@ -36,6 +51,10 @@ class PacedReader final : public PartitionReader {
       if (!chunk.append_timestamps.empty()) chunk.append_timestamps.resize(chunk.records.size());
       chunk.next_offset = end_offset;
       reader_ = nullptr;
+    }
+    if (!timestamps_.empty()) {
+      chunk.append_timestamps.clear();
+      for (const Record& record : chunk.records) chunk.append_timestamps.push_back(timestamps_.at(record.offset));
     }
     position_ = {chunk.resume_token, chunk.next_offset};
     return result;
@@ -56,6 +75,7 @@ class PacedReader final : public PartitionReader {
   PartitionInfo partition_;
   ReadPosition position_;
   const std::vector<Burst>& bursts_;
+  const std::vector<int64_t>& timestamps_;
   Scheduler& scheduler_;
   std::shared_ptr<Task> on_readable_;
   std::unique_ptr<PartitionReader> reader_;
@@ -64,18 +84,19 @@ class PacedReader final : public PartitionReader {
 
 class PacedSession final : public SourceSession {
  public:
-  PacedSession(std::unique_ptr<SourceSession> session, std::shared_ptr<const BurstTable> bursts, Scheduler& scheduler)
-      : session_(std::move(session)), bursts_(std::move(bursts)), scheduler_(scheduler) {}
+  PacedSession(std::unique_ptr<SourceSession> session, std::shared_ptr<const TableSchedule> schedule,
+               Scheduler& scheduler)
+      : session_(std::move(session)), schedule_(std::move(schedule)), scheduler_(scheduler) {}
 
   std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                  const ReadPosition& position, Task on_readable) override {
-    return std::make_unique<PacedReader>(*session_, partition_index, partition, position, bursts_->at(partition_index),
-                                         scheduler_, std::move(on_readable));
+    return std::make_unique<PacedReader>(*session_, partition_index, partition, position,
+                                         schedule_->at(partition_index), scheduler_, std::move(on_readable));
   }
 
  private:
   std::unique_ptr<SourceSession> session_;
-  std::shared_ptr<const BurstTable> bursts_;
+  std::shared_ptr<const TableSchedule> schedule_;
   Scheduler& scheduler_;
 };
 
@@ -90,18 +111,44 @@ std::vector<Burst> DrawBursts(Scheduler& scheduler, int64_t end_offset, Duration
   return bursts;
 }
 
+// A burst's records were sent within the last 800 ms, or since the previous burst, as in a transaction. Some timestamps
+// are missing or come from a wrong clock.
+std::vector<int64_t> DrawTimestamps(Scheduler& scheduler, const std::vector<Burst>& bursts) {
+  const bool is_punctual = scheduler.DrawChance(0.6);
+  const double missing_fraction = scheduler.DrawChoice<double>({0, 0, 0, 0, 0, 0.1, 0.1, 1});
+  const double wrong_fraction = scheduler.DrawChoice<double>({0, 0, 0, 0, 0.02, 0.5, 1});
+  const auto clock_error_ms = scheduler.DrawChoice<int64_t>({-8000, -500, 2000, 8000, 400'000'000'000});
+  std::vector<int64_t> timestamps;
+  int64_t previous_ms = kStartWallTimeMs;
+  for (const Burst& burst : bursts) {
+    const int64_t end_ms = kStartWallTimeMs + burst.time / std::chrono::milliseconds(1);
+    const int64_t span_ms = std::min(end_ms - previous_ms, is_punctual ? kMaxPunctualDelayMs : INT64_MAX);
+    previous_ms = end_ms;
+    const int64_t record_count = burst.end_offset - std::ssize(timestamps);
+    for (int64_t remaining_count = record_count; remaining_count > 0; --remaining_count) {
+      int64_t timestamp = end_ms - span_ms * remaining_count / record_count;
+      if (scheduler.DrawChance(wrong_fraction)) timestamp += clock_error_ms;
+      timestamps.push_back(scheduler.DrawChance(missing_fraction) ? kNoAppendTimestamp : timestamp);
+    }
+  }
+  return timestamps;
+}
+
 class PacedSource final : public Source {
  public:
   PacedSource(const RecordedTable& table, Scheduler& scheduler, PacingOptions options)
       : table_(table),
         scheduler_(scheduler),
         is_live_(options.is_live),
-        idle_timeout_ms_(options.is_live && options.bursts.empty() ? kIdleTimeoutMs : 0),
+        has_timestamps_(options.has_timestamps),
+        idle_timeout_ms_(is_live_ && (!has_timestamps_ || scheduler.DrawChance(0.6)) ? kIdleTimeoutMs : 0),
         first_partition_count_(table.partitions.size()),
-        bursts_(std::make_shared<BurstTable>(std::move(options.bursts))) {
-    if (!bursts_->empty()) return;
-    for (const int64_t end_offset : table.end_offsets)
-      bursts_->push_back(DrawBursts(scheduler, end_offset, options.end_time));
+        schedule_(std::make_shared<TableSchedule>()) {
+    for (const int64_t end_offset : table.end_offsets) {
+      PartitionSchedule& partition = schedule_->emplace_back();
+      partition.bursts = DrawBursts(scheduler, end_offset, options.end_time);
+      if (has_timestamps_) partition.timestamps = DrawTimestamps(scheduler, partition.bursts);
+    }
     if (!is_live_ || table.partitions.empty()) return;
     first_partition_count_ = scheduler.DrawInteger(1, table.partitions.size());
     growth_time_ = scheduler.DrawDuration(Duration::zero(), options.end_time / 2);
@@ -113,6 +160,7 @@ class PacedSource final : public Source {
   WatermarkOptions GetWatermarkOptions() const override {
     WatermarkOptions options = table_.source->GetWatermarkOptions();
     options.idle_timeout_ms = idle_timeout_ms_;
+    if (has_timestamps_) options.order = ScanOrder::kAppend;
     return options;
   }
 
@@ -123,7 +171,7 @@ class PacedSource final : public Source {
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const override {
-    return std::make_unique<PacedSession>(table_.source->OpenSession(max_buffered_bytes), bursts_, scheduler_);
+    return std::make_unique<PacedSession>(table_.source->OpenSession(max_buffered_bytes), schedule_, scheduler_);
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
@@ -134,10 +182,11 @@ class PacedSource final : public Source {
   const RecordedTable& table_;
   Scheduler& scheduler_;
   bool is_live_;
+  bool has_timestamps_;
   int64_t idle_timeout_ms_;
   size_t first_partition_count_;
   Duration growth_time_{};
-  std::shared_ptr<BurstTable> bursts_;
+  std::shared_ptr<TableSchedule> schedule_;
 };
 
 }  // namespace

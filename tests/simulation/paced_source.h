@@ -17,19 +17,12 @@ struct RecordedTable {
 
 RecordedTable RecordTable(std::shared_ptr<const Source> source);
 
-// The records below `end_offset` exist from `time` on.
-struct Burst {
-  Duration time{};
-  int64_t end_offset = 0;
-};
-
-using BurstTable = std::vector<std::vector<Burst>>;  // By partition index, then by time.
-
 struct PacingOptions {
   Duration end_time{};  // The last records, and the end of each partition, arrive then.
-  // Behave like a topic: partitions appear while the job runs and become idle, and overrides decide the outliers.
+  // Behave like a topic: partitions appear while the job runs and become idle.
   bool is_live = false;
-  BurstTable bursts;  // If given, they replace random ones, and no partition is new or idle.
+  // With `is_live`: the table is in append order, with timestamps near the simulated wall time.
+  bool has_timestamps = false;
 };
 
 // Returns a source that delivers the table's records in bursts of simulated time. Both arguments must outlive it.

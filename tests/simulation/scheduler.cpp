@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
-constexpr int64_t kStartWallTimeMs = 1'800'000'000'000;
-
 }  // namespace
 
 // The standard distributions differ between libraries, and a seed must mean the same schedule everywhere.

@@ -13,6 +13,8 @@
 
 namespace lockstep {
 
+inline constexpr int64_t kStartWallTimeMs = 1'800'000'000'000;
+
 class Fiber;
 class SimulatedProcess;
 

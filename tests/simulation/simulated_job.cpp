@@ -15,24 +15,6 @@
 namespace lockstep {
 namespace {
 
-// Gives the reference the recorded input of a live table, so that it applies only the job's overrides.
-class ReplayedSource final : public Source {
- public:
-  explicit ReplayedSource(const Source& source) : source_(source) {}
-
-  bool IsBounded() const override { return false; }
-  bool HasDeterministicOutliers() const override { return false; }
-  WatermarkOptions GetWatermarkOptions() const override { return source_.GetWatermarkOptions(); }
-  std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const override { return known; }
-  std::unique_ptr<SourceSession> OpenSession(size_t max_bytes) const override { return source_.OpenSession(max_bytes); }
-  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return source_.CreateDecoder(fields, mode);
-  }
-
- private:
-  const Source& source_;
-};
-
 std::string DescribeDifference(const std::vector<std::string>& rows, const std::vector<std::string>& expected_rows) {
   const auto [row, expected_row] = std::ranges::mismatch(rows, expected_rows);
   const bool is_unexpected = expected_row == expected_rows.end() || (row != rows.end() && *row < *expected_row);
@@ -53,7 +35,7 @@ SimulatedJob::SimulatedJob(SimulatedCluster& cluster, const Workload& workload, 
     spec_.set_planner_seed(scheduler.DrawSeed());
   }
   try {
-    CreatePlan(options, !options.is_ordinary && workload.expected_rows && scheduler.DrawChance(0.3));
+    CreatePlan(options, !options.is_ordinary && workload.expected_rows && scheduler.DrawChance(0.5));
   } catch (const PlanError&) {
     CreatePlan(options, false);  // Some queries are refused over unbounded tables.
   }
@@ -64,9 +46,13 @@ SimulatedJob::SimulatedJob(SimulatedCluster& cluster, const Workload& workload, 
 void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) {
   Scheduler& scheduler = cluster_.scheduler();
   is_live_ = is_live;
+  const bool has_archive = std::ranges::any_of(
+      workload_.plan.queries, [&](const Query& query) { return UsesAppendOrder(*query.root, workload_.connectors); });
+  const bool has_timestamps = is_live && (has_archive || scheduler.DrawChance(0.75));
   JobConnectors connectors;
   for (const auto& [table_index, table] : workload_.tables) {
-    connectors.sources[table_index] = CreatePacedSource(table, scheduler, {options.input_end_time, is_live});
+    connectors.sources[table_index] =
+        CreatePacedSource(table, scheduler, {options.input_end_time, is_live, has_timestamps});
   }
   for (const auto& [table_index, format] : workload_.connectors.sinks) {
     OptionReader table_options(*workload_.plan.tables[table_index]);
@@ -142,10 +128,10 @@ std::optional<SinkRows> SimulatedJob::ComputeExpectedRows() {
   }
   JobConnectors connectors = workload_.connectors;
   for (auto& [table_index, source] : connectors.sources) {
-    source = std::make_shared<ReplayedSource>(*workload_.connectors.sources.at(table_index));
+    source = plan_->connectors.sources.at(table_index);
     options.inputs[table_index].partitions = GetPartitions(manifest, table_index);
   }
-  return ComputeReferenceRows(workload_.plan, connectors, std::move(options));
+  return ComputeReferenceRows(workload_.plan, connectors, options);
 }
 
 void SimulatedJob::CheckOutcome() {

@@ -7,6 +7,20 @@
 #include "sql/compile_job.h"
 
 namespace lockstep {
+namespace {
+
+// Selects one query, and only the overrides that it could have had in a job of its own.
+ReferenceOptions IsolateQuery(const LogicalPlan& plan, int query_index, ReferenceOptions options) {
+  const std::map<int, TablePtr> tables = ListScannedTables(*plan.queries[query_index].root);
+  options.query_indexes = {query_index};
+  std::erase_if(options.overrides, [&](const WatermarkOverride& entry) {
+    return !tables.contains(GetTableIndex(entry.partition_id)) ||
+           (entry.kind == WatermarkOverride::Kind::kPassTable && tables.size() == 1);
+  });
+  return options;
+}
+
+}  // namespace
 
 Workload LoadWorkload(const std::filesystem::path& directory) {
   std::ifstream file(directory / "job.sql");
@@ -22,15 +36,18 @@ Workload LoadWorkload(const std::filesystem::path& directory) {
 }
 
 std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobConnectors& connectors,
-                                             ReferenceOptions options) {
+                                             const ReferenceOptions& options) {
   SinkRows rows;
-  try {
-    RunReference(plan, connectors, std::move(options), [&](int query_index, const std::string& staged_bytes) {
-      const int table_index = plan.queries[query_index].sink->table_index;
-      connectors.sinks.at(table_index)->ReadStaged(staged_bytes, [&](std::string_view payload) {
-        rows[table_index].emplace_back(payload);
-      });
+  const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
+    const int table_index = plan.queries[query_index].sink->table_index;
+    connectors.sinks.at(table_index)->ReadStaged(staged_bytes, [&](std::string_view payload) {
+      rows[table_index].emplace_back(payload);
     });
+  };
+  try {
+    for (int query_index = 0; query_index < std::ssize(plan.queries); ++query_index) {
+      RunReference(plan, connectors, IsolateQuery(plan, query_index, options), append_rows);
+    }
   } catch (const JobError&) {
     return std::nullopt;
   }

@@ -27,6 +27,6 @@ Workload LoadWorkload(const std::filesystem::path& directory);
 
 // Returns nothing if the job fails.
 std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobConnectors& connectors,
-                                             ReferenceOptions options);
+                                             const ReferenceOptions& options);
 
 }  // namespace lockstep

@@ -139,6 +139,9 @@ public class Recorder {
     if (gapEndTime - partition.lastAppendTime >= MIN_GAP_MS) {
       writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, gapEndTime);
     }
+    if (record.timestamp() != partition.lastAppendTime) {
+      writeLine("timestamps-" + record.partition(), record.offset(), record.timestamp());
+    }
     partition.lastAppendTime = record.timestamp();
     ++partition.recordCount;
   }

@@ -10,9 +10,9 @@ import zlib
 from datetime import UTC, datetime
 from pathlib import Path
 
-from kafka_output import MAX_REFERENCE_EVENT_COUNT, SINK_NAMES, VIREO_JOB
+from kafka_output import MAX_REFERENCE_EVENT_COUNT, SINK_NAMES, build_archive_job
 
-from .record import Override, Settings
+from .record import Override, Settings, read_lines
 
 SAMPLED_SINK_COUNT = 8
 
@@ -34,6 +34,19 @@ def write_input_files(binary: Path, directory: Path, settings: Settings) -> None
         checksums_path.write_text(json.dumps(checksums))
 
 
+def write_archive(directory: Path) -> None:
+    """Copies directory/input/bid to directory/archive, with the timestamps that the broker assigned."""
+    (directory / "archive").mkdir(exist_ok=True)
+    for index, path in enumerate(sorted((directory / "input/bid").iterdir())):
+        # The recorder writes a timestamp only where it changes.
+        timestamps = dict(line.split() for line in read_lines(directory / f"sent/timestamps-{index}"))
+        timestamp = "null"
+        with path.open() as bids, (directory / "archive" / path.name).open("w") as archive:
+            for offset, bid in enumerate(bids):
+                timestamp = timestamps.get(str(offset), timestamp)
+                archive.write(f'{{"append_time":{timestamp},{bid[1:]}')
+
+
 def select_reference_sinks(settings: Settings) -> list[str]:
     """Returns all sinks for a stream of up to MAX_REFERENCE_EVENT_COUNT events, and otherwise a seeded sample."""
     if settings.rate * settings.seconds <= MAX_REFERENCE_EVENT_COUNT:
@@ -48,11 +61,9 @@ def write_expected_output(binary: Path, directory: Path, overrides: list[Overrid
     """
     if (directory / "reference.json").exists():
         return
-    (directory / "job.sql").write_text(VIREO_JOB)
-    replayed_overrides = [
-        {"kind": "outlier" if override.is_outlier else "advance", "table": "bid", **dataclasses.asdict(override)}
-        for override in overrides
-    ]
+    write_archive(directory)
+    (directory / "job.sql").write_text(build_archive_job("archive"))
+    replayed_overrides = [{"table": "bid", **dataclasses.asdict(override)} for override in overrides]
     (directory / "replay.jsonl").write_text("".join(json.dumps(override) + "\n" for override in replayed_overrides))
     options = ["job.sql", "--overrides=replay.jsonl", f"--parallelism={len(os.sched_getaffinity(0))}"]
     if native_sinks := set(SINK_NAMES) - set(reference_sinks):

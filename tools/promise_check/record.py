@@ -57,7 +57,7 @@ class InputPartition:
 @dataclasses.dataclass
 class Checkpoint:
     checkpoint_id: int
-    watermark: int  # The least of its partitions' watermarks.
+    watermark: int  # Of the table.
     row_counts: dict[str, int]  # By sink, since the job began.
     next_offsets: list[int]  # By partition.
     record_counts: list[int]  # By partition: the records that the job has counted.
@@ -84,10 +84,13 @@ class Listing:
 
 @dataclasses.dataclass
 class Override:
+    """In the JSON form of docs/equality.md."""
+
     partition: int
     offset: int
-    watermark: int
-    is_outlier: bool = False
+    kind: str
+    step: dict[str, int] | None = None
+    offset_count: int = 0
 
 
 @dataclasses.dataclass

@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from .input_timeline import InputTimeline, find_idle_period
 from .record import Row, RunRecord, SinkRecord, parse_due_time
 
-LOOKAHEAD_RECORD_COUNT = 16_384
 MAX_PRODUCER_LAG_MS = 5000
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
@@ -64,16 +63,16 @@ def check_saved_rows_received(sink: SinkRecord, run: RunRecord) -> Iterator[str]
 def check_overrides(run: RunRecord) -> Iterator[str]:
     """The reference replays overrides, so a wrong one would drop records as late without any difference in rows."""
     for override in run.overrides:
-        partition = run.partitions[override.partition]
-        # The input has no outliers, but a suspect is rejected if its partition becomes idle during the lookahead.
-        offsets = range(override.offset + 1, override.offset + LOOKAHEAD_RECORD_COUNT + 1)
-        periods = (
-            find_idle_period(partition, offset) for offset in (offsets if override.is_outlier else [override.offset])
-        )
-        # The high watermarks are sampled, so a reader can see a longer pause.
-        min_pause_ms = run.settings.idle_timeout_ms / 2 or math.inf
-        if not any(period and period[1] - period[0] > min_pause_ms for period in periods):
-            yield f"the partition was not idle at {override}"
+        period = find_idle_period(run.partitions[override.partition], override.offset)
+        if override.kind == "idle":
+            # The high watermarks are sampled, so a reader can see a longer pause.
+            if not period or period[1] - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
+                yield f"the partition was not idle at {override}"
+        elif override.kind == "raise_clock":
+            if not period:
+                yield f"the partition did not pause before {override}"
+        elif override.kind not in ("active", "ignore_timestamps"):  # These hold the watermark or take a record early.
+            yield f"the input gives no cause for {override}"
 
 
 def check_store_size(run: RunRecord) -> Iterator[str]:

@@ -3,7 +3,7 @@
 import math
 import time
 
-from .record import MAX_WATERMARK, Checkpoint, Listing, LogEntry, Override
+from .record import Checkpoint, Listing, LogEntry, Override
 from .store_reader import (
     Fields,
     StoreReader,
@@ -15,6 +15,8 @@ from .store_reader import (
 )
 
 JOB_STATES = ["running", "stopping", "stopped", "finished", "failed"]
+OVERRIDE_KINDS = ["advance", "outlier", "start_append_order", "raise_clock", "ignore_timestamps", "idle", "active"]
+STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.
 POLL_INTERVAL_SECONDS = 0.01
 LISTING_INTERVAL_MS = 2000
@@ -33,9 +35,10 @@ def parse_checkpoint(manifest: Fields) -> Checkpoint:
     sinks = [get_bytes(parse_fields(query), 1).decode() for query in parse_fields(get_bytes(manifest, 2))[1]]
     row_counts = get_packed_numbers(parse_fields(get_bytes(manifest, 9)), 1)
     partitions = sorted(map(parse_fields, manifest[6]), key=lambda progress: get_number(progress, 2))
+    table_progress = parse_fields(get_bytes(parse_fields(get_bytes(partitions[0], 41)), 4))
     return Checkpoint(
         get_number(manifest, 4),
-        min(MAX_WATERMARK if get_number(progress, 7) else get_signed_number(progress, 6) for progress in partitions),
+        get_signed_number(table_progress, 4),
         dict(zip(sinks, row_counts, strict=True)),
         next_offsets=[get_next_offset(get_number(progress, 5)) for progress in partitions],
         record_counts=[get_number(progress, 8) for progress in partitions],
@@ -73,8 +76,10 @@ class StoreObserver:
             segment = self._store.read_message(key)
             assert segment is not None, f"{key} was deleted"
             for fields in map(parse_fields, parse_fields(get_bytes(segment, 2))[1]):
-                partition, offset = get_number(fields, 2), get_number(fields, 3) >> ROW_INDEX_BITS
-                overrides.append(Override(partition, offset, get_signed_number(fields, 4), bool(get_number(fields, 1))))
+                partition, offset = get_number(fields, 2), get_next_offset(get_number(fields, 3))
+                tick, index = divmod(get_signed_number(fields, 40), 1 << STEP_INDEX_BITS)
+                kind, step = OVERRIDE_KINDS[get_number(fields, 1)], {"tick": tick, "index": index}
+                overrides.append(Override(partition, offset, kind, step, get_number(fields, 42)))
         return overrides
 
     def _read_next_entry(self) -> bool:

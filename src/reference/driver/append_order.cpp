@@ -28,12 +28,13 @@ struct EventKey {
 class TableSequence {
  public:
   explicit TableSequence(TableScan& table) : table_(table) {
-    step_ends_[kMinWatermark];
+    step_ends_.try_emplace(kMinWatermark);
+    for (const WatermarkOverride& pass : table.passes()) {
+      passes_.emplace(std::tuple(pass.step, pass.partition_id, pass.position), pass.delayed_step);
+    }
     for (TableScan::Partition& scan : table.partitions()) {
       for (const WatermarkOverride& entry : scan.overrides) {
         if (entry.kind == Kind::kIdle || entry.kind == Kind::kActive) step_ends_[entry.step].push_back(entry);
-        if (entry.kind == Kind::kPassTable)
-          passes_.emplace(std::tuple(entry.step, entry.partition_id, entry.position), entry.delayed_step);
       }
       Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
       if (!ScheduleNextRecord(partition) && table.is_bounded() && table.HasEnded(scan)) scan.watermark = kMaxWatermark;
@@ -87,7 +88,7 @@ class TableSequence {
   }
 
   void TakeRow() {
-    step_ends_[queue_.begin()->first.first];
+    step_ends_.try_emplace(queue_.begin()->first.first);
     Partition& partition = *queue_.begin()->second;
     TableScan::Partition& scan = partition.scan;
     const int64_t position = *scan.cursor->PeekPosition();

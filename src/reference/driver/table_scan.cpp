@@ -10,6 +10,12 @@ TableScan::TableScan(const TableDefinition& table, const Source& source, const T
       is_bounded_(source.IsBounded()),
       ends_at_stop_(ends_at_stop),
       consumer_(consumer) {
+  for (const auto& [partition_id, entries] : overrides) {
+    if (GetTableIndex(partition_id) != table.table_index) continue;
+    for (const WatermarkOverride& entry : entries) {
+      if (entry.kind == WatermarkOverride::Kind::kPassTable) passes_.push_back(entry);
+    }
+  }
   for (int index = 0; index < std::ssize(input.partitions); ++index) {
     Partition& partition = partitions_.emplace_back();
     partition.id = MakePartitionId(table.table_index, index);

@@ -37,6 +37,9 @@ class TableScan {
   bool is_bounded() const { return is_bounded_; }
   std::vector<Partition>& partitions() { return partitions_; }
 
+  // Of kind kPassTable. Their partition ids and positions are bounds, which need not name a record.
+  const std::vector<WatermarkOverride>& passes() const { return passes_; }
+
   // Requires that the partition's cursor has nothing left.
   bool HasEnded(const Partition& partition) const { return ends_at_stop_ || partition.cursor->HasEnded(); }
 
@@ -60,6 +63,7 @@ class TableScan {
   bool ends_at_stop_;
   Consumer& consumer_;
   std::vector<Partition> partitions_;
+  std::vector<WatermarkOverride> passes_;
   std::vector<WatermarkOverride> outliers_;
   int64_t watermark_ = kMinWatermark;
   int64_t row_count_ = 0;

@@ -40,17 +40,18 @@ final class AppendOrder {
     private final PartitionedSource source;
     private final ReaderOutput<RowData> output;
     private final List<CanonicalSchedule.Event> events = new ArrayList<>();
-    private final List<WatermarkOverride> passes = new ArrayList<>();
+    private final List<WatermarkOverride> passes;
     /** Every step that ends, with its changes of idleness. */
     private final TreeMap<Step, List<Runnable>> stepEnds = new TreeMap<>(Map.of(Step.BEFORE_FIRST, new ArrayList<>()));
 
     AppendOrder(PartitionedSource source, ReaderOutput<RowData> output) {
         this.source = source;
         this.output = output;
+        passes = schedule.listPasses(source.tableName());
     }
 
     List<CanonicalSchedule.Event> listEvents(Collection<PartitionedReader.Partition> partitions) {
-        partitions.forEach(this::addOverrides);
+        partitions.forEach(this::addIdlenessChanges);
         partitions.forEach(this::addRows);
         Step lastStep = events.isEmpty() ? Step.BEFORE_FIRST : stepEnds.lastKey();
         stepEnds.headMap(lastStep).forEach((step, changes) -> addEvent(step, STEP_END, 0, () -> {
@@ -61,13 +62,11 @@ final class AppendOrder {
         return events;
     }
 
-    private void addOverrides(PartitionedReader.Partition partition) {
+    private void addIdlenessChanges(PartitionedReader.Partition partition) {
         for (WatermarkOverride entry : schedule.listOverrides(source.tableName(), partition.split().index())) {
-            switch (entry.kind()) {
-                case "pass_table" -> passes.add(entry);
-                case "idle", "active" -> stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>())
+            if (entry.kind().equals("idle") || entry.kind().equals("active")) {
+                stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>())
                         .add(() -> partition.state().isIdle = entry.kind().equals("idle"));
-                default -> {}
             }
         }
     }
