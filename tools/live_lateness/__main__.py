@@ -24,7 +24,7 @@ from .engines import (
     verify_job,
     write_job,
 )
-from .traffic import PARTITION_COUNT, SCENARIOS, generate_schedule, produce_schedule
+from .traffic import PARTITION_COUNT, SCENARIOS, WARM_UP_TOPIC, generate_schedule, produce_schedule
 
 # By job name.
 SOURCE_OPTIONS = {
@@ -71,6 +71,7 @@ def compare_scenario(servers: str, scenario: str, record_ids: set[int]) -> bool:
 def run_comparison(arguments: argparse.Namespace, directory: Path, cluster: KafkaCluster) -> bool:
     servers = cluster.get_bootstrap_servers()
     with KafkaDriver(servers) as driver:
+        driver.create_topic(WARM_UP_TOPIC)
         for scenario in SCENARIOS:
             driver.create_topic(scenario, PARTITION_COUNT)
             for name in SOURCE_OPTIONS:

@@ -83,7 +83,9 @@ def verify_job(job_path: Path) -> bool:
 
 
 def read_kept_ids(servers: str, topic: str) -> set[int]:
-    consumer = Consumer({"bootstrap.servers": servers, "group.id": "check", "enable.partition.eof": True})
+    consumer = Consumer(
+        {"bootstrap.servers": servers, "group.id": "check", "enable.partition.eof": True, "enable.auto.commit": False}
+    )
     consumer.assign([TopicPartition(topic, 0, 0)])
     kept_ids: set[int] = set()
     while True:

@@ -6,9 +6,10 @@ from collections.abc import Iterator
 from random import Random
 from typing import NamedTuple
 
-from confluent_kafka import Producer
+from confluent_kafka import KafkaError, KafkaException, Message, Producer
 
 SCENARIOS = ("stragglers", "sparse_partitions", "device_clocks", "producer_clocks")
+WARM_UP_TOPIC = "warm-up"
 PARTITION_COUNT = 16
 # By partition index.
 DEVICE_CLOCK_ERRORS_MS = (4_500, 12_000, 45_000, 600_000)
@@ -56,14 +57,23 @@ def get_wall_time_ms() -> int:
 
 def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_ms: int) -> int:
     """Sends each record to its scenario's topic, in transactions unless `transaction_ms` is 0. Returns the start."""
-    options = {"bootstrap.servers": servers, "linger.ms": "20", "enable.idempotence": "true", "log_level": "0"}
+    # Idempotence would allow only five requests in flight, of one partition each, which delays records by seconds.
+    options = {"bootstrap.servers": servers, "linger.ms": "20", "log_level": "0"}
     options["queue.buffering.max.messages"] = str(len(schedule))
     producer = Producer({**options, **({"transactional.id": "traffic"} if transaction_ms else {})})
-    for scenario in SCENARIOS:
-        producer.list_topics(scenario, timeout=60)
     if transaction_ms:
         producer.init_transactions()
         producer.begin_transaction()
+    producer.produce(WARM_UP_TOPIC, b"")
+    producer.flush()
+    max_latencies = dict.fromkeys(SCENARIOS, 0.0)
+
+    def record_delivery(error: KafkaError | None, message: Message) -> None:
+        if error:
+            raise KafkaException(error)
+        topic = message.topic() or ""
+        max_latencies[topic] = max(max_latencies[topic], message.latency() or 0)
+
     start_time = get_wall_time_ms()
     commit_time = transaction_ms
     for record_id, record in enumerate(schedule):
@@ -75,9 +85,12 @@ def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_
             time.sleep(wait_ms / 1000)
         value = json.dumps({"id": record_id, "ts": start_time + record.event_time})
         timestamp = get_wall_time_ms() + record.timestamp_error
-        producer.produce(record.scenario, value, partition=record.partition, timestamp=timestamp)
+        producer.produce(
+            record.scenario, value, partition=record.partition, timestamp=timestamp, on_delivery=record_delivery
+        )
         producer.poll(0)
     if transaction_ms:
         producer.commit_transaction()
     producer.flush()
+    print("greatest delivery latency:", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in max_latencies.items()))
     return start_time

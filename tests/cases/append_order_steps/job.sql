@@ -1,0 +1,20 @@
+-- Append order with equal, missing and decreasing timestamps, ticks of several steps, and sparse and empty partitions.
+SET 'pipeline.auto-watermark-interval' = '500 ms';
+SET 'lockstep.step-offsets' = '2';
+
+CREATE TABLE events (
+  id BIGINT,
+  ms BIGINT,
+  append_time BIGINT,
+  ts AS TO_TIMESTAMP_LTZ(ms, 3),
+  WATERMARK FOR ts AS ts - INTERVAL '1' SECOND
+) WITH ('connector'='filesystem', 'path'='input/events', 'format'='json',
+  'scan.order'='append', 'scan.order.timestamp-column'='append_time');
+
+CREATE TABLE results (window_end TIMESTAMP(3), ids STRING)
+WITH ('connector'='filesystem', 'path'='output/results', 'format'='json');
+
+INSERT INTO results
+SELECT window_end, LISTAGG(CAST(id AS STRING))
+FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+GROUP BY window_start, window_end;
