@@ -49,7 +49,7 @@ class ReplayRouter {
     const auto get_end = [](const GroupReplay* replay) { return replay->group().window->end; };
     for (auto replay = std::ranges::upper_bound(replays, row.local_time, {}, get_end);
          replay != replays.end() && (*replay)->group().window->start <= latest_start; ++replay) {
-      (*replay)->AddRow(row.input_index, row.values, row.local_time, row.order_key);
+      (*replay)->AddRow(row.input_index, row.values, row.local_time, row.context);
     }
   }
 
@@ -83,8 +83,8 @@ void AttributeDifferences(const LogicalPlan& plan, const JobConnectors& connecto
   }
   if (routers.empty()) return;
   for (const auto& [query_index, router] : routers) options.query_indexes.push_back(query_index);
-  options.intercept_row = [&](int query_index, int leaf_index, const Row& row, const OrderKey& order_key) {
-    routers.at(query_index).tracer().TraceRow(leaf_index, row, order_key);
+  options.intercept_row = [&](int query_index, int leaf_index, const Row& row, const RowContext& context) {
+    routers.at(query_index).tracer().TraceRow(leaf_index, row, context);
   };
   RunReference(plan, connectors, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
   for (auto& [query_index, router] : routers) router.AttributeAll();

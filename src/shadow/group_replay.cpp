@@ -67,10 +67,10 @@ GroupReplay::GroupReplay(const ReplayPlan& plan, const RowGroup& group)
       canonical_tree_(plan.layout.root, IsQueryInput),
       candidate_tree_(plan.candidate_root, IsQueryInput) {}
 
-void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, const OrderKey& order_key) {
+void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, const RowContext& context) {
   ++row_count_;
   RowListCollector output;
-  AdvanceWatermark(canonical_tree_, order_key.watermark, output);
+  AdvanceWatermark(canonical_tree_, context.watermark, output);
   canonical_tree_.ProcessRow(input_index, row, output);
   std::ranges::copy_if(output.rows, std::back_inserter(canonical_rows_),
                        [&](const Row& result) { return BelongsToGroup(result); });
@@ -79,15 +79,18 @@ void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, co
   bool is_late = output.has_late_row;
   if (!plan_.layout.HasSessions()) {
     // A row can be late for this window and on time for later ones.
-    is_late |= order_key.watermark >= window.spec.GetFireTime(group_.window->end);
+    is_late |= context.watermark >= window.spec.GetFireTime(group_.window->end);
   } else if (!is_late && !splitting_record_ && !canonical_rows_.empty() &&
              local_time <= FindRowWindow(window, canonical_rows_.back())->end) {
-    splitting_record_ = order_key;
+    splitting_record_ = context.origin;
   }
-  if (!is_late) {
+  const int64_t window_end = plan_.layout.HasSessions() ? local_time + window.spec.size : group_.window->end;
+  const bool can_be_late = context.origin.watermark >= window.spec.GetFireTime(window_end) &&
+                           context.origin.watermark > context.watermark && late_rows_.size() < kMaxLateRowCount;
+  if (!is_late && !can_be_late) {
     candidate_tree_.ProcessRow(input_index, row, output);
   } else if (late_rows_.size() < kMaxLateRowCount) {
-    late_rows_.push_back({input_index, row, order_key, local_time});
+    late_rows_.push_back({input_index, row, context.origin, local_time, !is_late});
   }
 }
 
@@ -217,6 +220,14 @@ double GroupReplay::ComputeSimilarity(const std::vector<Slot>& slots) const {
   return total;
 }
 
+std::vector<size_t> GroupReplay::ListKeptIndexes() const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < late_rows_.size(); ++index) {
+    if (late_rows_[index].is_kept) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 SubsetScore GroupReplay::ScoreKeptRows(const std::vector<size_t>& kept_indexes) const {
   const std::vector<Slot> slots = ComputeSlots(on_time_state_, kept_indexes);
   SubsetScore score{MatchesSide(slots, kFlinkSide, true), ComputeSimilarity(slots)};
@@ -233,14 +244,18 @@ SubsetScore GroupReplay::ScoreKeptRows(const std::vector<size_t>& kept_indexes) 
 }
 
 std::optional<Attribution> GroupReplay::FindKeptLateRows() const {
+  const std::vector<size_t> lockstep_indexes = ListKeptIndexes();
   const size_t trial_cost = on_time_state_.size() + late_rows_.size() + kTrialOverhead;
   const std::optional<std::vector<size_t>> kept_indexes =
-      SearchSubsets(late_rows_.size(), std::max(kMinTrialCount, kSearchBudget / trial_cost),
+      SearchSubsets(late_rows_.size(), lockstep_indexes, std::max(kMinTrialCount, kSearchBudget / trial_cost),
                     [&](const std::vector<size_t>& indexes) { return ScoreKeptRows(indexes); });
   if (!kept_indexes) return std::nullopt;
   Attribution result{DifferenceCause::kLateRecord, fmt::format("Flink's rows follow from keeping {} of {} late records",
                                                                kept_indexes->size(), late_rows_.size())};
-  for (const size_t index : *kept_indexes) result.records.push_back(late_rows_[index].order_key);
+  if (!lockstep_indexes.empty()) result.evidence += fmt::format(", where Lockstep keeps {}", lockstep_indexes.size());
+  std::vector<size_t> differing_indexes;
+  std::ranges::set_symmetric_difference(*kept_indexes, lockstep_indexes, std::back_inserter(differing_indexes));
+  for (const size_t index : differing_indexes) result.records.push_back(late_rows_[index].order_key);
   return result;
 }
 
@@ -280,7 +295,7 @@ Attribution GroupReplay::AttributeDifference() {
   }
   candidate_tree_.ExportState([&](const Value& entry) { on_time_state_.push_back(entry); });
   if ((splitting_record_ || plan_.selector != nullptr) &&
-      MatchesSide(ComputeSlots(on_time_state_, {}), kFlinkSide, true)) {
+      MatchesSide(ComputeSlots(on_time_state_, ListKeptIndexes()), kFlinkSide, true)) {
     if (!splitting_record_) return {DifferenceCause::kTie, "Flink's rows follow from another order of tied rows"};
     return {DifferenceCause::kLateRecord,
             "Flink's rows follow from extending a session that had fired when a record arrived",

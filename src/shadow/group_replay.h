@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "reference/driver/reference_engine.h"
 #include "reference/operator_tree.h"
 #include "shadow/sink_comparison.h"
 #include "shadow/subset_search.h"
@@ -17,7 +18,7 @@ inline constexpr size_t kDifferenceCauseCount = 5;
 struct Attribution {
   DifferenceCause cause = DifferenceCause::kUnexplained;
   std::string evidence;
-  std::vector<OrderKey> records;  // kLateRecord: the records that Flink treated as on time.
+  std::vector<OrderKey> records;  // kLateRecord: the records that only one of the engines treated as late.
 };
 
 // What the replays of one sink share. `layout` must have a window and outlive it.
@@ -44,17 +45,19 @@ class GroupReplay {
   const RowGroup& group() const { return group_; }
 
   // Takes the rows of the query's inputs in canonical order. `local_time` is the row's event time.
-  void AddRow(int input_index, const Row& row, int64_t local_time, const OrderKey& order_key);
+  void AddRow(int input_index, const Row& row, int64_t local_time, const RowContext& context);
 
   // Call it once, after the last row.
   Attribution AttributeDifference();
 
  private:
+  // A row that is late in some legal schedule.
   struct LateRow {
     int input_index = 0;
     Row row;
     OrderKey order_key;
     int64_t local_time = 0;
+    bool is_kept = false;  // By the canonical order.
   };
 
   // An output row that is one of several with equal sort values. Slots of one tie share `first_rank`.
@@ -72,6 +75,7 @@ class GroupReplay {
   bool MatchesRow(const Row& computed, const Row& actual, bool allows_rounding) const;
   bool MatchesSide(const std::vector<Slot>& slots, int side, bool allows_rounding) const;
   double ComputeSimilarity(const std::vector<Slot>& slots) const;
+  std::vector<size_t> ListKeptIndexes() const;
   SubsetScore ScoreKeptRows(const std::vector<size_t>& kept_indexes) const;
   std::optional<Attribution> FindKeptLateRows() const;
   bool HasFlinkLostRows() const;

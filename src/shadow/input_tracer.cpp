@@ -20,9 +20,9 @@ InputTracer::InputTracer(const SinkLayout& layout, std::function<void(const Trac
   }
 }
 
-void InputTracer::TraceRow(int input_index, const Row& row, const OrderKey& order_key) {
+void InputTracer::TraceRow(int input_index, const Row& row, const RowContext& context) {
   row_.input_index = input_index;
-  row_.order_key = order_key;
+  row_.context = context;
   inputs_[input_index].calcs.ProcessRow(0, row, *this);
 }
 

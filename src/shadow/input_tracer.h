@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "expression/row_evaluator.h"
+#include "reference/driver/reference_engine.h"
 #include "reference/operator_tree.h"
 #include "shadow/sink_comparison.h"
 
@@ -15,7 +16,7 @@ struct TracedRow {
   Row values;
   Row key;  // The values of the sink's key columns in the results to which it contributes.
   int64_t local_time = 0;
-  OrderKey order_key;
+  RowContext context;
 };
 
 // Whether the sink has one query, whose windows can be related to the event times of its input.
@@ -27,7 +28,7 @@ class InputTracer final : private RowCollector {
   // `layout` must satisfy CanTraceInput and outlive the tracer. Rows without an event time are not passed on.
   InputTracer(const SinkLayout& layout, std::function<void(const TracedRow&)> consume);
 
-  void TraceRow(int input_index, const Row& row, const OrderKey& order_key);
+  void TraceRow(int input_index, const Row& row, const RowContext& context);
 
  private:
   struct Input {

@@ -92,8 +92,8 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
 void SessionHandover::ReadInput(const std::function<void(const TracedRow&)>& consume) const {
   InputTracer tracer(layout_, consume);
   ReferenceOptions options = options_;
-  options.intercept_row = [&](int /*query_index*/, int leaf_index, const Row& row, const OrderKey& order_key) {
-    tracer.TraceRow(leaf_index, row, order_key);
+  options.intercept_row = [&](int /*query_index*/, int leaf_index, const Row& row, const RowContext& context) {
+    tracer.TraceRow(leaf_index, row, context);
   };
   RunReference(plan_, connectors_, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
 }
@@ -106,7 +106,7 @@ std::vector<Row> SessionHandover::ComputeRows(
   ReadInput([&](const TracedRow& row) {
     const auto key = keys_.find(row.key);
     if (key == keys_.end() || !includes_record(key->second, row.local_time)) return;
-    AdvanceWatermark(tree, row.order_key.watermark, output);
+    AdvanceWatermark(tree, row.context.watermark, output);
     tree.ProcessRow(row.input_index, row.values, output);
   });
   AdvanceWatermark(tree, kMaxWatermark, output);

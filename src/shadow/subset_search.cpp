@@ -34,19 +34,19 @@ bool AdvanceCombination(Subset& indexes, size_t count) {
 
 class SubsetSearch {
  public:
-  SubsetSearch(size_t count, size_t max_trial_count, const SubsetScorer& score)
-      : count_(count), remaining_trial_count_(max_trial_count), score_(score) {}
+  SubsetSearch(size_t count, const Subset& baseline, size_t max_trial_count, const SubsetScorer& score)
+      : count_(count), baseline_(baseline), remaining_trial_count_(max_trial_count), score_(score) {}
 
   std::optional<Subset> FindMatch() {
     const Subset all = MakePrefix(count_);
     ImproveLocally(all);
-    ImproveLocally({});
-    for (size_t size = 1; size < count_ && !IsDone(); ++size) TrySubset(MakePrefix(size));
+    ImproveLocally(baseline_);
+    for (size_t size = 0; size < count_ && !IsDone(); ++size) TrySubset(MakePrefix(size));
     for (size_t size = 1; size <= count_ / 2 && !IsDone(); ++size) {
       Subset chosen = MakePrefix(size);
       do {
-        TrySubset(chosen);
-        TrySubset(ToggleIndexes(all, chosen));
+        TrySubset(ToggleIndexes(baseline_, chosen));
+        TrySubset(ToggleIndexes(baseline_, ToggleIndexes(all, chosen)));
       } while (!IsDone() && AdvanceCombination(chosen, count_));
     }
     return match_;
@@ -60,7 +60,7 @@ class SubsetSearch {
     if (IsDone()) return 0;
     --remaining_trial_count_;
     const SubsetScore score = score_(subset);
-    if (score.is_match && !subset.empty()) match_ = subset;
+    if (score.is_match && subset != baseline_) match_ = subset;
     return score.similarity;
   }
 
@@ -79,6 +79,7 @@ class SubsetSearch {
   }
 
   size_t count_;
+  const Subset& baseline_;
   size_t remaining_trial_count_;
   const SubsetScorer& score_;
   std::optional<Subset> match_;
@@ -86,9 +87,10 @@ class SubsetSearch {
 
 }  // namespace
 
-std::optional<std::vector<size_t>> SearchSubsets(size_t count, size_t max_trial_count, const SubsetScorer& score) {
+std::optional<std::vector<size_t>> SearchSubsets(size_t count, const std::vector<size_t>& baseline,
+                                                 size_t max_trial_count, const SubsetScorer& score) {
   if (count == 0) return std::nullopt;
-  return SubsetSearch(count, max_trial_count, score).FindMatch();
+  return SubsetSearch(count, baseline, max_trial_count, score).FindMatch();
 }
 
 }  // namespace lockstep

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from event_jobs import (
+    FILE_SOURCE,
     START_TIME,
     UNION_QUERY,
     YEAR_9999_SECONDS,
@@ -18,6 +19,7 @@ from event_jobs import (
     verify_job,
     write_event_job,
     write_two_table_job,
+    write_partitions,
 )
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
@@ -108,6 +110,32 @@ def test_punctual_records_give_the_same_rows_in_every_run(create_event_topic, tm
         assert read_audit(directory, "--overrides") == []
     assert read_committed_rows(live / "output") == read_committed_rows(backfill / "output")
     verify_job(live)
+
+
+def test_archive_replays_to_the_rows_of_its_topic(create_event_topic, tmp_path):
+    topic = create_event_topic(3)
+    generator = random.Random(2)
+    times = [index / 20 for index in range(1200)]
+    topic.produce([(generator.randrange(3), seconds - generator.expovariate(0.4), seconds) for seconds in times])
+    run_job(write_event_job(tmp_path / "topic", topic.options | BOUNDED, format_count_query(2)))
+    partitions = [[], [], []]
+    for message in topic.driver.consume(topic.name):
+        partitions[message.partition].append(f'{{"append_time":{message.timestamp},{message.value[1:]}')
+    write_partitions(tmp_path / "archive", partitions)
+
+    def run_on_archive(name, options):
+        source = FILE_SOURCE | {"path": "../archive"} | options
+        path = write_event_job(tmp_path / name, source, format_count_query(2)) / "job.sql"
+        path.write_text(path.read_text().replace("WATERMARK", "append_time BIGINT, WATERMARK"))
+        run_job(path.parent)
+        return read_committed_rows(path.parent / "output")
+
+    expected_rows = read_committed_rows(tmp_path / "topic/output")
+    assert (
+        run_on_archive("append", {"scan.order": "append", "scan.order.timestamp-column": "append_time"})
+        == expected_rows
+    )
+    assert run_on_archive("watermark", {}) != expected_rows
 
 
 def test_fast_device_clock_erases_no_other_record(create_event_topic, tmp_path):

@@ -61,6 +61,19 @@ def test_every_difference_from_stock_flink_is_explained(directory):
     assert output.splitlines()[-1].startswith("explained: 144 rows")
 
 
+@pytest.mark.parametrize("tick_interval", ["5 ms", "1 d"])
+def test_differences_in_append_order_are_explained(tick_interval, tmp_path):
+    """The ids serve as timestamps. With one long tick, Lockstep keeps every record that Flink dropped."""
+    prepare_job(RECORDING, tmp_path)
+    options = "'input/event', 'scan.order' = 'append', 'scan.order.timestamp-column' = 'id'"
+    sql = (tmp_path / "job.sql").read_text().replace("'input/event'", options)
+    (tmp_path / "job.sql").unlink()
+    (tmp_path / "job.sql").write_text(f"SET 'pipeline.auto-watermark-interval' = '{tick_interval}';\n{sql}")
+    run_lockstep(tmp_path, "run", "job.sql")
+    _, summary = run_diff(tmp_path, "--all-windows", "--sink=totals", "--sink=sliding", flink=RECORDING / "flink")
+    assert summary["totals"]["late"] > 0
+
+
 def test_cited_records_are_late_records_of_the_window_and_key(directory):
     output, _ = run_diff(directory, "--all-windows", "--sink", "totals", "--max-rows", 100)
     pattern = (

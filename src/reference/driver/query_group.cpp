@@ -46,12 +46,12 @@ class QueryRunner final : public RowCollector {
     ++result_.late_result_count;
   }
 
-  void ProcessRow(int leaf_index, Row row, int64_t partition_id, int64_t position) {
-    const OrderKey order_key{leaves_[leaf_index].watermark, partition_id, position};
-    const auto start = start_positions_.find(order_key.partition_id);
-    if (start != start_positions_.end() && order_key.position < start->second) return;
-    if (options_.intercept_row) return options_.intercept_row(query_index_, leaf_index, row, order_key);
-    current_record_ = order_key;
+  void ProcessRow(int leaf_index, Row row, const OrderKey& origin) {
+    const auto start = start_positions_.find(origin.partition_id);
+    if (start != start_positions_.end() && origin.position < start->second) return;
+    if (options_.intercept_row)
+      return options_.intercept_row(query_index_, leaf_index, row, {origin, leaves_[leaf_index].watermark});
+    current_record_ = origin;
     tree_.ProcessRow(leaf_index, std::move(row), *this);
   }
 
@@ -139,9 +139,9 @@ class TableFeed final : public TableScan::Consumer {
     for (const FieldPath& field : scan.fields) added.columns.push_back(FindOrAppendField(fields_, field));
   }
 
-  void ConsumeRow(const Row& row, int64_t partition_id, int64_t position) override {
+  void ConsumeRow(const Row& row, const OrderKey& origin) override {
     for (const Scan& scan : scans_) {
-      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), partition_id, position);
+      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), origin);
     }
   }
 

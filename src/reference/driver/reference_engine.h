@@ -12,6 +12,11 @@
 
 namespace lockstep {
 
+struct RowContext {
+  OrderKey origin;  // With the watermark of the row's partition before it, which no schedule without idleness exceeds.
+  int64_t watermark = kMinWatermark;  // Of the scan, when the row takes effect.
+};
+
 struct ReferenceOptions {
   std::vector<int> query_indexes;  // The queries to run; empty for all.
   // Replayed in addition to the outlier rule, which applies to sources with deterministic outliers.
@@ -25,8 +30,8 @@ struct ReferenceOptions {
   // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
   int thread_count = 1;
   // If set, it receives the rows of each query's scans, which are indexed from left to right, instead of the operators.
-  // In both orders, `order_key.watermark` is the scan's. Calls for different queries may be concurrent.
-  std::function<void(int query_index, int leaf_index, const Row& row, const OrderKey& order_key)> intercept_row;
+  // Calls for different queries may be concurrent.
+  std::function<void(int query_index, int leaf_index, const Row& row, const RowContext& context)> intercept_row;
 };
 
 struct ReferenceQueryResult {

@@ -31,7 +31,7 @@ std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
   ++row_count_;
   std::optional<int64_t> watermark;
   partition.cursor->ConsumeRow([&](const Row& row) {
-    consumer_.ConsumeRow(row, partition.id, position);
+    consumer_.ConsumeRow(row, {partition.watermark, partition.id, position});
     watermark = reader_.ComputeWatermark(row);
   });
   return watermark;

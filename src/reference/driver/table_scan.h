@@ -16,7 +16,8 @@ class TableScan {
   class Consumer {
    public:
     virtual ~Consumer() = default;
-    virtual void ConsumeRow(const Row& row, int64_t partition_id, int64_t position) = 0;
+    // `origin.watermark` is that of the row's partition, before the row.
+    virtual void ConsumeRow(const Row& row, const OrderKey& origin) = 0;
     // `watermark` never decreases.
     virtual void ConsumeWatermark(int64_t watermark, bool is_idle) = 0;
   };
