@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "physical/query_nodes.h"
@@ -62,6 +63,26 @@ std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan&
     }
   }
   return positions;
+}
+
+std::vector<WatermarkOverride> ReadOverridesWithCut(ObjectStore& store, const StoredJob& job) {
+  using Kind = WatermarkOverride::Kind;
+  std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
+  for (const proto::PartitionProgress& progress : job.manifest.progress()) {
+    if (!progress.has_append()) continue;
+    const int64_t id = MakePartitionId(progress.table_index(), progress.partition_index());
+    overrides.push_back(
+        {.kind = Kind::kRaiseClock, .partition_id = id, .position = progress.position(), .step = MakeStep(kMaxClock)});
+    if (!progress.append().has_table()) continue;
+    const proto::TableProgress& table = progress.append().table();
+    overrides.push_back(
+        {.kind = Kind::kPassTable,
+         .partition_id = std::clamp(table.cut_partition_id(), id, MakePartitionId(progress.table_index() + 1, 0) - 1),
+         .position = table.cut_position(),
+         .step = table.cut_step(),
+         .delayed_step = table.delayed_step()});
+  }
+  return overrides;
 }
 
 }  // namespace lockstep

@@ -29,4 +29,8 @@ bool IsUnordered(const PhysicalPlan& plan, int query_index);
 // Returns ReferenceOptions::start_positions for the queries that joined the job with `spec` while it ran.
 std::map<int, std::map<int64_t, int64_t>> FindStartPositions(const PhysicalPlan& plan, const proto::JobSpec& spec);
 
+// Returns the job's overrides, and others that keep input after its checkpoint from taking effect before that
+// checkpoint's cut in append order. The job has yet to record those.
+std::vector<WatermarkOverride> ReadOverridesWithCut(ObjectStore& store, const StoredJob& job);
+
 }  // namespace lockstep

@@ -81,6 +81,8 @@ void SetInputs(const proto::Manifest& manifest, bool is_unordered, ReferenceOpti
       if (has_joined || is_unordered) continue;
       options.overrides.push_back({.partition_id = id, .watermark = kMaxWatermark});
       options.overrides.push_back({.kind = WatermarkOverride::Kind::kIdle, .partition_id = id, .step = kMinWatermark});
+      options.overrides.push_back(
+          {.kind = WatermarkOverride::Kind::kRaiseClock, .partition_id = id, .step = MakeStep(kMaxClock)});
     }
   }
 }
@@ -124,7 +126,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   std::map<int, SinkRows> sinks = ReadSinks(plan, earlier_job, options);
   // Output follows its checkpoint, so this one covers every row that was read.
   const StoredJob job = ReadStoredJob(store, options.job_name);
-  const std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
+  const std::vector<WatermarkOverride> overrides = ReadOverridesWithCut(store, job);
   const bool is_published =
       IsFullyPublished(earlier_job) && earlier_job.manifest.checkpoint_id() == job.manifest.checkpoint_id();
 
@@ -147,7 +149,8 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     RunReferenceQueries(plan, std::move(reference), expected);
   }
 
-  Verification verification{.checkpoint_id = job.manifest.checkpoint_id(), .override_count = overrides.size()};
+  Verification verification{.checkpoint_id = job.manifest.checkpoint_id(),
+                            .override_count = ReadOverrides(store, job.record.job_id(), job.manifest).size()};
   for (auto& [table_index, sink] : sinks) {
     if (sink.result.is_readable) CompareSink(sink, expected, options.max_example_count);
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});

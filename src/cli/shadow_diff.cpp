@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "audit/stored_job.h"
-#include "checkpoint/audit_trail.h"
 #include "cli/flink_output.h"
 #include "cli/job_file.h"
 #include "cli/machine_resources.h"
@@ -158,7 +157,7 @@ class ShadowDiff {
 
   void AttributePendingDifferences() {
     if (store_) {  // Output follows its checkpoint, so these overrides cover every row that was read.
-      overrides_ = ReadOverrides(*store_, job_id_, ReadStoredJob(*store_, options_.job_name).manifest);
+      overrides_ = ReadOverridesWithCut(*store_, ReadStoredJob(*store_, options_.job_name));
     }
     if (!options_.skips_input) {
       AttributeDifferences(job_.plan, job_.connectors,

@@ -24,7 +24,7 @@ from event_jobs import (
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
 from kafka_jobs import BOUNDED, create_topic, get_table_options, run_job
-from lockstep_command import read_committed_rows, run_lockstep
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 
 pytestmark = pytest.mark.xdist_group("append_order")
 
@@ -136,6 +136,18 @@ def test_archive_replays_to_the_rows_of_its_topic(create_event_topic, tmp_path):
         == expected_rows
     )
     assert run_on_archive("watermark", {}) != expected_rows
+
+
+def test_invalid_order_options_are_refused(tmp_path):
+    source = {"connector": "kafka", "topic": "events", "properties.bootstrap.servers": "127.0.0.1:1", "format": "json"}
+    source["scan.startup.mode"] = "earliest-offset"
+    write_two_table_job(tmp_path, source, source | {"scan.order": "watermark"}, {"results": UNION_QUERY})
+    assert (
+        "the same 'scan.order'" in run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
+    )
+    path = write_event_job(tmp_path, source) / "job.sql"
+    path.write_text("SET 'pipeline.auto-watermark-interval' = '0 ms';\n" + path.read_text())
+    assert "at least 1 ms" in run_lockstep(tmp_path, "explain", "job.sql", expected_status=REFUSED_STATUS).stderr
 
 
 def test_fast_device_clock_erases_no_other_record(create_event_topic, tmp_path):

@@ -1,6 +1,7 @@
 """Generates a whole job from a seed."""
 
 import itertools
+from dataclasses import replace
 from random import Random
 
 from .append_order import generate_append_timeline
@@ -14,6 +15,13 @@ ROW_COUNTS = (30, 300, 1020, 1020, 1020, 1500, 2500)
 # Spans several chunks and epochs, and the lookahead of the outlier rule.
 LARGE_ROW_COUNT = 40_000
 PLANNER_JOB_FRACTION = 0.25
+
+
+def remove_single_partition_queries(job: Job) -> Job:
+    """In Flink and in `run` queries share a source, so the outlier rule must apply to all of a table's or to none."""
+    joined_names = {name for query in job.queries if len(query.table_names) > 1 for name in query.table_names}
+    excluded_sets = [{table.name} for table in job.tables if len(table.partitions) == 1 and table.name in joined_names]
+    return replace(job, queries=tuple(query for query in job.queries if query.table_names not in excluded_sets))
 
 
 def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, allows_idle_inputs: bool = True) -> Job:
@@ -43,7 +51,7 @@ def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, all
     used_generators = [table for table in table_generators if table.name in used_names]
     if not uses_append_order:
         tables = [generator.generate_table(row_count, has_overrides) for generator in used_generators]
-        return Job(seed, timeline.time_zone, tuple(tables), queries, ())
+        return remove_single_partition_queries(Job(seed, timeline.time_zone, tuple(tables), queries, ()))
 
     append_timeline = generate_append_timeline(random, timeline.start)
     # Every query reads an archive. The other tables are plain files, which take the order of their queries.

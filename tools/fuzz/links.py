@@ -62,13 +62,6 @@ def write_outliers(case: Path, job: Job) -> None:
     write_json_lines(case / "outliers.jsonl", report.get("outliers", []))
 
 
-def remove_single_partition_queries(job: Job) -> Job:
-    """Flink's queries share a source, so the outlier rule must apply to all queries of a table or to none."""
-    joined_names = {name for query in job.queries if len(query.table_names) > 1 for name in query.table_names}
-    excluded_sets = [{table.name} for table in job.tables if len(table.partitions) == 1 and table.name in joined_names]
-    return replace(job, queries=tuple(query for query in job.queries if query.table_names not in excluded_sets))
-
-
 class FlinkLink:
     def __init__(self) -> None:
         self.oracle = FlinkOracle()
@@ -76,8 +69,6 @@ class FlinkLink:
     def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
         """Leaves out the queries whose result Flink does not determine, and counts them."""
         job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order, allows_idle_inputs=False)
-        if not uses_append_order:
-            job = remove_single_partition_queries(job)
         for query in job.queries:
             counts["section 14, choices of an order-insensitive form"] += query.avoided_order_count
             counts["section 14, excluded queries"] += bool(query.open_constructs)
