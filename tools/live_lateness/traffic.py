@@ -57,8 +57,8 @@ def get_wall_time_ms() -> int:
 
 def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_ms: int) -> int:
     """Sends each record to its scenario's topic, in transactions unless `transaction_ms` is 0. Returns the start."""
-    # Idempotence would allow only five requests in flight, of one partition each, which delays records by seconds.
-    options = {"bootstrap.servers": servers, "linger.ms": "20", "log_level": "0"}
+    # A request holds one partition. More requests, or the five in flight of idempotence, delay records by seconds.
+    options = {"bootstrap.servers": servers, "linger.ms": "100", "log_level": "0"}
     options["queue.buffering.max.messages"] = str(len(schedule))
     producer = Producer({**options, **({"transactional.id": "traffic"} if transaction_ms else {})})
     if transaction_ms:
