@@ -1,4 +1,4 @@
-// Replaces operator new and delete, so that every C++ allocation can be paged (runtime/spill/heap_paging.h).
+// Replaces operator new and delete, so that every C++ allocation can be pooled or paged (runtime/spill/heap_paging.h).
 // The nothrow forms stay the allocator's. Sanitizers need their own operators.
 #ifdef LOCKSTEP_USES_JEMALLOC
 
@@ -12,6 +12,8 @@
 
 namespace {
 
+using lockstep::BlockPool;
+
 void* ThrowIfNull(void* pointer) {
   if (pointer == nullptr) throw std::bad_alloc();
   return pointer;
@@ -23,11 +25,22 @@ constexpr size_t kMaxSmallCacheObjectSize = 1024;
 bool HasSmallCaches() { return lockstep::has_small_thread_caches.load(std::memory_order_relaxed); }
 bool BypassesCache(size_t size) { return HasSmallCaches() && size > kMaxSmallCacheObjectSize; }
 
+void FreeBlock(void* pointer, size_t size) {
+  if (BypassesCache(size)) return dallocx(pointer, MALLOCX_TCACHE_NONE);
+  if (BlockPool::IsPooledSize(size)) return lockstep::global_block_pool.ReleaseBlock(pointer, size);
+  sdallocx(pointer, size, 0);
+}
+
 }  // namespace
 
 void* operator new(size_t size) {
   void* pointer = lockstep::AllocateIfPaged(size, __STDCPP_DEFAULT_NEW_ALIGNMENT__);
   if (pointer != nullptr) return pointer;
+  if (BlockPool::IsPooledSize(size)) {
+    pointer = lockstep::global_block_pool.TakeBlock(size);
+    if (pointer != nullptr) return pointer;
+    size = BlockPool::GetBlockSize(size);
+  }
   return ThrowIfNull(BypassesCache(size) ? mallocx(size, MALLOCX_TCACHE_NONE) : malloc(size));
 }
 
@@ -41,15 +54,13 @@ void* operator new[](size_t size, std::align_val_t alignment) { return operator 
 
 void operator delete(void* pointer) noexcept {
   if (pointer == nullptr || lockstep::FreeIfPaged(pointer)) return;
-  if (HasSmallCaches() && BypassesCache(sallocx(pointer, 0))) return dallocx(pointer, MALLOCX_TCACHE_NONE);
-  free(pointer);
+  FreeBlock(pointer, sallocx(pointer, 0));
 }
 
 // The size saves the allocator a lookup.
 void operator delete(void* pointer, size_t size) noexcept {
   if (pointer == nullptr || lockstep::FreeIfPaged(pointer)) return;
-  if (BypassesCache(size)) return sdallocx(pointer, size, MALLOCX_TCACHE_NONE);
-  sdallocx(pointer, size, 0);
+  FreeBlock(pointer, size);
 }
 
 void operator delete(void* pointer, std::align_val_t /*alignment*/) noexcept { operator delete(pointer); }

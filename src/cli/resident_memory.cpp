@@ -4,6 +4,8 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <chrono>
 #include <fstream>
 #include <string>
 
@@ -36,11 +38,17 @@ namespace {
 // resident.
 constexpr size_t kMinHugePageLimit = size_t{1} << 30;
 
+constexpr size_t kBlockPoolDivisor = 32;
+constexpr size_t kMaxBlockPoolBytes = size_t{48} << 20;
+constexpr std::chrono::seconds kBlockPoolTrimInterval{1};  // Several epochs of live input.
+
 void SetHugePages(bool is_enabled) { prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0); }
 
 // Returning each freed page at once while near the limit would double the CPU time (journal/spilling.md).
 void ReleaseFreePages() {
   has_small_thread_caches = true;
+  global_block_pool.ResetCapacity(0);
+  FlushThreadCache();
   mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
 }
 
@@ -51,7 +59,14 @@ void FlushThreadCache() { mallctl("thread.tcache.flush", nullptr, nullptr, nullp
 void ConfigureAllocator(size_t memory_limit) { SetHugePages(memory_limit >= kMinHugePageLimit); }
 
 void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path& spill_directory) {
-  const auto observe_resident_bytes = [memory_limit](size_t resident_bytes) {
+  global_block_pool.ResetCapacity(std::min(memory_limit / kBlockPoolDivisor, kMaxBlockPoolBytes));
+  const auto observe_resident_bytes = [memory_limit,
+                                       trim_time = std::chrono::steady_clock::now()](size_t resident_bytes) mutable {
+    if (const auto now = std::chrono::steady_clock::now(); now - trim_time >= kBlockPoolTrimInterval) {
+      trim_time = now;
+      global_block_pool.FreeUnusedBlocks();
+      FlushThreadCache();
+    }
     mallctl("arena.0.decay", nullptr, nullptr, nullptr, 0);
     if (memory_limit >= kMinHugePageLimit) SetHugePages(resident_bytes <= memory_limit / 2);
   };

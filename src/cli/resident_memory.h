@@ -2,7 +2,10 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdlib>
 #include <filesystem>
+
+#include "runtime/block_pool.h"
 
 // The resident memory of this process, and how much freed memory its allocator keeps.
 namespace lockstep {
@@ -12,6 +15,9 @@ size_t ReadPeakResidentBytes();
 
 // Set once the process has reached its limit. Large objects then bypass the threads' caches, which hold 7 MiB each.
 inline std::atomic<bool> has_small_thread_caches = false;
+
+// Serves operator new once StartResidentMemoryControl has given it a share of the memory limit.
+inline constinit BlockPool global_block_pool(std::free);
 
 // Returns the calling thread's cache of freed objects to the allocator. Nothing else can while the thread is idle, and
 // a node may have a hundred idle threads.
