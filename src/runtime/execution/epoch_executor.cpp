@@ -120,9 +120,10 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
 // Runs without the mutex.
 void EpochExecutor::RouteSourceRows(int source_index, std::vector<ChunkSlice> slices, Router& router) const {
   const StreamId stream{source_index, SourceStep::kRowOutput};
-  // Combiners and sinks need no order between batches. Filters in front of an exchange work best on one large batch.
-  if (graph_.ReachesExchange(stream)) return router.Route(stream, AssembleRows(std::exchange(slices, {})));
-  AssembleSmallBatches(slices, [&](const Batch& rows) { router.Route(stream, rows); });
+  const auto route_rows = [&](const Batch& rows) { router.Route(stream, rows); };
+  // Combiners and sinks need no order between batches.
+  if (!graph_.ReachesExchange(stream)) return AssembleSmallBatches(slices, route_rows);
+  AssembleOrderedBatches(std::move(slices), sizes_.GetSourceRowCount(topology_), route_rows);
 }
 
 void EpochExecutor::ScheduleRouting(Epoch& epoch, int stage, RouteFunction route) {

@@ -10,33 +10,61 @@ namespace {
 
 bool IsAppendOrder(const ChunkSlice& slice) { return slice.chunk->rows.order.watermarks == nullptr; }
 
-// In append order each slice is a run of the canonical order, so only the slices are sorted.
-Batch AssembleRuns(std::span<const ChunkSlice> slices) {
-  std::vector<const ChunkSlice*> runs;
-  runs.reserve(slices.size());
-  for (const ChunkSlice& slice : slices) runs.push_back(&slice);
-  std::ranges::stable_sort(runs, {}, &ChunkSlice::step_number);
+// Successive batches mostly lie within one step. They then share the columns that are constant, which so stay in the
+// cache.
+ColumnPtr MakeRunColumn(std::span<const ChunkSlice> runs, size_t row_count, int64_t ChunkSlice::* member,
+                        const ColumnPtr& previous_column) {
+  const int64_t value = runs.front().*member;
+  if (previous_column && previous_column->size() == row_count && runs.back().*member == value &&
+      previous_column->data<int64_t>()[0] == value && previous_column->data<int64_t>()[row_count - 1] == value) {
+    return previous_column;
+  }
+  auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, row_count);
+  int64_t* values = column->mutable_data<int64_t>();
+  for (const ChunkSlice& run : runs) values = std::fill_n(values, run.end - run.begin, run.*member);
+  return column;
+}
+
+// `runs` are in canonical order, so their steps and watermarks ascend.
+Batch ConcatenateRuns(std::span<const ChunkSlice> runs, const RowOrder& previous_order) {
   std::vector<BatchSlice> batch_slices;
   batch_slices.reserve(runs.size());
-  for (const ChunkSlice* run : runs) batch_slices.push_back({&run->chunk->rows, run->begin, run->end});
+  for (const ChunkSlice& run : runs) batch_slices.push_back({&run.chunk->rows, run.begin, run.end});
   Batch rows = ConcatenateSlices(batch_slices);
-  const auto make_column = [&](int64_t ChunkSlice::* member) {
-    auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, rows.row_count);
-    int64_t* values = column->mutable_data<int64_t>();
-    for (const ChunkSlice* run : runs) values = std::fill_n(values, run->end - run->begin, run->*member);
-    return column;
-  };
-  rows.order.watermarks = make_column(&ChunkSlice::watermark);
-  rows.order.partition_ids = make_column(&ChunkSlice::partition_id);
-  rows.order.step_numbers = make_column(&ChunkSlice::step_number);
+  rows.order.watermarks = MakeRunColumn(runs, rows.row_count, &ChunkSlice::watermark, previous_order.watermarks);
+  rows.order.step_numbers = MakeRunColumn(runs, rows.row_count, &ChunkSlice::step_number, previous_order.step_numbers);
+  rows.order.partition_ids = MakeRunColumn(runs, rows.row_count, &ChunkSlice::partition_id, nullptr);
   return rows;
+}
+
+// In append order each slice is a run of the canonical order, so only the slices are sorted.
+void AssembleRuns(std::vector<ChunkSlice> runs, size_t batch_row_count, absl::FunctionRef<void(const Batch&)> consume) {
+  std::ranges::stable_sort(runs, {}, &ChunkSlice::step_number);
+  RowOrder previous_order;
+  for (auto run = runs.begin(); run != runs.end();) {
+    std::vector<ChunkSlice> batch_runs;
+    for (size_t free_row_count = batch_row_count; run != runs.end() && free_row_count != 0;) {
+      const size_t row_count = std::min(run->end - run->begin, free_row_count);
+      batch_runs.push_back(*run);
+      batch_runs.back().end = run->begin += row_count;
+      free_row_count -= row_count;
+      if (run->begin == run->end) run++->chunk.reset();
+    }
+    const Batch rows = ConcatenateRuns(std::exchange(batch_runs, {}), previous_order);
+    previous_order = rows.order;
+    consume(rows);
+  }
 }
 
 }  // namespace
 
 Batch AssembleRows(std::span<const ChunkSlice> slices) {
   if (slices.empty()) return {};
-  if (IsAppendOrder(slices.front())) return AssembleRuns(slices);
+  if (IsAppendOrder(slices.front())) {
+    Batch all_rows;
+    AssembleRuns({slices.begin(), slices.end()}, SIZE_MAX, [&](const Batch& rows) { all_rows = rows; });
+    return all_rows;
+  }
   std::vector<BatchSlice> batch_slices;
   batch_slices.reserve(slices.size());
   for (const ChunkSlice& slice : slices) batch_slices.push_back({&slice.chunk->rows, slice.begin, slice.end});
@@ -58,6 +86,13 @@ Batch AssembleRows(std::span<const ChunkSlice> slices) {
   GatherElements(unsorted_ids.data(), sorted_rows, values);
   rows.order.partition_ids = std::move(partition_ids);
   return rows;
+}
+
+void AssembleOrderedBatches(std::vector<ChunkSlice> slices, size_t batch_row_count,
+                            absl::FunctionRef<void(const Batch&)> consume) {
+  if (slices.empty() || IsAppendOrder(slices.front())) return AssembleRuns(std::move(slices), batch_row_count, consume);
+  const Batch rows = AssembleRows(std::exchange(slices, {}));
+  consume(rows);
 }
 
 void AssembleSmallBatches(std::span<ChunkSlice> slices, absl::FunctionRef<void(const Batch&)> consume) {
