@@ -65,3 +65,5 @@ final there, and an outlier made the partition's later rows late.
 - Chosen: the join sees the provisional watermark. Reports carry the table's minimum, and a rejection returns the partition
   to at least that value. The minimum, which is all that the join acts on, is then the same as if the jump had never
   happened. Returning only to the cut, as for other operators, failed 20 of 4,000 simulated schedules on 60 random joins.
+
+The programs in `experiments/state_designs` last run at commit `b50ee8b`.

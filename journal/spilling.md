@@ -7,7 +7,7 @@ keep its bits. All figures are from a 32-core AMD EPYC machine at a load of 30 t
 
 ## Designs
 
-`experiments/state_designs/key_value_spill.cpp` sums a DOUBLE by Vireo's skewed user id on one thread, with memory of a
+`experiments/state_designs/key_value_spill.cpp`, which last runs at `b50ee8b`, sums a DOUBLE by Vireo's skewed user id on one thread, with memory of a
 fifth of the state. All designs gave the same bits. CPU-seconds without decoding, one run each, files in the page cache:
 
 | Design | 10 million events, 60 MiB of state | 48 million events |

@@ -19,7 +19,7 @@ needs_python_tools=false
 for group in "$@"; do
   case $group in
     build) ;;
-    test) packages+=(curl libclang-rt-19-dev librocksdb-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
+    test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
     lint) packages+=(clang-format-19 clang-tidy-19 git python3-venv shellcheck) needs_python_tools=true ;;
     package) packages+=(dpkg-dev file) ;;
     deploy) packages+=(chromium prometheus systemd) ;;

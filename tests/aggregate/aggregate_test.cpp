@@ -355,7 +355,8 @@ TEST(AggregateTest, FailsNearPastClockChangeThatReordersWindows) {
     NativeRun({MakeSumRequest(MakeZonedWindow("America/Sao_Paulo", window_size), kIntColumn, 0)}, 0)
         .RunEpoch(DrawStream({.row_count = 1, .start_time = time}, random).MakeRowBatch(0, 1), 0, 1);
   };
-  EXPECT_THROW(run_row(kLastSaoPauloSpringTransition, kMillisPerMinute), JobError);
+  EXPECT_THROW(run_row(kLastSaoPauloSpringTransition, 11 * kMillisPerMinute), JobError);
+  EXPECT_NO_THROW(run_row(kLastSaoPauloSpringTransition, kMillisPerMinute));
   EXPECT_NO_THROW(run_row(kLastSaoPauloSpringTransition, kMillisPerHour));
   EXPECT_NO_THROW(run_row(kLastSaoPauloSpringTransition + kMillisPerDay, kMillisPerMinute));
 }

@@ -132,7 +132,7 @@ TEST_F(FileSourceTest, ResumesCsvWithLineBreaksInQuotes) {
 TEST_F(FileSourceTest, GeneratorSourceReplaysTheGeneratedFiles) {
   const int64_t start_ms = VireoParameters::GetDefaultStartMs(2000);
   WriteVireoFiles({.scale = 0.0002, .seed = 7, .partition_count = 2, .start_ms = start_ms, .end_ms = start_ms + 2000},
-                  directory_ / "input", /*sample_divisor=*/1, /*thread_count=*/2);
+                  {.directory = directory_ / "input"}, /*thread_count=*/2);
   const std::string columns = "bid_id BIGINT, user_id STRING, fraud_score DOUBLE, event_time TIMESTAMP(3)";
   CreateFileTable(columns, "json");
   const std::vector<std::string> expected_rows = ReadRows();
