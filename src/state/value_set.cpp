@@ -13,7 +13,6 @@
 namespace lockstep {
 namespace {
 
-constexpr size_t kMinHeapSize = 256;
 constexpr size_t kMaxByteSize = size_t{1} << 31;
 
 bool IsEqualValue(std::string_view left, std::string_view right) {
@@ -77,12 +76,11 @@ void ValueSet::Append(std::string_view value) {
 
 char* ValueSet::ExtendBytes(size_t size) {
   const size_t byte_size = byte_size_ + size;
-  if (byte_size > capacity_) [[unlikely]] {
+  if (byte_size > GetCapacity(byte_size_)) [[unlikely]] {
     if (byte_size > kMaxByteSize) {
       throw JobError("the {} DISTINCT values of one group exceed the limit of {} bytes", size_, kMaxByteSize);
     }
-    capacity_ = std::max(std::bit_ceil(byte_size), kMinHeapSize);
-    auto grown_bytes = std::make_unique_for_overwrite<char[]>(capacity_);
+    auto grown_bytes = std::make_shared_for_overwrite<char[]>(GetCapacity(byte_size));
     std::ranges::copy(bytes(), grown_bytes.get());
     heap_bytes_ = std::move(grown_bytes);
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <string_view>
@@ -49,11 +51,28 @@ class ValueSet {
   // The values, each as ByteWriter::WriteString writes it.
   std::string_view bytes() const { return {heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data(), byte_size_}; }
 
-  size_t GetByteSize() const { return sizeof(*this) + (heap_bytes_ ? capacity_ : 0) + index_size_ * sizeof(uint32_t); }
+  // If the set is large and `padding` bytes after bytes() are readable, returns an owner that keeps bytes() valid and
+  // unchanged whatever happens to the set. Otherwise returns nullptr.
+  std::shared_ptr<const void> ShareBytes(size_t padding) const {
+    return byte_size_ >= kMinSharedSize && byte_size_ + padding <= GetCapacity(byte_size_) ? heap_bytes_ : nullptr;
+  }
+
+  size_t GetByteSize() const {
+    return sizeof(*this) + (heap_bytes_ ? GetCapacity(byte_size_) : 0) + index_size_ * sizeof(uint32_t);
+  }
 
  private:
-  static constexpr size_t kInlineSize = 76;  // The object then has the size of two cache lines.
+  static constexpr size_t kInlineSize = 72;  // The object then has the size of two cache lines.
   static constexpr size_t kMaxUnindexedSize = 16;
+  static constexpr size_t kMinSharedSize = 1024;
+
+  // With its reference counts, a buffer on the heap fills a size class of the allocator.
+  static size_t GetCapacity(size_t byte_size) {
+    constexpr size_t kMinAllocationSize = 256;
+    constexpr size_t kHeaderSize = 32;
+    if (byte_size <= kInlineSize) return kInlineSize;
+    return std::max(std::bit_ceil(byte_size + kHeaderSize), kMinAllocationSize) - kHeaderSize;
+  }
 
   bool HasUnindexedValue(std::string_view value, uint32_t hash) const;
   uint32_t& FindEntry(std::string_view value, uint32_t hash);
@@ -65,12 +84,11 @@ class ValueSet {
   std::array<char, kMaxUnindexedSize> tags_{};  // Until there is an index: one byte of each value's hash.
   // Linear probing. An entry is 0, or has a value's offset in bytes() plus 1 under `offset_mask_` and hash bits above.
   std::unique_ptr<uint32_t[]> index_;
-  std::unique_ptr<char[]> heap_bytes_;
+  std::shared_ptr<char[]> heap_bytes_;
   uint32_t offset_mask_ = 0;
   uint32_t index_size_ = 0;
   uint32_t size_ = 0;
   uint32_t byte_size_ = 0;
-  uint32_t capacity_ = kInlineSize;
   std::array<char, kInlineSize> inline_bytes_;
 };
 

@@ -202,14 +202,15 @@ TEST(AggregateTest, WindowsOfManySlicesEqualReferenceUnderRandomSchedules) {
     AggregateCall distinct_count =
         MakeAggregateCall(AggregateFunction::kCount, random() % 2 == 0 ? kBigIntColumn : kStringColumn);
     distinct_count.is_distinct = true;
+    AggregateCall sum = MakeAggregateCall(AggregateFunction::kSum, kDoubleColumn);
+    sum.is_distinct = seed % 2 == 0;
     const std::vector<std::vector<int>> keys = {{}, {kFirstFlagColumn}, {kIntColumn}};
-    NativeRun run(
-        {MakeRequest({.window = {window},
-                      .time_column = kTimeColumn,
-                      .key_columns = keys[random() % keys.size()],
-                      .aggregates = {distinct_count, MakeAggregateCall(AggregateFunction::kSum, kDoubleColumn)}},
-                     -1, 0)},
-        seed);
+    NativeRun run({MakeRequest({.window = {window},
+                                .time_column = kTimeColumn,
+                                .key_columns = keys[random() % keys.size()],
+                                .aggregates = {distinct_count, sum}},
+                               -1, 0)},
+                  seed);
     RunRandomSchedule(stream, run, random);
     run.FinishAndCompare(stream);
   }

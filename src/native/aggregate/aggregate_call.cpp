@@ -1,8 +1,5 @@
 #include "native/aggregate/aggregate_call.h"
 
-#include "native/aggregate/record_layout.h"
-#include "state/slot_array.h"
-#include "state/value_set.h"
 #include "types/decimal.h"
 
 namespace lockstep {
@@ -10,10 +7,6 @@ namespace {
 
 bool CanOverflow(const DataType& type) {
   return type.kind == TypeKind::kDecimal && type.precision > kMaxExactSumPrecision;
-}
-
-bool NeedsDistinctValues(const AggregateCall& call) {
-  return call.is_distinct && call.function != AggregateFunction::kMin && call.function != AggregateFunction::kMax;
 }
 
 int64_t NarrowInteger(int64_t value, TypeKind kind) {
@@ -89,38 +82,11 @@ ColumnPtr ComputeAverages(const DataType& type, const Column& sums, const int64_
   });
 }
 
-// Folds each group's distinct values in order of first occurrence, which equals folding them as they arrived.
-ColumnPtr ComputeDistinctResults(const AggregateCall& call, const DataType& argument_type, const Column& sets) {
-  const auto* serialized_sets = sets.data<StringRef>();
-  if (call.function == AggregateFunction::kCount) {
-    return ComputeColumn(call.result_type, sets.size(), [&](size_t row) {
-      int64_t count = 0;
-      ForEachValue(serialized_sets[row].view(), [&](std::string_view) { ++count; });
-      return std::optional(count);
-    });
-  }
-  const AggregateCall plain_call{call.function, 0, -1, false, call.delimiter, call.result_type};
-  const RecordLayout layout(ListAccumulators(plain_call, argument_type));
-  SlotArray groups(layout.initial_record());
-  groups.Grow(sets.size());
-  std::vector<char*> group_records;
-  std::vector<char*> value_records;
-  uint64_t heap_bytes = 0;
-  for (size_t row = 0; row < sets.size(); ++row) {
-    group_records.push_back(groups.GetRecord(row));
-    const ColumnPtr values = DecodeDistinctValues(serialized_sets[row].view(), argument_type);
-    for (size_t begin = 0; begin < values->size(); begin += kChunkRowCount) {
-      value_records.assign(std::min(kChunkRowCount, values->size() - begin), group_records.back());
-      layout.Update({&values, 1}, begin, value_records, heap_bytes);
-    }
-  }
-  std::vector<ColumnPtr> partials;
-  layout.Export(group_records, partials);
-  for (char* record : group_records) layout.Reset(record, heap_bytes);
-  return ComputeCallResults(plain_call, argument_type, partials);
-}
-
 }  // namespace
+
+bool NeedsDistinctValues(const AggregateCall& call) {
+  return call.is_distinct && call.function != AggregateFunction::kMin && call.function != AggregateFunction::kMax;
+}
 
 std::vector<AccumulatorSpec> ListAccumulators(const AggregateCall& call, const DataType& argument_type) {
   const auto make_spec = [&](AccumulatorKind kind, const DataType& type) {
@@ -154,9 +120,7 @@ std::vector<AccumulatorSpec> ListAccumulators(const AggregateCall& call, const D
   return {make_spec(AccumulatorKind::kListAgg, argument_type)};
 }
 
-ColumnPtr ComputeCallResults(const AggregateCall& call, const DataType& argument_type,
-                             std::span<const ColumnPtr> partials) {
-  if (NeedsDistinctValues(call)) return ComputeDistinctResults(call, argument_type, *partials[0]);
+ColumnPtr ComputeCallResults(const AggregateCall& call, std::span<const ColumnPtr> partials) {
   switch (call.function) {
     case AggregateFunction::kSum:
     case AggregateFunction::kSumZero:

@@ -14,8 +14,11 @@ namespace lockstep {
 std::vector<AccumulatorSpec> ListAccumulators(const AggregateCall& call, const DataType& argument_type);
 
 // Returns the call's results from the partials of the accumulators that ListAccumulators returned.
-ColumnPtr ComputeCallResults(const AggregateCall& call, const DataType& argument_type,
-                             std::span<const ColumnPtr> partials);
+// Not for a call that needs distinct values.
+ColumnPtr ComputeCallResults(const AggregateCall& call, std::span<const ColumnPtr> partials);
+
+// Whether the call's only accumulator is a set, from which a DistinctReducer computes its result.
+bool NeedsDistinctValues(const AggregateCall& call);
 
 // Returns why the call's result depends on the order of its rows, or an empty string.
 std::string DescribeCallOrderSensitivity(const AggregateCall& call, const DataType& argument_type);

@@ -52,6 +52,12 @@ AggregateDefinition::AggregateDefinition(LogicalNodePtr node, bool needs_sort_ke
 }
 
 Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns windows) const {
+  DistinctReducers reducers;
+  return ComputeResults(groups, windows, reducers, 0);
+}
+
+Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns windows, DistinctReducers& reducers,
+                                          size_t first_slot) const {
   const size_t row_count = groups.row_count;
   const auto keys_end = groups.columns.begin() + std::ssize(aggregate().key_columns);
   if (has_attached_windows()) windows.starts = {(*keys_end)->data<int64_t>(), row_count};
@@ -62,7 +68,12 @@ Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns win
     for (const int accumulator : accumulators_by_call_[index]) {
       partials.push_back(groups.columns[key_count() + accumulator]);
     }
-    results.columns.push_back(ComputeCallResults(call, GetCallArgumentType(*node_, call), partials));
+    if (NeedsDistinctValues(call)) {
+      DistinctReducer& reducer = reducers.try_emplace(index, call, GetCallArgumentType(*node_, call)).first->second;
+      results.columns.push_back(reducer.ComputeResults(*partials[0], first_slot));
+    } else {
+      results.columns.push_back(ComputeCallResults(call, partials));
+    }
   }
   const auto get_next_type = [&]() -> const DataType& { return node_->schema[results.columns.size()].type; };
   results.columns.push_back(MakeTimestampColumn(get_next_type(), row_count, windows.starts));

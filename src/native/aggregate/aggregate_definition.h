@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "native/aggregate/accumulator.h"
+#include "native/aggregate/distinct_reducer.h"
 #include "plan/logical_plan.h"
 #include "types/batch.h"
 
@@ -36,6 +37,9 @@ class AggregateDefinition {
 
   // Returns the node's output for `groups`, which has keys and partials. Attached windows ignore `windows.starts`.
   Batch ComputeResults(const Batch& groups, WindowColumns windows) const;
+
+  // The same for the groups from `first_slot` on of a table whose groups only grow between the calls with `reducers`.
+  Batch ComputeResults(const Batch& groups, WindowColumns windows, DistinctReducers& reducers, size_t first_slot) const;
 
  private:
   ColumnPtr ComputeSortKeys(const Batch& results, WindowColumns windows) const;

@@ -12,6 +12,15 @@ size_t GetHeapByteSize(const ValueSet& values) { return values.GetByteSize(); }
 std::string_view GetPartial(const std::string& text) { return text; }
 std::string_view GetPartial(const ValueSet& values) { return values.bytes(); }
 
+void ExportPartial(const std::string& text, Column& partials, size_t row) { partials.SetString(row, text); }
+
+void ExportPartial(const ValueSet& values, Column& partials, size_t row) {
+  std::shared_ptr<const void> owner = values.ShareBytes(Column::kPadding);
+  if (!owner) return partials.SetString(row, values.bytes());
+  partials.RetainBuffer(std::move(owner));
+  partials.mutable_data<StringRef>()[row] = StringRef(values.bytes());
+}
+
 // An accumulator whose state is a pointer to an `Object`, or nullptr before the first value, and whose partial is a
 // byte string.
 template <typename Object>
@@ -32,7 +41,7 @@ class HeapAccumulator : public ColumnAccumulator {
     for (const char* record : records) __builtin_prefetch(GetObject(record + offset));
     for (size_t index = 0; index < records.size(); ++index) {
       if (const Object* object = GetObject(records[index] + offset)) {
-        partials.SetString(first_row + index, GetPartial(*object));
+        ExportPartial(*object, partials, first_row + index);
       } else {
         partials.SetNull(first_row + index);
       }

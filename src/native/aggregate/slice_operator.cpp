@@ -94,13 +94,18 @@ class SliceOperator final : public Operator {
     UpdateNextWindow();
   }
 
-  OperatorMetrics GetMetrics() const override { return metrics_; }
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics = metrics_;
+    for (const auto& [call_index, reducer] : running_reducers_) metrics.state_bytes += reducer.GetByteSize();
+    return metrics;
+  }
 
  private:
   // The groups of a window that are being emitted.
   struct Result {
     std::shared_ptr<const GroupTable> table;
     int64_t window_end = 0;
+    bool has_running_slots = false;  // The table is or was `running_`, and not a restored copy.
     size_t next_slot = 0;
     SuffixLog log;
   };
@@ -182,7 +187,7 @@ class SliceOperator final : public Operator {
       table = slice;
     }
     if (!table) return;
-    result_ = {std::move(table), window_end};
+    result_ = {std::move(table), window_end, kind() == WindowKind::kCumulate};
     computed_end_ = window_end;
   }
 
@@ -242,14 +247,20 @@ class SliceOperator final : public Operator {
   void EmitResult(size_t& row_budget, OperatorOutput& output) {
     const Batch groups = result_.table->ExportNext(result_.next_slot, result_.table->size(), row_budget);
     const int64_t window_start = assigner_.GetWindowStart(result_.window_end);
-    Batch results = member_->definition.ComputeResults(groups, {{&window_start, 1}, {&result_.window_end, 1}});
+    const WindowColumns windows{{&window_start, 1}, {&result_.window_end, 1}};
+    const AggregateDefinition& definition = member_->definition;
+    Batch results = result_.has_running_slots ? definition.ComputeResults(groups, windows, running_reducers_,
+                                                                          result_.next_slot - groups.row_count)
+                                              : definition.ComputeResults(groups, windows);
     if (member_->count_layout) {
       const auto* counts = results.columns.emplace_back(groups.columns.back())->data<int64_t>();
       std::vector<uint32_t> rows = MakeRowRange(0, results.row_count);
       if (std::erase_if(rows, [&](uint32_t row) { return counts[row] == 0; }) > 0) results = TakeRows(results, rows);
     }
     if (results.row_count > 0) output.Emit(0, std::move(results));
-    if (result_.next_slot == result_.table->size()) result_ = {};
+    if (result_.next_slot < result_.table->size()) return;
+    if (result_.table != running_) running_reducers_.clear();
+    result_ = {};
   }
 
   // Copying a large result would delay the checkpoint, so that is deferred unless something else can change its table.
@@ -290,6 +301,7 @@ class SliceOperator final : public Operator {
   size_t merged_slot_count_ = 0;                // CUMULATE: the groups of the first slice that `running_` already has.
   std::shared_ptr<GroupTable> running_counts_;  // Derived from the first `counted_slot_count_` groups of `running_`.
   size_t counted_slot_count_ = 0;
+  DistinctReducers running_reducers_;  // Derived from `running_`.
   Result result_;
   int64_t computed_end_ = WindowAssigner::kBeforeAllWindows;  // No window up to this end is left to compute.
   std::optional<int64_t> next_window_end_;
