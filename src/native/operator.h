@@ -63,6 +63,11 @@ class Operator {
   // has not been emitted. Like HasDueWork it is called for every epoch and must take constant time.
   virtual int64_t GetOutputWatermark(int64_t watermark) const = 0;
 
+  // Returns a watermark below which `rows` of an input cause no result and no due work, whatever the state is. An
+  // operator that overrides this also promises that it has no due work up to GetOutputWatermark(kMaxWatermark). Its
+  // spilled state then stays on disk, and lets the watermark pass, until something is due. `rows` can be empty.
+  virtual int64_t ComputeEarliestDueTime(size_t /*input_index*/, const Batch& /*rows*/) const { return kMinWatermark; }
+
   // An operator that only combines rows ahead of an exchange emits all that it holds, and has no snapshot. The runtime
   // calls this before each checkpoint and under memory pressure.
   virtual void Flush(OperatorOutput& /*output*/) {}

@@ -61,6 +61,13 @@ class WindowBufferOperator final : public Operator {
     return HasDueWork(watermark) ? windows_.begin()->second.fire_time - 1 : watermark;
   }
 
+  int64_t ComputeEarliestDueTime(size_t input_index, const Batch& rows) const override {
+    if (rows.row_count == 0) return kMaxWatermark;
+    const AttachedWindow& window = inputs_[input_index].window();
+    const std::span ends(rows.columns[window.end_column]->data<Timestamp>(), rows.row_count);
+    return window.spec.GetFireTime(std::ranges::min(ends, {}, &Timestamp::millis).millis);
+  }
+
   void Snapshot(StateWriter& writer) override {
     for (auto& [bounds, window] : windows_) {
       std::string header_prefix;

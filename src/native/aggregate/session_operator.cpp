@@ -4,6 +4,7 @@
 #include <map>
 
 #include "native/aggregate/session_family.h"
+#include "native/aggregate/slice_tables.h"
 
 namespace lockstep {
 namespace {
@@ -43,6 +44,13 @@ class SessionOperator final : public Operator {
 
   int64_t GetOutputWatermark(int64_t watermark) const override {
     return HasDueWork(watermark) ? *next_fire_time_ - 1 : watermark;
+  }
+
+  int64_t ComputeEarliestDueTime(size_t /*input_index*/, const Batch& rows) const override {
+    if (rows.row_count == 0) return kMaxWatermark;
+    int64_t min_gap = plans_->front().gaps.front();
+    for (const SessionFamilyPlan& plan : *plans_) min_gap = std::min(min_gap, plan.gaps.front());
+    return keys_.ends().spec().GetFireTime(FindMinLocalTime(rows) + min_gap);
   }
 
   void Snapshot(StateWriter& writer) override {

@@ -90,6 +90,13 @@ class SharedSliceOperator final : public Operator {
     return watermark;
   }
 
+  int64_t ComputeEarliestDueTime(size_t input_index, const Batch& rows) const override {
+    int64_t due_time = kMaxWatermark;
+    for (const auto& inner : operators_)
+      due_time = std::min(due_time, inner->ComputeEarliestDueTime(input_index, rows));
+    return due_time;
+  }
+
   void Snapshot(StateWriter& writer) override {
     for (size_t index = 0; index < operators_.size(); ++index) {
       MemberStateWriter member_writer(writer, member_ids_[index], index, operators_.size());

@@ -68,6 +68,11 @@ class SliceOperator final : public Operator {
     return HasDueWork(watermark) ? next_fire_time_ - 1 : watermark;
   }
 
+  int64_t ComputeEarliestDueTime(size_t /*input_index*/, const Batch& rows) const override {
+    if (rows.row_count == 0) return kMaxWatermark;
+    return assigner_.spec().GetFireTime(assigner_.GetSliceEnd(FindMinLocalTime(rows)));
+  }
+
   void Snapshot(StateWriter& writer) override {
     if (kind() != WindowKind::kTumble) writer.Add(next_block_id_++, {MakeHeader(BlockKind::kProgress, computed_end_)});
     for (const auto& [slice_end, table] : slices_.tables()) {

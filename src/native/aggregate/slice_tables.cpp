@@ -189,6 +189,10 @@ const int64_t* GetLocalTimes(const Batch& input) {
   return times.data<int64_t>();
 }
 
+int64_t FindMinLocalTime(const Batch& input) {
+  return std::ranges::min(std::span(input.columns.back()->data<int64_t>(), input.row_count));
+}
+
 Batch ConvertToPartials(const Batch& input, InputForm form, const GroupContext& context) {
   if (form == InputForm::kPartials) return input;
   Batch partials{input.row_count, {input.columns.begin(), input.columns.begin() + context.key_count}, input.order};

@@ -19,6 +19,9 @@ enum class InputForm { kRows, kPartials };
 // Returns the local times of `input`. Throws JobError if one is NULL.
 const int64_t* GetLocalTimes(const Batch& input);
 
+// `input` has rows. A NULL time counts as 0.
+int64_t FindMinLocalTime(const Batch& input);
+
 // Returns `input` in the form InputForm::kPartials.
 Batch ConvertToPartials(const Batch& input, InputForm form, const GroupContext& context);
 

@@ -60,6 +60,11 @@ void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration
   UpdateMetrics();
 }
 
+void Shard::SetWatermark(int64_t watermark) {
+  for (Fragment& fragment : fragments_) fragment.FinishEpoch(watermark_);
+  watermark_ = std::max(watermark_, watermark);
+}
+
 bool Shard::HasDueWork(Duration now) const {
   return std::ranges::any_of(fragments_, [&](const Fragment& fragment) {
     return fragment.IsResident() ? fragment.HasDueWork(watermark_) : fragment.NeedsLoad(watermark_, now);

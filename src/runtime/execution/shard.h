@@ -21,7 +21,7 @@ class Shard {
   void Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now);
 
   // Starts an epoch. The following methods refer to it.
-  void SetWatermark(int64_t watermark) { watermark_ = std::max(watermark_, watermark); }
+  void SetWatermark(int64_t watermark);
 
   // Whether Run would do anything without input rows.
   bool HasDueWork(Duration now) const;

@@ -18,8 +18,7 @@ constexpr size_t kMaxLogExpansion = 16;
 // Bounds the disk space and the time of a replay if the logged rows only update groups.
 constexpr size_t kMaxLogToStateRatio = 4;
 
-// Loading and spilling cost about 2 ns per byte, so polling spilled state for due results takes about a tenth of a
-// core.
+// Loading and spilling cost about 2 ns per byte, so state that is due all the time takes about a tenth of a core.
 constexpr Duration kLoadIntervalPerByte{20};
 constexpr Duration kMinLoadInterval = std::chrono::milliseconds(500);
 
@@ -130,7 +129,12 @@ void Fragment::Process(std::span<const Batch> inputs, OperatorOutput& output) {
     ProcessRows(inputs, output);
     return;
   }
-  for (size_t index = 0; index < inputs.size(); ++index) AppendToLog(static_cast<int>(index), inputs[index]);
+  std::unique_ptr<const Operator>& instance = context_->empty_instance;
+  if (!instance) instance = context_->step.create_operator(context_->operator_context);
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    due_time_ = std::min(due_time_, instance->ComputeEarliestDueTime(index, inputs[index]));
+    AppendToLog(static_cast<int>(index), inputs[index]);
+  }
 }
 
 void Fragment::ProcessRows(std::span<const Batch> inputs, OperatorOutput& output) {
@@ -185,7 +189,12 @@ void Fragment::Advance(int64_t watermark, size_t row_budget, OperatorOutput& out
 }
 
 int64_t Fragment::GetOutputWatermark(int64_t watermark) const {
-  return operator_ && !HasLog() ? operator_->GetOutputWatermark(watermark) : held_watermark_;
+  if (operator_) return HasLog() ? held_watermark_ : operator_->GetOutputWatermark(watermark);
+  return due_time_ > held_watermark_ ? std::min(watermark, due_time_ - 1) : held_watermark_;
+}
+
+void Fragment::FinishEpoch(int64_t watermark) {
+  if (!operator_) held_watermark_ = GetOutputWatermark(watermark);
 }
 
 bool Fragment::NeedsLoad(int64_t watermark, Duration now) const {
@@ -194,7 +203,7 @@ bool Fragment::NeedsLoad(int64_t watermark, Duration now) const {
   const size_t state_bytes = std::max<size_t>(spilled_metrics_.state_bytes, memory.fragment_bytes);
   const size_t growth_bytes = std::min(log_row_count_ * growth_bytes_per_row_, log_size_ * kMaxLogExpansion);
   if (growth_bytes >= state_bytes || log_size_ >= kMaxLogToStateRatio * state_bytes) return true;
-  if (watermark <= spill_watermark_) return false;
+  if (watermark <= spill_watermark_ || watermark < due_time_) return false;
   const Duration interval = std::max<Duration>(kMinLoadInterval, kLoadIntervalPerByte * memory.spilled_bytes.load());
   return watermark == kMaxWatermark || now - spill_time_ >= interval;
 }
@@ -214,11 +223,15 @@ std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
   StateMemory& memory = *context_->memory;
   const OperatorMetrics metrics = GetMetrics();
   const std::vector<KeyGroupRange> ranges = DivideKeyGroups(key_groups_, GetSplitCount());
+  const int64_t due_time = HasLog() || operator_->ComputeEarliestDueTime(0, {}) == kMinWatermark
+                               ? kMinWatermark
+                               : operator_->GetOutputWatermark(kMaxWatermark - 1) + 1;
   std::vector<Fragment> parts;
   for (const KeyGroupRange range : ranges) {
     Fragment& part = parts.emplace_back(*context_, range, false);
     part.spill_watermark_ = HasDueWork(watermark) ? kMinWatermark : watermark;
     part.held_watermark_ = GetOutputWatermark(watermark);
+    part.due_time_ = due_time;
     part.spill_time_ = now;
     // Until a replay has measured it, each row is expected to create a group.
     part.growth_bytes_per_row_ = growth_bytes_per_row_ != 0

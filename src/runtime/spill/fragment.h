@@ -17,12 +17,14 @@ struct FragmentContext {
   OperatorContext operator_context;
   std::vector<int> state_key_columns;  // The leading columns of a state block; empty unless the operator is kHash.
   std::shared_ptr<StateMemory> memory;
+  mutable std::unique_ptr<const Operator> empty_instance;  // Computes the due times of logged rows.
 };
 
 // The state of one operator for a range of key groups: a resident instance, or its snapshot in the spill file.
 //
 // A spilled fragment appends its input to a log and processes it when it is loaded. Every row carries its own
-// watermark, so the delay changes no result, not even a DOUBLE's bits.
+// watermark, so the delay changes no result, not even a DOUBLE's bits. It knows the earliest watermark at which its
+// state or log can be due, and holds back its output watermark only from there on.
 //
 // A fragment that is too large to load, such as one with a hot key, is paged: its instance allocates from the paged
 // heap (heap_paging.h), and is not charged to the budget. Not thread-safe.
@@ -47,6 +49,9 @@ class Fragment {
   bool HasDueWork(int64_t watermark) const { return HasLog() || operator_->HasDueWork(watermark); }
 
   int64_t GetOutputWatermark(int64_t watermark) const;
+
+  // Promises that no later row has a watermark below `watermark`.
+  void FinishEpoch(int64_t watermark);
 
   // Whether a spilled fragment should be loaded.
   bool NeedsLoad(int64_t watermark, Duration now) const;
@@ -87,6 +92,7 @@ class Fragment {
   size_t growth_bytes_per_row_ = 0;  // Of the state, in recent replays; 0 before the first spill.
   OperatorMetrics spilled_metrics_;
   int64_t spill_watermark_ = kMinWatermark;  // Nothing was due at it.
+  int64_t due_time_ = kMinWatermark;         // Nothing is due below it.
   int64_t held_watermark_ = kMinWatermark;
   Duration spill_time_{};
 };
