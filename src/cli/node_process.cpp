@@ -11,6 +11,7 @@
 #include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/node.h"
+#include "common/spill_file.h"
 #include "connectors/filesystem/decompressor_cache.h"
 
 namespace lockstep {
@@ -138,8 +139,9 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
   StartResidentMemoryControl(configuration.node.engine.memory_limit, configuration.node.engine.spill_directory);
-  DecompressorCache::GetProcessCache().Configure(configuration.node.engine.memory_limit / kDecompressorShareDivisor,
-                                                 configuration.node.engine.spill_directory);
+  DecompressorCache::GetProcessCache().SetMaxByteSize(configuration.node.engine.memory_limit /
+                                                      kDecompressorShareDivisor);
+  SpillFile::SetSourceDirectory(configuration.node.engine.spill_directory);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;

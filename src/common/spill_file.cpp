@@ -18,7 +18,18 @@ constexpr size_t kSpareCapacity = 64;
 // Few distinct capacities make freed space likely to fit. The unused part of an extent is a hole in the file.
 size_t GetCapacity(size_t size) { return std::bit_ceil(std::max<size_t>(size, 4096)); }
 
+std::shared_ptr<SpillFile>& GetSourceFilePointer() {
+  static auto* const file = new std::shared_ptr(std::make_shared<SpillFile>(""));  // Used until the process exits.
+  return *file;
+}
+
 }  // namespace
+
+SpillFile& SpillFile::GetSourceFile() { return *GetSourceFilePointer(); }
+
+void SpillFile::SetSourceDirectory(std::filesystem::path directory) {
+  GetSourceFilePointer() = std::make_shared<SpillFile>(std::move(directory));
+}
 
 FileDescriptor CreateUnnamedFile(const std::filesystem::path& directory) {
   const std::filesystem::path parent = directory.empty() ? std::filesystem::temp_directory_path() : directory;
@@ -47,16 +58,21 @@ SpillFile::Extent::~Extent() {
   file_->free_offsets_[GetCapacity(size_)].push_back(offset_);
 }
 
+void SpillFile::Extent::ReadPart(size_t position, std::span<char> output) const {
+  LOCKSTEP_CHECK(position + output.size() <= size_, "{} bytes at {} of {}", output.size(), position, size_);
+  for (size_t done = 0; done < output.size();) {
+    const ssize_t count = pread(file_->descriptor_.get(), &output[done], output.size() - done,
+                                static_cast<off_t>(offset_ + position + done));
+    if (count <= 0) ThrowSpillFileError("read", file_->directory_);
+    done += count;
+  }
+}
+
 std::string SpillFile::Extent::Read() const {
   std::string bytes;
   bytes.reserve(size_ + kSpareCapacity);
   bytes.resize(size_);
-  for (size_t done = 0; done < size_;) {
-    const ssize_t count =
-        pread(file_->descriptor_.get(), bytes.data() + done, size_ - done, static_cast<off_t>(offset_ + done));
-    if (count <= 0) ThrowSpillFileError("read", file_->directory_);
-    done += count;
-  }
+  ReadPart(0, bytes);
   if (XXH3_64bits(bytes.data(), size_) != checksum_) {
     throw TransientError("the spill file in {} is corrupt at offset {}", file_->directory_.string(), offset_);
   }

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -33,12 +34,19 @@ class SpillFile : public std::enable_shared_from_this<SpillFile> {
     size_t size() const { return size_; }
     std::string Read() const;
 
+    // Fills `output` from `position` within the extent, without verifying the checksum.
+    void ReadPart(size_t position, std::span<char> output) const;
+
    private:
     std::shared_ptr<SpillFile> file_;
     uint64_t offset_;
     size_t size_;
     uint64_t checksum_;
   };
+
+  // The file that sources share. It is in the temporary directory unless SetSourceDirectory precedes its first use.
+  static SpillFile& GetSourceFile();
+  static void SetSourceDirectory(std::filesystem::path directory);
 
   explicit SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {}
   SpillFile(const SpillFile&) = delete;

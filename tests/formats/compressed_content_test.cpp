@@ -28,7 +28,7 @@ class CompressedContentTest : public testing::TestWithParam<Codec> {
   CompressedContentTest() {
     while (text_.size() < (6 << 20)) text_ += std::to_string(random_() % 1000) + ",value\n";
     compressed_ = Compress(GetParam(), text_);
-    cache_.Configure(0, "");
+    cache_.SetMaxByteSize(0);
   }
 
   // Two readers take turns, and the cache holds one decompressor. Consecutive reads overlap.

@@ -31,6 +31,28 @@ TEST(BatchCursorTest, DropsOnlyAbortedTransactionsAcrossFetches) {
   EXPECT_THAT(DrainCursor(cursor), ElementsAre("0=a", "3=c", "4=d", "7=f"));
 }
 
+TEST(BatchCursorTest, SplitsLargeBatchesOfASpilledFetchAmongAbortedOnes) {
+  for (const KafkaCodec codec : {KafkaCodec::kNone, KafkaCodec::kLz4}) {
+    BatchCursor cursor = MakeCursor({.start_offset = 1});
+    FetchedPartition fetched = MakeFetched(MakeBatch({0, {"a", "b"}, -1, 3, codec}) + MakeBatch({2, {"x"}, 7, 3}) +
+                                           MakeBatch({3, {"c", "d", "e"}, 8, 3, codec}) + MakeBatch({6, {"y"}, 7, 3}));
+    fetched.aborted_transactions = {{7, 2}};
+    fetched.SpillBatches();
+    cursor.Append(fetched);
+    std::vector<std::string> records;
+    while (cursor.buffered_byte_count() > 0) {
+      const std::unique_ptr<KafkaChunk> chunk = cursor.ReadChunk(1, 1);
+      EXPECT_LE(chunk->records.size(), 1);
+      EXPECT_EQ(ResolveReadPosition({}, {chunk->resume_token, chunk->next_offset}).previous_epoch,
+                chunk->next_offset > 1 ? 3 : -1);
+      for (const Record& record : chunk->records)
+        records.push_back(fmt::format("{}={}", record.offset, record.payload));
+    }
+    EXPECT_THAT(records, ElementsAre("1=b", "3=c", "4=d", "5=e"));
+    EXPECT_EQ(cursor.offset(), 7);
+  }
+}
+
 TEST(BatchCursorTest, AnyChangedContentByteFailsTheChecksum) {
   const std::string batch = MakeBatch({5, {"value"}});
   for (size_t index = 17; index < batch.size(); ++index) {

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "common/error.h"
+#include "common/spill_file.h"
 
 namespace lockstep {
 namespace {
@@ -100,7 +101,7 @@ class CompressedContent final : public FileContent {
         return;  // The read that reaches the fault reports it, with its offset.
       }
       spilled_blocks_.push_back(
-          {position, bytes.size(), cache_.GetSpillFile()->Write(Compress(Codec::kSnappy, bytes))});
+          {position, bytes.size(), SpillFile::GetSourceFile().Write(Compress(Codec::kSnappy, bytes))});
     }
   }
 

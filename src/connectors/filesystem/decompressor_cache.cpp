@@ -9,10 +9,9 @@ DecompressorCache& DecompressorCache::GetProcessCache() {
   return *cache;
 }
 
-void DecompressorCache::Configure(size_t max_byte_size, const std::filesystem::path& spill_directory) {
+void DecompressorCache::SetMaxByteSize(size_t max_byte_size) {
   const std::lock_guard lock(mutex_);
   max_byte_size_ = max_byte_size;
-  spill_file_ = std::make_shared<SpillFile>(spill_directory);
 }
 
 void DecompressorCache::Put(const void* owner, std::unique_ptr<StreamDecompressor> decompressor) {
@@ -27,11 +26,6 @@ std::unique_ptr<StreamDecompressor> DecompressorCache::Take(const void* owner) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_by_owner_.find(owner);
   return found == entries_by_owner_.end() ? nullptr : RemoveEntry(found->second);
-}
-
-std::shared_ptr<SpillFile> DecompressorCache::GetSpillFile() {
-  const std::lock_guard lock(mutex_);
-  return spill_file_;
 }
 
 std::unique_ptr<StreamDecompressor> DecompressorCache::RemoveEntry(std::list<Entry>::iterator entry) {

@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 
-#include "common/spill_file.h"
 #include "formats/compression.h"
 
 namespace lockstep {
@@ -17,17 +16,13 @@ class DecompressorCache {
  public:
   static DecompressorCache& GetProcessCache();
 
-  // The defaults are 1 GiB and the temporary directory.
-  void Configure(size_t max_byte_size, const std::filesystem::path& spill_directory);
+  void SetMaxByteSize(size_t max_byte_size);
 
   // `owner` must have no entry. The newest entry stays even if it exceeds the limit.
   void Put(const void* owner, std::unique_ptr<StreamDecompressor> decompressor);
 
   // Returns nullptr if `owner` has no entry, or no longer has one.
   std::unique_ptr<StreamDecompressor> Take(const void* owner);
-
-  // For the content of files that cannot keep a decompressor.
-  std::shared_ptr<SpillFile> GetSpillFile();
 
  private:
   struct Entry {
@@ -43,7 +38,6 @@ class DecompressorCache {
   size_t byte_size_ = 0;
   std::list<Entry> entries_;  // The newest is last.
   absl::flat_hash_map<const void*, std::list<Entry>::iterator> entries_by_owner_;
-  std::shared_ptr<SpillFile> spill_file_ = std::make_shared<SpillFile>("");
 };
 
 }  // namespace lockstep

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/spill_file.h"
 #include "connectors/kafka/protocol/api.h"
 #include "connectors/kafka/protocol/buffer_pool.h"
 #include "connectors/kafka/protocol/wire.h"
@@ -40,6 +41,18 @@ struct FetchedPartition {
   std::vector<AbortedTransaction> aborted_transactions;
   PooledBuffer buffer;       // Each partition has its own, so that a paused one retains no other's bytes.
   std::string_view batches;  // In `buffer`. The last may be incomplete.
+  // If set, the batches are instead the last `spilled_size` bytes of this.
+  std::shared_ptr<const SpillFile::Extent> extent;
+  size_t spilled_size = 0;
+  bool is_split_batch = false;  // The batches are parts of one batch of another fetch.
+
+  size_t GetBatchByteCount() const { return batches.size() + spilled_size; }
+
+  void SpillBatches() {
+    extent = SpillFile::GetSourceFile().Write(batches);
+    spilled_size = std::exchange(batches, {}).size();
+    buffer = {};
+  }
 };
 
 // Returns a request that the broker answers at once. Each partition may appear once. The first one that has data gets

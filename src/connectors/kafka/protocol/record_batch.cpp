@@ -14,6 +14,10 @@ constexpr size_t kLengthEnd = 12;  // The length field counts the bytes after it
 constexpr size_t kVersionPosition = 16;
 constexpr size_t kChecksumPosition = 17;
 constexpr size_t kChecksumEnd = 21;  // The checksum covers the bytes after it.
+constexpr size_t kAttributesPosition = 21;
+constexpr size_t kLastOffsetDeltaPosition = 23;
+constexpr size_t kRecordCountPosition = 57;
+constexpr int16_t kLogAppendTimeAttribute = 8;
 constexpr int8_t kFormatVersion = 2;
 constexpr int16_t kTransactionalAttribute = 16;
 
@@ -64,6 +68,34 @@ std::optional<bool> RecordBatch::ReadCommitDecision() const {
   if (key.size() < 4) throw JobError("corrupt control record: its key has {} bytes", key.size());
   const auto type = LoadBigEndian<int16_t>(&key[2]);
   return type == 0 || type == 1 ? std::optional(type == 1) : std::nullopt;
+}
+
+std::string RecordBatch::Split(std::string_view content, size_t part_size) const {
+  std::string parts;
+  BatchParser parser(content);
+  int64_t last_delta = -1;
+  for (int32_t remaining_count = record_count(); remaining_count > 0;) {
+    const char* begin = parser.position();
+    int32_t count = 0;
+    do {
+      const int64_t delta = parser.ReadRecord().offset_delta;
+      if (delta <= last_delta || delta >= next_offset() - base_offset()) {
+        throw JobError("corrupt record batch: offset delta {} follows {}", delta, last_delta);
+      }
+      last_delta = delta;
+    } while (++count < remaining_count && std::cmp_less(parser.position() - begin, part_size));
+    remaining_count -= count;
+    std::string part(bytes_.substr(0, kHeaderSize));
+    part.append(begin, parser.position());
+    StoreBigEndian(static_cast<int32_t>(part.size() - kLengthEnd), &part[kLengthEnd - sizeof(int32_t)]);
+    StoreBigEndian<int16_t>(has_log_append_time() ? kLogAppendTimeAttribute : 0, &part[kAttributesPosition]);
+    if (remaining_count > 0) StoreBigEndian(static_cast<int32_t>(last_delta), &part[kLastOffsetDeltaPosition]);
+    StoreBigEndian(count, &part[kRecordCountPosition]);
+    StoreBigEndian(ComputeChecksum(part), &part[kChecksumPosition]);
+    parts += part;
+  }
+  if (!parser.IsAtEnd()) throw JobError("corrupt record batch: bytes follow its {} records", record_count());
+  return parts;
 }
 
 void BatchParser::ThrowMalformedRecord() {

@@ -43,6 +43,10 @@ class RecordBatch {
   // For a control batch: whether it commits its producer's transaction, or std::nullopt if it does not end one.
   std::optional<bool> ReadCommitDecision() const;
 
+  // Returns the same records and offsets as consecutive batches of about `part_size` bytes, neither compressed nor
+  // transactional. `content` is records() after decompression. Throws JobError if it is corrupt.
+  std::string Split(std::string_view content, size_t part_size) const;
+
  private:
   explicit RecordBatch(std::string_view bytes) : bytes_(bytes) {}
 
@@ -68,6 +72,7 @@ class BatchParser {
   explicit BatchParser(std::string_view bytes) : position_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
   bool IsAtEnd() const { return position_ == end_; }
+  const char* position() const { return position_; }
 
   [[gnu::always_inline]] BatchRecord ReadRecord() {
     BatchParser fields(ReadBytes(ReadVarint()));

@@ -1,6 +1,7 @@
 #include "connectors/kafka/source/batch_cursor.h"
 
 #include <algorithm>
+#include <array>
 
 namespace lockstep {
 namespace {
@@ -15,13 +16,13 @@ BatchCursor::BatchCursor(std::shared_ptr<const KafkaPartition> partition, LogPos
     : partition_(std::move(partition)), position_(position), options_(std::move(options)), pool_(std::move(pool)) {}
 
 void BatchCursor::Append(FetchedPartition fetched) {
-  if (fetched.batches.empty()) return;
+  if (fetched.GetBatchByteCount() == 0) return;
   std::ranges::sort(fetched.aborted_transactions, std::greater(), &AbortedTransaction::first_offset);
-  buffered_byte_count_ += fetched.batches.size();
+  buffered_byte_count_ += fetched.GetBatchByteCount();
   fetches_.push_back(std::move(fetched));
 }
 
-std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
+std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_batch_bytes) {
   auto chunk = std::make_unique<KafkaChunk>();
   chunk->partition = partition_;
   const double expected_size = std::min<double>(max_bytes, buffered_byte_count_ * expansion_ratio_);
@@ -31,24 +32,29 @@ std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes) {
   const LogPosition begin = position_;
   size_t chunk_size = 0;
   do {
-    FetchedPartition& fetched = fetches_.front();
-    const RecordBatch batch = RecordBatch::Parse(fetched.batches).value();
+    const RecordBatch batch = LoadBatch();
     // The resume token has room for one epoch.
     if (chunk_size > 0 && batch.leader_epoch() != position_.previous_epoch) break;
+    std::string parts;
     try {
-      chunk_size += RecordBatch::kHeaderSize + ReadBatch(batch, max_bytes - chunk_size, *chunk);
+      const std::optional<std::string_view> content = ReadContent(batch, max_bytes - chunk_size, *chunk);
+      if (content && content->size() > std::max(max_bytes, max_batch_bytes) && !fetches_.front().is_split_batch) {
+        parts = batch.Split(*content, max_bytes);
+      } else {
+        if (content) AppendRecords(batch, *content, *chunk);
+        chunk_size += RecordBatch::kHeaderSize + content.value_or(batch.records()).size();
+      }
     } catch (const JobError& error) {
       SkipCorruptBatch(batch, error, *chunk);
       chunk_size += batch.size();
     }
+    if (!parts.empty()) {
+      ReplaceBatch(batch.size(), parts);
+      continue;
+    }
     position_ = {std::max(position_.offset, std::min(batch.next_offset(), partition_->stop_offset)),
                  batch.leader_epoch()};
-    buffered_byte_count_ -= batch.size();
-    fetched.batches.remove_prefix(batch.size());
-    if (fetched.batches.empty()) {
-      fetches_.pop_front();
-      aborting_producer_ids_.clear();
-    }
+    RemoveBatch(batch.size());
   } while (!fetches_.empty() && chunk_size < max_bytes && !IsFinished() && !chunk->skipped_range);
   records_per_byte_ = static_cast<double>(chunk->records.size()) / static_cast<double>(chunk_size);
   chunk->next_offset = position_.offset;
@@ -84,17 +90,49 @@ void BatchCursor::SkipCorruptBatch(const RecordBatch& batch, const JobError& err
   chunk.skipped_range = {begin, error.what(), "", MalformedRecord::Kind::kSkipped, std::max<int64_t>(end - begin, 0)};
 }
 
-size_t BatchCursor::ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
+RecordBatch BatchCursor::LoadBatch() {
+  FetchedPartition& fetched = fetches_.front();
+  if (!fetched.extent) return RecordBatch::Parse(fetched.batches).value();
+  const size_t position = fetched.extent->size() - fetched.spilled_size;
+  std::array<char, RecordBatch::kHeaderSize> header;
+  fetched.extent->ReadPart(position, header);
+  const size_t size = RecordBatch::ReadSize({header.data(), header.size()});
+  fetched.buffer = pool_->Allocate(size);
+  fetched.extent->ReadPart(position, {fetched.buffer.data.get(), size});
+  return RecordBatch::Parse({fetched.buffer.data.get(), size}).value();
+}
+
+void BatchCursor::RemoveBatch(size_t size) {
+  FetchedPartition& fetched = fetches_.front();
+  buffered_byte_count_ -= size;
+  if (fetched.extent) {
+    fetched.spilled_size -= size;
+    fetched.buffer = {};
+  } else {
+    fetched.batches.remove_prefix(size);
+  }
+  if (fetched.GetBatchByteCount() > 0) return;
+  if (!fetched.is_split_batch) aborting_producer_ids_.clear();
+  fetches_.pop_front();
+}
+
+std::optional<std::string_view> BatchCursor::ReadContent(const RecordBatch& batch, size_t max_bytes,
+                                                         KafkaChunk& chunk) {
   batch.VerifyChecksum();
-  if (IsAborted(batch) || batch.is_control() || batch.record_count() == 0) return batch.records().size();
-  std::string_view records = batch.records();
-  if (batch.codec() != KafkaCodec::kNone) {
-    records = Decompress(batch, max_bytes, chunk);
-  } else if (chunk.buffers.empty() || chunk.buffers.back() != fetches_.front().buffer.data) {
+  if (IsAborted(batch) || batch.is_control() || batch.record_count() == 0) return std::nullopt;
+  if (batch.codec() != KafkaCodec::kNone) return Decompress(batch, max_bytes, chunk);
+  if (chunk.buffers.empty() || chunk.buffers.back() != fetches_.front().buffer.data) {
     chunk.buffers.push_back(fetches_.front().buffer.data);
   }
-  AppendRecords(batch, records, chunk);
-  return records.size();
+  return batch.records();
+}
+
+void BatchCursor::ReplaceBatch(size_t size, std::string_view parts) {
+  FetchedPartition fetched{.batches = parts, .is_split_batch = true};
+  fetched.SpillBatches();
+  RemoveBatch(size);
+  buffered_byte_count_ += parts.size();
+  fetches_.push_front(std::move(fetched));
 }
 
 // A fetch lists where each aborted transaction in its range begins. The producer's next abort marker ends it.

@@ -23,7 +23,9 @@ class BatchCursor {
 
   // Returns at least one batch, and more up to about `max_bytes` of uncompressed records. Requires buffered bytes.
   // Throws JobError for a corrupt batch that the table does not skip.
-  std::unique_ptr<KafkaChunk> ReadChunk(size_t max_bytes);
+  // A batch that expands beyond both `max_bytes` and `max_batch_bytes` is split, and its rest waits in the spill file.
+  // That can increase buffered_byte_count().
+  std::unique_ptr<KafkaChunk> ReadChunk(size_t max_bytes, size_t max_batch_bytes = SIZE_MAX);
 
   // Returns a chunk without records that reports the offsets up to `end_offset` as skipped. Requires no buffered bytes.
   std::unique_ptr<KafkaChunk> SkipOffsets(int64_t end_offset, std::string reason);
@@ -33,10 +35,15 @@ class BatchCursor {
   bool IsFinished() const { return position_.offset >= partition_->stop_offset; }
 
  private:
-  // Returns the size of the batch's uncompressed records.
-  size_t ReadBatch(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
   // Throws JobError unless the table skips every offset of `batch`, which could not be read because of `error`.
   void SkipCorruptBatch(const RecordBatch& batch, const JobError& error, KafkaChunk& chunk) const;
+  // Returns the next batch, which is in the buffer of the first fetch.
+  RecordBatch LoadBatch();
+  void RemoveBatch(size_t size);
+  // Returns the uncompressed records, which `chunk` keeps alive, or std::nullopt if the batch has none to read.
+  std::optional<std::string_view> ReadContent(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
+  // `parts` is the result of RecordBatch::Split for the next batch, which has `size` bytes.
+  void ReplaceBatch(size_t size, std::string_view parts);
   bool IsAborted(const RecordBatch& batch);
   std::string_view Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk);
   void AppendRecords(const RecordBatch& batch, std::string_view records, KafkaChunk& chunk) const;

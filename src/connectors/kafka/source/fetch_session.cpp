@@ -146,6 +146,8 @@ class FetchSession final : public SourceSession {
           state.HasResponse() && state.HasBacklog()) {
         session_.budget_.Grow(subscription_->extra_quota_bytes);
       }
+      // Decoded rows are usually several times smaller than their records.
+      max_batch_bytes_ = 2 * session_.budget_.GetMaxResidentBytes(subscription_->extra_quota_bytes);
       return {.status = status,
               .unread_record_count = state.CountUnreadRecords(cursor_.offset()),
               .caught_up_age = state.GetConfirmationAge(Clock::now())};
@@ -153,7 +155,7 @@ class FetchSession final : public SourceSession {
 
     void ReadChunk(size_t max_bytes, ReadResult& result) {
       const size_t byte_count = cursor_.buffered_byte_count();
-      result.chunk = cursor_.ReadChunk(max_bytes);
+      result.chunk = cursor_.ReadChunk(max_bytes, max_batch_bytes_);
       const std::scoped_lock lock(session_.mutex_);
       const bool needed_immediate_fetch = session_.NeedsImmediateFetch(subscription_);
       subscription_->state.Release(byte_count - cursor_.buffered_byte_count());
@@ -190,6 +192,7 @@ class FetchSession final : public SourceSession {
     const int partition_index_;
     const SubscriptionPtr subscription_;
     BatchCursor cursor_;
+    size_t max_batch_bytes_ = 0;
     bool is_topic_deleted_ = false;
   };
 
@@ -344,6 +347,7 @@ class FetchSession final : public SourceSession {
         const bool has_batches = subscription->state.AcceptResponse(std::move(fetched), start_time);
         if (!subscription->state.HasBacklog()) budget_.Shrink(subscription->extra_quota_bytes, size);
         if (!has_batches) return;
+        subscription->state.SpillIfAbove(budget_.GetMaxResidentBytes(subscription->extra_quota_bytes));
         // A partition that got nothing, as when its next batch exceeds its limit, thus comes to be the first.
         broker.subscriptions.splice(broker.subscriptions.end(), broker.subscriptions, subscription->broker_entry);
         has_progress = true;

@@ -23,6 +23,11 @@ class PrefetchBudget {
     return std::clamp(half_size_ / reader_count_ + extra_quota_bytes, kMinReaderBudget, kMaxReaderBudget);
   }
 
+  // A fetch has at least one batch, whatever the budget. What exceeds this size waits in the spill file.
+  size_t GetMaxResidentBytes(size_t extra_quota_bytes) const {
+    return std::max(4 * half_size_, kMinResidentSize) / reader_count_ + 2 * extra_quota_bytes;
+  }
+
   // Doubles the reader's budget, as far as there is memory to grant.
   void Grow(size_t& extra_quota_bytes) {
     const size_t budget = GetReaderBudget(extra_quota_bytes);
@@ -39,6 +44,7 @@ class PrefetchBudget {
   }
 
  private:
+  static constexpr size_t kMinResidentSize = 8 << 20;
   static constexpr size_t kMinReaderBudget = 64 << 10;
   static constexpr size_t kMaxReaderBudget = 16 << 20;
 

@@ -41,6 +41,11 @@ class PrefetchState {
   void MarkTopicDeleted() { gap_ = Gap::kTopicDeleted; }
   void ResumeAt(int64_t offset);
 
+  // Follows an AcceptResponse that returned true.
+  void SpillIfAbove(size_t max_resident_bytes) {
+    if (buffered_byte_count_ > max_resident_bytes) fetches_.back().SpillBatches();
+  }
+
   // Returns the batches fetched since the last call. Rethrows the error of Fail.
   std::vector<FetchedPartition> TakeFetches();
   void Release(size_t consumed_byte_count) { buffered_byte_count_ -= consumed_byte_count; }
