@@ -38,6 +38,7 @@ void MigrateStateNames(const PhysicalPlan& plan, const std::map<int, int>& saved
   for (const auto& [index, saved_index] : saved_indexes) {
     if (!saved_starts.empty()) options.query_starts[index].checkpoint_id = saved_starts.at(saved_index).checkpoint_id;
   }
+  options.uses_version1_operators = true;
   const PhysicalPlan new_plan = CreatePhysicalPlan(plan.logical_plan, plan.connectors, options);
   options.signature_scheme = &kVersion1Scheme;
   const PhysicalPlan old_plan = CreatePhysicalPlan(plan.logical_plan, plan.connectors, options);

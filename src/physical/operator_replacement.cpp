@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "physical/node_properties.h"
+#include "physical/operator_steps.h"
 #include "physical/serial_subtree.h"
 #include "plan/fire_time_order.h"
 
@@ -36,9 +37,6 @@ bool ContainsUnorderedFireTimes(const LogicalNode& node) {
 
 // Returns why the node has no native operator, or an empty string.
 std::string FindMissingNativeReason(const LogicalNode& node) {
-  if (HasOperation<WindowAssignNode>(node) && IsSessionNode(node)) {
-    return "SESSION has a native operator only together with an aggregate";
-  }
   if (HasUnorderedFireTimes(node))
     return "at the clock changes of this time zone, windows do not fire by ascending end";
   const auto* join = std::get_if<WindowJoinNode>(&node.operation);
@@ -47,6 +45,21 @@ std::string FindMissingNativeReason(const LogicalNode& node) {
     return "the condition of a semi or anti join can fail, so it must not be evaluated beyond the first match";
   }
   return "";
+}
+
+// The same for the further conditions of a SESSION without an aggregate.
+std::string FindSessionAssignFallbackReason(ReplacedNode node, const PlannerOptions& options) {
+  if (!HasOperation<WindowAssignNode>(*node.logical) || !IsSessionNode(*node.logical)) return "";
+  if (!node.inputs.front().output.HasOrderKeys()) return "SESSION without an aggregate reads derived rows";
+  if (!ListUnorderedClockChanges(std::get<WindowAssignNode>(node.logical->operation).window).empty()) {
+    return "at a past clock change of this time zone, sessions do not fire by ascending end";
+  }
+  node.mode = ExecutionMode::kReference;
+  node.needs_ordered_input = true;
+  const bool has_reference_state =
+      options.uses_version1_operators ||
+      options.state_names.contains(FindOrCreateStateName({}, "", GetOperatorIdentity(node)).key);
+  return has_reference_state ? "the checkpoint has the reference operator's state for this SESSION" : "";
 }
 
 StreamProperties UniteProperties(const std::vector<ReplacedNode>& inputs) {
@@ -207,6 +220,7 @@ ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& 
   for (const LogicalNodePtr& input : root->inputs)
     node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id));
   node.fallback_reason = FindMissingNativeReason(*root);
+  if (node.fallback_reason.empty()) node.fallback_reason = FindSessionAssignFallbackReason(node, options);
   if (node.fallback_reason.empty() && IsChosenForReference(node, options)) {
     node.fallback_reason = "reference operators were requested";
   }

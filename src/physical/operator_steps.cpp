@@ -6,6 +6,7 @@
 #include "native/ranking/rank_filter.h"
 #include "native/ranking/window_rank_operator.h"
 #include "native/reordering_operator.h"
+#include "native/session_assign_operator.h"
 #include "native/timestamp_truncation.h"
 #include "native/windowed_input.h"
 #include "physical/node_properties.h"
@@ -79,6 +80,10 @@ OperatorFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBu
   if (node.mode == ExecutionMode::kReference) {
     step.cost = kReferenceCost;
     return [=] { return CreateReferenceOperator(logical, emits_sort_keys); };
+  }
+  if (HasOperation<WindowAssignNode>(*logical)) {
+    step.cost = kJoinCost;
+    return CompileSessionAssignOperator(*logical, emits_sort_keys);
   }
   if (HasOperation<DeduplicateNode>(*logical))
     return [=] { return CreateKeepFirstOperator(*logical, emits_sort_keys); };

@@ -140,6 +140,7 @@ struct PlannerOptions {
   std::vector<QueryStart> query_starts;  // By query index, or empty.
   StateNames state_names;                // Those that the job has assigned.
   const SignatureScheme* signature_scheme = &kFingerprintScheme;
+  bool uses_version1_operators = false;  // SESSION without an aggregate then keeps its reference operator.
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.

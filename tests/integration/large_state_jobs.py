@@ -27,6 +27,8 @@ QUERIES = {
     f"FROM TABLE(CUMULATE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR, INTERVAL '2' HOUR)) {BY_ID}",
     "session": "SELECT MAX(bid_id), SUM(fraud_score) "
     f"FROM TABLE(SESSION(TABLE bid PARTITION BY id, DESCRIPTOR(event_time), INTERVAL '1' HOUR)) {BY_ID}",
+    "session_rows": "SELECT bid_id, fraud_score "
+    "FROM TABLE(SESSION(TABLE bid PARTITION BY id, DESCRIPTOR(event_time), INTERVAL '1' HOUR))",
     "distinct_by_key": "SELECT COUNT(DISTINCT id), SUM(fraud_score) FROM hourly "
     "GROUP BY window_start, window_end, MOD(bid_id, 1000)",
     "distinct_without_key": "SELECT COUNT(DISTINCT id), SUM(fraud_score) FROM hourly GROUP BY window_start, window_end",

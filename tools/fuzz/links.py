@@ -16,7 +16,7 @@ from .outcome import FAILED, FINISHED, REFUSED, Difference, Outcome, compare_out
 from .queries import ATTACHED_SESSION, DERIVED_STREAM
 
 # Only queries with one of these may need a reference operator.
-FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "SESSION table function", "ROLLUP or CUBE"})
+FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "ROLLUP or CUBE"})
 # Flink does not fail with this if its optimizer has removed or restructured the aggregate.
 NULL_EVENT_TIME_MESSAGE = "the event time of a row in a window aggregate is NULL"
 # Parts of Flink's message where it fails and Lockstep, as documented, does not.
