@@ -4,6 +4,7 @@
 #include <map>
 
 #include "audit/record_spool.h"
+#include "audit/replay_range.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/query_change.h"
@@ -46,15 +47,14 @@ std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
     const bool is_changed = std::ranges::count(job.manifest.spec().changed_sink_indexes(), table_index) != 0;
+    const SinkScope scope = options.GetScope(table_index);
     const std::optional<int64_t> watermark =
-        is_changed ? std::nullopt : connector.ReadCompleteness(job.record.job_id());
+        is_changed || !scope.is_verifiable ? std::nullopt : connector.ReadCompleteness(job.record.job_id());
     sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name, .is_readable = watermark.has_value()};
     if (!watermark) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
-    const auto test = options.foreign_row_tests.find(table_index);
-    const bool has_test = test != options.foreign_row_tests.end() && test->second;
     connector.ReadCommitted([&](std::string_view row) {
-      if (!has_test || !test->second(row)) sink.committed_rows.Append(row);
+      if (!scope.is_ignored_row || !scope.is_ignored_row(row)) sink.committed_rows.Append(row);
     });
   }
   return sinks;
@@ -87,6 +87,32 @@ void SetInputs(const proto::Manifest& manifest, bool is_unordered, ReferenceOpti
   }
 }
 
+void SetStarts(const proto::Manifest& start, ReferenceOptions& options) {
+  std::set<int> append_table_indexes;
+  for (const proto::PartitionProgress& progress : start.progress()) {
+    if (!progress.is_ordered() || !options.inputs.contains(progress.table_index())) continue;
+    ReplayStart& partition = options.inputs.at(progress.table_index()).starts[progress.partition_index()];
+    partition = {progress.position(), progress.resume_token(), progress.watermark()};
+    if (!progress.has_append()) continue;
+    partition.clock_ms = progress.append().clock();
+    partition.tick_start_offset = progress.append().tick_first_offset();
+    append_table_indexes.insert(progress.table_index());
+  }
+  std::erase_if(options.overrides, [&](const WatermarkOverride& entry) {
+    return entry.kind == WatermarkOverride::Kind::kStartAppendOrder &&
+           append_table_indexes.contains(GetTableIndex(entry.partition_id));
+  });
+}
+
+void SelectInput(ObjectStore& store, const StoredJob& job, const std::vector<QueryRange>& queries, bool is_unordered,
+                 ReferenceOptions& options) {
+  const ReplayRange range = is_unordered ? ReplayRange() : FindReplayRange(store, job, queries);
+  proto::Manifest stop = job.manifest;
+  if (range.stop) *stop.mutable_progress() = range.stop->progress();
+  SetInputs(stop, is_unordered, options);
+  if (range.start) SetStarts(*range.start, options);
+}
+
 void RunReferenceQueries(const PhysicalPlan& plan, ReferenceOptions options, std::map<int, ExpectedRows>& expected) {
   if (options.query_indexes.empty()) return;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
@@ -99,12 +125,16 @@ void RunReferenceQueries(const PhysicalPlan& plan, ReferenceOptions options, std
   }
 }
 
-void CompareSink(SinkRows& sink, std::map<int, ExpectedRows>& expected, size_t max_example_count) {
+void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedRows>& expected,
+                 size_t max_example_count) {
   const auto scan_expected = [&](bool is_required_only) -> RowScanner {
     return [&, is_required_only](const RecordConsumer& consume) {
+      const auto consume_in_scope = [&](std::string_view row) {
+        if (!scope.is_ignored_row || !scope.is_ignored_row(row)) consume(row);
+      };
       for (const int query_index : sink.query_indexes) {
         ExpectedRows& query = expected.at(query_index);
-        query.rows.Scan(consume, is_required_only ? query.required_row_count : INT64_MAX);
+        query.rows.Scan(consume_in_scope, is_required_only ? query.required_row_count : INT64_MAX);
       }
     };
   };
@@ -131,29 +161,35 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       IsFullyPublished(earlier_job) && earlier_job.manifest.checkpoint_id() == job.manifest.checkpoint_id();
 
   std::map<int, ExpectedRows> expected;
-  for (const bool is_unordered : {false, true}) {
+  // A query that needs the input from the job's start does not make the others read it.
+  for (const auto& [is_unordered, skips_input] : {std::pair(false, false), {false, true}, {true, false}}) {
+    std::vector<QueryRange> ranges;
     ReferenceOptions reference{.overrides = is_unordered ? std::vector<WatermarkOverride>() : overrides,
                                .start_positions = FindStartPositions(plan, job.manifest.spec()),
                                .thread_count = options.thread_count};
     for (const auto& [table_index, sink] : sinks) {
+      const SinkScope scope = options.GetScope(table_index);
       for (const int query_index : sink.query_indexes) {
         if (!sink.result.is_readable || IsUnordered(plan, query_index) != is_unordered) continue;
+        if (!is_unordered && (scope.min_event_time != kMinWatermark) != skips_input) continue;
         expected[query_index];
         if (job.manifest.checkpoint_id() == 0) continue;
         reference.query_indexes.push_back(query_index);
+        ranges.push_back({query_index, scope.min_event_time, scope.max_watermark});
         reference.complete_watermarks[query_index] =
             is_unordered && is_published ? kMaxWatermark : sink.result.complete_watermark;
       }
     }
-    SetInputs(job.manifest, is_unordered, reference);
+    if (ranges.empty()) continue;
+    SelectInput(store, job, ranges, is_unordered, reference);
     RunReferenceQueries(plan, std::move(reference), expected);
   }
 
   Verification verification{.checkpoint_id = job.manifest.checkpoint_id(),
                             .override_count = ReadOverrides(store, job.record.job_id(), job.manifest).size()};
   for (auto& [table_index, sink] : sinks) {
-    if (sink.result.is_readable) CompareSink(sink, expected, options.max_example_count);
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
+    if (sink.result.is_readable) CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
     verification.sinks.push_back(std::move(sink.result));
   }
   return verification;

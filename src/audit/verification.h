@@ -11,18 +11,30 @@
 
 namespace lockstep {
 
+// The part of a sink's rows that is verified.
+struct SinkScope {
+  std::function<bool(std::string_view payload)> is_ignored_row;  // nullptr if no row is.
+  int64_t min_event_time = kMinWatermark;  // The other rows do not depend on records with an earlier event time.
+  int64_t max_watermark = kMaxWatermark;   // They are due at or before it.
+  bool is_verifiable = true;
+};
+
 struct VerificationOptions {
   std::string job_name;
   std::vector<int> query_indexes;  // With every query of their sinks.
   int thread_count = 1;
   size_t max_example_count = 10;
-  // By a sink's table index, where not nullptr: whether a committed row is another job's, and so is ignored.
-  std::map<int, std::function<bool(std::string_view payload)>> foreign_row_tests;
+  std::map<int, SinkScope> scopes;  // By a sink's table index. The default covers all rows.
+
+  SinkScope GetScope(int table_index) const {
+    return scopes.contains(table_index) ? scopes.at(table_index) : SinkScope();
+  }
 };
 
 struct SinkVerification {
   std::string sink_name;
-  // False for a sink that keeps no rows, or has rows of a query that has changed. The other members are then unset.
+  // False for a sink that keeps no rows, has rows of a query that has changed, or has no verifiable scope. The other
+  // members are then unset.
   bool is_readable = true;
   int64_t complete_watermark = kMinWatermark;
   int64_t committed_row_count = 0;

@@ -169,6 +169,25 @@ std::vector<int64_t> GetResumeOffsets(const proto::Manifest& manifest, int table
   return offsets;
 }
 
+std::optional<int64_t> FindMaxEventTime(const proto::Manifest& manifest, const proto::JobSpec& spec, int table_index) {
+  const auto table =
+      std::ranges::find(manifest.identity().tables(), table_index, &proto::PlanIdentity::Table::table_index);
+  if (table == manifest.identity().tables().end()) return std::nullopt;
+  std::optional<int64_t> max_time;
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.table_index() != table_index || !progress.is_ordered() || progress.row_count() == 0) continue;
+    // Without a watermark, as for a table that only stateless queries read, the rows so far may have any time.
+    const int64_t watermark = progress.watermark();
+    if (watermark == kMinWatermark || watermark == kMaxWatermark || !table->has_max_watermark_delay_ms())
+      return kMaxWatermark;
+    max_time = std::max(max_time.value_or(kMinWatermark), watermark + table->max_watermark_delay_ms());
+  }
+  for (const proto::EventTimeBound& bound : spec.event_time_bounds()) {
+    if (bound.table_index() == table_index && max_time) max_time = std::max(*max_time, bound.max_event_time());
+  }
+  return max_time;
+}
+
 InputCounts CountInput(const proto::Manifest& manifest) {
   std::map<int64_t, InputCounts> partition_counts;
   for (const proto::PartitionProgress& progress : manifest.progress()) {

@@ -35,6 +35,9 @@ void SetPartitions(proto::Manifest& manifest, int table_index, const std::vector
 // Returns, by partition index, the least offset of which some pipeline has consumed no row; 0 before any checkpoint.
 std::vector<int64_t> GetResumeOffsets(const proto::Manifest& manifest, int table_index);
 
+// Returns an upper bound of the event times that stateful queries have read, or std::nullopt if they have read none.
+std::optional<int64_t> FindMaxEventTime(const proto::Manifest& manifest, const proto::JobSpec& spec, int table_index);
+
 struct InputCounts {
   uint64_t row_count = 0;
   uint64_t malformed_record_count = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "physical/query_nodes.h"
@@ -109,31 +110,12 @@ class QueryChanges {
     if (std::ranges::count(spec_.changed_sink_indexes(), table_index) == 0) spec_.add_changed_sink_indexes(table_index);
   }
 
-  // Returns an upper bound of the event times that stateful queries have read, or std::nullopt if they have read none.
-  std::optional<int64_t> FindMaxEventTime(int table_index) const {
-    const auto table = std::ranges::find(saved_.tables(), table_index, &Identity::Table::table_index);
-    if (table == saved_.tables().end()) return std::nullopt;
-    std::optional<int64_t> max_time;
-    for (const proto::PartitionProgress& progress : manifest_.progress()) {
-      if (progress.table_index() != table_index || !progress.is_ordered() || progress.row_count() == 0) continue;
-      // Without a watermark, as for a table that only stateless queries read, the rows so far may have any time.
-      const int64_t watermark = progress.watermark();
-      if (watermark == kMinWatermark || watermark == kMaxWatermark || !table->has_max_watermark_delay_ms())
-        return kMaxWatermark;
-      max_time = std::max(max_time.value_or(kMinWatermark), watermark + table->max_watermark_delay_ms());
-    }
-    for (const proto::EventTimeBound& bound : spec_.event_time_bounds()) {
-      if (bound.table_index() == table_index && max_time) max_time = std::max(*max_time, bound.max_event_time());
-    }
-    return max_time;
-  }
-
   // A shorter delay says nothing about the rows that were read with the longer one.
   void RecordEventTimeBounds() {
     for (const Identity::Table& table : current_.tables()) {
       const Identity::Table* saved = FindSameTable(saved_, table);
       if (saved == nullptr || saved->watermark_fingerprint() == table.watermark_fingerprint()) continue;
-      const std::optional<int64_t> max_time = FindMaxEventTime(table.table_index());
+      const std::optional<int64_t> max_time = FindMaxEventTime(manifest_, spec_, table.table_index());
       if (!max_time) continue;
       proto::EventTimeBound& bound = *spec_.add_event_time_bounds();
       bound.set_table_index(table.table_index());
@@ -145,7 +127,7 @@ class QueryChanges {
   int64_t FindLocalTimeBound(const Identity::Query& query) const {
     int64_t bound = kMinWatermark;
     for (const int table_index : query.source_indexes())
-      bound = std::max(bound, FindMaxEventTime(table_index).value_or(kMinWatermark));
+      bound = std::max(bound, FindMaxEventTime(manifest_, spec_, table_index).value_or(kMinWatermark));
     if (bound == kMinWatermark || bound == kMaxWatermark) return bound;
     return std::max(bound, plan_.logical_plan.tables.front()->time_zone.ToLocalTime(bound)) + 1;
   }
@@ -283,7 +265,7 @@ class QueryChanges {
     const Identity::Query& query = current_.queries(index);
     std::map<int, int64_t> max_event_times;
     for (const int table_index : query.source_indexes()) {
-      std::optional<int64_t> max_time = FindMaxEventTime(table_index);
+      std::optional<int64_t> max_time = FindMaxEventTime(manifest_, spec_, table_index);
       if (!max_time) continue;
       for (const proto::RemovedQuery& removed : ListPredecessors(index))
         max_time = std::max(*max_time, removed.max_watermark());

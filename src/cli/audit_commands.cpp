@@ -13,7 +13,7 @@
 #include "cli/stored_job_options.h"
 #include "cli/text_table.h"
 #include "reference/driver/override_text.h"
-#include "shadow/sink_comparison.h"
+#include "shadow/verification_scope.h"
 
 namespace lockstep {
 namespace {
@@ -21,6 +21,9 @@ namespace {
 struct VerifyArguments : StoredJobArguments {
   QuerySelection queries;
   size_t max_row_count = 10;
+  std::string from;
+  std::string until;
+  uint64_t sample_divisor = 1;
 };
 
 struct AuditArguments : StoredJobArguments {
@@ -49,15 +52,18 @@ void PrintDifferingRows(const SinkVerification& sink) {
 void RunVerifyCommand(const VerifyArguments& arguments) {
   RaiseOpenFileLimit();
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
-  const PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
+  const RowSelection selection{ParseLocalTime("--from", arguments.from), ParseLocalTime("--until", arguments.until),
+                               arguments.sample_divisor};
+  PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
   VerificationOptions options{arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
                               arguments.queries.thread_count, arguments.max_row_count};
   for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, options.query_indexes)) {
-    options.foreign_row_tests[sink->table_index] = CreateForeignRowTest(plan.logical_plan, sink);
+    options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
   }
   const Verification verification = VerifyJob(*store, plan, options);
   if (std::ranges::none_of(verification.sinks, &SinkVerification::is_readable)) {
-    throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries");
+    throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries{}",
+                    selection.from || selection.until ? ", or has no window column" : "");
   }
   std::vector<TextRow> rows = {{"SINK", "RESULT", "COMMITTED", "DUE", "COMPLETE THROUGH"}};
   int64_t row_count = 0;
@@ -71,6 +77,9 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     PrintGaps(sink);
   }
   const bool is_correct = std::ranges::all_of(verification.sinks, &SinkVerification::IsCorrect);
+  const bool is_partial = selection.from || selection.until || selection.sample_divisor > 1;
+  if (is_partial && is_correct && row_count == 0)
+    throw PlanError("nothing was verified, because no row is in the range and the sample");
   fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides\n", FormatTable(rows),
              is_correct ? "verified" : "different", row_count, verification.checkpoint_id, verification.override_count);
   if (!is_correct) throw CLI::RuntimeError(kDifferentStatus);
@@ -130,7 +139,18 @@ void AddVerifyCommand(CLI::App& app) {
   arguments->AddTo(command);
   arguments->queries.AddTo(command);
   command.add_option("--max-rows", arguments->max_row_count, "Differing rows to show per sink")->capture_default_str();
-  command.footer("The job may be running. Run this in its working directory.\n\nExample:\n  lockstep verify job.sql");
+  command
+      .add_option("--from", arguments->from,
+                  "Only windows that start at or after this local time; older input may have expired")
+      ->type_name("TIME");
+  command.add_option("--until", arguments->until, "Only windows that end at or before this local time")
+      ->type_name("TIME");
+  command.add_option("--sample", arguments->sample_divisor, "Only one in N keys of each sink that has a key")
+      ->type_name("N")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+  command.footer(
+      "The job may be running. Run this in its working directory.\n\nExamples:\n  lockstep verify job.sql\n"
+      "  lockstep verify job.sql --from '2027-01-06 12:00' --until '2027-01-06 12:10' --sample 100");
   command.callback([arguments] { RunVerifyCommand(*arguments); });
 }
 

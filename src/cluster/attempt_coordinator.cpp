@@ -7,6 +7,7 @@
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
 #include "checkpoint/manifest.h"
+#include "checkpoint/position_history.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/checkpoint_builder.h"
 #include "cluster/partition_discovery.h"
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
 constexpr Duration kMinPauseAfterRestore = std::chrono::seconds(1);
+constexpr Duration kPositionInterval = std::chrono::minutes(1);
+constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
 constexpr Duration kListingRetryDelay = std::chrono::milliseconds(500);
 
@@ -150,6 +153,7 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
                 written_bytes_, duration / std::chrono::milliseconds(1));
   tracker_.SetManifest(job_.manifest);
   offset_committer_.CommitCheckpoint(job_.manifest);
+  RecordPositions();
   proto::Command command;
   command.set_attempt_id(attempt_id_);
   command.mutable_commit_checkpoint()->set_checkpoint_id(job_.manifest->checkpoint_id());
@@ -177,6 +181,22 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
     for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
     CheckDrained();
   });
+}
+
+// A missing entry only makes `verify` start at an earlier one.
+void AttemptCoordinator::RecordPositions() {
+  const Duration now = context_.environment.GetMonotonicTime();
+  if (now < next_position_time_ || job_.manifest->is_final()) return;
+  next_position_time_ = now + kPositionInterval;
+  const bool deletes_expired = now >= next_position_deletion_time_;
+  if (deletes_expired) next_position_deletion_time_ = now + kPositionDeletionInterval;
+  scope_.RunBlocking(
+      [store = context_.store, job_id = GetRecord().job_id(), manifest = job_.manifest, deletes_expired,
+       wall_time_ms = context_.environment.GetWallTimeMs()] {
+        WritePositions(*store, job_id, *manifest, wall_time_ms);
+        if (deletes_expired) DeleteExpiredPositions(*store, job_id, wall_time_ms);
+      },
+      [] {}, [](const proto::Failure& failure) { spdlog::warn("recording read positions: {}", failure.message()); });
 }
 
 void AttemptCoordinator::CheckDrained() {

@@ -58,6 +58,7 @@ class AttemptCoordinator {
   void ConfirmPartitions();
   void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
+  void RecordPositions();
   void CheckDrained();
   void ReportFailure(const proto::Failure& failure);
   proto::JobRecord& GetRecord() const;
@@ -82,6 +83,8 @@ class AttemptCoordinator {
   std::vector<Task> next_waiters_;
   Duration checkpoint_start_time_{};
   Duration recovery_end_time_ = Duration::min();  // Until then, checkpoints are frequent.
+  Duration next_position_time_ = Duration::min();
+  Duration next_position_deletion_time_ = Duration::min();
   uint64_t written_bytes_ = 0;
   CheckpointTiming last_checkpoint_;
 

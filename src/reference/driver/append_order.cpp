@@ -37,6 +37,7 @@ class TableSequence {
         if (entry.kind == Kind::kIdle || entry.kind == Kind::kActive) step_ends_[entry.step].push_back(entry);
       }
       Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
+      partition.clock.Restore(scan.start.clock_ms, scan.start.tick_start_offset);
       if (!ScheduleNextRecord(partition) && table.is_bounded() && table.HasEnded(scan)) scan.watermark = kMaxWatermark;
     }
   }

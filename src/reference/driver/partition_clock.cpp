@@ -7,6 +7,12 @@
 
 namespace lockstep {
 
+void ReferenceClock::Restore(int64_t time_ms, int64_t tick_start_offset) {
+  time_ms_ = time_ms;
+  tick_start_offset_ = tick_start_offset;
+  if (tick_start_offset >= 0) tick_ = FloorDivide(time_ms, options_.tick_interval_ms);
+}
+
 int64_t ReferenceClock::AssignStep(const AppendedRecord& record) {
   for (; !overrides_.empty() && overrides_.front().position <= MakePosition(record.offset);
        overrides_ = overrides_.subspan(1)) {

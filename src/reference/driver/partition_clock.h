@@ -16,6 +16,9 @@ class ReferenceClock {
   ReferenceClock(const WatermarkOptions& options, std::span<const WatermarkOverride> overrides)
       : options_(options), overrides_(overrides) {}
 
+  // Continues after records that left the clock at `time_ms`. A negative `tick_start_offset` stands for no record.
+  void Restore(int64_t time_ms, int64_t tick_start_offset);
+
   // Call it once for each record, by ascending offset.
   int64_t AssignStep(const AppendedRecord& record);
 

@@ -15,11 +15,12 @@ constexpr size_t kSessionBufferBytes = size_t{64} << 20;
 
 }  // namespace
 
-// Reads a partition from its start, and waits where PartitionReader reports kPending.
+// Reads a partition from `position`, and waits where PartitionReader reports kPending.
 class BlockingReader {
  public:
-  BlockingReader(SourceSession& session, int partition_index, const PartitionInfo& partition)
-      : reader_(session.OpenPartition(partition_index, partition, {}, [this] { NotifyReadable(); })) {}
+  BlockingReader(SourceSession& session, int partition_index, const PartitionInfo& partition,
+                 const ReadPosition& position = {})
+      : reader_(session.OpenPartition(partition_index, partition, position, [this] { NotifyReadable(); })) {}
 
   ReadResult Read() {
     while (true) {
@@ -105,9 +106,12 @@ PartitionCursor::PartitionCursor(TableReader& table, const TableInput& input, in
     : table_(table),
       partition_index_(partition_index),
       partition_name_(input.partitions[partition_index].name),
+      start_position_(input.GetStart(partition_index).position),
       stop_position_(input.GetStopPosition(partition_index)) {
   if (stop_position_ == 0) return;
-  reader_ = std::make_unique<BlockingReader>(table.session(), partition_index, input.partitions[partition_index]);
+  const ReadPosition position{input.GetStart(partition_index).resume_token, GetOffset(start_position_)};
+  reader_ =
+      std::make_unique<BlockingReader>(table.session(), partition_index, input.partitions[partition_index], position);
 }
 
 PartitionCursor::~PartitionCursor() = default;
@@ -158,6 +162,8 @@ void PartitionCursor::ReadChunk() {
   DecodedRows decoded = table_.decoder().Decode(*result.chunk);
   rows_ = std::move(decoded.rows);
   next_row_ = 0;
+  while (next_row_ < rows_.row_count && rows_.order.positions->data<int64_t>()[next_row_] < start_position_)
+    ++next_row_;
   malformed_record_count_ += std::ssize(decoded.malformed_records);
   if (MakePosition(result.chunk->next_offset) >= stop_position_) reader_.reset();
 }

@@ -9,16 +9,31 @@
 
 #include "connectors/source.h"
 #include "expression/row_evaluator.h"
+#include "types/order_key.h"
 
 namespace lockstep {
 
 inline constexpr int64_t kNoStopPosition = std::numeric_limits<int64_t>::max();
+
+// Where the reference begins to read a partition, with the state that the earlier records have left.
+struct ReplayStart {
+  int64_t position = 0;
+  std::string resume_token;
+  int64_t watermark = kMinWatermark;
+  int64_t clock_ms = kMinClock;
+  int64_t tick_start_offset = -1;  // Of the first record in the tick of `clock_ms`; -1 before any record.
+};
 
 // The partitions of a table that the reference reads.
 struct TableInput {
   std::vector<PartitionInfo> partitions;
   // By partition index, or empty for none: rows at or after this position are not read.
   std::vector<int64_t> stop_positions;
+  std::map<int, ReplayStart> starts;  // By partition index. The others are read from their beginning.
+
+  ReplayStart GetStart(int partition_index) const {
+    return starts.contains(partition_index) ? starts.at(partition_index) : ReplayStart();
+  }
 
   int64_t GetStopPosition(int partition_index) const {
     return stop_positions.empty() ? kNoStopPosition : stop_positions[partition_index];
@@ -85,6 +100,7 @@ class PartitionCursor {
   TableReader& table_;
   int partition_index_;
   std::string partition_name_;
+  int64_t start_position_;
   int64_t stop_position_;
   std::unique_ptr<class BlockingReader> reader_;  // nullptr once there is nothing more to read.
   std::deque<AppendedRecord> records_;

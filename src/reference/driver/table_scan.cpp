@@ -19,6 +19,8 @@ TableScan::TableScan(const TableDefinition& table, const Source& source, const T
   for (int index = 0; index < std::ssize(input.partitions); ++index) {
     Partition& partition = partitions_.emplace_back();
     partition.id = MakePartitionId(table.table_index, index);
+    partition.start = input.GetStart(index);
+    partition.watermark = partition.start.watermark;
     partition.cursor = std::make_unique<PartitionCursor>(reader_, input, index);
     if (overrides.contains(partition.id)) partition.overrides = overrides.at(partition.id);
     std::erase_if(partition.overrides,

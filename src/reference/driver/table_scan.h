@@ -27,6 +27,7 @@ class TableScan {
     std::unique_ptr<PartitionCursor> cursor;
     std::vector<WatermarkOverride> overrides;  // Up to its stop position, by position.
     int64_t watermark = kMinWatermark;
+    ReplayStart start;
   };
 
   // With `ends_at_stop`, a partition that reaches its stop position ends. Otherwise it keeps its watermark.

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "audit/stored_job.h"
+
+namespace lockstep {
+
+// What the reference must compute for one query.
+struct QueryRange {
+  int query_index = 0;
+  int64_t min_event_time = kMinWatermark;  // Records before it may be skipped.
+  int64_t max_watermark = kMaxWatermark;   // Input that follows this output watermark may be skipped.
+};
+
+// Entries of the position history. Without one, the range extends to the job's start or its last checkpoint.
+struct ReplayRange {
+  std::optional<proto::Manifest> start;
+  std::optional<proto::Manifest> stop;
+};
+
+// Returns the shortest range of input that covers `queries`, which must be ordered. Blocks.
+ReplayRange FindReplayRange(ObjectStore& store, const StoredJob& job, const std::vector<QueryRange>& queries);
+
+}  // namespace lockstep

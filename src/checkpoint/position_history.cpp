@@ -1,0 +1,39 @@
+#include "checkpoint/position_history.h"
+
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+
+namespace lockstep {
+
+void WritePositions(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+                    int64_t wall_time_ms) {
+  LOCKSTEP_CHECK(!manifest.pending().empty(), "checkpoint {} has no query watermarks", manifest.checkpoint_id());
+  proto::Manifest entry;
+  entry.set_checkpoint_id(manifest.checkpoint_id());
+  *entry.mutable_spec()->mutable_event_time_bounds() = manifest.spec().event_time_bounds();
+  *entry.mutable_identity()->mutable_tables() = manifest.identity().tables();
+  *entry.mutable_identity()->mutable_queries() = manifest.identity().queries();
+  *entry.mutable_progress() = manifest.progress();
+  *entry.add_pending()->mutable_query_watermarks() = manifest.pending().rbegin()->query_watermarks();
+  WriteStoredMessage(store, GetPositionKey(job_id, manifest.checkpoint_id(), wall_time_ms), entry);
+}
+
+std::vector<std::string> ListPositionKeys(ObjectStore& store, const std::string& job_id, uint64_t max_checkpoint_id) {
+  const std::string end_key = GetPositionKey(job_id, max_checkpoint_id + 1, 0);
+  std::vector<std::string> keys;
+  for (ObjectInfo& object : store.List(GetPositionPrefix(job_id), "")) {
+    if (object.key < end_key) keys.push_back(std::move(object.key));
+  }
+  return keys;
+}
+
+void DeleteExpiredPositions(ObjectStore& store, const std::string& job_id, int64_t wall_time_ms) {
+  const int64_t expiry_time_ms = wall_time_ms - std::chrono::milliseconds(kAuditRetention).count();
+  for (const ObjectInfo& object : store.List(GetPositionPrefix(job_id), "")) {
+    if (std::stoll(object.key.substr(object.key.rfind('-') + 1)) > expiry_time_ms) return;
+    store.Delete(object.key);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "store/object_store.h"
+
+// The read positions and watermarks of past checkpoints, from which the reference can replay part of a job. An entry is
+// a Manifest without state and output. The functions block.
+namespace lockstep {
+
+// The checkpoint of `manifest` must be saved.
+void WritePositions(ObjectStore& store, const std::string& job_id, const proto::Manifest& manifest,
+                    int64_t wall_time_ms);
+
+// Returns keys for ReadManifest, by ascending checkpoint id.
+std::vector<std::string> ListPositionKeys(ObjectStore& store, const std::string& job_id, uint64_t max_checkpoint_id);
+
+// Deletes the entries that are older than kAuditRetention.
+void DeleteExpiredPositions(ObjectStore& store, const std::string& job_id, int64_t wall_time_ms);
+
+}  // namespace lockstep

@@ -1,0 +1,133 @@
+#include "shadow/verification_scope.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "checkpoint/stored_message.h"
+#include "expression/function_call.h"
+#include "plan/result_bounds.h"
+#include "shadow/sink_comparison.h"
+#include "types/calendar.h"
+
+namespace lockstep {
+namespace {
+
+// Only ASCII letters and digits count, so that a key has the same hash after a round trip through any sink's format.
+bool IsSampledKey(std::span<const Value> key, uint64_t sample_divisor) {
+  std::string text;
+  for (const Value& value : key) {
+    if (const auto* characters = std::get_if<std::string>(&value.data)) {
+      std::ranges::copy_if(*characters, std::back_inserter(text), absl::ascii_isalnum);
+    } else if (!value.IsNull()) {
+      text += std::to_string(value.Get<int64_t>());
+    }
+    text += ',';
+  }
+  return ComputeChecksum(text) % sample_divisor == 0;
+}
+
+// `filters` has one element for each query input, from left to right. This consumes those of the subtree.
+LogicalNodePtr FilterInputs(const LogicalNodePtr& node, std::span<const ExpressionPtr>& filters) {
+  LogicalNode copy = *node;
+  if (IsQueryInput(*node)) {
+    LOCKSTEP_CHECK(!filters.empty(), "a query has more inputs than its lineage");
+    CalcNode calc{.filter = filters.front()};
+    filters = filters.subspan(1);
+    for (const Field& field : node->schema) {
+      calc.projections.push_back(MakeColumnReference(static_cast<int>(calc.projections.size()), field.type));
+    }
+    copy.operation = std::move(calc);
+    copy.inputs = {node};
+  } else {
+    for (LogicalNodePtr& input : copy.inputs) input = FilterInputs(input, filters);
+  }
+  return std::make_shared<const LogicalNode>(std::move(copy));
+}
+
+// Returns the output columns by which the rows are sampled; none if the sink has no integer or STRING key.
+std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor, LogicalPlan& plan) {
+  const QueryLineage& lineage = layout.lineage;
+  std::vector<int> columns;
+  std::vector<FunctionCall> calls(lineage.inputs.size(), {"IS_SAMPLED_KEY"});
+  for (size_t index = 0; index < lineage.key_columns.size(); ++index) {
+    const DataType& type = layout.root->schema[lineage.key_columns[index]].type;
+    if (!type.IsInteger() && type.kind != TypeKind::kString) continue;
+    columns.push_back(lineage.key_columns[index]);
+    for (size_t input = 0; input < calls.size(); ++input)
+      calls[input].arguments.push_back(lineage.inputs[input].keys[index]);
+  }
+  if (columns.empty()) return columns;
+  const KernelPtr kernel = CreateValueKernel(
+      {TypeKind::kBoolean}, /*can_fail=*/false,
+      [sample_divisor](std::span<const Value> key) { return Value{IsSampledKey(key, sample_divisor)}; });
+  std::vector<ExpressionPtr> filters;
+  std::ranges::transform(calls, std::back_inserter(filters),
+                         [&](const FunctionCall& call) { return call.BindKernel(kernel); });
+  std::span<const ExpressionPtr> remaining_filters = filters;
+  for (const int index : layout.query_indexes)
+    plan.queries[index].root = FilterInputs(plan.queries[index].root, remaining_filters);
+  return columns;
+}
+
+bool AssignsSessions(const LogicalNode& node) {
+  const auto* assign = std::get_if<WindowAssignNode>(&node.operation);
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  return (assign != nullptr && assign->window.kind == WindowKind::kSession) ||
+         (aggregate != nullptr && aggregate->window.spec.kind == WindowKind::kSession);
+}
+
+// Whether a window of the output can depend on records of any age. A session in a cascade can have any length.
+bool HasUnboundedLookback(const LogicalNode& node, bool is_cascade) {
+  return std::holds_alternative<DeduplicateNode>(node.operation) || (is_cascade && AssignsSessions(node)) ||
+         std::ranges::any_of(node.inputs,
+                             [&](const LogicalNodePtr& input) { return HasUnboundedLookback(*input, is_cascade); });
+}
+
+// Returns the least event time on which a window that starts at or after the local time `from` can depend.
+int64_t FindMinEventTime(const SinkLayout& layout, int64_t from) {
+  int64_t lookback_ms = 0;
+  for (const QueryInput& input : layout.lineage.inputs) {
+    if (!input.event_time) return kMinWatermark;
+    lookback_ms = std::max(lookback_ms, input.lookback_ms);
+  }
+  if (HasUnboundedLookback(*layout.root, lookback_ms > 0)) return kMinWatermark;
+  const WindowSpec& window = layout.lineage.window->spec;
+  // A local time in a gap of the zone resolves to an instant after the gap, so this takes the greater nearby offset.
+  const int64_t local_time = from - lookback_ms - (layout.HasSessions() ? window.size : 0);
+  return std::min(window.time_zone.ToInstant(local_time),
+                  window.time_zone.ToInstant(local_time + kMillisPerDay) - kMillisPerDay);
+}
+
+}  // namespace
+
+SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelection& selection) {
+  SinkScope scope{.is_ignored_row = CreateForeignRowTest(plan, sink)};
+  const bool has_range = selection.from || selection.until;
+  if (!has_range && selection.sample_divisor == 1) return scope;
+  const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, sink));
+  if (has_range && !layout->lineage.window) return {.is_verifiable = false};
+  if (selection.from) scope.min_event_time = FindMinEventTime(*layout, *selection.from);
+  if (selection.until && !EmitsRowsAtOnce(*layout->root))
+    scope.max_watermark = layout->lineage.window->spec.GetFireTime(*selection.until);
+  std::vector<int> key_columns;
+  if (selection.sample_divisor > 1) key_columns = SampleQueries(*layout, selection.sample_divisor, plan);
+
+  scope.is_ignored_row = [=, is_foreign_row = scope.is_ignored_row,
+                          decoder = std::make_shared<PayloadDecoder>(*layout)](std::string_view payload) {
+    if (is_foreign_row && is_foreign_row(payload)) return true;
+    const Row values = decoder->Decode(payload);
+    if (values.empty()) return false;  // A malformed row is reported.
+    const std::optional<TimeRange> window = has_range ? FindRowWindow(*layout->lineage.window, values) : std::nullopt;
+    if (window && (window->start < selection.from.value_or(kMinWatermark) ||
+                   window->end > selection.until.value_or(kMaxWatermark))) {
+      return true;
+    }
+    Row key;
+    for (const int column : key_columns) key.push_back(values[column]);
+    return !key.empty() && !IsSampledKey(key, selection.sample_divisor);
+  };
+  return scope;
+}
+
+}  // namespace lockstep
