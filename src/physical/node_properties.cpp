@@ -95,7 +95,8 @@ bool TracksTimer(const LogicalNode& node, int column, bool is_buffered) {
 
 bool IsStateful(const LogicalNode& node) {
   if (HasOperation<WindowAssignNode>(node)) return IsSessionNode(node);
-  return !HasOperation<ScanNode>(node) && !HasOperation<CalcNode>(node) && !HasOperation<UnionNode>(node);
+  return !HasOperation<ScanNode>(node) && !HasOperation<CalcNode>(node) && !HasOperation<UnionNode>(node) &&
+         !HasOperation<UnnestNode>(node);
 }
 
 bool IsSessionNode(const LogicalNode& node) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "native/timestamp_truncation.h"
+#include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
 #include "physical/aggregate_planner.h"
 #include "physical/node_properties.h"
@@ -173,10 +174,12 @@ class PhysicalPlanner {
 
   StreamView PlanTransform(const ReplacedNode& node, StreamId input, bool needs_window_time) {
     const bool is_native = node.mode == ExecutionMode::kNative;
-    const bool has_all_columns = needs_window_time || !is_native;
+    const bool is_unnest = HasOperation<UnnestNode>(*node.logical);
+    const bool has_all_columns = needs_window_time || is_unnest || !is_native;
     const std::string signature = (has_all_columns ? "" : "without window_time ") + node.signature;
     const std::string description = DescribeNode(*node.logical) + (is_native ? "" : " [reference]");
     const StreamId stream = builder_.AddTransform(input, signature, description, [&] {
+      if (is_native && is_unnest) return CreateUnnestTransform(*node.logical);
       return is_native ? CreateWindowAssignTransform(*node.logical, needs_window_time)
                        : CreateReferenceTransform(node.logical);
     });

@@ -5,6 +5,7 @@
 #include "native/expression/column_evaluator.h"
 #include "native/join/interval_join.h"
 #include "native/timestamp_truncation.h"
+#include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
 #include "physical/node_properties.h"
 #include "physical/state_estimate.h"
@@ -225,6 +226,7 @@ std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool 
   if (!prefers_native || !HasNativeStage(*node)) return std::make_unique<ReferenceStage>(node);
   if (HasOperation<IntervalJoinNode>(*node)) return std::make_unique<IntervalJoinStage>(*node);
   if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
+  if (HasOperation<UnnestNode>(*node)) return std::make_unique<TransformStage>(CreateUnnestTransform(*node));
   const auto* calc = std::get_if<CalcNode>(&node->operation);
   return std::make_unique<TransformStage>(calc != nullptr
                                               ? CreateCalcTransform(calc->filter, calc->projections)

@@ -52,6 +52,11 @@ class OperationHasher {
 
   void operator()(const UnionNode& /*node*/) { builder_.Add("union"); }
 
+  void operator()(const UnnestNode& node) {
+    const auto& [array_columns, is_outer] = node;
+    builder_.Add("unnest", array_columns, is_outer);
+  }
+
   void operator()(const WindowAssignNode& node) {
     const auto& [window, time_column, key_columns] = node;
     builder_.Add("window assign", time_column, key_columns);

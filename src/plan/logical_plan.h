@@ -29,6 +29,14 @@ struct CalcNode {
 // UNION ALL of inputs with equal column types.
 struct UnionNode {};
 
+// Outputs one copy of the row for each index of the arrays in `array_columns`, which have equal lengths, with each
+// array replaced by its element. With `is_outer`, a row whose arrays are empty or NULL is output once, with NULL
+// elements.
+struct UnnestNode {
+  std::vector<int> array_columns;
+  bool is_outer = false;
+};
+
 // TUMBLE, HOP or CUMULATE as a table function: one copy of the row for each of its windows, by ascending end, with
 // window_start, window_end and window_time appended. Drops rows with a NULL event time, and no late rows.
 // SESSION is stateful instead (section 4): it drops late rows too, keeps the others, and emits a session's rows in
@@ -137,7 +145,7 @@ using LogicalNodePtr = std::shared_ptr<const LogicalNode>;
 
 struct LogicalNode {
   std::variant<ScanNode, CalcNode, UnionNode, WindowAssignNode, WindowAggregateNode, WindowTopNNode,
-               WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode>
+               WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode, UnnestNode>
       operation;
   std::vector<LogicalNodePtr> inputs;
   Schema schema;  // Of the output.

@@ -88,6 +88,10 @@ class NodePrinter {
 
   std::string operator()(const UnionNode& /*union_node*/) const { return "UnionAll"; }
 
+  std::string operator()(const UnnestNode& unnest) const {
+    return fmt::format("Unnest {}{}", FormatColumns(unnest.array_columns), unnest.is_outer ? " outer" : "");
+  }
+
   std::string operator()(const WindowAssignNode& assign) const {
     return fmt::format("WindowAssign {} on {}{}", FormatWindow(assign.window), FormatColumn(assign.time_column),
                        assign.key_columns.empty() ? "" : " by " + FormatColumns(assign.key_columns));

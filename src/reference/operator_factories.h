@@ -9,6 +9,7 @@ namespace lockstep {
 
 std::unique_ptr<RowOperator> CreateCalcRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateUnionRowOperator(const LogicalNodePtr& node);
+std::unique_ptr<RowOperator> CreateUnnestRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateWindowAssignRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateSessionAssignRowOperator(const LogicalNodePtr& node);
 std::unique_ptr<RowOperator> CreateSingleWindowAggregateRowOperator(const LogicalNodePtr& node);

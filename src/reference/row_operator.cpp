@@ -24,6 +24,7 @@ std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node) {
   }
   if (std::holds_alternative<CalcNode>(operation)) return CreateCalcRowOperator(node);
   if (std::holds_alternative<UnionNode>(operation)) return CreateUnionRowOperator(node);
+  if (std::holds_alternative<UnnestNode>(operation)) return CreateUnnestRowOperator(node);
   if (std::holds_alternative<WindowAggregateNode>(operation)) return CreateAggregateRowOperator(node);
   if (std::holds_alternative<WindowTopNNode>(operation)) return CreateWindowTopNRowOperator(node);
   if (std::holds_alternative<WindowDeduplicateNode>(operation)) return CreateWindowDeduplicateRowOperator(node);

@@ -54,6 +54,26 @@ class UnionOperator final : public StatelessOperator {
   Schema schema_;
 };
 
+class UnnestOperator final : public StatelessOperator {
+ public:
+  explicit UnnestOperator(UnnestNode unnest) : unnest_(std::move(unnest)) {}
+
+  void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
+    const Value& array = row[unnest_.array_columns.front()];
+    const size_t element_count = array.IsNull() ? 0 : array.Get<Row>().size();
+    Row result = row;
+    for (const int column : unnest_.array_columns) result[column] = {};
+    if (element_count == 0 && unnest_.is_outer) collector.Emit(result, nullptr);
+    for (size_t index = 0; index < element_count; ++index) {
+      for (const int column : unnest_.array_columns) result[column] = row[column].Get<Row>().at(index);
+      collector.Emit(result, nullptr);
+    }
+  }
+
+ private:
+  UnnestNode unnest_;
+};
+
 // Section 2: TUMBLE, HOP or CUMULATE as a table function.
 class WindowAssignOperator final : public StatelessOperator {
  public:
@@ -81,6 +101,10 @@ std::unique_ptr<RowOperator> CreateCalcRowOperator(const LogicalNodePtr& node) {
 
 std::unique_ptr<RowOperator> CreateUnionRowOperator(const LogicalNodePtr& node) {
   return std::make_unique<UnionOperator>(node->schema);
+}
+
+std::unique_ptr<RowOperator> CreateUnnestRowOperator(const LogicalNodePtr& node) {
+  return std::make_unique<UnnestOperator>(std::get<UnnestNode>(node->operation));
 }
 
 std::unique_ptr<RowOperator> CreateWindowAssignRowOperator(const LogicalNodePtr& node) {

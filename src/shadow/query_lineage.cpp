@@ -116,6 +116,8 @@ std::optional<OutputWindowColumns> FindWindowColumns(const LogicalNode& root, co
 // Returns the column of the input with `input_index` that partitions the node's state as `column` does, or -1.
 int FindKeySource(const LogicalNode& node, int column, size_t input_index) {
   if (GetIf<UnionNode>(node) != nullptr) return column;
+  if (const auto* unnest = GetIf<UnnestNode>(node))
+    return std::ranges::count(unnest->array_columns, column) == 0 ? column : -1;
   const int left_count = GetColumnCount(*node.inputs[0]);
   if (const JoinCondition* join = FindJoinCondition(node)) {
     const bool is_left = column < left_count;

@@ -139,7 +139,8 @@ TEST(Refusals, UpdatingOrUnboundedQueries) {
       {"SELECT LAST_VALUE(id ^IGNORE NULLS) FROM bids", "aggregates ignore NULL"},
       {"SELECT ^JSON_OBJECTAGG(KEY 'a' VALUE id) FROM bids", "JSON_OBJECTAGG is not supported"},
       {"SELECT ROW_NUMBER() OVER ^w FROM bids", "named window"},
-      {"SELECT id FROM bids, ^UNNEST(tags)", "table function UNNEST"},
+      {"SELECT id FROM bids, UNNEST(^id)", "UNNEST takes an ARRAY or a MAP"},
+      {"SELECT id FROM bids LEFT JOIN ^UNNEST(tags) ON id > 1", "ON TRUE"},
   });
 }
 

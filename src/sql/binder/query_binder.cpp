@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/select_binder.h"
+#include "sql/binder/unnest_binder.h"
 #include "sql/binder/window_binder.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -139,6 +140,8 @@ QueryBinder::BoundFrom QueryBinder::BindFrom(const SyntaxTable& table) {
     relation = BindQuery(**query);
   } else if (const auto* function = std::get_if<WindowTableFunction>(&table.source)) {
     relation = BindWindowFunction(*function, BindFrom(*function->input).relation, catalog_.time_zone(), table.location);
+  } else if (std::holds_alternative<UnnestFunction>(table.source)) {
+    throw PlanError(table.location, "UNNEST must follow a table, as in FROM t CROSS JOIN UNNEST(t.elements)");
   } else {
     if (!name.empty()) throw PlanError(table.location, "a join cannot have an alias; put it in a subquery");
     return BindJoin(std::get<JoinedTable>(table.source), table.location);
@@ -159,6 +162,11 @@ RelationPtr QueryBinder::BindNamedTable(const NamedTable& table) {
 
 QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocation location) {
   BoundFrom left = BindFrom(*join.left);
+  if (std::holds_alternative<UnnestFunction>(join.right->source)) {
+    left.relation = BindUnnest(join, left.relation, catalog_.time_zone(), left.scope);
+    catalog_.ChargeSize(left.relation->column_count(), location);
+    return left;
+  }
   BoundFrom right = BindFrom(*join.right);
   // The names must refer to the join's own columns, where a padded side is nullable.
   const RelationPtr product = MakeRelation(JoinRelation{.type = join.type}, {left.relation, right.relation}, location);

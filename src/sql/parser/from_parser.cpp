@@ -102,13 +102,19 @@ bool IsAtParenthesizedQuery(const TokenCursor& cursor) {
 
 SyntaxTablePtr ParseTablePrimary(TokenCursor& cursor) {
   const TokenCursor::NestingGuard guard(cursor);
-  cursor.RefuseAt("LATERAL", "the only table functions are TUMBLE, HOP, CUMULATE and SESSION");
+  if (cursor.IsAt("LATERAL UNNEST")) cursor.TakeToken();
+  cursor.RefuseAt("LATERAL", "the only table functions are UNNEST, TUMBLE, HOP, CUMULATE and SESSION");
   SyntaxTable table{.location = cursor.location()};
   if (cursor.IsAt("(") && IsAtParenthesizedQuery(cursor)) {
     table.source = ParseParenthesizedQuery(cursor);
   } else if (cursor.Accept("(")) {
     table = *ParseFromClause(cursor);
     cursor.Expect(")");
+  } else if (cursor.Accept("UNNEST (")) {
+    const SyntaxExpressionPtr collection = ParseExpression(cursor);
+    if (cursor.IsAt(",")) throw PlanError(cursor.location(), "UNNEST takes one ARRAY or MAP");
+    cursor.Expect(")");
+    table.source = UnnestFunction{collection, cursor.Accept("WITH ORDINALITY")};
   } else if (cursor.Accept("TABLE (")) {
     table.source = ParseWindowFunction(cursor);
     cursor.Expect(")");

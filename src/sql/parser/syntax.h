@@ -94,8 +94,13 @@ struct JoinedTable {
   bool is_natural = false;
 };
 
+struct UnnestFunction {
+  SyntaxExpressionPtr collection;
+  bool has_ordinality = false;
+};
+
 struct SyntaxTable {
-  std::variant<NamedTable, SyntaxQueryPtr, WindowTableFunction, JoinedTable> source;
+  std::variant<NamedTable, SyntaxQueryPtr, WindowTableFunction, JoinedTable, UnnestFunction> source;
   SqlLocation location;
   std::string alias;
   std::vector<SyntaxName> column_aliases;

@@ -23,9 +23,9 @@ std::vector<T> TakeElements(const std::vector<T>& elements, const std::vector<in
 int CountForwardedColumns(const Relation& relation) {
   const RelationOperation& operation = relation.operation;
   if (std::holds_alternative<JoinRelation>(operation)) return relation.column_count();
-  const bool forwards_input = std::holds_alternative<FilterRelation>(operation) ||
-                              std::holds_alternative<WindowRelation>(operation) ||
-                              std::holds_alternative<RankRelation>(operation);
+  const bool forwards_input =
+      std::holds_alternative<FilterRelation>(operation) || std::holds_alternative<WindowRelation>(operation) ||
+      std::holds_alternative<UnnestRelation>(operation) || std::holds_alternative<RankRelation>(operation);
   return forwards_input ? relation.inputs[0]->column_count() : 0;
 }
 

@@ -103,7 +103,7 @@ Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& ou
 }  // namespace
 
 Expressions CollectKnownConjuncts(const Relation& relation) {
-  if (relation.inputs.size() != 1) return {};
+  if (relation.inputs.size() != 1 || std::holds_alternative<UnnestRelation>(relation.operation)) return {};
   Expressions conjuncts = CollectKnownConjuncts(*relation.inputs[0]);
   if (const auto* project = std::get_if<ProjectRelation>(&relation.operation))
     return ForwardConjuncts(conjuncts, project->expressions);

@@ -99,6 +99,14 @@ LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector
     for (const int column : columns) calc->projections.push_back(calc->projections[column]);
     return MarkProjections(std::move(result), node->schema.size(), node->schema.size() + columns.size());
   }
+  if (auto* unnest = std::get_if<UnnestNode>(&result.operation)) {
+    for (size_t index = 0; index < columns.size(); ++index) {
+      if (std::ranges::count(unnest->array_columns, columns[index]) == 0) continue;
+      unnest->array_columns.push_back(static_cast<int>(node->schema.size() + index));
+    }
+    result.inputs[0] = AppendMarkedColumns(node->inputs[0], columns);
+    return std::make_shared<LogicalNode>(std::move(result));
+  }
   auto& scan = std::get<ScanNode>(result.operation);
   for (const int column : columns) {
     FieldPath path = scan.fields[column];

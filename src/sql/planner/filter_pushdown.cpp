@@ -247,6 +247,12 @@ class FilterPusher {
     return MakeRelation(union_relation, std::move(inputs), relation_->location);
   }
 
+  RelationPtr operator()(const UnnestRelation& unnest) const {
+    Expressions moved = ExtractConjuncts(conjuncts_, unnest.arrays.front()->column_index);
+    return MakeRelation(unnest, {PushConjuncts(relation_->inputs[0], std::move(moved), propagation_)},
+                        relation_->location);
+  }
+
   // Flink moves no filter through a window. Filtering directly below a stateless one saves the copies and has no other
   // effect, but moving it further could change the operators there.
   RelationPtr operator()(WindowRelation window) const {
@@ -306,6 +312,7 @@ bool IsTrueLiteral(const Expression& conjunct) {
 
 RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts, ZeroPropagation propagation) {
   std::erase_if(conjuncts, [](const ExpressionPtr& conjunct) { return IsTrueLiteral(*conjunct); });
+  if (std::holds_alternative<UnnestRelation>(relation->operation)) propagation = ZeroPropagation::kUncertain;
   Expressions remaining = conjuncts;
   RelationPtr result = std::visit(FilterPusher(relation, remaining, propagation), relation->operation);
   return PropagateZeros(*relation, MakeFilter(std::move(result), std::move(remaining), relation->location), conjuncts,

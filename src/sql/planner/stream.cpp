@@ -15,6 +15,14 @@ Schema MakeSchema(const Relation& relation) {
 
 PlannedStream CreateStream(const Relation& relation);
 
+// Whether each output row has the order key of one source row.
+bool ReadsOnlyTables(const LogicalNodePtr& node) {
+  const auto& operation = node->operation;
+  return (node->inputs.empty() || std::holds_alternative<CalcNode>(operation) ||
+          std::holds_alternative<UnionNode>(operation) || std::holds_alternative<UnnestNode>(operation)) &&
+         std::ranges::all_of(node->inputs, ReadsOnlyTables);
+}
+
 class StreamBuilder {
  public:
   explicit StreamBuilder(const Relation& relation) : relation_(relation) {
@@ -56,6 +64,17 @@ class StreamBuilder {
       }
     }
     return stream;
+  }
+
+  PlannedStream operator()(const UnnestRelation& unnest) const {
+    if (!ReadsOnlyTables(inputs_[0].node)) {
+      throw PlanError(
+          relation_.location,
+          "UNNEST after a window, a join or a deduplication is not supported; unnest the table in a view first");
+    }
+    UnnestNode node{.is_outer = unnest.is_outer};
+    for (const ExpressionPtr& array : unnest.arrays) node.array_columns.push_back(array->column_index);
+    return {MakeNode(std::move(node)), inputs_[0].traits};
   }
 
   PlannedStream operator()(const WindowRelation& window) const {

@@ -28,6 +28,7 @@ bool OutputsSerializedRows(const LogicalNode& node) {
   if (std::holds_alternative<ScanNode>(node.operation)) return false;
   const auto* assign = std::get_if<WindowAssignNode>(&node.operation);
   const bool is_chained = std::holds_alternative<CalcNode>(node.operation) ||
+                          std::holds_alternative<UnnestNode>(node.operation) ||
                           (assign != nullptr && assign->window.kind != WindowKind::kSession);
   return !is_chained || OutputsSerializedRows(*node.inputs[0]);
 }

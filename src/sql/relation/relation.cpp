@@ -36,6 +36,15 @@ class ColumnDeriver {
     return columns;
   }
 
+  RelationColumns operator()(const UnnestRelation& unnest) const {
+    RelationColumns columns = inputs_[0]->columns;
+    for (const ExpressionPtr& array : unnest.arrays) {
+      RelationColumn& column = columns.at(array->column_index);
+      column = {column.name, array->type.fields.front().type};
+    }
+    return columns;
+  }
+
   RelationColumns operator()(const WindowRelation& window) const {
     return AppendWindowColumns(inputs_[0]->columns, *window.time);
   }
@@ -144,6 +153,8 @@ std::vector<ExpressionPtr*> CollectExpressions(RelationOperation& operation) {
     std::ranges::for_each(project->expressions, add);
   } else if (auto* filter = std::get_if<FilterRelation>(&operation)) {
     std::ranges::for_each(filter->conjuncts, add);
+  } else if (auto* unnest = std::get_if<UnnestRelation>(&operation)) {
+    std::ranges::for_each(unnest->arrays, add);
   } else if (auto* window = std::get_if<WindowRelation>(&operation)) {
     add(window->time);
     std::ranges::for_each(window->keys, add);

@@ -48,6 +48,12 @@ struct UnionRelation {
   bool joins_grouping_sets = false;  // Flink has one aggregate instead.
 };
 
+// See UnnestNode.
+struct UnnestRelation {
+  Expressions arrays;  // The last columns of the input.
+  bool is_outer = false;
+};
+
 // A window table function. Appends window_start, window_end and window_time.
 struct WindowRelation {
   WindowSpec window;
@@ -95,7 +101,7 @@ struct JoinRelation {
 };
 
 using RelationOperation = std::variant<ScanRelation, ProjectRelation, FilterRelation, UnionRelation, WindowRelation,
-                                       AggregateRelation, RankRelation, JoinRelation>;
+                                       AggregateRelation, RankRelation, JoinRelation, UnnestRelation>;
 
 struct Relation;
 using RelationPtr = std::shared_ptr<const Relation>;
