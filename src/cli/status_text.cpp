@@ -74,6 +74,10 @@ std::string FormatJobText(const Json& job) {
       "  at checkpoint {}: {} input events, {} output rows, {} late rows, {} malformed records, {} recoveries\n",
       job["checkpoint_count"].dump(), job["input_events"].dump(), job["output_rows"].dump(), job["late_rows"].dump(),
       job["malformed_records"].dump(), job["recovery_count"].dump());
+  for (const std::string kind : {"skipped", "partial", "outlier"}) {
+    const uint64_t record_count = job.value(kind + "_records", uint64_t{0});
+    if (record_count > 0) text += fmt::format("  {} {} records; 'lockstep audit' lists them\n", record_count, kind);
+  }
   if (!job["attempt"].is_null()) {
     text += FormatAttemptText(job["attempt"]);
   } else if (job["state"] != "finished" && !job.value("unread_records", Json()).is_null()) {

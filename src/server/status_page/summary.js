@@ -28,6 +28,12 @@ function formatBacklog({ attempt, unread_records: recordCount }) {
   return attempt?.unread_bytes > 0 ? formatBytes(attempt.unread_bytes) : formatCount(recordCount);
 }
 
+function describeIrregularRecords(job) {
+  const otherCounts = ["skipped", "partial", "outlier"].filter((kind) => job[`${kind}_records`] > 0)
+    .map((kind) => `${formatInteger(job[`${kind}_records`])} ${kind}`);
+  return [formatQuantity(job.malformed_records, "malformed record"), ...otherCounts].join(", ");
+}
+
 function createFigures(job, history) {
   const { attempt } = job;
   const checkpointTime = (attempt?.last_checkpoint ?? history.checkpoints.at(-1))?.time;
@@ -40,7 +46,7 @@ function createFigures(job, history) {
     createFigure("Output rows", formatCount(job.output_rows),
       attempt ? `checkpointed, ${formatBytes(attempt.unpublished_bytes)} unpublished` : "at the last checkpoint",
       job.warnings.some(({ kind }) => kind === "sink") ? "warning" : ""),
-    createFigure("Late rows", formatCount(job.late_rows), formatQuantity(job.malformed_records, "malformed record"),
+    createFigure("Late rows", formatCount(job.late_rows), describeIrregularRecords(job),
       job.malformed_records > 0 ? "warning" : ""),
     createFigure("Open groups", formatCount(attempt?.open_groups),
       attempt ? `${formatBytes(attempt.state_bytes)}, ${formatBytes(job.spilled_bytes)} spilled` : NO_ATTEMPT),
