@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from event_jobs import ObservedJob, count_committed_events, format_event, verify_job, write_event_job
+from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, write_job
 from large_state_jobs import QUERIES, SOURCE, format_large_state_job
 from lockstep_command import BINARY, FAILED_STATUS
 
@@ -130,3 +131,18 @@ def test_paged_state_is_restored_within_the_limit(name, tmp_path):
         assert "Stopped" in job.stop()
     assert run_capped_job(tmp_path)["spilled_bytes"] > 0
     verify_job(tmp_path)
+
+
+def test_large_kafka_batches_are_read_through_the_spill_file(kafka, driver, tmp_path):
+    """Each partition's batch is several times its share of the limit, so a job that cannot spill fails."""
+    partition_count = 64
+    ids = list(range(partition_count * 100))
+    topic = create_topic(driver, partition_count)
+    settings = {"batch.size": 900000, "linger.ms": 5000, "buffer.memory": 128 << 20}
+    driver.produce(topic, make_messages(ids, partition_count, padding_size=6000), settings)
+    source = get_table_options(kafka, topic) | BOUNDED
+    result = run_with_resource_limit(write_job(tmp_path / "full", source), f"--fsize={256 << 10}")
+    assert result.returncode == FAILED_STATUS
+    assert "cannot write the spill file" in result.stderr
+    run_capped_job(write_job(tmp_path, source))
+    assert read_file_ids(tmp_path) == ids

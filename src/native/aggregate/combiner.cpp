@@ -53,9 +53,9 @@ void RemoveLateRows(const CombinerOutput& target, const Batch& partials, std::ve
   const auto* watermarks = partials.order.watermarks->data<int64_t>();
   std::vector<uint32_t> dropped_rows;
   std::erase_if(rows, [&](uint32_t row) {
-    const LateRowVerdict verdict = JudgeLateRow(target.windows, times[row], watermarks[row]);
-    if (verdict.is_dropped && target.reports_late_rows) dropped_rows.push_back(row);
-    return !verdict.first_window_end;
+    const LateRowClassification classification = ClassifyLateRow(target.windows, times[row], watermarks[row]);
+    if (classification.is_dropped && target.reports_late_rows) dropped_rows.push_back(row);
+    return !classification.first_window_end;
   });
   if (!dropped_rows.empty()) output.ReportLateRows(target.output_index, partials, dropped_rows);
 }

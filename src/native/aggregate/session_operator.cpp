@@ -3,21 +3,21 @@
 #include <algorithm>
 #include <map>
 
-#include "native/aggregate/session_family.h"
+#include "native/aggregate/shared_session_state.h"
 #include "native/aggregate/slice_tables.h"
 
 namespace lockstep {
 namespace {
 
-using FamilyPlans = std::vector<SessionFamilyPlan>;
+using SharedSessionPlans = std::vector<SharedSessionPlan>;
 
 class SessionOperator final : public Operator {
  public:
-  explicit SessionOperator(std::shared_ptr<const FamilyPlans> plans)
+  explicit SessionOperator(std::shared_ptr<const SharedSessionPlans> plans)
       : plans_(std::move(plans)), keys_(GetDefinition().key_count(), GetDefinition().window().time_zone) {
     const bool is_sharing_useful = plans_->size() > 1 || plans_->front().outputs.size() > 1;
-    for (const SessionFamilyPlan& plan : *plans_) {
-      families_.push_back(std::make_unique<SessionFamily>(plan, keys_, is_sharing_useful));
+    for (const SharedSessionPlan& plan : *plans_) {
+      states_.push_back(std::make_unique<SharedSessionState>(plan, keys_, is_sharing_useful));
     }
   }
 
@@ -25,18 +25,18 @@ class SessionOperator final : public Operator {
     const Batch& input = inputs[0];
     if (input.row_count == 0) return;
     bool needs_chunks = false;
-    for (const auto& family : families_) needs_chunks |= family->StartBatch(input);
+    for (const auto& state : states_) needs_chunks |= state->StartBatch(input);
     if (needs_chunks) {
       keys_.ForEachChunk(input, [&](const SessionChunk& chunk) {
-        for (const auto& family : families_) family->Fold(chunk);
+        for (const auto& state : states_) state->Fold(chunk);
       });
     }
-    for (const auto& family : families_) family->FinishBatch(input, output);
+    for (const auto& state : states_) state->FinishBatch(input, output);
     UpdateNextFireTime();
   }
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
-    if (HasDueWork(watermark)) FireFamilies(keys_.ends().GetFirstUnfiredEnd(watermark), row_budget, output);
+    if (HasDueWork(watermark)) FireStates(keys_.ends().GetFirstUnfiredEnd(watermark), row_budget, output);
     if (!HasDueWork(watermark)) CompactKeys();
   }
 
@@ -49,18 +49,18 @@ class SessionOperator final : public Operator {
   int64_t ComputeEarliestDueTime(size_t /*input_index*/, const Batch& rows) const override {
     if (rows.row_count == 0) return kMaxWatermark;
     int64_t min_gap = plans_->front().gaps.front();
-    for (const SessionFamilyPlan& plan : *plans_) min_gap = std::min(min_gap, plan.gaps.front());
+    for (const SharedSessionPlan& plan : *plans_) min_gap = std::min(min_gap, plan.gaps.front());
     return keys_.ends().spec().GetFireTime(FindMinLocalTime(rows) + min_gap);
   }
 
   void Snapshot(StateWriter& writer) override {
     std::string header;
     ByteWriter(header).Write(SessionBlockKind::kSharedSessions);
-    std::vector<SessionExporter> exporters(families_.size());
-    std::ranges::transform(families_, exporters.begin(),
-                           [&](const auto& family) { return family->CreateExporter(plans_); });
+    std::vector<SessionExporter> exporters(states_.size());
+    std::ranges::transform(states_, exporters.begin(),
+                           [&](const auto& state) { return state->CreateExporter(plans_); });
     keys_.Snapshot(header, exporters, next_block_id_, writer);
-    for (const auto& family : families_) family->separate_sessions().Snapshot(next_block_id_, writer);
+    for (const auto& state : states_) state->separate_sessions().Snapshot(next_block_id_, writer);
   }
 
   void Restore(const StateBlock& block) override {
@@ -68,50 +68,50 @@ class SessionOperator final : public Operator {
     if (ByteReader(block.header).Read<SessionBlockKind>() == SessionBlockKind::kSharedSessions) {
       const std::vector<uint32_t> slots = keys_.FindOrInsertKeys(block.rows);
       const SharedSessionColumns columns = ReadSharedSessionColumns(block);
-      for (const auto& family : families_) family->Restore(slots, columns);
+      for (const auto& state : states_) state->Restore(slots, columns);
     } else {
-      for (const auto& family : families_) family->separate_sessions().Restore(block);
+      for (const auto& state : states_) state->separate_sessions().Restore(block);
     }
     UpdateNextFireTime();
   }
 
   OperatorMetrics GetMetrics() const override {
     OperatorMetrics total{0, keys_.GetByteSize()};
-    for (const auto& family : families_) total += family->GetMetrics();
+    for (const auto& state : states_) total += state->GetMetrics();
     return total;
   }
 
  private:
   const AggregateDefinition& GetDefinition() const { return plans_->front().outputs.front().member->definition; }
 
-  // Families with due sessions get equal shares of `row_budget`.
-  void FireFamilies(int64_t min_open_end, size_t row_budget, OperatorOutput& output) {
-    const auto is_due = [&](const auto& family) { return family->GetNextEnd().value_or(min_open_end) < min_open_end; };
-    const size_t due_count = std::ranges::count_if(families_, is_due);
-    for (const auto& family : families_) {
-      if (is_due(family)) family->Fire(min_open_end, row_budget / due_count, output);
+  // States with due sessions get equal shares of `row_budget`.
+  void FireStates(int64_t min_open_end, size_t row_budget, OperatorOutput& output) {
+    const auto is_due = [&](const auto& state) { return state->GetNextEnd().value_or(min_open_end) < min_open_end; };
+    const size_t due_count = std::ranges::count_if(states_, is_due);
+    for (const auto& state : states_) {
+      if (is_due(state)) state->Fire(min_open_end, row_budget / due_count, output);
     }
     UpdateNextFireTime();
   }
 
   void CompactKeys() {
     const std::optional<std::vector<uint32_t>> new_slots = keys_.CompactIfSparse();
-    for (const auto& family : families_) {
-      if (new_slots) family->RenumberSlots(*new_slots);
-      family->separate_sessions().CompactIfSparse();
+    for (const auto& state : states_) {
+      if (new_slots) state->RenumberSlots(*new_slots);
+      state->separate_sessions().CompactIfSparse();
     }
     UpdateNextFireTime();
   }
 
   void UpdateNextFireTime() {
     std::optional<int64_t> next_end;
-    for (const auto& family : families_) next_end = GetEarlierEnd(next_end, family->GetNextEnd());
+    for (const auto& state : states_) next_end = GetEarlierEnd(next_end, state->GetNextEnd());
     next_fire_time_ = next_end ? std::optional(keys_.ends().spec().GetFireTime(*next_end)) : std::nullopt;
   }
 
-  std::shared_ptr<const FamilyPlans> plans_;
+  std::shared_ptr<const SharedSessionPlans> plans_;
   SessionKeys keys_;  // Of the shared sessions.
-  std::vector<std::unique_ptr<SessionFamily>> families_;
+  std::vector<std::unique_ptr<SharedSessionState>> states_;
   std::optional<int64_t> next_fire_time_;
   uint64_t next_block_id_ = 0;
 };
@@ -123,7 +123,7 @@ OperatorFactory CompileSessionOperator(const std::vector<AggregateMemberPtr>& me
   for (int index = 0; index < std::ssize(members); ++index) {
     outputs_by_filter[members[index]->filter_column].push_back({members[index], index});
   }
-  auto plans = std::make_shared<FamilyPlans>();
+  auto plans = std::make_shared<SharedSessionPlans>();
   for (auto& [filter_column, outputs] : outputs_by_filter) plans->emplace_back(std::move(outputs));
   return [plans] { return std::make_unique<SessionOperator>(plans); };
 }

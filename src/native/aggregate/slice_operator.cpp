@@ -128,9 +128,9 @@ class SliceOperator final : public Operator {
     std::vector<uint32_t> dropped_rows;
     std::map<int64_t, std::vector<uint32_t>> rows_by_window_end;
     for (const uint32_t row : rows) {
-      const LateRowVerdict verdict = JudgeLateRow(assigner_, times[row], watermarks[row]);
-      if (verdict.is_dropped) dropped_rows.push_back(row);
-      if (verdict.first_window_end) rows_by_window_end[*verdict.first_window_end].push_back(row);
+      const LateRowClassification classification = ClassifyLateRow(assigner_, times[row], watermarks[row]);
+      if (classification.is_dropped) dropped_rows.push_back(row);
+      if (classification.first_window_end) rows_by_window_end[*classification.first_window_end].push_back(row);
     }
     if (!dropped_rows.empty()) output.ReportLateRows(0, input, dropped_rows);
     for (const auto& [window_end, window_rows] : rows_by_window_end) {

@@ -210,7 +210,7 @@ std::vector<uint32_t> FindRowsBehind(const Batch& input, const WindowAssigner& a
   return splitter.TakeRowsBehind();
 }
 
-LateRowVerdict JudgeLateRow(const WindowAssigner& assigner, int64_t local_time, int64_t watermark) {
+LateRowClassification ClassifyLateRow(const WindowAssigner& assigner, int64_t local_time, int64_t watermark) {
   const int64_t slice_end = assigner.GetSliceEnd(local_time);
   const int64_t first_end = assigner.GetFirstWindowEnd(slice_end);
   const int64_t last_end = assigner.GetLastWindowEnd(slice_end);

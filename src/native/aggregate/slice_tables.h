@@ -29,12 +29,12 @@ Batch ConvertToPartials(const Batch& input, InputForm form, const GroupContext& 
 std::vector<uint32_t> FindRowsBehind(const Batch& input, const WindowAssigner& assigner);
 
 // What becomes of a row that is behind its slice.
-struct LateRowVerdict {
+struct LateRowClassification {
   std::optional<int64_t> first_window_end;  // Of the first window that counts the row, if any does.
   bool is_dropped = false;                  // The row has windows, and all have fired.
 };
 
-LateRowVerdict JudgeLateRow(const WindowAssigner& assigner, int64_t local_time, int64_t watermark);
+LateRowClassification ClassifyLateRow(const WindowAssigner& assigner, int64_t local_time, int64_t watermark);
 
 // One GroupTable for each slice that has rows, so that a slice expires as a whole. Not thread-safe.
 class SliceTables {

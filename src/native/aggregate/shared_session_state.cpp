@@ -1,4 +1,4 @@
-#include "native/aggregate/session_family.h"
+#include "native/aggregate/shared_session_state.h"
 
 #include <algorithm>
 #include <array>
@@ -8,7 +8,7 @@
 namespace lockstep {
 namespace {
 
-// A family judges its sharing each time that it has opened this many sessions.
+// Sharing is evaluated each time that this many sessions have opened.
 constexpr size_t kSampleSessionCount = 16 << 10;
 constexpr size_t kBypassRowCount = 32 << 20;
 
@@ -44,12 +44,12 @@ ColumnPtr MakeColumn(TypeKind kind, size_t row_count, GetElement get_element) {
 
 }  // namespace
 
-SessionFamilyPlan::SessionFamilyPlan(std::vector<SessionOutput> unsorted_outputs)
+SharedSessionPlan::SharedSessionPlan(std::vector<SessionOutput> unsorted_outputs)
     : outputs(SortByGap(std::move(unsorted_outputs))), layout(UniteAccumulators(outputs, accumulators)) {
   for (const SessionOutput& output : outputs) gaps.push_back(output.member->definition.window().size);
 }
 
-SessionFamily::SessionFamily(const SessionFamilyPlan& plan, SessionKeys& keys, bool is_sharing_useful)
+SharedSessionState::SharedSessionState(const SharedSessionPlan& plan, SessionKeys& keys, bool is_sharing_useful)
     : plan_(plan),
       keys_(keys),
       separate_(plan.outputs),
@@ -60,19 +60,19 @@ SessionFamily::SessionFamily(const SessionFamilyPlan& plan, SessionKeys& keys, b
   offset_ = keys.AddToRecord(session + plan.layout.initial_record() + std::string(plan.gaps.size(), '\0'));
 }
 
-SessionFamily::~SessionFamily() {
+SharedSessionState::~SharedSessionState() {
   if (plan_.layout.owns_heap_memory()) keys_.change_log().UnpinAll();
   for (uint32_t slot = 0; plan_.layout.owns_heap_memory() && slot < keys_.table().size(); ++slot) {
     plan_.layout.Reset(GetSession(slot).GetAccumulators(), heap_bytes_);
   }
 }
 
-bool SessionFamily::StartBatch(const Batch& input) {
+bool SharedSessionState::StartBatch(const Batch& input) {
   bypass_row_count_ -= std::min(bypass_row_count_, input.row_count);
   return is_folding_ = bypass_row_count_ == 0 || member_session_count_ > 0;
 }
 
-void SessionFamily::Fold(const SessionChunk& chunk) {
+void SharedSessionState::Fold(const SessionChunk& chunk) {
   if (!is_folding_) return;
   std::array<char*, kChunkRowCount> accumulators;
   std::array<uint32_t, kChunkRowCount> rows_without_session;
@@ -100,8 +100,8 @@ void SessionFamily::Fold(const SessionChunk& chunk) {
 }
 
 // `rows` has all of the chunk's rows for their keys, so they are still in order within each key.
-void SessionFamily::AssignRowsWithoutSession(const SessionChunk& chunk, std::span<const uint32_t> rows,
-                                             char** accumulators) {
+void SharedSessionState::AssignRowsWithoutSession(const SessionChunk& chunk, std::span<const uint32_t> rows,
+                                                  char** accumulators) {
   std::array<uint8_t, kChunkRowCount> is_separate;
   if (bypass_row_count_ > 0) {
     std::fill_n(is_separate.begin(), rows.size(), 1);
@@ -120,7 +120,7 @@ void SessionFamily::AssignRowsWithoutSession(const SessionChunk& chunk, std::spa
   }
 }
 
-char* SessionFamily::OpenSession(const SessionChunk& chunk, size_t index) {
+char* SharedSessionState::OpenSession(const SessionChunk& chunk, size_t index) {
   const int64_t time = chunk.times[index];
   Session& session = GetSession(chunk.key_records[index]);
   session.start = session.last_time = time;
@@ -136,7 +136,7 @@ char* SessionFamily::OpenSession(const SessionChunk& chunk, size_t index) {
 }
 
 // The session stays shared if the row joins it for every member that has it, and is late for the others.
-char* SessionFamily::AssignRow(const SessionChunk& chunk, size_t index) {
+char* SharedSessionState::AssignRow(const SessionChunk& chunk, size_t index) {
   Session& session = GetSession(chunk.key_records[index]);
   const std::span<char> has_session = GetMemberFlags(session);
   const int64_t time = chunk.times[index];
@@ -162,7 +162,7 @@ char* SessionFamily::AssignRow(const SessionChunk& chunk, size_t index) {
 }
 
 template <typename HasSession>
-std::optional<int64_t> SessionFamily::SetMembers(uint32_t slot, HasSession has_session) {
+std::optional<int64_t> SharedSessionState::SetMembers(uint32_t slot, HasSession has_session) {
   Session& session = GetSession(slot);
   const std::span<char> flags = GetMemberFlags(session);
   std::optional<int64_t> earliest_end;
@@ -181,7 +181,7 @@ std::optional<int64_t> SessionFamily::SetMembers(uint32_t slot, HasSession has_s
   return earliest_end;
 }
 
-void SessionFamily::FinishBatch(const Batch& input, OperatorOutput& output) {
+void SharedSessionState::FinishBatch(const Batch& input, OperatorOutput& output) {
   if (!is_folding_) {
     if (filter_column() < 0) return separate_.Process(input, output);
     const uint8_t* is_selected = input.columns[filter_column()]->data<uint8_t>();
@@ -196,10 +196,10 @@ void SessionFamily::FinishBatch(const Batch& input, OperatorOutput& output) {
   std::vector<uint32_t> rows = std::exchange(separate_rows_, {});
   if (!std::ranges::is_sorted(rows)) std::ranges::sort(rows);
   if (!rows.empty()) separate_.Process(TakeRows(input, rows), output);
-  if (opened_count_ >= kSampleSessionCount) JudgeSharing();
+  if (opened_count_ >= kSampleSessionCount) EvaluateSharing();
 }
 
-void SessionFamily::SeparateKeys() {
+void SharedSessionState::SeparateKeys() {
   const std::vector<uint32_t> slots = std::exchange(separating_slots_, {});
   std::vector<std::vector<ColumnPtr>> sessions(plan_.outputs.size());
   for (size_t index = 0; index < sessions.size(); ++index) ExportMember(index, slots, sessions[index]);
@@ -211,18 +211,18 @@ void SessionFamily::SeparateKeys() {
   separated_count_ += slots.size();
 }
 
-// The rows of a separate key cost two more lookups and a copy while the family shares.
-void SessionFamily::JudgeSharing() {
+// The rows of a separate key cost two more lookups and a copy while other keys share.
+void SharedSessionState::EvaluateSharing() {
   if (separated_count_ * 4 > opened_count_) bypass_row_count_ = kBypassRowCount;
   opened_count_ = separated_count_ = 0;
 }
 
-std::optional<int64_t> SessionFamily::GetNextEnd() const {
+std::optional<int64_t> SharedSessionState::GetNextEnd() const {
   return GetEarlierEnd(timers_.GetNextTime(), separate_.GetNextEnd());
 }
 
 // Most timers only find that their session has been extended, which costs far less than a result.
-void SessionFamily::Fire(int64_t min_open_end, size_t row_budget, OperatorOutput& output) {
+void SharedSessionState::Fire(int64_t min_open_end, size_t row_budget, OperatorOutput& output) {
   separate_.Fire(min_open_end, row_budget, output);
   std::vector<std::vector<uint32_t>> fired_slots(plan_.gaps.size());
   std::vector<uint32_t> closed_slots;
@@ -249,8 +249,8 @@ void SessionFamily::Fire(int64_t min_open_end, size_t row_budget, OperatorOutput
   for (const uint32_t slot : closed_slots) plan_.layout.Reset(GetSession(slot).GetAccumulators(), heap_bytes_);
 }
 
-bool SessionFamily::RemoveDueMembers(uint32_t slot, int64_t min_open_end,
-                                     std::span<std::vector<uint32_t>> fired_slots) {
+bool SharedSessionState::RemoveDueMembers(uint32_t slot, int64_t min_open_end,
+                                          std::span<std::vector<uint32_t>> fired_slots) {
   Session& session = GetSession(slot);
   std::optional<int64_t> end = session.last_time + plan_.gaps.front();
   if (session.status != Status::kAllMembers || *end < min_open_end) {
@@ -265,7 +265,8 @@ bool SessionFamily::RemoveDueMembers(uint32_t slot, int64_t min_open_end,
   return end.has_value();
 }
 
-void SessionFamily::EmitSessions(size_t member_index, std::span<const uint32_t> slots, OperatorOutput& output) const {
+void SharedSessionState::EmitSessions(size_t member_index, std::span<const uint32_t> slots,
+                                      OperatorOutput& output) const {
   std::vector<char*> records(slots.size());
   Batch groups{slots.size(), keys_.table().ExportKeys(RowList(slots), records.data())};
   std::vector<int64_t> starts(slots.size());
@@ -281,8 +282,8 @@ void SessionFamily::EmitSessions(size_t member_index, std::span<const uint32_t> 
   output.Emit(target.output_index, target.member->definition.ComputeResults(groups, {starts, ends}));
 }
 
-void SessionFamily::ExportMember(size_t member_index, std::span<const uint32_t> slots,
-                                 std::vector<ColumnPtr>& columns) const {
+void SharedSessionState::ExportMember(size_t member_index, std::span<const uint32_t> slots,
+                                      std::vector<ColumnPtr>& columns) const {
   std::string initial_record = plan_.layout.initial_record();
   std::vector<int64_t> starts(slots.size());
   std::vector<int64_t> ends(slots.size(), SessionMember::kNoSession);
@@ -298,7 +299,7 @@ void SessionFamily::ExportMember(size_t member_index, std::span<const uint32_t> 
   plan_.layout.Export(accumulators, plan_.accumulators[member_index], columns);
 }
 
-SessionExporter SessionFamily::CreateExporter(std::shared_ptr<const void> plan_owner) const {
+SessionExporter SharedSessionState::CreateExporter(std::shared_ptr<const void> plan_owner) const {
   return [plan_owner = std::move(plan_owner), &plan = plan_, offset = offset_](std::span<char* const> key_records,
                                                                                StateBlock& block) {
     std::vector<Session*> sessions(key_records.size());
@@ -308,8 +309,8 @@ SessionExporter SessionFamily::CreateExporter(std::shared_ptr<const void> plan_o
   };
 }
 
-void SessionFamily::ExportSessions(const SessionFamilyPlan& plan, std::span<Session* const> sessions,
-                                   StateBlock& block) {
+void SharedSessionState::ExportSessions(const SharedSessionPlan& plan, std::span<Session* const> sessions,
+                                        StateBlock& block) {
   std::vector<char*> accumulators(sessions.size());
   std::ranges::transform(sessions, accumulators.begin(), &Session::GetAccumulators);
   std::vector<ColumnPtr>& columns = block.rows.columns;
@@ -350,9 +351,9 @@ SharedSessionColumns ReadSharedSessionColumns(const StateBlock& block) {
   return columns_by_member;
 }
 
-// The members that the snapshot has were one family there too, because their ids cover their filters. A member that it
+// The members that the snapshot has shared one state there too, because their ids cover their filters. A member that it
 // lacks has no session, so the accumulators that only such members read may have any state.
-void SessionFamily::Restore(std::span<const uint32_t> slots, const SharedSessionColumns& columns) {
+void SharedSessionState::Restore(std::span<const uint32_t> slots, const SharedSessionColumns& columns) {
   std::span<const ColumnPtr> bounds;
   std::vector<const uint8_t*> member_flags(plan_.outputs.size());
   std::vector<ColumnPtr> partials(plan_.layout.specs().size());
@@ -383,7 +384,7 @@ void SessionFamily::Restore(std::span<const uint32_t> slots, const SharedSession
   plan_.layout.MergeAllRows(partials, accumulators, heap_bytes_);
 }
 
-OperatorMetrics SessionFamily::GetMetrics() const {
+OperatorMetrics SharedSessionState::GetMetrics() const {
   return separate_.GetMetrics() += {member_session_count_, heap_bytes_ + timers_.GetByteSize()};
 }
 

@@ -12,8 +12,8 @@
 namespace lockstep {
 
 // The SESSION aggregates of one operator that have the same filter. Immutable.
-struct SessionFamilyPlan {
-  explicit SessionFamilyPlan(std::vector<SessionOutput> outputs);
+struct SharedSessionPlan {
+  explicit SharedSessionPlan(std::vector<SessionOutput> outputs);
 
   std::vector<SessionOutput> outputs;  // By ascending gap.
   std::vector<int64_t> gaps;
@@ -25,18 +25,18 @@ struct SessionFamilyPlan {
 // and its partials.
 using SharedSessionColumns = std::map<uint64_t, std::vector<ColumnPtr>>;
 
-// The sessions of one family. While a key has no pause longer than the least gap, its sessions have the same rows for
-// every member and differ only in their ends. They are then one shared session, which folds each row once. At the first
-// row that the members treat differently, the key moves to SeparateSessions until all its sessions have been emitted.
-// No key is in both. Not thread-safe.
-class SessionFamily {
+// The sessions of one SharedSessionPlan. While a key has no pause longer than the least gap, its sessions have the same
+// rows for every member and differ only in their ends. They are then one shared session, which folds each row once. At
+// the first row that the members treat differently, the key moves to SeparateSessions until all its sessions have been
+// emitted. No key is in both. Not thread-safe.
+class SharedSessionState {
  public:
   // The shared sessions are in the records of `keys`. The arguments must outlive this object. Unless
   // `is_sharing_useful`, every new session is separate.
-  SessionFamily(const SessionFamilyPlan& plan, SessionKeys& keys, bool is_sharing_useful);
-  SessionFamily(const SessionFamily&) = delete;
-  SessionFamily& operator=(const SessionFamily&) = delete;
-  ~SessionFamily();
+  SharedSessionState(const SharedSessionPlan& plan, SessionKeys& keys, bool is_sharing_useful);
+  SharedSessionState(const SharedSessionState&) = delete;
+  SharedSessionState& operator=(const SharedSessionState&) = delete;
+  ~SharedSessionState();
 
   SeparateSessions& separate_sessions() { return separate_; }
 
@@ -98,15 +98,15 @@ class SessionFamily {
   // remains.
   bool RemoveDueMembers(uint32_t slot, int64_t min_open_end, std::span<std::vector<uint32_t>> fired_slots);
 
-  static void ExportSessions(const SessionFamilyPlan& plan, std::span<Session* const> sessions, StateBlock& block);
+  static void ExportSessions(const SharedSessionPlan& plan, std::span<Session* const> sessions, StateBlock& block);
 
   void SeparateKeys();
-  void JudgeSharing();
+  void EvaluateSharing();
   void EmitSessions(size_t member_index, std::span<const uint32_t> slots, OperatorOutput& output) const;
   // Appends the start and the end of the member's sessions, as SessionMember exports them, and its partials.
   void ExportMember(size_t member_index, std::span<const uint32_t> slots, std::vector<ColumnPtr>& columns) const;
 
-  const SessionFamilyPlan& plan_;
+  const SharedSessionPlan& plan_;
   SessionKeys& keys_;
   size_t offset_;
   SeparateSessions separate_;
