@@ -114,3 +114,28 @@ Each checkpoint wrote all unfired groups of a firing window again, so its delay 
 and at most 140 to 392 ms. The window no longer changes, so its blocks are now reused: 12 to 58 ms, and at most 63 to
 93 ms. The first checkpoint of a burst and any compaction still copy all that remains on the data path. Copying on the
 thread that writes to the store should remove that, and was not built.
+
+## Due times
+
+A spilled fragment was loaded at intervals just to ask whether it had results, and held the watermark in between. It now
+records its operator's next fire time, and lowers it by the earliest window of each logged batch. Processing logged rows in a
+scratch instance would have needed no operator code, but costs as much as not spilling; it was not built.
+
+This helps live jobs with long windows. It should not change the benchmarks above, which end before the first poll and load because
+their logs grow, and it was not timed. Vireo at 128 MiB, before the change, took 197 CPU-s against 40 to 42 without a limit
+and wrote 8 GB. No function had over 3.3%: splitting by key group and gathering rows had 3% each. Partial aggregates
+merged at firing were not built.
+
+## Input buffers
+
+One run each on a busy machine.
+
+| Input | Change | RSS before, MiB | After |
+|---|---|---|---|
+| 720 zstd files of consecutive hours, limit 256 MiB | Decompressors in an LRU cache | 1,086, at 8.7 CPU-s and 3.8 s | 98, at 11.8 CPU-s and 9.2 s |
+| 1,024 Kafka partitions with lz4 batches of 900 KB, limit 128 MiB | Fetches beyond a share spill, and large batches are split | 296, from an earlier run | 107 |
+
+Eviction alone is quadratic when files are read in turn, because a stream restarts at its first byte. Transcoding every
+evicted file at once would copy a whole archive of which only the first records were needed. So the first restart is plain,
+and later ones read ahead to four times the position. Fetching an evicted Kafka batch again was rejected for the same
+reason: each chunk would cost a whole batch on the network.
