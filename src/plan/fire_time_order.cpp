@@ -65,7 +65,9 @@ std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t
 int64_t GetOrderedFireTime(const WindowSpec& window, int64_t window_end) {
   if (window.kind == WindowKind::kTumble && IsSkippedTime(window.time_zone, window_end - 1)) {
     const int64_t gap_start = FindGapStart(window.time_zone, window_end - 1);
-    if ((gap_start - window.offset) % window.size == 0) return window.GetFireTime(gap_start);
+    const int64_t gap_end = window.time_zone.ToLocalTime(window.time_zone.ToInstant(gap_start));
+    const bool is_unordered = window.GetFireTime(gap_end) > window.GetFireTime(gap_end + window.size);
+    if (is_unordered && (gap_start - window.offset) % window.size == 0) return window.GetFireTime(gap_start);
   }
   return window.GetFireTime(window_end);
 }

@@ -13,7 +13,7 @@ namespace lockstep {
 inline constexpr int64_t kUnorderedFiringRadius = 4 * kMillisPerHour;
 
 // Returns window.GetFireTime(window_end), except that a window within skipped local time fires with the window before
-// the gap, if it is a TUMBLE window. It holds no row, and so need not put the others out of order.
+// the gap, if it is a TUMBLE window and the gap would fire out of order. It holds no row.
 int64_t GetOrderedFireTime(const WindowSpec& window, int64_t window_end);
 
 // Returns the ascending local times, to within a minute, of the changes from 1970 to 2037 around which windows

@@ -114,3 +114,19 @@ def test_native_operators_run_hours_after_a_past_change(tmp_path, query_name):
     zone, change_time = PAST_CHANGE
     write_case(tmp_path, zone, change_time + timedelta(hours=8), TUMBLE, query_name)
     assert_run_matches_reference(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "window",
+    [
+        "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '45' MINUTE)",
+        "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '45' MINUTE)",
+        "SESSION(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE)",
+    ],
+)
+def test_windows_that_end_in_a_regular_gap_are_open_until_the_change(tmp_path, window):
+    """The first row sets the watermark to the last millisecond before the change."""
+    write_case(tmp_path, "America/Los_Angeles", datetime(2024, 3, 10, 10), window, "count")
+    times = ["10:01:59.999", "09:59:00", "10:02:30", *["10:02:31"] * 50]
+    (tmp_path / "input" / "part-0").write_text("".join(f'{{"ts":"2024-03-10 {time}Z"}}\n' for time in times))
+    assert_run_matches_reference(tmp_path, "--batch-size=1")

@@ -19,7 +19,7 @@ bool IsLive(const char* record) { return LoadUnaligned<uint32_t>(record) != 0; }
 
 SessionKeys::SessionKeys(size_t key_count, const TimeZone& time_zone)
     : key_count_(key_count),
-      ends_({.size = 1, .step = 1, .time_zone = time_zone}),
+      ends_({.kind = WindowKind::kSession, .size = 1, .step = 1, .time_zone = time_zone}),
       initial_record_(sizeof(uint32_t), '\0') {}
 
 size_t SessionKeys::AddToRecord(const std::string& initial_session) {
