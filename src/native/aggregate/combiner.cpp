@@ -187,7 +187,12 @@ class Level {
     copy.order = TakeRows(Batch{.row_count = input.row_count, .order = input.order}, rows).order;
     copy.order.sort_keys = nullptr;
     const int64_t watermark = std::ranges::min(std::span(copy.order.watermarks->data<int64_t>(), rows.size()));
-    const int64_t boundary = plan_.slices.GetFirstUnfiredEnd(watermark);
+    int64_t boundary = plan_.slices.GetFirstUnfiredEnd(watermark);
+    // Slices in skipped local time count as fired, but HOP and CUMULATE windows that end there can still need the rows.
+    if (boundary != WindowAssigner::kBeforeAllWindows && boundary != WindowAssigner::kAfterAllWindows &&
+        plan_.slices.spec().GetFireTime(boundary - plan_.slices.step()) > watermark) {
+      boundary -= plan_.slices.step();
+    }
     const int64_t deadline =
         boundary == WindowAssigner::kAfterAllWindows ? kMaxWatermark : plan_.slices.spec().GetFireTime(boundary);
     held_deadline_ = std::min(held_deadline_.value_or(deadline), deadline);
