@@ -57,15 +57,19 @@ def get_wall_time_ms() -> int:
 
 def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_ms: int) -> int:
     """Sends each record to its scenario's topic, in transactions unless `transaction_ms` is 0. Returns the start."""
-    # A request holds one partition. More requests, or the five in flight of idempotence, delay records by seconds.
-    options = {"bootstrap.servers": servers, "linger.ms": "100", "log_level": "0"}
+    options = {"bootstrap.servers": servers, "linger.ms": "20", "enable.idempotence": "true", "log_level": "0"}
     options["queue.buffering.max.messages"] = str(len(schedule))
-    producer = Producer({**options, **({"transactional.id": "traffic"} if transaction_ms else {})})
     if transaction_ms:
-        producer.init_transactions()
-        producer.begin_transaction()
-    producer.produce(WARM_UP_TOPIC, b"")
-    producer.flush()
+        producers = [Producer({**options, "transactional.id": "traffic"})]
+        producers[0].init_transactions()
+        producers[0].begin_transaction()
+    else:
+        # A request holds one partition, and a broker serves a connection's requests in turn.
+        producers = [Producer({**options, "max.in.flight": "1"}) for _ in range(PARTITION_COUNT)]
+    for producer in producers:
+        producer.produce(WARM_UP_TOPIC, b"")
+    for producer in producers:
+        producer.flush()
     max_latencies = dict.fromkeys(SCENARIOS, 0.0)
 
     def record_delivery(error: KafkaError | None, message: Message) -> None:
@@ -77,6 +81,7 @@ def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_
     start_time = get_wall_time_ms()
     commit_time = transaction_ms
     for record_id, record in enumerate(schedule):
+        producer = producers[record.partition % len(producers)]
         if transaction_ms and record.send_time >= commit_time:
             producer.commit_transaction()
             producer.begin_transaction()
@@ -91,6 +96,7 @@ def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_
         producer.poll(0)
     if transaction_ms:
         producer.commit_transaction()
-    producer.flush()
+    for producer in producers:
+        producer.flush()
     print("greatest delivery latency:", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in max_latencies.items()))
     return start_time
