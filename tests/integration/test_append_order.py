@@ -18,8 +18,8 @@ from event_jobs import (
     read_audit,
     verify_job,
     write_event_job,
-    write_two_table_job,
     write_partitions,
+    write_two_table_job,
 )
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message

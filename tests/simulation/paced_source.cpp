@@ -207,7 +207,7 @@ RecordedTable RecordTable(std::shared_ptr<const Source> source) {
 
 std::shared_ptr<const Source> CreatePacedSource(const RecordedTable& table, Scheduler& scheduler,
                                                 PacingOptions options) {
-  return std::make_shared<PacedSource>(table, scheduler, std::move(options));
+  return std::make_shared<PacedSource>(table, scheduler, options);
 }
 
 }  // namespace lockstep

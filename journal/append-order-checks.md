@@ -1,0 +1,77 @@
+# Checking append order against Flink
+
+Watermark order dropped up to 5.6 times as many records as live Flink. [append-order.md](append-order.md) describes the runtime
+of its replacement. This entry compares the two orders, and records what the checkers found.
+
+## Late records against live Flink
+
+`python3 -m tools.live_lateness --seed N`, about 118,000 compared records per scenario. **The machine was overloaded** (load average
+150 to 190 on 32 cores), and the broker acknowledged records up to 3.9 s after their timestamps. So these runs measure the cost of
+records that become readable late, and not the punctual case. No run on an idle machine has been made.
+
+Each cell is the records dropped that both Flink jobs keep / the records kept that both drop.
+
+| Scenario | Seed | Flink jobs drop | They disagree on | Append order | Killed every 25 s | Backlog | Watermark order |
+|---|---|---|---|---|---|---|---|
+| Stragglers | 401 | 959, 978 | 25 | 67 / 1 | 68 / 1 | 73 / 1 | 121 / 0 |
+|  | 402 | 926, 942 | 24 | 58 / 0 | 59 / 0 | 59 / 0 | 107 / 0 |
+|  | 403 | 970, 976 | 22 | 40 / 3 | 41 / 2 | 83 / 0 | 115 / 0 |
+|  | 304, 10 s transactions | 461, 464 | 3 | 539 / 0 | 539 / 0 | 539 / 0 | 576 / 0 |
+|  | 405, broker restart | 776, 803 | 29 | 53 / 1 | 238 / 1 | 254 / 1 | 285 / 0 |
+| Sparse partitions | 401 | 469, 485 | 18 | 10 / 14 | 10 / 14 | 10 / 14 | 560 / 0 |
+|  | 402 | 534, 546 | 18 | 3 / 22 | 3 / 22 | 3 / 24 | 539 / 0 |
+|  | 403 | 432, 451 | 29 | 6 / 16 | 6 / 16 | 6 / 19 | 598 / 0 |
+|  | 304, 10 s transactions | 374, 421 | 71 | 133 / 24 | 133 / 24 | 133 / 24 | 674 / 0 |
+|  | 405, broker restart | 416, 458 | 54 | 9 / 31 | 63 / 27 | 63 / 29 | 660 / 0 |
+| Wrong device clocks | 401 | 903, 913 | 14 | 56 / 3 | 57 / 2 | 59 / 3 | 18533 / 0 |
+|  | 402 | 874, 886 | 12 | 63 / 1 | 74 / 1 | 75 / 1 | 18550 / 0 |
+|  | 403 | 919, 920 | 21 | 38 / 2 | 39 / 2 | 80 / 5 | 18531 / 0 |
+|  | 304, 10 s transactions | 724, 785 | 567 | 495 / 5 | 495 / 5 | 495 / 5 | 18161 / 0 |
+|  | 405, broker restart | 757, 778 | 33 | 114 / 0 | 217 / 0 | 225 / 0 | 18500 / 0 |
+| Wrong producer clocks | 401 | 3253, 3356 | 131 | 305 / 87 | 309 / 52 | 71 / 2323 | 3966 / 0 |
+|  | 402 | 3199, 3344 | 147 | 241 / 22 | 309 / 10 | 62 / 2313 | 3857 / 0 |
+|  | 403 | 3456, 3566 | 168 | 152 / 18 | 179 / 12 | 62 / 2484 | 3645 / 0 |
+|  | 304, 10 s transactions | 511, 468 | 103 | 2709 / 0 | 2183 / 0 | 1593 / 16 | 6656 / 0 |
+|  | 405, broker restart | 2533, 2682 | 149 | 326 / 3 | 1093 / 15 | 259 / 1751 | 4678 / 0 |
+
+- The target is that the first number stays within the Flink jobs' disagreement. Sparse partitions met it on all three seeds, and
+  wrong producer clocks on one. Stragglers and wrong device clocks **missed** it, with 0.03 to 0.06% of the input.
+- Append order dropped fewer of the records that Flink keeps than watermark order in every run. Unbounded input in
+  watermark order has no outlier rule, hence its 18,500 records with wrong device clocks.
+- With 10 s transactions and correct producer clocks, the live, killed and backlog jobs had equal counts, but up to twice Flink's.
+- A backlog cannot know when a record of a fast producer arrived, takes it early, and keeps about 2,300 that Flink drops.
+- `lockstep verify` passed for each job on which it finished, with 5,000 to 8,400 overrides in append order.
+- CPU for 600,000 records: 6.9 to 7.1 s in append order, and 6.1 to 6.3 s in watermark order, which emits 5% fewer rows. Delay and
+  memory were not compared.
+
+The producer was a fault of its own. librdkafka sends one partition per request, and a broker serves a connection's requests in
+turn. On this machine one idempotent connection caused a clock raise every few seconds in each partition. Removing idempotence, to
+allow more requests in flight, let the queue grow to 65 s. Each partition index now has its own connection.
+
+## The Flink oracle
+
+| Option | Result |
+|---|---|
+| Emit each split's watermark at the end of a step | Rejected: the minimum would rise once per split, which Flink's timer never does. |
+| Call the method that Flink's timer calls | Chosen. Minimum, idleness and the maximum of a wholly idle table are then Flink's code. |
+
+Flink creates the splits' watermark generators before the reader asks for their outputs. The first version bound its state at
+that request, so idleness and outliers had no effect, and 6 of 45 jobs differed. After the fix, none of 1,268 did.
+
+A wholly idle table beside another one is not fuzzed against Flink, because Lockstep deliberately differs there. The recorded case
+`append_order_overrides` covers a union.
+
+## What the native fuzzer found
+
+| Fault | Found after |
+|---|---|
+| An empty partition's infinite watermark became the table's when all others were idle. | 41 jobs |
+| Only the first node counted watermark changes in its step numbers. The simulator found it too, in 1 of 400 schedules. | 151 jobs |
+| The combiner held late rows past a skipped hour of local time, so HOP windows that end in it fired twice. | 1,587 jobs |
+
+## Tools that assumed the strictest schedule
+
+- `diff` searched only for late records that Flink kept. In append order Flink also drops records that Lockstep keeps. A record is
+  now a candidate if it is behind its own partition's watermark, which bounds every schedule without idleness.
+- `verify` read input beyond the checkpoint, because more input only added rows. In append order such a record can have an old
+  timestamp and no override yet, so `verify` now places it after the cut.
