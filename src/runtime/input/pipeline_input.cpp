@@ -340,9 +340,22 @@ void PipelineInput::AddMetrics(EngineMetrics& metrics) const {
     metrics.unread_record_count += std::max<int64_t>(entry.input->unread_record_count(), 0);
   }
   if (!has_cuts_ || GetFrontier() == kLastOrderKey) return;
-  const PartitionInput& slowest = *entries_[frontiers_.begin()->second].input;
-  metrics.slowest_partitions.push_back({slowest.buffer().partition_id(), slowest.buffer().watermark(),
-                                        scheduler_.GetTime() - slowest.last_advance_time()});
+  const PartitionInput* slowest = FindWatermarkHolder();
+  if (slowest == nullptr) return;
+  metrics.slowest_partitions.push_back({slowest->buffer().partition_id(), slowest->buffer().watermark(),
+                                        scheduler_.GetTime() - slowest->last_advance_time()});
+}
+
+const PartitionInput* PipelineInput::FindWatermarkHolder() const {
+  if (!is_append_order_) return entries_[frontiers_.begin()->second].input.get();
+  const PartitionInput* holder = nullptr;
+  for (const Entry& entry : entries_) {
+    const PartitionStep state = entry.input->append_buffer().GetInitialStep();
+    if (*state.is_idle || state.watermark == kMaxWatermark) continue;
+    if (holder == nullptr || entry.input->buffer().watermark() < holder->buffer().watermark())
+      holder = entry.input.get();
+  }
+  return holder;
 }
 
 }  // namespace lockstep

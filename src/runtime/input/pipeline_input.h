@@ -75,7 +75,8 @@ class PipelineInput {
   size_t GetBatchSize() const;
   bool IsBufferFull() const;
   bool HasRowsForEpoch() const;
-  bool IsFarAhead(const Entry& entry) const;  // It must be readable.
+  bool IsFarAhead(const Entry& entry) const;          // It must be readable.
+  const PartitionInput* FindWatermarkHolder() const;  // nullptr if all are idle.
   void ReportSteps(PipelineReport& report);
   void ReportIdleness(EpochReport& report) const;
   size_t CountRowsBelow(const OrderKey& cut, size_t max_count) const;
