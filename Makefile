@@ -91,7 +91,7 @@ package: all
 	@tools/install_packages.sh package
 	cd $(BUILD_DIRECTORY) && cpack
 
-# clang-tidy needs the headers that the build generates.
+# clang-tidy needs the headers that the build generates. The sources in experiments/ compile only at earlier commits.
 lint: all
 	@tools/install_packages.sh lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
@@ -100,7 +100,7 @@ lint: all
 	@.venv/bin/mypy $(TYPED_PYTHON_FILES)
 	@shellcheck $(SHELL_FILES)
 	@cmake $(BUILD_DIRECTORY) >/dev/null
-	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | xargs --max-args 1 --max-procs $(JOBS) \
+	@printf '%s\n' $(filter-out experiments/% %.h,$(CXX_FILES)) | xargs --max-args 1 --max-procs $(JOBS) \
 	  clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet --extra-arg=-fno-caret-diagnostics
 
 format:
