@@ -117,7 +117,7 @@ def main() -> None:
             flink_row_count = measure_flink(arguments, directory, servers, event_count)
             print(f"seed {stream.seed}: Lockstep wrote {output.row_count} rows, and Flink {flink_row_count}")
         if not arguments.no_check:
-            check_output(binary, directory, stream, output, FINAL_WATERMARKS, [])
+            check_output(binary, directory, stream, output, FINAL_WATERMARKS, [], 0)
 
 
 if __name__ == "__main__":

@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def measure_stream(arguments: argparse.Namespace, directory: Path, stream: Stream) -> None:
     binary = arguments.binary.resolve()
-    (directory / "job.sql").write_text(stream.build_generator_job())
+    (directory / "job.sql").write_text(stream.build_generator_job("append"))
     options = f"--nodes={arguments.nodes} --parallelism={arguments.parallelism} --report=report.json --log-level=info"
     with digest_output(directory, stream, "directory", str(directory / "output")):
         _, log = measure_process([str(binary), "run", "job.sql", *options.split()], directory)
@@ -47,7 +47,7 @@ def measure_stream(arguments: argparse.Namespace, directory: Path, stream: Strea
         flush=True,
     )
     if not arguments.no_check:
-        check_output(binary, directory, stream, Output(directory), dict.fromkeys(SINK_NAMES, MAX_WATERMARK), [])
+        check_output(binary, directory, stream, Output(directory), dict.fromkeys(SINK_NAMES, MAX_WATERMARK), [], 0)
 
 
 def main() -> None:
