@@ -55,3 +55,20 @@ def test_invalid_override_is_refused_with_its_line(tmp_path, line, expected_text
     )
     assert "overrides.jsonl:2:" in result.stderr
     assert expected_text in result.stderr
+
+
+@pytest.mark.parametrize("position", [{"offset": 1}, {"offset": 0, "row": 1}])
+def test_records_before_a_change_of_order_do_not_move_the_clock(position, tmp_path):
+    """Both positions follow the first record. The second has no timestamp, so it precedes the other partition's."""
+    (tmp_path / "input").mkdir()
+    (tmp_path / "input/0").write_text("a,9000\nb,-1\n")
+    (tmp_path / "input/1").write_text("c,1000\n")
+    (tmp_path / "job.sql").write_text("""
+        CREATE TABLE events (name STRING, append_time BIGINT) WITH ('connector' = 'filesystem', 'path' = 'input',
+          'format' = 'csv', 'scan.order' = 'append', 'scan.order.timestamp-column' = 'append_time');
+        CREATE TABLE results (name STRING) WITH ('connector' = 'filesystem', 'path' = 'output', 'format' = 'csv');
+        INSERT INTO results SELECT name FROM events;""")
+    override = {"kind": "start_append_order", "table": "events", "partition": 0, "watermark": 0}
+    (tmp_path / "overrides.jsonl").write_text(json.dumps(override | position))
+    run_lockstep(tmp_path, "reference", "job.sql", "--overrides=overrides.jsonl", "--output-directory=expected")
+    assert [path.read_text() for path in (tmp_path / "expected/results").iterdir()] == ["a\nb\nc\n"]

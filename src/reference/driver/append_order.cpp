@@ -158,7 +158,14 @@ void ReplayWatermarkOrderPrefix(std::vector<TableScan*> tables, const std::stop_
       const WatermarkOverride& end = ends[partition.id];  // A partition that was added later starts at the defaults.
       partition.watermark = end.watermark;
       PartitionCursor& cursor = *partition.cursor;
-      while (cursor.PeekRecord() && cursor.PeekRecord()->offset < GetOffset(end.position)) cursor.FinishRecord();
+      // A checkpoint's position can follow a row of its last record, whose timestamp must not move the clock.
+      for (; cursor.PeekRecord() && MakePosition(cursor.PeekRecord()->offset) < end.position; cursor.FinishRecord()) {
+        if (!cursor.RecordHasRow()) continue;
+        partition.overrides.insert(
+            partition.overrides.begin(),
+            {.kind = Kind::kIgnoreTimestamps, .position = MakePosition(GetOffset(end.position)), .offset_count = 1});
+        break;
+      }
     }
   }
 }
