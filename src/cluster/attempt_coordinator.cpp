@@ -200,8 +200,9 @@ void AttemptCoordinator::RecordPositions() {
 }
 
 void AttemptCoordinator::CheckDrained() {
-  if (is_draining_ && !is_checkpointing_ && tracker_.IsComplete() && !offset_committer_.IsPending())
-    scope_.Post(callbacks_.on_drained);
+  if (!is_draining_ || is_checkpointing_) return;
+  tracker_.Drain();
+  if (tracker_.IsComplete() && !offset_committer_.IsPending()) scope_.Post(callbacks_.on_drained);
 }
 
 void AttemptCoordinator::ReportFailure(const proto::Failure& failure) {

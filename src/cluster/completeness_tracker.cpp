@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/history.h"
 #include "checkpoint/query_change.h"
 #include "checkpoint/sink_destinations.h"
 #include "cluster/backoff.h"
@@ -17,6 +18,8 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
                                          FailureHandler on_failure)
     : plan_(std::move(plan)),
       job_id_(job.job_id()),
+      history_(GetAttemptHistory(job, *manifest)),
+      environment_(context.environment),
       manifest_(std::move(manifest)),
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
@@ -33,9 +36,17 @@ void CompletenessTracker::HandleProgress(int node_index, const proto::PublishPro
     destination.node_checkpoint_ids[node_index] = progress.checkpoint_ids(index);
     destination.checkpoint_id = std::ranges::min(destination.node_checkpoint_ids);
   }
+  UpdateMarkers();
+}
+
+void CompletenessTracker::UpdateMarkers() {
   for (Destination& destination : destinations_) {
     if (destination.destination_id >= 0) UpdateMarker(destination);
   }
+}
+
+void CompletenessTracker::Drain() {
+  if (!std::exchange(is_draining_, true)) UpdateMarkers();
 }
 
 uint64_t CompletenessTracker::GetReleasedCheckpointId() const {
@@ -76,9 +87,15 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     return entry.checkpoint_id() <= published_id;
   });
   if (checkpoint == pending.rend()) return;
-  const int64_t watermark = GetSinkWatermark(*checkpoint, sink);
-  if (watermark <= sink.watermark) return;
-  const CompletenessMarker marker{job_id_, checkpoint->checkpoint_id(), watermark,
+  const std::pair position(checkpoint->checkpoint_id(), is_draining_ && published_id == manifest_->checkpoint_id());
+  if (position <= sink.finalized_position) return;
+  const PublishedOutput output{.job_id = job_id_,
+                               .history = history_,
+                               .checkpoint_id = position.first,
+                               .watermark = GetSinkWatermark(*checkpoint, sink),
+                               .wall_time_ms = environment_.GetWallTimeMs(),
+                               .is_last = position.second};
+  const CompletenessMarker marker{job_id_, output.checkpoint_id, output.watermark,
                                   ListOutputGaps(manifest_->spec(), sink.shared_table_indexes)};
 
   sink.is_writing = true;
@@ -88,9 +105,14 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     on_progress_();
   };
   scope_.RunBlocking(
-      [connector = plan_->connectors.sinks.at(sink.destination_id), marker] { connector->PublishCompleteness(marker); },
-      [&sink, watermark, finish_write] {
-        sink.watermark = watermark;
+      [connector = plan_->connectors.sinks.at(sink.destination_id), output, marker, marker_watermark = sink.watermark] {
+        if (!connector->FinalizeOutput(output) || output.watermark <= marker_watermark) return marker_watermark;
+        connector->PublishCompleteness(marker);
+        return output.watermark;
+      },
+      [&sink, position, finish_write](int64_t marker_watermark) {
+        sink.watermark = marker_watermark;
+        sink.finalized_position = position;
         sink.failure_count = 0;
         finish_write();
       },

@@ -23,6 +23,9 @@ class CompletenessTracker {
 
   void HandleProgress(int node_index, const proto::PublishProgress& progress);
 
+  // Has the sinks make all output visible, because the manifest's checkpoint is the attempt's last.
+  void Drain();
+
   // All output up to this checkpoint is published.
   uint64_t GetReleasedCheckpointId() const;
 
@@ -39,15 +42,20 @@ class CompletenessTracker {
     std::set<int> shared_table_indexes;  // The sinks with the same directory or topic. A marker covers them all.
     uint64_t checkpoint_id = 0;          // The minimum over the nodes.
     int64_t watermark = kMinWatermark;
+    std::pair<uint64_t, bool> finalized_position;  // The checkpoint id and is_last of the last FinalizeOutput.
     bool is_writing = false;
     int failure_count = 0;
   };
 
+  void UpdateMarkers();
   void UpdateMarker(Destination& sink);
   int64_t GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, const Destination& sink) const;
 
   std::shared_ptr<const PhysicalPlan> plan_;
   std::string job_id_;
+  CheckpointHistory history_;
+  Environment& environment_;
+  bool is_draining_ = false;
   std::shared_ptr<const proto::Manifest> manifest_;
   Task on_progress_;
   FailureHandler on_failure_;

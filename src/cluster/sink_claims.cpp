@@ -34,6 +34,7 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
   }
   const Task check_claims = [this, plan, manifest, on_success, on_failure] {
     try {
+      CheckMergedFormats(*plan);
       CheckNewSinks(*plan, *manifest);
     } catch (const JobError&) {
       return on_failure(DescribeFailure(std::current_exception()));
@@ -41,6 +42,16 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
     on_success();
   };
   scope.RunAllBlocking(std::move(tasks), check_claims, on_failure);
+}
+
+void SinkClaims::CheckMergedFormats(const PhysicalPlan& plan) const {
+  for (const auto& [table_index, destination] : destinations_) {
+    for (const auto& [other_index, other] : destinations_) {
+      if (other.id != destination.id || other.merged_format == destination.merged_format) continue;
+      throw JobError("the sinks `{}` and `{}` roll files in one path, so they need the same format",
+                     plan.logical_plan.tables[table_index]->name, plan.logical_plan.tables[other_index]->name);
+    }
+  }
 }
 
 // Nothing says which rows the removed table has written, so the queries of a new one could repeat them.

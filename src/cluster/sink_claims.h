@@ -23,6 +23,7 @@ class SinkClaims {
   void RecordDestinations(proto::JobRecord& job) const;
 
  private:
+  void CheckMergedFormats(const PhysicalPlan& plan) const;
   void CheckNewSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const;
 
   NodeContext& context_;

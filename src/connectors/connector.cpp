@@ -11,6 +11,7 @@
 #include "connectors/filesystem/file_source.h"
 #include "connectors/generator/generator_source.h"
 #include "connectors/kafka/kafka_connector.h"
+#include "plan/partition_keys.h"
 
 namespace lockstep {
 namespace {
@@ -92,6 +93,10 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
     const ConnectorContext context{table, options, plan.settings, working_directory};
     const bool is_source = source_tables.contains(table_index);
     const bool is_sink = sink_tables.contains(table_index);
+    if (const auto key = table->options.find(GetPartitionKeyOption(0));
+        key != table->options.end() && (is_source || options.FindString("connector") != "filesystem")) {
+      throw PlanError(key->second.location, "PARTITIONED BY is supported only for writing to the filesystem connector");
+    }
     if (is_source) connectors.sources[table_index] = CreateConnector(ListSourceFactories(), "source", context);
     if (is_sink) connectors.sinks[table_index] = CreateConnector(ListSinkFactories(), "sink", context);
     // One CREATE TABLE statement often serves a job that writes the table and another that reads it.

@@ -69,6 +69,17 @@ struct SinkClaim {
 struct ClaimedDestination {
   std::optional<uint64_t> id;  // Read from the directory or topic itself. Absent if the sink keeps no rows.
   bool has_rows = false;       // Of the job.
+  std::string merged_format;   // If not empty, all tables of the destination write into the same files of this format.
+};
+
+// Says that all shards of a destination have published their output up to a checkpoint.
+struct PublishedOutput {
+  std::string job_id;
+  CheckpointHistory history;
+  uint64_t checkpoint_id = 0;
+  int64_t watermark = 0;  // Of the destination's queries at that checkpoint.
+  int64_t wall_time_ms = 0;
+  bool is_last = false;  // The job is stopping or has finished.
 };
 
 // A table to write, with validated options. Thread-safe.
@@ -93,6 +104,13 @@ class Sink {
 
   // Performs no I/O.
   virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;
+
+  // Whether FinalizeOutput needs an advancing watermark even from a query without state.
+  virtual bool NeedsWatermarks() const { return false; }
+
+  // Does the work that needs the output of all shards, and returns whether all of it is visible to consumers. It may
+  // be repeated, skipped for a checkpoint that is not the last, or called by a stale leader. Blocks.
+  virtual bool FinalizeOutput(const PublishedOutput& /*output*/) const { return true; }
 
   // Makes `marker` visible to consumers, if its watermark exceeds that of the current one. Blocks.
   virtual void PublishCompleteness(const CompletenessMarker& marker) const = 0;

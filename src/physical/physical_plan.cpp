@@ -57,7 +57,8 @@ class PhysicalPlanner {
     }
     for (int depth = 1; depth <= max_depth; ++depth) PlanOperators(depth);
     for (int index = 0; index < std::ssize(roots); ++index) {
-      SinkStep sink{MaterializeViews(PlanViews(roots[index], false)), index};
+      const Sink& connector = *plan_.connectors.sinks.at(plan_.logical_plan.queries[index].sink->table_index);
+      SinkStep sink{MaterializeViews(PlanViews(roots[index], connector.NeedsWatermarks())), index};
       plan_.nodes.push_back({"Write " + plan_.logical_plan.queries[index].sink->name, std::move(sink)});
     }
     builder_.Finish();

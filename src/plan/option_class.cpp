@@ -19,6 +19,11 @@ const std::vector<Rule> kConnectorRules = {
     {kFixed,
      {"scan.bounded.*", "sink.marker-topic", "sink.transactional-id-prefix", "source.monitor-interval",
       "source.path.regex-pattern"}},
+    // These decide a row's directory, and whether its query has watermarks.
+    {kFixed,
+     {"partition.default-name", "partition.keys.*", "sink.partition-commit.policy.kind",
+      "sink.partition-commit.trigger"}},
+    {kHarmless, {"auto-compaction", "compaction.file-size", "partition.time-extractor.*", "sink.partition-commit.*"}},
     // The generator's positions refer to one stream.
     {kFixed, {"duration", "partitions", "rate-factor", "scale", "seed", "start-time"}},
     {kResult,

@@ -55,7 +55,10 @@ void SimulatedJob::CreatePlan(const SimulatedJobOptions& options, bool is_live) 
         CreatePacedSource(table, scheduler, {options.input_end_time, is_live, has_timestamps});
   }
   for (const auto& [table_index, format] : workload_.connectors.sinks) {
-    OptionReader table_options(*workload_.plan.tables[table_index]);
+    TableDefinition table = *workload_.plan.tables[table_index];
+    if (!options.is_ordinary && scheduler.DrawChance(0.4))
+      table.options["sink.rolling-policy.rollover-interval"] = {"2 s"};
+    OptionReader table_options(table);
     const bool is_file_sink = table_options.FindString("connector") == "filesystem" && scheduler.DrawChance(0.3);
     const int max_shard_count = options.is_ordinary ? 32 : scheduler.DrawChoice<int>({1, 2, 3, 32, 32});
     std::shared_ptr<const Sink> sink =

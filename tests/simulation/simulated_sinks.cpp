@@ -163,6 +163,7 @@ class CheckedSink final : public ForwardingSink {
       : ForwardingSink(std::move(sink)), check_release_(std::move(check_release)) {}
 
   ClaimedDestination Claim(const SinkClaim& claim) const override { return sink().Claim(claim); }
+  bool FinalizeOutput(const PublishedOutput& output) const override { return sink().FinalizeOutput(output); }
   int GetMaxShardCount() const override { return sink().GetMaxShardCount(); }
   std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return sink().GetServerMonitor(); }
 

@@ -117,6 +117,29 @@ TEST_F(FileSinkTest, APathWithoutACommitLogGetsOneFromItsFiles) {
   EXPECT_THAT([&] { Claim("job", 8); }, ThrowsMessage<JobError>(HasSubstr("would repeat rows")));
 }
 
+TEST_F(FileSinkTest, RollingIgnoresRepublishedFilesAndOtherBranches) {
+  TableDefinition table = table_;
+  table.options["sink.rolling-policy.rollover-interval"] = {"1 s"};
+  OptionReader options(table);
+  const std::shared_ptr<const Sink> sink = CreateFileSinkOnStore(options, store_);
+  const auto publisher = sink->CreatePublisher({"job", 0, [] {}, {}, sink->Claim({.job_id = "job"}).id});
+  const auto publish = [&](uint64_t id) { publisher->Publish({id, {[id] { return fmt::format("{}\n", id); }}}); };
+  publish(1);
+  EXPECT_FALSE(sink->FinalizeOutput({.job_id = "job", .checkpoint_id = 1, .wall_time_ms = 5000}));
+  publish(2);
+  publish(3);
+  EXPECT_THAT(ReadRows(), testing::IsEmpty());
+  EXPECT_TRUE(sink->FinalizeOutput({.job_id = "job", .checkpoint_id = 2, .wall_time_ms = 6000}));
+  files_->LosePower();
+  publish(2);
+  EXPECT_FALSE(sink->FinalizeOutput({.job_id = "job", .history = {{{3, 0xb}}}, .checkpoint_id = 9, .is_last = true}));
+  EXPECT_THAT(ReadRows(), ElementsAre("1", "2"));
+  // The directory keeps rolling after the option is removed.
+  EXPECT_TRUE(sink_->FinalizeOutput({.job_id = "job", .checkpoint_id = 3}));
+  EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
+  EXPECT_EQ(store_->List("part-", "").size(), 2);
+}
+
 TEST_F(FileSinkTest, ClaimRefusesFilesOfAnotherJobButNotOfFlink) {
   Publish(0, 10, {"1\n"});
   CreateObject(*store_, "part-4005733d-a830-4323-8291-886661234567-0", "");

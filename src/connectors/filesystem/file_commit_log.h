@@ -16,6 +16,12 @@ struct FileCommit {
 
 std::optional<FileCommit> ReadLastFileCommit(ObjectStore& store);
 
+// Whether all output in `store` is of checkpoints in `history`.
+inline bool ContainsLastFileCommit(ObjectStore& store, const CheckpointHistory& history) {
+  const std::optional<FileCommit> commit = ReadLastFileCommit(store);
+  return !commit || history.ContainsCheckpoint(commit->checkpoint);
+}
+
 // Tries to append `checkpoint` after `last_commit`, and returns the log's last entry, which may be another writer's.
 FileCommit AppendFileCommit(ObjectStore& store, const std::optional<FileCommit>& last_commit,
                             CheckpointIdentity checkpoint);

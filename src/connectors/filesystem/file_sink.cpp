@@ -1,15 +1,17 @@
 #include "connectors/filesystem/file_sink.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
 #include <cstring>
 #include <utility>
 
 #include "connectors/filesystem/file_commit_log.h"
+#include "connectors/filesystem/file_publisher.h"
+#include "connectors/filesystem/file_rolling.h"
+#include "connectors/filesystem/sink_directory.h"
 #include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
 #include "store/sharded_store.h"
@@ -18,18 +20,10 @@
 namespace lockstep {
 namespace {
 
-// A file is built in memory, and ends with the first segment that takes it to this size. Changing it would change the
-// content of the file names that a restored job publishes again.
-constexpr size_t kTargetFileSize = size_t{8} << 20;
+using PayloadCallback = std::function<void(std::string_view payload)>;
+
 constexpr const char* kClaimKey = "_lockstep/job";
-constexpr const char* kDestinationIdKey = "_lockstep/id";
 constexpr const char* kCompletenessPrefix = "_lockstep/complete-";
-
-std::string GetJobPrefix(const std::string& job_id) { return fmt::format("part-{}-", job_id); }
-
-std::string GetCheckpointPrefix(const std::string& job_id, uint64_t checkpoint_id) {
-  return fmt::format("{}{:012}-", GetJobPrefix(job_id), checkpoint_id);
-}
 
 bool IsHidden(const std::string& key) {
   const std::string path = '/' + key;
@@ -48,104 +42,26 @@ std::optional<std::string> FindOtherWriter(ObjectStore& store, const std::string
 
 // Returns the last checkpoint with a file in a path that was written before sinks had a commit log.
 std::optional<CheckpointIdentity> FindUnloggedCheckpoint(ObjectStore& store, const std::string& job_id) {
-  const std::string prefix = GetJobPrefix(job_id);
-  const std::vector<ObjectInfo> files = store.List(prefix, "");
+  const std::vector<ObjectInfo> files = store.List(GetPartFilePrefix(job_id), "");
   if (files.empty()) return std::nullopt;
-  return CheckpointIdentity{.checkpoint_id = std::stoull(files.back().key.substr(prefix.size()))};
+  return CheckpointIdentity{.checkpoint_id = ParsePartFileCheckpointId(job_id, files.back().key)};
 }
-
-// A file's name and content depend only on the unit, so a repeated or stale publisher finds that its files exist.
-class FilePublisher final : public SinkPublisher {
- public:
-  FilePublisher(std::shared_ptr<ObjectStore> store, std::string description, std::string extension, std::string header,
-                PublisherOptions options)
-      : store_(std::move(store)),
-        description_(std::move(description)),
-        extension_(std::move(extension)),
-        header_(std::move(header)),
-        options_(std::move(options)) {}
-
-  void Publish(const OutputUnit& unit) override {
-    const std::string writer_suffix = unit.writer_index == 0 ? "" : fmt::format("_{}", unit.writer_index);
-    auto loader = unit.segment_loaders.begin();
-    for (int file_index = 0; loader != unit.segment_loaders.end(); ++file_index) {
-      std::vector<std::string> segments = {header_};
-      size_t file_size = 0;
-      for (; loader != unit.segment_loaders.end() && file_size < kTargetFileSize; ++loader) {
-        file_size += segments.emplace_back((*loader)()).size();
-      }
-      if (file_size == 0) return;
-      if (file_index == 0) RecordCheckpoint(unit.checkpoint_id);
-      CreateFile(fmt::format("{}{}-{}{}.{}", GetCheckpointPrefix(options_.job_id, unit.checkpoint_id),
-                             options_.shard_index, file_index, writer_suffix, extension_),
-                 segments);
-    }
-  }
-
- private:
-  // Returns once the commit log ends with the checkpoint or with a descendant of it.
-  void RecordCheckpoint(uint64_t checkpoint_id) {
-    std::optional<FileCommit> commit = ReadLastFileCommit(*store_);
-    if (!commit || !is_destination_confirmed_) ConfirmDestination();
-    while (true) {
-      if (commit && !options_.history.ContainsCheckpoint(commit->checkpoint)) {
-        options_.confirm_ownership();  // A stale attempt does not know the branches of its successors.
-        throw MakeDivergedHistoryError(description_, commit->checkpoint);
-      }
-      if (commit && commit->checkpoint.checkpoint_id >= checkpoint_id) return;
-      commit = AppendFileCommit(*store_, commit, options_.history.IdentifyCheckpoint(checkpoint_id));
-    }
-  }
-
-  void ConfirmDestination() {
-    if (options_.destination_id && store_->Read(kDestinationIdKey) != std::to_string(*options_.destination_id)) {
-      throw JobError(
-          "{} is not the directory that the leader claimed: on the node of shard {}, its file {} is missing or "
-          "differs. Give all nodes the same directory at that path, and resume the job",
-          description_, options_.shard_index, kDestinationIdKey);
-    }
-    is_destination_confirmed_ = true;
-  }
-
-  void CreateFile(const std::string& key, const std::vector<std::string>& segments) {
-    if (store_->Create(key, std::vector<std::string_view>(segments.begin(), segments.end()))) return;
-    // A consumer may have moved the file since.
-    if (const std::optional<std::string> content = store_->Read(key);
-        content && content != absl::StrJoin(segments, "")) {
-      throw JobError(
-          "{} already has the file {}, with other content than the checkpoint; move that file out of the path, and "
-          "resume the job",
-          description_, key);
-    }
-  }
-
-  std::shared_ptr<ObjectStore> store_;
-  std::string description_;
-  std::string extension_;
-  std::string header_;
-  PublisherOptions options_;
-  bool is_destination_confirmed_ = false;
-};
 
 class FileSink final : public Sink {
  public:
-  FileSink(OptionReader& options, std::shared_ptr<ObjectStore> store)
-      : table_name_(options.table().name),
-        description_(fmt::format("the path '{}' of sink `{}`", options.GetRequiredString("path"), table_name_)),
-        format_name_(options.GetRequiredString("format")),
-        format_(CreateFormat(format_name_, format_name_ + '.', options.table().physical_columns, options)),
-        store_(std::move(store)) {
-    for (const MetadataColumn& column : options.table().metadata_columns) {
-      if (column.is_virtual) continue;
-      throw PlanError(options.table().location, "a filesystem sink cannot write the metadata column `{}`", column.name);
-    }
-    // These only shape Flink's files. Here every checkpoint ends a file.
-    options.GetPrefixed("sink.rolling-policy.");
-    options.GetInteger("sink.parallelism", 1);
-  }
+  explicit FileSink(FileSinkOptions options)
+      : options_(std::make_shared<FileSinkOptions>(std::move(options))),
+        description_(options_->description),
+        store_(options_->store) {}
 
   std::unique_ptr<SinkEncoder> CreateEncoder() const override {
-    return std::make_unique<LineSinkEncoder>(format_->CreateFileEncoder());
+    auto encoder = std::make_unique<LineSinkEncoder>(options_->format->CreateFileEncoder());
+    if (!options_->is_partitioned()) return encoder;
+    return CreatePartitioningEncoder(options_->partitioning, std::move(encoder));
+  }
+
+  bool NeedsWatermarks() const override {
+    return options_->commit_policy && options_->commit_policy->extract_partition_time;
   }
 
   ClaimedDestination Claim(const SinkClaim& claim) const override {
@@ -159,18 +75,32 @@ class FileSink final : public Sink {
     if (commit && !claim.history.ContainsCheckpoint(commit->checkpoint)) {
       throw MakeDivergedHistoryError(description_, commit->checkpoint);
     }
-    const std::optional<std::string> id_text =
-        ReadOrCreateObject(*store_, kDestinationIdKey, std::to_string(claim.proposed_id));
-    uint64_t id = 0;
-    if (!absl::SimpleAtoi(id_text.value_or(""), &id)) {
-      throw JobError("{} has a malformed file {}", description_, kDestinationIdKey);
+    const bool has_rolling_policy = options_->rolling_policy.has_value();
+    const DirectoryIdentity directory = ReadOrCreateDirectoryIdentity(
+        *store_, {.id = claim.proposed_id, .rolls_files = has_rolling_policy && claim.is_new && !commit});
+    if (has_rolling_policy && !directory.rolls_files) {
+      spdlog::warn("{} was first written without rolling, so its rolling and compaction options have no effect",
+                   description_);
     }
-    return {.id = id, .has_rows = commit.has_value()};
+    return {.id = directory.id,
+            .has_rows = commit.has_value(),
+            .merged_format = directory.rolls_files ? options_->extension + options_->format->GetFileHeader() : ""};
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
-    return std::make_unique<FilePublisher>(store_, description_, format_name_, format_->GetFileHeader(),
-                                           std::move(options));
+    return CreateFilePublisher(options_, std::move(options));
+  }
+
+  bool FinalizeOutput(const PublishedOutput& output) const override {
+    const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
+    if (!directory) throw MakeMissingClaimError(fmt::format("{} or its file {}", description_, kDirectoryIdentityKey));
+    std::vector<DuePartition> due_partitions;
+    if (options_->commit_policy) due_partitions = FindDuePartitions(*store_, *options_->commit_policy, output);
+    if (!due_partitions.empty() && !ContainsLastFileCommit(*store_, output.history)) return false;
+    if (directory->rolls_files && !RollFiles(*options_, output, output.is_last || !due_partitions.empty()))
+      return false;
+    for (const DuePartition& partition : due_partitions) CommitPartition(*store_, *options_->commit_policy, partition);
+    return true;
   }
 
   // Objects are immutable, so each marker has a new name, and the greatest name is the current one. The number in it
@@ -198,17 +128,35 @@ class FileSink final : public Sink {
     for (const ObjectInfo& file : store_->List("", "")) {
       if (IsHidden(file.key)) continue;
       const std::optional<std::string> content = store_->Read(file.key);
-      if (!content) throw JobError("the file {} of sink `{}` has disappeared", file.key, table_name_);
-      ReadStaged(std::string_view(*content).substr(std::min(format_->GetFileHeader().size(), content->size())),
-                 consume);
+      if (!content) throw JobError("the file {} in {} has disappeared", file.key, description_);
+      const size_t header_size = std::min(options_->format->GetFileHeader().size(), content->size());
+      ReadPartition(options_->is_partitioned() ? GetKeyDirectory(file.key) : "",
+                    std::string_view(*content).substr(header_size), consume);
     }
   }
 
-  void ReadStaged(std::string_view staged_bytes,
-                  const std::function<void(std::string_view payload)>& consume) const override {
-    const std::string header = format_->GetFileHeader();
+  void ReadStaged(std::string_view staged_bytes, const PayloadCallback& consume) const override {
+    ForEachStagedPartition(
+        staged_bytes, options_->is_partitioned(),
+        [&](std::string_view directory, std::string_view bytes) { ReadPartition(directory, bytes, consume); });
+  }
+
+ private:
+  struct MarkerFiles {
+    std::vector<ObjectInfo> files;
+    int64_t watermark = kMinWatermark;  // Of the last file.
+  };
+
+  // A payload starts with its directory, so that equal lines in different partitions are different rows.
+  void ReadPartition(std::string_view directory, std::string_view bytes, const PayloadCallback& consume) const {
+    if (directory.empty()) return SplitRecords(bytes, consume);
+    SplitRecords(bytes, [&](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); });
+  }
+
+  void SplitRecords(std::string_view staged_bytes, const PayloadCallback& consume) const {
+    const std::string header = options_->format->GetFileHeader();
     if (header.empty()) return ForEachStagedLine(staged_bytes, consume);
-    const std::unique_ptr<RecordSplitter> splitter = format_->CreateSplitter();
+    const std::unique_ptr<RecordSplitter> splitter = options_->format->CreateSplitter();
     splitter->ReadHeader(header, false);
     const std::string padded_bytes = std::string(staged_bytes) + std::string(Record::kPadding, '\0');
     for (std::string_view rest(padded_bytes.data(), staged_bytes.size()); !rest.empty();) {
@@ -218,12 +166,6 @@ class FileSink final : public Sink {
       for (const Record& record : records) consume(record.payload);
     }
   }
-
- private:
-  struct MarkerFiles {
-    std::vector<ObjectInfo> files;
-    int64_t watermark = kMinWatermark;  // Of the last file.
-  };
 
   void ClaimOwnership(const SinkClaim& claim) const {
     std::optional<std::string> owner = store_->Read(kClaimKey);
@@ -251,11 +193,9 @@ class FileSink final : public Sink {
     }
   }
 
-  std::string table_name_;
-  std::string description_;
-  std::string format_name_;
-  std::shared_ptr<const Format> format_;
-  std::shared_ptr<ObjectStore> store_;
+  const std::shared_ptr<const FileSinkOptions> options_;
+  const std::string& description_;
+  const std::shared_ptr<ObjectStore>& store_;
 };
 
 }  // namespace
@@ -274,7 +214,7 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
 }
 
 std::shared_ptr<const Sink> CreateFileSinkOnStore(OptionReader& options, std::shared_ptr<ObjectStore> store) {
-  return std::make_shared<FileSink>(options, std::move(store));
+  return std::make_shared<FileSink>(ReadFileSinkOptions(options, std::move(store)));
 }
 
 }  // namespace lockstep

@@ -27,6 +27,7 @@ class PublishingWriter final : public OutputWriter {
   void Finish(int64_t watermark) override {
     const std::lock_guard lock(mutex_);
     PublishPendingBytes();
+    sink_.FinalizeOutput({.job_id = job_id_, .checkpoint_id = unit_count_, .watermark = watermark, .is_last = true});
     sink_.PublishCompleteness({job_id_, unit_count_, watermark});
   }
 

@@ -39,12 +39,18 @@ bool DataflowGraph::ReachesExchange(StreamId stream) const {
   });
 }
 
-bool DataflowGraph::HasOperators(int pipeline_index) const {
+bool DataflowGraph::NeedsCuts(int pipeline_index) const {
+  const auto is_pipeline_source = [&](int producer_index) {
+    const auto* source = std::get_if<SourceStep>(&plan_->nodes[producer_index].step);
+    return source != nullptr && source->pipeline_index == pipeline_index;
+  };
+  const std::vector<Query>& queries = plan_->logical_plan.queries;
+  for (int query_index = 0; query_index < std::ssize(queries); ++query_index) {
+    const Sink& sink = *plan_->connectors.sinks.at(queries[query_index].sink->table_index);
+    if (sink.NeedsWatermarks() && std::ranges::any_of(GetQueryProducers(query_index), is_pipeline_source)) return true;
+  }
   return std::ranges::any_of(operator_indexes_, [&](int operator_index) {
-    return std::ranges::any_of(layouts_[operator_index].producer_indexes, [&](int producer_index) {
-      const auto* source = std::get_if<SourceStep>(&plan_->nodes[producer_index].step);
-      return source != nullptr && source->pipeline_index == pipeline_index;
-    });
+    return std::ranges::any_of(layouts_[operator_index].producer_indexes, is_pipeline_source);
   });
 }
 

@@ -57,7 +57,7 @@ class DataflowGraph {
   std::span<const Consumer> GetConsumers(StreamId stream) const;
   bool IsConsumed(StreamId stream) const { return !GetConsumers(stream).empty(); }
   bool ReachesExchange(StreamId stream) const;  // Whether its rows go to an operator that is not local.
-  bool HasOperators(int pipeline_index) const;
+  bool NeedsCuts(int pipeline_index) const;     // Whether it feeds an operator, or a sink that needs watermarks.
 
  private:
   void ConnectNodes();

@@ -43,7 +43,7 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
                              int node_index, const std::vector<PartitionState>& restored_partitions, Limits limits,
                              TaskScheduler& scheduler, Environment& environment)
     : pipeline_index_(pipeline_index),
-      has_cuts_(graph.HasOperators(pipeline_index)),
+      has_cuts_(graph.NeedsCuts(pipeline_index)),
       is_append_order_(has_cuts_ && graph.plan().pipelines[pipeline_index].is_append_order),
       limits_(limits),
       scheduler_(scheduler) {

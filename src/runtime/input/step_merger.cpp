@@ -40,7 +40,7 @@ std::vector<StepMerger> StepMerger::CreateAll(const DataflowGraph& graph,
   for (const int source_index : graph.source_indexes()) {
     const int pipeline_index = graph.GetStep<SourceStep>(source_index).pipeline_index;
     const Pipeline& pipeline = graph.plan().pipelines[pipeline_index];
-    if (!pipeline.is_append_order || !graph.HasOperators(pipeline_index)) continue;
+    if (!pipeline.is_append_order || !graph.NeedsCuts(pipeline_index)) continue;
     const auto [entry, is_new] = indexes_by_group.try_emplace(pipeline.group_id, mergers.size());
     if (is_new) mergers.emplace_back().is_first_node_ = node_index == 0;
     mergers[entry->second].AddSource(graph, source_index, restored_partitions);

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "plan/partition_keys.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/upsert_sink.h"
 
@@ -163,8 +164,13 @@ CreateTableStatement ApplyLikeClause(CreateTableStatement statement, const Creat
   if (!base.primary_key.empty() && inherits("CONSTRAINTS", !statement.primary_key.empty(), "the primary key")) {
     statement.primary_key = base.primary_key;
   }
+  const std::string partition_key = GetPartitionKeyOption(0);
+  const bool inherits_partitions = base.options.contains(partition_key) &&
+                                   inherits("PARTITIONS", statement.options.contains(partition_key), "PARTITIONED BY");
   for (const auto& [key, option] : base.options) {
-    if (inherits("OPTIONS", statement.options.contains(key), fmt::format("option '{}'", key)))
+    if (key.starts_with(kPartitionKeyPrefix)
+            ? inherits_partitions
+            : inherits("OPTIONS", statement.options.contains(key), fmt::format("option '{}'", key)))
       statement.options[key] = option;
   }
   return statement;

@@ -1,3 +1,4 @@
+#include "plan/partition_keys.h"
 #include "sql/parser/parser.h"
 #include "sql/plan_limits.h"
 
@@ -110,8 +111,15 @@ CreateTableStatement ParseCreateTable(TokenCursor& cursor, SyntaxName name, Crea
   }
   if (cursor.Accept("COMMENT")) cursor.ExpectString("a comment");
   cursor.RefuseAt("DISTRIBUTED", "no connector has buckets");
-  cursor.RefuseAt("PARTITIONED BY", "the filesystem connector does not map directories to columns");
-  if (cursor.Accept("WITH")) table.options = ParseOptions(cursor);
+  if (cursor.Accept("PARTITIONED BY")) {
+    cursor.Expect("(");
+    do {
+      const SyntaxName column = cursor.ExpectName("a partition column");
+      table.options.emplace(GetPartitionKeyOption(table.options.size()), TableOption{column.text, column.location});
+    } while (cursor.Accept(","));
+    cursor.Expect(")");
+  }
+  if (cursor.Accept("WITH")) table.options.merge(ParseOptions(cursor));
   if (cursor.Accept("LIKE")) {
     table.like = ParseLikeClause(cursor);
   } else if (table.columns.empty() && cursor.Accept("AS")) {

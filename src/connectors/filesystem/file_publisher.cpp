@@ -1,0 +1,95 @@
+#include "connectors/filesystem/file_publisher.h"
+
+#include <map>
+
+#include "connectors/filesystem/file_commit_log.h"
+#include "connectors/filesystem/file_rolling.h"
+#include "connectors/filesystem/sink_directory.h"
+#include "connectors/sink_errors.h"
+
+namespace lockstep {
+namespace {
+
+// A file is built in memory, and ends with the first segment that takes it to this size. Changing it would change the
+// content of the file names that a restored job publishes again.
+constexpr size_t kTargetFileSize = size_t{8} << 20;
+
+class FilePublisher final : public SinkPublisher {
+ public:
+  FilePublisher(std::shared_ptr<const FileSinkOptions> sink_options, PublisherOptions options)
+      : sink_(std::move(sink_options)), store_(*sink_->store), options_(std::move(options)) {}
+
+  void Publish(const OutputUnit& unit) override {
+    const std::string writer_suffix = unit.writer_index == 0 ? "" : fmt::format("_{}", unit.writer_index);
+    auto loader = unit.segment_loaders.begin();
+    for (int file_index = 0; loader != unit.segment_loaders.end(); ++file_index) {
+      std::vector<std::string> segments;
+      size_t file_size = 0;
+      for (; loader != unit.segment_loaders.end() && file_size < kTargetFileSize; ++loader) {
+        file_size += segments.emplace_back((*loader)()).size();
+      }
+      if (file_size == 0) return;
+      if (file_index == 0) RecordCheckpoint(unit.checkpoint_id);
+      CreateFiles(unit.checkpoint_id,
+                  fmt::format("{}{}-{}{}.{}", GetPartFilePrefix(options_.job_id, unit.checkpoint_id),
+                              options_.shard_index, file_index, writer_suffix, sink_->extension),
+                  segments);
+    }
+  }
+
+ private:
+  // Returns once the commit log ends with the checkpoint or with a descendant of it.
+  void RecordCheckpoint(uint64_t checkpoint_id) {
+    std::optional<FileCommit> commit = ReadLastFileCommit(store_);
+    if (!commit || !directory_) ConfirmDestination();
+    while (true) {
+      if (commit && !options_.history.ContainsCheckpoint(commit->checkpoint)) {
+        options_.confirm_ownership();  // A stale attempt does not know the branches of its successors.
+        throw MakeDivergedHistoryError(sink_->description, commit->checkpoint);
+      }
+      if (commit && commit->checkpoint.checkpoint_id >= checkpoint_id) return;
+      commit = AppendFileCommit(store_, commit, options_.history.IdentifyCheckpoint(checkpoint_id));
+    }
+  }
+
+  void ConfirmDestination() {
+    // A command that publishes outside a job has no leader to roll its files.
+    directory_ = options_.destination_id ? ReadDirectoryIdentity(store_) : DirectoryIdentity{};
+    if (directory_ && directory_->id == options_.destination_id.value_or(0)) return;
+    directory_.reset();
+    throw JobError(
+        "{} is not the directory that the leader claimed: on the node of shard {}, its file {} is missing or differs. "
+        "Give all nodes the same directory at that path, and resume the job",
+        sink_->description, options_.shard_index, kDirectoryIdentityKey);
+  }
+
+  // Creates the file `name` in each partition that has rows in `segments`.
+  void CreateFiles(uint64_t checkpoint_id, const std::string& name, const std::vector<std::string>& segments) {
+    const std::string header = directory_->rolls_files ? "" : sink_->format->GetFileHeader();
+    std::map<std::string, std::vector<std::string_view>> contents;  // By partition directory.
+    for (const std::string& segment : segments) {
+      ForEachStagedPartition(segment, sink_->is_partitioned(), [&](std::string_view directory, std::string_view bytes) {
+        contents.try_emplace(std::string(directory), 1, header).first->second.push_back(bytes);
+      });
+    }
+    for (const auto& [directory, parts] : contents) {
+      if (sink_->commit_policy) MarkPartitionOpen(store_, directory, checkpoint_id);
+      const std::string key = fmt::format("{}{}{}", directory_->rolls_files ? kPendingFilePrefix : "", directory, name);
+      CreateOrCompareFile(store_, sink_->description, key, parts);
+    }
+  }
+
+  const std::shared_ptr<const FileSinkOptions> sink_;
+  ObjectStore& store_;
+  const PublisherOptions options_;
+  std::optional<DirectoryIdentity> directory_;  // Set once it is confirmed.
+};
+
+}  // namespace
+
+std::unique_ptr<SinkPublisher> CreateFilePublisher(std::shared_ptr<const FileSinkOptions> sink_options,
+                                                   PublisherOptions options) {
+  return std::make_unique<FilePublisher>(std::move(sink_options), std::move(options));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "connectors/filesystem/file_sink_options.h"
+
+namespace lockstep {
+
+// A file's name and content depend only on the unit, so a repeated or stale publisher finds that its files exist.
+std::unique_ptr<SinkPublisher> CreateFilePublisher(std::shared_ptr<const FileSinkOptions> sink_options,
+                                                   PublisherOptions options);
+
+}  // namespace lockstep

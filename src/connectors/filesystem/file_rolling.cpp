@@ -1,0 +1,148 @@
+#include "connectors/filesystem/file_rolling.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <sys/mman.h>
+
+#include <cstdio>
+#include <system_error>
+
+#include "connectors/filesystem/file_commit_log.h"
+#include "connectors/filesystem/numbered_log.h"
+#include "connectors/filesystem/sink_directory.h"
+
+namespace lockstep {
+namespace {
+
+struct RollState {
+  uint64_t checkpoint_id = 0;    // The pending files up to this checkpoint are in `files` or in earlier rolls.
+  int64_t pending_since_ms = 0;  // When a later pending file was first seen, or 0.
+  // The input keys of each file that may not exist yet. They are C-escaped, since a partition need not be UTF-8.
+  std::vector<std::vector<std::string>> files;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RollState, checkpoint_id, pending_since_ms, files)
+
+class FileRoller {
+ public:
+  FileRoller(const FileSinkOptions& options, const PublishedOutput& output)
+      : options_(options),
+        policy_(options.rolling_policy.value_or(RollingPolicy{})),
+        output_(output),
+        store_(*options.store),
+        log_(store_, "_lockstep/roll-") {}
+
+  bool Run(bool is_forced) {
+    if (const std::optional<NumberedEntry> entry = log_.ReadLastEntry()) AdoptEntry(*entry);
+    while (true) {
+      if (!state_.files.empty()) {
+        for (size_t index = 0; index < state_.files.size(); ++index) CreateRolledFile(index);
+        AdoptEntry(log_.AppendEntry(sequence_, RollState{.checkpoint_id = state_.checkpoint_id}));
+        continue;
+      }
+      const std::vector<ObjectInfo> pending_files = CollectPendingFiles();
+      if (pending_files.empty()) return true;  // A pending file is deleted only after its rows are visible.
+      // This follows the listing, so that no listed file is of another copy of the job.
+      if (!ContainsLastFileCommit(store_, output_.history)) return false;
+      const auto [roll, has_full_file] = PlanRoll(pending_files);
+      const int64_t age_ms = state_.pending_since_ms == 0 ? 0 : output_.wall_time_ms - state_.pending_since_ms;
+      if (is_forced || has_full_file || age_ms >= policy_.rollover_interval_ms) {
+        AdoptEntry(log_.AppendEntry(sequence_, roll));
+        continue;
+      }
+      if (state_.pending_since_ms == 0)
+        log_.AppendEntry(sequence_, RollState{state_.checkpoint_id, output_.wall_time_ms});
+      return false;
+    }
+  }
+
+ private:
+  void AdoptEntry(const NumberedEntry& entry) {
+    sequence_ = entry.sequence;
+    state_ = entry.value.get<RollState>();
+  }
+
+  // Deletes the pending files that have been rolled, and returns those that can be rolled now.
+  std::vector<ObjectInfo> CollectPendingFiles() const {
+    std::vector<ObjectInfo> files;
+    for (ObjectInfo& file : store_.List(std::string(kPendingFilePrefix), "")) {
+      const uint64_t checkpoint_id = ParsePartFileCheckpointId(output_.job_id, file.key);
+      if (checkpoint_id <= state_.checkpoint_id) {
+        store_.Delete(file.key);
+      } else if (checkpoint_id <= output_.checkpoint_id) {
+        files.push_back(std::move(file));
+      }
+    }
+    return files;
+  }
+
+  // Also returns whether some file reaches the policy's size.
+  std::pair<RollState, bool> PlanRoll(const std::vector<ObjectInfo>& pending_files) const {
+    RollState roll;
+    bool has_full_file = false;
+    std::string directory;
+    uint64_t file_size = 0;
+    for (const ObjectInfo& file : pending_files) {
+      if (GetKeyDirectory(file.key) != directory || file_size >= policy_.file_size) {
+        roll.files.emplace_back();
+        directory = GetKeyDirectory(file.key);
+        file_size = 0;
+      }
+      roll.files.back().push_back(absl::CEscape(file.key));
+      roll.checkpoint_id = std::max(roll.checkpoint_id, ParsePartFileCheckpointId(output_.job_id, file.key));
+      file_size += file.size;
+      has_full_file |= file_size >= policy_.file_size;
+    }
+    return {std::move(roll), has_full_file};
+  }
+
+  // The content is assembled in a temporary file, so that the kernel can evict it.
+  void CreateRolledFile(size_t file_index) const {
+    const std::unique_ptr<std::FILE, decltype(&std::fclose)> spool(std::tmpfile(), std::fclose);
+    CheckSpool(spool != nullptr);
+    std::string input_key;
+    size_t size = 0;
+    for (const std::string& escaped_key : state_.files[file_index]) {
+      LOCKSTEP_CHECK(absl::CUnescape(escaped_key, &input_key), "roll {} has the input {}", sequence_, escaped_key);
+      const std::optional<std::string> content = store_.Read(input_key);
+      if (!content) {
+        if (log_.ReadLastEntry().value().sequence > sequence_) return;  // Another leader has finished the roll.
+        throw JobError("{} has lost the file {}, whose rows are not in a visible file yet", options_.description,
+                       input_key);
+      }
+      CheckSpool(std::fwrite(content->data(), 1, content->size(), spool.get()) == content->size());
+      size += content->size();
+    }
+    CheckSpool(std::fflush(spool.get()) == 0);
+    void* const mapping = mmap(nullptr, size, PROT_READ, MAP_SHARED, fileno(spool.get()), 0);
+    CheckSpool(mapping != MAP_FAILED);
+    const absl::Cleanup unmap = [&] { munmap(mapping, size); };
+    const std::string header = options_.format->GetFileHeader();
+    const std::string_view parts[] = {header, {static_cast<const char*>(mapping), size}};
+    const std::string key =
+        fmt::format("{}{}0-{}.{}", GetKeyDirectory(input_key).substr(kPendingFilePrefix.size()),
+                    GetPartFilePrefix(output_.job_id, state_.checkpoint_id), file_index, options_.extension);
+    CreateOrCompareFile(store_, options_.description, key, parts);
+  }
+
+  void CheckSpool(bool is_successful) const {
+    if (is_successful) return;
+    throw JobError("cannot use a temporary file for {}: {}", options_.description,
+                   std::generic_category().message(errno));
+  }
+
+  const FileSinkOptions& options_;
+  const RollingPolicy policy_;
+  const PublishedOutput& output_;
+  ObjectStore& store_;
+  const NumberedLog log_;
+  uint64_t sequence_ = 0;
+  RollState state_;
+};
+
+}  // namespace
+
+bool RollFiles(const FileSinkOptions& options, const PublishedOutput& output, bool is_forced) {
+  return FileRoller(options, output).Run(is_forced);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "connectors/filesystem/file_sink_options.h"
+
+namespace lockstep {
+
+// In a directory that rolls files, publishers put this before the keys of their files.
+inline constexpr std::string_view kPendingFilePrefix = "_pending/";
+
+// Concatenates the pending files up to the checkpoint of `output` into large visible files, if the rolling policy or
+// `is_forced` says so. Returns whether none of them remains pending. Blocks.
+//
+// Each roll is first recorded in a log, with its input files. So any number of leaders, current or stale, create the
+// same files, and a pending file that a recovery publishes again is known to be obsolete.
+bool RollFiles(const FileSinkOptions& options, const PublishedOutput& output, bool is_forced);
+
+}  // namespace lockstep

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "connectors/filesystem/file_partitioning.h"
+#include "connectors/filesystem/partition_commit.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+
+struct RollingPolicy {
+  uint64_t file_size = uint64_t{128} << 20;
+  int64_t rollover_interval_ms = 0;
+};
+
+struct FileSinkOptions {
+  std::shared_ptr<ObjectStore> store;
+  std::string description;  // For messages: the path and the table.
+  std::string extension;
+  FilePartitioning partitioning;
+  std::shared_ptr<const Format> format;
+  std::optional<RollingPolicy> rolling_policy;
+  std::optional<PartitionCommitPolicy> commit_policy;
+
+  bool is_partitioned() const { return !partitioning.key_columns.empty(); }
+};
+
+// Throws PlanError. Performs no I/O.
+FileSinkOptions ReadFileSinkOptions(OptionReader& options, std::shared_ptr<ObjectStore> store);
+
+}  // namespace lockstep

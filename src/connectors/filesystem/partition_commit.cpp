@@ -1,0 +1,109 @@
+#include "connectors/filesystem/partition_commit.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <map>
+
+#include "connectors/filesystem/file_partitioning.h"
+#include "connectors/filesystem/sink_directory.h"
+#include "expression/row_evaluator.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::string_view kOpenPartitionPrefix = "_lockstep/open/";
+constexpr std::string_view kOpenTimeName = "time";
+
+class PartitionTimeExtractor {
+ public:
+  explicit PartitionTimeExtractor(OptionReader& options)
+      : pattern_(options.FindString("partition.time-extractor.timestamp-pattern")),
+        time_zone_(TimeZone::Load(options.FindString("sink.partition-commit.watermark-time-zone").value_or("UTC"))) {
+    options.GetChoice("partition.time-extractor.kind", {"default"});
+    const std::optional<std::string> formatter = options.FindString("partition.time-extractor.timestamp-formatter");
+    const ExpressionPtr text = MakeColumnReference(0, {TypeKind::kString});
+    parser_ = formatter ? MakeCall("TO_TIMESTAMP", {text, MakeLiteral({*formatter}, {TypeKind::kString})})
+                        : MakeCast(text, {TypeKind::kTimestamp, 3}, {}, true);
+  }
+
+  std::optional<int64_t> operator()(const std::string& directory) const {
+    std::vector<std::pair<std::string, std::string>> columns = ParsePartitionDirectory(directory);
+    for (auto& [name, value] : columns) name.insert(0, "$");
+    const std::string text = pattern_ ? absl::StrReplaceAll(*pattern_, columns) : columns.front().second;
+    const Value time = CompileRowEvaluator(parser_)(Row{Value{text}});
+    return time.IsNull() ? std::nullopt : std::optional(time_zone_.ToInstant(time.Get<Timestamp>().millis));
+  }
+
+ private:
+  std::optional<std::string> pattern_;
+  TimeZone time_zone_;
+  ExpressionPtr parser_;
+};
+
+std::string GetOpenTimeKey(const std::string& directory) {
+  return fmt::format("{}{}{}", kOpenPartitionPrefix, directory, kOpenTimeName);
+}
+
+bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, const PublishedOutput& output,
+                    const std::string& directory) {
+  if (output.watermark == kMaxWatermark) return true;
+  if (policy.extract_partition_time) {
+    const std::optional<int64_t> time = policy.extract_partition_time(directory);
+    return time && output.watermark > Int128{*time} + policy.delay_ms;
+  }
+  if (policy.delay_ms == 0) return true;
+  const auto open_time = ReadOrCreateObject(store, GetOpenTimeKey(directory), std::to_string(output.wall_time_ms));
+  return open_time && output.wall_time_ms - std::stoll(*open_time) > policy.delay_ms;
+}
+
+}  // namespace
+
+std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& options) {
+  const std::string name_key = "sink.partition-commit.success-file.name";
+  PartitionCommitPolicy policy{.success_file_name = options.FindString(name_key).value_or("_SUCCESS"),
+                               .delay_ms = options.GetDurationMs("sink.partition-commit.delay", 0),
+                               .extract_partition_time = PartitionTimeExtractor(options)};
+  if (policy.success_file_name.find_first_not_of('.') == std::string::npos ||
+      policy.success_file_name.find('/') != std::string::npos) {
+    options.RefuseOption(name_key, "expected a file name");
+  }
+  if (options.GetChoice("sink.partition-commit.trigger", {"process-time", "partition-time"}) == "process-time") {
+    policy.extract_partition_time = nullptr;
+  }
+  if (!options.FindString("sink.partition-commit.policy.kind")) return std::nullopt;
+  options.GetChoice("sink.partition-commit.policy.kind", {"success-file"});
+  return policy;
+}
+
+void MarkPartitionOpen(ObjectStore& store, const std::string& directory, uint64_t checkpoint_id) {
+  CreateObject(store, fmt::format("{}{}{:012}", kOpenPartitionPrefix, directory, checkpoint_id), "");
+}
+
+std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicy& policy,
+                                            const PublishedOutput& output) {
+  std::map<std::string, std::vector<std::string>> mark_keys;  // By directory.
+  for (const ObjectInfo& mark : store.List(std::string(kOpenPartitionPrefix), "")) {
+    const std::string parent = GetKeyDirectory(mark.key);
+    const std::string name = mark.key.substr(parent.size());
+    if (name == kOpenTimeName || std::stoull(name) > output.checkpoint_id) continue;
+    mark_keys[parent.substr(kOpenPartitionPrefix.size())].push_back(mark.key);
+  }
+  std::vector<DuePartition> partitions;
+  for (auto& [directory, keys] : mark_keys) {
+    if (IsPartitionDue(store, policy, output, directory)) {
+      keys.insert(keys.begin(), GetOpenTimeKey(directory));
+      partitions.push_back({directory, std::move(keys)});
+    } else {
+      for (size_t index = 0; index + 1 < keys.size(); ++index) store.Delete(keys[index]);  // One mark is enough.
+    }
+  }
+  return partitions;
+}
+
+void CommitPartition(ObjectStore& store, const PartitionCommitPolicy& policy, const DuePartition& partition) {
+  CreateObject(store, partition.directory + policy.success_file_name, "");
+  for (const std::string& key : partition.mark_keys) store.Delete(key);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "connectors/sink.h"
+#include "plan/option_reader.h"
+#include "store/object_store.h"
+
+// Success files. A publisher marks a partition as open before it writes there. The leader writes the success file of
+// an open partition once that is due, and deletes the marks. Functions that take a store block.
+namespace lockstep {
+
+struct PartitionCommitPolicy {
+  std::string success_file_name;
+  int64_t delay_ms = 0;
+  // Returns the instant of a partition's directory, if it has one. Empty for the trigger 'process-time'.
+  std::function<std::optional<int64_t>(const std::string& directory)> extract_partition_time;
+};
+
+// Returns nothing unless the table asks for success files. Throws PlanError.
+std::optional<PartitionCommitPolicy> ReadPartitionCommitPolicy(OptionReader& options);
+
+void MarkPartitionOpen(ObjectStore& store, const std::string& directory, uint64_t checkpoint_id);
+
+struct DuePartition {
+  std::string directory;
+  std::vector<std::string> mark_keys;
+};
+
+std::vector<DuePartition> FindDuePartitions(ObjectStore& store, const PartitionCommitPolicy& policy,
+                                            const PublishedOutput& output);
+
+// The partition's rows up to the checkpoint for which it is due must be visible.
+void CommitPartition(ObjectStore& store, const PartitionCommitPolicy& policy, const DuePartition& partition);
+
+}  // namespace lockstep
