@@ -50,7 +50,7 @@ bool HasLiteralCredential(std::string_view key, re2::StringPiece value) {
 }
 
 [[noreturn]] void RefuseSecret(std::string_view sql, const char* position, std::string_view subject) {
-  const std::string_view prefix(sql.data(), position);
+  const std::string_view prefix = sql.substr(0, position - sql.data());
   const std::string_view line = prefix.substr(prefix.rfind('\n') + 1);
   const SqlLocation location{
       static_cast<int>(std::ranges::count(prefix, '\n')) + 1,

@@ -1,5 +1,6 @@
 """Short seeded runs of the differential fuzzers."""
 
+import os
 import subprocess
 import sys
 
@@ -34,3 +35,20 @@ def test_simulated_cluster_matches_the_reference(tmp_path):
 def test_reference_matches_flink(tmp_path):
     counts = run_fuzzer("flink", 12, 1, tmp_path)
     assert counts["jobs that emit rows"] >= 9
+
+
+@pytest.mark.usefixtures("require_micromamba")
+def test_life_cycles_lose_and_repeat_no_row(tmp_path):
+    command = [
+        sys.executable,
+        "-m",
+        "tools.lifecycle_fuzz",
+        "--sequences=24",
+        "--workers=6",
+        f"--failure-directory={tmp_path}",
+    ]
+    environment = os.environ | {"PYTHONPATH": "tools/servers"}
+    result = subprocess.run(command, cwd=PROJECT_ROOT, env=environment, capture_output=True, text=True, timeout=1200)
+    assert result.returncode == 0, result.stdout + result.stderr
+    for count_name in ("edit accepted: logic", "edit refused", "restore accepted", "restore refused", "rows checked"):
+        assert count_name in result.stdout

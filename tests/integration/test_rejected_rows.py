@@ -22,6 +22,10 @@ def write_copy_job(directory, source, sink):
     return write_job(directory, source, sink, COLUMNS, f"{COLUMNS} METADATA FROM 'timestamp'")
 
 
+def list_parts(directory):
+    return list(directory.glob(".lockstep/parts/*/[0-9]*"))
+
+
 def get_skip_option(log):
     return {"sink.skip.rows": re.search(r"add '(\w+)' to the option 'sink.skip.rows'", log)[1]}
 
@@ -77,3 +81,15 @@ def test_a_compacted_topic_requires_a_key_before_the_job_starts(kafka, driver, t
     assert "is compacted" in run_job(write_copy_job(tmp_path, source, sink), FAILED_STATUS).stderr
     run_job(write_copy_job(tmp_path, source, sink | {"key.format": "json", "key.fields": "id"}))
     assert consume_ids(driver, output_topic) == [0]
+
+
+def test_a_failed_attempt_leaves_no_parts(kafka, driver, tmp_path):
+    """Neither attempt saves a checkpoint: the first is killed, and the second fails."""
+    topic, output_topic = create_topic(driver), create_topic(driver)
+    driver.produce(topic, [make_message(id_, "x" * 500_000) for id_ in range(20)])
+    write_copy_job(tmp_path, get_table_options(kafka, topic), get_table_options(kafka, output_topic))
+    with RunningJob(tmp_path, "--checkpoint-interval", "600s", "--memory-limit", "128MiB") as job:
+        job.wait_until(lambda: list_parts(tmp_path), "a part")
+    driver.change_topic_settings(output_topic, {"max.message.bytes": 5000})
+    assert "max.message.bytes" in run_job(tmp_path, FAILED_STATUS).stderr
+    assert list_parts(tmp_path) == []

@@ -101,6 +101,7 @@ def test_a_success_file_marks_a_whole_partition_through_kills(kafka, driver, tmp
                 time.sleep(generator.uniform(0, 0.3))
                 check_committed_hours()
     with RunningJob(tmp_path) as job:
+        job.wait_for_checkpoints(1)
         job.wait_until(lambda: check_committed_hours() == [0, 1, 2], "3 success files")
         job.stop()
     assert check_committed_hours() == [0, 1, 2]

@@ -1,0 +1,1 @@
+"""A seeded fuzzer of edits, restores and incidents, on real Kafka and file sinks."""

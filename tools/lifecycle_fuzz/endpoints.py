@@ -1,0 +1,67 @@
+"""Writes a sequence's input and reads its destinations, with Kafka's Java clients."""
+
+import csv
+import datetime
+import json
+import math
+from pathlib import Path
+
+from kafka_driver import KafkaDriver, Message
+
+from .checker import PARTITION_COUNT, Event, Row, Snapshot, ViolationError
+from .job import Destination
+
+START_TIME = datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC)
+MAX_MESSAGE_BYTES = 20_000
+
+
+def encode_event(id_: int, event: Event) -> Message:
+    event_time = (START_TIME + datetime.timedelta(seconds=id_)).strftime("%Y-%m-%d %H:%M:%S")
+    # Hexadecimal digits of a power do not compress below the limit.
+    padding = f"{3 ** (6 * MAX_MESSAGE_BYTES):x}" if event.is_oversized else ""
+    fields = {"id": id_, "amount": event.amount, "padding": padding, "event_time": event_time}
+    return Message(json.dumps(fields), id_ % PARTITION_COUNT)
+
+
+def parse_row(line: str, directory_name: str = "") -> Row:
+    def parse_second(text: str) -> int:
+        return int((datetime.datetime.fromisoformat(f"{text}Z") - START_TIME).total_seconds())
+
+    fields = list(json.loads(line).values()) if line.startswith("{") else next(csv.reader([line]))
+    if directory_name.startswith("version="):
+        fields.insert(0, directory_name.removeprefix("version="))
+    return Row(int(fields[0]), int(fields[1]), parse_second(fields[2]), parse_second(fields[3]), int(fields[4]))
+
+
+def parse_marker(text: str) -> float:
+    return float(json.loads(text)["watermark"]) / 1000 - START_TIME.timestamp()
+
+
+def read_directory(directory: Path) -> Snapshot:
+    marker_path = max(directory.glob("_lockstep/complete-*"), default=None)
+    try:
+        complete_second = parse_marker(marker_path.read_text()) if marker_path else -math.inf
+    except FileNotFoundError:  # A later marker has replaced it.
+        return read_directory(directory)
+    paths = directory.glob("version=*/part-*" if any(directory.glob("version=*")) else "part-*")
+    return Snapshot(
+        complete_second, [parse_row(line, path.parent.name) for path in paths for line in path.read_text().splitlines()]
+    )
+
+
+def read_topic(driver: KafkaDriver, topic: str) -> Snapshot:
+    complete_seconds: dict[str, float] = {}
+    for message in driver.consume(f"_lockstep.{topic}"):
+        if message.key and message.value and message.key.startswith("complete/"):
+            second = parse_marker(message.value)
+            if second < complete_seconds.get(message.key, second):
+                raise ViolationError("marker moved backward", f"{message.key} at offset {message.offset}")
+            complete_seconds[message.key] = second
+    rows = [parse_row(message.value or "") for message in driver.consume(topic)]
+    return Snapshot(max(complete_seconds.values(), default=-math.inf), rows)
+
+
+def read_destination(driver: KafkaDriver, directory: Path, destination: Destination) -> Snapshot:
+    if destination.connector == "kafka":
+        return read_topic(driver, destination.name)
+    return read_directory(directory / destination.name)

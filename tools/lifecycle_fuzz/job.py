@@ -1,0 +1,105 @@
+"""The jobs that the fuzzer runs, and their SQL."""
+
+import dataclasses
+from collections.abc import Mapping
+from typing import Literal
+
+SINK_COLUMNS = "version INT, group_key INT, start_time STRING, end_time STRING, total BIGINT, padding STRING"
+Options = tuple[tuple[str, str], ...]
+
+
+@dataclasses.dataclass(frozen=True)
+class Destination:
+    connector: Literal["filesystem", "kafka"]
+    name: str
+    is_partitioned: bool = False
+    rolls_files: bool = False
+
+
+@dataclasses.dataclass(frozen=True)
+class Logic:
+    """What determines a query's state. A `window_seconds` of 0 gives one row per event."""
+
+    window_seconds: int
+    slide_seconds: int
+    key_count: int
+    aggregate: Literal["SUM", "MAX"]
+    excluded_remainder: int  # The query drops events whose id has this remainder modulo 5.
+    is_split: bool  # Two tables with one destination each get half of the keys.
+
+
+@dataclasses.dataclass(frozen=True)
+class Query:
+    version: int  # A constant column, which is new after every edit of the query.
+    logic: Logic
+    destination: Destination
+    table_name: str
+    sink_options: Options = ()
+    is_active: bool = True  # A removed query keeps its CREATE TABLE statements.
+    first_required_second: int | None = None  # No window that starts here or later may be missing. None for all.
+
+
+@dataclasses.dataclass(frozen=True)
+class Job:
+    topic: str
+    queries: tuple[Query, ...]
+    watermark_delay_seconds: int = 1
+    has_unused_column: bool = False
+    source_options: Options = ()
+
+
+def format_options(options: Mapping[str, str]) -> str:
+    return ", ".join(f"'{key}' = '{value}'" for key, value in options.items())
+
+
+def format_select(query: Query, condition: str) -> str:
+    logic = query.logic
+    key = f"MOD(id, {logic.key_count})"
+    condition = f"MOD(id, 5) <> {logic.excluded_remainder}{condition}"
+    if logic.window_seconds == 0:
+        time = "CAST(event_time AS STRING)"
+        return f"SELECT {query.version}, {key}, {time}, {time}, amount, padding FROM events WHERE {condition}"
+    is_sliding = logic.slide_seconds != logic.window_seconds
+    lengths = [logic.slide_seconds, logic.window_seconds] if is_sliding else [logic.window_seconds]
+    intervals = ", ".join(f"INTERVAL '{length}' SECOND" for length in lengths)
+    return (
+        f"SELECT {query.version}, {key}, CAST(window_start AS STRING), CAST(window_end AS STRING), "
+        f"{logic.aggregate}(amount) + COUNT(*), '' "
+        f"FROM {'HOP' if is_sliding else 'TUMBLE'}(TABLE events, DESCRIPTOR(event_time), {intervals}) "
+        f"WHERE {condition} GROUP BY window_start, window_end, {key}"
+    )
+
+
+def format_job(job: Job, brokers: str, skip_options: Mapping[str, str]) -> str:
+    def get_kafka_options(topic: str, skip_prefix: str) -> dict[str, str]:
+        options = {"connector": "kafka", "topic": topic, "properties.bootstrap.servers": brokers, "format": "json"}
+        return options | {key: value for key, value in skip_options.items() if key.startswith(skip_prefix)}
+
+    options = get_kafka_options(job.topic, "scan.") | {"scan.startup.mode": "earliest-offset"}
+    statements = [
+        f"CREATE TABLE events ({'unused STRING, ' if job.has_unused_column else ''}id INT, amount BIGINT, "
+        "padding STRING, event_time TIMESTAMP(3), "
+        f"WATERMARK FOR event_time AS event_time - INTERVAL '{job.watermark_delay_seconds}' SECOND) "
+        f"WITH ({format_options(options | dict(job.source_options))})"
+    ]
+    for query in job.queries:
+        name = query.table_name
+        if query.destination.connector == "kafka":
+            options = get_kafka_options(query.destination.name, "sink.") | {"properties.transaction.timeout.ms": "8000"}
+        else:
+            options = {"connector": "filesystem", "path": query.destination.name, "format": "json"}
+        if query.destination.is_partitioned:
+            options["sink.partition-commit.policy.kind"] = "success-file"
+        if query.destination.rolls_files:
+            options["sink.rolling-policy.rollover-interval"] = "700 ms"
+        partitioning = "PARTITIONED BY (version) " if query.destination.is_partitioned else ""
+        options |= dict(query.sink_options)
+        statements.append(f"CREATE TABLE {name} ({SINK_COLUMNS}) {partitioning}WITH ({format_options(options)})")
+        statements.append(f"CREATE TABLE {name}_twin LIKE {name}")
+        key = f"MOD(id, {query.logic.key_count})"
+        conditions = (
+            {name: f" AND {key} = 0", f"{name}_twin": f" AND {key} > 0"} if query.logic.is_split else {name: ""}
+        )
+        if query.is_active:
+            statements += [f"INSERT INTO {table} {format_select(query, text)}" for table, text in conditions.items()]
+    return "".join(f"{statement};\n" for statement in statements)
