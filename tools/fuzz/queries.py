@@ -114,6 +114,18 @@ class QueryGenerator:
         columns = (*forwarded, *(column for _, column in projections))
         return self.add_step(select + where, replace(source, columns=columns))
 
+    def add_unnest(self, table: Relation) -> Relation:
+        arrays = [column.name for column in table.columns if column.kind == Kind.ARRAY]
+        if not arrays or not self.draw_flag(0.4):
+            return table
+        self.operators.add("unnest")
+        element = Column(self.create_name("e"), Kind.INTEGER)
+        function = f"UNNEST({self.random.choice(arrays)}) AS elements ({element.name})"
+        join = f"LEFT JOIN {function} ON TRUE" if self.draw_flag(0.3) else f"CROSS JOIN {function}"
+        columns = (*table.columns, element)
+        select = f"SELECT {join_names(columns, 'ts')} FROM {table.name} {join}"
+        return self.add_step(select, replace(table, columns=columns, size=table.size.scale(3)))
+
     def combine_inputs(self, left: Relation, right: Relation, columns: Sequence[Column]) -> Relation:
         """Describes the merged rows of two inputs."""
         shares_table = bool(left.table_names & right.table_names)
@@ -237,6 +249,7 @@ class QueryGenerator:
             stream = self.convert_to_stream(self.generate_windowed(depth - 1))
         else:
             stream = self.random.choice(unread_tables if unread_tables and self.draw_flag(0.9) else self.tables)
+            stream = self.add_unnest(stream)
         if 0.08 <= choice < 0.15:
             self.operators.add(DERIVED_STREAM)
         return self.add_calculation(stream) if self.draw_flag(0.3) else stream
