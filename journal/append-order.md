@@ -44,7 +44,9 @@ native operators rely on derived rows never being late.
   tick, and the clock runs ahead of real time.
 - In a backlog, a timestamp is compared with its successors only if it raises the clock by over 1 s, so dense input never
   waits for the next chunk.
-- Timestamps are compared with the reading node's wall clock, not with the median of all nodes.
+- Timestamps are compared with the later of the reading node's wall clock and the median of up to 8 nodes. With the node's
+  own clock alone, setting one follower back by 60 s for 15 s caused 43 overrides. The median alone would be too early on a node
+  that receives a plan late, as after a pause.
 - A partition whose timestamps always lag costs up to one override for each tick. Raising it further ahead would delay
   output, and shifting its timestamps needs another kind of override.
 

@@ -42,7 +42,7 @@ void RunBenchmark() {
     UpdateGroups(stride, layout, table);
     RetainingWriter writer;
     const std::clock_t start = std::clock();
-    table.Snapshot("", next_block_id, writer);
+    table.Snapshot("", nullptr, next_block_id, writer);
     fmt::print("{:3}% changed: {:5.1f} ms; bytes per group: {:.1f} state, {:.1f} snapshot\n", 100 / stride,
                1e3 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC,
                static_cast<double>(metrics.state_bytes) / kGroupCount,

@@ -49,7 +49,8 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
                  .fires_windows = !is_blocked,
                  .is_checkpoint = checkpoint_request_.has_value(),
                  .rewrites_all_blocks = checkpoint_request_.value_or(false),
-                 .is_final = !report.Has(EpochReport::kIsUnfinished)};
+                 .is_final = !report.Has(EpochReport::kIsUnfinished),
+                 .median_wall_time_ms = report.ComputeMedianWallTimeMs()};
   bool has_ended = true;
   bool has_progress = false;
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {

@@ -70,7 +70,9 @@ class EpochProtocol {
     } else if (kind == FrameKind::kRingState) {
       executor_.ReceiveRingState(reader);
     } else if (kind == FrameKind::kReport) {
-      subtree_report_.Merge(EpochReport::Parse(reader, pipeline_count));
+      EpochReport report = EpochReport::Parse(reader, pipeline_count);
+      report.ShiftWallTimes(-scheduler_.GetTime());
+      subtree_report_.Merge(report);
       ++child_report_count_;
     } else if (kind == FrameKind::kReportRequest) {
       has_reported_ = false;
@@ -173,6 +175,8 @@ class EpochProtocol {
       pipeline->AddToReport(report);
     }
     if (child_report_count_ != 0) report.Merge(subtree_report_);
+    report.ShiftWallTimes(scheduler_.GetTime());
+    report.wall_times_ms.push_back(environment_.GetWallTimeMs());
     if (topology_.parent_node >= 0) {
       has_reported_ = true;
       host_.SendFrame(topology_.parent_node, report.Serialize());
@@ -225,7 +229,7 @@ class EpochProtocol {
   bool are_pipelines_open_ = false;
   int restoring_task_count_ = 0;
 
-  EpochReport subtree_report_;
+  EpochReport subtree_report_;  // Its wall times are relative to the monotonic clock, so that they do not age.
   size_t child_report_count_ = 0;
   bool has_reported_ = false;
   bool has_ended_ = false;

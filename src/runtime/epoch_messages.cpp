@@ -11,6 +11,7 @@ constexpr std::array kPlanFlags = {&EpochPlan::consumes_input, &EpochPlan::fires
 
 // Bounds the size of reports and plans on sparse input.
 constexpr size_t kMaxStepCount = 32768;
+constexpr size_t kMaxWallTimeCount = 7;
 
 // Both return the fields of every pipeline, and those that only a pipeline with steps has.
 template <typename Report>
@@ -85,6 +86,8 @@ int64_t TableClocks::GetSettledClock(Duration caught_up_age) const {
 
 void EpochReport::Merge(const EpochReport& other) {
   flags |= other.flags;
+  wall_times_ms.insert(wall_times_ms.end(), other.wall_times_ms.begin(), other.wall_times_ms.end());
+  wall_times_ms.resize(std::min(wall_times_ms.size(), kMaxWallTimeCount));
   pipelines.resize(other.pipelines.size());
   for (size_t index = 0; index < pipelines.size(); ++index) {
     PipelineReport& own = pipelines[index];
@@ -96,17 +99,30 @@ void EpochReport::Merge(const EpochReport& other) {
   }
 }
 
+void EpochReport::ShiftWallTimes(Duration shift) {
+  for (int64_t& wall_time_ms : wall_times_ms) wall_time_ms += shift / std::chrono::milliseconds(1);
+}
+
+int64_t EpochReport::ComputeMedianWallTimeMs() const {
+  std::vector<int64_t> sorted_times_ms = wall_times_ms;
+  std::ranges::sort(sorted_times_ms);
+  return sorted_times_ms.empty() ? 0 : sorted_times_ms[sorted_times_ms.size() / 2];
+}
+
 std::string EpochReport::Serialize() const {
   std::string frame;
   ByteWriter writer(frame);
   writer.Write(FrameKind::kReport);
   writer.Write(flags);
+  writer.WriteVarint(wall_times_ms.size());
+  for (const int64_t wall_time_ms : wall_times_ms) writer.Write(wall_time_ms);
   for (const PipelineReport& pipeline : pipelines) WritePipeline(TieReportFields(pipeline), pipeline.steps, writer);
   return frame;
 }
 
 EpochReport EpochReport::Parse(ByteReader& reader, size_t pipeline_count) {
   EpochReport report{.pipelines = std::vector<PipelineReport>(pipeline_count), .flags = reader.Read<uint8_t>()};
+  for (uint64_t count = reader.ReadVarint(); count > 0; --count) report.wall_times_ms.push_back(reader.Read<int64_t>());
   for (PipelineReport& pipeline : report.pipelines) ReadPipeline(reader, TieReportFields(pipeline), pipeline.steps);
   return report;
 }
@@ -116,6 +132,7 @@ std::string EpochPlan::Serialize() const {
   ByteWriter writer(frame);
   writer.Write(FrameKind::kPlan);
   for (const auto flag : kPlanFlags) writer.Write<uint8_t>(this->*flag);
+  writer.Write(median_wall_time_ms);
   for (const PipelinePlan& pipeline : pipelines) WritePipeline(TiePlanFields(pipeline), pipeline.steps, writer);
   return frame;
 }
@@ -123,6 +140,7 @@ std::string EpochPlan::Serialize() const {
 EpochPlan EpochPlan::Parse(ByteReader& reader, size_t pipeline_count) {
   EpochPlan plan{.pipelines = std::vector<PipelinePlan>(pipeline_count)};
   for (const auto flag : kPlanFlags) plan.*flag = reader.Read<uint8_t>() != 0;
+  plan.median_wall_time_ms = reader.Read<int64_t>();
   for (PipelinePlan& pipeline : plan.pipelines) ReadPipeline(reader, TiePlanFields(pipeline), pipeline.steps);
   return plan;
 }

@@ -94,10 +94,13 @@ struct EpochReport {
   };
 
   std::vector<PipelineReport> pipelines;
-  uint8_t flags = 0;  // Each is set if it holds for any node.
+  uint8_t flags = 0;                   // Each is set if it holds for any node.
+  std::vector<int64_t> wall_times_ms;  // The wall clocks of a sample of the nodes.
 
   bool Has(Flag flag) const { return (flags & flag) != 0; }
   void Merge(const EpochReport& other);
+  void ShiftWallTimes(Duration shift);
+  int64_t ComputeMedianWallTimeMs() const;
   std::string Serialize() const;
   static EpochReport Parse(ByteReader& reader, size_t pipeline_count);
 };
@@ -118,6 +121,7 @@ struct EpochPlan {
   bool is_checkpoint = false;
   bool rewrites_all_blocks = false;
   bool is_final = false;
+  int64_t median_wall_time_ms = 0;
 
   std::string Serialize() const;
   static EpochPlan Parse(ByteReader& reader, size_t pipeline_count);

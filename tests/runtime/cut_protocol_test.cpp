@@ -141,6 +141,17 @@ class EngineCluster {
   std::array<Duration, kEpochCount> plan_times_{};
 };
 
+TEST(EpochReportTest, MedianWallTimeIgnoresOneWrongClock) {
+  for (const auto& [wrong_time_ms, expected_time_ms] : {std::pair{40'000, 100'000}, std::pair{160'000, 100'010}}) {
+    const std::string frame = EpochReport{.wall_times_ms = {wrong_time_ms, 100'010}}.Serialize();
+    ByteReader reader(frame);
+    ASSERT_EQ(reader.Read<FrameKind>(), FrameKind::kReport);
+    EpochReport report{.wall_times_ms = {100'000}};
+    report.Merge(EpochReport::Parse(reader, 0));
+    EXPECT_EQ(report.ComputeMedianWallTimeMs(), expected_time_ms);
+  }
+}
+
 // The parameter is the node count.
 class CutProtocolTest : public testing::TestWithParam<int> {};
 

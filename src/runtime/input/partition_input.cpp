@@ -128,7 +128,9 @@ void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t un
     known_end_offset_ = GetOffset(chunk->end_position) + std::max<int64_t>(unread_record_count, 0);
     known_end_time_ = now;
   }
-  chunk->arrival = {now, environment_.GetWallTimeMs(), known_end_time_,
+  // The median corrects a slow local clock, and the local clock corrects a median that a delayed plan has carried.
+  const int64_t median_time_ms = (now + table_.median_clock_offset) / std::chrono::milliseconds(1);
+  chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms), known_end_time_,
                     !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge};
   input_byte_count_ += chunk->input_byte_count;
   last_chunk_row_count_ = chunk->rows.row_count;

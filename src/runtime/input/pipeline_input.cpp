@@ -170,6 +170,8 @@ bool PipelineInput::HasRowsForEpoch() const {
 }
 
 void PipelineInput::StartReads(uint64_t priority) {
+  // Timestamps are compared with the nodes' median time, which the first plan brings.
+  if (is_append_order_ && !has_applied_plan_) return;
   while (!read_queue_.empty() && running_read_count_ < kReadsPerThread * limits_.parallelism) {
     size_t index = read_queue_.begin()->second;
     if (IsFarAhead(entries_[index])) return;
@@ -299,6 +301,10 @@ OrderKey PipelineInput::LimitCutWithinRank(const OrderKey& cut) const {
 }
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
+  has_applied_plan_ = true;
+  for (TableScanState& table : tables_) {
+    table.median_clock_offset = std::chrono::milliseconds(plan.median_wall_time_ms) - scheduler_.GetTime();
+  }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const OrderKey& cut = pipeline.cut;
   for (const Entry& entry : entries_) entry.input->ResumeReading();

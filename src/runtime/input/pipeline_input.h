@@ -91,6 +91,7 @@ class PipelineInput {
   std::deque<TableScanState> tables_;
   std::vector<Entry> entries_;  // By partition id.
   size_t read_size_ = 0;
+  bool has_applied_plan_ = false;
 
   absl::btree_set<std::pair<OrderKey, size_t>> frontiers_;
   absl::btree_set<std::pair<int64_t, size_t>> read_queue_;

@@ -31,6 +31,7 @@ struct TableScanState {
   OrderKey restored_cut = kFirstOrderKey;
   OrderKey last_cut = kFirstOrderKey;
   ClockHistory clock_history;
+  Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
 
   bool IsLive() const { return makes_timing_decisions && !is_bounded; }
   int64_t GetFirstStep(int64_t clock) const { return MakeStep(FloorDivide(clock, watermark_options.tick_interval_ms)); }
