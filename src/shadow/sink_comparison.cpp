@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "audit/record_spool.h"
+#include "plan/partition_keys.h"
 #include "reference/stateful_operator.h"
 #include "reference/window.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kSortBytes = size_t{128} << 20;
 // A larger group is split between two payloads, which leaves its differences unexplained.
 constexpr size_t kMaxGroupRowCount = 100'000;
+
+bool IsPartitioned(const TableDefinition& table) { return table.options.contains(GetPartitionKeyOption(0)); }
 
 bool WritesAvroFiles(const TableDefinition& table) {
   OptionReader options(table);
@@ -201,6 +204,10 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
   layout.root = roots.size() == 1 ? roots[0] : std::make_shared<LogicalNode>(UnionNode(), roots, roots[0]->schema);
   OptionReader options(*table);
   layout.payload = ReadMessageLayout(options).value;
+  if (IsPartitioned(*table)) {
+    throw PlanError("the partitioned sink `{}` cannot be compared by window or key; select other sinks with --sink",
+                    table->name);
+  }
   if (WritesAvroFiles(*table)) {
     throw PlanError("the Avro files of sink `{}` cannot be compared by row; select other sinks with --sink",
                     table->name);
@@ -230,7 +237,7 @@ Row PayloadDecoder::Decode(std::string_view payload) {
 
 std::function<bool(std::string_view payload)> CreateForeignRowTest(const LogicalPlan& plan, const TablePtr& table) {
   const WindowEndBounds bounds = plan.window_end_bounds;
-  if (bounds == WindowEndBounds{} || WritesAvroFiles(*table)) return nullptr;
+  if (bounds == WindowEndBounds{} || WritesAvroFiles(*table) || IsPartitioned(*table)) return nullptr;
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, table));
   if (!layout->lineage.window) return nullptr;
   return [bounds, layout, decoder = std::make_shared<PayloadDecoder>(*layout)](std::string_view payload) {

@@ -49,6 +49,8 @@ def test_partitions_equal_those_of_flink(tmp_path):
     run_lockstep(tmp_path, "run", "lockstep.sql")
     assert read_partitions(tmp_path / "lockstep") == read_partitions(tmp_path / "flink") != {}
     run_lockstep(tmp_path, "verify", "lockstep.sql")
+    result = run_lockstep(tmp_path, "verify", "lockstep.sql", "--sample", 2, expected_status=REFUSED_STATUS)
+    assert "cannot be compared by window or key" in result.stderr
     (tmp_path / "lockstep" / "amount=0").rename(tmp_path / "lockstep" / "amount=7")
     run_lockstep(tmp_path, "verify", "lockstep.sql", expected_status=1)
 
