@@ -7,7 +7,7 @@ of its replacement. This entry compares the two orders, and records what the che
 
 `python3 -m tools.live_lateness --seed N`, about 118,000 compared records per scenario. **The machine was overloaded** (load average
 150 to 190 on 32 cores), and the broker acknowledged records up to 3.9 s after their timestamps. So these runs measure the cost of
-records that become readable late, and not the punctual case. No run on an idle machine has been made.
+records that become readable late, and not the punctual case. Seeds from 501 on ran later, with less load.
 
 Each cell is the records dropped that both Flink jobs keep / the records kept that both drop.
 
@@ -44,6 +44,15 @@ Each cell is the records dropped that both Flink jobs keep / the records kept th
 - CPU for 600,000 records: 6.9 to 7.1 s in append order, and 6.1 to 6.3 s in watermark order, which emits 5% fewer rows. Delay and
   memory were not compared.
 
+With seed 501 the broker acknowledged every record within 0.4 s, and all four scenarios met the target:
+
+| Scenario | Seed | Flink jobs drop | They disagree on | Append order | Killed every 25 s | Backlog | Watermark order |
+|---|---|---|---|---|---|---|---|
+| Stragglers | 501 | 1071, 1067 | 16 | 2 / 8 | 2 / 8 | 2 / 8 | 15 / 0 |
+| Sparse partitions | 501 | 484, 497 | 13 | 0 / 0 | 0 / 0 | 0 / 0 | 592 / 0 |
+| Wrong device clocks | 501 | 992, 1000 | 16 | 3 / 1 | 3 / 1 | 3 / 1 | 18614 / 0 |
+| Wrong producer clocks | 501 | 3949, 4032 | 99 | 4 / 25 | 4 / 25 | 2 / 2914 | 3208 / 0 |
+
 The producer was a fault of its own. librdkafka sends one partition per request, and a broker serves a connection's requests in
 turn. On this machine one idempotent connection caused a clock raise every few seconds in each partition. Removing idempotence, to
 allow more requests in flight, let the queue grow to 65 s. Each partition index now has its own connection.
@@ -68,6 +77,7 @@ A wholly idle table beside another one is not fuzzed against Flink, because Lock
 | An empty partition's infinite watermark became the table's when all others were idle. | 41 jobs |
 | Only the first node counted watermark changes in its step numbers. The simulator found it too, in 1 of 400 schedules. | 151 jobs |
 | The combiner held late rows past a skipped hour of local time, so HOP windows that end in it fired twice. | 1,587 jobs |
+| Sessions that end in a skipped hour counted as fired 1 ms early. | 669 jobs |
 
 ## Tools that assumed the strictest schedule
 
@@ -75,3 +85,5 @@ A wholly idle table beside another one is not fuzzed against Flink, because Lock
   now a candidate if it is behind its own partition's watermark, which bounds every schedule without idleness.
 - `verify` read input beyond the checkpoint, because more input only added rows. In append order such a record can have an old
   timestamp and no override yet, so `verify` now places it after the cut.
+- After a store of version 0.1.0 continued in append order, `verify` differed in the last digit of one average. A saved position
+  can follow the row of the last record, whose timestamp moved the reference's clock but not the runtime's.
