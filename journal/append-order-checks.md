@@ -53,6 +53,16 @@ With seed 501 the broker acknowledged every record within 0.4 s, and all four sc
 | Wrong device clocks | 501 | 992, 1000 | 16 | 3 / 1 | 3 / 1 | 3 / 1 | 18614 / 0 |
 | Wrong producer clocks | 501 | 3949, 4032 | 99 | 4 / 25 | 4 / 25 | 2 / 2914 | 3208 / 0 |
 
+Seeds 502 and 503 had about 88,000 records (`--seconds 120`), acknowledged within 1.0 and 0.8 s. Three of their eight results
+narrowly missed the target. The killed jobs had the same counts as the others.
+
+| Scenario | Flink jobs disagree on | Append order | Backlog | Watermark order |
+|---|---|---|---|---|
+| Stragglers | 5; 2 | **10** / 2; 3 / 1 | 10 / 2; 3 / 1 | 27 / 0; 12 / 0 |
+| Sparse partitions | 13; 2 | 0 / 1; 0 / 1 | 0 / 1; 0 / 1 | 417 / 0; 396 / 0 |
+| Wrong device clocks | 6; 9 | 8 / 1; 5 / 3 | 8 / 1; 5 / 3 | 13699 / 0; 13802 / 0 |
+| Wrong producer clocks | 29; 52 | **40** / 8; **58** / 24 | 25 / 2193; 10 / 2149 | 2494 / 0; 2460 / 0 |
+
 The producer was a fault of its own. librdkafka sends one partition per request, and a broker serves a connection's requests in
 turn. On this machine one idempotent connection caused a clock raise every few seconds in each partition. Removing idempotence, to
 allow more requests in flight, let the queue grow to 65 s. Each partition index now has its own connection.
