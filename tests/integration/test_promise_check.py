@@ -23,7 +23,9 @@ SECOND_ROW = '{"window_end":"1970-01-01 00:00:20"}'
 
 
 def make_save(time, attempt_id, watermark, row_count, state="running"):
-    checkpoint = Checkpoint(time, watermark, {"counts": row_count}, next_offsets=[watermark], record_counts=[watermark])
+    checkpoint = Checkpoint(
+        time, watermark, {"counts": row_count}, next_offsets=[watermark, 13], record_counts=[watermark, 13]
+    )
     return LogEntry(time - 20, time, "first:7470", state, attempt_id, checkpoint=checkpoint)
 
 
@@ -45,7 +47,12 @@ def make_record():
         log=[make_save(15_000, 1, 11_000, 1), make_save(27_000, 2, 23_000, 2)]
         + [make_save(35_000, 2, 30_000, 3, "stopped")],
         listings=[Listing(16_000, {"log/1": 90, "parts/job-0/01-01-0": 500}), Listing(38_000, {"log/1": 90})],
-        overrides=[Override(1, 13, "idle"), Override(1, 13, "active")],
+        overrides=[
+            Override(1, 13, "idle"),
+            Override(1, 13, "active", {"tick": 135, "index": 0}),
+            Override(1, 13, "ignore_timestamps", offset_count=1),
+            Override(1, 13, "raise_clock", {"tick": 135, "index": 0}),
+        ],
         faults=[Fault(22_000, "power loss", "first")],
     )
     rows = [
@@ -82,7 +89,7 @@ def postpone_second_row(run, sink):
 
 
 def rewind_second_checkpoint(run, _):
-    run.log[1].checkpoint.next_offsets = run.log[1].checkpoint.record_counts = [10_000]
+    run.log[1].checkpoint.next_offsets = run.log[1].checkpoint.record_counts = [10_000, 13]
 
 
 def stall_watermark(run, _):
@@ -105,10 +112,13 @@ ALTERATIONS = {
     "missing_marker": ("completeness", lambda _, sink: sink.markers.pop()),
     "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "idle"))),
     "false_clock_raise": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "raise_clock"))),
+    "late_reactivation": ("overrides", lambda run, _: run.overrides[1].step.update(tick=142)),
+    "ignored_punctual_timestamp": ("overrides", lambda run, _: setattr(run.overrides[2], "offset_count", 2)),
+    "excessive_clock_raise": ("overrides", lambda run, _: run.overrides[3].step.update(tick=142)),
     "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
     "slow_producer": ("input_rate", lambda run, _: run.partitions[0].steps.append((40_100, 35_099))),
     "rewound_checkpoint": ("durability", rewind_second_checkpoint),
-    "recounted_record": ("durability", lambda run, _: setattr(run.log[1].checkpoint, "record_counts", [23_001])),
+    "recounted_record": ("durability", lambda run, _: setattr(run.log[1].checkpoint, "record_counts", [23_001, 13])),
     "failed_job": ("finished", lambda run, _: setattr(run.log[-1], "state", "failed")),
     "slow_recovery": ("recovery_time", lambda run, _: setattr(run.faults[0], "time", 17_050)),
     "no_new_attempt": ("recovery_time", lambda run, _: setattr(run.log[0], "attempt_id", 2)),
@@ -140,6 +150,13 @@ def test_saved_row_beyond_the_last_marker_must_arrive():
     run, sink = make_record()
     run.log[-1].checkpoint.row_counts["counts"] += 1
     assert check_record(run, [sink]).get_failed_checks() == {"durability", "recovery_time"}
+
+
+def test_timestamp_may_be_ignored_again_after_a_restore():
+    run, sink = make_record()
+    run.overrides[2].offset_count = 2
+    run.log[-1].checkpoint.next_offsets[1] = run.log[-1].checkpoint.record_counts[1] = 14
+    assert check_record(run, [sink]).examples == []
 
 
 def test_bounded_job_may_leave_no_part_and_no_override():

@@ -8,8 +8,9 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .input_timeline import InputTimeline, find_idle_period
-from .record import Row, RunRecord, SinkRecord, parse_due_time
+from .record import Override, Row, RunRecord, SinkRecord, parse_due_time
 
+TICK_INTERVAL_MS = 200
 MAX_PRODUCER_LAG_MS = 5000
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
@@ -68,11 +69,26 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
             # The high watermarks are sampled, so a reader can see a longer pause.
             if not period or period[1] - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
                 yield f"the partition was not idle at {override}"
-        elif override.kind == "raise_clock":
+        elif override.kind in ("raise_clock", "active"):
             if not period:
                 yield f"the partition did not pause before {override}"
-        elif override.kind not in ("active", "ignore_timestamps"):  # These hold the watermark or take a record early.
+            elif override.step and override.step["tick"] * TICK_INTERVAL_MS > period[1] + TICK_INTERVAL_MS:
+                yield f"the record was readable at {period[1]}, before the step of {override}"
+        elif override.kind != "ignore_timestamps" or not follows_backlog_gap(run, override):
             yield f"the input gives no cause for {override}"
+
+
+def follows_backlog_gap(run: RunRecord, override: Override) -> bool:
+    """The broker's timestamps are right, so only the first one after a gap above the idle timeout may be ignored."""
+    partition = run.partitions[override.partition]
+    saved_offsets = {checkpoint.next_offsets[override.partition] for _, checkpoint in run.get_saves()}
+    for offset in range(override.offset, override.offset + override.offset_count):
+        # A clock that is restored directly after an ignored timestamp still lies before the gap.
+        gap_offsets = (offset, offset - 1) if offset in saved_offsets else (offset,)
+        gaps = (partition.gaps.get(gap_offset, (0, 0)) for gap_offset in gap_offsets)
+        if all(end - start <= (run.settings.idle_timeout_ms or math.inf) for start, end in gaps):
+            return False
+    return True
 
 
 def check_store_size(run: RunRecord) -> Iterator[str]:
