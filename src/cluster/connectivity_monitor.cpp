@@ -87,7 +87,7 @@ void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {
       is_healthy,
       [this, is_healthy,
        reason = fmt::format("it alone cannot reach {}:{}", probe.host(), probe.port())](bool is_reached) {
-        if (!is_reached) standby_.Begin(reason, is_healthy);
+        if (!is_reached) standby_.Begin(Standby::Cause::kUnreachableServer, reason, is_healthy);
       },
       LogFailure);
 }

@@ -75,6 +75,9 @@ void Leader::HandleReport(const proto::Report& report) {
   } else if (report.has_leave_request()) {
     membership_.AddLeaving(node_id);
     RescaleAfterCheckpoint();
+  } else if (report.has_immediate_leave_request()) {
+    membership_.AddLeaving(node_id);
+    if (!is_changing_view_) Rescale(/*is_planned=*/false);
   } else if (report.has_speed()) {
     slow_node_detector_->HandleSpeed(node_id, report.speed());
   } else if (report.has_stop_request()) {
@@ -149,16 +152,17 @@ void Leader::HandleTick() {
 void Leader::RescaleAfterCheckpoint() {
   if (is_changing_view_ || std::exchange(is_rescaling_, true)) return;
   auto remaining_count = std::make_shared<size_t>(jobs_.size() + 1);
-  const auto rescale = [this](bool is_planned) { membership_.IsLeaderLeaving() ? Resign() : ChangeView(is_planned); };
   const Task count_checkpoint = rescale_scope_.Guard([=, this] {
     if (--*remaining_count > 0) return;
     SuspendJobs(true);
-    rescale(true);
+    Rescale(/*is_planned=*/true);
   });
   for (auto& [name, job] : jobs_) job->RequestCheckpoint(count_checkpoint);
   rescale_scope_.Post(count_checkpoint);
-  rescale_scope_.PostDelayed(kRescaleCheckpointTimeout, [rescale] { rescale(false); });
+  rescale_scope_.PostDelayed(kRescaleCheckpointTimeout, [this] { Rescale(/*is_planned=*/false); });
 }
+
+void Leader::Rescale(bool is_planned) { membership_.IsLeaderLeaving() ? Resign() : ChangeView(is_planned); }
 
 void Leader::SuspendJobs(bool is_planned) {
   rescale_scope_.Reset();

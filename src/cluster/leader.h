@@ -70,6 +70,7 @@ class Leader {
   void StartSubmittedJob(const proto::JobRecord& record);
   void ExcludeNode(uint64_t node_id, std::string_view reason);
   void RescaleAfterCheckpoint();
+  void Rescale(bool is_planned);
   void WaitForReplacement();
   void ChangeView(bool is_planned);
   void PersistView();

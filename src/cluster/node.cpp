@@ -173,6 +173,8 @@ void Node::SendRequests() {
   proto::Report report;
   if (is_stopping_jobs_) {
     report.mutable_stop_request();
+  } else if (standby_.BlocksCheckpoints()) {
+    report.mutable_immediate_leave_request();
   } else if (is_leaving_ || standby_.is_active()) {
     report.mutable_leave_request();
   } else {

@@ -8,19 +8,23 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(5);
-// A node that fails again within kRelapsePeriod must then stay healthy for twice as long, up to about 20 minutes.
+// A node that fails again within kRepeatedFailurePeriod must then stay healthy for twice as long, up to about 20
+// minutes.
 constexpr int kMinHealthyCount = 4;
 constexpr int kMaxHealthyCount = 256;
-constexpr Duration kRelapsePeriod = std::chrono::minutes(30);
+constexpr Duration kRepeatedFailurePeriod = std::chrono::minutes(30);
 
 }  // namespace
 
-void Standby::Begin(std::string_view reason, HealthCheck is_healthy) {
+void Standby::Begin(Cause cause, std::string_view reason, HealthCheck is_healthy) {
   if (is_active()) return;
   spdlog::warn("this node gives up its work for as long as {}", reason);
+  cause_ = cause;
   is_healthy_ = std::move(is_healthy);
-  const bool is_relapse = end_time_ && context_.environment.GetMonotonicTime() - *end_time_ < kRelapsePeriod;
-  required_healthy_count_ = is_relapse ? std::min(2 * required_healthy_count_, kMaxHealthyCount) : kMinHealthyCount;
+  const bool is_repeated_failure =
+      end_time_ && context_.environment.GetMonotonicTime() - *end_time_ < kRepeatedFailurePeriod;
+  required_healthy_count_ =
+      is_repeated_failure ? std::min(2 * required_healthy_count_, kMaxHealthyCount) : kMinHealthyCount;
   ScheduleCheck(0);
 }
 
