@@ -235,8 +235,8 @@ void AttemptRunner::SaveSnapshot(NodeSnapshot snapshot) {
 }
 
 void AttemptRunner::ReportFailure(std::exception_ptr error) {
-  scope_.Post(
-      [this, error] { Fail(DescribeFailure(LocateRecordError(error, compiled_plan_.plan->logical_plan, tables_))); });
+  error = LocateRecordError(error, compiled_plan_.plan->logical_plan, tables_);
+  scope_.Post([this, failure = DescribeFailure(error)] { Fail(failure); });
 }
 
 void AttemptRunner::ReportEndOfInput() {
