@@ -20,6 +20,9 @@ if(LOCKSTEP_SANITIZER)
 endif()
 add_test(NAME simulation_faults COMMAND simulate --count 1000 --workers 2)
 add_test(NAME simulation_determinism COMMAND simulate --seed 1001 --count 50 --workers 2 --check-determinism)
+# A checkpoint follows the discovery of a partition while a sink blocks all input.
+add_test(NAME simulation_new_partition COMMAND simulate --seed 702404 --count 1
+                                               ${PROJECT_SOURCE_DIR}/tests/cases/outliers_interval_join)
 add_test(NAME simulation_recovery COMMAND simulate --kind recovery --count 100 --workers 2)
 add_test(NAME simulation_slow_node COMMAND simulate --kind slow-node --count 20 --workers 2)
 add_test(NAME simulation_lost_broker COMMAND simulate --kind lost-broker --count 20 --workers 2)

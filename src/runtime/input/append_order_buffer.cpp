@@ -17,12 +17,10 @@ constexpr size_t kMinSuccessorCount = 4;
 }  // namespace
 
 AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table,
-                                     std::vector<WatermarkOverride> initial_overrides,
                                      std::span<const WatermarkOverride> replayed_overrides)
     : PartitionBuffer(std::move(state)),
       table_(table),
       input_state_(state_.is_finished ? InputState::kFinished : InputState::kOpen),
-      initial_overrides_(std::move(initial_overrides)),
       replayed_overrides_(replayed_overrides),
       clock_(state_.append->clock),
       next_position_(state_.position),
@@ -279,7 +277,7 @@ bool AppendOrderBuffer::ListSteps(int64_t max_step, size_t partition_slot, std::
 }
 
 bool AppendOrderBuffer::NeedsCut() const {
-  if (!initial_overrides_.empty() || !idleness_changes_.empty()) return true;
+  if (!idleness_changes_.empty()) return true;
   return runs_.empty() ? (input_state_ == InputState::kFinished) != state_.is_finished : !runs_.front().HasRows();
 }
 
@@ -343,7 +341,6 @@ void AppendOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
 
 void AppendOrderBuffer::ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch) {
   std::vector<WatermarkOverride>& overrides = epoch.overrides;
-  std::ranges::copy(std::exchange(initial_overrides_, {}), std::back_inserter(overrides));
   for (; !record_overrides_.empty() && record_overrides_.front().position < state_.position;
        record_overrides_.pop_front()) {
     overrides.push_back(record_overrides_.front());

@@ -19,10 +19,9 @@ struct PartitionStep {
 // through three states: pending while its timestamp needs its successors, then part of a run, then consumed.
 class AppendOrderBuffer final : public PartitionBuffer {
  public:
-  // `state` must have `append`. No row gets a key below the last cut. `initial_overrides` go to the first epoch.
+  // `state` must have `append`. No row gets a key below the last cut.
   // `replayed_overrides` ascend by position. They and `table` must outlive the buffer.
-  AppendOrderBuffer(PartitionState state, TableScanState& table, std::vector<WatermarkOverride> initial_overrides,
-                    std::span<const WatermarkOverride> replayed_overrides);
+  AppendOrderBuffer(PartitionState state, TableScanState& table, std::span<const WatermarkOverride> replayed_overrides);
 
   // Orders the pending records without waiting for successors.
   void MarkCaughtUp();
@@ -101,7 +100,6 @@ class AppendOrderBuffer final : public PartitionBuffer {
   std::deque<PendingChunk> pending_chunks_;
   std::deque<Run> runs_;
 
-  std::vector<WatermarkOverride> initial_overrides_;
   std::deque<WatermarkOverride> record_overrides_;         // By position.
   std::deque<WatermarkOverride> idleness_changes_;         // By step.
   std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.

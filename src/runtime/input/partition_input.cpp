@@ -20,8 +20,7 @@ std::span<const WatermarkOverride> FindReplayedOverrides(const TableScanState& t
 }  // namespace
 
 PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state,
-                               std::vector<WatermarkOverride> initial_overrides, TaskScheduler& scheduler,
-                               Environment& environment, Task on_change)
+                               TaskScheduler& scheduler, Environment& environment, Task on_change)
     : table_(table),
       info_(std::move(info)),
       start_{state.resume_token, GetOffset(state.position)},
@@ -33,7 +32,7 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
       last_advance_time_(scheduler.GetTime()) {
   const std::span<const WatermarkOverride> replayed_overrides = FindReplayedOverrides(table, state);
   if (state.append) {
-    buffer_ = &append_buffer_.emplace(state, table, std::move(initial_overrides), replayed_overrides);
+    buffer_ = &append_buffer_.emplace(state, table, replayed_overrides);
     return;
   }
   const WatermarkOrderBuffer::Options options{table.watermark_options.outlier_threshold_ms,

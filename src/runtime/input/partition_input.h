@@ -16,10 +16,9 @@ namespace lockstep {
 class PartitionInput {
  public:
   // `on_change` runs after a task or the connector has changed what the methods return.
-  // The order is append order if `state` has `append`. Only that order takes `initial_overrides`.
-  PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state,
-                 std::vector<WatermarkOverride> initial_overrides, TaskScheduler& scheduler, Environment& environment,
-                 Task on_change);
+  // The order is append order if `state` has `append`.
+  PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state, TaskScheduler& scheduler,
+                 Environment& environment, Task on_change);
 
   const TableScanState& table() const { return table_; }
   const PartitionBuffer& buffer() const { return *buffer_; }

@@ -106,8 +106,9 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
     if (partition.node_index != node_index) continue;
     const size_t index = entries_.size();
     Entry& entry = entries_.emplace_back();
-    entry.input = std::make_unique<PartitionInput>(table, partition.info, start.state, std::move(start.overrides),
-                                                   scheduler_, environment, [this, index] { UpdateEntry(index); });
+    entry.input = std::make_unique<PartitionInput>(table, partition.info, start.state, scheduler_, environment,
+                                                   [this, index] { UpdateEntry(index); });
+    std::ranges::copy(start.overrides, std::back_inserter(table.initial_overrides));
     entry.has_joined_late = start.min_watermark.has_value();
     if (start.min_watermark) entry.input->AdvanceWatermark(*start.min_watermark);
   }
@@ -304,6 +305,11 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   has_applied_plan_ = true;
   for (TableScanState& table : tables_) {
     table.median_clock_offset = std::chrono::milliseconds(plan.median_wall_time_ms) - scheduler_.GetTime();
+    if (table.initial_overrides.empty()) continue;
+    // Even an epoch that consumes no input can be a checkpoint, which stores the state that these overrides explain.
+    TableEpoch& epoch = tables[table.source_index];
+    epoch.is_append_order = true;
+    epoch.overrides = std::exchange(table.initial_overrides, {});
   }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const OrderKey& cut = pipeline.cut;

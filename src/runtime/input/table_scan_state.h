@@ -30,6 +30,7 @@ struct TableScanState {
   // Only in append order.
   OrderKey restored_cut = kFirstOrderKey;
   OrderKey last_cut = kFirstOrderKey;
+  std::vector<WatermarkOverride> initial_overrides;  // Of new partitions, or of the change to this order.
   ClockHistory clock_history;
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
 
