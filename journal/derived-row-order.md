@@ -46,6 +46,7 @@ in one instance, with reference operators for all but their stateless nodes and 
 | SESSION over timer rows | Whether a session has fired when a touching row arrives |
 | Keep-first after a window in a local time zone | A repeated hour fires after its `window_time`, so rows can be late |
 | Over a union with a derived input: an order-sensitive operator, or HOP or CUMULATE that can see late rows | How the inputs interleave |
+| In append order: keep-first rows united or joined with another table | Whether a row at its own table's watermark is late. The other table can be behind; the fuzzer found this once in 8,000 jobs |
 | Any other interval join over derived rows | Which rows are still cached |
 | A window join with a serial operator upstream and an input that can be late | The lagging input sets the watermark for both |
 | A derived time or window column that does not trace back to its timer | Whether it is late. The binder refuses the one known source, the padded side of an outer join |

@@ -120,6 +120,14 @@ bool CanMergeTimerRows(const ReplacedNode& join) {
          std::ranges::count(scans, get_table(scans.front()), get_table) == std::ssize(scans);
 }
 
+// Whether a derived row can reach `node` with the watermark of fewer than `table_count` tables.
+bool HasLateRowsOfFewerTables(const ReplacedNode& node, size_t table_count) {
+  return std::ranges::any_of(node.inputs, [&](const ReplacedNode& input) {
+    if (!IsStateful(*input.logical)) return HasLateRowsOfFewerTables(input, table_count);
+    return input.output.can_be_late && ListScannedTables(*input.logical).size() < table_count;
+  });
+}
+
 std::string FindSerialReason(const ReplacedNode& node) {
   const StreamProperties united = UniteProperties(node.inputs);
   if (HasOperation<IntervalJoinNode>(*node.logical)) {
@@ -129,6 +137,10 @@ std::string FindSerialReason(const ReplacedNode& node) {
   }
   for (size_t index = 0; index < node.inputs.size(); ++index) {
     if (std::string reason = FindInputSerialReason(node, index); !reason.empty()) return reason;
+  }
+  // In watermark order, no other table is behind the watermark that a row carries.
+  if (node.uses_append_order && HasLateRowsOfFewerTables(node, ListScannedTables(*node.logical).size())) {
+    return "in append order, the watermark of another table decides whether a derived row is late";
   }
   if (node.inputs.size() == 1) return "";
   if (united.can_be_late && united.has_serial_input) {
@@ -213,12 +225,14 @@ void AddToReport(const ReplacedNode& node, QueryReport& report) {
 
 }  // namespace
 
-ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id) {
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
+                              bool uses_append_order) {
   ReplacedNode node{.logical = root,
                     .signature = options.signature_scheme->identify_node(*root, start_checkpoint_id),
-                    .start_checkpoint_id = start_checkpoint_id};
+                    .start_checkpoint_id = start_checkpoint_id,
+                    .uses_append_order = uses_append_order};
   for (const LogicalNodePtr& input : root->inputs)
-    node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id));
+    node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id, uses_append_order));
   node.fallback_reason = FindMissingNativeReason(*root);
   if (node.fallback_reason.empty()) node.fallback_reason = FindSessionAssignFallbackReason(node, options);
   if (node.fallback_reason.empty() && IsChosenForReference(node, options)) {

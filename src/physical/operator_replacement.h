@@ -37,6 +37,7 @@ struct ReplacedNode {
   std::string fallback_reason;  // Unless kNative.
   std::string signature;
   uint64_t start_checkpoint_id = 0;  // Of its query.
+  bool uses_append_order = false;    // Of its query.
   StreamProperties output;
 
   // The remaining members are for stateful nodes.
@@ -52,8 +53,8 @@ struct ReplacedNode {
 };
 
 // Chooses a native operator for each node of one query where an exact one exists (journal/derived-row-order.md).
-ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options,
-                              uint64_t start_checkpoint_id = 0);
+ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
+                              bool uses_append_order);
 
 QueryReport CreateQueryReport(const ReplacedNode& root);
 

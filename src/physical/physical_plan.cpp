@@ -50,7 +50,8 @@ class PhysicalPlanner {
       const auto query_index = static_cast<int>(roots.size());
       const uint64_t start_checkpoint_id =
           options_.query_starts.empty() ? 0 : options_.query_starts.at(query_index).checkpoint_id;
-      const ReplacedNode& root = roots.emplace_back(ReplaceOperators(query.root, options_, start_checkpoint_id));
+      const ReplacedNode& root = roots.emplace_back(
+          ReplaceOperators(query.root, options_, start_checkpoint_id, UsesAppendOrder(*query.root, plan_.connectors)));
       plan_.query_reports.push_back(CreateQueryReport(root));
       RegisterOperators(root, query_index);
       max_depth = std::max(max_depth, root.depth);

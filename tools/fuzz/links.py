@@ -106,8 +106,12 @@ def generate_run_options(random: Random) -> list[str]:
 
 def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | None:
     modes = {query["sink"]: query["mode"] for query in report["queries"]}
+    # This zone has past clock changes at which sessions fire out of order.
+    fallback_operators = FALLBACK_OPERATORS | (
+        {"SESSION table function"} if job.time_zone == "Asia/Shanghai" else set()
+    )
     for query in job.queries:
-        if modes[query.sink_name] != "native" and not query.operators & FALLBACK_OPERATORS:
+        if modes[query.sink_name] != "native" and not query.operators & fallback_operators:
             return Difference("fallback", f"the query of {query.sink_name} did not run on native operators")
     return None
 
