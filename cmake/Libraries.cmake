@@ -13,14 +13,21 @@ function(lockstep_add_library name)
 endfunction()
 
 # Defines the GoogleTest program <name>_test from every source file in the current directory.
+# It runs as SHARD_COUNT parallel tests; the other arguments are libraries.
 function(lockstep_add_test name)
+  cmake_parse_arguments(ARG "" SHARD_COUNT "" SHARD_COUNT 1 ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_options(${name}_test PRIVATE -O1)
   target_compile_definitions(${name}_test PRIVATE LOCKSTEP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name}_test COMMAND ${name}_test --gtest_brief=1)
+  target_link_libraries(${name}_test PRIVATE ${ARG_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
+  math(EXPR last_shard_index "${ARG_SHARD_COUNT} - 1")
+  foreach(index RANGE ${last_shard_index})
+    add_test(NAME ${name}_test_${index} COMMAND ${name}_test --gtest_brief=1)
+    set_tests_properties(${name}_test_${index}
+                         PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # Fails if the layers form a cycle, or if a library includes a header from outside its layers.

@@ -1,1 +1,1 @@
-lockstep_add_test(aggregate lockstep_physical)
+lockstep_add_test(aggregate lockstep_physical SHARD_COUNT 6)
