@@ -107,8 +107,9 @@ class JobChange {
 
   ChangeReport Apply(proto::JobSpec spec, bool has_published_all) {
     CheckWindowEndBounds();
+    const ProgressList saved_progress = manifest_.progress();
     ChangeTables(has_published_all, spec);
-    ChangeReport report = ChangeQueries(plan_, spec, manifest_);
+    ChangeReport report = ChangeQueries(plan_, saved_progress, spec, manifest_);
     *manifest_.mutable_spec() = std::move(spec);
     *manifest_.mutable_identity() = current_;
     return report;
@@ -125,8 +126,9 @@ class JobChange {
                             std::ranges::count(spec.removed_source_indexes(), index) != 0;
       if (kept != nullptr ? kept->table_index() != index : was_read) {
         throw PlanError(location,
-                        "table '{}' has moved among the CREATE TABLE statements, or takes the place of a source that "
-                        "the job has read; keep the existing statements, and add new ones after them",
+                        "table '{}' has moved among the CREATE TABLE statements, or replaces a source that "
+                        "the job has read with another 'connector', 'path', 'topic' or 'topic-pattern'; keep the "
+                        "existing statements, and add new ones after them",
                         table.name());
       }
       if (kept != nullptr && was_read) ChangeKeptSource(*kept, table, location, spec);

@@ -60,10 +60,27 @@ std::string FormatTime(int64_t millis) {
   return text;
 }
 
+// Whether, in any partition, the entry of `progress` with `is_ordered` has more rows than the entry of `other_progress`
+// with the opposite ordering.
+bool HasReadFurther(int table_index, bool is_ordered, const ProgressList& progress,
+                    const ProgressList& other_progress) {
+  std::map<int, uint64_t> other_row_counts;
+  for (const proto::PartitionProgress& other : other_progress) {
+    if (other.table_index() != table_index || other.is_ordered() == is_ordered) continue;
+    other_row_counts[other.partition_index()] = other.row_count();
+  }
+  return std::ranges::any_of(progress, [&](const proto::PartitionProgress& entry) {
+    return entry.table_index() == table_index && entry.is_ordered() == is_ordered &&
+           entry.row_count() > other_row_counts[entry.partition_index()];
+  });
+}
+
 class QueryChanges {
  public:
-  QueryChanges(const PhysicalPlan& plan, proto::JobSpec& spec, proto::Manifest& manifest)
+  QueryChanges(const PhysicalPlan& plan, const ProgressList& saved_progress, proto::JobSpec& spec,
+               proto::Manifest& manifest)
       : plan_(plan),
+        saved_progress_(saved_progress),
         spec_(spec),
         manifest_(manifest),
         saved_(manifest.identity()),
@@ -162,6 +179,18 @@ class QueryChanges {
     return predecessors;
   }
 
+  // Whether the saved `query` may have emitted rows that are after the ordered positions.
+  bool HasEmittedAfterOrderedPositions(const Identity::Query& query) const {
+    return std::ranges::any_of(query.source_indexes(), [&](int table_index) {
+      const auto is_stateless_reader = [&](const Identity::Query& other) {
+        return !other.is_stateful() && std::ranges::count(other.source_indexes(), table_index) != 0;
+      };
+      // Without a stateless query, the unordered positions belong to a stateless branch of a union.
+      return (!query.is_stateful() || std::ranges::none_of(saved_.queries(), is_stateless_reader)) &&
+             HasReadFurther(table_index, /*is_ordered=*/false, saved_progress_, saved_progress_);
+    });
+  }
+
   void RecordRemovedQuery(int saved_index) {
     const Identity::Query& query = saved_.queries(saved_index);
     MarkSinkChanged(query.sink_index());
@@ -175,6 +204,8 @@ class QueryChanges {
       if (std::ranges::count(query.source_indexes(), progress.table_index()) == 0) continue;
       removed.set_max_watermark(std::max(removed.max_watermark(), progress.watermark()));
     }
+    // Unordered positions have no watermark, so such rows may have any event time.
+    if (HasEmittedAfterOrderedPositions(query)) removed.set_max_watermark(kMaxWatermark);
     for (const auto& [table_index, sink] : plan_.connectors.sinks) {
       if (!query.is_stateful() || !HasDestinationOf(table_index, removed)) continue;
       RecordGap(table_index, removed.complete_watermark(), FindLocalTimeBound(query));
@@ -251,12 +282,28 @@ class QueryChanges {
             "earlier query's table in its CREATE TABLE statement",
             table->name, query.sink->name);
       }
-      if (emits_rows_at_once && row_count < CountReadRows(*table, !is_ordered)) {
+      if (emits_rows_at_once &&
+          HasReadFurther(table->table_index, !is_ordered, saved_progress_, manifest_.progress())) {
         throw PlanError(query.location,
                         "this query could repeat results in '{}', because other queries have read further in table "
                         "'{}'. Give it a new sink, or run the earlier job until it has read all input",
                         query.sink->name, table->name);
       }
+    }
+  }
+
+  // If no watermark bounds a predecessor's output, only the saved unordered positions are known to be after it.
+  void CheckPredecessorsAreBounded(int index) const {
+    if (std::ranges::count(ListPredecessors(index), kMaxWatermark, &proto::RemovedQuery::max_watermark) == 0) return;
+    const Query& query = plan_.logical_plan.queries[index];
+    for (const auto& [table, is_ordered] : ListInputs(index)) {
+      const Identity::Table* saved = FindSameTable(saved_, GetTable(current_, table->table_index));
+      if (saved == nullptr || (is_ordered ? !current_.queries(index).is_stateful() : saved->is_read_without_order()))
+        continue;
+      throw PlanError(query.location,
+                      "this query could repeat results that an earlier query has written to '{}', because no watermark "
+                      "of table '{}' bounds the rows of that query. Give it a new sink",
+                      query.sink->name, table->name);
     }
   }
 
@@ -278,6 +325,7 @@ class QueryChanges {
   QueryChange StartQuery(int index, std::vector<const Identity::Query*>& removed_queries) {
     const Query& query = plan_.logical_plan.queries[index];
     const int sink_index = query.sink->table_index;
+    CheckPredecessorsAreBounded(index);
     const int64_t min_window_start = FindMinWindowStart(index);
     const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
     if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
@@ -343,6 +391,7 @@ class QueryChanges {
   }
 
   const PhysicalPlan& plan_;
+  const ProgressList& saved_progress_;
   proto::JobSpec& spec_;
   proto::Manifest& manifest_;
   const Identity& saved_;
@@ -352,8 +401,9 @@ class QueryChanges {
 
 }  // namespace
 
-ChangeReport ChangeQueries(const PhysicalPlan& plan, proto::JobSpec& spec, proto::Manifest& manifest) {
-  return QueryChanges(plan, spec, manifest).Apply();
+ChangeReport ChangeQueries(const PhysicalPlan& plan, const ProgressList& saved_progress, proto::JobSpec& spec,
+                           proto::Manifest& manifest) {
+  return QueryChanges(plan, saved_progress, spec, manifest).Apply();
 }
 
 std::vector<OutputGap> ListOutputGaps(const proto::JobSpec& spec, const std::set<int>& table_indexes) {

@@ -28,10 +28,10 @@ def format_total_query(total=TOTALS[0], table="bid"):
 class BidJob:
     """A job over a topic with one bid of price 1 for each second, so that a whole window has the total 60."""
 
-    def __init__(self, kafka, driver, directory):
+    def __init__(self, kafka, driver, directory, partition_count=1):
         self.directory = directory
         self._driver = driver
-        self._topic = create_topic(driver)
+        self._topic = create_topic(driver, partition_count)
         self._next_second = 0
         self.source_options = format_options(get_table_options(kafka, self._topic))
         (directory / "job.sql").write_text(f"""
@@ -52,8 +52,8 @@ class BidJob:
         statements = f"CREATE TABLE added (start_time TIMESTAMP(3), total INT) WITH ({sink_options});"
         (self.directory / "job.sql").write_text(f"{self.read_sql()}\n{statements}\nINSERT INTO added {query};")
 
-    def produce_rows(self, rows):
-        self._driver.produce(self._topic, [Message(json.dumps(row), 0) for row in rows])
+    def produce_rows(self, rows, partition=0):
+        self._driver.produce(self._topic, [Message(json.dumps(row), partition) for row in rows])
 
     def produce_until(self, end_second):
         start_ms = round(START_TIME.timestamp() * 1000)
@@ -181,6 +181,40 @@ def test_a_changed_query_cannot_repeat_history_in_its_sink(variant, job):
         job.replace_sql("INSERT", f"CREATE {declaration}; INSERT")
         job.replace_sql(format_total_query(), format_total_query(table="other"))
     assert "repeat results that an earlier query has written to 'spend'" in job.read_refusal("--allow-changes")
+
+
+@pytest.mark.parametrize("variant", ["window", "later_window", "later_copy"])
+def test_a_query_cannot_repeat_rows_of_a_stateless_query_that_was_ahead(variant, kafka, driver, tmp_path):
+    job = BidJob(kafka, driver, tmp_path, partition_count=2)
+    job.replace_sql(STARTUP_MODE, f"'scan.order' = 'watermark', {STARTUP_MODE}")
+    job.add_query(COPY_QUERY)
+    copy_statement = f"INSERT INTO added {COPY_QUERY};"
+    job.replace_sql(copy_statement, f"INSERT INTO added {format_total_query('MAX(id)')}; {copy_statement}")
+    # The watermark of partition 1 stops the ordered reading of partition 0 in minute 2.
+    job.produce_rows([{"id": -1, "price": 1, "ms": round(START_TIME.timestamp() + 130) * 1000}], partition=1)
+    job.produce_until(250)
+    with RunningJob(job.directory) as process:
+        process.wait_until(lambda: len(job.read_totals()) == 2 and (4, 1) in job.read_totals("added"), "both outputs")
+        process.stop()
+    job.replace_sql(copy_statement, "-- removed")
+    if variant != "window":
+        job.run_until_minute(1, "--allow-changes")
+    query = COPY_QUERY if variant == "later_copy" else format_total_query()
+    job.replace_sql("-- removed", f"INSERT INTO added {query};")
+    assert "repeat results that an earlier query has written to 'added'" in job.read_refusal("--dry-run")
+    assert "no watermark of table 'bid'" in job.read_refusal("--allow-changes")
+
+
+def test_a_window_replaces_a_stateless_query_that_is_not_ahead(job):
+    job.add_query(COPY_QUERY)
+    job.produce_until(122)  # The last row closes the window of minute 1.
+    job.run_until_minute(1)
+    job.run_until_minute(2, sink="added")
+    copied_rows = job.read_totals("added")
+    job.replace_sql(COPY_QUERY, format_total_query())
+    job.produce_until(250)
+    job.run_until_minute(3, "--allow-changes", sink="added")
+    assert job.read_totals("added") == copied_rows + list_whole_windows([3])
 
 
 @pytest.mark.parametrize("variant", ["query", "sink", "savepoint"])
