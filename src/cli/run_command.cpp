@@ -130,9 +130,8 @@ void RunJob(const RunArguments& arguments) {
   // A directory's creates are hard links, which every supported file system makes atomic.
   if (arguments.node.store.starts_with("s3://")) VerifyAtomicCreate(*store);
   std::mt19937_64 random(CreateRandomSeed());
-  ChangeReport changes;
-  const proto::LogEntry entry = TakeOverStore(*store, spec, *plan, random, changes);
-  fmt::print(stderr, "{}", FormatChangeReport(changes));
+  const auto print_changes = [](const ChangeReport& changes) { fmt::print(stderr, "{}", FormatChangeReport(changes)); };
+  const proto::LogEntry entry = TakeOverStore(*store, spec, *plan, random, print_changes);
 
   ResourceUsage child_usage;
   if (IsJobActive(entry.jobs(0))) {

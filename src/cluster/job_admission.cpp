@@ -126,12 +126,15 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
 }
 
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
-                              std::mt19937_64& random, ChangeReport& changes) {
+                              std::mt19937_64& random,
+                              const std::function<void(const ChangeReport&)>& announce_changes) {
   const uint64_t run_id = random() | 1;
   while (true) {
     proto::LogEntry entry = ReadRunEntry(store);
+    ChangeReport changes;
     if (!AdmitRunJob(store, spec, plan, random, entry, changes)) continue;
     if (entry.jobs(0).state() == proto::JobRecord::FINISHED) return entry;
+    announce_changes(changes);
     entry = CreateTakeoverEntry(std::move(entry), run_id);
     if (AppendEntry(store, entry)) return entry;
     // The previous run is alive, and could win every race against a takeover that first writes a manifest.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <random>
 #include <string>
 
@@ -36,7 +37,9 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
 
 // Makes the store that of a new invocation of `lockstep run`, which fences an earlier one, and lets its nodes start a
 // term at once. Returns the new entry, or the current one, with nothing written, if the job has finished.
+// `announce_changes` runs before each attempt to store the changes, so that a crash cannot leave them unannounced.
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
-                              std::mt19937_64& random, ChangeReport& changes);
+                              std::mt19937_64& random,
+                              const std::function<void(const ChangeReport&)>& announce_changes);
 
 }  // namespace lockstep
