@@ -140,9 +140,10 @@ The first guess was a leak. One node's anonymous memory, after the job had stopp
 
 The caches of about 100 threads, and pages kept for reuse, are released only near `--memory-limit`. The last row's 0.25 MB per restart is unexplained.
 
-## Runs F and G: the final revision
+## Runs F and G: the last in watermark order
 
-Both ran on a23dfa3, with the sampled high watermarks; `overrides` raised no alarm. The figures are in [docs/promises.md](../docs/promises.md#results).
+Both ran on a23dfa3, with the sampled high watermarks; `overrides` raised no alarm. Two faults took 12.2 and 10.1 s, and the other 10 took 2.1 to 6.6 s.
+With 23 faults of earlier runs, the median was 5.9 s.
 The 8 reference sinks were chosen for speed, so they include no session query.
 
 Run F repeated the mistake of run A: 18 s of traffic did not warm up the brokers, and the producer was behind for the first 50 s. Bids that were due
@@ -150,3 +151,39 @@ at its first two faults reached Kafka 13 and about 9 s late, so those faults exc
 had those two kinds of fault and two that F lacked. Its four faults were all of followers. A clock set back was tried only in run A.
 
 With the caches of blocking threads flushed, the largest node had 456 MB after 150 s, against about 810 MB at that time in runs B and C.
+
+## Append order
+
+### What the checker had lost
+
+| Change for append order | Effect | Now |
+|---|---|---|
+| `ignore_timestamps` and `active` were always accepted. | It accepted the 43 overrides of failure 8, and any delay in ending idleness. | Each needs a cause in the input. |
+| `raise_clock` needed only a pause of 200 ms. | A clock could be raised by any amount. | At most one tick past the time at which the record became readable. |
+| `after_checkpoint` reads the table's watermark, not the least of the partitions'. | It trusts Lockstep's minimum. | Kept: `after_watermark` checks that independently. |
+| `after_watermark` excuses a partition for 1 s after its idleness. | The manual allows a confirmation an age of 500 ms. | Kept: the former rule had no bound in time. |
+
+The earlier change to sampled high watermarks (2fe5e08) is stricter than what it replaced.
+
+### Preliminary runs
+
+Eight runs of 12 to 20 million events, on about 57f3c93. The five that were checked to the end (three with all 40 sinks from the reference, two with 3) had
+equal rows. In the first four the producer fell 13 to 21 s or more behind at the start, on warm brokers too. The likely cause is that the disks' read-ahead of 8 MiB fills
+the page cache at the first write to each of 512 sparse index files. The stall ended with indexes of 128 KiB and the machines' memory touched beforehand; the two were not tried apart.
+
+### Failure 8: one slow clock reordered punctual records
+
+A follower's clock was set back by 60 s. It ignored the timestamps of all its 43 partitions, in a job that should have had no override, because it compared them with its own
+clock alone. b2d7efd uses the nodes' median, and the same fault then caused none.
+
+### Failure 9: a node without Kafka blocked its own hand-over
+
+A node in standby left after a checkpoint, or after 10 s. Checkpoints had come to need Kafka: the leader confirms the partition list, and any node
+fetches a topic's limits at its first output. Commits stopped for about 17 s with the leader cut off, and for 17.8 s in one of two trials with a follower. Since b9700eb such a node
+leaves at once, and the faults took 8.1 and 7.4 s.
+
+### Runs 1 to 6
+
+These are all the runs on 88af757; the figures are in [docs/promises.md](../docs/promises.md#results). Their seeds were 837067236, 361047979, 611205790, 563402839,
+616218596 and 491527998. The median recovery rose from 5.9 to 7.0 s. That matches run C (6.9 s), whose faults were spaced alike, but steps also wait 1 s for quiet partitions; the
+two causes were not separated. During the 41 s without commits in run 6, the nodes logged `CONCURRENT_TRANSACTIONS` from `InitProducerId`. Whether their retries prolonged the stall is unknown.
