@@ -187,3 +187,8 @@ leaves at once, and the faults took 8.1 and 7.4 s.
 These are all the runs on 88af757; the figures are in [docs/promises.md](../docs/promises.md#results). Their seeds were 837067236, 361047979, 611205790, 563402839,
 616218596 and 491527998. The median recovery rose from 5.9 to 7.0 s. That matches run C (6.9 s), whose faults were spaced alike, but steps also wait 1 s for quiet partitions; the
 two causes were not separated. During the 41 s without commits in run 6, the nodes logged `CONCURRENT_TRANSACTIONS` from `InitProducerId`. Whether their retries prolonged the stall is unknown.
+
+### Runs 7 and 8
+
+These are all the runs on b2fa343, with the seeds 69191144 and 60354797. For lack of time the reference computed only 4 sinks, none with a session; the other 36
+were compared with a run on one node without faults. Run 8 had no rows for its first 59 s: partition 127 had no record until 32 s, and partition 255 none from 26 to 58 s.
