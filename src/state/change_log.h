@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -24,10 +25,10 @@ class ChangeLog {
   // Must precede every write to the records of `slots` or to the memory that they own, because the last snapshot may
   // still be reading them. UnpinAll must precede moving records, and freeing the memory that they own.
   void Unpin(std::span<const uint32_t> slots) const {
-    if (const std::shared_ptr<PinnedSlots> pinned = pinned_.lock()) pinned->Unpin(slots);
+    if (const std::shared_ptr<PinnedSlots> pinned = FindPinnedSlots()) pinned->Unpin(slots);
   }
   void UnpinAll() const {
-    if (const std::shared_ptr<PinnedSlots> pinned = pinned_.lock()) pinned->UnpinAll();
+    if (const std::shared_ptr<PinnedSlots> pinned = FindPinnedSlots()) pinned->UnpinAll();
   }
 
   // Includes Unpin. Slots that were added since the last snapshot count as changed without this call.
@@ -57,9 +58,11 @@ class ChangeLog {
   size_t GetByteSize() const { return changed_bits_.size() * sizeof(uint64_t); }
 
  private:
+  std::shared_ptr<PinnedSlots> FindPinnedSlots() const;
   size_t CountChangedSlots(size_t slot_count) const;
 
   std::weak_ptr<PinnedSlots> pinned_;  // Owned by the deferred blocks of the last snapshot that had changes.
+  std::shared_ptr<std::atomic<size_t>> taken_block_count_;
   std::vector<uint64_t> block_ids_;
   std::vector<uint64_t> changed_bits_;  // Bit `written_slot_count_` stands for all new slots.
   size_t written_slot_count_ = 0;
