@@ -57,7 +57,11 @@ def run_s3_proxy(target_port, choose_fault):
             if fault in ("lose_request", "hang"):
                 return None
             with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, target_port)) as connection:
-                connection.request(self.command, self.path, body if self.command == "PUT" else None, dict(self.headers))
+                # The server can answer a conditional PUT and close the connection before it has read a large body.
+                with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+                    connection.request(
+                        self.command, self.path, body if self.command == "PUT" else None, dict(self.headers)
+                    )
                 response = connection.getresponse()
                 content = response.read()
             if fault == "lose_response":
