@@ -284,7 +284,8 @@ OrderKey PipelineInput::LimitCut(const OrderKey& frontier) {
     const size_t row_count = CountRowsBelow(make_cut(span), batch_size);
     (row_count > batch_size ? excessive_span : fitting_span) = span;
     if ((row_count <= batch_size && row_count * 4 >= batch_size * 3) || excessive_span - fitting_span <= 1) break;
-    span = std::min(fitting_span + (excessive_span - fitting_span) / 2, span * 2 + 1);
+    // From a negative rank, `span` can exceed 2^63, and doubling it must not wrap around.
+    span = std::min(fitting_span + (excessive_span - fitting_span) / 2, std::min(span, UINT64_MAX / 2) * 2 + 1);
   }
   epoch_span_ = fitting_span;
   return fitting_span == 0 ? LimitCutWithinRank(make_cut(0)) : make_cut(fitting_span);
