@@ -4,7 +4,7 @@
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/status_text.h"
-#include "cluster/job_admission.h"
+#include "cluster/jobs/job_admission.h"
 #include "server/api_client.h"
 #include "server/job_submission.h"
 

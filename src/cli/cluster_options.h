@@ -6,7 +6,7 @@
 #include <string>
 
 #include "checkpoint/checkpoint.pb.h"
-#include "cluster/cluster_token.h"
+#include "cluster/transport/cluster_token.h"
 
 // Command-line options that several commands share. Each struct must outlive the command that it is added to.
 namespace lockstep {

@@ -4,7 +4,7 @@
 
 #include "cli/cluster_options.h"
 #include "cluster/node_context.h"
-#include "cluster/tcp_transport.h"
+#include "cluster/transport/tcp_transport.h"
 #include "server/api_server.h"
 
 namespace lockstep {

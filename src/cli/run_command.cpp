@@ -15,7 +15,7 @@
 #include "cli/logging.h"
 #include "cli/machine_resources.h"
 #include "cli/progress_line.h"
-#include "cluster/job_admission.h"
+#include "cluster/jobs/job_admission.h"
 #include "reference/driver/override_text.h"
 #include "server/job_submission.h"
 #include "server/status_json.h"

@@ -5,7 +5,7 @@
 #include "checkpoint/stored_message.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
-#include "cluster/job_admission.h"
+#include "cluster/jobs/job_admission.h"
 
 namespace lockstep {
 namespace {

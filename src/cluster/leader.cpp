@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
-#include "cluster/view_channel.h"
+#include "cluster/transport/view_channel.h"
 
 namespace lockstep {
 namespace {

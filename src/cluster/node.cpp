@@ -6,7 +6,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/retrying_store.h"
-#include "cluster/attempt_metrics.h"
+#include "cluster/jobs/attempt_metrics.h"
 
 namespace lockstep {
 namespace {

@@ -6,14 +6,14 @@
 #include <optional>
 #include <string>
 
-#include "cluster/attempt_table.h"
-#include "cluster/connectivity_monitor.h"
-#include "cluster/election.h"
+#include "cluster/jobs/attempt_table.h"
 #include "cluster/leader.h"
-#include "cluster/peer_links.h"
-#include "cluster/speed_monitor.h"
-#include "cluster/store_probe.h"
-#include "cluster/view_channel.h"
+#include "cluster/membership/connectivity_monitor.h"
+#include "cluster/membership/election.h"
+#include "cluster/membership/speed_monitor.h"
+#include "cluster/membership/store_probe.h"
+#include "cluster/transport/peer_links.h"
+#include "cluster/transport/view_channel.h"
 
 namespace lockstep {
 

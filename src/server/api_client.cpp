@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "checkpoint/cluster_log.h"
-#include "cluster/socket_address.h"
+#include "cluster/transport/socket_address.h"
 #include "common/error.h"
 
 namespace lockstep {

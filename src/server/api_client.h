@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/cluster_token.h"
+#include "cluster/transport/cluster_token.h"
 #include "store/object_store.h"
 
 namespace lockstep {

@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "cluster/cluster_token.h"
 #include "cluster/node.h"
-#include "cluster/socket_address.h"
+#include "cluster/transport/cluster_token.h"
+#include "cluster/transport/socket_address.h"
 
 namespace httplib {
 class Server;

@@ -1,7 +1,7 @@
 #include "server/job_submission.h"
 
 #include "checkpoint/plan_identity.h"
-#include "cluster/job_admission.h"
+#include "cluster/jobs/job_admission.h"
 #include "sql/compile_job.h"
 #include "sql/secrets.h"
 

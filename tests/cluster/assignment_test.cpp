@@ -1,11 +1,11 @@
-#include "cluster/assignment.h"
+#include "cluster/jobs/assignment.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/view_channel.h"
+#include "cluster/transport/view_channel.h"
 
 namespace lockstep {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/peer_links.h"
+#include "cluster/transport/peer_links.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/transport.h"
+#include "cluster/transport/transport.h"
 #include "simulation/scheduler.h"
 
 namespace lockstep {

@@ -1,0 +1,236 @@
+#include "cluster/jobs/attempt_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/garbage_collection.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/position_history.h"
+#include "checkpoint/stored_message.h"
+#include "cluster/jobs/checkpoint_builder.h"
+#include "cluster/jobs/partition_discovery.h"
+
+namespace lockstep {
+namespace {
+
+// A restored attempt takes a checkpoint as soon as it has output, and frequent ones while it catches up. The first does
+// not start earlier, since it would have no rows and delay the one that has (journal/recovery-time.md).
+constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
+constexpr Duration kMinPauseAfterRestore = std::chrono::seconds(1);
+constexpr Duration kPositionInterval = std::chrono::minutes(1);
+constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
+constexpr Duration kRateWindow = std::chrono::seconds(10);
+constexpr Duration kListingRetryDelay = std::chrono::milliseconds(500);
+
+}  // namespace
+
+AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, int node_count,
+                                       CommandSender send_command, Callbacks callbacks)
+    : context_(context),
+      log_(log),
+      job_(job),
+      attempt_id_(GetRecord().attempt_id()),
+      node_count_(node_count),
+      send_command_(std::move(send_command)),
+      callbacks_(std::move(callbacks)),
+      tracker_(
+          context, job.plan, GetRecord(), node_count, job.manifest, [this] { CheckDrained(); },
+          [this](const proto::Failure& failure) { ReportFailure(failure); }),
+      offset_committer_(context, *job.plan, [this] { CheckDrained(); }),
+      is_draining_(job.manifest->is_final()),
+      input_row_counts_{{context.environment.GetMonotonicTime(), 0}},
+      timer_scope_(context.executor),
+      scope_(context.executor) {
+  if (is_draining_) offset_committer_.CommitCheckpoint(job.manifest);
+  const bool is_restored = IsRestored(GetRecord(), *job.manifest);
+  if (is_restored) recovery_end_time_ = context.environment.GetMonotonicTime() + kRecoveryPeriod;
+  ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
+}
+
+proto::JobRecord& AttemptCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
+
+Duration AttemptCoordinator::GetInterval() const {
+  return std::chrono::milliseconds(job_.manifest->spec().checkpoint_interval_ms());
+}
+
+void AttemptCoordinator::HandleReport(const proto::Report& report) {
+  const auto node_index = static_cast<int>(report.node_index());
+  if (report.has_part_saved()) {
+    HandlePart(node_index, report.part_saved());
+  } else if (report.has_publish_progress()) {
+    tracker_.HandleProgress(node_index, report.publish_progress());
+    CheckDrained();
+  } else if (report.has_end_of_input() || (report.has_first_output() && !std::exchange(has_output_, true))) {
+    RequestCheckpoint([] {});
+  } else if (report.has_attempt_failure()) {
+    ReportFailure(report.attempt_failure());
+  }
+}
+
+void AttemptCoordinator::RequestCheckpoint(Task on_saved) {
+  if (is_draining_) return scope_.Post(std::move(on_saved));
+  next_waiters_.push_back(std::move(on_saved));
+  BeginCheckpoint();
+}
+
+void AttemptCoordinator::Drain() {
+  RequestCheckpoint([this] {
+    is_draining_ = true;
+    CheckDrained();
+  });
+}
+
+void AttemptCoordinator::ScheduleCheckpoint(Duration delay) {
+  timer_scope_.Reset();
+  timer_scope_.PostDelayed(delay, [this] { BeginCheckpoint(); });
+}
+
+void AttemptCoordinator::BeginCheckpoint() {
+  if (is_checkpointing_ || is_draining_) return;
+  is_checkpointing_ = true;
+  checkpoint_start_time_ = context_.environment.GetMonotonicTime();
+  current_waiters_ = std::exchange(next_waiters_, {});
+  proto::Command command;
+  command.set_attempt_id(attempt_id_);
+  command.mutable_request_checkpoint()->set_rewrites_all_blocks(needs_compaction_);
+  send_command_(command);
+}
+
+void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part) {
+  parts_[node_index] = part;
+  if (std::ssize(parts_) == node_count_) ConfirmPartitions();
+}
+
+void AttemptCoordinator::ConfirmPartitions() {
+  std::vector<proto::PartSaved> parts;
+  written_bytes_ = 0;
+  for (const auto& [node_index, part] : parts_) {
+    written_bytes_ += part.written_bytes();
+    parts.push_back(part);
+  }
+  needs_compaction_ = NeedsCompaction(parts);
+  const uint64_t released_id = tracker_.GetReleasedCheckpointId();
+  scope_.RunBlocking(
+      [job = job_, parts = std::move(parts), released_id, branch_id = GetRecord().branch_id()] {
+        auto manifest =
+            std::make_shared<const proto::Manifest>(BuildManifest(*job.manifest, parts, released_id, branch_id));
+        return HasPassedNewPartitions(*job.plan, *job.manifest, *manifest) ? nullptr : manifest;
+      },
+      [this, released_id](std::shared_ptr<const proto::Manifest> manifest) {
+        manifest != nullptr ? WriteManifest(std::move(manifest), released_id)
+                            : scope_.Post(callbacks_.on_new_partitions);
+      },
+      [this](const proto::Failure& failure) {
+        if (!IsTransient(failure)) return ReportFailure(failure);
+        spdlog::warn("job '{}': a checkpoint waits for the list of partitions: {}", job_.name, failure.message());
+        scope_.PostDelayed(kListingRetryDelay, [this] { ConfirmPartitions(); });
+      });
+}
+
+void AttemptCoordinator::WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id) {
+  parts_.clear();
+  const std::string key = log_.IssueManifestKey(GetRecord().job_id());
+  scope_.RunBlocking(
+      [store = context_.store, key, manifest = std::move(manifest)] {
+        WriteStoredMessage(*store, key, *manifest);
+        return manifest;
+      },
+      [this, key, released_id](std::shared_ptr<const proto::Manifest> manifest) {
+        job_.manifest = std::move(manifest);
+        GetRecord().set_manifest_key(key);
+        log_.Persist(scope_.Guard([this, released_id] { FinishCheckpoint(released_id); }));
+      },
+      [this](const proto::Failure& failure) { ReportFailure(failure); });
+}
+
+void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
+  const Duration duration = context_.environment.GetMonotonicTime() - checkpoint_start_time_;
+  last_checkpoint_ = {context_.environment.GetWallTimeMs(), duration, written_bytes_};
+  spdlog::debug("job '{}': saved checkpoint {} ({} bytes) in {} ms", job_.name, job_.manifest->checkpoint_id(),
+                written_bytes_, duration / std::chrono::milliseconds(1));
+  tracker_.SetManifest(job_.manifest);
+  offset_committer_.CommitCheckpoint(job_.manifest);
+  RecordPositions();
+  proto::Command command;
+  command.set_attempt_id(attempt_id_);
+  command.mutable_commit_checkpoint()->set_checkpoint_id(job_.manifest->checkpoint_id());
+  command.mutable_commit_checkpoint()->set_released_checkpoint_id(released_checkpoint_id);
+  const auto merges_parts = [&](const auto& item) { return item.second->GetMaxShardCount() < node_count_; };
+  if (std::ranges::any_of(job_.plan->connectors.sinks, merges_parts)) {
+    *command.mutable_commit_checkpoint()->mutable_parts() = job_.manifest->pending().rbegin()->parts();
+  }
+  send_command_(command);
+  scope_.RunBlocking(
+      [store = context_.store, record = GetRecord()] {
+        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key());
+      },
+      [] {}, [](const proto::Failure& failure) { spdlog::warn("deleting old manifests: {}", failure.message()); });
+
+  is_draining_ = is_draining_ || job_.manifest->is_final();
+  scope_.Post(callbacks_.on_commit);
+  for (Task& waiter : std::exchange(current_waiters_, {})) scope_.Post(std::move(waiter));
+  // The waiters run first, since they may end the attempt.
+  scope_.Post([this, duration] {
+    is_checkpointing_ = false;
+    const Duration pause = std::max(GetInterval() - duration, Duration::zero());
+    const bool is_recovering = context_.environment.GetMonotonicTime() < recovery_end_time_;
+    ScheduleCheckpoint(is_recovering ? std::min(pause, std::max(duration, kMinPauseAfterRestore)) : pause);
+    for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
+    CheckDrained();
+  });
+}
+
+// A missing entry only makes `verify` start at an earlier one.
+void AttemptCoordinator::RecordPositions() {
+  const Duration now = context_.environment.GetMonotonicTime();
+  if (now < next_position_time_ || job_.manifest->is_final()) return;
+  next_position_time_ = now + kPositionInterval;
+  const bool deletes_expired = now >= next_position_deletion_time_;
+  if (deletes_expired) next_position_deletion_time_ = now + kPositionDeletionInterval;
+  scope_.RunBlocking(
+      [store = context_.store, job_id = GetRecord().job_id(), manifest = job_.manifest, deletes_expired,
+       wall_time_ms = context_.environment.GetWallTimeMs()] {
+        WritePositions(*store, job_id, *manifest, wall_time_ms);
+        if (deletes_expired) DeleteExpiredPositions(*store, job_id, wall_time_ms);
+      },
+      [] {}, [](const proto::Failure& failure) { spdlog::warn("recording read positions: {}", failure.message()); });
+}
+
+void AttemptCoordinator::CheckDrained() {
+  if (!is_draining_ || is_checkpointing_) return;
+  tracker_.Drain();
+  if (tracker_.IsComplete() && !offset_committer_.IsPending()) scope_.Post(callbacks_.on_drained);
+}
+
+void AttemptCoordinator::ReportFailure(const proto::Failure& failure) {
+  scope_.Post([on_failure = callbacks_.on_failure, failure] { on_failure(failure); });
+}
+
+void AttemptCoordinator::HandleMetrics(const proto::AttemptMetrics& metrics) {
+  const Duration now = context_.environment.GetMonotonicTime();
+  input_row_counts_.emplace_back(now, metrics.input_row_count());
+  while (now - input_row_counts_[1].first >= kRateWindow) input_row_counts_.pop_front();
+  metrics_ = metrics;
+}
+
+void AttemptCoordinator::DescribeAttempt(JobStatus& status) const {
+  status.has_attempt = true;
+  status.last_checkpoint = last_checkpoint_;
+  status.metrics = metrics_;
+  status.has_all_metrics = std::cmp_greater_equal(metrics_.reading_node_count(), node_count_);
+  status.offset_commit_errors = offset_committer_.GetErrors();
+  const auto& [first_time, first_count] = input_row_counts_.front();
+  const auto& [last_time, last_count] = input_row_counts_.back();
+  if (last_time > first_time && last_count > first_count) {
+    status.input_rows_per_second =
+        static_cast<double>(last_count - first_count) / std::chrono::duration<double>(last_time - first_time).count();
+  }
+  for (const auto& [table_index, sink] : job_.plan->connectors.sinks) {
+    status.complete_watermarks[table_index] = tracker_.GetCompleteWatermark(table_index);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_status.h"
+#include "cluster/log_writer.h"
+#include "cluster/publishing/completeness_tracker.h"
+#include "cluster/publishing/offset_committer.h"
+
+namespace lockstep {
+
+using CommandSender = std::function<void(const proto::Command& command)>;
+
+// A job as its leader knows it. `manifest` is the object that the job's record in the LogWriter names.
+struct LoadedJob {
+  std::string name;
+  std::shared_ptr<const PhysicalPlan> plan;
+  std::shared_ptr<const proto::Manifest> manifest;
+};
+
+// Takes and commits the checkpoints of one attempt, on the leader. Use it on the executor.
+class AttemptCoordinator {
+ public:
+  // They may destroy the coordinator.
+  struct Callbacks {
+    Task on_commit;
+    Task on_drained;  // The last checkpoint is saved, and all its output is visible.
+    FailureHandler on_failure;
+    Task on_new_partitions;  // A checkpoint was discarded because it lacks them. The attempt must end.
+  };
+
+  // The attempt in the job's record must be durable. `job` must outlive the coordinator, which updates it.
+  AttemptCoordinator(NodeContext& context, LogWriter& log, LoadedJob& job, int node_count, CommandSender send_command,
+                     Callbacks callbacks);
+
+  uint64_t attempt_id() const { return attempt_id_; }
+
+  void HandleReport(const proto::Report& report);
+
+  // Calls `on_saved` after a checkpoint that begins after this call, or after the last one.
+  void RequestCheckpoint(Task on_saved);
+
+  // Takes one more checkpoint, and then calls `on_drained`.
+  void Drain();
+
+  void HandleMetrics(const proto::AttemptMetrics& metrics);
+  void DescribeAttempt(JobStatus& status) const;
+
+ private:
+  void ScheduleCheckpoint(Duration delay);
+  void BeginCheckpoint();
+  void HandlePart(int node_index, const proto::PartSaved& part);
+  void ConfirmPartitions();
+  void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
+  void FinishCheckpoint(uint64_t released_checkpoint_id);
+  void RecordPositions();
+  void CheckDrained();
+  void ReportFailure(const proto::Failure& failure);
+  proto::JobRecord& GetRecord() const;
+  Duration GetInterval() const;
+
+  NodeContext& context_;
+  LogWriter& log_;
+  LoadedJob& job_;
+  uint64_t attempt_id_;
+  int node_count_;
+  CommandSender send_command_;
+  Callbacks callbacks_;
+  CompletenessTracker tracker_;
+  OffsetCommitter offset_committer_;
+
+  bool is_checkpointing_ = false;
+  bool has_output_ = false;  // Some node has reported its first.
+  bool needs_compaction_ = false;
+  bool is_draining_;  // No further checkpoint begins.
+  std::map<int, proto::PartSaved> parts_;
+  std::vector<Task> current_waiters_;
+  std::vector<Task> next_waiters_;
+  Duration checkpoint_start_time_{};
+  Duration recovery_end_time_ = Duration::min();  // Until then, checkpoints are frequent.
+  Duration next_position_time_ = Duration::min();
+  Duration next_position_deletion_time_ = Duration::min();
+  uint64_t written_bytes_ = 0;
+  CheckpointTiming last_checkpoint_;
+
+  proto::AttemptMetrics metrics_;
+  std::deque<std::pair<Duration, uint64_t>> input_row_counts_;  // Recent samples with their times, oldest first.
+
+  TaskScope timer_scope_;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

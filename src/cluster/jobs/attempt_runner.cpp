@@ -1,0 +1,313 @@
+#include "cluster/jobs/attempt_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/history.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/store_layout.h"
+#include "cluster/jobs/assignment.h"
+#include "cluster/jobs/attempt_metrics.h"
+#include "cluster/jobs/input_validation.h"
+#include "formats/compression.h"
+
+namespace lockstep {
+
+// What a node reads from the store before its attempt runs.
+struct AttemptRunner::Restoration {
+  CompiledPlan compiled_plan;
+  proto::Manifest manifest;
+  Assignment assignment;
+  RestoredState state;
+  std::map<uint64_t, PartIndexes> unpublished_parts;  // Of the shards that the node owns, by checkpoint id.
+
+  void ReadUnpublishedParts(ObjectStore& store, int node_index, int node_count) {
+    for (const proto::PendingCheckpoint& pending : manifest.pending()) {
+      for (const proto::PartReference& part : pending.parts()) {
+        if (!OwnsShard(part.shard_index(), node_index, node_count)) continue;
+        unpublished_parts[pending.checkpoint_id()][part.shard_index()] = ReadPartIndex(store, part);
+      }
+    }
+  }
+};
+
+namespace {
+
+// The manifest has what the leader resolved when it admitted the job. A node that resolves anything else must not run
+// it.
+void CheckPlanIdentity(const PhysicalPlan& plan, const proto::Manifest& manifest, const std::string& node_address) {
+  const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+  if (identity.SerializeAsString() == manifest.identity().SerializeAsString()) return;
+  throw JobError(
+      "node {} compiles job '{}' to another plan than the leader: {}. All nodes need the same release, time zone "
+      "database and values for ${{env:...}}; correct or remove the node, and submit the job again",
+      node_address, manifest.spec().name(),
+      FindDifference(manifest.identity(), identity).value_or("its release differs"));
+}
+
+proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& part) {
+  proto::PartSaved saved;
+  saved.set_checkpoint_id(snapshot.checkpoint_id);
+  saved.set_is_final(snapshot.is_final);
+  *saved.mutable_part() = part.reference;
+  saved.set_has_output(!part.index.outputs().empty());
+  for (const PartitionState& state : snapshot.partitions) *saved.add_progress() = EncodePartitionState(state);
+  saved.mutable_query_watermarks()->Add(snapshot.query_watermarks.begin(), snapshot.query_watermarks.end());
+  saved.set_written_bytes(part.written_bytes);
+  saved.set_live_state_bytes(part.live_state_bytes);
+  saved.set_retained_bytes(part.retained_bytes);
+  saved.set_retained_checkpoint_count(part.retained_checkpoint_count);
+  proto::JobStatistics& statistics = *saved.mutable_statistics();
+  statistics.mutable_output_row_counts()->Add(snapshot.output_row_counts.begin(), snapshot.output_row_counts.end());
+  statistics.mutable_late_row_counts()->Add(snapshot.late_row_counts.begin(), snapshot.late_row_counts.end());
+  spdlog::debug("the snapshot of checkpoint {} was complete {:.1f} ms after its cut", snapshot.checkpoint_id,
+                std::chrono::duration<double, std::milli>(snapshot.barrier_delay).count());
+  statistics.set_max_barrier_delay_ns(snapshot.barrier_delay.count());
+  return saved;
+}
+
+}  // namespace
+
+AttemptRunner::AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start,
+                             CompiledPlan previous_plan)
+    : context_(context),
+      channel_(channel),
+      start_(std::move(start)),
+      compiled_plan_(std::move(previous_plan)),
+      scope_(context.executor) {}
+
+void AttemptRunner::Start() {
+  scope_.RunBlocking(
+      [store = context_.store, plan_provider = context_.plan_provider, start = start_, previous_plan = compiled_plan_,
+       node_index = channel_.node_index(), node_count = channel_.node_count(), address = context_.member.address()] {
+        Restoration restoration{previous_plan};
+        std::string manifest_bytes;
+        AppendDecompressed(Codec::kZstd, start.manifest(), INT32_MAX, manifest_bytes);
+        if (!restoration.manifest.ParseFromString(manifest_bytes)) {
+          throw JobError("malformed data: the manifest of attempt {} cannot be parsed", start.job().attempt_id());
+        }
+        const proto::Manifest& manifest = restoration.manifest;
+        std::string spec_bytes = manifest.spec().SerializeAsString();
+        if (previous_plan.plan == nullptr || spec_bytes != previous_plan.spec_bytes) {
+          restoration.compiled_plan = {std::move(spec_bytes), plan_provider(manifest.spec())};
+        }
+        CheckPlanIdentity(*restoration.compiled_plan.plan, manifest, address);
+        restoration.assignment = DecodeAssignment(start, manifest);
+        restoration.state = LoadRestoredState(store, manifest, restoration.assignment.key_groups.at(node_index));
+        restoration.ReadUnpublishedParts(*store, node_index, node_count);
+        return restoration;
+      },
+      [this](Restoration restoration) { Launch(std::move(restoration)); },
+      [this](const proto::Failure& failure) { Fail(failure); });
+}
+
+void AttemptRunner::Launch(Restoration restoration) {
+  compiled_plan_ = restoration.compiled_plan;
+  compiled_plan_.attempt_id = attempt_id();
+  tables_ = restoration.manifest.tables();
+  awaits_first_output_ = IsRestored(start_.job(), restoration.manifest);
+  spdlog::debug("job '{}': attempt {} has read its part indexes", start_.job().name(), attempt_id());
+  committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
+  collector_.emplace(context_, start_.job(), channel_.node_index(), channel_.node_count());
+  collector_->CollectAbandonedParts(committed_checkpoint_id_);
+  publisher_.emplace(
+      context_, compiled_plan_.plan, start_.job(), GetAttemptHistory(start_.job(), restoration.manifest),
+      channel_.node_index(), channel_.node_count(), [this] { HandlePublishProgress(); },
+      [this](const proto::Failure& failure) { Fail(failure); });
+  for (const proto::PendingCheckpoint& pending : restoration.manifest.pending()) {
+    PartIndexes& indexes = restoration.unpublished_parts[pending.checkpoint_id()];
+    for (const proto::PartReference& part : pending.parts()) {
+      const auto index = indexes.find(part.shard_index());
+      if (index != indexes.end()) collector_->RetainOutput(pending.checkpoint_id(), part, index->second);
+    }
+    publisher_->AddCheckpoint(pending, std::move(indexes));
+  }
+  if (awaits_first_output_ && !restoration.manifest.is_final()) publisher_->PrepareSinks();
+  try {
+    // After the final checkpoint only its output remains to be published.
+    if (!restoration.manifest.is_final()) LaunchEngine(restoration);
+  } catch (const std::exception&) {
+    return Fail(DescribeFailure(std::current_exception()));
+  }
+  HandlePublishProgress();
+}
+
+void AttemptRunner::LaunchEngine(Restoration& restoration) {
+  stager_.emplace(
+      context_, compiled_plan_.plan, start_.job(), channel_.node_index(), GetMemoryLimit(),
+      PartStager::Callbacks{
+          [this](const NodeSnapshot& snapshot, SavedPart part) { HandlePartSaved(snapshot, std::move(part)); },
+          [this] { UpdateBackpressure(); }, [this](const proto::Failure& failure) { Fail(failure); }});
+  EngineOptions options = context_.options.engine;
+  options.node_index = channel_.node_index();
+  options.batch_size = restoration.manifest.spec().batch_size();
+  options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
+  options.memory_limit = GetMemoryLimit();
+  options.first_checkpoint_id = committed_checkpoint_id_ + 1;
+  engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state), options,
+                        context_.environment, *this);
+  for (auto& [node_index, frame] : std::exchange(early_frames_, {}))
+    engine_->ReceiveFrame(node_index, std::move(frame));
+  if (early_request_) engine_->RequestCheckpoint(early_request_->rewrites_all_blocks());
+}
+
+size_t AttemptRunner::GetMemoryLimit() const {
+  return context_.options.engine.memory_limit / std::max(start_.job_count(), 1U);
+}
+
+void AttemptRunner::SetJobCount(uint32_t job_count) {
+  start_.set_job_count(job_count);
+  if (engine_ != nullptr) engine_->SetMemoryLimit(GetMemoryLimit());
+}
+
+void AttemptRunner::HandleCommand(const proto::Command& command) {
+  if (command.has_commit_checkpoint()) {
+    HandleCommit(command.commit_checkpoint());
+  } else if (command.has_request_checkpoint() && engine_ != nullptr) {
+    engine_->RequestCheckpoint(command.request_checkpoint().rewrites_all_blocks());
+  } else if (command.has_request_checkpoint()) {
+    early_request_ = command.request_checkpoint();
+  }
+}
+
+void AttemptRunner::ReceiveFrame(int node_index, std::string frame) {
+  if (engine_ != nullptr) {
+    engine_->ReceiveFrame(node_index, std::move(frame));
+  } else {
+    early_frames_.emplace_back(node_index, std::move(frame));
+  }
+}
+
+void AttemptRunner::HandleTick() {
+  if (has_unreported_progress_) SendPublishProgress();
+  if (awaits_first_output_ && engine_ != nullptr) ReportFirstOutput();
+}
+
+void AttemptRunner::ReportFirstOutput() {
+  if (std::ranges::none_of(engine_->GetMetrics().queries, &QueryMetrics::output_row_count)) return;
+  spdlog::debug("job '{}': attempt {} has its first output", start_.job().name(), attempt_id());
+  awaits_first_output_ = false;
+  proto::Report report;
+  report.mutable_first_output();
+  SendReport(std::move(report));
+}
+
+proto::AttemptMetrics AttemptRunner::GetMetrics() const {
+  proto::AttemptMetrics metrics = engine_ != nullptr ? EncodeMetrics(engine_->GetMetrics()) : proto::AttemptMetrics();
+  if (publisher_) publisher_->AddMetrics(metrics);
+  return metrics;
+}
+
+void AttemptRunner::Stop(Task on_stopped) {
+  scope_.Cancel();
+  stager_.reset();
+  publisher_.reset();
+  collector_.reset();
+  if (engine_ == nullptr) return context_.executor->Post(std::move(on_stopped));
+  // The callback keeps the host alive for as long as the engine may call it.
+  std::exchange(engine_, nullptr)
+      ->Stop([self = shared_from_this(), executor = context_.executor, on_stopped = std::move(on_stopped)] {
+        executor->Post(on_stopped);
+      });
+}
+
+void AttemptRunner::SendFrame(int node_index, std::string frame) {
+  auto bytes = std::make_shared<std::string>(std::move(frame));
+  scope_.Post([this, node_index, bytes] { channel_.SendFrame(node_index, attempt_id(), std::move(*bytes)); });
+}
+
+void AttemptRunner::StageOutput(OutputSegment segment) {
+  auto shared = std::make_shared<OutputSegment>(std::move(segment));
+  scope_.Post([this, shared] {
+    const int destination = shared->query_index == OutputSegment::kAuditIndex
+                                ? kAuditDestination
+                                : compiled_plan_.plan->logical_plan.queries[shared->query_index].sink->table_index;
+    stager_->AddOutput(shared->checkpoint_id, destination, std::move(shared->staged_bytes));
+    UpdateBackpressure();
+  });
+}
+
+void AttemptRunner::SaveSnapshot(NodeSnapshot snapshot) {
+  auto shared = std::make_shared<NodeSnapshot>(std::move(snapshot));
+  scope_.Post([this, shared] { stager_->AddSnapshot(std::move(*shared)); });
+}
+
+void AttemptRunner::ReportFailure(std::exception_ptr error) {
+  error = LocateRecordError(error, compiled_plan_.plan->logical_plan, tables_);
+  scope_.Post([this, failure = DescribeFailure(error)] { Fail(failure); });
+}
+
+void AttemptRunner::ReportEndOfInput() {
+  scope_.Post([this] {
+    proto::Report report;
+    report.mutable_end_of_input();
+    SendReport(std::move(report));
+  });
+}
+
+void AttemptRunner::HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part) {
+  proto::Report report;
+  *report.mutable_part_saved() = DescribePart(snapshot, part);
+  const EngineMetrics metrics = engine_->GetMetrics();
+  proto::JobStatistics& statistics = *report.mutable_part_saved()->mutable_statistics();
+  statistics.set_peak_open_group_count(metrics.peak_open_group_count);
+  statistics.set_peak_state_bytes(metrics.peak_state_bytes);
+  statistics.set_spilled_bytes(metrics.spilled_bytes - std::exchange(reported_spilled_bytes_, metrics.spilled_bytes));
+  uncommitted_parts_[snapshot.checkpoint_id] = std::move(part);
+  SendReport(std::move(report));
+}
+
+void AttemptRunner::HandleCommit(const proto::CheckpointCommit& commit) {
+  auto entry = uncommitted_parts_.extract(commit.checkpoint_id());
+  LOCKSTEP_CHECK(!entry.empty(), "checkpoint {} was committed without this node's part", commit.checkpoint_id());
+  SavedPart& part = entry.mapped();
+  committed_checkpoint_id_ = commit.checkpoint_id();
+  proto::PendingCheckpoint checkpoint;
+  checkpoint.set_checkpoint_id(commit.checkpoint_id());
+  *checkpoint.mutable_parts() = commit.parts();
+  publisher_->AddCheckpoint(std::move(checkpoint), {{channel_.node_index(), part.index}});
+  collector_->RetainOutput(commit.checkpoint_id(), part.reference, part.index);
+  collector_->Collect(commit, std::move(part.state_keys));
+  HandlePublishProgress();
+}
+
+// While some sink is busy, progress is reported once per tick instead of once per sink.
+void AttemptRunner::HandlePublishProgress() {
+  has_unreported_progress_ = true;
+  if (publisher_->IsIdle()) {
+    spdlog::debug("job '{}': published checkpoint {}", start_.job().name(), committed_checkpoint_id_);
+    SendPublishProgress();
+  }
+  is_backlogged_ = publisher_->IsBacklogged(committed_checkpoint_id_);
+  UpdateBackpressure();
+}
+
+void AttemptRunner::SendPublishProgress() {
+  has_unreported_progress_ = false;
+  proto::Report report;
+  *report.mutable_publish_progress() = publisher_->GetProgress(committed_checkpoint_id_);
+  SendReport(std::move(report));
+}
+
+void AttemptRunner::UpdateBackpressure() {
+  if (engine_ == nullptr) return;
+  const bool is_blocked = is_backlogged_ || stager_->IsFull();
+  if (std::exchange(is_output_blocked_, is_blocked) != is_blocked) engine_->SetOutputBlocked(is_blocked);
+}
+
+void AttemptRunner::Fail(const proto::Failure& failure) {
+  proto::Report report;
+  *report.mutable_attempt_failure() = failure;
+  SendReport(std::move(report));
+  has_failed_ = true;
+}
+
+void AttemptRunner::SendReport(proto::Report report) {
+  if (has_failed_) return;
+  report.set_attempt_id(attempt_id());
+  channel_.SendReport(std::move(report));
+}
+
+}  // namespace lockstep

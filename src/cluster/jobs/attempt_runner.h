@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/node_context.h"
+#include "cluster/publishing/output_publisher.h"
+#include "cluster/publishing/part_collector.h"
+#include "cluster/publishing/part_stager.h"
+#include "cluster/transport/view_channel.h"
+
+namespace lockstep {
+
+// A job's plan, with the serialized JobSpec that it was compiled from.
+struct CompiledPlan {
+  std::string spec_bytes;
+  std::shared_ptr<const PhysicalPlan> plan;
+  uint64_t attempt_id = 0;  // The last attempt that this node ran with it.
+};
+
+// Runs one node's share of one attempt: restores the engine, saves its parts, and publishes its committed output.
+// Use it on the executor. `channel` must stay valid until Stop.
+class AttemptRunner final : public EngineHost, public std::enable_shared_from_this<AttemptRunner> {
+ public:
+  // `previous_plan` saves a compilation if the job has not changed.
+  AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start, CompiledPlan previous_plan);
+
+  uint64_t attempt_id() const { return start_.job().attempt_id(); }
+  const CompiledPlan& compiled_plan() const { return compiled_plan_; }
+
+  // Commands and frames may arrive before Start.
+  void Start();
+  // Gives the attempt an equal share of the node's memory among `job_count` jobs.
+  void SetJobCount(uint32_t job_count);
+
+  void HandleCommand(const proto::Command& command);
+  void ReceiveFrame(int node_index, std::string frame);
+  void HandleTick();
+  proto::AttemptMetrics GetMetrics() const;
+
+  // Must precede destruction. `on_stopped` runs on the executor, after the engine has freed its state.
+  void Stop(Task on_stopped);
+
+  void SendFrame(int node_index, std::string frame) override;
+  void StageOutput(OutputSegment segment) override;
+  void SaveSnapshot(NodeSnapshot snapshot) override;
+  void ReportFailure(std::exception_ptr error) override;
+  void ReportEndOfInput() override;
+
+ private:
+  struct Restoration;
+
+  void Launch(Restoration restoration);
+  void LaunchEngine(Restoration& restoration);
+  void HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part);
+  void HandleCommit(const proto::CheckpointCommit& commit);
+  void HandlePublishProgress();
+  void SendPublishProgress();
+  void ReportFirstOutput();
+  void UpdateBackpressure();
+  void Fail(const proto::Failure& failure);
+  void SendReport(proto::Report report);
+  size_t GetMemoryLimit() const;
+
+  NodeContext& context_;
+  ViewChannel& channel_;
+  proto::StartAttempt start_;
+  CompiledPlan compiled_plan_;
+  google::protobuf::RepeatedPtrField<proto::TablePartitions> tables_;
+
+  std::shared_ptr<Engine> engine_;
+  std::optional<PartStager> stager_;
+  std::optional<OutputPublisher> publisher_;
+  std::optional<PartCollector> collector_;
+
+  std::vector<std::pair<int, std::string>> early_frames_;
+  std::optional<proto::CheckpointRequest> early_request_;
+  std::map<uint64_t, SavedPart> uncommitted_parts_;  // By checkpoint id.
+  uint64_t committed_checkpoint_id_ = 0;
+  uint64_t reported_spilled_bytes_ = 0;
+  bool awaits_first_output_ = false;
+  bool has_unreported_progress_ = false;
+  bool is_backlogged_ = false;
+  bool is_output_blocked_ = false;
+  bool has_failed_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,91 @@
+#include "cluster/jobs/checkpoint_builder.h"
+
+#include <algorithm>
+
+#include "checkpoint/history.h"
+#include "common/error.h"
+#include "types/order_key.h"
+
+namespace lockstep {
+namespace {
+
+constexpr uint32_t kMaxRetainedCheckpointCount = 32;
+constexpr uint64_t kFreeRetainedBytesPerNode = uint64_t{1} << 20;
+
+using Counts = google::protobuf::RepeatedField<uint64_t>;
+
+void AddCounts(const Counts& counts, Counts& totals) {
+  totals.Resize(std::max(totals.size(), counts.size()), 0);
+  for (int index = 0; index < counts.size(); ++index) totals[index] += counts[index];
+}
+
+void AddStatistics(const std::vector<proto::PartSaved>& parts, proto::JobStatistics& total) {
+  uint64_t peak_open_group_count = 0;
+  uint64_t peak_state_bytes = 0;
+  for (const proto::PartSaved& part : parts) {
+    const proto::JobStatistics& statistics = part.statistics();
+    AddCounts(statistics.output_row_counts(), *total.mutable_output_row_counts());
+    AddCounts(statistics.late_row_counts(), *total.mutable_late_row_counts());
+    total.set_spilled_bytes(total.spilled_bytes() + statistics.spilled_bytes());
+    total.set_max_barrier_delay_ns(std::max(total.max_barrier_delay_ns(), statistics.max_barrier_delay_ns()));
+    peak_open_group_count += statistics.peak_open_group_count();
+    peak_state_bytes += statistics.peak_state_bytes();
+  }
+  total.set_peak_open_group_count(std::max(total.peak_open_group_count(), peak_open_group_count));
+  total.set_peak_state_bytes(std::max(total.peak_state_bytes(), peak_state_bytes));
+}
+
+// A restored engine can report a lower watermark than its checkpoint had, but the rows up to that one remain staged.
+int64_t ComputeQueryWatermark(const proto::Manifest& previous, const std::vector<proto::PartSaved>& parts, int query) {
+  if (parts.front().is_final()) return kMaxWatermark;
+  int64_t watermark = kMaxWatermark;
+  for (const proto::PartSaved& part : parts) watermark = std::min(watermark, part.query_watermarks().at(query));
+  if (previous.pending().empty()) return watermark;
+  return std::max(watermark, previous.pending().rbegin()->query_watermarks(query));
+}
+
+}  // namespace
+
+proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector<proto::PartSaved>& parts,
+                              uint64_t released_checkpoint_id, uint64_t branch_id) {
+  proto::Manifest manifest;
+  *manifest.mutable_spec() = previous.spec();
+  *manifest.mutable_identity() = previous.identity();
+  *manifest.mutable_tables() = previous.tables();
+  *manifest.mutable_statistics() = previous.statistics();
+  manifest.set_checkpoint_id(previous.checkpoint_id() + 1);
+  ExtendHistory(previous, branch_id, manifest);
+  manifest.set_is_final(parts.front().is_final());
+  AddStatistics(parts, *manifest.mutable_statistics());
+
+  for (const proto::PendingCheckpoint& pending : previous.pending()) {
+    if (pending.checkpoint_id() > released_checkpoint_id && !pending.parts().empty()) *manifest.add_pending() = pending;
+  }
+  proto::PendingCheckpoint& pending = *manifest.add_pending();
+  pending.set_checkpoint_id(manifest.checkpoint_id());
+  for (int query = 0; query < manifest.identity().queries_size(); ++query) {
+    pending.add_query_watermarks(ComputeQueryWatermark(previous, parts, query));
+  }
+  for (const proto::PartSaved& part : parts) {
+    LOCKSTEP_CHECK(part.checkpoint_id() == manifest.checkpoint_id() && part.is_final() == manifest.is_final(),
+                   "node {} saved checkpoint {} with is_final {}; expected {} and {}", part.part().shard_index(),
+                   part.checkpoint_id(), part.is_final(), manifest.checkpoint_id(), manifest.is_final());
+    manifest.mutable_progress()->MergeFrom(part.progress());
+    if (!part.is_final()) *manifest.add_parts() = part.part();
+    if (part.has_output()) *pending.add_parts() = part.part();
+  }
+  return manifest;
+}
+
+bool NeedsCompaction(const std::vector<proto::PartSaved>& parts) {
+  uint64_t allowed_bytes = 0;
+  uint64_t retained_bytes = 0;
+  for (const proto::PartSaved& part : parts) {
+    if (part.retained_checkpoint_count() >= kMaxRetainedCheckpointCount) return true;
+    allowed_bytes += part.live_state_bytes() + kFreeRetainedBytesPerNode;
+    retained_bytes += part.retained_bytes();
+  }
+  return retained_bytes > allowed_bytes;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,76 @@
+#include "cluster/jobs/input_validation.h"
+
+#include <algorithm>
+#include <map>
+
+#include "connectors/record_skips.h"
+#include "types/record_error.h"
+
+namespace lockstep {
+namespace {
+
+// Returns the offset of the first record none of whose rows has taken effect.
+int64_t GetUnreadOffset(const proto::PartitionProgress& progress) {
+  const int64_t offset = GetOffset(progress.position());
+  return progress.position() == MakePosition(offset) ? offset : offset + 1;
+}
+
+void UpdateRecordSkips(const TableDefinition& definition, const std::map<int, int64_t>& unread_offsets,
+                       proto::TablePartitions& table) {
+  const std::string text = OptionReader(definition).FindString(RecordSkips::kOptionKey).value_or("");
+  if (text == table.skipped_records()) return;
+  const RecordSkips saved_skips = RecordSkips::Parse(table.skipped_records()).value();
+  const RecordSkips skips = RecordSkips::Parse(text).value();
+  for (const auto& [partition_index, offset] : unread_offsets) {
+    const std::string& name = table.partitions(partition_index).name();
+    if (skips.GetRangesBefore(name, offset) == saved_skips.GetRangesBefore(name, offset)) continue;
+    throw JobError(
+        "the option '{}' of table '{}' has changed for '{}' below offset {}, which the job has already consumed. Keep "
+        "those offsets as in its previous value, '{}'",
+        RecordSkips::kOptionKey, definition.name, name, offset, table.skipped_records());
+  }
+  table.set_skipped_records(text);
+}
+
+}  // namespace
+
+void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) {
+  for (proto::TablePartitions& table : *manifest.mutable_tables()) {
+    const auto source = plan.connectors.sources.find(table.table_index());
+    if (source == plan.connectors.sources.end()) continue;
+    const std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index());
+    // The pipeline that is behind counts, because it may fail on a record that another has consumed.
+    std::map<int, int64_t> unread_offsets;
+    for (const proto::PartitionProgress& progress : manifest.progress()) {
+      if (progress.table_index() != table.table_index()) continue;
+      const int index = progress.partition_index();
+      const int64_t offset = GetUnreadOffset(progress);
+      int64_t& unread_offset = unread_offsets.try_emplace(index, offset).first->second;
+      unread_offset = std::min(unread_offset, offset);
+      if (!progress.is_finished()) continue;
+      source->second->CheckFinishedPartition(index, partitions.at(index), {progress.resume_token(), offset});
+    }
+    UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), unread_offsets, table);
+  }
+}
+
+std::exception_ptr LocateRecordError(const std::exception_ptr& error, const LogicalPlan& plan,
+                                     const google::protobuf::RepeatedPtrField<proto::TablePartitions>& tables) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const RecordError& cause) {
+    const int table_index = GetTableIndex(cause.partition_id());
+    const int partition_index = GetPartitionIndex(cause.partition_id());
+    const auto table = std::ranges::find(tables, table_index, &proto::TablePartitions::table_index);
+    if (table == tables.end() || partition_index >= table->partitions_size()) return error;
+    const std::string& table_name = plan.tables.at(table_index)->name;
+    const std::string& partition_name = table->partitions(partition_index).name();
+    return std::make_exception_ptr(JobError(
+        "table '{}', partition {}, offset {} ({}): {}. {}", table_name, partition_index, cause.offset(), partition_name,
+        cause.what(), DescribeSkipRemedy(table_name, partition_name, cause.offset(), cause.offset())));
+  } catch (...) {
+    return error;
+  }
+}
+
+}  // namespace lockstep

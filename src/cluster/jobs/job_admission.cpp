@@ -1,0 +1,145 @@
+#include "cluster/jobs/job_admission.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/job_change.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/savepoint.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaxJobNameLength = 64;
+
+proto::LogEntry ReadRunEntry(ObjectStore& store) {
+  proto::LogEntry entry = ReadLatestEntry(store);
+  if (entry.sequence() > 0 && entry.run_id() == 0) {
+    throw PlanError("the store belongs to a cluster; submit the job to it, or choose another --store");
+  }
+  return entry;
+}
+
+// Returns the successor of `entry` that fences the previous run.
+proto::LogEntry CreateTakeoverEntry(proto::LogEntry entry, uint64_t run_id) {
+  entry.set_sequence(entry.sequence() + 1);
+  entry.set_run_id(run_id);
+  entry.set_writer_id(run_id);
+  entry.clear_leader();
+  return entry;
+}
+
+// Returns false if a running process has replaced the manifest since `entry` was read.
+bool AdmitRunJob(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan, std::mt19937_64& random,
+                 proto::LogEntry& entry, ChangeReport& changes) {
+  const proto::JobRecord record = FindOrCreateRecord(entry, spec.name(), random);
+  entry.set_last_issued_id(entry.last_issued_id() + 1);
+  try {
+    const std::string manifest_key = GetManifestKey(record.job_id(), entry.last_issued_id(), random());
+    const Admission admission = AdmitJob(store, record, spec, plan, manifest_key);
+    entry.clear_jobs();
+    *entry.add_jobs() = admission.record;
+    changes = admission.changes;
+    return true;
+  } catch (const JobError&) {
+    if (ReadEntryAfter(store, entry.sequence())) return false;
+    throw;
+  }
+}
+
+// A savepoint may be restored on another machine, where relative paths start at another directory.
+proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
+  proto::Manifest manifest = savepoint.manifest();
+  manifest.mutable_spec()->clear_working_directory();
+  if (manifest.has_before_change()) manifest.mutable_before_change()->mutable_spec()->clear_working_directory();
+  return manifest;
+}
+
+}  // namespace
+
+void CheckJobName(const std::string& name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
+  };
+  if (name.empty() || name.size() > kMaxJobNameLength || !std::ranges::all_of(name, is_allowed)) {
+    throw PlanError("a job name must consist of 1 to {} letters, digits, '-', '_' and '.'", kMaxJobNameLength);
+  }
+}
+
+proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::string& name, std::mt19937_64& random) {
+  if (const proto::JobRecord* record = FindJob(entry, name)) return *record;
+  proto::JobRecord record;
+  record.set_name(name);
+  record.set_job_id(fmt::format("{:016x}", random()));
+  return record;
+}
+
+Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                   std::string manifest_key) {
+  proto::Manifest manifest;
+  if (!record.manifest_key().empty()) {
+    manifest = ReadManifest(store, record.manifest_key());
+  } else if (!spec.savepoint_location().empty()) {
+    const proto::Savepoint savepoint = ImportSavepoint(*OpenObjectStore(spec.savepoint_location()), store);
+    manifest = GetRelocatableManifest(savepoint);
+    manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint.record().job_id()));
+    // Sinks know the job by its id, and refuse it if they have rows from after the savepoint.
+    record.set_job_id(savepoint.record().job_id());
+    record.set_shard_count(savepoint.record().shard_count());
+    record.set_is_drained(savepoint.record().is_drained());
+  }
+  const ChangeReport changes = ApplyJobToManifest(spec, plan, record.is_drained(), manifest);
+  if (record.state() == proto::JobRecord::FINISHED) return {record};
+
+  WriteStoredMessage(store, manifest_key, manifest);
+  record.set_manifest_key(manifest_key);
+  record.set_state(proto::JobRecord::RUNNING);
+  record.set_attempt_id(0);
+  record.clear_error();
+  return {record, changes};
+}
+
+ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const PhysicalPlan& plan) {
+  spec.set_allows_changes(true);
+  while (true) {
+    const proto::LogEntry entry = ReadLatestEntry(store);
+    const proto::JobRecord* record = FindJob(entry, spec.name());
+    if (record == nullptr) break;
+    proto::Manifest manifest;
+    try {
+      manifest = ReadManifest(store, record->manifest_key());
+    } catch (const JobError&) {
+      // A running job deletes a manifest once it has a later one.
+      if (ReadEntryAfter(store, entry.sequence())) continue;
+      throw;
+    }
+    return ApplyJobToManifest(spec, plan, record->is_drained() || IsJobActive(*record), manifest);
+  }
+  if (spec.savepoint_location().empty()) return {};
+  const proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
+  proto::Manifest manifest = GetRelocatableManifest(savepoint);
+  return ApplyJobToManifest(spec, plan, savepoint.record().is_drained(), manifest);
+}
+
+proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,
+                              std::mt19937_64& random,
+                              const std::function<void(const ChangeReport&)>& announce_changes) {
+  const uint64_t run_id = random() | 1;
+  while (true) {
+    proto::LogEntry entry = ReadRunEntry(store);
+    ChangeReport changes;
+    if (!AdmitRunJob(store, spec, plan, random, entry, changes)) continue;
+    if (entry.jobs(0).state() == proto::JobRecord::FINISHED) return entry;
+    announce_changes(changes);
+    entry = CreateTakeoverEntry(std::move(entry), run_id);
+    if (AppendEntry(store, entry)) return entry;
+    // The previous run is alive, and could win every race against a takeover that first writes a manifest.
+    while (!AppendEntry(store, CreateTakeoverEntry(ReadRunEntry(store), run_id))) continue;
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,278 @@
+#include "cluster/jobs/job_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/cluster_log.h"
+#include "checkpoint/garbage_collection.h"
+#include "checkpoint/identity_migration.h"
+#include "checkpoint/job_change.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
+#include "checkpoint/stored_message.h"
+#include "cluster/backoff.h"
+#include "cluster/jobs/assignment.h"
+#include "cluster/jobs/partition_discovery.h"
+#include "formats/compression.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kDiscoveryInterval = std::chrono::seconds(5);
+// A stop waits this long for its checkpoint and output. What remains unpublished is published when the job resumes.
+constexpr Duration kStopTimeout = std::chrono::seconds(30);
+// A job that has never reached its sources or sinks more likely has a wrong address than an outage.
+constexpr Duration kFirstStartTimeout = std::chrono::seconds(60);
+
+struct PreparedJob {
+  LoadedJob job;
+  bool has_new_manifest = false;
+};
+
+// Reads and compiles what `job` lacks, and writes a manifest under `new_key` if it is out of date. Blocks.
+PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, LoadedJob job,
+                       const std::string& manifest_key, const std::string& new_key) {
+  proto::Manifest manifest = job.manifest != nullptr ? *job.manifest : ReadManifest(store, manifest_key);
+  const std::string stored_bytes = manifest.SerializeAsString();
+  if (job.plan == nullptr) job.plan = plan_provider(manifest.spec());
+  if (MigrateIdentity(*job.plan, manifest)) job.plan = plan_provider(manifest.spec());
+  CheckPlanMatchesManifest(*job.plan, manifest);
+  UpdatePartitions(*job.plan, manifest);
+  const bool has_new_manifest = manifest.SerializeAsString() != stored_bytes;
+  if (has_new_manifest) WriteStoredMessage(store, new_key, manifest);
+  job.manifest = std::make_shared<const proto::Manifest>(std::move(manifest));
+  return {std::move(job), has_new_manifest};
+}
+
+}  // namespace
+
+JobCoordinator::JobCoordinator(NodeContext& context, LogWriter& log, std::string name,
+                               std::shared_ptr<const PhysicalPlan> running_plan, Callbacks callbacks)
+    : context_(context),
+      log_(log),
+      callbacks_(std::move(callbacks)),
+      job_{.name = std::move(name), .plan = std::move(running_plan)},
+      creation_time_(context.environment.GetMonotonicTime()),
+      needs_listing_(job_.plan == nullptr),
+      sink_claims_(context),
+      attempt_scope_(context.executor),
+      job_scope_(context.executor) {
+  if (GetRecord().state() == proto::JobRecord::STOPPING) ScheduleStopTimeout();
+  if (job_.plan != nullptr) sink_claims_.AdoptClaims(GetRecord());
+}
+
+proto::JobRecord& JobCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
+
+FailureHandler JobCoordinator::CreateFailureHandler() {
+  return [this](const proto::Failure& failure) { HandleFailure(failure); };
+}
+
+void JobCoordinator::Start(const proto::View& view) {
+  if (is_ending_) return;
+  view_ = view;
+  PrepareAttempt();
+}
+
+void JobCoordinator::Suspend(bool is_planned) {
+  if (is_planned && attempt_ != nullptr) GetRecord().set_has_unsaved_work(false);
+  view_.reset();
+  EndAttempt();
+}
+
+void JobCoordinator::PrepareAttempt() {
+  EndAttempt();
+  if (!needs_listing_) return job_.manifest != nullptr ? ClaimSinks() : LoadManifest();
+  const std::string new_key = log_.IssueManifestKey(GetRecord().job_id());
+  attempt_scope_.RunBlocking(
+      [store = context_.store, plan_provider = context_.plan_provider, job = job_, key = GetRecord().manifest_key(),
+       new_key] { return PrepareJob(*store, plan_provider, job, key, new_key); },
+      [this, new_key](PreparedJob prepared) {
+        job_ = std::move(prepared.job);
+        if (prepared.has_new_manifest) GetRecord().set_manifest_key(new_key);
+        needs_listing_ = false;
+        ClaimSinks();
+      },
+      CreateFailureHandler());
+}
+
+void JobCoordinator::LoadManifest() {
+  attempt_scope_.RunBlocking(
+      [store = context_.store, key = GetRecord().manifest_key()] { return ReadManifest(*store, key); },
+      [this](proto::Manifest manifest) {
+        job_.manifest = std::make_shared<const proto::Manifest>(std::move(manifest));
+        ClaimSinks();
+      },
+      CreateFailureHandler());
+}
+
+void JobCoordinator::ClaimSinks() {
+  sink_claims_.ClaimSinks(
+      job_.plan, GetRecord().job_id(), job_.manifest, attempt_scope_, [this] { RecordAttempt(); },
+      CreateFailureHandler());
+}
+
+void JobCoordinator::RecordAttempt() {
+  proto::JobRecord& record = GetRecord();
+  record.set_attempt_id(log_.IssueId());
+  record.set_branch_id(context_.member.node_id());
+  sink_claims_.RecordDestinations(record);
+  if (record.has_unsaved_work()) record.set_recovery_count(record.recovery_count() + 1);
+  record.set_has_unsaved_work(true);
+  record.set_is_drained(false);
+  record.set_shard_count(std::max<uint32_t>(record.shard_count(), view_->members_size()));
+  log_.Persist(attempt_scope_.Guard([this] { LaunchAttempt(); }));
+}
+
+void JobCoordinator::LaunchAttempt() {
+  spdlog::info("job '{}': starting attempt {} on {} node(s) from checkpoint {}", job_.name, GetRecord().attempt_id(),
+               view_->members_size(), job_.manifest->checkpoint_id());
+  proto::Command command;
+  proto::StartAttempt& start = *command.mutable_start_attempt();
+  *start.mutable_job() = GetRecord();
+  start.set_job_count(callbacks_.count_active_jobs());
+  start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
+  AssignWork(*job_.plan, *job_.manifest, *view_, start);
+  callbacks_.send_command(command);
+
+  const Task on_commit = [this] {
+    failure_count_ = 0;
+    last_failure_.clear();
+  };
+  const Task on_new_partitions = [this] {
+    spdlog::info("job '{}': returning to the last checkpoint to add new partitions", job_.name);
+    needs_listing_ = true;
+    GetRecord().set_has_unsaved_work(false);
+    PrepareAttempt();
+  };
+  attempt_ = std::make_unique<AttemptCoordinator>(
+      context_, log_, job_, view_->members_size(), callbacks_.send_command,
+      AttemptCoordinator::Callbacks{on_commit, [this] { HandleDrained(); }, CreateFailureHandler(), on_new_partitions});
+  if (GetRecord().state() == proto::JobRecord::STOPPING) attempt_->Drain();
+  ScheduleDiscovery();
+}
+
+void JobCoordinator::EndAttempt() {
+  attempt_scope_.Reset();
+  if (attempt_ == nullptr) return;
+  proto::Command command;
+  command.set_attempt_id(std::exchange(attempt_, nullptr)->attempt_id());
+  command.mutable_end_attempt();
+  if (view_) callbacks_.send_command(command);
+}
+
+void JobCoordinator::RequestCheckpoint(Task on_done) {
+  attempt_ != nullptr ? attempt_->RequestCheckpoint(std::move(on_done)) : job_scope_.Post(std::move(on_done));
+}
+
+void JobCoordinator::RestartAfterCheckpoint() {
+  if (attempt_ == nullptr) return;
+  attempt_->RequestCheckpoint([this] {
+    GetRecord().set_has_unsaved_work(false);
+    PrepareAttempt();
+  });
+}
+
+void JobCoordinator::ScheduleDiscovery() {
+  const auto is_bounded = [](const auto& item) { return item.second->IsBounded(); };
+  if (std::ranges::all_of(job_.plan->connectors.sources, is_bounded)) return;
+  attempt_scope_.PostDelayed(kDiscoveryInterval, [this] {
+    attempt_scope_.RunBlocking(
+        [job = job_] { return HasNewPartitions(*job.plan, *job.manifest); },
+        [this](bool has_new_partitions) {
+          if (!has_new_partitions) return ScheduleDiscovery();
+          spdlog::info("job '{}': found new partitions", job_.name);
+          needs_listing_ = true;
+          RestartAfterCheckpoint();
+        },
+        [this](const proto::Failure& failure) { IsTransient(failure) ? ScheduleDiscovery() : HandleFailure(failure); });
+  });
+}
+
+void JobCoordinator::Stop() {
+  if (GetRecord().state() != proto::JobRecord::RUNNING) return;
+  if (attempt_ == nullptr && (failure_count_ > 0 || GetRecord().attempt_id() == 0)) {
+    return EndJob(proto::JobRecord::STOPPED);
+  }
+  GetRecord().set_state(proto::JobRecord::STOPPING);
+  log_.Persist([] {});
+  if (attempt_ != nullptr) attempt_->Drain();
+  ScheduleStopTimeout();
+}
+
+void JobCoordinator::ScheduleStopTimeout() {
+  job_scope_.PostDelayed(kStopTimeout, [this] {
+    if (is_ending_) return;
+    spdlog::warn("job '{}': stopping before its output is published; resume the job to publish it", job_.name);
+    EndJob(proto::JobRecord::STOPPED);
+  });
+}
+
+void JobCoordinator::HandleReport(const proto::Report& report) {
+  if (attempt_ != nullptr && attempt_->attempt_id() == report.attempt_id()) attempt_->HandleReport(report);
+}
+
+void JobCoordinator::HandleMetrics(const proto::SubtreeMetrics& metrics) {
+  if (attempt_ == nullptr) return;
+  const auto found = metrics.attempts().find(attempt_->attempt_id());
+  if (found != metrics.attempts().end()) attempt_->HandleMetrics(found->second);
+}
+
+void JobCoordinator::HandleFailure(const proto::Failure& failure) {
+  const bool has_never_started = GetRecord().shard_count() == 0;
+  if (!IsTransient(failure) ||
+      (has_never_started && context_.environment.GetMonotonicTime() - creation_time_ > kFirstStartTimeout)) {
+    return EndJob(proto::JobRecord::FAILED, failure.message());
+  }
+  spdlog::warn("job '{}' will restart: {}", job_.name, failure.message());
+  last_failure_ = failure.message();
+  EndAttempt();
+  attempt_scope_.PostDelayed(ComputeBackoff(++failure_count_), [this] { PrepareAttempt(); });
+}
+
+void JobCoordinator::HandleDrained() {
+  GetRecord().set_is_drained(true);
+  GetRecord().set_has_unsaved_work(false);
+  EndJob(job_.manifest->is_final() ? proto::JobRecord::FINISHED : proto::JobRecord::STOPPED);
+}
+
+void JobCoordinator::EndJob(proto::JobRecord::State state, const std::string& error) {
+  is_ending_ = true;
+  EndAttempt();
+  proto::JobRecord& record = GetRecord();
+  record.set_state(state);
+  record.set_error(error);
+  record.set_attempt_id(0);
+  log_.Persist(
+      job_scope_.Guard([this, next_attempt_id = log_.entry().last_issued_id() + 1] { FinishEnding(next_attempt_id); }));
+}
+
+void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
+  const Task announce_end = [this] {
+    has_ended_ = true;
+    callbacks_.on_ended();
+  };
+  if (GetRecord().state() == proto::JobRecord::STOPPED) return announce_end();
+  job_scope_.RunBlocking(
+      [store = context_.store, record = GetRecord(), next_attempt_id] {
+        if (record.state() == proto::JobRecord::FAILED) return DeleteAbandonedParts(*store, record, next_attempt_id);
+        DeleteAllParts(*store, record.job_id());
+        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key());
+      },
+      announce_end,
+      [announce_end](const proto::Failure& failure) {
+        spdlog::warn("deleting the parts of a job that has ended: {}", failure.message());
+        announce_end();
+      });
+}
+
+JobStatus JobCoordinator::GetStatus() const {
+  JobStatus status{.record = GetRecord(), .manifest = job_.manifest, .last_failure = last_failure_};
+  if (job_.manifest != nullptr) status.plan = job_.plan;
+  // A state is reported once it is durable.
+  if (is_ending_ && !has_ended_) status.record.set_state(proto::JobRecord::STOPPING);
+  if (attempt_ != nullptr) attempt_->DescribeAttempt(status);
+  return status;
+}
+
+}  // namespace lockstep

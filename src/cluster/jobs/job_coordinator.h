@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/jobs/attempt_coordinator.h"
+#include "cluster/publishing/sink_claims.h"
+
+namespace lockstep {
+
+// Runs one job on the leader, as a sequence of attempts, until it finishes, fails or is stopped. Use it on the
+// executor.
+class JobCoordinator {
+ public:
+  struct Callbacks {
+    CommandSender send_command;
+    std::function<int()> count_active_jobs;
+    Task on_ended;  // The job's last state is durable.
+  };
+
+  // The log must have an active record with this name. `running_plan` is set if this node ran the record's attempt. The
+  // job's partitions were then listed and its sinks claimed for that attempt, so a new leader repeats neither.
+  JobCoordinator(NodeContext& context, LogWriter& log, std::string name,
+                 std::shared_ptr<const PhysicalPlan> running_plan, Callbacks callbacks);
+
+  bool has_ended() const { return has_ended_; }
+
+  // Starts an attempt on `view`, which the nodes have been sent.
+  void Start(const proto::View& view);
+
+  // Ends the attempt because its view ends. `is_planned` if a checkpoint was taken for that purpose.
+  void Suspend(bool is_planned);
+
+  // Calls `on_done` when a fresh checkpoint is saved, or soon if there is no attempt. Never if the attempt ends first.
+  void RequestCheckpoint(Task on_done);
+
+  void RestartAfterCheckpoint();
+
+  // Ends the job after a checkpoint, so that it can be resumed.
+  void Stop();
+
+  // Both ignore other attempts.
+  void HandleReport(const proto::Report& report);
+  void HandleMetrics(const proto::SubtreeMetrics& metrics);
+
+  JobStatus GetStatus() const;
+
+ private:
+  void PrepareAttempt();
+  void LoadManifest();
+  void ClaimSinks();
+  void RecordAttempt();
+  void LaunchAttempt();
+  void EndAttempt();
+  void ScheduleDiscovery();
+  void ScheduleStopTimeout();
+  void HandleFailure(const proto::Failure& failure);
+  void HandleDrained();
+  void EndJob(proto::JobRecord::State state, const std::string& error = "");
+  void FinishEnding(uint64_t next_attempt_id);
+  FailureHandler CreateFailureHandler();
+  proto::JobRecord& GetRecord() const;
+
+  NodeContext& context_;
+  LogWriter& log_;
+  Callbacks callbacks_;
+  LoadedJob job_;
+  std::optional<proto::View> view_;
+  std::unique_ptr<AttemptCoordinator> attempt_;
+  Duration creation_time_;
+  bool needs_listing_;
+  SinkClaims sink_claims_;
+  bool is_ending_ = false;
+  bool has_ended_ = false;
+  int failure_count_ = 0;  // Since the last checkpoint.
+  std::string last_failure_;
+  TaskScope attempt_scope_;
+  TaskScope job_scope_;
+};
+
+}  // namespace lockstep

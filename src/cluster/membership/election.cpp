@@ -1,0 +1,98 @@
+#include "cluster/membership/election.h"
+
+#include "checkpoint/cluster_log.h"
+
+namespace lockstep {
+namespace {
+
+constexpr int kDeferralTicks = CountTicks(1500);
+constexpr int kMinPauseTicks = CountTicks(1500);
+
+// A slow poll suggests that many nodes poll at once. Each then waits for a random multiple of the excess, which keeps
+// the store's queue, and with it the leader's appends, short (journal/large-clusters.md).
+constexpr Duration kUsualPollDuration = std::chrono::milliseconds(150);
+constexpr int kMaxPollDelayFactor = 40;
+constexpr Duration kMaxPollDelayPerNode = std::chrono::milliseconds(20);
+
+}  // namespace
+
+void Election::ObserveSequence(uint64_t log_sequence) {
+  if (log_sequence <= log_sequence_) return;
+  log_sequence_ = log_sequence;
+  lease_tick_count_ = 0;
+}
+
+void Election::DeferCandidacy() { deferral_tick_count_ = kDeferralTicks; }
+
+void Election::PausePolling() {
+  pause_tick_count_ = kMinPauseTicks + static_cast<int>(context_.random() % kMinPauseTicks);
+  DeferCandidacy();
+}
+
+void Election::HandleTick() {
+  if (pause_tick_count_ > 0) {
+    --pause_tick_count_;
+    return;
+  }
+  ++lease_tick_count_;
+  if (deferral_tick_count_ > 0) --deferral_tick_count_;
+}
+
+void Election::Poll() {
+  const Duration start_time = context_.environment.GetMonotonicTime();
+  if (pause_tick_count_ > 0 || start_time < next_poll_time_ || std::exchange(is_busy_, true)) return;
+  scope_.RunBlocking(
+      [store = context_.store, sequence = latest_entry_.sequence()] { return ReadEntryAfter(*store, sequence); },
+      [this, start_time](std::optional<proto::LogEntry> entry) {
+        is_busy_ = false;
+        if (entry) latest_entry_ = std::move(*entry);
+        DelayNextPoll(start_time);
+        HandleEntry();
+      },
+      [this](const proto::Failure& failure) { HandleFailure(failure); });
+}
+
+void Election::DelayNextPoll(Duration start_time) {
+  const Duration now = context_.environment.GetMonotonicTime();
+  const Duration max_delay = std::min((now - start_time - kUsualPollDuration) * kMaxPollDelayFactor,
+                                      kMaxPollDelayPerNode * latest_entry_.node_count());
+  if (max_delay > Duration::zero()) next_poll_time_ = now + Duration(context_.random() % max_delay.count());
+}
+
+void Election::HandleEntry() {
+  ObserveSequence(latest_entry_.sequence());
+  if (!callbacks_.on_entry(latest_entry_)) return;
+  const bool is_own_term = latest_entry_.leader().node_id() == context_.member.node_id();
+  const bool is_vacant = !latest_entry_.has_leader() || is_own_term || latest_entry_.term() == dead_term_ ||
+                         lease_tick_count_ >= kLeaseTimeoutTicks * GetTimeoutFactor(latest_entry_.node_count());
+  if (!is_vacant) {
+    callbacks_.on_leader_found(latest_entry_.leader());
+  } else if (deferral_tick_count_ == 0) {
+    StartTerm();
+  }
+}
+
+void Election::StartTerm() {
+  is_busy_ = true;
+  proto::LogEntry entry = latest_entry_;
+  entry.set_sequence(entry.sequence() + 1);
+  entry.set_term(entry.sequence());
+  entry.set_writer_id(context_.random());
+  *entry.mutable_leader() = context_.member;
+  scope_.RunBlocking([store = context_.store, entry] { return AppendEntry(*store, entry); },
+                     [this, entry](bool is_appended) {
+                       is_busy_ = false;
+                       if (is_appended) return callbacks_.on_elected(entry, latest_entry_.term());
+                       // Either another node has won, or the presumed dead leader is alive.
+                       dead_term_ = 0;
+                       Poll();
+                     },
+                     [this](const proto::Failure& failure) { HandleFailure(failure); });
+}
+
+void Election::HandleFailure(const proto::Failure& failure) {
+  is_busy_ = false;
+  callbacks_.on_failure(failure);
+}
+
+}  // namespace lockstep

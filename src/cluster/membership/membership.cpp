@@ -1,0 +1,92 @@
+#include "cluster/membership/membership.h"
+
+#include <algorithm>
+
+#include "cluster/backoff.h"
+
+namespace lockstep {
+namespace {
+
+// Readmitting a node whose link to another follower is still broken stalls all jobs for a peer timeout.
+constexpr Duration kFirstExclusionTime = std::chrono::seconds(5);
+constexpr Duration kMaxExclusionTime = std::chrono::minutes(5);
+constexpr Duration kHistoryRetention = 2 * kMaxExclusionTime;
+
+}  // namespace
+
+bool Membership::Contains(uint64_t node_id) const {
+  return std::ranges::find(members_, node_id, &proto::Member::node_id) != members_.end();
+}
+
+bool Membership::AddJoining(const proto::Member& member) {
+  const auto history = histories_.find(member.node_id());
+  if (history != histories_.end() && environment_.GetMonotonicTime() < history->second.readmission_time) {
+    history->second.reporter_id = 0;
+    return false;
+  }
+  return member.weight() > 0 && joining_.emplace(member.node_id(), member).second;
+}
+
+void Membership::AddLeaving(uint64_t node_id) { leaving_.insert(node_id); }
+
+Membership::History& Membership::RecordFailure(uint64_t node_id) {
+  const Duration now = environment_.GetMonotonicTime();
+  std::erase_if(histories_, [&](const auto& item) { return now - item.second.last_failure_time > kHistoryRetention; });
+  History& history = histories_[node_id];
+  history.last_failure_time = now;
+  return history;
+}
+
+// The last member takes the free index. All others keep theirs, and with it their peers.
+void Membership::RemoveMember(uint64_t node_id) {
+  const auto member = std::ranges::find(members_, node_id, &proto::Member::node_id);
+  if (member == members_.end()) return;
+  member->Swap(&members_.back());
+  members_.pop_back();
+}
+
+void Membership::Exclude(uint64_t node_id) {
+  vacant_indexes_.push_back(std::ranges::find(members_, node_id, &proto::Member::node_id) - members_.begin());
+  RemoveMember(node_id);
+  History& history = RecordFailure(node_id);
+  history.readmission_time =
+      history.last_failure_time + ComputeBackoff(++history.exclusion_count, kFirstExclusionTime, kMaxExclusionTime);
+}
+
+uint64_t Membership::ChooseFaultyNode(uint64_t reporter_id, uint64_t suspect_id) {
+  const uint64_t leader_id = members_.front().node_id();
+  if (reporter_id == leader_id) return suspect_id;
+  if (suspect_id == leader_id) return reporter_id;
+  ClearFailureReports();
+  const int reporter_count = ++RecordFailure(reporter_id).failed_link_count;
+  History& suspect = RecordFailure(suspect_id);
+  if (reporter_count > ++suspect.failed_link_count) return reporter_id;
+  suspect.reporter_id = reporter_id;
+  return suspect_id;
+}
+
+// A suspect that did not ask to join during its exclusion was dead or paused, which says nothing about its reporter.
+void Membership::ClearFailureReports() {
+  for (auto& [node_id, history] : histories_) {
+    if (environment_.GetMonotonicTime() < history.readmission_time) continue;
+    const auto reporter = histories_.find(std::exchange(history.reporter_id, 0));
+    if (reporter != histories_.end()) --reporter->second.failed_link_count;
+  }
+}
+
+void Membership::ApplyPlannedChanges() {
+  std::vector<size_t> indexes = std::exchange(vacant_indexes_, {});
+  for (auto& [node_id, member] : std::exchange(joining_, {})) {
+    members_.push_back(std::move(member));
+    if (indexes.empty()) continue;
+    members_[indexes.back()].Swap(&members_.back());
+    indexes.pop_back();
+  }
+  const uint64_t leader_id = members_.front().node_id();
+  for (const uint64_t node_id : leaving_) {
+    if (node_id != leader_id) RemoveMember(node_id);
+  }
+  std::erase_if(leaving_, [&](uint64_t node_id) { return node_id != leader_id; });
+}
+
+}  // namespace lockstep

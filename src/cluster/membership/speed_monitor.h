@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/membership/standby.h"
+#include "cluster/node_context.h"
+
+namespace lockstep {
+
+void MergeLoad(const proto::Load& load, proto::Load& total);
+
+// One node's side of SlowNodeDetector: reports its load, measures its speed, and goes into standby. Use it on the
+// executor.
+class SpeedMonitor {
+ public:
+  SpeedMonitor(NodeContext& context, Standby& standby, std::function<void(proto::Report)> send_report);
+
+  // Since the previous call.
+  proto::Load SampleLoad();
+
+  // Ignores the commands that concern attempts or other nodes.
+  void HandleCommand(const proto::Command& command);
+
+ private:
+  NodeContext& context_;
+  Standby& standby_;
+  std::function<void(proto::Report)> send_report_;
+  Duration sample_time_;
+  Duration compute_time_{};
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

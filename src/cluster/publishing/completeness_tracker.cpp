@@ -1,0 +1,126 @@
+#include "cluster/publishing/completeness_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/history.h"
+#include "checkpoint/query_change.h"
+#include "checkpoint/sink_destinations.h"
+#include "cluster/backoff.h"
+#include "cluster/publishing/output_publisher.h"
+
+namespace lockstep {
+
+CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
+                                         const proto::JobRecord& job, int node_count,
+                                         std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
+                                         FailureHandler on_failure)
+    : plan_(std::move(plan)),
+      job_id_(job.job_id()),
+      history_(GetAttemptHistory(job, *manifest)),
+      environment_(context.environment),
+      manifest_(std::move(manifest)),
+      on_progress_(std::move(on_progress)),
+      on_failure_(std::move(on_failure)),
+      scope_(context.executor) {
+  for (const int id : GetDestinations(*plan_)) {
+    destinations_.push_back({id, std::vector<uint64_t>(node_count), ListTablesOfDestination(job, id)});
+  }
+}
+
+void CompletenessTracker::HandleProgress(int node_index, const proto::PublishProgress& progress) {
+  if (progress.checkpoint_ids_size() != std::ssize(destinations_)) return;
+  for (int index = 0; index < progress.checkpoint_ids_size(); ++index) {
+    Destination& destination = destinations_[index];
+    destination.node_checkpoint_ids[node_index] = progress.checkpoint_ids(index);
+    destination.checkpoint_id = std::ranges::min(destination.node_checkpoint_ids);
+  }
+  UpdateMarkers();
+}
+
+void CompletenessTracker::UpdateMarkers() {
+  for (Destination& destination : destinations_) {
+    if (destination.destination_id >= 0) UpdateMarker(destination);
+  }
+}
+
+void CompletenessTracker::Drain() {
+  if (!std::exchange(is_draining_, true)) UpdateMarkers();
+}
+
+uint64_t CompletenessTracker::GetReleasedCheckpointId() const {
+  return std::ranges::min_element(destinations_, {}, &Destination::checkpoint_id)->checkpoint_id;
+}
+
+bool CompletenessTracker::IsComplete() const {
+  return GetReleasedCheckpointId() == manifest_->checkpoint_id() &&
+         std::ranges::none_of(destinations_, &Destination::is_writing);
+}
+
+int64_t CompletenessTracker::GetCompleteWatermark(int table_index) const {
+  return std::ranges::find(destinations_, table_index, &Destination::destination_id)->watermark;
+}
+
+int64_t CompletenessTracker::GetSinkWatermark(const proto::PendingCheckpoint& checkpoint,
+                                              const Destination& sink) const {
+  int64_t watermark = kMaxWatermark;
+  const std::vector<Query>& queries = plan_->logical_plan.queries;
+  for (int query = 0; query < std::ssize(queries); ++query) {
+    if (!sink.shared_table_indexes.contains(queries[query].sink->table_index)) continue;
+    watermark = std::min(watermark, checkpoint.query_watermarks(query));
+  }
+  return watermark;
+}
+
+void CompletenessTracker::UpdateMarker(Destination& sink) {
+  if (sink.is_writing) return;
+  uint64_t published_id = sink.checkpoint_id;
+  for (const int table_index : sink.shared_table_indexes) {
+    const auto other = std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id);
+    LOCKSTEP_CHECK(other != destinations_.end() && other->destination_id == table_index, "table {} is not a sink",
+                   table_index);
+    published_id = std::min(published_id, other->checkpoint_id);
+  }
+  const auto& pending = manifest_->pending();
+  const auto checkpoint = std::find_if(pending.rbegin(), pending.rend(), [&](const proto::PendingCheckpoint& entry) {
+    return entry.checkpoint_id() <= published_id;
+  });
+  if (checkpoint == pending.rend()) return;
+  const std::pair position(checkpoint->checkpoint_id(), is_draining_ && published_id == manifest_->checkpoint_id());
+  if (position <= sink.finalized_position) return;
+  const PublishedOutput output{.job_id = job_id_,
+                               .history = history_,
+                               .checkpoint_id = position.first,
+                               .watermark = GetSinkWatermark(*checkpoint, sink),
+                               .wall_time_ms = environment_.GetWallTimeMs(),
+                               .is_last = position.second};
+  const CompletenessMarker marker{job_id_, output.checkpoint_id, output.watermark,
+                                  ListOutputGaps(manifest_->spec(), sink.shared_table_indexes)};
+
+  sink.is_writing = true;
+  const Task finish_write = [this, &sink] {
+    sink.is_writing = false;
+    UpdateMarker(sink);
+    on_progress_();
+  };
+  scope_.RunBlocking(
+      [connector = plan_->connectors.sinks.at(sink.destination_id), output, marker, marker_watermark = sink.watermark] {
+        if (!connector->FinalizeOutput(output) || output.watermark <= marker_watermark) return marker_watermark;
+        connector->PublishCompleteness(marker);
+        return output.watermark;
+      },
+      [&sink, position, finish_write](int64_t marker_watermark) {
+        sink.watermark = marker_watermark;
+        sink.finalized_position = position;
+        sink.failure_count = 0;
+        finish_write();
+      },
+      [this, &sink, finish_write](const proto::Failure& failure) {
+        if (!IsTransient(failure)) return on_failure_(failure);
+        spdlog::warn("writing a completeness marker failed and will be retried: {}", failure.message());
+        scope_.PostDelayed(ComputeBackoff(++sink.failure_count), finish_write);
+      });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,255 @@
+#include "cluster/publishing/output_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "checkpoint/audit_trail.h"
+#include "checkpoint/manifest.h"
+#include "checkpoint/sink_destinations.h"
+#include "checkpoint/store_layout.h"
+#include "checkpoint/stored_message.h"
+#include "cluster/backoff.h"
+#include "cluster/publishing/ownership_check.h"
+#include "cluster/publishing/publisher_assignment.h"
+
+namespace lockstep {
+namespace {
+
+// Every unpublished checkpoint is listed in each manifest, so their number must be bounded too.
+constexpr uint64_t kMaxUnpublishedCheckpointCount = 64;
+
+// Publishers hold up to a file or a few segments each, and together get this part of the memory limit.
+constexpr uint64_t kMaxHeldBytes = uint64_t{12} << 20;
+constexpr uint64_t kMemoryShareDivisor = 16;
+// A sink that blocks stops counting after this time, so that it does not block the others.
+constexpr Duration kReservationTimeout = std::chrono::seconds(1);
+constexpr std::chrono::seconds kMinReportedDelay{5};
+
+}  // namespace
+
+std::vector<int> GetDestinations(const PhysicalPlan& plan) {
+  std::vector<int> destinations = {kOverrideDestination, kAuditDestination};
+  for (const auto& [table_index, sink] : plan.connectors.sinks) destinations.push_back(table_index);
+  return destinations;
+}
+
+OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
+                                 const proto::JobRecord& job, CheckpointHistory history, int node_index, int node_count,
+                                 Task on_progress, FailureHandler on_failure)
+    : context_(context),
+      plan_(std::move(plan)),
+      job_(job),
+      history_(std::move(history)),
+      node_index_(node_index),
+      node_count_(node_count),
+      confirm_ownership_([check = std::make_shared<OwnershipCheck>(context.store, context.environment, job)] {
+        check->ConfirmOwnership();
+      }),
+      on_progress_(std::move(on_progress)),
+      on_failure_(std::move(on_failure)),
+      scope_(context.executor) {
+  for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
+  for (const auto& [table_index, sink] : plan_->connectors.sinks) {
+    destinations_.at(table_index).shard_count = sink->GetMaxShardCount();
+    destinations_.at(table_index).shared_table_indexes = ListTablesOfDestination(job_, table_index);
+  }
+}
+
+std::optional<int> OutputPublisher::FindOwnShard(int destination_id, uint32_t part_index) const {
+  const int shard_count = destinations_.at(destination_id).shard_count;
+  const int shard_index = static_cast<int>(part_index) % shard_count;
+  if (GetPublisherIndex(destination_id, shard_index, shard_count, node_count_) != node_index_) return std::nullopt;
+  return shard_index;
+}
+
+void OutputPublisher::AddCheckpoint(proto::PendingCheckpoint checkpoint, PartIndexes indexes) {
+  const auto is_unneeded = [&](const proto::PartReference& part) {
+    return indexes.contains(part.shard_index()) || std::ranges::none_of(destinations_, [&](const auto& item) {
+             return FindOwnShard(item.first, part.shard_index()).has_value();
+           });
+  };
+  auto& parts = *checkpoint.mutable_parts();
+  parts.erase(std::remove_if(parts.begin(), parts.end(), is_unneeded), parts.end());
+  if (parts.empty() && unread_checkpoints_.empty()) return AddUnits(checkpoint.checkpoint_id(), indexes);
+  unread_checkpoints_.emplace_back(std::move(checkpoint), std::move(indexes));
+  if (unread_checkpoints_.size() == 1) ReadIndexes();
+}
+
+void OutputPublisher::ReadIndexes() {
+  scope_.RunBlocking(
+      [store = context_.store, unread = unread_checkpoints_.front()]() mutable {
+        auto& [checkpoint, indexes] = unread;
+        for (const proto::PartReference& part : checkpoint.parts()) {
+          indexes[part.shard_index()] = ReadPartIndex(*store, part);
+        }
+        return std::move(indexes);
+      },
+      [this](const PartIndexes& indexes) {
+        AddUnits(unread_checkpoints_.front().first.checkpoint_id(), indexes);
+        unread_checkpoints_.pop_front();
+        if (!unread_checkpoints_.empty()) ReadIndexes();
+        on_progress_();
+      },
+      on_failure_);
+}
+
+// A unit has the same segments in the same order in every attempt, which its progress marker relies on.
+void OutputPublisher::AddUnits(uint64_t checkpoint_id, const PartIndexes& indexes) {
+  std::map<std::pair<int, int>, QueuedUnit> units;  // By destination id and shard index.
+  for (const auto& [part_index, index] : indexes) {
+    for (const proto::StagedOutput& output : index.outputs()) {
+      const std::optional<int> shard_index = FindOwnShard(output.destination(), part_index);
+      if (!shard_index) continue;
+      QueuedUnit& queued = units[{output.destination(), *shard_index}];
+      queued.shard_index = *shard_index;
+      queued.unit.checkpoint_id = checkpoint_id;
+      queued.unit.writer_index =
+          static_cast<int>(std::ranges::count_if(index.outputs(), [&](const proto::StagedOutput& other) {
+            return other.destination() < output.destination() &&
+                   destinations_.at(output.destination()).shared_table_indexes.contains(other.destination());
+          }));
+      queued.enqueue_time = context_.environment.GetMonotonicTime();
+      for (const proto::Extent& segment : output.segments()) {
+        queued.byte_count += segment.size();
+        queued.unit.segment_loaders.emplace_back(
+            [store = context_.store, segment] { return ReadExtent(*store, segment); });
+      }
+    }
+  }
+  for (auto& [key, queued] : units) {
+    Destination& destination = destinations_.at(key.first);
+    destination.units.push_back(std::move(queued));
+    ++unit_count_;
+    if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(key.first);
+  }
+}
+
+void OutputPublisher::PrepareSinks() {
+  for (auto& [destination_id, destination] : destinations_) {
+    const std::optional<int> shard_index = FindOwnShard(destination_id, node_index_);
+    if (destination_id < 0 || !shard_index || !destination.units.empty()) continue;
+    destination.is_preparing = true;
+    const Task finish_preparation = [this, destination_id, &destination] {
+      destination.is_preparing = false;
+      if (!destination.units.empty()) EnqueueDestination(destination_id);
+    };
+    // Publish meets a lasting error again, and reports it.
+    scope_.RunBlocking([plan = plan_, publisher = GetPublisher(destination_id, *shard_index)] { publisher->Prepare(); },
+                       finish_preparation, [finish_preparation](const proto::Failure&) { finish_preparation(); });
+  }
+}
+
+proto::PublishProgress OutputPublisher::GetProgress(uint64_t committed_checkpoint_id) const {
+  const uint64_t queued_id =
+      unread_checkpoints_.empty() ? committed_checkpoint_id : unread_checkpoints_.front().first.checkpoint_id() - 1;
+  proto::PublishProgress progress;
+  for (const auto& [destination_id, destination] : destinations_) {
+    const std::deque<QueuedUnit>& units = destination.units;
+    progress.add_checkpoint_ids(units.empty() ? queued_id : units.front().unit.checkpoint_id - 1);
+  }
+  return progress;
+}
+
+uint64_t OutputPublisher::GetUnpublishedBytes(uint64_t before_checkpoint_id) const {
+  uint64_t byte_count = 0;
+  for (const auto& [destination_id, destination] : destinations_) {
+    for (const QueuedUnit& queued : destination.units) {
+      if (queued.unit.checkpoint_id < before_checkpoint_id) byte_count += queued.byte_count;
+    }
+  }
+  return byte_count;
+}
+
+void OutputPublisher::AddMetrics(proto::AttemptMetrics& metrics) const {
+  metrics.set_unpublished_bytes(GetUnpublishedBytes());
+  const Duration now = context_.environment.GetMonotonicTime();
+  for (const auto& [table_index, sink] : plan_->connectors.sinks) {
+    const Destination& destination = destinations_.at(table_index);
+    const Duration delay = destination.units.empty() ? Duration{} : now - destination.units.front().enqueue_time;
+    std::string error = destination.failure_count > 0 ? destination.last_error : "";
+    // A request to a server that hangs fails only after the client's timeout.
+    if (const auto monitor = sink->GetServerMonitor(); monitor != nullptr && error.empty()) {
+      if (const auto address = monitor->FindSilentServer(kMinReportedDelay)) {
+        error = fmt::format("server {}:{} does not respond", address->host, address->port);
+      }
+    }
+    if (delay < kMinReportedDelay && error.empty()) continue;
+    proto::AttemptMetrics::DelayedSink& entry = *metrics.add_delayed_sinks();
+    entry.set_table_index(table_index);
+    entry.set_delay_ns(delay.count());
+    entry.set_error(error);
+  }
+}
+
+bool OutputPublisher::IsBacklogged(uint64_t committed_checkpoint_id) const {
+  return GetUnpublishedBytes(committed_checkpoint_id) > context_.options.max_unpublished_bytes ||
+         std::ranges::any_of(
+             destinations_, [](const auto& item) { return item.second.units.size() > kMaxUnpublishedCheckpointCount; });
+}
+
+std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id, int shard_index) {
+  std::shared_ptr<SinkPublisher>& publisher = destinations_.at(destination_id).publishers[shard_index];
+  if (publisher == nullptr) {
+    publisher = destination_id < 0 ? CreateTrailPublisher(context_.store, context_.environment, job_.job_id(),
+                                                          destination_id, shard_index)
+                                   : plan_->connectors.sinks.at(destination_id)
+                                         ->CreatePublisher({job_.job_id(), shard_index, confirm_ownership_, history_,
+                                                            FindDestinationId(job_, destination_id)});
+  }
+  return publisher;
+}
+
+void OutputPublisher::EnqueueDestination(int destination_id) {
+  waiting_destination_ids_.push_back(destination_id);
+  StartWaitingDestinations();
+}
+
+void OutputPublisher::StartWaitingDestinations() {
+  while (!waiting_destination_ids_.empty()) {
+    const int destination_id = waiting_destination_ids_.front();
+    const uint64_t byte_count = std::min(destinations_.at(destination_id).units.front().byte_count, kMaxHeldBytes);
+    const uint64_t max_bytes = context_.options.engine.memory_limit / kMemoryShareDivisor;
+    if (reserved_bytes_ != 0 && reserved_bytes_ + byte_count > max_bytes) return;
+    waiting_destination_ids_.pop_front();
+    reserved_bytes_ += byte_count;
+    const Task release_bytes = [this, remaining_bytes = std::make_shared<uint64_t>(byte_count)] {
+      reserved_bytes_ -= std::exchange(*remaining_bytes, 0);
+      StartWaitingDestinations();
+    };
+    scope_.PostDelayed(kReservationTimeout, release_bytes);
+    PublishFirstUnit(destination_id, release_bytes);
+  }
+}
+
+void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_bytes) {
+  Destination& destination = destinations_.at(destination_id);
+  const QueuedUnit& queued = destination.units.front();
+  scope_.RunBlocking(
+      // A publisher may refer to its sink, which the plan owns.
+      [plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index), unit = queued.unit] {
+        publisher->Publish(unit);
+      },
+      [this, destination_id, &destination, release_bytes] {
+        destination.failure_count = 0;
+        destination.units.pop_front();
+        --unit_count_;
+        if (!destination.units.empty()) waiting_destination_ids_.push_back(destination_id);
+        release_bytes();
+        on_progress_();
+      },
+      [this, destination_id, release_bytes](const proto::Failure& failure) {
+        release_bytes();
+        HandleFailure(destination_id, failure);
+      });
+}
+
+void OutputPublisher::HandleFailure(int destination_id, const proto::Failure& failure) {
+  if (failure.kind() != proto::Failure::TRANSIENT) return on_failure_(failure);
+  destinations_.at(destination_id).last_error = failure.message();
+  spdlog::warn("publishing output failed and will be retried: {}", failure.message());
+  scope_.PostDelayed(ComputeBackoff(++destinations_.at(destination_id).failure_count),
+                     [this, destination_id] { EnqueueDestination(destination_id); });
+}
+
+}  // namespace lockstep

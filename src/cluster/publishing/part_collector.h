@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/node_context.h"
+#include "cluster/publishing/publisher_assignment.h"
+
+namespace lockstep {
+
+// Deletes the unreferenced parts and expired audit segments of the shards that one node owns in one attempt, so that no
+// node's store requests grow with the cluster. Use it on the executor.
+class PartCollector {
+ public:
+  PartCollector(NodeContext& context, proto::JobRecord job, int node_index, int node_count);
+
+  // Deletes what earlier attempts wrote after `restored_checkpoint_id`, without waiting for a commit, which a full
+  // store would prevent.
+  void CollectAbandonedParts(uint64_t restored_checkpoint_id);
+
+  // Keeps the part's output until a commit releases `checkpoint_id`.
+  void RetainOutput(uint64_t checkpoint_id, const proto::PartReference& reference, const proto::PartIndex& index);
+
+  // `state_keys` are those of the node's own part of the committed checkpoint.
+  void Collect(const proto::CheckpointCommit& commit, std::set<std::string> state_keys);
+
+ private:
+  NodeContext& context_;
+  proto::JobRecord job_;
+  int node_index_;
+  std::set<int> owned_shards_;
+  std::set<int> nonempty_shards_;
+  std::map<uint64_t, std::set<std::string>> output_keys_;  // By checkpoint id.
+  uint64_t collection_count_ = 0;
+  bool is_collecting_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,81 @@
+#include "cluster/publishing/sink_claims.h"
+
+#include <algorithm>
+
+#include "checkpoint/history.h"
+
+namespace lockstep {
+namespace {
+
+bool IsNewSink(const proto::Manifest& manifest, int table_index) {
+  return manifest.checkpoint_id() == 0 || std::ranges::count(manifest.new_sink_indexes(), table_index) != 0;
+}
+
+}  // namespace
+
+void SinkClaims::AdoptClaims(const proto::JobRecord& job) {
+  for (const proto::SinkDestination& entry : job.destinations())
+    destinations_[entry.table_index()] = {.id = entry.id()};
+}
+
+void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, const std::string& job_id,
+                            const std::shared_ptr<const proto::Manifest>& manifest, const TaskScope& scope,
+                            const Task& on_success, const FailureHandler& on_failure) {
+  std::vector<Task> tasks;
+  for (const auto& [table_index, sink] : plan->connectors.sinks) {
+    if (destinations_.contains(table_index)) continue;
+    const SinkClaim claim{job_id, GetSavedHistory(*manifest), IsNewSink(*manifest, table_index), context_.random()};
+    const auto result = std::make_shared<ClaimedDestination>();
+    const Task record_result = scope_.Guard([this, table_index, result] { destinations_[table_index] = *result; });
+    tasks.emplace_back([sink, claim, result, executor = context_.executor, record_result] {
+      *result = sink->Claim(claim);
+      executor->Post(record_result);
+    });
+  }
+  const Task check_claims = [this, plan, manifest, on_success, on_failure] {
+    try {
+      CheckMergedFormats(*plan);
+      CheckNewSinks(*plan, *manifest);
+    } catch (const JobError&) {
+      return on_failure(DescribeFailure(std::current_exception()));
+    }
+    on_success();
+  };
+  scope.RunAllBlocking(std::move(tasks), check_claims, on_failure);
+}
+
+void SinkClaims::CheckMergedFormats(const PhysicalPlan& plan) const {
+  for (const auto& [table_index, destination] : destinations_) {
+    for (const auto& [other_index, other] : destinations_) {
+      if (other.id != destination.id || other.merged_format == destination.merged_format) continue;
+      throw JobError("the sinks `{}` and `{}` roll files in one path, so they need the same format",
+                     plan.logical_plan.tables[table_index]->name, plan.logical_plan.tables[other_index]->name);
+    }
+  }
+}
+
+// Nothing says which rows the removed table has written, so the queries of a new one could repeat them.
+void SinkClaims::CheckNewSinks(const PhysicalPlan& plan, const proto::Manifest& manifest) const {
+  for (const auto& [table_index, destination] : destinations_) {
+    const auto is_kept_writer = [&](const auto& entry) {
+      return entry.second.id == destination.id && !IsNewSink(manifest, entry.first);
+    };
+    if (!destination.has_rows || std::ranges::any_of(destinations_, is_kept_writer)) continue;
+    throw JobError(
+        "the destination of the new sink `{}` has rows that this job wrote through a removed table, so continuing "
+        "would repeat rows; give the sink a new path or topic",
+        plan.logical_plan.tables[table_index]->name);
+  }
+}
+
+void SinkClaims::RecordDestinations(proto::JobRecord& job) const {
+  job.clear_destinations();
+  for (const auto& [table_index, destination] : destinations_) {
+    if (!destination.id) continue;
+    proto::SinkDestination& entry = *job.add_destinations();
+    entry.set_table_index(table_index);
+    entry.set_id(*destination.id);
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,108 @@
+#include "cluster/transport/tcp_transport.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <asio/dispatch.hpp>
+
+#include "cluster/control.pb.h"
+#include "cluster/transport/tcp_connection.h"
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+// Accepting fails while the process has no free file descriptor.
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+
+asio::ip::tcp::acceptor BindAcceptor(asio::io_context& io_context, const SocketAddress& address) {
+  try {
+    const auto endpoints = asio::ip::tcp::resolver(io_context).resolve(address.host, std::to_string(address.port));
+    return {io_context, endpoints.begin()->endpoint()};
+  } catch (const std::system_error& error) {
+    throw JobError("cannot listen on {}: {}", FormatSocketAddress(address), error.what());
+  }
+}
+
+class TcpTransport final : public Transport {
+ public:
+  TcpTransport(ThreadEnvironment& environment, TcpTransportOptions options)
+      : environment_(environment),
+        options_(std::move(options)),
+        acceptor_(BindAcceptor(environment.io_context(), options_.listen_address)) {
+    const std::string& host =
+        options_.advertised_host.empty() ? options_.listen_address.host : options_.advertised_host;
+    endpoint_ = {options_.node_id, FormatSocketAddress({host, acceptor_.local_endpoint().port()})};
+    if (options_.token == nullptr) return;
+    tls_context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls);
+    options_.token->UseCertificate(*tls_context_->native_handle());
+    options_.token->RequirePeerCertificate(*tls_context_->native_handle());
+    SSL_CTX_set_num_tickets(tls_context_->native_handle(), 0);
+  }
+
+  Endpoint GetLocalEndpoint() const override { return endpoint_; }
+
+  void Start(TransportListener& listener) override {
+    asio::dispatch(environment_.io_context(), [this, &listener] {
+      listener_ = &listener;
+      AcceptConnection();
+    });
+  }
+
+  void Send(const Endpoint& destination, uint64_t channel, std::string bytes) override {
+    asio::dispatch(environment_.io_context(), [this, destination, channel, bytes = std::move(bytes)]() mutable {
+      FindOrConnect(destination).Send(channel, std::move(bytes));
+    });
+  }
+
+  void Disconnect(uint64_t node_id) override {
+    asio::dispatch(environment_.io_context(), [this, node_id] {
+      if (const auto entry = connections_.extract(node_id)) entry.mapped()->Close();
+    });
+  }
+
+ private:
+  void AcceptConnection() {
+    acceptor_.async_accept([this](const std::error_code& error, asio::ip::tcp::socket socket) {
+      if (error) return environment_.PostDelayed(kAcceptRetryDelay, [this] { AcceptConnection(); });
+      std::make_shared<IncomingConnection>(std::move(socket), tls_context_.get(), endpoint_.node_id, *listener_)
+          ->Start();
+      AcceptConnection();
+    });
+  }
+
+  // A failed connection stays in the map, where it drops messages, until Disconnect.
+  OutgoingConnection& FindOrConnect(const Endpoint& destination) {
+    std::shared_ptr<OutgoingConnection>& connection = connections_[destination.node_id];
+    if (connection != nullptr) return *connection;
+    const Task on_failure = [this, node_id = destination.node_id] { listener_->OnLinkFailure(node_id); };
+    connection = std::make_shared<OutgoingConnection>(environment_.io_context(), tls_context_.get(), on_failure);
+    proto::Hello hello;
+    hello.set_protocol_version(kProtocolVersion);
+    hello.set_source_node_id(endpoint_.node_id);
+    hello.set_source_address(endpoint_.address);
+    hello.set_destination_node_id(destination.node_id);
+    connection->Send(kControlChannel, hello.SerializeAsString());
+    try {
+      connection->Connect(ParseSocketAddress(destination.address));
+    } catch (const PlanError&) {
+      connection->Close();
+      on_failure();
+    }
+    return *connection;
+  }
+
+  ThreadEnvironment& environment_;
+  TcpTransportOptions options_;
+  asio::ip::tcp::acceptor acceptor_;
+  Endpoint endpoint_;
+  std::unique_ptr<asio::ssl::context> tls_context_;
+  TransportListener* listener_ = nullptr;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<OutgoingConnection>> connections_;  // By node id.
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> CreateTcpTransport(ThreadEnvironment& environment, TcpTransportOptions options) {
+  return std::make_unique<TcpTransport>(environment, std::move(options));
+}
+
+}  // namespace lockstep

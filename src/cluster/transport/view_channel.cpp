@@ -1,0 +1,97 @@
+#include "cluster/transport/view_channel.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace lockstep {
+namespace {
+
+// A relay collects its group's reports for this long, so that the leader receives few messages.
+constexpr Duration kRelayDelay = std::chrono::milliseconds(20);
+
+}  // namespace
+
+int ChooseGroupSize(int node_count, int tree_min_node_count) {
+  return node_count < tree_min_node_count ? 1 : static_cast<int>(std::ceil(std::sqrt(node_count)));
+}
+
+int GetParentIndex(int node_index, int group_size) {
+  const int relay_index = node_index - (node_index - 1) % group_size;
+  return node_index == relay_index ? 0 : relay_index;
+}
+
+ViewChannel::ViewChannel(NodeContext& context, PeerLinks& links, proto::View view, int node_index,
+                         ReportHandler on_report)
+    : links_(links),
+      view_(std::move(view)),
+      node_index_(node_index),
+      on_report_(std::move(on_report)),
+      scope_(context.executor) {
+  const auto group_size = static_cast<int>(view_.group_size());
+  for (int index = 0; index < node_count(); ++index) {
+    endpoints_.push_back(GetEndpoint(view_.members(index)));
+    node_indexes_[endpoints_.back().node_id] = index;
+    if (index > 0 && GetParentIndex(index, group_size) == node_index_) child_indexes_.push_back(index);
+  }
+  links_.BeginView(node_count());
+  for (const int index : child_indexes_) links_.Watch(endpoints_[index], true);
+  if (node_index_ > 0) {
+    const Endpoint& parent = endpoints_[GetParentIndex(node_index_, group_size)];
+    links_.Watch(parent, true);
+    // An open connection reveals the death of the parent's process without a timeout.
+    links_.SendPing(parent);
+  }
+}
+
+uint64_t ViewChannel::GetParentId() const {
+  return node_index_ == 0 ? 0 : endpoints_[GetParentIndex(node_index_, static_cast<int>(view_.group_size()))].node_id;
+}
+
+std::optional<int> ViewChannel::FindNodeIndex(uint64_t node_id) const {
+  const auto found = node_indexes_.find(node_id);
+  return found == node_indexes_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool ViewChannel::IsIsolated() const {
+  return child_indexes_.size() > 1 &&
+         std::ranges::all_of(child_indexes_, [&](int index) { return links_.IsSilent(endpoints_[index].node_id); });
+}
+
+void ViewChannel::SendToChildren(proto::ControlMessage message) {
+  message.set_view_id(view_.view_id());
+  for (const int index : child_indexes_) links_.SendControl(endpoints_[index], message);
+}
+
+void ViewChannel::SendToParent(proto::ControlMessage message) {
+  message.set_view_id(view_.view_id());
+  links_.SendControl(endpoints_[node_indexes_.at(GetParentId())], message);
+}
+
+void ViewChannel::SendReport(proto::Report report) {
+  report.set_node_index(node_index_);
+  ForwardReport(std::move(report));
+}
+
+void ViewChannel::ForwardReport(proto::Report report) {
+  *unsent_reports_.add_reports() = std::move(report);
+  if (unsent_reports_.reports_size() > 1) return;
+  if (node_index_ > 0 && !child_indexes_.empty()) {
+    scope_.PostDelayed(kRelayDelay, [this] { FlushReports(); });
+  } else {
+    scope_.Post([this] { FlushReports(); });
+  }
+}
+
+void ViewChannel::FlushReports() {
+  proto::ControlMessage message;
+  message.mutable_reports()->Swap(&unsent_reports_);
+  if (node_index_ > 0) return SendToParent(std::move(message));
+  for (const proto::Report& report : message.reports().reports()) on_report_(report);
+}
+
+void ViewChannel::SendFrame(int node_index, uint64_t attempt_id, std::string frame) {
+  links_.Watch(endpoints_[node_index], false);
+  links_.SendBytes(endpoints_[node_index], attempt_id, std::move(frame));
+}
+
+}  // namespace lockstep
