@@ -89,6 +89,7 @@ bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
     query.set_sink_index(
         std::ranges::find(identity.tables(), query.sink_name(), &Identity::Table::name)->table_index());
     for (const proto::TablePartitions& table : manifest.tables()) query.add_source_indexes(table.table_index());
+    *query.mutable_unordered_source_indexes() = query.source_indexes();
   }
   std::set<int> unchanged_source_indexes;  // A version 1 signature covers the watermarks of the query's tables.
   for (const auto& [index, saved_index] : saved_indexes) {

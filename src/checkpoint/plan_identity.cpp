@@ -108,6 +108,11 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
     for (const LogicalNode* scan : CollectScans(*query.root)) {
       entry.add_source_indexes(std::get<ScanNode>(scan->operation).table->table_index);
     }
+    for (const PhysicalNode* node : FindQueryNodes(plan, identity.queries_size() - 1)) {
+      const auto* source = std::get_if<SourceStep>(&node->step);
+      if (source == nullptr || plan.pipelines[source->pipeline_index].is_ordered) continue;
+      entry.add_unordered_source_indexes(source->table->table_index);
+    }
   }
   for (const auto& [key, setting] : plan.logical_plan.settings) {
     if (key.starts_with("lockstep.window-end.")) continue;  // Stored as values below.

@@ -181,13 +181,8 @@ class QueryChanges {
 
   // Whether the saved `query` may have emitted rows that are after the ordered positions.
   bool HasEmittedAfterOrderedPositions(const Identity::Query& query) const {
-    return std::ranges::any_of(query.source_indexes(), [&](int table_index) {
-      const auto is_stateless_reader = [&](const Identity::Query& other) {
-        return !other.is_stateful() && std::ranges::count(other.source_indexes(), table_index) != 0;
-      };
-      // Without a stateless query, the unordered positions belong to a stateless branch of a union.
-      return (!query.is_stateful() || std::ranges::none_of(saved_.queries(), is_stateless_reader)) &&
-             HasReadFurther(table_index, /*is_ordered=*/false, saved_progress_, saved_progress_);
+    return std::ranges::any_of(query.unordered_source_indexes(), [&](int table_index) {
+      return HasReadFurther(table_index, /*is_ordered=*/false, saved_progress_, saved_progress_);
     });
   }
 

@@ -183,13 +183,17 @@ def test_a_changed_query_cannot_repeat_history_in_its_sink(variant, job):
     assert "repeat results that an earlier query has written to 'spend'" in job.read_refusal("--allow-changes")
 
 
-@pytest.mark.parametrize("variant", ["window", "later_window", "later_copy"])
+@pytest.mark.parametrize("variant", ["window", "union", "later_window", "later_copy"])
 def test_a_query_cannot_repeat_rows_of_a_stateless_query_that_was_ahead(variant, kafka, driver, tmp_path):
     job = BidJob(kafka, driver, tmp_path, partition_count=2)
     job.replace_sql(STARTUP_MODE, f"'scan.order' = 'watermark', {STARTUP_MODE}")
     job.add_query(COPY_QUERY)
     copy_statement = f"INSERT INTO added {COPY_QUERY};"
     job.replace_sql(copy_statement, f"INSERT INTO added {format_total_query('MAX(id)')}; {copy_statement}")
+    if variant == "union":  # Another stateless query shares the positions of the union's stateless branch.
+        union_statement = f"INSERT INTO added {COPY_QUERY} UNION ALL {format_total_query('MIN(id)')};"
+        job.replace_sql(copy_statement, f"{union_statement} INSERT INTO spend {COPY_QUERY} WHERE id < -1;")
+        copy_statement = union_statement
     # The watermark of partition 1 stops the ordered reading of partition 0 in minute 2.
     job.produce_rows([{"id": -1, "price": 1, "ms": round(START_TIME.timestamp() + 130) * 1000}], partition=1)
     job.produce_until(250)
@@ -197,7 +201,7 @@ def test_a_query_cannot_repeat_rows_of_a_stateless_query_that_was_ahead(variant,
         process.wait_until(lambda: len(job.read_totals()) == 2 and (4, 1) in job.read_totals("added"), "both outputs")
         process.stop()
     job.replace_sql(copy_statement, "-- removed")
-    if variant != "window":
+    if variant.startswith("later"):
         job.run_until_minute(1, "--allow-changes")
     query = COPY_QUERY if variant == "later_copy" else format_total_query()
     job.replace_sql("-- removed", f"INSERT INTO added {query};")
