@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/query_change.h"
 #include "checkpoint/sink_destinations.h"
+#include "connectors/lost_input_error.h"
 #include "reference/driver/reference_engine.h"
 
 namespace lockstep {
@@ -46,12 +47,17 @@ std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job
   }
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
-    const bool is_changed = std::ranges::count(job.manifest.spec().changed_sink_indexes(), table_index) != 0;
     const SinkScope scope = options.GetScope(table_index);
-    const std::optional<int64_t> watermark =
-        is_changed || !scope.is_verifiable ? std::nullopt : connector.ReadCompleteness(job.record.job_id());
-    sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name, .is_readable = watermark.has_value()};
-    if (!watermark) continue;
+    const std::optional<int64_t> watermark = connector.ReadCompleteness(job.record.job_id());
+    const bool is_changed = std::ranges::any_of(ListTablesOfDestination(job.record, table_index), [&](int index) {
+      return std::ranges::count(job.manifest.spec().changed_sink_indexes(), index) != 0;
+    });
+    sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name,
+                   .coverage = !watermark             ? SinkCoverage::kKeepsNoRows
+                               : is_changed           ? SinkCoverage::kChangedQuery
+                               : !scope.is_verifiable ? SinkCoverage::kNoWindowColumn
+                                                      : SinkCoverage::kCompared};
+    if (!sink.result.IsCompared()) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
     connector.ReadCommitted([&](std::string_view row) {
       if (!scope.is_ignored_row || !scope.is_ignored_row(row)) sink.committed_rows.Append(row);
@@ -119,7 +125,10 @@ void RunReferenceQueries(const PhysicalPlan& plan, ReferenceOptions options, std
     plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
         ->ReadStaged(staged_bytes, [&](std::string_view row) { expected.at(query_index).rows.Append(row); });
   };
-  const ReferenceResult result = RunReference(plan.logical_plan, plan.connectors, std::move(options), append_rows);
+  const ReferenceResult result = ReplayConsumedInput(
+      "Rows that depend on those records cannot be verified. To verify the later windows, pass --from with a time "
+      "after the deleted records, and --sink for the sinks that do not depend on all earlier input",
+      [&] { return RunReference(plan.logical_plan, plan.connectors, std::move(options), append_rows); });
   for (const auto& [query_index, query] : result.queries) {
     expected.at(query_index).required_row_count = query.complete_row_count;
   }
@@ -170,7 +179,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     for (const auto& [table_index, sink] : sinks) {
       const SinkScope scope = options.GetScope(table_index);
       for (const int query_index : sink.query_indexes) {
-        if (!sink.result.is_readable || IsUnordered(plan, query_index) != is_unordered) continue;
+        if (!sink.result.IsCompared() || IsUnordered(plan, query_index) != is_unordered) continue;
         if (!is_unordered && (scope.min_event_time != kMinWatermark) != skips_input) continue;
         expected[query_index];
         if (job.manifest.checkpoint_id() == 0) continue;
@@ -189,7 +198,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
                             .override_count = ReadOverrides(store, job.record.job_id(), job.manifest).size()};
   for (auto& [table_index, sink] : sinks) {
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
-    if (sink.result.is_readable) CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
+    if (sink.result.IsCompared()) CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
     verification.sinks.push_back(std::move(sink.result));
   }
   return verification;

@@ -31,11 +31,12 @@ struct VerificationOptions {
   }
 };
 
+// Whether a sink's rows were compared with the reference's, or why not.
+enum class SinkCoverage { kCompared, kKeepsNoRows, kChangedQuery, kNoWindowColumn };
+
 struct SinkVerification {
   std::string sink_name;
-  // False for a sink that keeps no rows, has rows of a query that has changed, or has no verifiable scope. The other
-  // members are then unset.
-  bool is_readable = true;
+  SinkCoverage coverage = SinkCoverage::kCompared;  // With any other value, the watermark and the rows are unset.
   int64_t complete_watermark = kMinWatermark;
   int64_t committed_row_count = 0;
   int64_t required_row_count = 0;    // The reference's rows that must be visible.
@@ -45,6 +46,8 @@ struct SinkVerification {
   std::vector<DifferingRow> unexpected_examples;
   std::vector<OutputGap> gaps;  // Their rows are not required.
 
+  bool IsCompared() const { return coverage == SinkCoverage::kCompared; }
+  bool HasUnverifiedRows() const { return !IsCompared() && coverage != SinkCoverage::kKeepsNoRows; }
   bool IsCorrect() const { return missing_row_count == 0 && unexpected_row_count == 0; }
 };
 

@@ -8,6 +8,7 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_change.h"
 #include "checkpoint/repeated_field.h"
+#include "connectors/lost_input_error.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -173,10 +174,12 @@ class JobChange {
       ReadFirstRecords(*plan_.connectors.sources.at(table.table_index()),
                        GetPartitions(manifest_, table.table_index()));
     } catch (const JobError& error) {
+      // The job has consumed lost records, so skipping them is no remedy.
+      const auto* loss = dynamic_cast<const LostInputError*>(&error);
       throw PlanError(location,
                       "the first stateful query of table '{}' must read it from the job's startup position: {}. "
                       "Declare a new table for the query",
-                      table.name(), error.what());
+                      table.name(), loss != nullptr ? loss->cause() : error.what());
     }
   }
 

@@ -49,6 +49,20 @@ void PrintDifferingRows(const SinkVerification& sink) {
   for (const DifferingRow& example : sink.unexpected_examples) fmt::print("  unexpected {}\n", example.row);
 }
 
+const char* DescribeResult(const SinkVerification& sink) {
+  switch (sink.coverage) {
+    case SinkCoverage::kKeepsNoRows:
+      return "keeps no rows";
+    case SinkCoverage::kChangedQuery:
+      return "not verifiable: a query has changed";
+    case SinkCoverage::kNoWindowColumn:
+      return "not verifiable: no window column";
+    case SinkCoverage::kCompared:
+      break;
+  }
+  return sink.IsCorrect() ? "equal" : "DIFFERENT";
+}
+
 void RunVerifyCommand(const VerifyArguments& arguments) {
   RaiseOpenFileLimit();
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
@@ -61,17 +75,15 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
   }
   const Verification verification = VerifyJob(*store, plan, options);
-  if (std::ranges::none_of(verification.sinks, &SinkVerification::is_readable)) {
+  if (std::ranges::none_of(verification.sinks, &SinkVerification::IsCompared)) {
     throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries{}",
                     selection.from || selection.until ? ", or has no window column" : "");
   }
   std::vector<TextRow> rows = {{"SINK", "RESULT", "COMMITTED", "DUE", "COMPLETE THROUGH"}};
   int64_t row_count = 0;
   for (const SinkVerification& sink : verification.sinks) {
-    const char* result = sink.IsCorrect() ? "equal" : "DIFFERENT";
-    rows.push_back({sink.sink_name, sink.is_readable ? result : "not verifiable",
-                    std::to_string(sink.committed_row_count), std::to_string(sink.required_row_count),
-                    FormatWatermark(sink.complete_watermark)});
+    rows.push_back({sink.sink_name, DescribeResult(sink), std::to_string(sink.committed_row_count),
+                    std::to_string(sink.required_row_count), FormatWatermark(sink.complete_watermark)});
     row_count += sink.committed_row_count;
     if (!sink.IsCorrect()) PrintDifferingRows(sink);
     PrintGaps(sink);
@@ -80,9 +92,17 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   const bool is_partial = selection.from || selection.until || selection.sample_divisor > 1;
   if (is_partial && is_correct && row_count == 0)
     throw PlanError("nothing was verified, because no row is in the range and the sample");
-  fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides\n", FormatTable(rows),
-             is_correct ? "verified" : "different", row_count, verification.checkpoint_id, verification.override_count);
-  if (!is_correct) throw CLI::RuntimeError(kDifferentStatus);
+  const auto unverified_sink_count = std::ranges::count_if(verification.sinks, &SinkVerification::HasUnverifiedRows);
+  const bool is_complete = unverified_sink_count == 0;
+  fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides{}\n", FormatTable(rows),
+             !is_correct   ? "different"
+             : is_complete ? "verified"
+                           : "incomplete",
+             row_count, verification.checkpoint_id, verification.override_count,
+             is_complete ? ""
+                         : fmt::format("; {} of {} sinks were not checked, and --sink selects the others",
+                                       unverified_sink_count, verification.sinks.size()));
+  if (!is_correct || !is_complete) throw CLI::RuntimeError(kDifferentStatus);
 }
 
 void PrintJsonLine(const nlohmann::ordered_json& object) {
@@ -135,7 +155,7 @@ void RunAuditCommand(const AuditArguments& arguments) {
 void AddVerifyCommand(CLI::App& app) {
   auto arguments = std::make_shared<VerifyArguments>();
   CLI::App& command = *app.add_subcommand(
-      "verify", "Recompute a job's committed rows with the reference engine; exit status 1 if they differ");
+      "verify", "Recompute a job's committed rows with the reference engine; exit status 1 unless all are equal");
   arguments->AddTo(command);
   arguments->queries.AddTo(command);
   command.add_option("--max-rows", arguments->max_row_count, "Differing rows to show per sink")->capture_default_str();

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "connectors/lost_input_error.h"
 #include "shadow/input_tracer.h"
 #include "shadow/maximal_sessions.h"
 
@@ -86,7 +87,9 @@ void AttributeDifferences(const LogicalPlan& plan, const JobConnectors& connecto
   options.intercept_row = [&](int query_index, int leaf_index, const Row& row, const RowContext& context) {
     routers.at(query_index).tracer().TraceRow(leaf_index, row, context);
   };
-  RunReference(plan, connectors, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
+  ReplayConsumedInput("Differences cannot be explained without those records", [&] {
+    RunReference(plan, connectors, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
+  });
   for (auto& [query_index, router] : routers) router.AttributeAll();
 }
 

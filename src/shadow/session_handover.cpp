@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "connectors/lost_input_error.h"
+
 namespace lockstep {
 namespace {
 
@@ -95,7 +97,10 @@ void SessionHandover::ReadInput(const std::function<void(const TracedRow&)>& con
   options.intercept_row = [&](int /*query_index*/, int leaf_index, const Row& row, const RowContext& context) {
     tracer.TraceRow(leaf_index, row, context);
   };
-  RunReference(plan_, connectors_, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
+  ReplayConsumedInput("The sessions cannot be recomputed without those records", [&] {
+    RunReference(plan_, connectors_, std::move(options),
+                 [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
+  });
 }
 
 // Runs the query on some records of the keys that have a spanning session.

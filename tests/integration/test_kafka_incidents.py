@@ -104,6 +104,15 @@ def test_consumed_records_may_expire(kafka, driver, tmp_path):
     produce_events([60_001] * 20 + [61_000], [60_001] * 20 + [61_000])
     run_until_counts(tmp_path, [1, 1, 41])
 
+    error = run_lockstep(tmp_path, "verify", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert f"Kafka partition {topic}-0: offset 0 is out of range" in error
+    assert "pass --from" in error
+    assert "scan.skip" not in error
+    driver.delete_topic(topic)
+    error = run_lockstep(tmp_path, "verify", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert "was deleted" in error
+    assert "scan.skip" not in error
+
 
 def test_earliest_offset_may_expire_before_the_first_checkpoint(kafka, driver, tmp_path):
     topic = create_topic(driver)

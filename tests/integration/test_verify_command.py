@@ -5,6 +5,7 @@ import json
 import pytest
 from background_process import RunningJob
 from event_jobs import RESULT_COLUMNS, format_count_query, format_event, verify_job, write_event_job, write_partitions
+from kafka_jobs import FILE_SINK
 from lockstep_command import REFUSED_STATUS, prepare_job, run_lockstep
 from recorded_cases import CASES, get_expected_status
 
@@ -72,11 +73,36 @@ def test_finished_join_is_verified(case, tmp_path):
     verify_job(tmp_path)
 
 
+def describe_copy_sink(condition="TRUE"):
+    return ("copies", "k BIGINT", FILE_SINK | {"path": "output/copies"}, f"SELECT k FROM events WHERE {condition}")
+
+
+def test_sink_with_an_edited_query_makes_the_verification_incomplete(tmp_path):
+    write_long_job(tmp_path, other_queries=[describe_copy_sink("k = 0")])
+    with RunningJob(tmp_path, "--batch-size", 1, "--checkpoint-interval", "10ms") as job:
+        job.wait_until(lambda: list_output_files(tmp_path), "an output file")
+        job.stop()
+    write_event_job(tmp_path, other_queries=[describe_copy_sink("k = 1")])
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--parallelism", 2)
+    report = verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
+    assert "not verifiable: a query has changed" in report
+    assert report.splitlines()[-1].startswith("incomplete: ")
+    assert "verified: " in verify_job(tmp_path, "--sink", "results")
+
+
+def test_sink_without_a_window_column_makes_a_ranged_verification_incomplete(tmp_path):
+    run_lockstep(write_long_job(tmp_path, other_queries=[describe_copy_sink()]), "run", "job.sql", "--parallelism", 2)
+    report = verify_job(tmp_path, "--from", "1970-01-01", expected_status=DIFFERENT_STATUS)
+    assert "not verifiable: no window column" in report
+    assert "1 of 2 sinks were not checked" in report
+    assert "verified: " in verify_job(tmp_path, "--from", "1970-01-01", "--sink", "results")
+
+
 def test_sink_without_rows_and_other_job_are_named(tmp_path):
     write_long_job(tmp_path, other_queries=[("void", RESULT_COLUMNS, {"connector": "blackhole"}, format_count_query())])
     assert "holds no job" in run_lockstep(tmp_path, "verify", "job.sql", expected_status=REFUSED_STATUS).stderr
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2)
-    assert "not verifiable" in verify_job(tmp_path)
+    assert "keeps no rows" in verify_job(tmp_path)
     verify_job(tmp_path, "--sink", "void", expected_status=REFUSED_STATUS)
     write_event_job(tmp_path)
     assert "another job" in run_lockstep(tmp_path, "verify", "job.sql", expected_status=REFUSED_STATUS).stderr

@@ -14,6 +14,7 @@
 #include "connectors/kafka/source/prefetch_budget.h"
 #include "connectors/kafka/source/prefetch_state.h"
 #include "connectors/kafka/source/readiness_signal.h"
+#include "connectors/lost_input_error.h"
 
 namespace lockstep {
 namespace {
@@ -130,6 +131,8 @@ class FetchSession final : public SourceSession {
         }
         result.chunk->partition_index = partition_index_;
         return result;
+      } catch (const LostInputError&) {
+        throw;
       } catch (const JobError& error) {
         throw JobError("table '{}', Kafka partition {}: {}", session_.options_.skips.table_name(),
                        subscription_->state.partition().GetName(), error.what());

@@ -7,6 +7,7 @@
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/kafka_partition.h"
+#include "connectors/lost_input_error.h"
 
 namespace lockstep {
 namespace {
@@ -32,10 +33,11 @@ bool KafkaSkips::AllowsDeletion(const std::string& topic) const {
 
 void KafkaSkips::CheckDeletion(const std::string& topic, bool is_recreated) const {
   if (AllowsDeletion(topic)) return;
-  throw JobError(
-      "topic '{}' was deleted{}, with any records that the job had not read. To skip it and keep the job's state, add "
-      "'{}' to the option '{}' of table '{}'",
-      topic, is_recreated ? " and recreated" : "", topic, kDeletedTopicsKey, table_name_);
+  throw LostInputError(
+      fmt::format("topic '{}' was deleted{}", topic, is_recreated ? " and recreated" : ""),
+      fmt::format("Any records that the job had not read are lost. To skip it and keep the job's state, add '{}' to "
+                  "the option '{}' of table '{}'",
+                  topic, kDeletedTopicsKey, table_name_));
 }
 
 void KafkaSkips::ThrowOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset) const {
@@ -43,8 +45,10 @@ void KafkaSkips::ThrowOffsetOutOfRange(KafkaClient& client, const KafkaPartition
   if (!topic || topic->id != partition.topic_id) throw TransientError("topic '{}' was deleted", partition.topic);
   const int64_t start_offset = ListOffsets(client, *topic, kEarliestTimestamp).at(partition.partition);
   if (offset >= start_offset) throw JobError("offset {} is out of range: the log was truncated", offset);
-  throw JobError("offset {} is out of range: retention or an administrator deleted the records before offset {}. {}",
-                 offset, start_offset, DescribeSkipRemedy(table_name_, partition.GetName(), offset, start_offset - 1));
+  throw LostInputError(fmt::format("table '{}', Kafka partition {}: offset {} is out of range: retention or an "
+                                   "administrator deleted the records before offset {}",
+                                   table_name_, partition.GetName(), offset, start_offset),
+                       DescribeSkipRemedy(table_name_, partition.GetName(), offset, start_offset - 1));
 }
 
 }  // namespace lockstep

@@ -21,11 +21,11 @@ class KafkaSkips {
   const RecordSkips& records() const { return records_; }
 
   bool AllowsDeletion(const std::string& topic) const;
-  // Throws JobError, with the remedy, unless AllowsDeletion(topic).
+  // Throws LostInputError unless AllowsDeletion(topic).
   void CheckDeletion(const std::string& topic, bool is_recreated) const;
 
-  // Throws JobError, with the remedy if `offset` has expired. Blocks: a failed fetch does not tell where the log
-  // starts.
+  // Throws LostInputError if `offset` has expired, and otherwise JobError. Blocks: a failed fetch does not tell where
+  // the log starts.
   [[noreturn]] void ThrowOffsetOutOfRange(KafkaClient& client, const KafkaPartition& partition, int64_t offset) const;
 
  private:
