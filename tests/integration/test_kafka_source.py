@@ -1,6 +1,8 @@
 """The Kafka source against a real broker, with input from Kafka's Java producer."""
 
 import json
+import os
+import signal
 import subprocess
 import threading
 import time
@@ -8,8 +10,8 @@ import time
 import pytest
 from background_process import RunningJob
 from fault_proxies import FETCH, run_kafka_proxy
-from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, create_certificate
-from kafka_driver import Message
+from kafka_cluster import SASL_PASSWORD, SASL_USERNAME, KafkaCluster, create_certificate
+from kafka_driver import KafkaDriver, Message
 from kafka_jobs import (
     BOUNDED,
     FILE_SINK,
@@ -142,13 +144,13 @@ def make_event(partition, second):
     return Message(json.dumps({"event_time": f"2020-01-01 00:00:{second:02}"}), partition)
 
 
-def write_count_job(directory, source):
+def write_count_job(directory, source, idle_timeout_seconds=2):
     """Counts the events of 4-second windows, with an idle timeout."""
     columns = "event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time"
     query = """SELECT CAST(COUNT(*) AS INT)
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '4' SECOND))
         GROUP BY window_start, window_end"""
-    options = {"scan.watermark.idle-timeout": "2 s", "scan.watermark.outlier-threshold": "0 s"}
+    options = {"scan.watermark.idle-timeout": f"{idle_timeout_seconds} s", "scan.watermark.outlier-threshold": "0 s"}
     return write_job(directory, source | options, FILE_SINK, columns, query=query)
 
 
@@ -199,6 +201,52 @@ def test_hanging_broker_prevents_idleness(kafka, driver, tmp_path):
         is_released.set()
         job.wait_until(lambda: read_file_ids(tmp_path), "the idle timeout")
         assert read_file_ids(tmp_path) == [6]
+
+
+def test_outage_does_not_count_towards_the_idle_timeout(kafka, driver, tmp_path):
+    """The producer of partition 0 retries a few seconds after the job has reconnected."""
+    idle_timeout_seconds = 7
+    topic = create_topic(driver, 2)
+    driver.produce(topic, [make_event(partition, second) for partition in (0, 1) for second in (0, 4)])
+    is_down = threading.Event()
+    write_count_job(tmp_path, get_table_options(kafka, topic, "PROXIED"), idle_timeout_seconds)
+    proxy = run_kafka_proxy(kafka, lambda _api_key, _frame, forward: None if is_down.is_set() else forward())
+    with proxy, RunningJob(tmp_path) as job:
+        job.wait_until(lambda: read_file_ids(tmp_path), "the first window")
+        is_down.set()
+        time.sleep(idle_timeout_seconds)
+        driver.produce(topic, [make_event(1, 8)])
+        is_down.clear()
+        time.sleep(2)
+        driver.produce(topic, [make_event(0, 5), make_event(0, 8)])
+        job.wait_until(lambda: len(read_file_ids(tmp_path)) == 2, "the second window")
+        assert read_file_ids(tmp_path) == [2, 3]
+
+
+def test_unreplicated_record_prevents_idleness(require_micromamba, tmp_path):
+    """The follower of one topic is paused, so its leader's high watermark stays below an appended record."""
+
+    def create_topic_on_first_broker(replica_count):
+        while True:
+            topic = create_topic(driver, settings={"min.insync.replicas": 1}, replica_count=replica_count)
+            if driver.describe_partitions(topic)[0]["leader"] == 0:
+                return topic
+
+    cluster = KafkaCluster(tmp_path / "kafka", broker_count=2, settings={"broker.session.timeout.ms": 60_000})
+    with cluster, KafkaDriver(cluster.get_bootstrap_servers()) as driver:
+        stalled_topic, other_topic = create_topic_on_first_broker(2), create_topic_on_first_broker(1)
+        settings = {"acks": "1", "enable.idempotence": "false", "metadata.max.age.ms": 300_000}
+        for topic in (stalled_topic, other_topic):
+            driver.produce(topic, [make_event(0, 0)], settings)
+        source = get_table_options(cluster, f"{stalled_topic};{other_topic}")
+        os.kill(cluster.brokers[1].pid, signal.SIGSTOP)
+        driver.produce(stalled_topic, [make_event(0, 1)], settings)
+        driver.produce(other_topic, [make_event(0, 4)], settings)
+        with RunningJob(write_count_job(tmp_path, source, idle_timeout_seconds=1)) as job:
+            time.sleep(5)
+            os.kill(cluster.brokers[1].pid, signal.SIGCONT)
+            job.wait_until(lambda: read_file_ids(tmp_path), "the idle timeout")
+            assert read_file_ids(tmp_path) == [3]
 
 
 def test_expired_offset_fails_the_job(kafka, driver, tmp_path):

@@ -28,7 +28,8 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
       environment_(environment),
       on_change_(std::move(on_change)),
       last_status_(state.is_finished ? ReadStatus::kFinished : ReadStatus::kPending),
-      last_data_time_(scheduler.GetTime() - std::chrono::milliseconds(state.silence_ms)),
+      silence_(std::chrono::milliseconds(state.silence_ms)),
+      last_read_time_(scheduler.GetTime()),
       last_advance_time_(scheduler.GetTime()) {
   const std::span<const WatermarkOverride> replayed_overrides = FindReplayedOverrides(table, state);
   if (state.append) {
@@ -44,7 +45,7 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
 
 PartitionState PartitionInput::GetState() const {
   PartitionState state = buffer_->GetState();
-  state.silence_ms = std::min<int64_t>((scheduler_.GetTime() - last_data_time_) / std::chrono::milliseconds(1),
+  state.silence_ms = std::min<int64_t>(GetSilence(scheduler_.GetTime()) / std::chrono::milliseconds(1),
                                        table_.watermark_options.idle_timeout_ms);
   return state;
 }
@@ -52,7 +53,11 @@ PartitionState PartitionInput::GetState() const {
 bool PartitionInput::IsCaughtUp() const { return last_status_ == ReadStatus::kCaughtUp && running_read_count_ == 0; }
 
 bool PartitionInput::WasIdleAtLastRead() const {
-  return last_status_ == ReadStatus::kCaughtUp && table_.ExceedsIdleTimeout(scheduler_.GetTime() - last_data_time_);
+  return last_status_ == ReadStatus::kCaughtUp && table_.ExceedsIdleTimeout(GetSilence(scheduler_.GetTime()));
+}
+
+Duration PartitionInput::GetSilence(Duration now) const {
+  return last_status_ == ReadStatus::kCaughtUp ? silence_ + std::max(now - last_read_time_, Duration{}) : silence_;
 }
 
 Duration PartitionInput::GetCaughtUpAge(Duration now) const {
@@ -99,8 +104,11 @@ void PartitionInput::FinishRead(ReadStatus status, bool has_records, int64_t unr
   is_reader_busy_ = false;
   is_readable_ |= status == ReadStatus::kData;
   is_deferred_ = status == ReadStatus::kCaughtUp;
+  const Duration now = scheduler_.GetTime();
+  // An outage begins up to kMaxCaughtUpAge before a read reveals it.
+  silence_ = has_records ? Duration{} : GetSilence(status == ReadStatus::kPending ? now - kMaxCaughtUpAge : now);
+  last_read_time_ = now;
   last_status_ = status;
-  if (has_records) last_data_time_ = scheduler_.GetTime();
   unread_byte_count_ = unread_byte_count;
   unread_record_count_ = unread_record_count;
   NotifyChange();

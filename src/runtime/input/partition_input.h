@@ -65,6 +65,9 @@ class PartitionInput {
     std::optional<Duration> caught_up_time;
   };
 
+  // The time since the last record in which the partition was confirmed empty. It excludes outages: producers could not
+  // write then, and their retries would be late if the partition became idle at the first fetch afterwards.
+  Duration GetSilence(Duration now) const;
   // Makes the partition read again, for a new confirmation that nothing is unread.
   void RefreshStatus();
   void FinishRead(ReadStatus status, bool has_records, int64_t unread_byte_count, int64_t unread_record_count);
@@ -97,7 +100,8 @@ class PartitionInput {
   uint64_t input_byte_count_ = 0;
   int64_t unread_byte_count_ = -1;
   int64_t unread_record_count_ = -1;
-  Duration last_data_time_;
+  Duration silence_;  // GetSilence at `last_read_time_`.
+  Duration last_read_time_;
   Duration last_advance_time_;
   int64_t last_watermark_ = kMinWatermark;
   Duration last_refresh_time_{};

@@ -5,6 +5,10 @@ namespace {
 
 using OffsetMap = std::map<int32_t, int64_t>;
 
+constexpr int32_t kConsumerReplicaId = -1;
+// The broker does not limit the offsets of this id to the high watermark. It needs the same permission as a consumer.
+constexpr int32_t kDebuggingReplicaId = -2;
+
 // Reads an array of topics, each with an array of partitions.
 void ReadPartitionOffsets(WireReader& response, OffsetMap& offsets, const std::function<int64_t()>& read_offset) {
   response.ReadInt32();  // Throttle time.
@@ -27,33 +31,50 @@ std::vector<int64_t> OrderByPartition(const OffsetMap& offsets, const TopicMetad
   return result;
 }
 
+// `leader_epochs` is by partition. `check_error` receives each partition's error code.
+void RequestOffsets(BrokerConnection& leader, int32_t replica_id, const std::string& topic_name,
+                    const std::map<int32_t, int32_t>& leader_epochs, int64_t timestamp,
+                    const std::function<void(KafkaError)>& check_error, OffsetMap& offsets) {
+  WireWriter request;
+  request.WriteInt32(replica_id).WriteInt8(/*read uncommitted*/ 0);
+  request.WriteLength(1).WriteString(topic_name).WriteLength(leader_epochs.size());
+  for (const auto& [partition, leader_epoch] : leader_epochs) {
+    request.WriteInt32(partition).WriteInt32(leader_epoch).WriteInt64(timestamp).EndStruct();
+  }
+  leader.Call(kListOffsetsApi, request.EndStruct().EndStruct(), [&](WireReader& response) {
+    ReadPartitionOffsets(response, offsets, [&] {
+      check_error(KafkaError{response.ReadInt16()});
+      response.ReadInt64();  // Timestamp.
+      const int64_t offset = response.ReadInt64();
+      response.ReadInt32();  // Leader epoch.
+      return offset;
+    });
+  });
+}
+
 }  // namespace
 
 std::vector<int64_t> ListOffsets(KafkaClient& client, const TopicMetadata& topic, int64_t timestamp) {
-  std::map<BrokerAddress, std::vector<int32_t>> partitions_by_leader;
+  std::map<BrokerAddress, std::map<int32_t, int32_t>> epochs_by_leader;
   for (int32_t partition = 0; partition < std::ssize(topic.leaders); ++partition) {
-    partitions_by_leader[topic.GetLeader(partition).address].push_back(partition);
+    const PartitionLeader& leader = topic.GetLeader(partition);
+    epochs_by_leader[leader.address][partition] = leader.epoch;
   }
   const std::string operation = fmt::format("listing the offsets of topic '{}'", topic.name);
+  const auto check_error = [&](KafkaError error) { CheckKafkaError(error, operation); };
   OffsetMap offsets;
-  for (const auto& [leader, partitions] : partitions_by_leader) {
-    WireWriter request;
-    request.WriteInt32(/*replica id*/ -1).WriteInt8(/*read uncommitted*/ 0);
-    request.WriteLength(1).WriteString(topic.name).WriteLength(partitions.size());
-    for (const int32_t partition : partitions) {
-      request.WriteInt32(partition).WriteInt32(topic.leaders[partition].epoch).WriteInt64(timestamp).EndStruct();
-    }
-    client.GetConnection(leader).Call(kListOffsetsApi, request.EndStruct().EndStruct(), [&](WireReader& response) {
-      ReadPartitionOffsets(response, offsets, [&] {
-        CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
-        response.ReadInt64();  // Timestamp.
-        const int64_t offset = response.ReadInt64();
-        response.ReadInt32();  // Leader epoch.
-        return offset;
-      });
-    });
+  for (const auto& [leader, leader_epochs] : epochs_by_leader) {
+    RequestOffsets(client.GetConnection(leader), kConsumerReplicaId, topic.name, leader_epochs, timestamp, check_error,
+                   offsets);
   }
   return OrderByPartition(offsets, topic);
+}
+
+std::map<int32_t, int64_t> ListLogEndOffsets(BrokerConnection& leader, const std::string& topic_name,
+                                             const std::map<int32_t, int32_t>& leader_epochs) {
+  OffsetMap offsets;
+  RequestOffsets(leader, kDebuggingReplicaId, topic_name, leader_epochs, kLatestTimestamp, [](KafkaError) {}, offsets);
+  return offsets;
 }
 
 std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,

@@ -18,6 +18,11 @@ inline constexpr int64_t kEarliestTimestamp = -2;
 // high watermark, which counts open transactions.
 std::vector<int64_t> ListOffsets(KafkaClient& client, const TopicMetadata& topic, int64_t timestamp);
 
+// Returns the end of each partition's log, which includes the records that await replication, or -1 if the broker
+// reports an error for the partition. `leader_epochs` and the result are by partition.
+std::map<int32_t, int64_t> ListLogEndOffsets(BrokerConnection& leader, const std::string& topic_name,
+                                             const std::map<int32_t, int32_t>& leader_epochs);
+
 // Returns -1 for a partition without a committed offset. Adds the metadata of the others to `metadata_values`.
 std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
                                        std::set<std::string>* metadata_values = nullptr);

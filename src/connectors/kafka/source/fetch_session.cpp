@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "connectors/kafka/client/kafka_client.h"
+#include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/batch_cursor.h"
 #include "connectors/kafka/source/prefetch_budget.h"
 #include "connectors/kafka/source/prefetch_state.h"
@@ -24,6 +25,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kMaxIdleFetchInterval = 200ms;  // Well below the lifetime of a confirmation.
 constexpr auto kSlowFetchDuration = 1s;        // After it, the leader may have changed without a word from the old one.
+// Twice this is well below the 1 s after which a step ends without a quiet partition.
+constexpr auto kLogEndCheckInterval = 200ms;
 constexpr auto kExpiryCheckInterval = 100ms;
 constexpr auto kWarningInterval = 10s;
 
@@ -34,6 +37,7 @@ struct Broker {
   std::condition_variable wakeup;
   std::optional<Clock::time_point> fetch_start_time;  // While one is in flight.
   std::list<SubscriptionPtr> subscriptions;           // The least recently served is the first.
+  Clock::time_point next_log_end_check_time;
   std::jthread thread;
 };
 
@@ -55,8 +59,24 @@ struct Subscription {
 struct InFlightFetch {
   SubscriptionPtr subscription;
   uint64_t assignment_count = 0;
+  std::optional<int64_t> log_end_offset;  // Only if it is requested.
 };
 using InFlightFetches = std::map<std::pair<TopicId, int32_t>, InFlightFetch>;
+
+// Sets each `log_end_offset` that is requested. The fetch that follows reports any error of a partition.
+void RequestLogEndOffsets(BrokerConnection& connection, std::span<const PartitionFetch> request,
+                          InFlightFetches& fetches) {
+  std::map<std::pair<TopicId, std::string_view>, std::map<int32_t, int32_t>> epochs_by_topic;
+  for (const PartitionFetch& fetch : request) {
+    if (!fetches.at({fetch.topic_id, fetch.partition}).log_end_offset) continue;
+    epochs_by_topic[{fetch.topic_id, fetch.topic_name}][fetch.partition] = fetch.leader_epoch;
+  }
+  for (const auto& [topic, leader_epochs] : epochs_by_topic) {
+    for (const auto& [partition, offset] : ListLogEndOffsets(connection, std::string(topic.second), leader_epochs)) {
+      if (leader_epochs.contains(partition)) fetches.at({topic.first, partition}).log_end_offset = offset;
+    }
+  }
+}
 
 class FetchSession final : public SourceSession {
  public:
@@ -294,10 +314,17 @@ class FetchSession final : public SourceSession {
     const std::vector<PartitionFetch> request = SelectPartitions(broker, polls_all, fetches);
     if (request.empty()) return false;
     const Clock::time_point start_time = broker.fetch_start_time.emplace(Clock::now());
+    if (polls_all && start_time >= broker.next_log_end_check_time) {
+      broker.next_log_end_check_time = start_time + kLogEndCheckInterval;
+      for (auto& [key, fetch] : fetches) {
+        if (fetch.subscription->state.StartLogEndCheck()) fetch.log_end_offset = -1;
+      }
+    }
     lock.unlock();
     std::vector<FetchedPartition> response;
     std::exception_ptr error;
     try {
+      RequestLogEndOffsets(connection, request, fetches);
       response = connection.FetchPartitions(request, options_.reads_committed, *pool_);
     } catch (...) {
       error = std::current_exception();
@@ -345,6 +372,7 @@ class FetchSession final : public SourceSession {
       const auto fetch = fetches.find({fetched.topic_id, fetched.partition});
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
+      if (fetch->second.log_end_offset) subscription->state.SetLogEndOffset(*fetch->second.log_end_offset);
       UpdateSubscription(subscription, [&] {
         const size_t size = fetched.batches.size();
         const bool has_batches = subscription->state.AcceptResponse(std::move(fetched), start_time);

@@ -51,9 +51,11 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   high_watermark_ = fetched.high_watermark;
   readable_end_offset_ = reads_committed_ ? fetched.last_stable_offset : fetched.high_watermark;
   fetched.batches = fetched.batches.substr(0, ScanBatches(fetched.batches));
-  // An open transaction counts as unread. A new leader's high watermark can lag, and then proves nothing.
-  if (position_.offset == high_watermark_) confirmation_time_ = send_time;
+  // An open transaction and an unreplicated record count as unread. A new leader's high watermark can lag, and then
+  // proves nothing.
+  if (position_.offset == high_watermark_ && position_.offset >= log_end_offset_) confirmation_time_ = send_time;
   if (fetched.batches.empty()) return false;
+  has_recent_batches_ = true;
   buffered_byte_count_ += fetched.batches.size();
   fetches_.push_back(std::move(fetched));
   return true;

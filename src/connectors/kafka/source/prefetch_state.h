@@ -3,6 +3,7 @@
 #include <chrono>
 #include <exception>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "connectors/kafka/protocol/fetch.h"
@@ -30,6 +31,12 @@ class PrefetchState {
   // Takes the response to MakeFetch, which was sent at `send_time`. Returns whether it had new batches. Throws
   // TransientError if the leader must be looked up again, and JobError if records would be skipped or repeated.
   bool AcceptResponse(FetchedPartition fetched, TimePoint send_time);
+
+  // While replication stalls, a fetch shows nothing of the records above the high watermark. So the log end offset of
+  // a quiet partition is requested periodically. The first method returns whether no batch has arrived since its last
+  // call.
+  bool StartLogEndCheck() { return !std::exchange(has_recent_batches_, false); }
+  void SetLogEndOffset(int64_t offset) { log_end_offset_ = offset; }
 
   // The broker's last answer no longer proves that nothing is unread.
   void ForgetConfirmation() { confirmation_time_.reset(); }
@@ -76,6 +83,8 @@ class PrefetchState {
   size_t buffered_byte_count_ = 0;
   size_t batch_size_ = 1;  // The largest in the last response.
   int64_t high_watermark_ = -1;
+  int64_t log_end_offset_ = -1;
+  bool has_recent_batches_ = false;
   int64_t readable_end_offset_ = KafkaPartition::kNoStopOffset;
   std::optional<TimePoint> confirmation_time_;
   std::exception_ptr error_;
