@@ -101,7 +101,10 @@ TimedInput BindAggregates(const AggregateInput& input, const std::vector<Aggrega
       const int index = FindOrAppend(time_signatures, signature);
       if (index == std::ssize(time_columns)) time_columns.push_back(column);
       // The changes of shorter windows include those of hourly ones.
-      std::vector<int64_t> changes = ListUnorderedClockChanges(aggregate.definition.aggregate().window.spec);
+      const WindowAggregateNode& node = aggregate.definition.aggregate();
+      const bool merges = node.time_column >= 0 && node.window.spec.kind != WindowKind::kTumble;
+      std::vector<int64_t> changes =
+          ListUnorderedClockChanges(node.window.spec, merges ? WindowMerging::kSlicesOrSessions : WindowMerging::kNone);
       if (column.kind != TimeColumn::Kind::kWindowStart &&
           changes.size() > time_columns[index].unordered_clock_changes.size()) {
         time_columns[index].unordered_clock_changes = std::move(changes);

@@ -1,5 +1,6 @@
 #include "plan/fire_time_order.h"
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <map>
@@ -29,19 +30,23 @@ int64_t FindGapStart(const TimeZone& time_zone, int64_t skipped_time) {
 
 using FireTimeFunction = std::function<int64_t(const WindowSpec& window, int64_t window_end)>;
 
-bool FiresInOrderAround(const WindowSpec& window, int64_t local_time, const FireTimeFunction& get_fire_time) {
+bool FiresInOrderAround(const WindowSpec& window, int64_t local_time, const FireTimeFunction& get_fire_time,
+                        WindowMerging merging) {
   const bool has_hourly_ends = window.kind != WindowKind::kSession && window.size % kMillisPerHour == 0 &&
                                window.step % kMillisPerHour == 0 && window.offset % kMillisPerHour == 0;
   const int64_t step = has_hourly_ends ? kMillisPerHour : kMillisPerMinute;
   const int64_t first_end = FloorDivide(local_time - kUnorderedFiringRadius, kMillisPerHour) * kMillisPerHour;
   for (int64_t end = first_end; end < local_time + kUnorderedFiringRadius; end += step) {
-    if (get_fire_time(window, end + step) < get_fire_time(window, end)) return false;
+    const int64_t distance = get_fire_time(window, end + step) - get_fire_time(window, end);
+    if (distance < 0) return false;
+    if (distance == 0 && merging != WindowMerging::kNone && !IsSkippedTime(window.time_zone, end + step - 1))
+      return false;
   }
   return true;
 }
 
 std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t first_instant,
-                                               const FireTimeFunction& get_fire_time) {
+                                               const FireTimeFunction& get_fire_time, WindowMerging merging) {
   const auto get_offset = [&](int64_t instant) { return window.time_zone.ToLocalTime(instant) - instant; };
   std::vector<int64_t> local_times;
   if (window.time_zone.IsUtc()) return local_times;
@@ -54,7 +59,7 @@ std::vector<int64_t> ListUnorderedChangesSince(const WindowSpec& window, int64_t
     while (get_offset(instant) == offset) instant += kMillisPerHour;
     while (get_offset(instant - kMillisPerMinute) != offset) instant -= kMillisPerMinute;
     const auto [entry, is_new] = is_ordered_by_change.try_emplace({offset, get_offset(instant), instant - day});
-    if (is_new) entry->second = FiresInOrderAround(window, instant + offset, get_fire_time);
+    if (is_new) entry->second = FiresInOrderAround(window, instant + offset, get_fire_time, merging);
     if (!entry->second) local_times.push_back(instant + offset);
   }
   return local_times;
@@ -72,12 +77,18 @@ int64_t GetOrderedFireTime(const WindowSpec& window, int64_t window_end) {
   return window.GetFireTime(window_end);
 }
 
-std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window) {
-  return ListUnorderedChangesSince(window, 0, GetOrderedFireTime);
+std::vector<int64_t> ListUnorderedClockChanges(const WindowSpec& window, WindowMerging merging) {
+  return ListUnorderedChangesSince(window, 0, GetOrderedFireTime, merging);
 }
 
-bool FiresOutOfOrderEveryYear(const WindowSpec& window) {
-  return !ListUnorderedChangesSince(window, kLastYearStart, &WindowSpec::GetFireTime).empty();
+bool HasClockChangeNear(std::span<const int64_t> changes, int64_t min_time, int64_t max_time) {
+  const auto change =
+      std::ranges::lower_bound(changes, min_time, {}, [](int64_t time) { return time + kUnorderedFiringRadius; });
+  return change != changes.end() && *change - kUnorderedFiringRadius <= max_time;
+}
+
+bool FiresOutOfOrderEveryYear(const WindowSpec& window, WindowMerging merging) {
+  return !ListUnorderedChangesSince(window, kLastYearStart, &WindowSpec::GetFireTime, merging).empty();
 }
 
 bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time) {
@@ -85,13 +96,15 @@ bool IsNearUnorderedClockChange(const WindowSpec& window, int64_t local_time) {
   if (window.time_zone.IsUtc() || local_time < -kMaxDistance || local_time > kMaxDistance) return false;
   const int64_t local_duration = window.time_zone.ToLocalTime(local_time + kMillisPerDay) -
                                  window.time_zone.ToLocalTime(local_time - kMillisPerDay);
-  return local_duration != 2 * kMillisPerDay && !FiresInOrderAround(window, local_time, GetOrderedFireTime);
+  return local_duration != 2 * kMillisPerDay &&
+         !FiresInOrderAround(window, local_time, GetOrderedFireTime, WindowMerging::kNone);
 }
 
 void ThrowUnorderedClockChange(const TimeZone& time_zone, int64_t local_time) {
   throw JobError(
-      "the local time {} is near a clock change of time zone '{}' at which Flink fires these windows out of order, "
-      "which native operators do not reproduce; run the job with --operators reference",
+      "the local time {} is near a clock change of time zone '{}' at which Flink fires these windows out of order; "
+      "SESSION and the aggregates of HOP and CUMULATE have no repeatable result there and need a "
+      "'table.local-time-zone' with a fixed offset, and other windows need --operators reference",
       absl::FormatTime("%F %T", absl::FromUnixMillis(local_time), absl::UTCTimeZone()), time_zone.name());
 }
 

@@ -52,7 +52,7 @@ class SessionOperator : public StatefulOperator {
   // Returns the state of the session that a row belongs to, after merging. Reports a late row and returns nullptr if
   // the row touches no open session and its own would have fired.
   State* FindOrCreateSession(const Row& key, const Value& event_time, RowCollector& collector) {
-    const int64_t time = GetLocalTime(spec_, event_time);
+    const int64_t time = clock_.ToLocalTime(event_time);
     Sessions& sessions = sessions_by_key_[key];
 
     std::vector<std::pair<Window, State>> touched;
@@ -110,6 +110,7 @@ class SessionOperator : public StatefulOperator {
   }
 
   WindowSpec spec_;
+  MergedWindowClock clock_{spec_};
   std::map<Row, Sessions, KeyLess> sessions_by_key_;
   std::map<Window, std::set<Row, KeyLess>> timers_;
 };

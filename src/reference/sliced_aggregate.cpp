@@ -16,8 +16,6 @@ namespace {
 using Slices = std::map<int64_t, Accumulators>;
 
 // A row sets a timer for the first unfired window that contains it, and a timer sets the one for the next window.
-// Around an irregular clock change, fire times are not in the order of the windows (docs/equality.md). A window can
-// then fire without slices, or twice, as in Flink.
 class SlicedAggregate : public StatefulOperator {
  public:
   explicit SlicedAggregate(const LogicalNodePtr& node)
@@ -57,7 +55,7 @@ class SlicedAggregate : public StatefulOperator {
 
  private:
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) final {
-    const int64_t local_time = GetLocalTime(spec(), row[aggregate_.time_column]);
+    const int64_t local_time = clock_.ToLocalTime(row[aggregate_.time_column]);
     const std::vector<Window> windows = AssignWindows(spec(), local_time);
     if (windows.empty()) return;  // Between two windows of a HOP whose slide exceeds its size.
     const auto has_fired = [&](const Window& window) { return window.HasFired(watermark()); };
@@ -80,6 +78,7 @@ class SlicedAggregate : public StatefulOperator {
 
   const WindowAggregateNode& aggregate_;
   Aggregator aggregator_;
+  MergedWindowClock clock_{spec()};
   std::map<Row, Slices, KeyLess> slices_by_key_;
   std::map<Window, std::set<Row, KeyLess>> timers_;
 };

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "plan/fire_time_order.h"
 #include "reference/stateful_operator.h"
 
 namespace lockstep {
@@ -18,6 +19,15 @@ int64_t GetLocalTime(const WindowSpec& spec, const Value& event_time) {
   if (event_time.IsNull() && !spec.is_legacy) throw JobError("the event time of a row in a window aggregate is NULL");
   const int64_t millis = GetMillisOrZero(event_time);
   return spec.time_zone.IsUtc() ? millis : spec.time_zone.ToLocalTime(millis);
+}
+
+MergedWindowClock::MergedWindowClock(WindowSpec spec)
+    : spec_(std::move(spec)), unordered_changes_(ListUnorderedClockChanges(spec_, WindowMerging::kSlicesOrSessions)) {}
+
+int64_t MergedWindowClock::ToLocalTime(const Value& event_time) const {
+  const int64_t time = GetLocalTime(spec_, event_time);
+  if (HasClockChangeNear(unordered_changes_, time, time)) ThrowUnorderedClockChange(spec_.time_zone, time);
+  return time;
 }
 
 std::vector<Window> AssignWindows(const WindowSpec& spec, int64_t local_time) {

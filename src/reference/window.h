@@ -29,6 +29,19 @@ int64_t AlignDown(int64_t time, int64_t length, int64_t offset);
 // Returns the local time of an event time. NULL is 0 in the legacy syntax, and otherwise throws JobError.
 int64_t GetLocalTime(const WindowSpec& spec, const Value& event_time);
 
+// GetLocalTime for an operator that merges slices or sessions.
+class MergedWindowClock {
+ public:
+  explicit MergedWindowClock(WindowSpec spec);
+
+  // Also throws JobError near a clock change at which Flink's result is not repeatable (plan/fire_time_order.h).
+  int64_t ToLocalTime(const Value& event_time) const;
+
+ private:
+  WindowSpec spec_;
+  std::vector<int64_t> unordered_changes_;
+};
+
 // Returns the TUMBLE, HOP or CUMULATE windows that contain `local_time`, by ascending end.
 std::vector<Window> AssignWindows(const WindowSpec& spec, int64_t local_time);
 

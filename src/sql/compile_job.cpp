@@ -46,7 +46,8 @@ const WindowSpec* FindMergedWindow(const LogicalNode& node) {
 
 void ValidateClockChanges(const LogicalNode& node) {
   for (const LogicalNodePtr& input : node.inputs) ValidateClockChanges(*input);
-  if (const WindowSpec* window = FindMergedWindow(node); window != nullptr && FiresOutOfOrderEveryYear(*window)) {
+  if (const WindowSpec* window = FindMergedWindow(node);
+      window != nullptr && FiresOutOfOrderEveryYear(*window, WindowMerging::kSlicesOrSessions)) {
     throw PlanError(node.location,
                     "at the yearly clock changes of time zone '{}', Flink's result for this HOP, CUMULATE or SESSION "
                     "window depends on timing; use TUMBLE, or a 'table.local-time-zone' with a fixed offset",

@@ -3,6 +3,7 @@
 import json
 from datetime import datetime, timedelta
 from random import Random
+from zoneinfo import ZoneInfo
 
 import pytest
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
@@ -94,13 +95,18 @@ def test_tumble_across_a_past_gap_matches_the_reference(tmp_path, zone, change_t
     assert_run_matches_reference(tmp_path, f"--batch-size={batch_size}")
 
 
-def test_windows_with_one_fire_time_are_emitted_once(tmp_path):
-    """In Casablanca, the steps that end at 03:00 and 04:00 fire together, and Flink can emit the second twice."""
-    window = "CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' HOUR, INTERVAL '6' HOUR)"
-    write_case(tmp_path, "Africa/Casablanca", datetime(2023, 4, 23, 2), window, "count")
-    assert_run_matches_reference(tmp_path)
-    rows = sorted(read_committed_rows(tmp_path / "output")["results"])
-    assert [json.loads(row)["row_count"] for row in rows] == [6, 15, 15, 23, 29, 29]
+@pytest.mark.parametrize(("zone", "change_time"), [("Africa/Casablanca", datetime(2026, 3, 22, 2)), PAST_CHANGE])
+@pytest.mark.parametrize("function", ["HOP", "CUMULATE"])
+@pytest.mark.parametrize("command", [["run"], ["run", "--operators=reference"], ["reference"]])
+def test_merged_windows_with_one_fire_time_stop_the_job(tmp_path, zone, change_time, function, command):
+    """The steps that end at both ends of the gap fire together, and Flink can emit the second twice."""
+    window = f"{function}(TABLE events, DESCRIPTOR(ts), INTERVAL '1' HOUR, INTERVAL '6' HOUR)"
+    write_case(tmp_path, zone, change_time, window, "count")
+    # Whether Casablanca has future changes depends on the version of the time zone database.
+    offsets = {ZoneInfo(zone).utcoffset(datetime(2037, 1, 1) + timedelta(days=day)) for day in range(365)}
+    expected_status = REFUSED_STATUS if len(offsets) > 1 else FAILED_STATUS
+    assert f"time zone '{zone}'" in run_lockstep(tmp_path, *command, "job.sql", expected_status=expected_status).stderr
+    assert not any(read_committed_rows(tmp_path / "output").values())
 
 
 @pytest.mark.parametrize("query_name", QUERIES)

@@ -12,13 +12,9 @@ namespace {
 
 void CheckFiringOrder(const Column& timestamps, std::span<const int64_t> times, const TimeColumn& conversion) {
   const std::vector<int64_t>& changes = conversion.unordered_clock_changes;
-  const auto is_near_change = [&](int64_t min_time, int64_t max_time) {
-    const auto change = std::ranges::lower_bound(changes, min_time - kUnorderedFiringRadius);
-    return change != changes.end() && *change <= max_time + kUnorderedFiringRadius;
-  };
-  if (changes.empty() || !is_near_change(std::ranges::min(times), std::ranges::max(times))) return;
+  if (changes.empty() || !HasClockChangeNear(changes, std::ranges::min(times), std::ranges::max(times))) return;
   for (size_t row = 0; row < times.size(); ++row) {
-    if (!timestamps.IsNull(row) && is_near_change(times[row], times[row])) {
+    if (!timestamps.IsNull(row) && HasClockChangeNear(changes, times[row], times[row])) {
       ThrowUnorderedClockChange(conversion.time_zone, times[row]);
     }
   }
