@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,8 +10,9 @@ namespace lockstep {
 // What a change of a job does to one query.
 struct QueryChange {
   std::string sink_name;
-  std::string effect;       // "unchanged", "edited", "added", "replaced" or "removed".
-  std::string description;  // What is kept, discarded and emitted.
+  std::string effect;                                // "unchanged", "edited", "added", "replaced" or "removed".
+  std::string description;                           // What is kept, discarded and emitted.
+  std::optional<int64_t> discarded_state_watermark;  // Up to which a removed or replaced stateful query has emitted.
 };
 
 // Empty if the job has not changed or has no checkpoint.

@@ -79,6 +79,7 @@ void PartWriter::AppendShards(NodeSnapshot& snapshot, proto::PartIndex& index) {
     shard.set_key_group_end(state.key_groups.end);
     shard.set_watermark(state.watermark);
     shard.set_has_due_work(state.has_due_work);
+    shard.set_is_spilled_and_not_due(state.is_spilled_and_not_due);
     for (SnapshotBlock& block : state.blocks) {
       proto::Extent& extent = *shard.add_blocks();
       if (block.serialize) {

@@ -106,7 +106,7 @@ class QueryChanges {
       report.push_back(saved_indexes_[index] == kNewQuery ? StartQuery(index, removed_queries) : KeepQuery(index));
     }
     for (const Identity::Query* query : removed_queries)
-      report.push_back({query->sink_name(), "removed", DescribeRemoval(*query)});
+      report.push_back({query->sink_name(), "removed", DescribeRemoval(*query), FindStateWatermark(*query)});
     RecordStartCut();
     RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_output_row_counts());
     RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_late_row_counts());
@@ -205,6 +205,13 @@ class QueryChanges {
       if (!query.is_stateful() || !HasDestinationOf(table_index, removed)) continue;
       RecordGap(table_index, removed.complete_watermark(), FindLocalTimeBound(query));
     }
+  }
+
+  // `query` is an element of the saved identity.
+  std::optional<int64_t> FindStateWatermark(const Identity::Query& query) const {
+    if (!query.is_stateful()) return std::nullopt;
+    const auto found = std::ranges::find(saved_.queries(), &query, [](const auto& saved) { return &saved; });
+    return manifest_.pending().rbegin()->query_watermarks().at(static_cast<int>(found - saved_.queries().begin()));
   }
 
   static std::string DescribeRemoval(const Identity::Query& query) {
@@ -340,6 +347,7 @@ class QueryChanges {
     std::vector<std::string> effects;
     const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);
     const bool is_replacement = replaced != removed_queries.end();
+    const std::optional<int64_t> state_watermark = is_replacement ? FindStateWatermark(**replaced) : std::nullopt;
     if (is_replacement) {
       effects.push_back(DescribeRemoval(**replaced));
       removed_queries.erase(replaced);
@@ -351,7 +359,8 @@ class QueryChanges {
     } else if (new_table_names.empty()) {
       effects.emplace_back("it starts at the job's positions");
     }
-    return {query.sink->name, is_replacement ? "replaced" : "added", fmt::format("{}", fmt::join(effects, "; "))};
+    return {query.sink->name, is_replacement ? "replaced" : "added", fmt::format("{}", fmt::join(effects, "; ")),
+            state_watermark};
   }
 
   // Keeps one cut for each checkpoint at which a current query started.

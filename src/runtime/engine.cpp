@@ -90,6 +90,8 @@ class EpochProtocol {
     block_time_ = is_blocked ? std::optional(scheduler_.GetTime()) : std::nullopt;
   }
 
+  void SetInputPaused(bool is_paused) { is_input_paused_ = is_paused; }
+
   void SetMemoryLimit(size_t limit_bytes) {
     executor_.SetMemoryLimit(limit_bytes);
     pending_input_limits_ = ComputeInputLimits(limit_bytes);
@@ -170,6 +172,7 @@ class EpochProtocol {
     if (!IsReadyToReport()) return;
     EpochReport report{std::vector<PipelineReport>(pipelines_.size()), executor_.report_flags()};
     if (block_time_) report.flags |= EpochReport::kIsBlocked;
+    if (is_input_paused_) report.flags |= EpochReport::kIsOverloaded;
     for (const auto& pipeline : pipelines_) {
       pipeline->SetComputedRowBytes(executor_.source_row_bytes());
       pipeline->AddToReport(report);
@@ -233,6 +236,7 @@ class EpochProtocol {
   size_t child_report_count_ = 0;
   bool has_reported_ = false;
   bool has_ended_ = false;
+  bool is_input_paused_ = options_.is_input_paused;
   Duration report_deadline_{};
   std::optional<Duration> block_time_;
   Duration blocked_time_{};
@@ -261,6 +265,10 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
 
   void SetOutputBlocked(bool is_blocked) override {
     scheduler_->PostEvent([this, is_blocked] { protocol_->SetOutputBlocked(is_blocked); });
+  }
+
+  void SetInputPaused(bool is_paused) override {
+    scheduler_->PostEvent([this, is_paused] { protocol_->SetInputPaused(is_paused); });
   }
 
   void SetMemoryLimit(size_t limit_bytes) override {

@@ -34,6 +34,7 @@ struct EngineOptions {
   Duration checkpoint_interval = std::chrono::seconds(1);  // It guides how often live input is cut.
   std::filesystem::path spill_directory;
   uint64_t first_checkpoint_id = 1;  // The following ones count up from it.
+  bool is_input_paused = false;      // See Engine::SetInputPaused.
   int grid_min_node_count = 17;      // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
 };
 
@@ -82,6 +83,9 @@ class Engine {
 
   // While any node's output is blocked, no node consumes input or fires windows. Checkpoints continue.
   virtual void SetOutputBlocked(bool is_blocked) = 0;
+
+  // While any node's input is paused, no node consumes input. Firing and checkpoints continue.
+  virtual void SetInputPaused(bool is_paused) = 0;
 
   // Replaces EngineOptions::memory_limit.
   virtual void SetMemoryLimit(size_t limit_bytes) = 0;

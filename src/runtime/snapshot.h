@@ -84,7 +84,8 @@ struct ShardState {
   std::string state_id;
   KeyGroupRange key_groups;
   int64_t watermark = kMinWatermark;
-  bool has_due_work = false;
+  bool has_due_work = false;  // Always set for spilled state.
+  bool is_spilled_and_not_due = false;
   std::vector<Block> blocks;
 };
 

@@ -77,7 +77,9 @@ void AttemptCoordinator::RequestCheckpoint(Task on_saved) {
 }
 
 void AttemptCoordinator::Drain() {
+  is_stopping_ = true;
   RequestCheckpoint([this] {
+    if (has_due_results_ && !is_draining_) return Drain();
     is_draining_ = true;
     CheckDrained();
   });
@@ -96,6 +98,7 @@ void AttemptCoordinator::BeginCheckpoint() {
   proto::Command command;
   command.set_attempt_id(attempt_id_);
   command.mutable_request_checkpoint()->set_rewrites_all_blocks(needs_compaction_);
+  command.mutable_request_checkpoint()->set_pauses_input(is_stopping_ || job_.manifest->pauses_input());
   send_command_(command);
 }
 
@@ -112,6 +115,9 @@ void AttemptCoordinator::ConfirmPartitions() {
     parts.push_back(part);
   }
   needs_compaction_ = NeedsCompaction(parts);
+  has_due_results_ = std::ranges::any_of(parts, &proto::PartSaved::has_due_results);
+  // Only the next request can resume the input.
+  if (job_.manifest->pauses_input()) RequestCheckpoint([] {});
   const uint64_t released_id = tracker_.GetReleasedCheckpointId();
   scope_.RunBlocking(
       [job = job_, parts = std::move(parts), released_id, branch_id = GetRecord().branch_id()] {

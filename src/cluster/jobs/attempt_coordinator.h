@@ -45,7 +45,7 @@ class AttemptCoordinator {
   // Calls `on_saved` after a checkpoint that begins after this call, or after the last one.
   void RequestCheckpoint(Task on_saved);
 
-  // Takes one more checkpoint, and then calls `on_drained`.
+  // Pauses the input, takes checkpoints until one has all due results, and then calls `on_drained`.
   void Drain();
 
   void HandleMetrics(const proto::AttemptMetrics& metrics);
@@ -77,6 +77,8 @@ class AttemptCoordinator {
   bool is_checkpointing_ = false;
   bool has_output_ = false;  // Some node has reported its first.
   bool needs_compaction_ = false;
+  bool has_due_results_ = false;  // At the last checkpoint.
+  bool is_stopping_ = false;
   bool is_draining_;  // No further checkpoint begins.
   std::map<int, proto::PartSaved> parts_;
   std::vector<Task> current_waiters_;

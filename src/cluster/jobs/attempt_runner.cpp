@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/due_results.h"
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
@@ -53,6 +54,7 @@ proto::PartSaved DescribePart(const NodeSnapshot& snapshot, const SavedPart& par
   saved.set_is_final(snapshot.is_final);
   *saved.mutable_part() = part.reference;
   saved.set_has_output(!part.index.outputs().empty());
+  saved.set_has_due_results(FindMaxDueWatermark(part.index).has_value());
   for (const PartitionState& state : snapshot.partitions) *saved.add_progress() = EncodePartitionState(state);
   saved.mutable_query_watermarks()->Add(snapshot.query_watermarks.begin(), snapshot.query_watermarks.end());
   saved.set_written_bytes(part.written_bytes);
@@ -146,11 +148,17 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
   options.memory_limit = GetMemoryLimit();
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
+  options.is_input_paused = restoration.manifest.pauses_input() && options.node_index == 0;
   engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state), options,
                         context_.environment, *this);
   for (auto& [node_index, frame] : std::exchange(early_frames_, {}))
     engine_->ReceiveFrame(node_index, std::move(frame));
-  if (early_request_) engine_->RequestCheckpoint(early_request_->rewrites_all_blocks());
+  if (early_request_) RequestCheckpoint(*early_request_);
+}
+
+void AttemptRunner::RequestCheckpoint(const proto::CheckpointRequest& request) {
+  engine_->SetInputPaused(request.pauses_input());
+  engine_->RequestCheckpoint(request.rewrites_all_blocks());
 }
 
 size_t AttemptRunner::GetMemoryLimit() const {
@@ -166,7 +174,7 @@ void AttemptRunner::HandleCommand(const proto::Command& command) {
   if (command.has_commit_checkpoint()) {
     HandleCommit(command.commit_checkpoint());
   } else if (command.has_request_checkpoint() && engine_ != nullptr) {
-    engine_->RequestCheckpoint(command.request_checkpoint().rewrites_all_blocks());
+    RequestCheckpoint(command.request_checkpoint());
   } else if (command.has_request_checkpoint()) {
     early_request_ = command.request_checkpoint();
   }

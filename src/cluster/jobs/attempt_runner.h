@@ -56,6 +56,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
 
   void Launch(Restoration restoration);
   void LaunchEngine(Restoration& restoration);
+  void RequestCheckpoint(const proto::CheckpointRequest& request);
   void HandlePartSaved(const NodeSnapshot& snapshot, SavedPart part);
   void HandleCommit(const proto::CheckpointCommit& commit);
   void HandlePublishProgress();

@@ -56,6 +56,7 @@ proto::Manifest BuildManifest(const proto::Manifest& previous, const std::vector
   manifest.set_checkpoint_id(previous.checkpoint_id() + 1);
   ExtendHistory(previous, branch_id, manifest);
   manifest.set_is_final(parts.front().is_final());
+  manifest.set_pauses_input(previous.pauses_input() && std::ranges::any_of(parts, &proto::PartSaved::has_due_results));
   AddStatistics(parts, *manifest.mutable_statistics());
 
   for (const proto::PendingCheckpoint& pending : previous.pending()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/due_results.h"
 #include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/savepoint.h"
@@ -59,6 +60,13 @@ proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
   return manifest;
 }
 
+ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
+                      const PhysicalPlan& plan, proto::Manifest& manifest) {
+  ChangeReport changes = ApplyJobToManifest(spec, plan, record.is_drained(), manifest);
+  ProtectDueResults(store, record.state() == proto::JobRecord::FAILED, manifest, changes);
+  return changes;
+}
+
 }  // namespace
 
 void CheckJobName(const std::string& name) {
@@ -92,7 +100,7 @@ Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::Job
     record.set_shard_count(savepoint.record().shard_count());
     record.set_is_drained(savepoint.record().is_drained());
   }
-  const ChangeReport changes = ApplyJobToManifest(spec, plan, record.is_drained(), manifest);
+  const ChangeReport changes = ApplyJob(store, record, spec, plan, manifest);
   if (record.state() == proto::JobRecord::FINISHED) return {record};
 
   WriteStoredMessage(store, manifest_key, manifest);
@@ -117,12 +125,14 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
       if (ReadEntryAfter(store, entry.sequence())) continue;
       throw;
     }
-    return ApplyJobToManifest(spec, plan, record->is_drained() || IsJobActive(*record), manifest);
+    return IsJobActive(*record) ? ApplyJobToManifest(spec, plan, /*has_published_all=*/true, manifest)
+                                : ApplyJob(store, *record, spec, plan, manifest);
   }
   if (spec.savepoint_location().empty()) return {};
-  const proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));
+  const auto savepoint_store = OpenObjectStore(spec.savepoint_location());
+  const proto::Savepoint savepoint = ReadSavepoint(*savepoint_store);
   proto::Manifest manifest = GetRelocatableManifest(savepoint);
-  return ApplyJobToManifest(spec, plan, savepoint.record().is_drained(), manifest);
+  return ApplyJob(*savepoint_store, savepoint.record(), spec, plan, manifest);
 }
 
 proto::LogEntry TakeOverStore(ObjectStore& store, const proto::JobSpec& spec, const PhysicalPlan& plan,

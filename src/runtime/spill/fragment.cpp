@@ -268,7 +268,8 @@ ShardState<SnapshotBlock> Fragment::Snapshot(int64_t watermark, bool rewrites_al
   ShardState<SnapshotBlock> state{.state_id = context_->step.state_id,
                                   .key_groups = key_groups_,
                                   .watermark = watermark,
-                                  .has_due_work = !operator_ || HasDueWork(watermark)};
+                                  .has_due_work = !operator_ || HasDueWork(watermark),
+                                  .is_spilled_and_not_due = !operator_ && !NeedsLoad(watermark, Duration::max())};
   if (operator_) {
     const auto previous_ids = std::exchange(stored_ids_, {});
     const auto reuse = [&](uint64_t block_id) {
