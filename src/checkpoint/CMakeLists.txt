@@ -1,2 +1,2 @@
-lockstep_add_library(checkpoint LAYERS runtime)
+lockstep_add_library(checkpoint LAYERS runtime sql)
 lockstep_add_protobuf(checkpoint checkpoint)

@@ -1,12 +1,17 @@
 #include "checkpoint/identity_migration.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
+#include "plan/option_class.h"
+#include "sql/compile_job.h"
 
 namespace lockstep {
 namespace {
@@ -59,9 +64,69 @@ void MigrateStateNames(const PhysicalPlan& plan, const std::map<int, int>& saved
   for (const auto& [key, name] : names) AddStateName(name, *manifest.mutable_spec());
 }
 
-void MigrateTable(const Identity::Table& current, bool is_watermark_unchanged, Identity::Table& table) {
-  *table.mutable_options() = current.options();
-  table.set_column_fingerprint(current.column_fingerprint());
+// Only `submit` stored the SQL. It no longer compiles if, for example, it reads a variable that is now unset.
+std::optional<LogicalPlan> CompileSavedSql(const proto::JobSpec& spec) {
+  if (spec.sql().empty()) return std::nullopt;
+  try {
+    return CompileJob(spec.sql());
+  } catch (const PlanError&) {
+    return std::nullopt;
+  }
+}
+
+void CopySavedOptions(const LogicalPlan& saved, LogicalPlan& plan) {
+  // The fixed settings define append order, which version 1 did not have.
+  const auto changes_results = [](const auto& entry) { return ClassifySetting(entry.first) == OptionClass::kResult; };
+  std::erase_if(plan.settings, changes_results);
+  std::ranges::copy_if(saved.settings, std::inserter(plan.settings, plan.settings.end()), changes_results);
+  for (TablePtr& table : plan.tables) {
+    auto same = std::ranges::find(saved.tables, table->name, &TableDefinition::name);
+    if (same == saved.tables.end())
+      same = std::ranges::find(saved.tables, table->table_index, &TableDefinition::table_index);
+    if (same == saved.tables.end()) continue;
+    auto copy = std::make_shared<TableDefinition>(**same);
+    copy->table_index = table->table_index;
+    // An option without a class no longer exists.
+    std::erase_if(copy->options, [](const auto& entry) { return !ClassifyTableOption(entry.first, {true, true}); });
+    table = std::move(copy);
+  }
+}
+
+// Gives another value to each option that the manifest's partitions or the published output contradict.
+void InferSavedOptions(const proto::Manifest& manifest, PhysicalPlan& plan) {
+  const auto change_option = [&](int table_index, const std::optional<std::string>& key) {
+    if (!key) return;
+    auto copy = std::make_shared<TableDefinition>(*plan.logical_plan.tables[table_index]);
+    copy->options[*key].value += " (changed)";
+    plan.logical_plan.tables[table_index] = std::move(copy);
+  };
+  const Identity current = ComputePlanIdentity(plan);
+  for (const Identity::Table& table : current.tables()) {
+    const Identity::Table* saved = FindSameTable(manifest.identity(), table);
+    if (saved == nullptr) continue;
+    const int index = table.table_index();
+    if (const auto source = plan.connectors.sources.find(index); source != plan.connectors.sources.end()) {
+      change_option(index, source->second->FindChangedOption(GetPartitions(manifest, saved->table_index())));
+    }
+    if (const auto sink = plan.connectors.sinks.find(index); sink != plan.connectors.sinks.end()) {
+      change_option(index, sink->second->FindChangedOption());
+    }
+  }
+}
+
+// Returns the identity of `plan` with the options, sink columns and settings of the manifest's job, if they are known.
+Identity ReconstructSavedIdentity(PhysicalPlan plan, const proto::Manifest& manifest) {
+  if (const std::optional<LogicalPlan> saved = CompileSavedSql(manifest.spec())) {
+    CopySavedOptions(*saved, plan.logical_plan);
+  } else {
+    spdlog::warn("checkpoint {} of release 0.1.0 has no table options, so a changed format option is not detected",
+                 manifest.checkpoint_id());
+    InferSavedOptions(manifest, plan);
+  }
+  return ComputePlanIdentity(plan);
+}
+
+void MigrateWatermark(const Identity::Table& current, bool is_watermark_unchanged, Identity::Table& table) {
   table.clear_version1_watermark_hash();
   if (!is_watermark_unchanged) return;
   table.set_watermark_fingerprint(current.watermark_fingerprint());
@@ -78,6 +143,7 @@ bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
                     manifest.checkpoint_id(), identity.fingerprint_version(), kFingerprintVersion);
   }
   const Identity current = ComputePlanIdentity(plan);
+  const Identity saved = ReconstructSavedIdentity(plan, manifest);
   const std::map<int, int> saved_indexes = MatchVersion1Queries(identity, plan.logical_plan);
   // With a fraction in between, which only fuzzers use, signatures also choose the operators.
   const double reference_fraction = manifest.spec().reference_fraction();
@@ -99,14 +165,17 @@ bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
   for (Identity::Table& table : *identity.mutable_tables()) {
     const Identity::Table* same = FindSameTable(current, table);
     if (same == nullptr) continue;
+    const auto saved_table = std::ranges::find(saved.tables(), same->table_index(), &Identity::Table::table_index);
+    *table.mutable_options() = saved_table->options();
+    table.set_column_fingerprint(saved_table->column_fingerprint());
     const ExpressionPtr& watermark = plan.logical_plan.tables[same->table_index()]->watermark;
     const uint64_t watermark_hash = watermark ? ComputeChecksum(ToString(*watermark)) : 0;
-    MigrateTable(
+    MigrateWatermark(
         *same,
         unchanged_source_indexes.contains(same->table_index()) || table.version1_watermark_hash() == watermark_hash,
         table);
   }
-  *identity.mutable_settings() = current.settings();
+  *identity.mutable_settings() = saved.settings();
   *identity.mutable_time_zones() = current.time_zones();
   identity.clear_version1_state_id_hashes();
   identity.set_fingerprint_version(kFingerprintVersion);

@@ -9,7 +9,8 @@ namespace lockstep {
 // place: the spec gains the names under which the checkpoint has it, so the job must be planned again.
 //
 // Version 1 stored only hashes of display text, so only the queries that `plan` has unchanged get a fingerprint. It
-// stored no options, so those of `plan` are taken as the saved ones. Throws PlanError for a later version.
+// stored no options. They are read from the job's SQL if the manifest has it, and otherwise are those of `plan` unless
+// a connector contradicts them. Blocks. Throws PlanError for a later version.
 bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest);
 
 }  // namespace lockstep

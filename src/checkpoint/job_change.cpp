@@ -254,7 +254,7 @@ ChangeReport ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& 
   // A changed query of an earlier fingerprint version is recognized only by the identity before its migration.
   proto::Manifest before_change;
   CopyJobFields(manifest, before_change);
-  MigrateIdentity(plan, manifest);
+  const bool is_migrated = MigrateIdentity(plan, manifest);
   CheckRelativePaths(manifest.spec(), spec, plan);
   CheckFixedOptions(plan, manifest);
   if (!spec.allows_changes() || manifest.is_final()) CheckJobMatchesManifest(plan, manifest);
@@ -267,9 +267,9 @@ ChangeReport ApplyJobToManifest(const proto::JobSpec& spec, const PhysicalPlan& 
   const bool has_pending_output = std::ranges::any_of(manifest.pending(), &proto::PendingCheckpoint::parts_size);
   const bool is_changed = FindDifference(manifest.identity(), identity).has_value();
   ChangeReport report = JobChange(plan, manifest).Apply(std::move(new_spec), !has_pending_output);
-  if (!is_changed) return {};
-  *manifest.mutable_before_change() = std::move(before_change);
-  return report;
+  // A migration may have adopted a changed option, with which the job then fails.
+  if (is_changed || is_migrated) *manifest.mutable_before_change() = std::move(before_change);
+  return is_changed ? report : ChangeReport{};
 }
 
 }  // namespace lockstep

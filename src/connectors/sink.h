@@ -93,6 +93,9 @@ class Sink {
   // job's claim, or has output of a checkpoint outside the claim's history, which the job would publish again.
   virtual ClaimedDestination Claim(const SinkClaim& claim) const = 0;
 
+  // Returns the key of an option that had another value for the last published rows, if they show one. Blocks.
+  virtual std::optional<std::string> FindChangedOption() const { return std::nullopt; }
+
   // Throws JobError for a row that the destination is known to reject. Runs before the row is checkpointed. May block.
   virtual void ValidateStaged(std::string_view /*staged_bytes*/) const {}
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -132,6 +133,11 @@ class Source {
   // Returns `known` followed by the partitions that have appeared since. Blocks. Throws TransientError if the system is
   // unreachable, and JobError if a known partition was replaced or has disappeared.
   virtual std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const = 0;
+
+  // Returns the key of an option that had another value when `known` was listed, if the partitions show one.
+  virtual std::optional<std::string> FindChangedOption(const std::vector<PartitionInfo>& /*known*/) const {
+    return std::nullopt;
+  }
 
   // Whether a restart before the first checkpoint keeps the first listing, because another could start later.
   virtual bool KeepsFirstListing() const { return !IsBounded(); }

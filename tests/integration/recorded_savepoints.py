@@ -13,6 +13,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+from cluster_client import start_cluster, submit_job, wait_for_checkpoints, wait_for_nodes
 from event_jobs import FILE_SOURCE, ObservedJob, write_partitions
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
@@ -162,6 +163,17 @@ def record_added_queries(directory):
     run_until_event(directory, STOP_EVENT_COUNT, "--allow-changes")
 
 
+def record_submitted_job(directory):
+    """Unlike `run`, `submit` stores the SQL."""
+    write_input(directory)
+    (directory / "job.sql").write_text(format_job(KAFKA_QUERY_NAMES))
+    with start_cluster(directory, 1):
+        wait_for_nodes(directory, 1)
+        submit_job(directory, "job.sql", "--batch-size", 1)
+        wait_for_checkpoints(directory, "job", 1)
+        run_lockstep(directory, "stop", "job")
+
+
 def record_kafka_job(directory):
     with (
         KafkaCluster(directory / "kafka", settings=BROKER_SETTINGS) as cluster,
@@ -182,6 +194,7 @@ RECORDERS = {
     "reference": lambda directory: record_file_job(directory, "--operators", "reference"),
     "spilled": lambda directory: record_file_job(directory, "--memory-limit", "256KiB"),
     "added-queries": record_added_queries,
+    "submitted": record_submitted_job,
     "kafka": record_kafka_job,
 }
 
@@ -192,6 +205,8 @@ def record_archive(kind, archive_path, directory):
     run_lockstep(directory, "savepoint", "create", "savepoint")
     with tarfile.open(archive_path, "x:xz") as archive:
         for pattern in ["job.sql", ".lockstep", "savepoint", "output", "kafka/node-0"]:
+            if kind == "submitted" and pattern == ".lockstep":
+                continue  # A cluster's store is tied to its working directory.
             for path in directory.glob(pattern):
                 archive.add(path, path.relative_to(directory))
         if kind == "added-queries":

@@ -7,7 +7,7 @@ from background_process import RunningJob
 from event_jobs import verify_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver
-from lockstep_command import read_committed_rows, run_lockstep
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_savepoints import (
     BROKER_SETTINGS,
     KAFKA_QUERY_NAMES,
@@ -23,7 +23,10 @@ from recorded_savepoints import (
 from server_process import wait_until
 
 KAFKA_ARCHIVES = sorted(path.name for path in SAVEPOINT_DIRECTORY.glob("*-kafka.tar.xz"))
-FILE_ARCHIVES = sorted({path.name for path in SAVEPOINT_DIRECTORY.glob("*.tar.xz")} - set(KAFKA_ARCHIVES))
+SUBMITTED_ARCHIVE = "version-1-submitted.tar.xz"
+FILE_ARCHIVES = sorted(
+    {path.name for path in SAVEPOINT_DIRECTORY.glob("*.tar.xz")} - {*KAFKA_ARCHIVES, SUBMITTED_ARCHIVE}
+)
 RESTORE_OPTIONS = {
     "checkpoint": ["--parallelism", 3],
     "savepoint": ["--store", "new-store", "--from-savepoint", "savepoint", "--nodes", 2, "--parallelism", 1],
@@ -59,6 +62,56 @@ def test_migrated_state_survives_an_added_query_and_a_further_restart(archive_na
         wait_until(lambda: job.count_checkpoints() > 0, "a checkpoint")
     run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 1)
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+
+
+def run_edited_job(directory, old_text, new_text, *options, expected_status=REFUSED_STATUS):
+    sql = (directory / "job.sql").read_text()
+    assert old_text in sql
+    (directory / "job.sql").write_text(sql.replace(old_text, new_text, 1))
+    result = run_lockstep(directory, "run", "job.sql", *options, expected_status=expected_status)
+    (directory / "job.sql").write_text(sql)
+    return result.stderr
+
+
+def test_changed_options_of_a_submitted_job_are_detected(tmp_path):
+    extract_archive(SUBMITTED_ARCHIVE, tmp_path)
+    write_input(tmp_path)
+    options = ["--from-savepoint", "savepoint"]
+    for old_text, new_text, expected_message in [
+        ("'csv'", "'json'", "option 'format' of table 'tumble_combined' cannot change"),
+        ("'csv'", "'csv', 'csv.null-literal' = '-'", "'csv.null-literal' of table 'tumble_combined' has changed"),
+        ("'json'", "'json', 'json.timestamp-format.standard' = 'ISO-8601'", "standard' of table 'events' has changed"),
+        ("number BIGINT", "total BIGINT", "a column of table 'tumble_combined' has changed"),
+        ("SET ", "SET 'table.exec.sink.not-null-enforcer' = 'DROP'; SET ", "not-null-enforcer' has changed"),
+    ]:
+        assert expected_message in run_edited_job(tmp_path, old_text, new_text, *options)
+    run_edited_job(tmp_path, "'json'", "'json', 'json.ignore-parse-errors' = 'true'", *options, expected_status=0)
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("origin", RESTORE_OPTIONS)
+@pytest.mark.parametrize(
+    ("archive_name", "old_text", "new_text", "key"),
+    [
+        ("version-1-native.tar.xz", "'csv'", "'json'", "format"),
+        ("version-1-kafka.tar.xz", "'scan.", "'scan.bounded.mode' = 'latest-offset', 'scan.", "scan.bounded.mode"),
+    ],
+)
+def test_changed_option_is_inferred_without_sql(archive_name, old_text, new_text, key, origin, tmp_path, monkeypatch):
+    extract_archive(archive_name, tmp_path)
+    monkeypatch.setenv(SERVERS_VARIABLE, "unused.invalid:9092")  # A dry run does not connect.
+    message = run_edited_job(tmp_path, old_text, new_text, "--dry-run", *RESTORE_OPTIONS[origin])
+    assert f"option '{key}' of table" in message and "cannot change" in message
+
+
+def test_undetected_option_that_fails_the_job_can_be_reverted(tmp_path):
+    extract_archive("version-1-native.tar.xz", tmp_path)
+    write_input(tmp_path)
+    new_text = "'json', 'source.path.regex-pattern' = '.*none'"
+    assert "has disappeared" in run_edited_job(tmp_path, "'json'", new_text, expected_status=FAILED_STATUS)
+    run_lockstep(tmp_path, "run", "job.sql")
+    verify_job(tmp_path)
 
 
 def select_complete_rows(rows):

@@ -87,6 +87,14 @@ class FileSink final : public Sink {
             .merged_format = directory.rolls_files ? options_->extension + options_->format->GetFileHeader() : ""};
   }
 
+  std::optional<std::string> FindChangedOption() const override {
+    const std::optional<std::string> job_id = store_->Read(kClaimKey);
+    if (!job_id) return std::nullopt;
+    const std::vector<ObjectInfo> files = store_->List(GetPartFilePrefix(*job_id), "");
+    if (files.empty() || files.back().key.ends_with('.' + options_->extension)) return std::nullopt;
+    return "format";
+  }
+
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     return CreateFilePublisher(options_, std::move(options));
   }

@@ -2,6 +2,7 @@
 #include "connectors/kafka/metadata_columns.h"
 #include "connectors/kafka/source/consumer_offsets.h"
 #include "connectors/kafka/source/fetch_session.h"
+#include "connectors/kafka/source/kafka_partition.h"
 #include "connectors/kafka/source/message_decoder.h"
 #include "connectors/kafka/source/partition_listing.h"
 
@@ -50,6 +51,12 @@ class KafkaSource final : public Source {
       throw JobError("table '{}': {}", table_->name, error.what());
     }
     return partitions;
+  }
+
+  std::optional<std::string> FindChangedOption(const std::vector<PartitionInfo>& known) const override {
+    if (known.empty()) return std::nullopt;
+    const bool was_bounded = KafkaPartition::FromInfo(known.front()).stop_offset != KafkaPartition::kNoStopOffset;
+    return was_bounded == IsBounded() ? std::nullopt : std::optional("scan.bounded.mode");
   }
 
   std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const override {
