@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include <memory>
+#include <set>
 
 #include "audit/audit_report.h"
 #include "audit/verification.h"
@@ -132,6 +133,19 @@ void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint
              FormatTable(rows), checkpoint_id, kAuditRetention.count());
 }
 
+void PrintSkippedOutputRows(const PhysicalPlan& plan, const StoredJob& job) {
+  std::set<SkippedOutputRow> rows;
+  for (const auto& [table_index, sink] : plan.connectors.sinks) {
+    std::ranges::move(sink->ListSkippedRows(job.record.job_id()), std::inserter(rows, rows.end()));
+  }
+  for (const SkippedOutputRow& row : rows) {
+    PrintJsonLine({{"kind", "skipped_result"},
+                   {"checkpoint_id", row.checkpoint_id},
+                   {"sinks", {row.sink_name}},
+                   {"reason", "'sink.skip.rows' lists " + row.description}});
+  }
+}
+
 void RunAuditCommand(const AuditArguments& arguments) {
   RaiseOpenFileLimit();
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
@@ -147,7 +161,8 @@ void RunAuditCommand(const AuditArguments& arguments) {
       ReadAuditRecords(*store, job, plan, [&](const nlohmann::ordered_json& record) {
         if (arguments.lists_records) PrintJsonLine(record);
       });
-  if (!arguments.lists_records) PrintTotals(totals, job.manifest.checkpoint_id(), arguments.prints_json);
+  if (arguments.lists_records) return PrintSkippedOutputRows(plan, job);
+  PrintTotals(totals, job.manifest.checkpoint_id(), arguments.prints_json);
 }
 
 }  // namespace

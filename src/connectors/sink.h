@@ -82,6 +82,15 @@ struct PublishedOutput {
   bool is_last = false;  // The job is stopping or has finished.
 };
 
+// A result row that an operator has told a sink to withhold.
+struct SkippedOutputRow {
+  uint64_t checkpoint_id = 0;
+  std::string sink_name;
+  std::string description;
+
+  auto operator<=>(const SkippedOutputRow& other) const = default;
+};
+
 // A table to write, with validated options. Thread-safe.
 class Sink {
  public:
@@ -121,6 +130,9 @@ class Sink {
   // Returns the watermark of the last PublishCompleteness of `job_id`, which is kMinWatermark before the first, or
   // nothing if the sink keeps no rows. Blocks.
   virtual std::optional<int64_t> ReadCompleteness(const std::string& /*job_id*/) const { return std::nullopt; }
+
+  // Returns those of all the job's tables with this destination. Blocks.
+  virtual std::vector<SkippedOutputRow> ListSkippedRows(const std::string& /*job_id*/) const { return {}; }
 
   // Calls `consume` with the payload of each visible row, as a consumer would read it. Blocks.
   virtual void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const = 0;

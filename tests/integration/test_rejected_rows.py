@@ -46,7 +46,9 @@ def test_an_invalid_row_is_not_checkpointed_and_can_be_skipped(kafka, driver, tm
     option = get_skip_option(log)
     assert "skips row" in run_job(write_copy_job(tmp_path, source, sink | option)).stderr
     assert consume_ids(driver, output_topic) == [id_ for id_ in range(1000) if id_ != 7]
-    assert any(marker.key.endswith(option["sink.skip.rows"]) for marker in driver.consume(f"_lockstep.{output_topic}"))
+    record = json.loads(run_lockstep(tmp_path, "audit", "job.sql", "--records").stdout)
+    assert record["kind"] == "skipped_result"
+    assert option["sink.skip.rows"] in record["reason"]
     run_lockstep(tmp_path, "verify", "job.sql")
 
 

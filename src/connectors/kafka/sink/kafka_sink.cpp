@@ -109,6 +109,11 @@ class KafkaSink final : public Sink {
     return SinkCommitLog(options_, job_id).ReadCompleteness();
   }
 
+  std::vector<SkippedOutputRow> ListSkippedRows(const std::string& job_id) const override {
+    if (!options_->validator->HasSkippedRows()) return {};  // The brokers need not be reachable.
+    return SinkCommitLog(options_, job_id).ListSkippedRows();
+  }
+
   void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
     KafkaClient client(options_->connection_context);
     const std::optional<TopicMetadata> topic = client.FindTopic(options_->topic);

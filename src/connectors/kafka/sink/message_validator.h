@@ -26,8 +26,9 @@ class MessageValidator {
   MessageValidator(OptionReader& options, std::shared_ptr<ConnectionContext> connection_context, std::string topic,
                    KafkaCodec codec);
 
+  bool HasSkippedRows() const { return !skipped_row_ids_.empty(); }
   bool IsSkipped(const StagedMessage& message) const {
-    return !skipped_row_ids_.empty() && skipped_row_ids_.contains(ComputeRowId(message));
+    return HasSkippedRows() && skipped_row_ids_.contains(ComputeRowId(message));
   }
 
   // Returns an uncompressed size up to which the topic accepts a batch.

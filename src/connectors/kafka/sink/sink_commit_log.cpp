@@ -91,9 +91,20 @@ void SinkCommitLog::CheckEarlierProgress(const PublisherOptions& publisher, int6
 
 void SinkCommitLog::RecordSkippedRow(uint64_t checkpoint_id, const StagedMessage& message) {
   const std::string description = DescribeMessage(message);
-  log_.Write(fmt::format("skipped/{}/{}/{}", options_->topic, checkpoint_id, ComputeRowId(message)),
-             {{"job_id", job_id_}, {"table", options_->table_name}, {"row", description}});
+  log_.Write(
+      fmt::format("skipped/{}/{}/{}", options_->topic, checkpoint_id, ComputeRowId(message)),
+      {{"job_id", job_id_}, {"table", options_->table_name}, {"checkpoint_id", checkpoint_id}, {"row", description}});
   spdlog::warn("sink `{}` skips {}, because 'sink.skip.rows' lists it", options_->table_name, description);
+}
+
+std::vector<SkippedOutputRow> SinkCommitLog::ListSkippedRows() {
+  std::vector<SkippedOutputRow> rows;
+  for (const Markers markers = log_.ReadFromStart().committed; const auto& [key, marker] : markers) {
+    if (key.starts_with(fmt::format("skipped/{}/", options_->topic)) && marker.value.at("job_id") == job_id_) {
+      rows.push_back({marker.value.at("checkpoint_id"), marker.value.at("table"), marker.value.at("row")});
+    }
+  }
+  return rows;
 }
 
 std::string SinkCommitLog::DescribeDestination() const {

@@ -68,6 +68,7 @@ class SinkCommitLog {
 
   // Keeps a permanent record of a row that 'sink.skip.rows' withholds.
   void RecordSkippedRow(uint64_t checkpoint_id, const StagedMessage& message);
+  std::vector<SkippedOutputRow> ListSkippedRows();
 
  private:
   using Markers = std::map<std::string, Marker>;
