@@ -42,7 +42,7 @@ void RefreshCredentials() {
     cache.credentials = std::move(credentials);
     cache.ScheduleRefresh();
   } catch (const std::exception& error) {
-    spdlog::warn("refreshing the S3 credentials failed and will be retried: {}", error.what());
+    spdlog::warn("refreshing the AWS credentials failed and will be retried: {}", error.what());
   }
 }
 

@@ -39,11 +39,11 @@ HttpResponse SendRequest(std::string_view server_name, const std::string& url, c
   if (!form.empty()) curl_easy_setopt(handle.get(), CURLOPT_POSTFIELDS, form.c_str());
   if (!authorization.empty()) curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
   if (const CURLcode result = curl_easy_perform(handle.get()); result != CURLE_OK) {
-    throw TransientError("cannot get S3 credentials from {}: {}", server_name, curl_easy_strerror(result));
+    throw TransientError("cannot get AWS credentials from {}: {}", server_name, curl_easy_strerror(result));
   }
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
   if (response.status >= 500 || response.status == 429) {
-    throw TransientError("cannot get S3 credentials from {}: HTTP status {}", server_name, response.status);
+    throw TransientError("cannot get AWS credentials from {}: HTTP status {}", server_name, response.status);
   }
   return response;
 }
@@ -151,7 +151,7 @@ AwsCredentials QueryContainerEndpoint(const std::string& url) {
     throw JobError("the container's authorization token has a line break");
   const HttpResponse response = SendRequest(kServerName, url, "", token);
   if (response.status != 200)
-    throw JobError("cannot get S3 credentials from {}: HTTP status {}", kServerName, response.status);
+    throw JobError("cannot get AWS credentials from {}: HTTP status {}", kServerName, response.status);
   const nlohmann::json fields = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   const auto get_field = [&](const char* key) {
     return fields.contains(key) && fields[key].is_string() ? fields[key].get<std::string>() : "";
@@ -188,7 +188,7 @@ AwsCredentials FetchAwsCredentials() {
   if (const std::string url = GetFirstVariable({"AWS_CONTAINER_CREDENTIALS_FULL_URI"}); !url.empty())
     return QueryContainerEndpoint(url);
   throw JobError(
-      "S3 requires credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or configure a profile, a web "
+      "no AWS credentials were found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or configure a profile, a web "
       "identity token or a container endpoint");
 }
 

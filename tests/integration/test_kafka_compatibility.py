@@ -10,7 +10,7 @@ from contextlib import ExitStack
 
 import pytest
 from background_process import RunningJob
-from fault_proxies import FETCH, run_kafka_proxy
+from fault_proxies import FETCH, INIT_PRODUCER_ID, PRODUCE, run_kafka_proxy
 from json_server import run_json_server
 from kafka_jobs import (
     BOUNDED,
@@ -98,8 +98,10 @@ def test_oauth_token_file(kafka, driver, tmp_path):
     assert read_file_ids(tmp_path) == [1]
 
 
-def test_request_versions_of_kafka_2_8(kafka, driver, tmp_path):
-    max_versions = {FETCH: 12, METADATA: 11}
+@pytest.mark.parametrize(
+    "max_versions", [{FETCH: 12, METADATA: 11}, {PRODUCE: 7, INIT_PRODUCER_ID: 3}], ids=["kafka_2_8", "redpanda_25_3"]
+)
+def test_request_versions_of_other_brokers(max_versions, kafka, driver, tmp_path):
     sent_versions = set()
 
     def limit_versions(api_key, frame, forward):

@@ -133,7 +133,7 @@ def test_profiles(store_options, minio, monkeypatch, tmp_path):
         f"aws_secret_access_key={fields['SecretAccessKey']}\r\n\r\naws_session_token = {fields['SessionToken']}"
     )
     for profile, expected_error in {
-        "": "S3 requires credentials",
+        "": "no AWS credentials",
         "other": "does not exist",
         "sso": "'sso_session'",
     }.items():

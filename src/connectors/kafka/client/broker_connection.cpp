@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "connectors/kafka/client/msk_iam.h"
 #include "connectors/kafka/client/sasl.h"
 #include "connectors/kafka/client/tls_context.h"
 #include "store/unique_name.h"
@@ -26,9 +27,12 @@ SSL_CTX& ConnectionContext::GetTlsContext() {
   return *tls_context_;
 }
 
-SaslOptions ConnectionContext::GetSaslCredentials() {
+SaslOptions ConnectionContext::GetSaslCredentials(const BrokerAddress& address) {
   SaslOptions sasl = options_.sasl;
-  if (sasl.mechanism == "OAUTHBEARER") sasl.password = token_cache_.GetToken(options_.sasl);
+  if (sasl.mechanism == "AWS_MSK_IAM") sasl.password = CreateMskIamMessage(address.host);
+  if (sasl.mechanism == "OAUTHBEARER") {
+    sasl.password = sasl.uses_iam ? CreateMskIamToken(address.host) : token_cache_.GetToken(options_.sasl);
+  }
   return sasl;
 }
 
@@ -94,13 +98,15 @@ void BrokerConnection::CallNegotiated(KafkaApi api, const std::function<void(con
   if (!socket_ || Clock::now() >= session_expiry_ || socket_->IsClosedByPeer()) Connect();
   const auto [min_version, max_version] = version_ranges_[api.key];
   if (api.version < min_version || api.min_version > max_version) {
-    throw JobError("Kafka broker {} does not support version {} of the {} request; Lockstep needs Kafka 2.8 or later",
-                   address_.ToString(), api.version, api.name);
+    throw JobError(
+        "Kafka broker {} does not support version {} of the {} request; Lockstep needs at least Kafka 2.8 or Redpanda "
+        "25.3",
+        address_.ToString(), api.version, api.name);
   }
   const bool is_short = api.key == kMetadataApi.key || api.key == kFindCoordinatorApi.key;
   const auto timeout = context_.options().request_timeout;
   socket_->set_timeout(is_short ? std::min(timeout, kShortTimeout) : timeout);
-  api.version = std::min(api.version, max_version);
+  api.version = GetVersion(api);
   exchange(api);
 }
 
@@ -119,7 +125,7 @@ void BrokerConnection::Connect() {
 }
 
 void BrokerConnection::ReadApiVersions() {
-  Exchange(kApiVersionsApi, {}, [&](WireReader& response) {
+  Exchange(kApiVersionsApi, WireWriter(), [&](WireReader& response) {
     CheckKafkaError(KafkaError{response.ReadInt16()}, "listing the broker's request versions");
     version_ranges_.clear();
     for (int32_t count = response.ReadInt32(); count > 0; --count) {
@@ -131,7 +137,7 @@ void BrokerConnection::ReadApiVersions() {
 }
 
 void BrokerConnection::Authenticate() {
-  const SaslOptions sasl = context_.GetSaslCredentials();
+  const SaslOptions sasl = context_.GetSaslCredentials(address_);
   const std::string operation =
       fmt::format("{} authentication to Kafka broker {}", sasl.mechanism, address_.ToString());
   Exchange(kSaslHandshakeApi, WireWriter().WriteLegacyString(sasl.mechanism),
@@ -167,11 +173,11 @@ void BrokerConnection::Exchange(const KafkaApi& api, const WireWriter& request, 
     if (!is_small) socket_->Write(request.bytes());
     const auto size = static_cast<uint32_t>(WireReader(*socket_, sizeof(int32_t)).ReadInt32());
     socket_->ExpectBytes(size);
-    if (size > kMaxResponseSize || response.emplace(*socket_, size).ReadInt32() != correlation_id) {
+    if (size > kMaxResponseSize || response.emplace(*socket_, size, api.is_flexible).ReadInt32() != correlation_id) {
       throw JobError("{} did not answer like a Kafka broker; check its port and 'properties.security.protocol'",
                      address_.ToString());
     }
-    if (api.is_flexible) response->SkipTaggedFields();
+    response->SkipTaggedFields();
     parse_response(*response);
     response->SkipBytes(response->GetRemainingSize());
   } catch (...) {

@@ -25,8 +25,8 @@ class ConnectionContext final : public ServerMonitor {
 
   // Loads the certificates on first use.
   SSL_CTX& GetTlsContext();
-  // Returns the SASL options, for OAUTHBEARER with a current token as the password. May block.
-  SaslOptions GetSaslCredentials();
+  // Returns the SASL options, with a current token as the password if the mechanism has one. May block.
+  SaslOptions GetSaslCredentials(const BrokerAddress& address);
 
   void RecordCallStart(const BrokerAddress& address);
   void RecordCallEnd(const BrokerAddress& address, bool has_response);
@@ -67,6 +67,9 @@ class BrokerConnection {
 
   // Call does this on demand. Throws as Call does.
   void Connect();
+
+  // Returns the version in which a call sends `api`. Requires a connection, as in a ResponseParser.
+  int16_t GetVersion(const KafkaApi& api) const { return std::min(api.version, version_ranges_.at(api.key).second); }
 
  private:
   // Runs `exchange` on a connection, with `api` in the newest version that the broker supports.

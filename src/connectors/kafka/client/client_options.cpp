@@ -62,11 +62,6 @@ std::string UnquoteJaasValue(std::string value) {
 
 // `sasl` holds the values of the JAAS configuration, which newer properties replace.
 SaslOptions ReadOAuthOptions(OptionReader& options, SaslOptions sasl) {
-  const std::string handler_key = "properties.sasl.login.callback.handler.class";
-  if (const auto handler = options.FindString(handler_key);
-      handler && !handler->ends_with(".OAuthBearerLoginCallbackHandler")) {
-    options.RefuseOption(handler_key, "only the behaviour of Kafka's OAuthBearerLoginCallbackHandler is built in");
-  }
   const std::string prefix = "properties.sasl.oauthbearer.";
   sasl.username = options.FindString(prefix + "client.credentials.client.id").value_or(sasl.username);
   sasl.password = options.FindString(prefix + "client.credentials.client.secret").value_or(sasl.password);
@@ -82,11 +77,30 @@ SaslOptions ReadOAuthOptions(OptionReader& options, SaslOptions sasl) {
   return sasl;
 }
 
+// Returns whether a handler class asks for IAM authentication.
+bool ReadCallbackHandlers(OptionReader& options) {
+  bool uses_iam = false;
+  for (const char* role : {"login", "client"}) {
+    const std::string key = fmt::format("properties.sasl.{}.callback.handler.class", role);
+    const std::optional<std::string> handler = options.FindString(key);
+    if (!handler || handler->ends_with(".OAuthBearerLoginCallbackHandler")) continue;
+    uses_iam = RE2::PartialMatch(*handler, R"(\.IAM(Client|OAuthBearerLogin)CallbackHandler$)");
+    if (!uses_iam) {
+      options.RefuseOption(key,
+                           "only Kafka's OAuthBearerLoginCallbackHandler and the IAM handlers of MSK are built in");
+    }
+  }
+  return uses_iam;
+}
+
 SaslOptions ReadSaslOptions(OptionReader& options) {
   SaslOptions sasl;
   options.GetRequiredString("properties.sasl.mechanism");  // The Java client's default is GSSAPI.
-  sasl.mechanism =
-      options.GetChoice("properties.sasl.mechanism", {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER"});
+  sasl.mechanism = options.GetChoice("properties.sasl.mechanism",
+                                     {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER", "AWS_MSK_IAM"});
+  if (sasl.mechanism == "OAUTHBEARER" || sasl.mechanism == "AWS_MSK_IAM") {
+    sasl.uses_iam = ReadCallbackHandlers(options) || sasl.mechanism == "AWS_MSK_IAM";
+  }
   const std::string key = "properties.sasl.jaas.config";
   const std::string config = options.GetRequiredString(key);
   const RE2 pattern(R"(([\w.]+)\s*=\s*("(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|[^\s;"']+))");
@@ -96,7 +110,14 @@ SaslOptions ReadSaslOptions(OptionReader& options) {
     if (name == "password" || name == "clientSecret") sasl.password = UnquoteJaasValue(value);
     if (name == "scope") sasl.scope = UnquoteJaasValue(value);
     if (name.starts_with("extension_")) sasl.extensions[name.substr(name.find('_') + 1)] = UnquoteJaasValue(value);
+    if (name == "awsRoleArn" || name == "awsProfileName") {
+      options.RefuseOption(
+          key, fmt::format(
+                   "{} is not supported; select the identity with AWS_PROFILE or the other AWS environment variables",
+                   name));
+    }
   }
+  if (sasl.uses_iam) return sasl;
   if (sasl.mechanism == "OAUTHBEARER") return ReadOAuthOptions(options, std::move(sasl));
   if (sasl.username.empty() || sasl.password.empty()) options.RefuseOption(key, "it needs a username and a password");
   return sasl;

@@ -27,9 +27,10 @@ struct TlsOptions {
 };
 
 struct SaslOptions {
-  std::string mechanism;  // PLAIN, SCRAM-SHA-256, SCRAM-SHA-512 or OAUTHBEARER; empty without SASL.
+  std::string mechanism;  // PLAIN, SCRAM-SHA-256, SCRAM-SHA-512, OAUTHBEARER or AWS_MSK_IAM; empty without SASL.
   std::string username;
   std::string password;
+  bool uses_iam = false;  // The process's AWS credentials replace all the other fields but the mechanism.
   // For OAUTHBEARER, whose username and password are the client's id and secret.
   std::string token_url;
   std::string scope;

@@ -35,13 +35,13 @@ std::vector<int64_t> OrderByPartition(const OffsetMap& offsets, const TopicMetad
 void RequestOffsets(BrokerConnection& leader, int32_t replica_id, const std::string& topic_name,
                     const std::map<int32_t, int32_t>& leader_epochs, int64_t timestamp,
                     const std::function<void(KafkaError)>& check_error, OffsetMap& offsets) {
-  WireWriter request;
+  WireWriter request(kListOffsetsApi.is_flexible);
   request.WriteInt32(replica_id).WriteInt8(/*read uncommitted*/ 0);
   request.WriteLength(1).WriteString(topic_name).WriteLength(leader_epochs.size());
   for (const auto& [partition, leader_epoch] : leader_epochs) {
-    request.WriteInt32(partition).WriteInt32(leader_epoch).WriteInt64(timestamp).EndStruct();
+    request.WriteInt32(partition).WriteInt32(leader_epoch).WriteInt64(timestamp);
   }
-  leader.Call(kListOffsetsApi, request.EndStruct().EndStruct(), [&](WireReader& response) {
+  leader.Call(kListOffsetsApi, request, [&](WireReader& response) {
     ReadPartitionOffsets(response, offsets, [&] {
       check_error(KafkaError{response.ReadInt16()});
       response.ReadInt64();  // Timestamp.

@@ -2,9 +2,9 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <re2/re2.h>
+
+#include "connectors/kafka/client/digest.h"
 
 namespace lockstep {
 namespace {
@@ -12,22 +12,6 @@ namespace {
 // Kafka's own limits are 4,096 and 16,384.
 constexpr int kMinIterationCount = 4096;
 constexpr int kMaxIterationCount = 1 << 20;
-
-const unsigned char* GetBytes(const std::string& text) { return reinterpret_cast<const unsigned char*>(text.data()); }
-
-// Returns the digest that `write_digest` stores.
-template <typename Function>
-std::string ComputeDigest(const EVP_MD* hash, Function write_digest) {
-  std::string digest(EVP_MD_get_size(hash), '\0');
-  LOCKSTEP_CHECK(write_digest(reinterpret_cast<unsigned char*>(digest.data())), "OpenSSL cannot compute a digest");
-  return digest;
-}
-
-std::string ComputeHmac(const EVP_MD* hash, const std::string& key, const std::string& message) {
-  return ComputeDigest(hash, [&](unsigned char* digest) {
-    return HMAC(hash, key.data(), static_cast<int>(key.size()), GetBytes(message), message.size(), digest, nullptr);
-  });
-}
 
 void AuthenticateWithScram(const EVP_MD* hash, const SaslOptions& options, const std::string& client_nonce,
                            const SaslExchange& exchange) {
@@ -44,13 +28,11 @@ void AuthenticateWithScram(const EVP_MD* hash, const SaslOptions& options, const
     throw JobError("{} authentication failed: the broker's challenge is invalid", options.mechanism);
   }
   const std::string salted_password = ComputeDigest(hash, [&](unsigned char* digest) {
-    return PKCS5_PBKDF2_HMAC(options.password.data(), static_cast<int>(options.password.size()), GetBytes(salt),
+    return PKCS5_PBKDF2_HMAC(options.password.data(), static_cast<int>(options.password.size()), GetUnsignedBytes(salt),
                              static_cast<int>(salt.size()), iteration_count, hash, EVP_MD_get_size(hash), digest);
   });
   const std::string client_key = ComputeHmac(hash, salted_password, "Client Key");
-  const std::string stored_key = ComputeDigest(hash, [&](unsigned char* digest) {
-    return EVP_Digest(client_key.data(), client_key.size(), digest, nullptr, hash, nullptr);
-  });
+  const std::string stored_key = HashMessage(hash, client_key);
   const std::string client_final = "c=biws,r=" + nonce;
   const std::string transcript = fmt::format("{},{},{}", client_first, server_first, client_final);
   std::string proof = ComputeHmac(hash, stored_key, transcript);
@@ -76,6 +58,8 @@ void AuthenticateWithToken(const SaslOptions& options, const SaslExchange& excha
 void AuthenticateWithSasl(const SaslOptions& options, const std::string& nonce, const SaslExchange& exchange) {
   if (options.mechanism == "PLAIN") {
     exchange('\0' + options.username + '\0' + options.password);
+  } else if (options.mechanism == "AWS_MSK_IAM") {
+    exchange(options.password);
   } else if (options.mechanism == "OAUTHBEARER") {
     AuthenticateWithToken(options, exchange);
   } else {

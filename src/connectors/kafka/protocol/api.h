@@ -6,7 +6,7 @@
 
 namespace lockstep {
 
-// A request type and the versions of it that Lockstep can send. Kafka 2.8 to 4.x accept one of each.
+// A request type and the versions of it that Lockstep can send. Kafka 2.8 to 4.x and Redpanda 25.3 accept one of each.
 struct KafkaApi {
   std::string_view name;
   int16_t key = 0;
@@ -15,9 +15,9 @@ struct KafkaApi {
   int16_t min_version = version;  // For a broker that lacks `version`.
 };
 
-inline constexpr KafkaApi kProduceApi{"Produce", 0, 9};
+inline constexpr KafkaApi kProduceApi{"Produce", 0, 8, false, 7};
 inline constexpr KafkaApi kFetchApi{"Fetch", 1, 13, true, 12};
-inline constexpr KafkaApi kListOffsetsApi{"ListOffsets", 2, 6};
+inline constexpr KafkaApi kListOffsetsApi{"ListOffsets", 2, 5, false};
 inline constexpr KafkaApi kMetadataApi{"Metadata", 3, 12, true, 11};
 inline constexpr KafkaApi kOffsetCommitApi{"OffsetCommit", 8, 8};
 inline constexpr KafkaApi kOffsetFetchApi{"OffsetFetch", 9, 7};
@@ -25,7 +25,7 @@ inline constexpr KafkaApi kFindCoordinatorApi{"FindCoordinator", 10, 3};
 inline constexpr KafkaApi kSaslHandshakeApi{"SaslHandshake", 17, 1, false};
 inline constexpr KafkaApi kApiVersionsApi{"ApiVersions", 18, 0, false};
 inline constexpr KafkaApi kCreateTopicsApi{"CreateTopics", 19, 5};
-inline constexpr KafkaApi kInitProducerIdApi{"InitProducerId", 22, 4};
+inline constexpr KafkaApi kInitProducerIdApi{"InitProducerId", 22, 4, true, 3};
 inline constexpr KafkaApi kAddPartitionsToTxnApi{"AddPartitionsToTxn", 24, 3};
 inline constexpr KafkaApi kEndTxnApi{"EndTxn", 26, 3};
 inline constexpr KafkaApi kDescribeConfigsApi{"DescribeConfigs", 32, 4};

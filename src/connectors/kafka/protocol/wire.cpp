@@ -19,13 +19,13 @@ uint32_t WireReader::ReadVarint() {
 }
 
 size_t WireReader::ReadLength() {
-  const size_t length = std::max(ReadVarint(), 1U) - 1;
+  const size_t length = is_flexible_ ? std::max(ReadVarint(), 1U) - 1 : std::max(ReadInt32(), 0);
   CheckRemainingSize(length);
   return length;
 }
 
 std::string WireReader::ReadString() {
-  std::string text(ReadLength(), '\0');
+  std::string text(is_flexible_ ? ReadLength() : std::max<int16_t>(ReadInt16(), 0), '\0');
   ReadBytes(text.data(), text.size());
   return text;
 }
@@ -57,6 +57,7 @@ void WireReader::SkipBytes(size_t size) {
 }
 
 void WireReader::SkipTaggedFields() {
+  if (!is_flexible_) return;
   for (uint32_t count = ReadVarint(); count > 0; --count) {
     ReadVarint();
     SkipBytes(ReadVarint());

@@ -11,7 +11,7 @@
 
 #include "common/bytes.h"
 
-// The primitive types of Kafka's protocol. Strings and arrays have the compact form of its "flexible" versions.
+// The primitive types of Kafka's protocol. Its "flexible" versions have compact lengths and tagged fields.
 namespace lockstep {
 
 using TopicId = std::array<char, 16>;
@@ -41,25 +41,30 @@ constexpr int64_t DecodeZigzag(uint64_t value) { return static_cast<int64_t>(val
 // Builds a message. Each method returns the writer.
 class WireWriter {
  public:
+  explicit WireWriter(bool is_flexible = true) : is_flexible_(is_flexible) {}
+
   WireWriter& WriteInt8(int8_t value) { return WriteInteger(value); }
   WireWriter& WriteInt16(int16_t value) { return WriteInteger(value); }
   WireWriter& WriteInt32(int32_t value) { return WriteInteger(value); }
   WireWriter& WriteInt64(int64_t value) { return WriteInteger(value); }
   WireWriter& WriteTopicId(const TopicId& id) { return WriteRaw({id.data(), id.size()}); }
-  WireWriter& WriteString(std::string_view text) { return WriteLength(text.size()).WriteRaw(text); }
+  WireWriter& WriteString(std::string_view text) { return is_flexible_ ? WriteBytes(text) : WriteLegacyString(text); }
+  WireWriter& WriteBytes(std::string_view bytes) { return WriteLength(bytes.size()).WriteRaw(bytes); }
   WireWriter& WriteLegacyString(std::string_view text) {
     return WriteInt16(static_cast<int16_t>(text.size())).WriteRaw(text);
   }
 
-  // Begins an array or a string.
+  // Begins an array.
   WireWriter& WriteLength(size_t length) {
+    if (!is_flexible_) return WriteInt32(static_cast<int32_t>(length));
     ByteWriter(bytes_).WriteVarint(length + 1);
     return *this;
   }
-  WireWriter& WriteNull() { return WriteInt8(0); }
+  // Writes a null string, or in a flexible version also a null array.
+  WireWriter& WriteNull() { return is_flexible_ ? WriteInt8(0) : WriteInt16(-1); }
 
   // Ends a structure, which has no tagged fields.
-  WireWriter& EndStruct() { return WriteInt8(0); }
+  WireWriter& EndStruct() { return is_flexible_ ? WriteInt8(0) : *this; }
 
   WireWriter& WriteRaw(std::string_view bytes) {
     bytes_.append(bytes);
@@ -75,6 +80,7 @@ class WireWriter {
     return *this;
   }
 
+  bool is_flexible_;
   std::string bytes_;
 };
 
@@ -91,7 +97,8 @@ class ByteStream {
 // Throws TransientError for a malformed message. It never reads past the message.
 class WireReader {
  public:
-  WireReader(ByteStream& stream, size_t message_size) : stream_(stream), unread_size_(message_size) {}
+  WireReader(ByteStream& stream, size_t message_size, bool is_flexible = true)
+      : stream_(stream), is_flexible_(is_flexible), unread_size_(message_size) {}
 
   int8_t ReadInt8() { return ReadInteger<int8_t>(); }
   int16_t ReadInt16() { return ReadInteger<int16_t>(); }
@@ -100,7 +107,7 @@ class WireReader {
   TopicId ReadTopicId();
   uint32_t ReadVarint();
 
-  // Of an array or a string. Null counts as empty. The result is at most GetRemainingSize().
+  // Of an array or of bytes. Null counts as empty. The result is at most GetRemainingSize().
   size_t ReadLength();
   std::string ReadString();
 
@@ -137,6 +144,7 @@ class WireReader {
   void FillBuffer();
 
   ByteStream& stream_;
+  const bool is_flexible_;
   size_t unread_size_;  // Of the message, still in the stream.
   std::string_view buffered_;
   std::array<char, 4096> buffer_;

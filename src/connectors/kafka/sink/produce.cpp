@@ -6,11 +6,13 @@
 namespace lockstep {
 namespace {
 
+constexpr int16_t kFirstVersionWithErrorMessages = 8;
+
 using BatchesByTopic = std::map<std::string, std::map<int32_t, OutgoingBatch*>>;
 
 WireWriter WriteProduceRequest(const std::string& transactional_id, std::chrono::milliseconds timeout,
                                const BatchesByTopic& topics) {
-  WireWriter request;
+  WireWriter request(kProduceApi.is_flexible);
   if (transactional_id.empty()) {
     request.WriteNull();
   } else {
@@ -19,10 +21,8 @@ WireWriter WriteProduceRequest(const std::string& transactional_id, std::chrono:
   request.WriteInt16(/*acks: all*/ -1).WriteInt32(static_cast<int32_t>(timeout.count())).WriteLength(topics.size());
   for (const auto& [name, batches] : topics) {
     request.WriteString(name).WriteLength(batches.size());
-    for (const auto& [partition, batch] : batches) request.WriteInt32(partition).WriteString(batch->bytes).EndStruct();
-    request.EndStruct();
+    for (const auto& [partition, batch] : batches) request.WriteInt32(partition).WriteBytes(batch->bytes);
   }
-  request.EndStruct();
   return request;
 }
 
@@ -32,7 +32,15 @@ struct ProduceFailure {
   std::string broker_message;
 };
 
-void ReadProduceResponse(WireReader& response, BatchesByTopic& topics, ProduceFailure& failure) {
+std::string ReadErrorMessage(WireReader& response) {
+  response.ReadStructs([&] {  // Errors of single records.
+    response.ReadInt32();
+    response.ReadString();
+  });
+  return response.ReadString();
+}
+
+void ReadProduceResponse(WireReader& response, int16_t version, BatchesByTopic& topics, ProduceFailure& failure) {
   response.ReadStructs([&] {
     const std::string name = response.ReadString();
     response.ReadStructs([&] {
@@ -40,11 +48,7 @@ void ReadProduceResponse(WireReader& response, BatchesByTopic& topics, ProduceFa
       const KafkaError error{response.ReadInt16()};
       const int64_t base_offset = response.ReadInt64();
       response.SkipBytes(2 * sizeof(int64_t));  // Log append time and log start offset.
-      response.ReadStructs([&] {                // Errors of single records.
-        response.ReadInt32();
-        response.ReadString();
-      });
-      const std::string message = response.ReadString();
+      const std::string message = version >= kFirstVersionWithErrorMessages ? ReadErrorMessage(response) : "";
       OutgoingBatch* batch = topics[name][partition];
       if (batch == nullptr) throw TransientError("malformed Kafka response: it names partition {}-{}", name, partition);
       if (error == KafkaError::kNone) {
@@ -77,9 +81,11 @@ ProduceFailure SendBatches(KafkaClient& client, const std::string& transactional
   }
   ProduceFailure failure;
   for (auto& [leader, topics] : requests) {
-    client.GetConnection(leader).Call(kProduceApi,
-                                      WriteProduceRequest(transactional_id, client.options().request_timeout, topics),
-                                      [&](WireReader& response) { ReadProduceResponse(response, topics, failure); });
+    BrokerConnection& connection = client.GetConnection(leader);
+    connection.Call(kProduceApi, WriteProduceRequest(transactional_id, client.options().request_timeout, topics),
+                    [&](WireReader& response) {
+                      ReadProduceResponse(response, connection.GetVersion(kProduceApi), topics, failure);
+                    });
   }
   return failure;
 }
