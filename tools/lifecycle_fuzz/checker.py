@@ -76,7 +76,7 @@ def find_missing_rows(query: Query, rows: Iterable[Row], events: Sequence[Event]
             return False
         if query.logic.window_seconds == 0:
             return not (events[row.start_second].is_oversized and query.destination.connector == "kafka")
-        return row.end_second <= watermark_second
+        return row.end_second + query.logic.get_session_gap_seconds() <= watermark_second
 
     committed_rows = {row._replace(version=query.version) for row in rows}
     return sorted(filter(is_required, compute_rows(query, events) - committed_rows))
@@ -89,11 +89,12 @@ class Snapshot(NamedTuple):
     rows: list[Row]
 
 
-def check_progress(earlier: Snapshot, later: Snapshot) -> None:
+def check_progress(earlier: Snapshot, later: Snapshot, versions: Mapping[int, Query]) -> None:
     if later.complete_second < earlier.complete_second:
         raise ViolationError("marker moved backward", f"from {earlier.complete_second} to {later.complete_second}")
     if retracted_rows := set(earlier.rows) - set(later.rows):
         raise ViolationError("retracted row", str(min(retracted_rows)))
     for row in set(later.rows) - set(earlier.rows):
-        if row.start_second < row.end_second <= earlier.complete_second:
+        due_second = row.end_second + versions[row.version].logic.get_session_gap_seconds()
+        if row.start_second < row.end_second and due_second <= earlier.complete_second:
             raise ViolationError("row behind the marker", f"{row} appeared after second {earlier.complete_second}")

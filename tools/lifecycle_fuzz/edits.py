@@ -3,8 +3,9 @@
 import itertools
 import random
 from dataclasses import dataclass, replace
+from typing import get_args
 
-from .job import Destination, Job, Logic, Query
+from .job import Destination, Job, Logic, Query, Shape
 
 MAX_WATERMARK_DELAY_SECONDS = 3
 SOURCE_OPTIONS = [
@@ -53,7 +54,7 @@ class JobGenerator:
             return Edit(kind, replace(job, queries=(*job.queries[:index], edited, *job.queries[index + 1 :])))
 
         def restart(kind: str, edited: Query) -> Edit:
-            first_second = event_count + MAX_WATERMARK_DELAY_SECONDS
+            first_second = event_count + MAX_WATERMARK_DELAY_SECONDS + edited.logic.get_session_gap_seconds()
             edited = replace(edited, version=next(self._numbers), first_required_second=first_second)
             is_running = edited.is_active or query.is_active
             return replace(keep_state(kind, edited), restarted_table=edited.table_name if is_running else None)
@@ -92,6 +93,7 @@ class JobGenerator:
             [
                 other,
                 replace(logic, window_seconds=other.window_seconds, slide_seconds=other.slide_seconds),
+                replace(logic, shape=other.shape),
                 replace(logic, key_count=other.key_count),
                 replace(logic, aggregate=other.aggregate),
                 replace(logic, excluded_remainder=other.excluded_remainder),
@@ -108,6 +110,7 @@ class JobGenerator:
             aggregate="SUM" if generator.random() < 0.7 else "MAX",
             excluded_remainder=generator.randrange(5),
             is_split=generator.random() < 0.2,
+            shape=generator.choice(get_args(Shape)),
         )
 
     def _draw_destination(self) -> Destination:

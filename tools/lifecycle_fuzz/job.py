@@ -5,6 +5,9 @@ from collections.abc import Mapping
 from typing import Literal
 
 SINK_COLUMNS = "version INT, group_key INT, start_time STRING, end_time STRING, total BIGINT, padding STRING"
+WINDOW_KEY = "window_start, window_end, group_key"
+# Plans that give the same rows with different operators and state.
+Shape = Literal["aggregate", "ordered", "distinct", "cascade", "join", "ranking", "session"]
 Options = tuple[tuple[str, str], ...]
 
 
@@ -26,6 +29,11 @@ class Logic:
     aggregate: Literal["SUM", "MAX"]
     excluded_remainder: int  # The query drops events whose id has this remainder modulo 5.
     is_split: bool  # Two tables with one destination each get half of the keys.
+    shape: Shape
+
+    def get_session_gap_seconds(self) -> int:
+        """Returns how long after its end a window's rows may be due. Only a tumbling window can be a session."""
+        return self.window_seconds if self.shape == "session" and self.slide_seconds == self.window_seconds else 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,6 +60,61 @@ def format_options(options: Mapping[str, str]) -> str:
     return ", ".join(f"'{key}' = '{value}'" for key, value in options.items())
 
 
+def format_window(logic: Logic, table: str) -> str:
+    is_sliding = logic.slide_seconds != logic.window_seconds
+    lengths = [logic.slide_seconds, logic.window_seconds] if is_sliding else [logic.window_seconds]
+    intervals = ", ".join(f"INTERVAL '{length}' SECOND" for length in lengths)
+    return f"{'HOP' if is_sliding else 'TUMBLE'}({table}, DESCRIPTOR(event_time), {intervals})"
+
+
+def format_sessions(logic: Logic, table: str) -> str:
+    """Each tumbling window is part of the key, and has one session."""
+    length = logic.window_seconds
+    start, end = (
+        f"TIMESTAMPADD(SECOND, {length} * (window_index + {n}), TIMESTAMP '2020-01-01 00:00:00.000')" for n in (0, 1)
+    )
+    return (
+        f"SELECT group_key, {start} AS window_start, {end} AS window_end, "
+        f"{logic.aggregate}(amount) + COUNT(*) AS total "
+        f"FROM SESSION({table} PARTITION BY (group_key, window_index), DESCRIPTOR(event_time), "
+        f"INTERVAL '{logic.get_session_gap_seconds()}' SECOND) GROUP BY {WINDOW_KEY}, window_index"
+    )
+
+
+def format_totals(logic: Logic, table: str) -> str:
+    """Returns a query with the columns of WINDOW_KEY and `total`."""
+
+    def format_aggregate(total: str, source: str = table) -> str:
+        return f"SELECT {WINDOW_KEY}, {total} AS total FROM {format_window(logic, source)} GROUP BY {WINDOW_KEY}"
+
+    function = logic.aggregate
+    match logic.shape:
+        case "ordered":
+            return format_aggregate(f"CAST({function}(CAST(amount AS DOUBLE)) + SUM(1E0) AS BIGINT)")
+        case "distinct":
+            return format_aggregate(f"{function}(amount) + COUNT(DISTINCT id)")
+        case "cascade":
+            seconds = (
+                f"SELECT group_key, window_time AS event_time, SUM(amount) AS amount FROM TUMBLE({table}, "
+                f"DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY {WINDOW_KEY}, window_time"
+            )
+            return format_aggregate(f"{function}(amount) + COUNT(*)", f"({seconds})")
+        case "join":
+            return (
+                "SELECT a.group_key, a.window_start, a.window_end, a.total + b.total AS total "
+                f"FROM ({format_aggregate(f'{function}(amount)')}) a JOIN ({format_aggregate('COUNT(*)')}) b "
+                "ON a.group_key = b.group_key AND a.window_start = b.window_start AND a.window_end = b.window_end"
+            )
+        case "ranking":
+            return (
+                f"SELECT * FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY {WINDOW_KEY} ORDER BY total) AS row_index "
+                f"FROM ({format_aggregate(f'{function}(amount) + COUNT(*)')})) WHERE row_index <= 2"
+            )
+        case "session" if logic.get_session_gap_seconds():
+            return format_sessions(logic, table)
+    return format_aggregate(f"{function}(amount) + COUNT(*)")
+
+
 def format_select(query: Query, condition: str) -> str:
     logic = query.logic
     key = f"MOD(id, {logic.key_count})"
@@ -59,14 +122,11 @@ def format_select(query: Query, condition: str) -> str:
     if logic.window_seconds == 0:
         time = "CAST(event_time AS STRING)"
         return f"SELECT {query.version}, {key}, {time}, {time}, amount, padding FROM events WHERE {condition}"
-    is_sliding = logic.slide_seconds != logic.window_seconds
-    lengths = [logic.slide_seconds, logic.window_seconds] if is_sliding else [logic.window_seconds]
-    intervals = ", ".join(f"INTERVAL '{length}' SECOND" for length in lengths)
     return (
-        f"SELECT {query.version}, {key}, CAST(window_start AS STRING), CAST(window_end AS STRING), "
-        f"{logic.aggregate}(amount) + COUNT(*), '' "
-        f"FROM {'HOP' if is_sliding else 'TUMBLE'}(TABLE events, DESCRIPTOR(event_time), {intervals}) "
-        f"WHERE {condition} GROUP BY window_start, window_end, {key}"
+        f"WITH selected AS (SELECT id, amount, event_time, {key} AS group_key, "
+        f"id / {logic.window_seconds} AS window_index FROM events WHERE {condition}) "
+        f"SELECT {query.version}, group_key, CAST(window_start AS STRING), CAST(window_end AS STRING), total, '' "
+        f"FROM ({format_totals(logic, 'TABLE selected')})"
     )
 
 
