@@ -102,6 +102,7 @@ std::string EncodeOverrides(const std::vector<WatermarkOverride>& overrides) {
     entry.set_step(decision.step);
     entry.set_delayed_step(decision.delayed_step);
     entry.set_offset_count(decision.offset_count);
+    entry.set_shift_ms(decision.shift_ms);
   }
   return list.SerializeAsString();
 }
@@ -121,11 +122,11 @@ std::vector<WatermarkOverride> ReadOverrides(ObjectStore& store, const std::stri
       throw JobError("the overrides of job {} are corrupt", job_id);
     }
     for (const proto::Override& entry : list.overrides()) {
-      if (entry.kind() > static_cast<uint32_t>(Kind::kPassTable)) {
+      if (entry.kind() > static_cast<uint32_t>(Kind::kEndPartition)) {
         throw JobError("job {} has an override of the unknown kind {}", job_id, entry.kind());
       }
       overrides.push_back({static_cast<Kind>(entry.kind()), entry.partition_id(), entry.position(), entry.watermark(),
-                           entry.step(), entry.delayed_step(), entry.offset_count()});
+                           entry.step(), entry.delayed_step(), entry.offset_count(), entry.shift_ms()});
     }
   });
   std::ranges::sort(overrides, {}, [](const WatermarkOverride& decision) {

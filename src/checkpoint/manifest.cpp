@@ -15,7 +15,7 @@ bool OverlapsKeyGroups(const Message& message, KeyGroupRange key_groups) {
 }
 
 AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
-  AppendProgress progress{{stored.clock(), stored.tick_first_offset()}, stored.is_idle()};
+  AppendProgress progress{{stored.clock(), stored.tick_first_offset(), stored.timestamp_shift_ms()}, stored.is_idle()};
   if (!stored.has_table()) return progress;
   const proto::TableProgress& table = stored.table();
   progress.table = {{table.cut_step(), table.cut_partition_id(), table.cut_position()},
@@ -34,10 +34,11 @@ AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
 void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress& stored) {
   stored.set_clock(progress.clock.time);
   stored.set_tick_first_offset(progress.clock.tick_first_offset);
+  stored.set_timestamp_shift_ms(progress.clock.shift_ms);
   stored.set_is_idle(progress.is_idle);
   if (!progress.table) return;
   proto::TableProgress& table = *stored.mutable_table();
-  table.set_cut_step(progress.table->cut.watermark);
+  table.set_cut_step(progress.table->cut.rank);
   table.set_cut_partition_id(progress.table->cut.partition_id);
   table.set_cut_position(progress.table->cut.position);
   table.set_watermark(progress.table->watermark);
@@ -66,6 +67,7 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
                        .partial_record_count = progress.partial_record_count(),
                        .outlier_count = progress.outlier_count()};
   state.silence_ms = progress.silence_ms();
+  state.mode = static_cast<ScanMode>(progress.scan_mode());
   if (progress.has_append()) state.append = DecodeAppendProgress(progress.append());
   return state;
 }
@@ -122,6 +124,7 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state) {
   progress.set_position(state.position);
   progress.set_watermark(state.watermark);
   progress.set_silence_ms(state.silence_ms);
+  progress.set_scan_mode(static_cast<uint32_t>(state.mode));
   if (state.append) EncodeAppendProgress(*state.append, *progress.mutable_append());
   progress.set_is_finished(state.is_finished);
   progress.set_row_count(state.row_count);

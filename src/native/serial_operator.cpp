@@ -276,7 +276,7 @@ class SerialOperator final : public Operator {
     if (new_watermark <= table.watermark || (!timer_inputs_.empty() && new_watermark > input_watermark)) return 0;
     size_t work_count = 0;
     for (PendingRows* input : timer_inputs_) {
-      while (!input->IsEmpty() && input->order_key().watermark <= new_watermark) {
+      while (!input->IsEmpty() && input->order_key().rank <= new_watermark) {
         if (work_count > row_budget) return work_count;
         work_count += ProcessNextRow(*input, output);
       }

@@ -24,7 +24,7 @@ int64_t ChooseIdleWatermark(const PipelineReport& report, bool is_stuck) {
   if (watermark == kMaxWatermark) return report.max_idle_watermark;
   // At the same watermark, an idle partition precedes the rows of an active one with a higher index. That one is not
   // read while its rows wait in a full buffer, so neither would ever move (journal/kafka-consumption.md).
-  const bool is_tie = is_stuck && watermark == report.max_cut.watermark;
+  const bool is_tie = is_stuck && watermark == report.max_cut.rank;
   return is_tie ? GetWatermarkAbove(watermark) : watermark;
 }
 
@@ -90,8 +90,7 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
   for (size_t index = 0; index < plan.pipelines.size() && plan.consumes_input; ++index) {
     const std::vector<StepSummary>& steps = report.pipelines[index].steps;
     PipelinePlan& pipeline = plan.pipelines[index];
-    pipeline.steps.assign(steps.begin(),
-                          std::ranges::upper_bound(steps, pipeline.cut.watermark, {}, &StepSummary::step));
+    pipeline.steps.assign(steps.begin(), std::ranges::upper_bound(steps, pipeline.cut.rank, {}, &StepSummary::step));
   }
   return plan;
 }

@@ -17,7 +17,7 @@ constexpr size_t kMaxWallTimeCount = 7;
 template <typename Report>
 auto TieReportFields(Report& report) {
   return std::pair(std::tie(report.max_cut, report.min_active_watermark, report.max_idle_watermark),
-                   std::tie(report.clocks, report.caught_up_age));
+                   std::tie(report.clocks, report.caught_up_age, report.is_unreachable));
 }
 
 template <typename Plan>
@@ -72,9 +72,10 @@ void MergePipeline(const PipelineReport& added, PipelineReport& own) {
   own.min_active_watermark = std::min(own.min_active_watermark, added.min_active_watermark);
   own.max_idle_watermark = std::max(own.max_idle_watermark, added.max_idle_watermark);
   own.caught_up_age = std::max(own.caught_up_age, added.caught_up_age);
+  own.is_unreachable |= added.is_unreachable;
   own.clocks.latest = std::max(own.clocks.latest, added.clocks.latest);
   std::ranges::transform(own.clocks.settled, added.clocks.settled, own.clocks.settled.begin(), std::ranges::max);
-  own.steps = MergeSteps(own.steps, added.steps, own.max_cut.watermark);
+  own.steps = MergeSteps(own.steps, added.steps, own.max_cut.rank);
 }
 
 }  // namespace

@@ -76,8 +76,9 @@ struct PipelineReport {
   // For append order. `steps` has the last cut's step, and every step up to that of `max_cut` that changes something.
   std::vector<StepSummary> steps;
   TableClocks clocks;
-  Duration caught_up_age{};              // The greatest PartitionInput::GetCaughtUpAge.
-  int64_t delayed_step = kMinWatermark;  // Set on node 0, by StepMerger::AlignCuts.
+  Duration caught_up_age = Duration::min();  // The greatest PartitionInput::GetCaughtUpAge.
+  bool is_unreachable = false;               // An unreachable partition holds the last cut.
+  int64_t delayed_step = kMinWatermark;      // Set on node 0, by StepMerger::AlignCuts.
 };
 
 // Says that a subtree of nodes is ready for the next epoch.

@@ -17,6 +17,7 @@ namespace lockstep {
 struct PartitionClock {
   int64_t time = kMinClock;
   int64_t tick_first_offset = -1;  // Of the partition's first record in the tick of `time`; -1 before any record.
+  int64_t shift_ms = 0;            // See WatermarkOverride::Kind::kShiftTimestamps.
 };
 
 // How far a table in append order has been consumed.
@@ -54,6 +55,7 @@ struct PartitionState {
   uint64_t skipped_record_count = 0;
   uint64_t partial_record_count = 0;
   uint64_t outlier_count = 0;
+  ScanMode mode = ScanMode::kWatermark;  // Pipeline::mode: a table of files can be read once in each.
 
   void CountDroppedRecord(const MalformedRecord& record) {
     using enum MalformedRecord::Kind;

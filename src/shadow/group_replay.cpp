@@ -85,8 +85,8 @@ void GroupReplay::AddRow(int input_index, const Row& row, int64_t local_time, co
     splitting_record_ = context.origin;
   }
   const int64_t window_end = plan_.layout.HasSessions() ? local_time + window.spec.size : group_.window->end;
-  const bool can_be_late = context.origin.watermark >= window.spec.GetFireTime(window_end) &&
-                           context.origin.watermark > context.watermark && late_rows_.size() < kMaxLateRowCount;
+  const bool can_be_late = context.origin.rank >= window.spec.GetFireTime(window_end) &&
+                           context.origin.rank > context.watermark && late_rows_.size() < kMaxLateRowCount;
   if (!is_late && !can_be_late) {
     candidate_tree_.ProcessRow(input_index, row, output);
   } else if (late_rows_.size() < kMaxLateRowCount) {

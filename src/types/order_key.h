@@ -38,14 +38,21 @@ constexpr int64_t MakeStep(int64_t tick, int64_t step_index = 0) {
 }
 constexpr int64_t GetTick(int64_t step) { return step >> kStepIndexBits; }
 
-// A row's rank in the canonical order.
+// Rows take effect by ascending order key.
 struct OrderKey {
   // In watermark order: the watermark of the row's own partition, before the row. In append order: its step.
-  int64_t watermark = kMinWatermark;
+  int64_t rank = kMinWatermark;
   int64_t partition_id = -1;
   int64_t position = 0;
 
   auto operator<=>(const OrderKey& other) const = default;
+};
+
+// How a query reads its tables. Queries in different modes share neither input nor state. The values are stored.
+enum class ScanMode : uint8_t {
+  kWatermark,
+  kAppend,
+  kSinglePartition,  // Watermark order without the outlier rule, which needs two partitions.
 };
 
 // A decision about a partition that its records do not determine. Both engines replay it.
@@ -76,6 +83,11 @@ struct WatermarkOverride {
     // later steps. The tables of a query merge by (max(own step, greatest applicable `delayed_step`), own step, is the
     // end of a step, table index, partition, position).
     kPassTable,
+    // From `position` on, `shift_ms` is added to each timestamp. It replaces the previous shift.
+    kShiftTimestamps,
+    // A partition of a bounded table ended only in `step`, after its last row's. `step` ends even if it has no record,
+    // and a partition without rows is left out of its table's minimum only from then on.
+    kEndPartition,
   };
 
   Kind kind = Kind::kAdvance;
@@ -85,6 +97,9 @@ struct WatermarkOverride {
   int64_t step = 0;
   int64_t delayed_step = 0;
   int64_t offset_count = 0;
+  int64_t shift_ms = 0;
+
+  bool AppliesAtStepEnd() const { return kind == Kind::kIdle || kind == Kind::kActive || kind == Kind::kEndPartition; }
 
   auto operator<=>(const WatermarkOverride& other) const = default;
 };

@@ -239,6 +239,85 @@ def test_join_does_not_change_a_query_on_a_table_that_has_an_outage(create_event
     assert read_committed_rows(backfill / "output") == read_committed_rows(live / "output")
 
 
+def test_unreachable_table_does_not_delay_another_query(create_event_topic, tmp_path):
+    events = create_event_topic(2)
+    with KafkaCluster(tmp_path / "kafka") as other_kafka, KafkaDriver(other_kafka.get_bootstrap_servers()) as driver:
+        others = TimedTopic(other_kafka, driver, 1)
+        idle = {"scan.watermark.idle-timeout": "300 ms"}
+        queries = {"results": format_count_query(), "totals": UNION_QUERY}
+        write_two_table_job(tmp_path, events.options, others.options | idle, queries)
+        others.produce_now([0], [0])
+        events.produce_now([0, 1], range(22))
+        with ObservedJob(tmp_path, "--nodes", 2) as job:
+            job.wait_until(lambda: count_rows(tmp_path, "totals") == 4, "the union to pass the idle table")
+            other_kafka.brokers[0].stop()
+            time.sleep(3)  # The last confirmation expires.
+            events.produce_now([0, 1], range(22, 62))
+            job.wait_for_committed_events(120)
+            other_kafka.start_all()
+            others.produce_now([0], range(22, 62))
+            assert job.wait_for_input(2 * 62 + 41)["late_rows"] == 0
+            job.wait_until(lambda: count_rows(tmp_path, "totals") == 12, "the union to resume")
+            job.stop()
+        verify_job(tmp_path)
+
+
+@pytest.mark.parametrize("last_message", [format_event(5), "no row"])
+def test_bounded_table_is_processed_before_its_end_offsets_are_written(last_message, create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    options = topic.options | {
+        "scan.bounded.mode": "specific-offsets",
+        "scan.bounded.specific-offsets": "partition:0,offset:44;partition:1,offset:1",
+        "json.ignore-parse-errors": "true",
+    }
+    live, backfill = (write_event_job(tmp_path / name, options) for name in "ab")
+    topic.produce(make_backlog([0], range(43)) + [(0, 3, 43)])
+    with ObservedJob(live, "--nodes", 2) as job:
+        job.wait_for_input(44)
+        job.stop()
+    topic.driver.produce(topic.name, [Message(last_message, 1, timestamp=convert_to_timestamp(44))])
+    run_job(live)
+    # The quiet partition has held the watermark, even if it ends without a row.
+    assert count_committed_events(live) == 44 + last_message.startswith("{")
+    verify_job(live)
+
+    export_overrides(live)
+    run_lockstep(backfill, "run", "job.sql", "--overrides", live / "overrides.jsonl")
+    assert read_committed_rows(backfill / "output") == read_committed_rows(live / "output")
+
+
+def test_bounded_table_has_an_idle_timeout(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    options = {
+        "scan.bounded.mode": "specific-offsets",
+        "scan.bounded.specific-offsets": "partition:0,offset:99;partition:1,offset:99",
+        "scan.watermark.idle-timeout": "300 ms",
+    }
+    topic.produce_now([0], range(22))
+    with ObservedJob(write_event_job(tmp_path, topic.options | options)) as job:
+        job.wait_for_committed_events(20)
+        job.stop()
+    verify_job(tmp_path)
+
+
+def test_lagging_partition_costs_few_overrides(create_event_topic, tmp_path):
+    topic = create_event_topic(2)
+    write_event_job(tmp_path, topic.options | {"scan.order.max-append-delay": "3 s"})
+    with ObservedJob(tmp_path) as job:
+        for second in range(162):
+            now = time.time() - START_TIME.timestamp()
+            topic.produce([(0, second, now), (1, second, now - (600 if second < 150 else 0))])
+            time.sleep(0.1)
+        job.wait_for_committed_events(2 * 160)
+        job.stop()
+    overrides = [entry for entry in read_audit(tmp_path, "--overrides") if entry["partition"] == 1]
+    shifts = [(entry["offset"], entry["shift_ms"]) for entry in overrides if entry["kind"] == "shift_timestamps"]
+    assert len(overrides) < 30
+    assert 590_000 < shifts[0][1] < 600_000
+    assert shifts[-1] == (150, 0)
+    verify_job(tmp_path)
+
+
 def test_idleness_survives_a_restart(create_event_topic, tmp_path):
     topic = create_event_topic(2)
     topic.produce_now([0], range(22))

@@ -81,7 +81,7 @@ Batch CreateInput(std::span<const SourceEvent> events, size_t input_index) {
   for (const SourceEvent& event : events) {
     if (event.input_index != input_index) continue;
     values.push_back(event.values);
-    watermarks.push_back(event.order_key.watermark);
+    watermarks.push_back(event.order_key.rank);
     partition_ids.push_back(event.order_key.partition_id);
     positions.push_back(event.order_key.position);
   }
@@ -106,7 +106,7 @@ std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_n
     const auto epoch = events.first(size);
     events = events.subspan(size);
     const std::array inputs = {CreateInput(epoch, 0), CreateInput(epoch, 1), CreateInput(epoch, kWatermarkInput)};
-    shards.RunEpoch(inputs, events.empty() ? kMaxWatermark : events.front().order_key.watermark);
+    shards.RunEpoch(inputs, events.empty() ? kMaxWatermark : events.front().order_key.rank);
   }
   const Batch output = ConcatenateBatches(shards.output_batches());
   std::vector<std::string> rows;

@@ -24,11 +24,11 @@ Batch MakeKeyedRows(std::span<const KeyedRow> rows) {
     std::ranges::transform(rows, values.begin(), get_value);
     return MakeBigIntColumn(values);
   };
-  return {rows.size(),
-          {make_column(&KeyedRow::id)},
-          {make_column([](auto& row) { return row.key.watermark; }),
-           make_column([](auto& row) { return row.key.partition_id; }),
-           make_column([](auto& row) { return row.key.position; })}};
+  return {
+      rows.size(),
+      {make_column(&KeyedRow::id)},
+      {make_column([](auto& row) { return row.key.rank; }), make_column([](auto& row) { return row.key.partition_id; }),
+       make_column([](auto& row) { return row.key.position; })}};
 }
 
 RoutedBatch EncodeAndParse(RoutedBatch::Header header, const Batch& batch) {

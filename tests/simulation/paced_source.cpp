@@ -9,11 +9,13 @@ constexpr size_t kScanBytes = size_t{1} << 20;
 constexpr uint64_t kMaxBurstCount = 12;
 constexpr int64_t kIdleTimeoutMs = 1500;
 constexpr int64_t kMaxPunctualDelayMs = 800;
+constexpr Duration kMaxOutageDuration = std::chrono::seconds(6);
 
 // The records below `end_offset` exist from `time` on.
 struct Burst {
   Duration time{};
   int64_t end_offset = 0;
+  bool follows_outage = false;  // The partition is unreachable for up to kMaxOutageDuration before it.
 };
 
 struct PartitionSchedule {
@@ -40,11 +42,11 @@ class PacedReader final : public PartitionReader {
     const auto next_burst = std::ranges::upper_bound(bursts_, scheduler_.now(), {}, &Burst::time);
     const bool has_ended = next_burst == bursts_.end();
     const int64_t end_offset = has_ended ? INT64_MAX : next_burst == bursts_.begin() ? 0 : (next_burst - 1)->end_offset;
-    if (position_.offset >= end_offset) return WaitForBurst(next_burst->time);
+    if (position_.offset >= end_offset) return WaitForBurst(*next_burst);
 
     if (reader_ == nullptr) reader_ = session_.OpenPartition(partition_index_, partition_, position_, [] {});
     ReadResult result = reader_->Read(max_bytes);
-    if (result.status != ReadStatus::kData) return has_ended ? std::move(result) : WaitForBurst(bursts_.back().time);
+    if (result.status != ReadStatus::kData) return has_ended ? std::move(result) : WaitForBurst(bursts_.back());
     RecordChunk& chunk = *result.chunk;
     if (chunk.next_offset > end_offset) {
       std::erase_if(chunk.records, [&](const Record& record) { return record.offset >= end_offset; });
@@ -61,13 +63,15 @@ class PacedReader final : public PartitionReader {
   }
 
  private:
-  ReadResult WaitForBurst(Duration time) {
+  ReadResult WaitForBurst(const Burst& burst) {
+    const Duration time = burst.time;
     if (std::exchange(wake_time_, time) != time) {
       scheduler_.Schedule(time - scheduler_.now(), [weak_callback = std::weak_ptr(on_readable_)] {
         if (const auto callback = weak_callback.lock()) (*callback)();
       });
     }
-    return {ReadStatus::kCaughtUp};
+    const bool is_unreachable = burst.follows_outage && time - scheduler_.now() < kMaxOutageDuration;
+    return {is_unreachable ? ReadStatus::kPending : ReadStatus::kCaughtUp};
   }
 
   SourceSession& session_;
@@ -105,7 +109,7 @@ std::vector<Burst> DrawBursts(Scheduler& scheduler, int64_t end_offset, Duration
   const auto burst_count = static_cast<int64_t>(scheduler.DrawInteger(2, kMaxBurstCount));
   for (int64_t index = 1; index < burst_count; ++index) {
     const Duration time = scheduler.DrawDuration(end_time * (index - 1) / burst_count, end_time * index / burst_count);
-    bursts.push_back({time, end_offset * index / burst_count});
+    bursts.push_back({time, end_offset * index / burst_count, scheduler.DrawChance(0.1)});
   }
   bursts.push_back({end_time, end_offset});
   return bursts;
@@ -141,6 +145,7 @@ class PacedSource final : public Source {
         scheduler_(scheduler),
         is_live_(options.is_live),
         has_timestamps_(options.has_timestamps),
+        is_bounded_(!is_live_ || (has_timestamps_ && scheduler.DrawChance(0.25))),
         idle_timeout_ms_(is_live_ && (!has_timestamps_ || scheduler.DrawChance(0.6)) ? kIdleTimeoutMs : 0),
         first_partition_count_(table.partitions.size()),
         schedule_(std::make_shared<TableSchedule>()) {
@@ -149,12 +154,12 @@ class PacedSource final : public Source {
       partition.bursts = DrawBursts(scheduler, end_offset, options.end_time);
       if (has_timestamps_) partition.timestamps = DrawTimestamps(scheduler, partition.bursts);
     }
-    if (!is_live_ || table.partitions.empty()) return;
+    if (is_bounded_ || table.partitions.empty()) return;
     first_partition_count_ = scheduler.DrawInteger(1, table.partitions.size());
     growth_time_ = scheduler.DrawDuration(Duration::zero(), options.end_time / 2);
   }
 
-  bool IsBounded() const override { return !is_live_; }
+  bool IsBounded() const override { return is_bounded_; }
   bool HasDeterministicOutliers() const override { return !is_live_ && table_.source->HasDeterministicOutliers(); }
 
   WatermarkOptions GetWatermarkOptions() const override {
@@ -183,6 +188,7 @@ class PacedSource final : public Source {
   Scheduler& scheduler_;
   bool is_live_;
   bool has_timestamps_;
+  bool is_bounded_;
   int64_t idle_timeout_ms_;
   size_t first_partition_count_;
   Duration growth_time_{};

@@ -55,11 +55,14 @@ class AppendTimeline:
             kinds = ["raise_clock", "ignore_timestamps", "pass_table"]
             if entries is not active_partition:
                 kinds += ["idle", "idle", "idle", "active", "active"]
-            for kind in random.choices(kinds, k=random.randint(0, 5)):
+            unique_kinds = [kind for kind in ("shift_timestamps", "end_partition") if random.random() < 0.25]
+            for kind in random.choices(kinds, k=random.randint(0, 5)) + unique_kinds:
                 progress = random.random()
                 fields: dict[str, object] = {"kind": kind}
                 if kind == "ignore_timestamps":
                     fields["offset_count"] = random.choice((1, 5, 100))
+                elif kind == "shift_timestamps":
+                    fields["shift_ms"] = random.choice((1, 3, 30)) * random.choice((1, self.tick_interval))
                 else:
                     is_new_partition = kind == "idle" and random.random() < 0.1
                     fields["step"] = None if is_new_partition else self.generate_step(random, progress)

@@ -130,7 +130,8 @@ void AttemptCoordinator::ConfirmPartitions() {
                             : scope_.Post(callbacks_.on_new_partitions);
       },
       [this](const proto::Failure& failure) {
-        if (!IsTransient(failure)) return ReportFailure(failure);
+        // After a restart the unreachable table raises no watermark, so the other tables can be checkpointed again.
+        if (!IsTransient(failure) || job_.plan->connectors.sources.size() > 1) return ReportFailure(failure);
         spdlog::warn("job '{}': a checkpoint waits for the list of partitions: {}", job_.name, failure.message());
         scope_.PostDelayed(kListingRetryDelay, [this] { ConfirmPartitions(); });
       });

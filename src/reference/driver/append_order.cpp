@@ -34,11 +34,13 @@ class TableSequence {
     }
     for (TableScan::Partition& scan : table.partitions()) {
       for (const WatermarkOverride& entry : scan.overrides) {
-        if (entry.kind == Kind::kIdle || entry.kind == Kind::kActive) step_ends_[entry.step].push_back(entry);
+        if (entry.AppliesAtStepEnd()) step_ends_[entry.step].push_back(entry);
       }
       Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
       partition.clock.Restore(scan.start.clock_ms, scan.start.tick_start_offset);
-      if (!ScheduleNextRecord(partition) && table.is_bounded() && table.HasEnded(scan)) scan.watermark = kMaxWatermark;
+      partition.is_empty = !ScheduleNextRecord(partition) && table.is_bounded() && table.HasEnded(scan);
+      const bool ends_late = std::ranges::count(scan.overrides, Kind::kEndPartition, &WatermarkOverride::kind) != 0;
+      if (partition.is_empty && !ends_late) scan.watermark = kMaxWatermark;
     }
   }
 
@@ -69,6 +71,7 @@ class TableSequence {
     TableScan::Partition& scan;
     ReferenceClock clock;
     bool is_idle = false;
+    bool is_empty = false;  // It belongs to a bounded table and has no rows.
   };
 
   bool IsRowNext() const {
@@ -110,7 +113,12 @@ class TableSequence {
 
   void EndStep() {
     for (const WatermarkOverride& entry : step_ends_.begin()->second) {
-      partitions_[GetPartitionIndex(entry.partition_id)].is_idle = entry.kind == Kind::kIdle;
+      Partition& partition = partitions_[GetPartitionIndex(entry.partition_id)];
+      if (entry.kind != Kind::kEndPartition) {
+        partition.is_idle = entry.kind == Kind::kIdle;
+      } else if (partition.is_empty) {
+        partition.scan.watermark = kMaxWatermark;
+      }
     }
     step_ends_.erase(step_ends_.begin());
 

@@ -13,13 +13,16 @@ namespace {
 using Kind = WatermarkOverride::Kind;
 
 // By Kind.
-constexpr std::array<std::string_view, 8> kKindNames = {
-    "advance", "outlier", "start_append_order", "raise_clock", "ignore_timestamps", "idle", "active", "pass_table"};
+constexpr std::array<std::string_view, 10> kKindNames = {
+    "advance", "outlier", "start_append_order", "raise_clock",      "ignore_timestamps",
+    "idle",    "active",  "pass_table",         "shift_timestamps", "end_partition"};
 
 bool HasWatermark(Kind kind) {
   return kind == Kind::kAdvance || kind == Kind::kOutlier || kind == Kind::kStartAppendOrder;
 }
-bool HasStep(Kind kind) { return !HasWatermark(kind) && kind != Kind::kIgnoreTimestamps; }
+bool HasStep(Kind kind) {
+  return !HasWatermark(kind) && kind != Kind::kIgnoreTimestamps && kind != Kind::kShiftTimestamps;
+}
 
 int64_t GetInteger(const nlohmann::json& object, const char* name, int64_t minimum, int64_t maximum) {
   const nlohmann::json value = object.value(name, nlohmann::json());
@@ -63,6 +66,7 @@ WatermarkOverride DecodeOverride(const LogicalPlan& plan, nlohmann::json object)
     throw PlanError("'step' is null; expected a tick");
   if (entry.kind == Kind::kPassTable) entry.delayed_step = DecodeStep(object.at("delayed_step"));
   if (entry.kind == Kind::kIgnoreTimestamps) entry.offset_count = GetInteger(object, "offset_count", 1, kMaxOffset);
+  if (entry.kind == Kind::kShiftTimestamps) entry.shift_ms = GetInteger(object, "shift_ms", 0, kMaxClock);
   return entry;
 }
 
@@ -78,6 +82,7 @@ nlohmann::json EncodeOverride(const LogicalPlan& plan, const WatermarkOverride& 
   if (HasStep(entry.kind)) object["step"] = EncodeStep(entry.step);
   if (entry.kind == Kind::kPassTable) object["delayed_step"] = EncodeStep(entry.delayed_step);
   if (entry.kind == Kind::kIgnoreTimestamps) object["offset_count"] = entry.offset_count;
+  if (entry.kind == Kind::kShiftTimestamps) object["shift_ms"] = entry.shift_ms;
   return object;
 }
 

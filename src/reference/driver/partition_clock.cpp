@@ -22,9 +22,13 @@ int64_t ReferenceClock::AssignStep(const AppendedRecord& record) {
       time_ms_ = std::max(time_ms_, std::clamp(GetTick(entry.step), -max_tick, max_tick) * options_.tick_interval_ms);
     } else if (entry.kind == WatermarkOverride::Kind::kIgnoreTimestamps) {
       ignored_end_offset_ = std::max(ignored_end_offset_, GetOffset(entry.position) + entry.offset_count);
+    } else if (entry.kind == WatermarkOverride::Kind::kShiftTimestamps) {
+      shift_ms_ = entry.shift_ms;
     }
   }
-  if (record.offset >= ignored_end_offset_) time_ms_ = std::max(time_ms_, std::min(record.timestamp, kMaxClock));
+  if (record.offset >= ignored_end_offset_ && record.timestamp > kMinClock) {
+    time_ms_ = std::max(time_ms_, std::min(record.timestamp, kMaxClock - shift_ms_) + shift_ms_);
+  }
   const int64_t tick = FloorDivide(time_ms_, options_.tick_interval_ms);
   if (std::exchange(tick_, tick) != tick) tick_start_offset_ = record.offset;
   return MakeStep(tick, (record.offset - tick_start_offset_) / options_.step_offset_count);

@@ -30,6 +30,7 @@ class ReferenceClock {
   std::span<const WatermarkOverride> overrides_;  // Those after the last record.
   int64_t time_ms_ = kMinClock;
   int64_t ignored_end_offset_ = 0;
+  int64_t shift_ms_ = 0;
   std::optional<int64_t> tick_;  // Of the last record.
   int64_t tick_start_offset_ = 0;
 };

@@ -95,7 +95,7 @@ std::vector<uint32_t> SortByOrderKey(std::span<const BatchSlice> slices, bool ma
   if (!may_share_partitions && std::bit_width(range.GetDistance(range.max)) + partition_bits + index_bits <= 64) {
     const auto make_entry = [&](const Batch& batch, size_t row, uint32_t index) -> uint64_t {
       const OrderKey key = GetOrderKey(batch, row);
-      return (range.GetDistance(key.watermark) << partition_bits | (key.partition_id + 1)) << index_bits | index;
+      return (range.GetDistance(key.rank) << partition_bits | (key.partition_id + 1)) << index_bits | index;
     };
     return SortByMerging(slices, range.row_count, make_entry,
                          [&](uint64_t entry) { return entry & ((uint64_t{1} << index_bits) - 1); });

@@ -14,6 +14,14 @@ constexpr int64_t kMaxTimestampLeadMs = 1000;
 constexpr size_t kSuccessorCount = 64;
 constexpr size_t kMinSuccessorCount = 4;
 
+// Timestamps are shifted after 8 raises in a row, or after more if there are up to 3 punctual ticks between them.
+constexpr int kRaiseLagScore = 4;
+constexpr int kShiftLagScore = 8 * kRaiseLagScore;
+
+int64_t ShiftTimestamp(int64_t timestamp, const PartitionClock& clock) {
+  return timestamp == kMinClock ? kMinClock : std::min(timestamp + clock.shift_ms, kMaxClock);
+}
+
 }  // namespace
 
 AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table,
@@ -24,10 +32,13 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
       replayed_overrides_(replayed_overrides),
       clock_(state_.append->clock),
       next_position_(state_.position),
+      raised_key_(table.last_cut),
       min_key_(table.last_cut),
       min_idle_step_(table.GetFirstStep(kMinClock)) {
-  const int64_t open_step = table.last_cut.watermark;
+  const int64_t open_step = table.last_cut.rank;
   if (table.last_cut != kLastOrderKey) min_idle_step_ = std::max(min_idle_step_, open_step + 1);
+  // In a bounded table, a cut names a partition only next to one of its rows.
+  if (table.is_bounded && table.last_cut.partition_id == partition_id_) after_last_row_ = table.last_cut;
   for (const WatermarkOverride& entry : replayed_overrides) {
     if (entry.kind <= Kind::kStartAppendOrder) {
       throw JobError(
@@ -36,11 +47,11 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
           state_.partition_index);
     }
     const bool is_ahead = entry.step > open_step || table.last_cut == kFirstOrderKey;
-    if ((entry.kind == Kind::kIdle || entry.kind == Kind::kActive) && is_ahead) idleness_changes_.push_back(entry);
+    if (entry.AppliesAtStepEnd() && is_ahead) step_end_overrides_.push_back(entry);
   }
-  std::ranges::stable_sort(idleness_changes_, {}, &WatermarkOverride::step);
-  if (!idleness_changes_.empty() && idleness_changes_.back().step != kMinWatermark) {
-    table.clock_history.RecordClock(Duration::min(), table.GetStartTime(idleness_changes_.back().step));
+  std::ranges::stable_sort(step_end_overrides_, {}, &WatermarkOverride::step);
+  if (!step_end_overrides_.empty() && step_end_overrides_.back().step != kMinWatermark) {
+    table.clock_history.RecordClock(Duration::min(), table.GetStartTime(step_end_overrides_.back().step));
   }
 }
 
@@ -55,7 +66,7 @@ void AppendOrderBuffer::MarkCaughtUp() { AssignOrderKeys(/*awaits_successors=*/f
 void AppendOrderBuffer::MarkFinished() {
   if (input_state_ != InputState::kOpen) return;
   AssignOrderKeys(/*awaits_successors=*/false);
-  input_state_ = table_.IsLive() ? InputState::kRemoved : InputState::kFinished;
+  input_state_ = table_.makes_timing_decisions ? InputState::kEnding : InputState::kFinished;
 }
 
 void AppendOrderBuffer::AssignOrderKeys(bool awaits_successors) {
@@ -95,15 +106,51 @@ bool AppendOrderBuffer::AdvanceClock(const PendingChunk& pending, bool awaits_su
     record_overrides_.push_back(
         {.kind = Kind::kIgnoreTimestamps, .partition_id = partition_id_, .position = position, .offset_count = 1});
   }
-  SetClock(timestamp, offset);
-  if (OrderKey{GetStep(offset), partition_id_, position} >= min_key_) return true;
-
-  int64_t tick = GetTick(min_key_.watermark);
-  if (OrderKey{MakeStep(tick), partition_id_, position} < min_key_) ++tick;
-  SetClock(tick * table_.watermark_options.tick_interval_ms, offset);
-  record_overrides_.push_back(
-      {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = position, .step = MakeStep(tick)});
+  if (table_.makes_timing_decisions && HasExcessiveShift(pending)) SetShift(0, offset);
+  SetClock(ShiftTimestamp(timestamp, clock_), offset);
+  if (OrderKey{GetStep(offset), partition_id_, position} < min_key_) {
+    RaiseClockToMinKey(pending);
+  } else if (clock_.tick_first_offset == offset) {
+    lag_score_ = std::max(lag_score_ - 1, 0);
+  }
   return true;
+}
+
+void AppendOrderBuffer::RaiseClockToMinKey(const PendingChunk& pending) {
+  const WatermarkOptions& options = table_.watermark_options;
+  const int64_t offset = pending.chunk->offsets[pending.record];
+  int64_t step = MakeStep(GetTick(min_key_.rank));
+  if (OrderKey{step, partition_id_, MakePosition(offset)} < min_key_) step += MakeStep(1);
+  SetClock(table_.GetStartTime(step), offset);
+  record_overrides_.push_back(
+      {.kind = Kind::kRaiseClock, .partition_id = partition_id_, .position = MakePosition(offset), .step = step});
+
+  // A partition that always lags would cost a raise in each tick. The shift makes its newest record punctual, and
+  // leaves it behind the table's clock, which it must not drive.
+  lag_score_ = std::min(lag_score_ + kRaiseLagScore, kShiftLagScore);
+  const int64_t newest_timestamp = pending.chunk->segments.back().max_timestamp;
+  if (!table_.makes_timing_decisions || lag_score_ < kShiftLagScore || newest_timestamp == kMinClock) return;
+  const int64_t shift_ms = std::min(clock_.time + options.max_append_delay_ms / 2 - newest_timestamp, kMaxClock);
+  if (shift_ms <= clock_.shift_ms) return;
+  SetShift(shift_ms, offset);
+  SetClock(ShiftTimestamp(pending.chunk->timestamps[pending.record], clock_), offset);
+}
+
+// Whether the lag has shrunk, so that the shift would delay the next record. A backlog shows that only as a jump.
+bool AppendOrderBuffer::HasExcessiveShift(const PendingChunk& pending) const {
+  if (clock_.shift_ms == 0) return false;
+  const ChunkArrival& arrival = pending.chunk->arrival;
+  const int64_t time = ShiftTimestamp(pending.chunk->timestamps[pending.record], clock_);
+  return time > arrival.wall_time_ms || (arrival.is_backlog && time > clock_.time + kMaxTimestampLeadMs);
+}
+
+void AppendOrderBuffer::SetShift(int64_t shift_ms, int64_t offset) {
+  clock_.shift_ms = shift_ms;
+  lag_score_ = 0;
+  record_overrides_.push_back({.kind = Kind::kShiftTimestamps,
+                               .partition_id = partition_id_,
+                               .position = MakePosition(offset),
+                               .shift_ms = shift_ms});
 }
 
 // A timestamp that is too high would delay the partition's later records. Returns nothing if it needs more successors.
@@ -131,7 +178,7 @@ std::optional<bool> AppendOrderBuffer::ShouldIgnoreTimestamp(const PendingChunk&
   if (successor_count >= kMinSuccessorCount && earlier_count * 4 > successor_count) return true;
 
   // Live, the partition would have been idle during the gap. Taking the record early lets the watermark pass as well.
-  const int64_t idle_timeout_ms = table_.watermark_options.idle_timeout_ms;
+  const int64_t idle_timeout_ms = table_.is_bounded ? 0 : table_.watermark_options.idle_timeout_ms;
   if (idle_timeout_ms == 0 || timestamp - std::max(clock_.time, last_gap_timestamp_) <= idle_timeout_ms) return false;
   last_gap_timestamp_ = timestamp;
   return true;
@@ -145,6 +192,8 @@ void AppendOrderBuffer::ReplayOverrides(int64_t offset) {
       min_key_ = std::max(min_key_, OrderKey{MakeStep(GetTick(entry.step))});
     } else if (entry.kind == Kind::kIgnoreTimestamps) {
       ignored_end_offset_ = std::max(ignored_end_offset_, GetOffset(entry.position) + entry.offset_count);
+    } else if (entry.kind == Kind::kShiftTimestamps) {
+      clock_.shift_ms = entry.shift_ms;
     }
   }
 }
@@ -161,9 +210,9 @@ void AppendOrderBuffer::ExtendRun(PendingChunk& pending) {
   DecodedChunk& chunk = *pending.chunk;
   const std::span<const int64_t> positions = chunk.GetPositions();
   const int64_t step = GetStep(chunk.offsets[pending.record]);
-  LOCKSTEP_CHECK(step >= after_last_row_.watermark, "partition id {} returns from step {} to {}", partition_id_,
-                 after_last_row_.watermark, step);
-  if (runs_.empty() || runs_.back().step != step) {
+  LOCKSTEP_CHECK(step >= after_last_row_.rank, "partition id {} returns from step {} to {}", partition_id_,
+                 after_last_row_.rank, step);
+  if (runs_.empty() || runs_.back().step != step || runs_.back().clock.shift_ms != clock_.shift_ms) {
     runs_.push_back({.chunk = pending.chunk,
                      .step = step,
                      .first_record = pending.record,
@@ -174,13 +223,14 @@ void AppendOrderBuffer::ExtendRun(PendingChunk& pending) {
 
   const RecordSegment& segment = chunk.segments[pending.segment];
   const int64_t last_offset = chunk.offsets[segment.record_end - 1];
+  const int64_t max_timestamp = ShiftTimestamp(segment.max_timestamp, clock_);
   const bool has_replayed_override =
       chunk.offsets[pending.record] < ignored_end_offset_ ||
       (!replayed_overrides_.empty() && replayed_overrides_.front().position <= MakePosition(last_offset));
   if (pending.record == segment.record_begin && !has_replayed_override && GetStep(last_offset) == step &&
-      table_.GetFirstStep(segment.max_timestamp) <= step && !ExceedsMaxLead(segment.max_watermark) &&
+      table_.GetFirstStep(max_timestamp) <= step && !ExceedsMaxLead(segment.max_watermark) &&
       MakePosition(chunk.offsets[pending.record]) >= next_position_) {
-    clock_.time = std::max(clock_.time, segment.max_timestamp);
+    clock_.time = std::max(clock_.time, max_timestamp);
     watermark_ = std::max(watermark_, segment.max_watermark);
     pending.record = segment.record_end;
     pending.row = segment.row_end;
@@ -222,69 +272,91 @@ int64_t AppendOrderBuffer::GetStep(int64_t offset) const {
 bool AppendOrderBuffer::RaiseClockPast(int64_t clock) {
   const OrderKey key{table_.GetFirstStep(clock) + MakeStep(1)};
   if (key <= GetFrontier()) return false;
-  min_key_ = key;
+  raised_key_ = key;
+  min_key_ = std::max(min_key_, key);
   return true;
 }
 
-bool AppendOrderBuffer::UpdateIdleness(bool is_silent, Duration now) {
+bool AppendOrderBuffer::UpdateActivity(PartitionActivity activity, Duration now) {
   if (input_state_ == InputState::kFinished) return false;
-  const size_t change_count = idleness_changes_.size();
-  const int64_t open_step = table_.last_cut.watermark;
+  const size_t change_count = step_end_overrides_.size();
+  const int64_t open_step = table_.last_cut.rank;
   const bool is_idle =
-      idleness_changes_.empty() ? state_.append->is_idle : idleness_changes_.back().kind == Kind::kIdle;
-  if (is_idle && row_count_ != 0) {
-    if (idleness_changes_.empty()) {
-      idleness_changes_.push_back(
-          {.kind = Kind::kActive, .partition_id = partition_id_, .position = state_.position, .step = open_step});
+      step_end_overrides_.empty() ? state_.append->is_idle : step_end_overrides_.back().kind == Kind::kIdle;
+  if (is_idle && (row_count_ != 0 || activity == PartitionActivity::kUnreachable)) {
+    if (step_end_overrides_.empty()) {
+      ScheduleChange(Kind::kActive, open_step);
       min_idle_step_ = open_step + 1;
     } else {
-      idleness_changes_.pop_back();
+      step_end_overrides_.pop_back();
     }
   }
-  if (input_state_ == InputState::kRemoved) {
+  if (input_state_ == InputState::kEnding) {
     input_state_ = InputState::kFinished;
-    ScheduleIdleness(std::max(open_step, after_last_row_.watermark), now);
-  } else if (!is_idle && is_silent && row_count_ == 0) {
-    ScheduleIdleness(open_step, now);
+    if (!table_.is_bounded) {
+      ScheduleIdleness(std::max(open_step, after_last_row_.rank), now);
+    } else if (open_step > after_last_row_.rank) {
+      ScheduleChange(Kind::kEndPartition, open_step);
+    }
+    return true;
   }
-  return idleness_changes_.size() != change_count || input_state_ == InputState::kFinished;
+  if (!is_idle && activity == PartitionActivity::kSilent && row_count_ == 0) ScheduleIdleness(open_step, now);
+  // An idle table follows the watermarks of others, so it can be passed only after a step has ended its idleness.
+  if (activity == PartitionActivity::kUnreachable && table_.is_idle) {
+    table_.clock_history.RecordClock(now, table_.GetStartTime(open_step));
+    if (RaiseClockPast(table_.GetStartTime(open_step))) return true;
+  }
+  return step_end_overrides_.size() != change_count;
+}
+
+void AppendOrderBuffer::ScheduleChange(Kind kind, int64_t step) {
+  step_end_overrides_.insert(std::ranges::upper_bound(step_end_overrides_, step, {}, &WatermarkOverride::step),
+                             {.kind = kind, .partition_id = partition_id_, .position = state_.position, .step = step});
 }
 
 void AppendOrderBuffer::ScheduleIdleness(int64_t step, Duration now) {
   step = std::max(step, min_idle_step_);
-  idleness_changes_.push_back(
-      {.kind = Kind::kIdle, .partition_id = partition_id_, .position = state_.position, .step = step});
+  ScheduleChange(Kind::kIdle, step);
   // Like a record, the change needs its step to end.
   table_.clock_history.RecordClock(now, table_.GetStartTime(step));
 }
 
+bool AppendOrderBuffer::IsEmpty() const {
+  return table_.is_bounded && input_state_ == InputState::kFinished && state_.row_count + row_count_ == 0;
+}
+
 PartitionStep AppendOrderBuffer::GetInitialStep() const {
-  const bool is_empty =
-      table_.is_bounded && input_state_ == InputState::kFinished && state_.row_count + row_count_ == 0;
-  return {.watermark = is_empty ? kMaxWatermark : state_.watermark, .is_idle = state_.append->is_idle};
+  const bool is_left_out =
+      IsEmpty() && std::ranges::count(step_end_overrides_, Kind::kEndPartition, &WatermarkOverride::kind) == 0;
+  return {.watermark = is_left_out ? kMaxWatermark : state_.watermark, .is_idle = state_.append->is_idle};
 }
 
 bool AppendOrderBuffer::ListSteps(int64_t max_step, size_t partition_slot, std::vector<PartitionStep>& steps) const {
   for (const Run& run : runs_) {
     if (run.step > max_step) break;
-    if (run.HasRows()) steps.push_back({run.step, partition_slot, run.watermark});
+    if (run.HasRows()) steps.push_back({run.step, partition_slot, run.watermark, std::nullopt, true});
   }
-  for (const WatermarkOverride& change : idleness_changes_) {
+  for (const WatermarkOverride& change : step_end_overrides_) {
     if (change.step > max_step) return false;
-    steps.push_back({.step = change.step, .partition_slot = partition_slot, .is_idle = change.kind == Kind::kIdle});
+    PartitionStep& step = steps.emplace_back(PartitionStep{change.step, partition_slot});
+    if (change.kind != Kind::kEndPartition) {
+      step.is_idle = change.kind == Kind::kIdle;
+    } else if (IsEmpty()) {
+      step.watermark = kMaxWatermark;
+    }
   }
-  return input_state_ == InputState::kFinished && after_last_row_.watermark <= max_step;
+  return input_state_ == InputState::kFinished && after_last_row_.rank <= max_step;
 }
 
 bool AppendOrderBuffer::NeedsCut() const {
-  if (!idleness_changes_.empty()) return true;
+  if (!step_end_overrides_.empty()) return true;
   return runs_.empty() ? (input_state_ == InputState::kFinished) != state_.is_finished : !runs_.front().HasRows();
 }
 
 OrderKey AppendOrderBuffer::GetFrontier() const {
   if (input_state_ == InputState::kFinished) return kLastOrderKey;
-  // A bounded table ends with its last step, so a step must not end before a later row is known to exist.
-  if (table_.is_bounded) return std::max(after_last_row_, table_.restored_cut);
+  // A bounded table ends with its last step. Ending a step before a later row is known to exist can cost an override.
+  if (table_.is_bounded) return std::max(after_last_row_, raised_key_);
   return std::max(min_key_, {GetStep(GetOffset(next_position_)), partition_id_, next_position_});
 }
 
@@ -295,7 +367,7 @@ OrderKey AppendOrderBuffer::GetKey(const Run& run, size_t row) const {
 }
 
 size_t AppendOrderBuffer::FindEnd(const Run& run, const OrderKey& cut) const {
-  const auto order = std::pair(run.step, partition_id_) <=> std::pair(cut.watermark, cut.partition_id);
+  const auto order = std::pair(run.step, partition_id_) <=> std::pair(cut.rank, cut.partition_id);
   if (order != 0) return order < 0 ? run.row_end : run.row_begin;
   const auto positions = run.chunk->GetPositions().subspan(run.row_begin, run.row_end - run.row_begin);
   return run.row_begin + (std::ranges::lower_bound(positions, cut.position) - positions.begin());
@@ -321,8 +393,8 @@ OrderKey AppendOrderBuffer::GetRowKey(size_t row_index) const {
 
 // Records without rows affect no operator, so they are consumed even above the cut.
 void AppendOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
-  LOCKSTEP_CHECK(cut <= GetFrontier(), "a cut at step {} passes step {} of partition id {}", cut.watermark,
-                 GetFrontier().watermark, partition_id_);
+  LOCKSTEP_CHECK(cut <= GetFrontier(), "a cut at step {} passes step {} of partition id {}", cut.rank,
+                 GetFrontier().rank, partition_id_);
   epoch.is_append_order = true;
   for (; !runs_.empty(); runs_.pop_front()) {
     Run& run = runs_.front();
@@ -336,7 +408,7 @@ void AppendOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
     if (run.ends_chunk) byte_size_ -= run.chunk->byte_size;
   }
   ConsumeOverrides(cut, epoch);
-  state_.is_finished = input_state_ == InputState::kFinished && runs_.empty() && idleness_changes_.empty();
+  state_.is_finished = input_state_ == InputState::kFinished && runs_.empty() && step_end_overrides_.empty();
 }
 
 void AppendOrderBuffer::ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch) {
@@ -346,9 +418,10 @@ void AppendOrderBuffer::ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch)
     overrides.push_back(record_overrides_.front());
     state_.outlier_count += overrides.back().kind == Kind::kOutlier;
   }
-  for (; !idleness_changes_.empty() && idleness_changes_.front().step <= cut.watermark; idleness_changes_.pop_front()) {
-    overrides.push_back(idleness_changes_.front());
-    state_.append->is_idle = overrides.back().kind == Kind::kIdle;
+  for (; !step_end_overrides_.empty() && step_end_overrides_.front().step <= cut.rank;
+       step_end_overrides_.pop_front()) {
+    overrides.push_back(step_end_overrides_.front());
+    if (overrides.back().kind != Kind::kEndPartition) state_.append->is_idle = overrides.back().kind == Kind::kIdle;
   }
 }
 
@@ -358,10 +431,11 @@ PartitionState AppendOrderBuffer::GetState() const {
   // The cut lies inside this run, which holds for at most one partition of a table.
   const Run& run = runs_.front();
   const DecodedChunk& chunk = *run.chunk;
-  PartitionClock& clock = state.append->clock = {run.first_clock, run.clock.tick_first_offset};
+  PartitionClock& clock = state.append->clock = run.clock;
+  clock.time = run.first_clock;
   for (size_t record = run.first_record;
        record < chunk.offsets.size() && MakePosition(chunk.offsets[record]) < state.position; ++record) {
-    clock.time = std::max(clock.time, chunk.timestamps[record]);
+    clock.time = std::max(clock.time, ShiftTimestamp(chunk.timestamps[record], clock));
   }
   for (size_t row = run.first_row; row < run.row_begin; ++row) {
     state.watermark = std::max(state.watermark, chunk.watermarks->data<int64_t>()[row]);

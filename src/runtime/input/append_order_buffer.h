@@ -12,7 +12,14 @@ struct PartitionStep {
   int64_t step = 0;
   size_t partition_slot = 0;
   int64_t watermark = kMinWatermark;
-  std::optional<bool> is_idle;  // Empty for the rows of a step.
+  std::optional<bool> is_idle;  // Empty if it does not change.
+  bool has_rows = false;
+};
+
+enum class PartitionActivity {
+  kUnknown,
+  kSilent,       // It has been confirmed empty after the idle timeout.
+  kUnreachable,  // For a long time, its records have been neither readable nor confirmed absent.
 };
 
 // Divides one partition's records into runs of one step each (docs/equality.md, "Append order"). A record passes
@@ -30,9 +37,8 @@ class AppendOrderBuffer final : public PartitionBuffer {
   // Like the next method, it returns whether anything has changed.
   bool RaiseClockPast(int64_t clock);
 
-  // Makes the transition between active and idle that is due. No report may be outstanding. `is_silent` says that the
-  // partition has been confirmed empty after the idle timeout.
-  bool UpdateIdleness(bool is_silent, Duration now);
+  // Makes the transition to active, idle or ended that is due. No report may be outstanding.
+  bool UpdateActivity(PartitionActivity activity, Duration now);
 
   // The state at the table's last cut.
   PartitionStep GetInitialStep() const;
@@ -52,7 +58,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
  private:
   enum class InputState {
     kOpen,
-    kRemoved,  // A partition of an unbounded table has ended, and is yet to become idle for good.
+    kEnding,  // All its records are buffered, and UpdateActivity has yet to choose the step in which it ends.
     kFinished,
   };
 
@@ -84,6 +90,9 @@ class AppendOrderBuffer final : public PartitionBuffer {
   void AssignOrderKeys(bool awaits_successors);
   bool AdvanceClock(const PendingChunk& pending, bool awaits_successors);
   std::optional<bool> ShouldIgnoreTimestamp(const PendingChunk& pending, bool awaits_successors);
+  void RaiseClockToMinKey(const PendingChunk& pending);
+  bool HasExcessiveShift(const PendingChunk& pending) const;
+  void SetShift(int64_t shift_ms, int64_t offset);
   void ReplayOverrides(int64_t offset);
   void SetClock(int64_t time, int64_t offset);
   void ExtendRun(PendingChunk& pending);
@@ -92,6 +101,8 @@ class AppendOrderBuffer final : public PartitionBuffer {
   int64_t GetStep(int64_t offset) const;
   OrderKey GetKey(const Run& run, size_t row) const;
   size_t FindEnd(const Run& run, const OrderKey& cut) const;
+  bool IsEmpty() const;
+  void ScheduleChange(WatermarkOverride::Kind kind, int64_t step);
   void ScheduleIdleness(int64_t step, Duration now);
   void ConsumeOverrides(const OrderKey& cut, TableEpoch& epoch);
 
@@ -101,7 +112,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
   std::deque<Run> runs_;
 
   std::deque<WatermarkOverride> record_overrides_;         // By position.
-  std::deque<WatermarkOverride> idleness_changes_;         // By step.
+  std::deque<WatermarkOverride> step_end_overrides_;       // By step.
   std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
   int64_t ignored_end_offset_ = 0;                         // Of the last replayed kIgnoreTimestamps.
 
@@ -109,8 +120,10 @@ class AppendOrderBuffer final : public PartitionBuffer {
   PartitionClock clock_;
   int64_t next_position_;
   OrderKey after_last_row_ = kFirstOrderKey;
-  OrderKey min_key_;                        // Of the next record.
+  OrderKey raised_key_;  // The restored cut or the last raise. Cuts may reach it even if no record follows.
+  OrderKey min_key_;     // Of the next record.
   int64_t last_gap_timestamp_ = kMinClock;  // The last that was ignored because it followed a gap.
+  int lag_score_ = 0;                       // Rises with each raise of the clock, and falls with each punctual tick.
   int64_t min_idle_step_;                   // Above the step of the last kActive, so that their order is unambiguous.
 };
 

@@ -125,7 +125,7 @@ Batch AssembleWatermarkChanges(std::vector<WatermarkChange> changes) {
   }
   return {.row_count = changes.size(),
           .columns = std::move(columns),
-          .order = {make_order_column(&OrderKey::watermark), make_order_column(&OrderKey::partition_id),
+          .order = {make_order_column(&OrderKey::rank), make_order_column(&OrderKey::partition_id),
                     make_order_column(&OrderKey::position)}};
 }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kStatusRefreshInterval = std::chrono::milliseconds(100);
 // Records are a backlog if their partition was last caught up longer ago than this.
 constexpr Duration kMinBacklogAge = 2 * kMaxCaughtUpAge;
+// A partition is unreachable if a read has been pending for this long plus the table's maximum append delay.
+constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
 
 std::span<const WatermarkOverride> FindReplayedOverrides(const TableScanState& table, const PartitionState& state) {
   const int64_t partition_id = MakePartitionId(state.table_index, state.partition_index);
@@ -50,7 +52,9 @@ PartitionState PartitionInput::GetState() const {
   return state;
 }
 
-bool PartitionInput::IsCaughtUp() const { return last_status_ == ReadStatus::kCaughtUp && running_read_count_ == 0; }
+bool PartitionInput::IsCaughtUp() const {
+  return (last_status_ == ReadStatus::kCaughtUp || last_status_ == ReadStatus::kFinished) && running_read_count_ == 0;
+}
 
 bool PartitionInput::WasIdleAtLastRead() const {
   return last_status_ == ReadStatus::kCaughtUp && table_.ExceedsIdleTimeout(GetSilence(scheduler_.GetTime()));
@@ -61,7 +65,7 @@ Duration PartitionInput::GetSilence(Duration now) const {
 }
 
 Duration PartitionInput::GetCaughtUpAge(Duration now) const {
-  if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) return {};
+  if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) return Duration::min();
   return caught_up_time_ ? now - *caught_up_time_ : Duration::max();
 }
 
@@ -165,13 +169,24 @@ void PartitionInput::AdvanceWatermarkIfIdle(int64_t watermark) {
   RefreshStatus();
 }
 
-void PartitionInput::UpdateIdleness(Duration now) {
-  if (append_buffer_->UpdateIdleness(WasIdleAtLastRead(), now)) NotifyChange();
+// A slow start must not make the result of a bounded backlog depend on timing.
+bool PartitionInput::IsUnreachable(Duration now) const {
+  const std::chrono::milliseconds append_delay(table_.watermark_options.max_append_delay_ms);
+  return last_status_ == ReadStatus::kPending && !is_readable_ && running_read_count_ == 0 &&
+         (!table_.is_bounded || caught_up_time_) && now - last_read_time_ > append_delay + kUnreachableTimeout;
+}
+
+void PartitionInput::UpdateActivity(Duration now) {
+  PartitionActivity activity = IsUnreachable(now) ? PartitionActivity::kUnreachable : PartitionActivity::kUnknown;
+  if (WasIdleAtLastRead()) activity = PartitionActivity::kSilent;
+  if (append_buffer_->UpdateActivity(activity, now)) NotifyChange();
 }
 
 void PartitionInput::RaiseClock(const TableClocks& clocks, Duration now) {
   const int64_t clock = clocks.GetSettledClock(GetCaughtUpAge(now));
-  if (clock != TableClocks::kNoClock && append_buffer_->RaiseClockPast(clock)) NotifyChange();
+  // A bounded partition that has just had data may have ended with it.
+  const bool awaits_records = !table_.is_bounded || last_status_ == ReadStatus::kCaughtUp;
+  if (clock != TableClocks::kNoClock && awaits_records && append_buffer_->RaiseClockPast(clock)) NotifyChange();
   if (IsCaughtUp() && !is_readable_ && now - last_refresh_time_ >= kStatusRefreshInterval) {
     last_refresh_time_ = now;
     RefreshStatus();

@@ -34,8 +34,10 @@ class PartitionInput {
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
   bool WasIdleAtLastRead() const;
+  bool IsUnreachable(Duration now) const;
 
-  // Every record that was readable this long ago is in the buffer. Duration::max() if that is unknown.
+  // Every record that was readable this long ago is in the buffer. Duration::max() if that is unknown, and
+  // Duration::min() if the partition has ended.
   Duration GetCaughtUpAge(Duration now) const;
 
   // A partition that has caught up is not read again until this call, so that its records form few, large chunks.
@@ -55,7 +57,7 @@ class PartitionInput {
   void AdvanceWatermarkIfIdle(int64_t watermark);
 
   // In append order, on live input: call the first before each report, and the second with each plan.
-  void UpdateIdleness(Duration now);
+  void UpdateActivity(Duration now);
   void RaiseClock(const TableClocks& clocks, Duration now);
 
  private:

@@ -40,7 +40,7 @@ std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState
     const int64_t partition_id = MakePartitionId(table.table_index, index);
     if (progress != nullptr) {
       overrides = {{.kind = Kind::kIdle, .partition_id = partition_id, .step = kMinWatermark},
-                   {.kind = Kind::kActive, .partition_id = partition_id, .step = progress->cut.watermark}};
+                   {.kind = Kind::kActive, .partition_id = partition_id, .step = progress->cut.rank}};
     } else if (restored != nullptr || table_watermark != kMaxWatermark) {
       // The partition's own watermark may come from an outlier or from idleness. No operator has passed the table's.
       state.watermark = state.is_finished ? kMaxWatermark : table_watermark;

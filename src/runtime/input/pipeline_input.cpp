@@ -5,6 +5,7 @@
 
 #include "physical/node_properties.h"
 #include "runtime/input/partition_start.h"
+#include "runtime/input/span_search.h"
 #include "runtime/input/step_report.h"
 
 namespace lockstep {
@@ -75,13 +76,15 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
       .outlier_rule_scope = FindOutlierRuleScope(graph.plan().logical_plan, assignment, table_index),
       .watermark_options = source->GetWatermarkOptions(),
       .is_bounded = source->IsBounded(),
+      .can_gain_records = !source->HasDeterministicOutliers(),
       .makes_timing_decisions = has_cuts_ && !replayed_overrides && !source->HasDeterministicOutliers(),
       .reports_watermark_changes = graph.IsConsumed({source_index, SourceStep::kWatermarkOutput}),
       .replayed_overrides = has_cuts_ && replayed_overrides ? &*replayed_overrides : nullptr,
       .session = source->OpenSession(limits_.prefetch_bytes),
       .row_decoder =
           std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, is_append_order_, limits_.parallelism)});
-  if (!table.IsLive() || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
+  const bool can_be_idle = table.makes_timing_decisions && (is_append_order_ || !table.is_bounded);
+  if (!can_be_idle || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
   if (step.watermark && source->HasDeterministicOutliers() && !is_append_order_ &&
       table.outlier_rule_scope != OutlierRuleScope::kNoQuery) {
     table.lookahead_decoder =
@@ -91,10 +94,11 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   }
   if (const TableProgress* progress =
           is_append_order_ ? FindTableProgress(restored_partitions, table_index) : nullptr) {
-    last_cut_ = table.last_cut = table.restored_cut = progress->cut;
+    last_cut_ = table.last_cut = progress->cut;
+    table.is_idle = progress->is_idle;
     // The open step must end even if no record follows.
-    if (last_cut_.watermark != kMinWatermark && last_cut_ != kLastOrderKey) {
-      table.clock_history.RecordClock(scheduler_.GetTime(), table.GetStartTime(last_cut_.watermark));
+    if (last_cut_.rank != kMinWatermark && last_cut_ != kLastOrderKey) {
+      table.clock_history.RecordClock(scheduler_.GetTime(), table.GetStartTime(last_cut_.rank));
     }
   }
 
@@ -200,9 +204,9 @@ bool PipelineInput::IsReady() const {
 
 void PipelineInput::AddToReport(EpochReport& report) {
   PipelineReport& pipeline = report.pipelines[pipeline_index_];
-  if (is_append_order_ && tables_.front().IsLive()) {
+  if (is_append_order_ && tables_.front().makes_timing_decisions) {
     const Duration now = scheduler_.GetTime();
-    for (const Entry& entry : entries_) entry.input->UpdateIdleness(now);
+    for (const Entry& entry : entries_) entry.input->UpdateActivity(now);
   }
   const OrderKey frontier = GetFrontier();
   if (!has_cuts_) {
@@ -226,7 +230,9 @@ void PipelineInput::ReportSteps(PipelineReport& report) {
     buffers.push_back(&entry.input->append_buffer());
     report.caught_up_age = std::max(report.caught_up_age, entry.input->GetCaughtUpAge(now));
   }
-  report.steps = SummarizeSteps(buffers, last_cut_.watermark, report.max_cut.watermark);
+  report.is_unreachable = !frontiers_.empty() && GetFrontier() <= last_cut_ &&
+                          entries_[frontiers_.begin()->second].input->IsUnreachable(now);
+  report.steps = SummarizeSteps(buffers, last_cut_.rank, report.max_cut.rank);
   // A raise moves a clock to the end of a tick, so a longer tick must wait longer to keep the same margin.
   const WatermarkOptions& options = tables_.front().watermark_options;
   const int64_t extra_delay_ms = std::max<int64_t>(options.tick_interval_ms - WatermarkOptions{}.tick_interval_ms, 0);
@@ -239,7 +245,7 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
   PipelineReport& pipeline = report.pipelines[pipeline_index_];
   if (std::ranges::none_of(tables_,
                            [](const TableScanState& table) { return table.watermark_options.idle_timeout_ms; })) {
-    pipeline.min_active_watermark = GetFrontier().watermark;
+    pipeline.min_active_watermark = GetFrontier().rank;
     return;
   }
   for (const Entry& entry : entries_) {
@@ -247,10 +253,10 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
     // active, idle partitions on two nodes would wait for each other (journal/fault-checks.md).
     if (entry.input->WasIdleAtLastRead()) {
       report.flags |= EpochReport::kHasIdlePartition;
-      pipeline.max_idle_watermark = std::max(pipeline.max_idle_watermark, entry.frontier.watermark);
+      pipeline.max_idle_watermark = std::max(pipeline.max_idle_watermark, entry.frontier.rank);
     } else {
-      pipeline.min_active_watermark = std::min(pipeline.min_active_watermark, entry.frontier.watermark);
-      if (entry.row_count != 0 && entry.head.watermark == last_cut_.watermark && IsBufferFull())
+      pipeline.min_active_watermark = std::min(pipeline.min_active_watermark, entry.frontier.rank);
+      if (entry.row_count != 0 && entry.head.rank == last_cut_.rank && IsBufferFull())
         report.flags |= EpochReport::kHasRowsAtCut;
     }
   }
@@ -270,25 +276,15 @@ size_t PipelineInput::CountRowsBelow(const OrderKey& cut, size_t max_count) cons
 OrderKey PipelineInput::LimitCut(const OrderKey& frontier) {
   const size_t batch_size = GetBatchSize();
   if (row_count_ <= batch_size || CountRowsBelow(frontier, batch_size) <= batch_size) return frontier;
-  const int64_t first_rank = std::ranges::min_element(entries_, {}, &Entry::head)->head.watermark;
+  const int64_t first_rank = std::ranges::min_element(entries_, {}, &Entry::head)->head.rank;
   const auto make_cut = [&](uint64_t span) {
     return std::min(frontier, MakeCutAfter(static_cast<int64_t>(first_rank + span)));
   };
   if (first_rank == kMinWatermark) return LimitCutWithinRank(make_cut(0));
 
-  // Searches the span of ranks, from the previous result, between one that fits and one that does not.
-  uint64_t fitting_span = 0;
-  uint64_t excessive_span = static_cast<uint64_t>(frontier.watermark) - first_rank + 1;
-  uint64_t span = std::min(epoch_span_, excessive_span - 1);
-  while (true) {
-    const size_t row_count = CountRowsBelow(make_cut(span), batch_size);
-    (row_count > batch_size ? excessive_span : fitting_span) = span;
-    if ((row_count <= batch_size && row_count * 4 >= batch_size * 3) || excessive_span - fitting_span <= 1) break;
-    // From a negative rank, `span` can exceed 2^63, and doubling it must not wrap around.
-    span = std::min(fitting_span + (excessive_span - fitting_span) / 2, std::min(span, UINT64_MAX / 2) * 2 + 1);
-  }
-  epoch_span_ = fitting_span;
-  return fitting_span == 0 ? LimitCutWithinRank(make_cut(0)) : make_cut(fitting_span);
+  epoch_span_ = FindFittingSpan(epoch_span_, static_cast<uint64_t>(frontier.rank) - first_rank + 1, batch_size,
+                                [&](uint64_t span) { return CountRowsBelow(make_cut(span), batch_size); });
+  return epoch_span_ == 0 ? LimitCutWithinRank(make_cut(0)) : make_cut(epoch_span_);
 }
 
 // All rows below `cut` have one rank, so their order is that of the partitions.
@@ -315,9 +311,12 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const OrderKey& cut = pipeline.cut;
   for (const Entry& entry : entries_) entry.input->ResumeReading();
-  if (!plan.consumes_input) return last_cut_.watermark;
+  if (!plan.consumes_input) return last_cut_.rank;
   last_cut_ = cut;
   for (TableScanState& table : tables_) table.last_cut = cut;
+  for (const StepSummary& summary : pipeline.steps) {
+    if (summary.step < cut.rank) tables_.front().is_idle = summary.IsIdle();
+  }
   const Duration now = scheduler_.GetTime();
   const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
   for (const Entry& entry : entries_) {
@@ -330,11 +329,11 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
         row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
       }
     }
-    if (input.table().is_bounded) continue;
+    if (!input.table().can_gain_records) continue;
     // Clocks are raised during a replay of overrides too, or its last step would never end.
     is_append_order_ ? input.RaiseClock(pipeline.clocks, now) : input.AdvanceWatermarkIfIdle(pipeline.idle_watermark);
   }
-  return cut.watermark;
+  return cut.rank;
 }
 
 void PipelineInput::AddPartitionStates(std::vector<PartitionState>& states) const {

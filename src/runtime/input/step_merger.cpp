@@ -61,11 +61,12 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   const Source& source = *graph.plan().connectors.sources.at(table_index);
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   tick_interval_ms_ = source.GetWatermarkOptions().tick_interval_ms;
-  Table& table = tables_[table_index] = {table_index, step.pipeline_index, source_index,
-                                         !source.IsBounded() && !source.HasDeterministicOutliers()};
+  Table& table =
+      tables_[table_index] = {table_index, step.pipeline_index, source_index, !source.HasDeterministicOutliers()};
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   next_step_number_ = std::max(next_step_number_, table.progress.next_step_number);
-  if (!replayed_overrides) return;
+  replays_overrides_ = replayed_overrides.has_value();
+  if (!replays_overrides_) return;
   for (const auto& [partition_id, overrides] : *replayed_overrides) {
     if (GetTableIndex(partition_id) != table_index) continue;
     std::ranges::copy_if(overrides, std::back_inserter(table.replayed_passes), [](const WatermarkOverride& entry) {
@@ -81,8 +82,8 @@ void StepMerger::AlignCuts(EpochReport& report) const {
     OrderKey& cut = report.pipelines[table.pipeline_index].max_cut;
     if (!table.replayed_passes.empty()) cut = std::min(cut, GetFirstKey(table.replayed_passes.front()));
     cut = std::max(cut, table.progress.cut);
-    least_key = std::min(least_key, {std::max(cut.watermark, table.progress.delayed_step), cut.watermark,
-                                     cut == MakeCutAfter(cut.watermark), table_index});
+    least_key = std::min(least_key, {std::max(cut.rank, table.progress.delayed_step), cut.rank,
+                                     cut == MakeCutAfter(cut.rank), table_index});
   }
   for (const auto& [table_index, table] : tables_) {
     PipelineReport& pipeline = report.pipelines[table.pipeline_index];
@@ -105,17 +106,21 @@ int64_t StepMerger::GetStepAfter(int64_t clock) const {
 
 int64_t StepMerger::ChooseDelayedStep(const Table& table, const EpochReport& report) const {
   const PipelineReport& own = report.pipelines[table.pipeline_index];
+  if (own.caught_up_age == Duration::min()) return kMinWatermark;  // All its records are buffered.
+  // As in Flink, an unreachable table holds its watermark but not the records of other tables.
+  const bool is_unreachable = own.is_unreachable && !table.progress.is_idle && !replays_overrides_;
+  const Duration age = is_unreachable ? Duration{} : own.caught_up_age;
   int64_t clock = TableClocks::kNoClock;
   for (const auto& [table_index, other] : tables_) {
     if (&other == &table) continue;
-    clock = std::max(clock, report.pipelines[other.pipeline_index].clocks.GetSettledClock(own.caught_up_age));
+    clock = std::max(clock, report.pipelines[other.pipeline_index].clocks.GetSettledClock(age));
   }
   // A table whose own steps are about to end is not passed, so that punctual records cause no override.
-  const bool is_drained = own.max_cut.watermark >= GetStepAfter(own.clocks.latest);
+  const bool is_drained = own.max_cut.rank >= GetStepAfter(own.clocks.latest);
   const bool is_lagging = own.clocks.settled.back() != TableClocks::kNoClock &&
-                          own.max_cut.watermark >= GetStepAfter(own.clocks.settled.back()) &&
+                          own.max_cut.rank >= GetStepAfter(own.clocks.settled.back()) &&
                           own.clocks.latest + kMaxClockLagMs < clock;
-  return is_drained || is_lagging ? GetStepAfter(clock) : kMinWatermark;
+  return is_unreachable || is_drained || is_lagging ? GetStepAfter(clock) : kMinWatermark;
 }
 
 void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epochs, std::vector<int64_t>& watermarks) {
@@ -134,7 +139,7 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
       MergeKey key{std::max(summary.step, table.progress.delayed_step), summary.step, false, table_index};
       events.emplace_back(key, &summary);
       key.is_end = true;
-      if (summary.step < pipeline.cut.watermark) events.emplace_back(key, &summary);
+      if (summary.step < pipeline.cut.rank) events.emplace_back(key, &summary);
     }
     std::inplace_merge(events.begin(), events.begin() + sorted_count, events.end());
   }
@@ -165,7 +170,7 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
     LabelSlices(table, pipeline.steps, step_numbers[table_index], epochs);
     TableProgress& progress = table.progress;
     LOCKSTEP_CHECK(pipeline.cut >= progress.cut, "the cut of table {} returns from step {} to {}", table_index,
-                   progress.cut.watermark, pipeline.cut.watermark);
+                   progress.cut.rank, pipeline.cut.rank);
     progress.cut = pipeline.cut;
     progress.delayed_step = std::max(progress.delayed_step, pipeline.delayed_step);
     for (auto& passes = table.replayed_passes; !passes.empty() && GetFirstKey(passes.front()) <= progress.cut;
@@ -205,7 +210,7 @@ void StepMerger::RecordPass(Table& table, int64_t step, std::map<int, TableEpoch
   epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kPassTable,
                                                   .partition_id = partition_id,
                                                   .position = progress.cut.position,
-                                                  .step = progress.cut.watermark,
+                                                  .step = progress.cut.rank,
                                                   .delayed_step = progress.delayed_step});
 }
 

@@ -60,6 +60,7 @@ class StepMerger {
   void UpdateOutputs(std::map<int, TableEpoch>& epochs);
 
   bool is_first_node_ = false;
+  bool replays_overrides_ = false;
   bool has_started_ = false;
   int64_t tick_interval_ms_ = 1;
   // Above every watermark, because a serial operator can hold rows from before a change to append order.

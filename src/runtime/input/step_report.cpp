@@ -13,15 +13,14 @@ std::vector<StepSummary> SummarizeSteps(std::span<const AppendOrderBuffer* const
   int64_t max_watermark = kMinWatermark;
   int active_count = 0;
   const auto apply_change = [&](size_t slot, const PartitionStep& change) {
-    // A partition at +infinity is neither active nor idle.
-    if (buffers[slot]->GetInitialStep().watermark == kMaxWatermark)
-      return active_watermarks.SetWatermark(slot, kMaxWatermark);
     PartitionStep& partition = partitions[slot];
-    const bool is_idle = change.is_idle.value_or(*partition.is_idle);
+    const int64_t watermark = std::max(partition.watermark, change.watermark);
+    // A partition at +infinity counts neither as active nor towards the greatest watermark.
+    const bool is_idle = watermark == kMaxWatermark || change.is_idle.value_or(*partition.is_idle);
     active_count += static_cast<int>(*partition.is_idle) - static_cast<int>(is_idle);
-    partition = {.watermark = std::max(partition.watermark, change.watermark), .is_idle = is_idle};
-    active_watermarks.SetWatermark(slot, is_idle ? kMaxWatermark : partition.watermark);
-    max_watermark = std::max(max_watermark, partition.watermark);
+    partition = {.watermark = watermark, .is_idle = is_idle};
+    active_watermarks.SetWatermark(slot, is_idle ? kMaxWatermark : watermark);
+    if (watermark != kMaxWatermark) max_watermark = std::max(max_watermark, watermark);
   };
   const auto summarize = [&](int64_t step, bool has_rows) {
     return StepSummary{step, active_watermarks.GetMinimum(), max_watermark, active_count != 0, has_rows};
@@ -39,7 +38,7 @@ std::vector<StepSummary> SummarizeSteps(std::span<const AppendOrderBuffer* const
     LOCKSTEP_CHECK(change.step >= first_step, "step {} is buffered after a cut at step {}", change.step, first_step);
     apply_change(change.partition_slot, change);
     if (change.step != steps.back().step) steps.emplace_back();
-    steps.back() = summarize(change.step, steps.back().has_rows || !change.is_idle.has_value());
+    steps.back() = summarize(change.step, steps.back().has_rows || change.has_rows);
   }
   steps.back().has_ended = has_ended;
   return steps;

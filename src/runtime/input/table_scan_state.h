@@ -20,6 +20,7 @@ struct TableScanState {
   OutlierRuleScope outlier_rule_scope = OutlierRuleScope::kNoQuery;
   WatermarkOptions watermark_options;  // Without the rules that do not apply to this scan.
   bool is_bounded = false;
+  bool can_gain_records = false;  // Also true of a bounded table whose end offsets may be unwritten.
   bool makes_timing_decisions = false;
   bool reports_watermark_changes = false;
   const OverridesByPartition* replayed_overrides = nullptr;
@@ -28,13 +29,12 @@ struct TableScanState {
   std::unique_ptr<TableDecoder> lookahead_decoder;
 
   // Only in append order.
-  OrderKey restored_cut = kFirstOrderKey;
   OrderKey last_cut = kFirstOrderKey;
+  bool is_idle = false;                              // At the end of the last step before `last_cut`.
   std::vector<WatermarkOverride> initial_overrides;  // Of new partitions, or of the change to this order.
   ClockHistory clock_history;
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
 
-  bool IsLive() const { return makes_timing_decisions && !is_bounded; }
   int64_t GetFirstStep(int64_t clock) const { return MakeStep(FloorDivide(clock, watermark_options.tick_interval_ms)); }
   int64_t GetStartTime(int64_t step) const { return GetTick(step) * watermark_options.tick_interval_ms; }
 

@@ -152,11 +152,11 @@ OrderKey WatermarkOrderBuffer::GetKey(const BufferedChunk& buffered, size_t row)
 size_t WatermarkOrderBuffer::FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const {
   size_t begin = buffered.consumed_end;
   size_t end = buffered.ordered_end;
-  if (buffered.watermark_after < cut.watermark) return end;
+  if (buffered.watermark_after < cut.rank) return end;
   const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
-    if (watermarks[middle] < cut.watermark || (watermarks[middle] == cut.watermark && GetKey(buffered, middle) < cut)) {
+    if (watermarks[middle] < cut.rank || (watermarks[middle] == cut.rank && GetKey(buffered, middle) < cut)) {
       begin = middle + 1;
     } else {
       end = middle;
@@ -197,7 +197,7 @@ void WatermarkOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
     epoch.overrides.push_back(watermark_override);
     if (watermark_override.kind == WatermarkOverride::Kind::kOutlier) {
       ++state_.outlier_count;
-    } else if (options_.reports_watermark_changes && watermark_override.watermark != key.watermark) {
+    } else if (options_.reports_watermark_changes && watermark_override.watermark != key.rank) {
       // An advance that raises nothing can have the key of the next row, whose change must stand.
       epoch.watermark_changes.push_back({key, partition_id_, watermark_override.watermark});
     }
@@ -230,12 +230,12 @@ int64_t WatermarkOrderBuffer::GetWatermarkAfter(const BufferedChunk& buffered, s
   if (overrides_.empty()) return watermark;
   const auto next =
       std::ranges::upper_bound(overrides_, GetKey(buffered, row), {}, &std::pair<OrderKey, WatermarkOverride>::first);
-  return next == overrides_.end() ? watermark : std::min(watermark, next->first.watermark);
+  return next == overrides_.end() ? watermark : std::min(watermark, next->first.rank);
 }
 
 PartitionState WatermarkOrderBuffer::GetState() const {
   PartitionState state = state_;
-  state.watermark = std::min(GetHead().watermark, watermark_);
+  state.watermark = std::min(GetHead().rank, watermark_);
   return state;
 }
 

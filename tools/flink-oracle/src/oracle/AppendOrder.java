@@ -41,7 +41,7 @@ final class AppendOrder {
     private final ReaderOutput<RowData> output;
     private final List<CanonicalSchedule.Event> events = new ArrayList<>();
     private final List<WatermarkOverride> passes;
-    /** Every step that ends, with its changes of idleness. */
+    /** Every step that ends, with the changes of its overrides. */
     private final TreeMap<Step, List<Runnable>> stepEnds = new TreeMap<>(Map.of(Step.BEFORE_FIRST, new ArrayList<>()));
 
     AppendOrder(PartitionedSource source, ReaderOutput<RowData> output) {
@@ -51,7 +51,7 @@ final class AppendOrder {
     }
 
     List<CanonicalSchedule.Event> listEvents(Collection<PartitionedReader.Partition> partitions) {
-        partitions.forEach(this::addIdlenessChanges);
+        partitions.forEach(this::addStepEndChanges);
         partitions.forEach(this::addRows);
         Step lastStep = events.isEmpty() ? Step.BEFORE_FIRST : stepEnds.lastKey();
         stepEnds.headMap(lastStep).forEach((step, changes) -> addEvent(step, STEP_END, 0, () -> {
@@ -62,20 +62,25 @@ final class AppendOrder {
         return events;
     }
 
-    private void addIdlenessChanges(PartitionedReader.Partition partition) {
+    private void addStepEndChanges(PartitionedReader.Partition partition) {
         for (WatermarkOverride entry : schedule.listOverrides(source.tableName(), partition.split().index())) {
             if (entry.kind().equals("idle") || entry.kind().equals("active")) {
                 stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>())
                         .add(() -> partition.state().isIdle = entry.kind().equals("idle"));
+            } else if (entry.kind().equals("end_partition")) {
+                List<Runnable> changes = stepEnds.computeIfAbsent(entry.getStep("step"), step -> new ArrayList<>());
+                if (partition.rows().isEmpty()) {
+                    changes.add(() -> output.releaseOutputForSplit(partition.split().splitId()));
+                }
             }
         }
     }
 
     private void addRows(PartitionedReader.Partition partition) {
-        if (partition.rows().isEmpty()) {
+        List<WatermarkOverride> overrides = schedule.listOverrides(source.tableName(), partition.split().index());
+        if (partition.rows().isEmpty() && overrides.stream().noneMatch(entry -> entry.kind().equals("end_partition"))) {
             output.releaseOutputForSplit(partition.split().splitId());
         }
-        List<WatermarkOverride> overrides = schedule.listOverrides(source.tableName(), partition.split().index());
         Settings settings = schedule.appendSettings;
         int column = source.timestampColumnIndex();
         WatermarkEvaluator evaluator = new WatermarkEvaluator(source.watermarks());
@@ -86,15 +91,18 @@ final class AppendOrder {
             RowData row = partition.rows().poll();
             long timestamp = column < 0 ? watermark
                     : row.isNullAt(column) || row.getLong(column) < 0 ? Long.MIN_VALUE : row.getLong(column);
+            long shiftMillis = 0;
             for (WatermarkOverride entry : overrides) {
                 if (entry.offset() <= offset && entry.kind().equals("raise_clock")) {
                     clock = Math.max(clock, entry.getStep("step").tick * settings.tickIntervalMillis);
                 } else if (entry.offset() <= offset && entry.kind().equals("ignore_timestamps")
                         && offset < entry.offset() + entry.fields().required("offset_count").asLong()) {
                     timestamp = Long.MIN_VALUE;
+                } else if (entry.offset() <= offset && entry.kind().equals("shift_timestamps")) {
+                    shiftMillis = entry.fields().required("shift_ms").asLong();
                 }
             }
-            clock = Math.max(clock, Math.min(timestamp, MAX_CLOCK));
+            clock = Math.max(clock, Math.min(timestamp, MAX_CLOCK - shiftMillis) + shiftMillis);
             long tick = Math.floorDiv(clock, settings.tickIntervalMillis);
             tickStartOffsets.putIfAbsent(tick, offset);
             long stepIndex = (offset - tickStartOffsets.get(tick)) / settings.stepOffsetCount;
