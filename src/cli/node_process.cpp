@@ -11,8 +11,9 @@
 #include "cli/progress_line.h"
 #include "cli/resident_memory.h"
 #include "cluster/node.h"
-#include "common/spill_file.h"
+#include "common/buffer_manager.h"
 #include "connectors/filesystem/decompressor_cache.h"
+#include "runtime/memory_budget.h"
 
 namespace lockstep {
 namespace {
@@ -118,8 +119,9 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
                            ? arguments.parallelism
                            : std::clamp(GetAvailableCpuCount() / local_node_count, 1, affordable_count);
   ConfigureAllocator(engine.memory_limit);
-  engine.spill_directory = arguments.spill_directory.empty() ? std::filesystem::temp_directory_path()
-                                                             : std::filesystem::absolute(arguments.spill_directory);
+  configuration.spill_directory = arguments.spill_directory.empty()
+                                      ? std::filesystem::temp_directory_path()
+                                      : std::filesystem::absolute(arguments.spill_directory);
   configuration.node.weight = arguments.weight > 0 ? arguments.weight : engine.parallelism;
 
   const std::shared_ptr<const ClusterToken> token = LoadClusterToken(arguments.token_path);
@@ -138,10 +140,12 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
-  StartResidentMemoryControl(configuration.node.engine.memory_limit, configuration.node.engine.spill_directory);
-  DecompressorCache::GetProcessCache().SetMaxByteSize(configuration.node.engine.memory_limit /
-                                                      kDecompressorShareDivisor);
-  SpillFile::SetSourceDirectory(configuration.node.engine.spill_directory);
+  const size_t memory_limit = configuration.node.engine.memory_limit;
+  SetProcessBufferManager(std::make_shared<BufferManager>(MemoryBudget(memory_limit).buffers,
+                                                          CreateFileSpillDevice(configuration.spill_directory)));
+  configuration.node.engine.buffer_manager = GetProcessBufferManager();
+  StartResidentMemoryControl(memory_limit, configuration.spill_directory);
+  DecompressorCache::GetProcessCache().SetMaxByteSize(memory_limit / kDecompressorShareDivisor);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();
   if (!failure) return;

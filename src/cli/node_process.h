@@ -16,6 +16,7 @@ struct NodeConfiguration {
   TcpTransportOptions transport;
   std::optional<ApiServerOptions> api;
   PlanProvider plan_provider;
+  std::filesystem::path spill_directory;
   // Otherwise SIGTERM makes the node leave, and SIGUSR1 stops the jobs.
   bool stops_jobs_on_signal = false;
   bool shows_progress = false;

@@ -1,104 +1,71 @@
 #include "common/spill_file.h"
 
-#include <unistd.h>
-#include <xxhash.h>
+#include <isa-l/crc.h>
 
+#include <algorithm>
 #include <bit>
-#include <cstdlib>
-#include <system_error>
+#include <utility>
 
 #include "common/error.h"
 
 namespace lockstep {
 namespace {
 
-// Lets a reader append padding without a copy.
-constexpr size_t kSpareCapacity = 64;
+// The unit of checksums, and so the least that a read transfers.
+constexpr size_t kBlockSize = 4096;
 
 // Few distinct capacities make freed space likely to fit. The unused part of an extent is a hole in the file.
-size_t GetCapacity(size_t size) { return std::bit_ceil(std::max<size_t>(size, 4096)); }
+size_t GetCapacity(size_t size) { return std::bit_ceil(std::max(size, kBlockSize)); }
 
-std::shared_ptr<SpillFile>& GetSourceFilePointer() {
-  static auto* const file = new std::shared_ptr(std::make_shared<SpillFile>(""));  // Used until the process exits.
-  return *file;
+uint32_t ComputeBlockChecksum(std::string_view bytes, size_t position) {
+  const std::string_view block = bytes.substr(position, kBlockSize);
+  return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(block.data()), block.size());
 }
 
 }  // namespace
 
-SpillFile& SpillFile::GetSourceFile() { return *GetSourceFilePointer(); }
-
-void SpillFile::SetSourceDirectory(std::filesystem::path directory) {
-  GetSourceFilePointer() = std::make_shared<SpillFile>(std::move(directory));
+// Delegation makes the destructor free the space if the write throws.
+SpillFile::Extent::Extent(SpillFile& file, std::string_view bytes) : Extent(file, bytes.size()) {
+  checksums_.resize((size_ + kBlockSize - 1) / kBlockSize);
+  for (size_t index = 0; index < checksums_.size(); ++index) {
+    checksums_[index] = ComputeBlockChecksum(bytes, index * kBlockSize);
+  }
+  file_.device_->Write(offset_, bytes);
 }
 
-FileDescriptor CreateUnnamedFile(const std::filesystem::path& directory) {
-  const std::filesystem::path parent = directory.empty() ? std::filesystem::temp_directory_path() : directory;
-  std::error_code ignored_error;  // mkstemp reports the cause.
-  std::filesystem::create_directories(parent, ignored_error);
-  std::string path = parent / "lockstep-spill-XXXXXX";
-  FileDescriptor file(mkstemp(path.data()));
-  if (!file.is_open()) ThrowSpillFileError("create", parent);
-  unlink(path.c_str());
-  return file;
-}
+SpillFile::Extent::~Extent() { file_.FreeSpace(offset_, size_); }
 
-void ThrowSpillFileError(std::string_view operation, const std::filesystem::path& directory) {
-  const std::string cause = std::generic_category().message(errno);
-  throw JobError("cannot {} the spill file in {}: {}", operation, directory.string(), cause);
-}
-
-SpillFile::Extent::Extent(std::shared_ptr<SpillFile> file, uint64_t offset, std::string_view bytes)
-    : file_(std::move(file)),
-      offset_(offset),
-      size_(bytes.size()),
-      checksum_(XXH3_64bits(bytes.data(), bytes.size())) {}
-
-SpillFile::Extent::~Extent() {
-  const std::lock_guard lock(file_->mutex_);
-  file_->free_offsets_[GetCapacity(size_)].push_back(offset_);
-}
-
-void SpillFile::Extent::ReadPart(size_t position, std::span<char> output) const {
+void SpillFile::Extent::Read(size_t position, std::span<char> output) const {
   LOCKSTEP_CHECK(position + output.size() <= size_, "{} bytes at {} of {}", output.size(), position, size_);
-  for (size_t done = 0; done < output.size();) {
-    const ssize_t count = pread(file_->descriptor_.get(), &output[done], output.size() - done,
-                                static_cast<off_t>(offset_ + position + done));
-    if (count <= 0) ThrowSpillFileError("read", file_->directory_);
-    done += count;
+  const size_t begin = position / kBlockSize * kBlockSize;
+  const size_t end = std::min(size_, (position + output.size() + kBlockSize - 1) / kBlockSize * kBlockSize);
+  if (end - begin == output.size()) return ReadBlocks(begin, output);
+  const auto blocks = std::make_unique_for_overwrite<char[]>(end - begin);
+  ReadBlocks(begin, {blocks.get(), end - begin});
+  std::copy_n(&blocks[position - begin], output.size(), output.begin());
+}
+
+void SpillFile::Extent::ReadBlocks(size_t position, std::span<char> output) const {
+  file_.device_->Read(offset_ + position, output);
+  for (size_t start = 0; start < output.size(); start += kBlockSize) {
+    if (ComputeBlockChecksum({output.data(), output.size()}, start) != checksums_[(position + start) / kBlockSize]) {
+      throw TransientError("the spill file is corrupt at offset {}", offset_ + position + start);
+    }
   }
 }
 
-std::string SpillFile::Extent::Read() const {
-  std::string bytes;
-  bytes.reserve(size_ + kSpareCapacity);
-  bytes.resize(size_);
-  ReadPart(0, bytes);
-  if (XXH3_64bits(bytes.data(), size_) != checksum_) {
-    throw TransientError("the spill file in {} is corrupt at offset {}", file_->directory_.string(), offset_);
-  }
-  return bytes;
-}
-
-std::shared_ptr<const SpillFile::Extent> SpillFile::Write(std::string_view bytes) {
-  const uint64_t offset = Allocate(bytes.size());
-  auto extent = std::make_shared<const Extent>(shared_from_this(), offset, bytes);
-  for (size_t done = 0; done < bytes.size();) {
-    const ssize_t count =
-        pwrite(descriptor_.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
-    if (count <= 0) ThrowSpillFileError("write", directory_);
-    done += count;
-  }
-  return extent;
-}
-
-uint64_t SpillFile::Allocate(size_t size) {
-  const std::lock_guard lock(mutex_);
-  if (!descriptor_.is_open()) descriptor_ = CreateUnnamedFile(directory_);
+uint64_t SpillFile::AllocateSpace(size_t size) {
+  const MutexLock lock(mutex_);
   std::vector<uint64_t>& offsets = free_offsets_[GetCapacity(size)];
   if (offsets.empty()) return std::exchange(file_size_, file_size_ + GetCapacity(size));
   const uint64_t offset = offsets.back();
   offsets.pop_back();
   return offset;
+}
+
+void SpillFile::FreeSpace(uint64_t offset, size_t size) {
+  const MutexLock lock(mutex_);
+  free_offsets_[GetCapacity(size)].push_back(offset);
 }
 
 }  // namespace lockstep

@@ -1,67 +1,53 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <span>
-#include <string>
 #include <vector>
 
-#include "common/file_descriptor.h"
+#include "common/mutex.h"
+#include "common/spill_device.h"
 
 namespace lockstep {
 
-// Returns a new file that vanishes with the process. An empty `directory` is the temporary one. Throws JobError.
-FileDescriptor CreateUnnamedFile(const std::filesystem::path& directory);
-
-// Throws a JobError with the cause in errno.
-[[noreturn]] void ThrowSpillFileError(std::string_view operation, const std::filesystem::path& directory);
-
-// A node's scratch space: one file without a name, which is created on first use and vanishes with the process.
-// Thread-safe. Failures throw JobError.
-class SpillFile : public std::enable_shared_from_this<SpillFile> {
+// Divides a SpillDevice into checksummed extents. Thread-safe. Failures throw as the device does, and a wrong checksum
+// throws TransientError.
+class SpillFile {
  public:
-  // Bytes in the file. Destroying it makes its space reusable.
+  // Immutable bytes in the file, which must outlive them. Destroying the extent makes its space reusable.
   class Extent {
    public:
-    Extent(std::shared_ptr<SpillFile> file, uint64_t offset, std::string_view bytes);
+    Extent(SpillFile& file, std::string_view bytes);
     Extent(const Extent&) = delete;
     Extent& operator=(const Extent&) = delete;
     ~Extent();
 
-    size_t size() const { return size_; }
-    std::string Read() const;
-
-    // Fills `output` from `position` within the extent, without verifying the checksum.
-    void ReadPart(size_t position, std::span<char> output) const;
+    // Fills `output` from `position` within the extent.
+    void Read(size_t position, std::span<char> output) const;
 
    private:
-    std::shared_ptr<SpillFile> file_;
-    uint64_t offset_;
-    size_t size_;
-    uint64_t checksum_;
+    Extent(SpillFile& file, size_t size) : file_(file), offset_(file.AllocateSpace(size)), size_(size) {}
+
+    // The range starts at a checksum block, and ends with one or with the extent.
+    void ReadBlocks(size_t position, std::span<char> output) const;
+
+    SpillFile& file_;
+    const uint64_t offset_;
+    const size_t size_;
+    std::vector<uint32_t> checksums_;
   };
 
-  // The file that sources share. It is in the temporary directory unless SetSourceDirectory precedes its first use.
-  static SpillFile& GetSourceFile();
-  static void SetSourceDirectory(std::filesystem::path directory);
-
-  explicit SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {}
-  SpillFile(const SpillFile&) = delete;
-  SpillFile& operator=(const SpillFile&) = delete;
-
-  std::shared_ptr<const Extent> Write(std::string_view bytes);
+  explicit SpillFile(std::unique_ptr<SpillDevice> device) : device_(std::move(device)) {}
 
  private:
-  uint64_t Allocate(size_t size);
+  uint64_t AllocateSpace(size_t size);
+  void FreeSpace(uint64_t offset, size_t size);
 
-  const std::filesystem::path directory_;
-  std::mutex mutex_;
-  FileDescriptor descriptor_;
-  uint64_t file_size_ = 0;
-  std::map<size_t, std::vector<uint64_t>> free_offsets_;  // By capacity.
+  const std::unique_ptr<SpillDevice> device_;
+  Mutex mutex_;
+  uint64_t file_size_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::map<size_t, std::vector<uint64_t>> free_offsets_ ABSL_GUARDED_BY(mutex_);  // By capacity.
 };
 
 }  // namespace lockstep

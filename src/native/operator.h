@@ -31,10 +31,12 @@ class OperatorOutput {
 struct OperatorMetrics {
   uint64_t open_group_count = 0;
   uint64_t state_bytes = 0;  // Allocated, including unused capacity.
+  uint64_t page_bytes = 0;   // The part of `state_bytes` that is in pages of the BufferManager, resident or not.
 
   OperatorMetrics& operator+=(const OperatorMetrics& other) {
     open_group_count += other.open_group_count;
     state_bytes += other.state_bytes;
+    page_bytes += other.page_bytes;
     return *this;
   }
 };

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/buffer_manager.h"
 #include "connectors/connector.h"
 #include "native/operator.h"
 #include "physical/signature_scheme.h"
@@ -79,6 +80,7 @@ struct OperatorInput {
 
 struct OperatorContext {
   std::vector<int> partition_counts;  // By table index.
+  std::shared_ptr<PageAllocator> pages = GetProcessPageAllocator();
 };
 
 struct OperatorStep {
@@ -91,6 +93,8 @@ struct OperatorStep {
   double cost = 1;
   // For kSingle: the state is a few records whatever the input, so it is cheaper to move than the rows are.
   bool has_small_state = false;
+  // The operator keeps the bulk of its state in OperatorContext::pages, so the runtime never spills it by key group.
+  bool spills_itself = false;
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <exception>
-#include <filesystem>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "common/buffer_manager.h"
 #include "common/environment.h"
 #include "physical/physical_plan.h"
 #include "runtime/engine_metrics.h"
@@ -31,11 +31,11 @@ struct EngineOptions {
   int parallelism = 1;    // The most compute tasks that run at once.
   size_t batch_size = 0;  // The most rows of one table that a node adds to an epoch; 0 for the default.
   size_t memory_limit = size_t{1} << 30;
-  Duration checkpoint_interval = std::chrono::seconds(1);  // It guides how often live input is cut.
-  std::filesystem::path spill_directory;
-  uint64_t first_checkpoint_id = 1;  // The following ones count up from it.
-  bool is_input_paused = false;      // See Engine::SetInputPaused.
-  int grid_min_node_count = 17;      // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
+  Duration checkpoint_interval = std::chrono::seconds(1);                     // It guides how often live input is cut.
+  std::shared_ptr<BufferManager> buffer_manager = GetProcessBufferManager();  // The jobs of a node share it.
+  uint64_t first_checkpoint_id = 1;                                           // The following ones count up from it.
+  bool is_input_paused = false;                                               // See Engine::SetInputPaused.
+  int grid_min_node_count = 17;  // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
 };
 
 // Output that belongs to a checkpoint. It may be published once that checkpoint is saved.

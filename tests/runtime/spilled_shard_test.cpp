@@ -45,7 +45,8 @@ class SpilledShardTest : public testing::Test, private OperatorOutput {
   }
 
   const OperatorStep step_ = CreateTumbleStep();
-  const std::shared_ptr<StateMemory> memory_ = std::make_shared<StateMemory>(MemoryBudget(256 << 10), 1, 1, "");
+  const std::shared_ptr<StateMemory> memory_ =
+      std::make_shared<StateMemory>(MemoryBudget(256 << 10), 1, 1, GetProcessBufferManager());
   Shard shard_{step_, {}, {0, kKeyGroupCount}, memory_};
   Duration now_{};
   size_t result_count_ = 0;
@@ -59,13 +60,13 @@ class SpilledShardTest : public testing::Test, private OperatorOutput {
 
 TEST_F(SpilledShardTest, StateStaysOnDiskAndPassesTheWatermarkUntilItIsDue) {
   RunEpoch(0, 5000, kKeyCount);
-  const uint64_t written_bytes = memory_->written_bytes;
+  const uint64_t written_bytes = memory_->pages->written_bytes();
   ASSERT_GT(written_bytes, 0);
   for (const int64_t watermark : {1, 3000, 5998}) {
     RunEpoch(watermark);
     EXPECT_EQ(shard_.GetOutputWatermark(), watermark);
   }
-  EXPECT_EQ(memory_->written_bytes, written_bytes);
+  EXPECT_EQ(memory_->pages->written_bytes(), written_bytes);
   EXPECT_EQ(memory_->resident_bytes, 0);
   RunEpoch(5999);
   EXPECT_EQ(result_count_, kKeyCount);

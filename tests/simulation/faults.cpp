@@ -106,6 +106,12 @@ Task SlowDownStore(SimulatedCluster& cluster, int /*machine_index*/) {
   return [&cluster] { cluster.store_service().ChangeSlowdownCount(-1); };
 }
 
+template <int SpillFaults::* ActiveCount>
+Task BeginSpillFault(SimulatedCluster& cluster, int /*machine_index*/) {
+  ++(cluster.spill_faults().*ActiveCount);
+  return [&cluster] { --(cluster.spill_faults().*ActiveCount); };
+}
+
 Task ShiftClock(SimulatedCluster& cluster, int machine_index) {
   constexpr int64_t kMaxShiftMs = 24 * 60 * 60 * 1000;
   const auto shift_ms = static_cast<int64_t>(cluster.scheduler().DrawInteger(0, 2 * kMaxShiftMs)) - kMaxShiftMs;
@@ -157,6 +163,8 @@ const std::vector<FaultKind>& GetFaultKinds() {
       {"slow-store", SlowDownStore},
       {"cut-off-from-broker", CutOffFromBroker},
       {"broker-outage", StopBroker},
+      {"spill-errors", BeginSpillFault<&SpillFaults::io_error_count>},
+      {"spill-corruption", BeginSpillFault<&SpillFaults::corruption_count>},
   };
   return kinds;
 }

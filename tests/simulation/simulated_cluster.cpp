@@ -1,6 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
 #include "checkpoint/cluster_log.h"
+#include "runtime/memory_budget.h"
 
 namespace lockstep {
 namespace {
@@ -40,12 +41,13 @@ int SimulatedCluster::AddMachine() {
 
 NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   NodeOptions options{.api_url = std::to_string(machine_index)};
-  options.engine.spill_directory = std::filesystem::temp_directory_path();
   if (is_ordinary_) return options;
   options.weight = scheduler_.DrawChoice<double>({1, 1, 2, 0.1});
   options.engine.parallelism = scheduler_.DrawChoice<int>({1, 1, 2, 3, 8});
   options.engine.memory_limit =
       scheduler_.DrawChoice<size_t>({size_t{1} << 30, size_t{1} << 30, 1 << 20, 16 << 10, 1 << 10});
+  options.engine.buffer_manager = std::make_shared<BufferManager>(
+      MemoryBudget(options.engine.memory_limit).buffers, CreateSimulatedSpillDevice(scheduler_, spill_faults_));
   options.engine.grid_min_node_count = grid_min_node_count_;
   if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;
   if (scheduler_.DrawChance(0.3)) options.max_part_object_bytes = scheduler_.DrawInteger(256, 8192);

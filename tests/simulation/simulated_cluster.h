@@ -6,6 +6,7 @@
 
 #include "cluster/node.h"
 #include "simulation/simulated_network.h"
+#include "simulation/simulated_spill_device.h"
 #include "simulation/simulated_storage.h"
 
 namespace lockstep {
@@ -19,6 +20,7 @@ class SimulatedCluster {
 
   Scheduler& scheduler() { return scheduler_; }
   SimulatedNetwork& network() { return network_; }
+  SpillFaults& spill_faults() { return spill_faults_; }
   SimulatedStorage& storage() { return *storage_; }
   RemoteService& store_service() { return store_service_; }
   RemoteService& sink_service() { return sink_service_; }
@@ -58,6 +60,7 @@ class SimulatedCluster {
   std::shared_ptr<ObjectStore> observed_store_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   SimulatedNetwork network_;
+  SpillFaults spill_faults_;
   std::vector<Machine> machines_;
 };
 

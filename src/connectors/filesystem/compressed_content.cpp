@@ -4,8 +4,8 @@
 #include <array>
 #include <list>
 
+#include "common/buffer_manager.h"
 #include "common/error.h"
-#include "common/spill_file.h"
 
 namespace lockstep {
 namespace {
@@ -45,7 +45,7 @@ class CompressedContent final : public FileContent {
   struct SpilledBlock {
     uint64_t position = 0;
     size_t size = 0;
-    std::shared_ptr<const SpillFile::Extent> extent;
+    PagePtr page;
   };
 
   // One use of a decompressor. Input that it has not consumed by the end is read again by the next one.
@@ -86,7 +86,7 @@ class CompressedContent final : public FileContent {
         spilled_blocks_.pop_front();
         continue;
       }
-      AppendDecompressed(Codec::kSnappy, block.extent->Read(), kBlockSize, bytes);
+      AppendDecompressed(Codec::kSnappy, block.page->Read(), kBlockSize, bytes);
       size += bytes.copy(&output[size], output.size() - size, position + size - block.position);
     }
     return size;
@@ -101,7 +101,7 @@ class CompressedContent final : public FileContent {
         return;  // The read that reaches the fault reports it, with its offset.
       }
       spilled_blocks_.push_back(
-          {position, bytes.size(), SpillFile::GetSourceFile().Write(Compress(Codec::kSnappy, bytes))});
+          {position, bytes.size(), GetProcessPageAllocator()->CreateSpilledPage(Compress(Codec::kSnappy, bytes))});
     }
   }
 

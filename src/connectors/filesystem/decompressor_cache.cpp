@@ -17,8 +17,8 @@ void DecompressorCache::SetMaxByteSize(size_t max_byte_size) {
 void DecompressorCache::Put(const void* owner, std::unique_ptr<StreamDecompressor> decompressor) {
   const std::lock_guard lock(mutex_);
   LOCKSTEP_CHECK(!entries_by_owner_.contains(owner), "owner {} has two decompressors", owner);
-  byte_size_ += decompressor->GetByteSize();
-  while (byte_size_ > max_byte_size_ && !entries_.empty()) RemoveEntry(entries_.begin());
+  reservation_.Resize(reservation_.size() + decompressor->GetByteSize());
+  while (reservation_.size() > max_byte_size_ && !entries_.empty()) RemoveEntry(entries_.begin());
   entries_by_owner_[owner] = entries_.insert(entries_.end(), {owner, std::move(decompressor)});
 }
 
@@ -30,7 +30,7 @@ std::unique_ptr<StreamDecompressor> DecompressorCache::Take(const void* owner) {
 
 std::unique_ptr<StreamDecompressor> DecompressorCache::RemoveEntry(std::list<Entry>::iterator entry) {
   std::unique_ptr<StreamDecompressor> decompressor = std::move(entry->decompressor);
-  byte_size_ -= decompressor->GetByteSize();
+  reservation_.Resize(reservation_.size() - decompressor->GetByteSize());
   entries_by_owner_.erase(entry->owner);
   entries_.erase(entry);
   return decompressor;

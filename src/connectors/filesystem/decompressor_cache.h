@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "common/buffer_manager.h"
 #include "formats/compression.h"
 
 namespace lockstep {
@@ -35,7 +36,7 @@ class DecompressorCache {
 
   std::mutex mutex_;  // Guards all other members.
   size_t max_byte_size_ = size_t{1} << 30;
-  size_t byte_size_ = 0;
+  MemoryReservation reservation_{GetProcessBufferManager(), MemoryUse::kInput};
   std::list<Entry> entries_;  // The newest is last.
   absl::flat_hash_map<const void*, std::list<Entry>::iterator> entries_by_owner_;
 };

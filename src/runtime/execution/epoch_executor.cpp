@@ -21,7 +21,7 @@ EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topolog
       scheduler_(scheduler),
       host_(host),
       memory_(std::make_shared<StateMemory>(MemoryBudget(options.memory_limit), options.parallelism,
-                                            graph.shard_count(), options.spill_directory)),
+                                            graph.shard_count(), options.buffer_manager)),
       sizes_(options.batch_size),
       encoders_(options.parallelism),
       next_checkpoint_id_(options.first_checkpoint_id) {
@@ -329,7 +329,7 @@ void EpochExecutor::FinishEpoch(Epoch& epoch) {
 EngineMetrics EpochExecutor::GetMetrics() const {
   EngineMetrics metrics = metrics_;
   metrics.epoch_count = finished_epoch_count_;
-  metrics.spilled_bytes = memory_->written_bytes;
+  metrics.spilled_bytes = memory_->pages->written_bytes();
   for (const ShardSlot& slot : shards_) {
     std::vector<int> query_indexes;
     for (const std::vector<int>& output : graph_.GetStep<OperatorStep>(slot.runner.operator_index()).query_indexes) {

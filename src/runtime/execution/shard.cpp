@@ -16,6 +16,7 @@ FragmentContext MakeContext(const OperatorStep& step, OperatorContext operator_c
                             std::shared_ptr<StateMemory> memory) {
   std::vector<int> key_columns(step.distribution == Distribution::kHash ? step.inputs.front().key_columns.size() : 0);
   std::iota(key_columns.begin(), key_columns.end(), 0);
+  operator_context.pages = memory->pages;
   return {step, std::move(operator_context), std::move(key_columns), std::move(memory)};
 }
 
@@ -48,6 +49,7 @@ void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration
     begin = end;
     SetWatermark(state->watermark);
     UpdateMetrics();
+    if (context_.step.spills_itself) continue;
     if (context_.step.distribution == Distribution::kHash ? context_.memory->IsOverBudget() : NeedsMemoryReleased()) {
       SpillFragment(fragments_.size() - 1, now);
     }
@@ -75,7 +77,7 @@ bool Shard::HasDueWork(Duration now) const {
 // to half of the budget, because a flush sends every group to each of their spilled consumers.
 bool Shard::NeedsMemoryReleased() const {
   const StateMemory& memory = *context_.memory;
-  if (resident_bytes_ <= released_resident_bytes_) return false;
+  if (context_.step.spills_itself || resident_bytes_ <= released_resident_bytes_) return false;
   const size_t total_bytes_if_average = resident_bytes_ * memory.shard_count;
   if (context_.step.distribution != Distribution::kLocal) {
     return memory.IsOverBudget() && total_bytes_if_average + memory.combiner_bytes >= memory.resident_bytes;

@@ -71,7 +71,7 @@ std::string SerializeState(const StateBlock& block) {
 std::function<std::string()> DeferSerialization(StateBlock block, const std::shared_ptr<StateMemory>& memory) {
   const size_t byte_size = block.rows.ComputeByteSize() + block.header.size();
   if (memory->snapshot_bytes + byte_size > memory->budget.snapshots) {
-    return [extent = memory->spill_file->Write(SerializeState(block))] { return extent->Read(); };
+    return [page = memory->snapshot_pages->CreateSpilledPage(SerializeState(block))] { return page->Read(); };
   }
   memory->snapshot_bytes += byte_size;
   std::shared_ptr<StateBlock> pending(new StateBlock(std::move(block)), [memory, byte_size](StateBlock* stored) {
@@ -92,7 +92,9 @@ OperatorMetrics Fragment::GetMetrics() const { return operator_ ? operator_->Get
 
 // A paged fragment that has several keys is charged, so that it is divided until the hot key is alone.
 size_t Fragment::GetChargedBytes() const {
-  return !operator_ || (IsPaged() && GetSplitCount() == 1) ? 0 : operator_->GetMetrics().state_bytes;
+  if (!operator_ || (IsPaged() && GetSplitCount() == 1)) return 0;
+  const OperatorMetrics metrics = operator_->GetMetrics();
+  return metrics.state_bytes - metrics.page_bytes;
 }
 
 size_t Fragment::GetSplitCount() const {
@@ -156,7 +158,8 @@ void Fragment::AppendToLog(int input_index, Batch rows) {
 }
 
 void Fragment::FlushLog() {
-  if (!log_buffer_.empty()) log_blocks_.push_back({context_->memory->SpillBytes(std::exchange(log_buffer_, {}))});
+  if (!log_buffer_.empty())
+    log_blocks_.push_back({context_->memory->pages->CreateSpilledPage(std::exchange(log_buffer_, {}))});
 }
 
 // The inputs of one epoch are replayed together, because a reference operator merges them by watermark. They were
@@ -171,7 +174,7 @@ void Fragment::ReplayLog(OperatorOutput& output) {
     if (input_index <= std::exchange(last_input_index, input_index)) process_inputs();
     inputs[input_index] = std::move(block.rows);
   };
-  for (const SpilledBlock& block : std::exchange(log_blocks_, {})) ReadEntries(block.extent->Read(), replay);
+  for (const SpilledBlock& block : std::exchange(log_blocks_, {})) ReadEntries(block.page->Read(), replay);
   ReadEntries(std::exchange(log_buffer_, {}), replay);
   process_inputs();
   log_size_ = 0;
@@ -214,7 +217,7 @@ void Fragment::Load() {
   if (context_->step.distribution == Distribution::kSingle || spilled_metrics_.state_bytes > memory.max_unpaged_bytes) {
     paged_load_bytes_ = spilled_metrics_.state_bytes;
   }
-  for (const SpilledBlock& block : std::exchange(state_blocks_, {})) RestoreBlock(block.extent->Read(), key_groups_);
+  for (const SpilledBlock& block : std::exchange(state_blocks_, {})) RestoreBlock(block.page->Read(), key_groups_);
   if (IsPaged()) paged_load_bytes_ = operator_->GetMetrics().state_bytes;
   memory.spilled_bytes -= spilled_metrics_.state_bytes;
 }
@@ -243,7 +246,7 @@ std::vector<Fragment> Fragment::Spill(int64_t watermark, Duration now) && {
     std::vector<Batch> rows = SplitByKeyGroup(block.rows, context_->state_key_columns, ranges);
     for (size_t index = 0; index < parts.size(); ++index) {
       const std::string bytes = SerializeState({block.header, std::move(rows[index])});
-      parts[index].state_blocks_.push_back({memory.SpillBytes(bytes)});
+      parts[index].state_blocks_.push_back({memory.pages->CreateSpilledPage(bytes)});
       part_sizes[index] += bytes.size();
     }
   };
@@ -285,7 +288,7 @@ ShardState<SnapshotBlock> Fragment::Snapshot(int64_t watermark, bool rewrites_al
     };
     // A deferred block keeps state alive that no budget covers any more.
     const auto add_deferred = [&](uint64_t block_id, const std::function<StateBlock()>& create_block) {
-      if (memory.written_bytes != 0 || memory.resident_bytes > memory.budget.state / 2)
+      if (memory.pages->written_bytes() != 0 || memory.resident_bytes > memory.budget.state / 2)
         return add(block_id, create_block());
       state.blocks.push_back({stored_ids_[block_id] = memory.next_block_id++, [create = create_block]() mutable {
                                 return SerializeState(std::exchange(create, nullptr)());
@@ -307,7 +310,7 @@ void Fragment::AddSpilledBlocks(std::vector<SpilledBlock>& blocks, bool rewrites
       snapshot.push_back({block.stored_id});
     } else {
       block.stored_id = context_->memory->next_block_id++;
-      snapshot.push_back({block.stored_id, [extent = block.extent] { return extent->Read(); }});
+      snapshot.push_back({block.stored_id, [page = block.page] { return page->Read(); }});
     }
   }
 }

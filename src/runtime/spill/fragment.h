@@ -64,7 +64,7 @@ class Fragment {
 
  private:
   struct SpilledBlock {
-    std::shared_ptr<const SpillFile::Extent> extent;
+    PagePtr page;
     uint64_t stored_id = 0;  // In the last snapshot, or 0.
   };
 

@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <tuple>
 
-#include "common/spill_file.h"
+#include "common/error.h"
 
 namespace lockstep {
 namespace {
@@ -16,6 +16,22 @@ namespace {
 constexpr size_t kMinGrowthBlockCount = 128;
 // A freed run of this many blocks is discarded, so that the kernel neither writes it nor reads it again.
 constexpr size_t kMinDiscardedBlockCount = 64;
+
+[[noreturn]] void ThrowSpillFileError(std::string_view operation, const std::filesystem::path& directory) {
+  const std::string cause = std::generic_category().message(errno);
+  throw JobError("cannot {} the spill file in {}: {}", operation, directory.string(), cause);
+}
+
+FileDescriptor CreateUnnamedFile(const std::filesystem::path& directory) {
+  const std::filesystem::path parent = directory.empty() ? std::filesystem::temp_directory_path() : directory;
+  std::error_code ignored_error;  // mkstemp reports the cause.
+  std::filesystem::create_directories(parent, ignored_error);
+  std::string path = parent / "lockstep-spill-XXXXXX";
+  FileDescriptor file(mkstemp(path.data()));
+  if (!file.is_open()) ThrowSpillFileError("create", parent);
+  unlink(path.c_str());
+  return file;
+}
 
 size_t RoundUp(size_t size, size_t step) { return (size + step - 1) / step * step; }
 

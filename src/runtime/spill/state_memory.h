@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "common/spill_file.h"
+#include "common/buffer_manager.h"
 #include "runtime/memory_budget.h"
 
 namespace lockstep {
@@ -13,11 +13,13 @@ struct StateMemory {
   // More fragments at once would each be so small that their log entries have only a few rows.
   static constexpr size_t kMinLoadBytes = size_t{8} << 20;
 
-  StateMemory(const MemoryBudget& budget, int parallelism, int shard_count, std::filesystem::path spill_directory)
+  StateMemory(const MemoryBudget& budget, int parallelism, int shard_count,
+              const std::shared_ptr<BufferManager>& buffer_manager)
       : budget(budget),
         parallelism(parallelism),
         shard_count(shard_count),
-        spill_file(std::make_shared<SpillFile>(std::move(spill_directory))) {
+        pages(std::make_shared<PageAllocator>(buffer_manager)),
+        snapshot_pages(std::make_shared<PageAllocator>(buffer_manager)) {
     SetLimit(budget.limit);
   }
 
@@ -31,25 +33,19 @@ struct StateMemory {
 
   bool IsOverBudget() const { return resident_bytes > budget.state; }
 
-  // For state and logs. A snapshot that only passes through the file is not counted as spilled.
-  std::shared_ptr<const SpillFile::Extent> SpillBytes(std::string_view bytes) {
-    written_bytes += bytes.size();
-    return spill_file->Write(bytes);
-  }
-
   MemoryBudget budget;
   const int parallelism;
   std::atomic<int> max_loaded_count;
   std::atomic<size_t> fragment_bytes;     // Spilled state is divided into fragments of about this size.
   std::atomic<size_t> max_unpaged_bytes;  // A larger fragment is loaded into the paged heap.
   const int shard_count;
-  const std::shared_ptr<SpillFile> spill_file;
+  const std::shared_ptr<PageAllocator> pages;
+  const std::shared_ptr<PageAllocator> snapshot_pages;  // These do not count as spilled state.
 
   std::atomic<size_t> resident_bytes = 0;
   std::atomic<size_t> combiner_bytes = 0;  // Part of `resident_bytes`.
   std::atomic<size_t> spilled_bytes = 0;   // As it was when resident.
   std::atomic<int> loaded_count = 0;       // Fragments that were loaded and still have due work.
-  std::atomic<uint64_t> written_bytes = 0;
   std::atomic<size_t> snapshot_bytes = 0;
   std::atomic<uint64_t> next_block_id = 1;
 };

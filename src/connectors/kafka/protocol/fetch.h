@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/spill_file.h"
+#include "common/buffer_manager.h"
 #include "connectors/kafka/protocol/api.h"
 #include "connectors/kafka/protocol/buffer_pool.h"
 #include "connectors/kafka/protocol/wire.h"
@@ -42,14 +42,14 @@ struct FetchedPartition {
   PooledBuffer buffer;       // Each partition has its own, so that a paused one retains no other's bytes.
   std::string_view batches;  // In `buffer`. The last may be incomplete.
   // If set, the batches are instead the last `spilled_size` bytes of this.
-  std::shared_ptr<const SpillFile::Extent> extent;
+  PagePtr page;
   size_t spilled_size = 0;
   bool is_split_batch = false;  // The batches are parts of one batch of another fetch.
 
   size_t GetBatchByteCount() const { return batches.size() + spilled_size; }
 
   void SpillBatches() {
-    extent = SpillFile::GetSourceFile().Write(batches);
+    page = GetProcessPageAllocator()->CreateSpilledPage(batches);
     spilled_size = std::exchange(batches, {}).size();
     buffer = {};
   }

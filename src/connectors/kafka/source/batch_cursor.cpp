@@ -92,20 +92,20 @@ void BatchCursor::SkipCorruptBatch(const RecordBatch& batch, const JobError& err
 
 RecordBatch BatchCursor::LoadBatch() {
   FetchedPartition& fetched = fetches_.front();
-  if (!fetched.extent) return RecordBatch::Parse(fetched.batches).value();
-  const size_t position = fetched.extent->size() - fetched.spilled_size;
+  if (!fetched.page) return RecordBatch::Parse(fetched.batches).value();
+  const size_t position = fetched.page->size() - fetched.spilled_size;
   std::array<char, RecordBatch::kHeaderSize> header;
-  fetched.extent->ReadPart(position, header);
+  fetched.page->ReadPart(position, header);
   const size_t size = RecordBatch::ReadSize({header.data(), header.size()});
   fetched.buffer = pool_->Allocate(size);
-  fetched.extent->ReadPart(position, {fetched.buffer.data.get(), size});
+  fetched.page->ReadPart(position, {fetched.buffer.data.get(), size});
   return RecordBatch::Parse({fetched.buffer.data.get(), size}).value();
 }
 
 void BatchCursor::RemoveBatch(size_t size) {
   FetchedPartition& fetched = fetches_.front();
   buffered_byte_count_ -= size;
-  if (fetched.extent) {
+  if (fetched.page) {
     fetched.spilled_size -= size;
     fetched.buffer = {};
   } else {

@@ -1,0 +1,160 @@
+#include "common/buffer_manager.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/error.h"
+
+namespace lockstep {
+namespace {
+
+// Neither pages nor tables can displace the other below this part of the capacity.
+constexpr size_t kMinShareDivisor = 4;
+
+size_t ComputeRemainingShare(size_t capacity, size_t used_bytes) {
+  return std::max(capacity - std::min(capacity, used_bytes), capacity / kMinShareDivisor);
+}
+
+std::shared_ptr<PageAllocator>& GetProcessAllocatorVariable() {
+  // Threads use it until the process exits.
+  static auto* const allocator = new std::shared_ptr(std::make_shared<PageAllocator>(
+      std::make_shared<BufferManager>(std::numeric_limits<size_t>::max(), CreateFileSpillDevice(""))));
+  return *allocator;
+}
+
+}  // namespace
+
+Page::Page(std::shared_ptr<PageAllocator> allocator, size_t size)
+    : allocator_(std::move(allocator)), manager_(*allocator_->manager()), size_(size) {}
+
+Page::~Page() {
+  const MutexLock lock(manager_.mutex_);
+  manager_.DequeuePage(*this);
+}
+
+Page::PinnedBytes Page::Pin() const {
+  PinnedBytes pinned = PinIfResident();
+  return pinned.owner ? pinned : manager_.MakeResident(*this, Read());
+}
+
+Page::PinnedBytes Page::PinIfResident() const {
+  const MutexLock lock(manager_.mutex_);
+  if (!padded_bytes_) return {};
+  std::list<const Page*>& queue = manager_.eviction_queue_;
+  if (is_queued_) queue.splice(queue.end(), queue, queue_position_);
+  return {{padded_bytes_->data(), size_}, padded_bytes_};
+}
+
+std::string Page::Read() const {
+  std::string bytes;
+  bytes.reserve(size_ + kPadding);
+  bytes.resize(size_);
+  ReadPart(0, bytes);
+  return bytes;
+}
+
+void Page::ReadPart(size_t position, std::span<char> output) const {
+  LOCKSTEP_CHECK(position + output.size() <= size_, "{} bytes at {} of a page of {}", output.size(), position, size_);
+  const PinnedBytes pinned = PinIfResident();
+  if (!pinned.owner) return extent_->Read(position, output);
+  pinned.bytes.copy(output.data(), output.size(), position);
+}
+
+size_t BufferManager::GetPageLimit() const {
+  return ComputeRemainingShare(capacity_, GetReservedBytes(MemoryUse::kTables) + GetReservedBytes(MemoryUse::kInput));
+}
+
+size_t BufferManager::GetTableLimit() const {
+  const size_t page_bytes = std::min(resident_page_bytes(), capacity_ / kMinShareDivisor);
+  return ComputeRemainingShare(capacity_, page_bytes + GetReservedBytes(MemoryUse::kInput));
+}
+
+void BufferManager::EvictExcessPages() {
+  while (resident_page_bytes_ > GetPageLimit()) {
+    // These outlive the lock, because destroying a page takes it.
+    PagePtr page;
+    std::shared_ptr<const std::string> bytes;
+    {
+      const MutexLock lock(mutex_);
+      if (eviction_queue_.empty()) return;
+      page = eviction_queue_.front()->weak_from_this().lock();
+      DequeuePage(*eviction_queue_.front());
+      if (!page) continue;  // Its destructor is waiting for the lock.
+      bytes = page->padded_bytes_;
+      if (page->extent_) {
+        page->padded_bytes_.reset();
+        continue;
+      }
+    }
+    // Readers use the resident bytes during the write, and no other thread evicts a page that is not queued.
+    try {
+      auto extent = page->allocator_->WriteExtent({bytes->data(), page->size_});
+      const MutexLock lock(mutex_);
+      page->extent_ = std::move(extent);
+      page->padded_bytes_.reset();
+    } catch (...) {
+      const MutexLock lock(mutex_);
+      EnqueuePage(*page);
+      throw;
+    }
+  }
+}
+
+Page::PinnedBytes BufferManager::MakeResident(const Page& page, std::string bytes) {
+  // Appending to a full string would double its capacity.
+  if (bytes.capacity() < bytes.size() + Page::kPadding) {
+    std::string copy;
+    copy.reserve(bytes.size() + Page::kPadding);
+    bytes.swap(copy.append(bytes));
+  }
+  const auto padded_bytes = std::make_shared<const std::string>(std::move(bytes.append(Page::kPadding, '\0')));
+  {
+    const MutexLock lock(mutex_);
+    if (!page.padded_bytes_) {
+      page.padded_bytes_ = padded_bytes;
+      EnqueuePage(page);
+    }
+  }
+  EvictExcessPages();
+  return {{padded_bytes->data(), page.size_}, padded_bytes};
+}
+
+void BufferManager::EnqueuePage(const Page& page) {
+  LOCKSTEP_CHECK(!page.is_queued_ && page.padded_bytes_, "a page of {} bytes is queued or not resident", page.size_);
+  page.is_queued_ = true;
+  page.queue_position_ = eviction_queue_.insert(eviction_queue_.end(), &page);
+  resident_page_bytes_ += page.padded_bytes_->capacity();
+}
+
+void BufferManager::DequeuePage(const Page& page) {
+  if (!std::exchange(page.is_queued_, false)) return;
+  eviction_queue_.erase(page.queue_position_);
+  resident_page_bytes_ -= page.padded_bytes_->capacity();
+}
+
+PagePtr PageAllocator::CreatePage(std::string bytes) {
+  PagePtr page(new Page(shared_from_this(), bytes.size()));
+  manager_->MakeResident(*page, std::move(bytes));
+  return page;
+}
+
+PagePtr PageAllocator::CreateSpilledPage(std::string_view bytes) {
+  PagePtr page(new Page(shared_from_this(), bytes.size()));
+  page->extent_ = WriteExtent(bytes);
+  return page;
+}
+
+std::unique_ptr<const SpillFile::Extent> PageAllocator::WriteExtent(std::string_view bytes) {
+  written_bytes_ += bytes.size();
+  return std::make_unique<SpillFile::Extent>(manager_->file_, bytes);
+}
+
+const std::shared_ptr<BufferManager>& GetProcessBufferManager() { return GetProcessPageAllocator()->manager(); }
+
+const std::shared_ptr<PageAllocator>& GetProcessPageAllocator() { return GetProcessAllocatorVariable(); }
+
+void SetProcessBufferManager(std::shared_ptr<BufferManager> manager) {
+  GetProcessAllocatorVariable() = std::make_shared<PageAllocator>(std::move(manager));
+}
+
+}  // namespace lockstep

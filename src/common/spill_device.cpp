@@ -1,0 +1,68 @@
+#include "common/spill_device.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <mutex>
+#include <system_error>
+
+#include "common/error.h"
+#include "common/file_descriptor.h"
+
+namespace lockstep {
+namespace {
+
+class FileSpillDevice final : public SpillDevice {
+ public:
+  explicit FileSpillDevice(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  void Write(uint64_t offset, std::string_view bytes) override {
+    CreateFileIfAbsent();
+    for (size_t size = 0; size < bytes.size();) {
+      const ssize_t count = pwrite(file_.get(), &bytes[size], bytes.size() - size, static_cast<off_t>(offset + size));
+      if (count <= 0) ThrowFileError("write", errno);
+      size += count;
+    }
+  }
+
+  void Read(uint64_t offset, std::span<char> output) override {
+    for (size_t size = 0; size < output.size();) {
+      const ssize_t count = pread(file_.get(), &output[size], output.size() - size, static_cast<off_t>(offset + size));
+      if (count <= 0) ThrowFileError("read", count == 0 ? EIO : errno);
+      size += count;
+    }
+  }
+
+ private:
+  void CreateFileIfAbsent() {
+    const std::lock_guard lock(creation_mutex_);
+    if (file_.is_open()) return;
+    if (directory_.empty()) directory_ = std::filesystem::temp_directory_path();
+    std::error_code ignored_error;  // mkostemp reports the cause.
+    std::filesystem::create_directories(directory_, ignored_error);
+    std::string path = directory_ / "lockstep-spill-XXXXXX";
+    file_ = FileDescriptor(mkostemp(path.data(), O_CLOEXEC));
+    if (!file_.is_open()) ThrowFileError("create", errno);
+    unlink(path.c_str());
+  }
+
+  [[noreturn]] void ThrowFileError(std::string_view operation, int error_number) const {
+    const std::string message = fmt::format("cannot {} the spill file in {}: {}", operation, directory_.string(),
+                                            std::generic_category().message(error_number));
+    if (error_number == EIO) throw TransientError("{}", message);
+    throw JobError("{}", message);
+  }
+
+  std::mutex creation_mutex_;  // The other members are constant once the file is open.
+  std::filesystem::path directory_;
+  FileDescriptor file_;
+};
+
+}  // namespace
+
+std::unique_ptr<SpillDevice> CreateFileSpillDevice(std::filesystem::path directory) {
+  return std::make_unique<FileSpillDevice>(std::move(directory));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string_view>
+
+namespace lockstep {
+
+// A node's scratch disk, which the simulator replaces. Thread-safe for disjoint ranges. Both methods block. They throw
+// TransientError for an I/O error, and JobError if the disk is full or cannot be used.
+class SpillDevice {
+ public:
+  virtual ~SpillDevice() = default;
+
+  virtual void Write(uint64_t offset, std::string_view bytes) = 0;
+
+  // The range must have been written.
+  virtual void Read(uint64_t offset, std::span<char> output) = 0;
+};
+
+// Returns a file without a name, which is created by the first write and vanishes with the process. An empty
+// `directory` is the temporary one.
+std::unique_ptr<SpillDevice> CreateFileSpillDevice(std::filesystem::path directory);
+
+}  // namespace lockstep
