@@ -93,7 +93,8 @@ void Leader::HandleReport(const proto::Report& report) {
 
 void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed) {
   if (reporter_id == suspect_id || !membership_.Contains(reporter_id) || !membership_.Contains(suspect_id)) return;
-  const bool may_return = is_link_closed && view_ && view_->group_size() > 1 && membership_.joining_count() == 0;
+  const bool may_return =
+      is_link_closed && view_ && GetControlTree(*view_).group_count() > 1 && membership_.joining_count() == 0;
   // A very large cluster always waits, so that failures share a restart: each restart's load could cause the next.
   if (may_return || GetTimeoutFactor(membership_.members().size()) > 1) WaitForReplacement();
   ExcludeNode(membership_.ChooseFaultyNode(reporter_id, suspect_id),
@@ -199,7 +200,7 @@ void Leader::AnnounceView(uint64_t view_id) {
   view_->set_term(log_.entry().term());
   view_->mutable_members()->Add(membership_.members().begin(), membership_.members().end());
   log_.entry().set_node_count(view_->members_size());
-  view_->set_group_size(ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
+  view_->set_group_size(NodeGroups::ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
   slow_node_detector_.emplace(context_, *view_, [this](const proto::Command& command) { host_.SendCommand(command); });
   spdlog::info("leading {} node(s) in term {}", view_->members_size(), view_->term());
   host_.AnnounceView(*view_);

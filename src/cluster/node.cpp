@@ -285,7 +285,8 @@ void Node::InstallView(const proto::View& view) {
     return;
   }
   const auto node_index = static_cast<int>(member - view.members().begin());
-  if (view.group_size() == 0 || (node_index == 0 && leader_ == nullptr)) return;
+  if (view.group_size() == 0 || std::cmp_greater(view.group_size(), view.members_size())) return;
+  if (node_index == 0 && leader_ == nullptr) return;
   if (node_index > 0) leader_.reset();
   CloseView();
   early_joins_.clear();

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/transport/view_channel.h"
+#include "runtime/exchange/node_groups.h"
 
 namespace lockstep {
 namespace {
@@ -34,15 +34,17 @@ TEST(AssignmentTest, GivesEveryNodeKeyGroups) {
 }
 
 TEST(ControlTreeTest, HasTwoLevelsAndSquareRootFanOut) {
-  for (const int node_count : {17, 100, 101, 1000}) {
-    const int group_size = ChooseGroupSize(node_count, 17);
-    std::vector<int> child_counts(node_count);
-    for (int index = 1; index < node_count; ++index) {
-      const int parent_index = GetParentIndex(index, group_size);
-      EXPECT_TRUE(parent_index == 0 || GetParentIndex(parent_index, group_size) == 0);
-      ++child_counts[parent_index];
+  for (const int node_count : {17, 30, 100, 101, 106, 107, 1000}) {
+    const NodeGroups tree(node_count, NodeGroups::ChooseGroupSize(node_count, 17));
+    size_t child_count = 0;
+    for (int index = 0; index < node_count; ++index) {
+      const std::vector<int> children = tree.ListChildren(index);
+      for (const int child : children) EXPECT_EQ(tree.GetParent(child), index);
+      EXPECT_TRUE(children.empty() || tree.GetParent(index) <= 0);
+      EXPECT_LE(children.size(), 2 * std::sqrt(node_count));
+      child_count += children.size();
     }
-    EXPECT_LE(std::ranges::max(child_counts), std::ceil(std::sqrt(node_count)));
+    EXPECT_EQ(child_count, node_count - 1U);
   }
 }
 

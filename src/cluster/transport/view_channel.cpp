@@ -1,7 +1,6 @@
 #include "cluster/transport/view_channel.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace lockstep {
 namespace {
@@ -11,41 +10,30 @@ constexpr Duration kRelayDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
-int ChooseGroupSize(int node_count, int tree_min_node_count) {
-  return node_count < tree_min_node_count ? 1 : static_cast<int>(std::ceil(std::sqrt(node_count)));
-}
-
-int GetParentIndex(int node_index, int group_size) {
-  const int relay_index = node_index - (node_index - 1) % group_size;
-  return node_index == relay_index ? 0 : relay_index;
-}
-
 ViewChannel::ViewChannel(NodeContext& context, PeerLinks& links, proto::View view, int node_index,
                          ReportHandler on_report)
     : links_(links),
       view_(std::move(view)),
       node_index_(node_index),
+      parent_index_(GetControlTree(view_).GetParent(node_index)),
+      child_indexes_(GetControlTree(view_).ListChildren(node_index)),
       on_report_(std::move(on_report)),
       scope_(context.executor) {
-  const auto group_size = static_cast<int>(view_.group_size());
   for (int index = 0; index < node_count(); ++index) {
     endpoints_.push_back(GetEndpoint(view_.members(index)));
     node_indexes_[endpoints_.back().node_id] = index;
-    if (index > 0 && GetParentIndex(index, group_size) == node_index_) child_indexes_.push_back(index);
   }
   links_.BeginView(node_count());
   for (const int index : child_indexes_) links_.Watch(endpoints_[index], true);
   if (node_index_ > 0) {
-    const Endpoint& parent = endpoints_[GetParentIndex(node_index_, group_size)];
+    const Endpoint& parent = endpoints_[parent_index_];
     links_.Watch(parent, true);
     // An open connection reveals the death of the parent's process without a timeout.
     links_.SendPing(parent);
   }
 }
 
-uint64_t ViewChannel::GetParentId() const {
-  return node_index_ == 0 ? 0 : endpoints_[GetParentIndex(node_index_, static_cast<int>(view_.group_size()))].node_id;
-}
+uint64_t ViewChannel::GetParentId() const { return node_index_ == 0 ? 0 : endpoints_[parent_index_].node_id; }
 
 std::optional<int> ViewChannel::FindNodeIndex(uint64_t node_id) const {
   const auto found = node_indexes_.find(node_id);
@@ -64,7 +52,7 @@ void ViewChannel::SendToChildren(proto::ControlMessage message) {
 
 void ViewChannel::SendToParent(proto::ControlMessage message) {
   message.set_view_id(view_.view_id());
-  links_.SendControl(endpoints_[node_indexes_.at(GetParentId())], message);
+  links_.SendControl(endpoints_.at(parent_index_), message);
 }
 
 void ViewChannel::SendReport(proto::Report report) {

@@ -9,13 +9,13 @@
 
 #include "cluster/node_context.h"
 #include "cluster/transport/peer_links.h"
+#include "runtime/exchange/node_groups.h"
 
 namespace lockstep {
 
-// The control tree has two levels. The members after the leader form groups of `group_size`, and the first of each
-// group relays between the leader and the rest. With a size of sqrt(N), no node has more than sqrt(N) neighbours.
-int ChooseGroupSize(int node_count, int tree_min_node_count);
-int GetParentIndex(int node_index, int group_size);
+inline NodeGroups GetControlTree(const proto::View& view) {
+  return {view.members_size(), static_cast<int>(view.group_size())};
+}
 
 // One member's connections within one view. Every peer that it sends to is watched, and a failed link ends the view,
 // so messages need no acknowledgement. Use it on the executor.
@@ -50,10 +50,11 @@ class ViewChannel {
   PeerLinks& links_;
   proto::View view_;
   int node_index_;
+  int parent_index_;
+  std::vector<int> child_indexes_;
   ReportHandler on_report_;
   std::vector<Endpoint> endpoints_;
   absl::flat_hash_map<uint64_t, int> node_indexes_;
-  std::vector<int> child_indexes_;
   proto::ReportBatch unsent_reports_;
   TaskScope scope_;
 };

@@ -1,7 +1,8 @@
 #include "runtime/exchange/topology.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "runtime/exchange/node_groups.h"
 
 namespace lockstep {
 
@@ -10,38 +11,32 @@ Topology::Topology(std::span<const KeyGroupRange> node_ranges, int node_index, i
       node_count(static_cast<int>(node_ranges.size())),
       node_ranges(node_ranges.begin(), node_ranges.end()) {
   if (node_count == 1) return;
-  // The last group takes the remainder, so that the loss or the return of a node leaves the other groups, and with them
-  // most connections, as they are. Its size is between two and five thirds of the others'.
-  const int group_size =
-      node_count < grid_min_node_count ? node_count : static_cast<int>(std::lround(std::sqrt(node_count)));
-  group_count = (node_count + group_size / 3) / group_size;
-  const auto get_first_node = [&](int group) { return group == group_count ? node_count : group * group_size; };
-  const auto get_group_size = [&](int group) { return get_first_node(group + 1) - get_first_node(group); };
-  const int own_group = std::min(node_index / group_size, group_count - 1);
-  const int own_rank = node_index - get_first_node(own_group);
+  const NodeGroups groups(node_count, NodeGroups::ChooseGroupSize(node_count, grid_min_node_count));
+  group_count = groups.group_count();
+  parent_node = groups.GetParent(node_index);
+  child_nodes = groups.ListChildren(node_index);
+  const int own_group = groups.FindGroup(node_index);
+  const int own_rank = node_index - groups.GetFirstNode(own_group);
 
   if (group_count > 1) {
     Hop& hop = hops.emplace_back();
     for (int group = 0; group < group_count; ++group) {
-      const int first_node = get_first_node(group);
-      hop.target_nodes.push_back(first_node + own_rank % get_group_size(group));
-      hop.target_ranges.push_back({node_ranges[first_node].begin, node_ranges[get_first_node(group + 1) - 1].end});
+      const int first_node = groups.GetFirstNode(group);
+      hop.target_nodes.push_back(first_node + own_rank % groups.GetGroupSize(group));
+      hop.target_ranges.push_back({node_ranges[first_node].begin, node_ranges[groups.GetFirstNode(group + 1) - 1].end});
       if (group == own_group) continue;
-      for (int rank = 0; rank < get_group_size(group); ++rank) {
-        hop.sender_count += rank % get_group_size(own_group) == own_rank;
+      for (int rank = 0; rank < groups.GetGroupSize(group); ++rank) {
+        hop.sender_count += rank % groups.GetGroupSize(own_group) == own_rank;
       }
-      if (node_index == 0) child_nodes.push_back(first_node);
     }
   }
 
   Hop& hop = hops.emplace_back();
-  hop.sender_count = get_group_size(own_group) - 1;
-  for (int node = get_first_node(own_group); node < get_first_node(own_group + 1); ++node) {
+  hop.sender_count = groups.GetGroupSize(own_group) - 1;
+  for (int node = groups.GetFirstNode(own_group); node < groups.GetFirstNode(own_group + 1); ++node) {
     hop.target_nodes.push_back(node);
     hop.target_ranges.push_back(node_ranges[node]);
-    if (own_rank == 0 && node != node_index) child_nodes.push_back(node);
   }
-  if (node_index != 0) parent_node = own_rank == 0 ? 0 : get_first_node(own_group);
 }
 
 }  // namespace lockstep
