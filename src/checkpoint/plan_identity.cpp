@@ -146,6 +146,7 @@ WindowEndBounds GetWindowEndBounds(const proto::PlanIdentity& identity) {
 
 PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   PlannerOptions options{spec.reference_fraction(), spec.planner_seed()};
+  options.checkpoint_interval_ms = spec.checkpoint_interval_ms();
   for (int index = 0; index < spec.start_checkpoint_ids_size(); ++index) {
     options.query_starts.push_back({spec.start_checkpoint_ids(index), spec.min_window_starts(index)});
   }

@@ -74,7 +74,7 @@ class AggregatePlanner {
         ordered_groups[{strategy, aggregate.grouping_signature, name.state_id}].push_back(&aggregate);
       }
     }
-    for (const CombinerGroup& group : GroupByCombiner(combined)) PlanCombined(group);
+    for (const CombinerGroup& group : GroupByCombiner(combined, input_.settings)) PlanCombined(group);
     for (const auto& [key, aggregates] : ordered_groups)
       PlanOrdered(aggregates, std::get<Strategy>(key) == Strategy::kSessions);
     return outputs_;
@@ -97,7 +97,7 @@ class AggregatePlanner {
   void PlanCombined(const CombinerGroup& group) {
     const AggregateList aggregates = group.ListAll();
     AggregateColumns columns(aggregates);
-    const auto plan = std::make_shared<CombinerPlan>(PlanCombiner(group, columns));
+    const auto plan = std::make_shared<CombinerPlan>(PlanCombiner(group, input_.settings, columns));
     OperatorStep step = CreateKeyedStep(aggregates, columns.PlanInput(timed_input_.streams, nodes_));
     step.distribution = Distribution::kLocal;
     step.inputs[0].key_columns.clear();
@@ -157,7 +157,7 @@ class AggregatePlanner {
     step.state_names = std::move(names);
     const auto member_count = static_cast<double>(members.size());
     step.cost = has_sessions ? kSessionLookupCost + kSessionMemberCost * member_count : kSliceMemberCost * member_count;
-    const OperatorFactory create_instance = has_sessions ? CompileSessionOperator(members) : [=] {
+    const OperatorFactory create_instance = has_sessions ? CompileSessionOperator(members, input_.settings) : [=] {
       return CreateSharedSliceOperator(members, !needs_reordering);
     };
     step.create_operator = [=, key_columns = step.inputs[0].key_columns](const OperatorContext&) {
@@ -177,8 +177,9 @@ class AggregatePlanner {
 
 // `branch_outputs` starts with the outputs of the rewrite's branches.
 StreamId PlanDistinctCountMerge(const DistinctCountRewrite& rewrite, std::span<const StreamId> branch_outputs,
-                                std::vector<PhysicalNode>& nodes, const StateNames& state_names) {
-  AggregateInput input{.has_order_keys = false};
+                                const AggregateSettings& settings, std::vector<PhysicalNode>& nodes,
+                                const StateNames& state_names) {
+  AggregateInput input{.has_order_keys = false, .settings = settings};
   for (size_t index = 0; index < rewrite.branches.size(); ++index) {
     input.streams.push_back(AddTransformNode(branch_outputs[index], "Align the branches of COUNT(DISTINCT)",
                                              CreateCalcTransform(nullptr, rewrite.branches[index].projections), nodes));
@@ -209,7 +210,7 @@ std::vector<StreamId> PlanAggregates(const AggregateInput& input, const std::vec
   std::span remaining_outputs = plain_outputs;
   std::vector<StreamId> outputs;
   for (const std::optional<DistinctCountRewrite>& rewrite : rewrites) {
-    outputs.push_back(rewrite ? PlanDistinctCountMerge(*rewrite, remaining_outputs, nodes, state_names)
+    outputs.push_back(rewrite ? PlanDistinctCountMerge(*rewrite, remaining_outputs, input.settings, nodes, state_names)
                               : remaining_outputs.front());
     remaining_outputs = remaining_outputs.subspan(rewrite ? rewrite->branches.size() : 1);
   }

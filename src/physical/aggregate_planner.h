@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "native/aggregate/aggregate_settings.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {
@@ -31,6 +32,7 @@ struct AggregateInput {
   // planned like an order-sensitive one without order keys.
   bool needs_reordering = false;
   const SignatureScheme* signature_scheme = &kFingerprintScheme;
+  AggregateSettings settings;
 };
 
 // Returns why the node's result depends on the order of its input rows, or an empty string.

@@ -17,10 +17,8 @@ constexpr size_t kMaxAccumulatorCount = 32;
 // A further level pays only if it is this much coarser than its parent and has this many aggregates below it.
 constexpr int64_t kMinLevelRatio = 4;
 constexpr int64_t kMinLevelAggregateCount = 3;
-// Every checkpoint empties the combiner, so a longer slice would hold memory and reduce nothing.
-constexpr int64_t kMaxLevelSliceLength = 30 * kMillisPerSecond;
-// Checkpoints end slices about this often anyway, so a roll-up may shorten the slices of the finer key to this length.
-constexpr int64_t kMinRollUpSliceLength = 10 * kMillisPerSecond;
+// A level whose slices span more checkpoints would hold memory and reduce nothing, unless input is a backlog.
+constexpr int64_t kMaxCheckpointsPerSlice = 3;
 
 int64_t GetSliceLength(const BoundAggregate* aggregate) {
   return WindowAssigner(aggregate->definition.window()).slice_length();
@@ -83,7 +81,8 @@ void AddCoarserLevels(std::vector<CombinerOutput> outputs, CombinerPlan& plan) {
     const int parent_level = FindSourceLevel(plan, slices);
     const int64_t aggregate_count =
         std::ranges::count_if(outputs, [&](const CombinerOutput& output) { return CanRollUp(slices, output.windows); });
-    if (aggregate_count >= kMinLevelAggregateCount && slices.slice_length() <= kMaxLevelSliceLength &&
+    if (aggregate_count >= kMinLevelAggregateCount &&
+        slices.slice_length() / kMaxCheckpointsPerSlice <= plan.settings.checkpoint_interval_ms &&
         slices.slice_length() / plan.levels[parent_level].slices.slice_length() >= kMinLevelRatio) {
       std::vector<int> keys(plan.levels[parent_level].parent_keys.size());
       std::iota(keys.begin(), keys.end(), 0);
@@ -126,7 +125,7 @@ std::optional<std::vector<int>> FindKeys(const BoundAggregate& coarse, const Bou
 
 // A roll-up saves a lookup for each row if both groups read every row. The values of a COUNT(DISTINCT), which belong to
 // no query, are unlikely to repeat enough.
-bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine) {
+bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine, const AggregateSettings& settings) {
   const auto reads_all_rows = [](const CombinerGroup& group) {
     return group.roll_ups.empty() && std::ranges::any_of(group.aggregates, [](const BoundAggregate* aggregate) {
              return !aggregate->filter && !aggregate->request->query_indexes.empty();
@@ -141,7 +140,9 @@ bool ShouldRollUp(const CombinerGroup& coarse, const CombinerGroup& fine) {
     return false;
   }
   const std::vector<const BoundAggregate*> all = CombinerGroup{fine.aggregates, coarse.aggregates}.ListAll();
-  return ComputeCommonSliceLength(all) >= std::min(ComputeCommonSliceLength(fine.aggregates), kMinRollUpSliceLength) &&
+  // A checkpoint ends the slices of the finer key anyway, so the roll-up may shorten them to its interval.
+  return ComputeCommonSliceLength(all) >=
+             std::min(ComputeCommonSliceLength(fine.aggregates), settings.checkpoint_interval_ms) &&
          CanShareCombiner(all);
 }
 
@@ -161,7 +162,8 @@ std::vector<const BoundAggregate*> CombinerGroup::ListAll() const {
   return all;
 }
 
-std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates) {
+std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates,
+                                           const AggregateSettings& settings) {
   std::vector<CombinerGroup> groups;
   for (const BoundAggregate* aggregate : aggregates) {
     const auto group = std::ranges::find_if(groups, [&](const CombinerGroup& candidate) {
@@ -172,14 +174,14 @@ std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const
   }
   for (CombinerGroup& coarse : groups) {
     const auto fine =
-        std::ranges::find_if(groups, [&](const CombinerGroup& other) { return ShouldRollUp(coarse, other); });
+        std::ranges::find_if(groups, [&](const CombinerGroup& other) { return ShouldRollUp(coarse, other, settings); });
     if (fine != groups.end()) fine->roll_ups = std::exchange(coarse.aggregates, {});
   }
   std::erase_if(groups, [](const CombinerGroup& group) { return group.aggregates.empty(); });
   return groups;
 }
 
-CombinerPlan PlanCombiner(const CombinerGroup& group, AggregateColumns& columns) {
+CombinerPlan PlanCombiner(const CombinerGroup& group, const AggregateSettings& settings, AggregateColumns& columns) {
   const std::vector<const BoundAggregate*> all = group.ListAll();
   std::vector<AccumulatorSpec> specs;
   std::vector<CombinerOutput> outputs;
@@ -192,7 +194,7 @@ CombinerPlan PlanCombiner(const CombinerGroup& group, AggregateColumns& columns)
                          .parent_keys = *FindKeys(*aggregates[0], *all[0]),
                          .parent_level = parent_level};
   };
-  CombinerPlan plan{.filter_column = columns.DeferFilter()};
+  CombinerPlan plan{.filter_column = columns.DeferFilter(), .settings = settings};
   AddLevels(make_level(all, -1), std::span(outputs).first(group.aggregates.size()), plan);
   if (!group.roll_ups.empty())
     AddLevels(make_level(group.roll_ups, 0), std::span(outputs).last(group.roll_ups.size()), plan);

@@ -18,9 +18,10 @@ struct CombinerGroup {
 };
 
 // Divides order-insensitive aggregates among combiners.
-std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates);
+std::vector<CombinerGroup> GroupByCombiner(std::span<const BoundAggregate* const> aggregates,
+                                           const AggregateSettings& settings);
 
 // Also adds the combiner's input to `columns`, which are those of group.ListAll().
-CombinerPlan PlanCombiner(const CombinerGroup& group, AggregateColumns& columns);
+CombinerPlan PlanCombiner(const CombinerGroup& group, const AggregateSettings& settings, AggregateColumns& columns);
 
 }  // namespace lockstep

@@ -127,11 +127,14 @@ class PhysicalPlanner {
     const std::vector<StreamView> views = PlanViews(source, true);
     const bool is_hoisted = views.size() == 1 && !node.needs_reordering;
     const StreamView view = is_hoisted ? views.front() : CreateStreamView({}, source.signature, source.logical->schema);
+    AggregateSettings settings = AggregateSettings::Draw(options_.seed);
+    settings.checkpoint_interval_ms = options_.checkpoint_interval_ms;
     const AggregateInput input{.streams = is_hoisted ? std::vector{view.stream} : MaterializeViews(views),
                                .has_order_keys = source.output.HasOrderKeys(),
                                .signature = view.signature,
                                .needs_reordering = node.needs_reordering,
-                               .signature_scheme = options_.signature_scheme};
+                               .signature_scheme = options_.signature_scheme,
+                               .settings = settings};
 
     auto group = std::ranges::find_if(groups, [&](const AggregateGroup& candidate) {
       return candidate.input.streams == input.streams && candidate.input.signature == input.signature &&

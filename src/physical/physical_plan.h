@@ -140,11 +140,12 @@ struct PhysicalPlan {
 struct PlannerOptions {
   // The share of logical nodes that keep their reference operator, chosen by `seed` and their signature.
   double reference_fraction = 0;
-  uint64_t seed = 0;
+  uint64_t seed = 0;                     // Unless it is 0, it also draws the thresholds of adaptive operators.
   std::vector<QueryStart> query_starts;  // By query index, or empty.
   StateNames state_names;                // Those that the job has assigned.
   const SignatureScheme* signature_scheme = &kFingerprintScheme;
-  bool uses_version1_operators = false;  // SESSION without an aggregate then keeps its reference operator.
+  bool uses_version1_operators = false;     // SESSION without an aggregate then keeps its reference operator.
+  int64_t checkpoint_interval_ms = 10'000;  // It shapes only operators without state.
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.

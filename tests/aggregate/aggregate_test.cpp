@@ -48,7 +48,7 @@ ExpectedResult RunReference(const AggregateRequest& request, const Stream& strea
 class NativeRun {
  public:
   NativeRun(std::vector<AggregateRequest> requests, uint64_t seed)
-      : requests_(std::move(requests)), simulator_(PlanNodes(), seed), results_(requests_.size()) {}
+      : requests_(std::move(requests)), simulator_(PlanNodes(seed), seed), results_(requests_.size()) {}
 
   PlanSimulator& simulator() { return simulator_; }
 
@@ -100,9 +100,10 @@ class NativeRun {
   }
 
  private:
-  std::vector<PhysicalNode> PlanNodes() {
+  std::vector<PhysicalNode> PlanNodes(uint64_t seed) {
     std::vector<PhysicalNode> nodes(1);
-    outputs_ = PlanAggregates({.streams = {{0, 0}}, .signature = "stream"}, requests_, nodes);
+    outputs_ = PlanAggregates({.streams = {{0, 0}}, .signature = "stream", .settings = AggregateSettings::Draw(seed)},
+                              requests_, nodes);
     return nodes;
   }
 

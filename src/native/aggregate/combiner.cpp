@@ -12,17 +12,8 @@
 namespace lockstep {
 namespace {
 
-// A level judges its reduction each time that it has created this many groups.
-constexpr size_t kSampleGroupCount = 128 << 10;
-// The rows that bypass a level before it tries again.
-constexpr size_t kBypassRowCount = 32 * kSampleGroupCount;
 // The cost of folding a row into a level, relative to sending it to one consumer and merging it there.
 constexpr double kRelativeFoldCost = 0.4;
-// These bound a level's memory, which exists once for each thread.
-constexpr size_t kMaxGroupCount = 1 << 20;
-constexpr size_t kMinSupersededGroupCount = 32 << 10;
-constexpr size_t kMaxHeldRowCount = 16 << 10;
-
 constexpr size_t kFilteredPieceRowCount = 8192;
 
 // Returns the `keys`, the `accumulators` and the time of `partials`, which has `key_count` keys.
@@ -78,8 +69,9 @@ void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t ke
 
 class Level {
  public:
-  Level(const CombinerLevel& plan, bool has_ordered_input)
+  Level(const CombinerLevel& plan, const AggregateSettings& settings, bool has_ordered_input)
       : plan_(plan),
+        settings_(settings),
         form_(plan.parent_level < 0 ? InputForm::kRows : InputForm::kPartials),
         context_{*plan.layout, plan.parent_keys.size(), metrics_},
         slices_(plan.slices, context_, has_ordered_input) {}
@@ -133,9 +125,9 @@ class Level {
 
   void FinishBatch(const Batch& input, std::span<const uint32_t> rows_behind, OperatorOutput& output) {
     if (!rows_behind.empty()) HoldRows(input, rows_behind);
-    if (held_row_count_ > kMaxHeldRowCount) ForwardHeldRows(output);
-    if (created_group_count_ >= kSampleGroupCount) JudgeReduction(output);
-    if (metrics_.open_group_count > kMaxGroupCount) Flush(output);
+    if (held_row_count_ > settings_.max_held_row_count) ForwardHeldRows(output);
+    if (created_group_count_ >= settings_.sample_group_count) EvaluateReduction(output);
+    if (metrics_.open_group_count > settings_.max_level_group_count) Flush(output);
     UpdateDeadline();
   }
 
@@ -164,18 +156,19 @@ class Level {
   // Returns a large slice from which most traffic has moved to the next one. Keeping it until it is due would double
   // the level's memory and save little.
   SliceTables::TableMap::iterator FindSupersededSlice() {
-    if (metrics_.open_group_count < kMinSupersededGroupCount) return slices_.tables().end();
-    return std::ranges::adjacent_find(slices_.tables(), [](const auto& slice, const auto& next_slice) {
-      return slice.second->size() >= kMinSupersededGroupCount && next_slice.second->size() * 4 >= slice.second->size();
+    if (metrics_.open_group_count < settings_.min_superseded_group_count) return slices_.tables().end();
+    return std::ranges::adjacent_find(slices_.tables(), [&](const auto& slice, const auto& next_slice) {
+      return slice.second->size() >= settings_.min_superseded_group_count &&
+             next_slice.second->size() * 4 >= slice.second->size();
     });
   }
 
-  void JudgeReduction(OperatorOutput& output) {
+  void EvaluateReduction(OperatorOutput& output) {
     const auto saved_row_count = static_cast<double>(folded_row_count_ - created_group_count_);
     const auto consumer_count = static_cast<double>(children_.size() + plan_.outputs.size());
     if (saved_row_count * consumer_count < kRelativeFoldCost * static_cast<double>(folded_row_count_)) {
       Flush(output);
-      bypass_row_count_ = kBypassRowCount;
+      bypass_row_count_ = settings_.level_bypass_row_count;
     }
     created_group_count_ = folded_row_count_ = 0;
   }
@@ -233,6 +226,7 @@ class Level {
   }
 
   const CombinerLevel& plan_;
+  const AggregateSettings& settings_;
   InputForm form_;
   OperatorMetrics metrics_;
   GroupContext context_;
@@ -258,7 +252,8 @@ class Combiner final : public Operator {
  public:
   explicit Combiner(std::shared_ptr<const CombinerPlan> plan) : plan_(std::move(plan)) {
     for (const CombinerLevel& level : plan_->levels) {
-      levels_.push_back(std::make_unique<Level>(level, plan_->has_ordered_input && level.parent_level < 0));
+      levels_.push_back(
+          std::make_unique<Level>(level, plan_->settings, plan_->has_ordered_input && level.parent_level < 0));
       if (level.parent_level >= 0) levels_[level.parent_level]->AddChild(*levels_.back());
     }
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "native/aggregate/aggregate_settings.h"
 #include "native/aggregate/record_layout.h"
 #include "native/operator.h"
 #include "native/window_assigner.h"
@@ -34,6 +35,7 @@ struct CombinerPlan {
   // cache.
   int filter_column = -1;
   std::vector<CombinerLevel> levels;  // Parents precede their children.
+  AggregateSettings settings;
 };
 
 // Pre-aggregates, ahead of the exchange, for order-insensitive aggregates with one key or part of it. The input has

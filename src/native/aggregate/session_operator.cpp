@@ -118,13 +118,14 @@ class SessionOperator final : public Operator {
 
 }  // namespace
 
-OperatorFactory CompileSessionOperator(const std::vector<AggregateMemberPtr>& members) {
+OperatorFactory CompileSessionOperator(const std::vector<AggregateMemberPtr>& members,
+                                       const AggregateSettings& settings) {
   std::map<int, std::vector<SessionOutput>> outputs_by_filter;
   for (int index = 0; index < std::ssize(members); ++index) {
     outputs_by_filter[members[index]->filter_column].push_back({members[index], index});
   }
   auto plans = std::make_shared<SharedSessionPlans>();
-  for (auto& [filter_column, outputs] : outputs_by_filter) plans->emplace_back(std::move(outputs));
+  for (auto& [filter_column, outputs] : outputs_by_filter) plans->emplace_back(std::move(outputs), settings);
   return [plans] { return std::make_unique<SessionOperator>(plans); };
 }
 

@@ -8,10 +8,6 @@
 namespace lockstep {
 namespace {
 
-// Sharing is evaluated each time that this many sessions have opened.
-constexpr size_t kSampleSessionCount = 16 << 10;
-constexpr size_t kBypassRowCount = 32 << 20;
-
 constexpr size_t kMaxTimerPieceSize = 256;
 constexpr size_t kTimersPerResult = 8;  // That cost about as much.
 
@@ -44,8 +40,10 @@ ColumnPtr MakeColumn(TypeKind kind, size_t row_count, GetElement get_element) {
 
 }  // namespace
 
-SharedSessionPlan::SharedSessionPlan(std::vector<SessionOutput> unsorted_outputs)
-    : outputs(SortByGap(std::move(unsorted_outputs))), layout(UniteAccumulators(outputs, accumulators)) {
+SharedSessionPlan::SharedSessionPlan(std::vector<SessionOutput> unsorted_outputs, const AggregateSettings& settings)
+    : outputs(SortByGap(std::move(unsorted_outputs))),
+      layout(UniteAccumulators(outputs, accumulators)),
+      settings(settings) {
   for (const SessionOutput& output : outputs) gaps.push_back(output.member->definition.window().size);
 }
 
@@ -196,7 +194,7 @@ void SharedSessionState::FinishBatch(const Batch& input, OperatorOutput& output)
   std::vector<uint32_t> rows = std::exchange(separate_rows_, {});
   if (!std::ranges::is_sorted(rows)) std::ranges::sort(rows);
   if (!rows.empty()) separate_.Process(TakeRows(input, rows), output);
-  if (opened_count_ >= kSampleSessionCount) EvaluateSharing();
+  if (opened_count_ >= plan_.settings.sample_session_count) EvaluateSharing();
 }
 
 void SharedSessionState::SeparateKeys() {
@@ -213,7 +211,7 @@ void SharedSessionState::SeparateKeys() {
 
 // The rows of a separate key cost two more lookups and a copy while other keys share.
 void SharedSessionState::EvaluateSharing() {
-  if (separated_count_ * 4 > opened_count_) bypass_row_count_ = kBypassRowCount;
+  if (separated_count_ * 4 > opened_count_) bypass_row_count_ = plan_.settings.session_bypass_row_count;
   opened_count_ = separated_count_ = 0;
 }
 

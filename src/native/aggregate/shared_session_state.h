@@ -7,18 +7,20 @@
 #include <string>
 #include <vector>
 
+#include "native/aggregate/aggregate_settings.h"
 #include "native/aggregate/separate_sessions.h"
 
 namespace lockstep {
 
 // The SESSION aggregates of one operator that have the same filter. Immutable.
 struct SharedSessionPlan {
-  explicit SharedSessionPlan(std::vector<SessionOutput> outputs);
+  SharedSessionPlan(std::vector<SessionOutput> outputs, const AggregateSettings& settings);
 
   std::vector<SessionOutput> outputs;  // By ascending gap.
   std::vector<int64_t> gaps;
   std::vector<std::vector<int>> accumulators;  // For each output, the numbers of its accumulators in `layout`.
   RecordLayout layout;
+  AggregateSettings settings;
 };
 
 // The columns of a snapshot block, by member id: the start, the last row's time, whether the member has the session,
