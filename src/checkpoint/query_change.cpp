@@ -8,6 +8,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
+#include "connectors/gap_acknowledgement.h"
 #include "physical/query_nodes.h"
 #include "types/timestamp_text.h"
 
@@ -107,6 +108,7 @@ class QueryChanges {
     }
     for (const Identity::Query* query : removed_queries)
       report.push_back({query->sink_name(), "removed", DescribeRemoval(*query), FindStateWatermark(*query)});
+    ReportGaps(report);
     RecordStartCut();
     RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_output_row_counts());
     RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_late_row_counts());
@@ -162,6 +164,20 @@ class QueryChanges {
     gap.set_sink_index(sink_index);
     gap.set_after_watermark(after_watermark);
     gap.set_until_window_start(until_window_start);
+  }
+
+  // Extends the first line about each sink whose marker a gap will hold back.
+  void ReportGaps(ChangeReport& report) const {
+    for (const auto& [table_index, sink] : plan_.connectors.sinks) {
+      std::vector<OutputGap> gaps = ListOutputGaps(spec_, {table_index});
+      OptionReader options(*plan_.logical_plan.tables[table_index]);
+      AcknowledgeGaps(options, gaps);
+      const auto last_gap = std::ranges::max_element(gaps, {}, &OutputGap::until_window_start);
+      if (last_gap == gaps.end() || last_gap->is_acknowledged) continue;
+      const auto change = std::ranges::find(report, options.table().name, &QueryChange::sink_name);
+      LOCKSTEP_CHECK(change != report.end(), "no query writes to '{}'", options.table().name);
+      change->description += "; " + DescribeUnacknowledgedGap(*last_gap);
+    }
   }
 
   bool HasDestinationOf(int sink_index, const proto::RemovedQuery& query) const {

@@ -34,7 +34,7 @@ struct AuditArguments : StoredJobArguments {
 };
 
 void PrintGaps(const SinkVerification& sink) {
-  for (const auto& [after_watermark, until_window_start] : sink.gaps) {
+  for (const auto& [after_watermark, until_window_start, is_acknowledged] : sink.gaps) {
     fmt::print("{}: a change of the job left a gap{}{}\n", sink.sink_name,
                after_watermark == kMinWatermark ? "" : " after the watermark " + FormatWatermark(after_watermark),
                until_window_start == kMaxWatermark

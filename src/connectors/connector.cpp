@@ -9,6 +9,7 @@
 #include "connectors/diagnostic_sinks.h"
 #include "connectors/filesystem/file_sink.h"
 #include "connectors/filesystem/file_source.h"
+#include "connectors/gap_acknowledgement.h"
 #include "connectors/generator/generator_source.h"
 #include "connectors/kafka/kafka_connector.h"
 #include "plan/partition_keys.h"
@@ -98,7 +99,10 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
       throw PlanError(key->second.location, "PARTITIONED BY is supported only for writing to the filesystem connector");
     }
     if (is_source) connectors.sources[table_index] = CreateConnector(ListSourceFactories(), "source", context);
-    if (is_sink) connectors.sinks[table_index] = CreateConnector(ListSinkFactories(), "sink", context);
+    if (is_sink) {
+      connectors.sinks[table_index] = CreateConnector(ListSinkFactories(), "sink", context);
+      AcknowledgeGaps(options, {});  // Validates the option.
+    }
     // One CREATE TABLE statement often serves a job that writes the table and another that reads it.
     if (!is_sink) options.GetPrefixed("sink.");
     if (!is_source) {

@@ -77,7 +77,8 @@ struct PublishedOutput {
   std::string job_id;
   CheckpointHistory history;
   uint64_t checkpoint_id = 0;
-  int64_t watermark = 0;  // Of the destination's queries at that checkpoint.
+  int64_t watermark = 0;                    // Of the destination's queries at that checkpoint.
+  int64_t watermark_limit = kMaxWatermark;  // See FindWatermarkLimit.
   int64_t wall_time_ms = 0;
   bool is_last = false;  // The job is stopping or has finished.
 };
@@ -124,7 +125,7 @@ class Sink {
   // be repeated, skipped for a checkpoint that is not the last, or called by a stale leader. Blocks.
   virtual bool FinalizeOutput(const PublishedOutput& /*output*/) const { return true; }
 
-  // Makes `marker` visible to consumers, if its watermark exceeds that of the current one. Blocks.
+  // Makes `marker` visible to consumers, if it raises a watermark of the current one. Blocks.
   virtual void PublishCompleteness(const CompletenessMarker& marker) const = 0;
 
   // Returns the watermark of the last PublishCompleteness of `job_id`, which is kMinWatermark before the first, or

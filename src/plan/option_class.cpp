@@ -38,8 +38,8 @@ const std::vector<Rule> kConnectorRules = {
     {kHarmless,
      {"print-identifier", "properties.*", "real-time", "scan.fetch-interval", "scan.group-offsets.overwrite",
       "scan.parallelism", "scan.watermark.alignment.*", "scan.watermark.emit.strategy", "sink.buffer-flush.*",
-      "sink.delivery-guarantee", "sink.parallelism", "sink.rolling-policy.*", "sink.transaction-naming-strategy",
-      "source.report-statistics", "standard-error"}},
+      "sink.delivery-guarantee", "sink.gaps.acknowledged-until", "sink.parallelism", "sink.rolling-policy.*",
+      "sink.transaction-naming-strategy", "source.report-statistics", "standard-error"}},
 };
 
 // Without the prefix 'key.' or 'value.'.

@@ -248,17 +248,21 @@ def test_a_dry_run_stores_nothing_and_prints_what_the_change_prints(job):
     files = read_files(job.directory)
     report = run_lockstep(job.directory, "run", "job.sql", "--dry-run", timeout=60).stdout.splitlines()[:-1]
     assert read_files(job.directory) == files
+    gap_text = (
+        "the sink's completeness marker stays before the gap until its table has "
+        "'sink.gaps.acknowledged-until' = '2024-01-01 00:02:29.001'"
+    )
     assert report == [
         "The query of 'spend' is replaced: its state is discarded, with its open windows; "
-        "it emits no window that starts before 2024-01-01 00:02:29.001.",
-        "The query of 'added' is added: it starts at the job's positions.",
+        f"it emits no window that starts before 2024-01-01 00:02:29.001; {gap_text}.",
+        f"The query of 'added' is added: it starts at the job's positions; {gap_text}.",
     ]
     job.produce_until(250)
     assert "\n".join(report) in job.run_until_minute(3, "--allow-changes")
     assert job.read_totals() == [(0, 60), (1, 60), (3, 120)]
 
 
-def test_markers_list_the_gap_of_a_replaced_query_and_of_a_moved_sink(job, kafka, driver):
+def test_markers_pass_the_gap_of_a_replaced_query_or_a_moved_sink_only_once_it_is_acknowledged(job, kafka, driver):
     topic = create_topic(driver)
     job.add_query(format_total_query("MAX(price)"))
     job.replace_sql(format_options(FILE_SINK), format_options(get_table_options(kafka, topic)))
@@ -280,8 +284,48 @@ def test_markers_list_the_gap_of_a_replaced_query_and_of_a_moved_sink(job, kafka
     job.produce_until(310)
     job.run_until_minute(4, sink="moved")
     kafka_marker, file_marker = read_markers("moved")
-    assert kafka_marker["gaps"] == [{"after_watermark": watermark, "until_window_start": watermark + 1001}]
-    assert file_marker["gaps"] == [{"after_watermark": None, "until_window_start": watermark + 1001}]
+    gap = {"after_watermark": watermark, "until_window_start": watermark + 1001, "acknowledged": False}
+    assert (kafka_marker["watermark"], kafka_marker["gaps"]) == (watermark, [gap])
+    assert (file_marker["watermark"], file_marker["gaps"]) == (-(2**63), [gap | {"after_watermark": None}])
+    assert kafka_marker["output_watermark"] == file_marker["output_watermark"] == watermark + 160_000
+
+    def resume_with_acknowledgement(time):
+        sql = job.read_sql()
+        job.replace_sql("total INT) WITH (", f"total INT) WITH ('sink.gaps.acknowledged-until' = '{time}', ")
+        job.run_until_minute(4, sink="moved")
+        (job.directory / "job.sql").write_text(sql)
+        return [marker["watermark"] for marker in read_markers("moved")]
+
+    assert resume_with_acknowledgement("2024-01-01 00:02:29") == [watermark, -(2**63)]
+    assert resume_with_acknowledgement("2024-01-01 00:02:29.001") == [watermark + 160_000] * 2
+    job.produce_until(320)
+    assert resume_with_acknowledgement("2024-01-01") == [watermark + 160_000] * 2
+    job.replace_sql("total INT) WITH (", "total INT) WITH ('sink.gaps.acknowledged-until' = 'today', ")
+    assert "expected a local time" in job.read_refusal()
+
+
+@pytest.mark.parametrize(("trigger", "delay"), [("partition-time", "1 min"), ("process-time", "0 s")])
+def test_success_files_wait_for_the_acknowledgement_of_a_gap(job, trigger, delay):
+    options = {
+        "sink.partition-commit.policy.kind": "success-file",
+        "sink.partition-commit.trigger": trigger,
+        "sink.partition-commit.delay": delay,
+        "partition.time-extractor.timestamp-pattern": "2024-01-01 00:$mm:00",
+    }
+    job.replace_sql("total INT) WITH (", f"total INT, mm STRING) PARTITIONED BY (mm) WITH ({format_options(options)}, ")
+    job.replace_sql("SUM(price)", "SUM(price), DATE_FORMAT(window_start, 'mm')")
+
+    def list_committed_partitions():
+        return sorted(path.parent.name for path in job.directory.glob("output/results/*/_SUCCESS"))
+
+    job.run_first_minutes()
+    job.replace_sql("SUM(price)", "SUM(price * 2)")
+    job.produce_until(250)
+    assert "has left a gap in 'spend'" in job.run_until_minute(3, "--allow-changes")
+    assert list_committed_partitions() == ["mm=00", "mm=01"]
+    job.replace_sql("(mm) WITH (", "(mm) WITH ('sink.gaps.acknowledged-until' = '2024-01-01 00:03:00', ")
+    job.run_until_minute(3)
+    assert list_committed_partitions() == ["mm=00", "mm=01", "mm=03"]
 
 
 def test_the_client_of_a_cluster_is_told_what_is_discarded(job):

@@ -57,7 +57,7 @@ def test_rows_beyond_the_marker_may_be_missing(tmp_path):
     list_output_files(tmp_path)[-1].unlink()
     verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
     (marker_path,) = tmp_path.glob("output/results/_lockstep/complete-*")
-    marker_path.write_text(json.dumps(json.loads(marker_path.read_text()) | {"watermark": 0}))
+    marker_path.write_text(json.dumps(json.loads(marker_path.read_text()) | {"watermark": 0, "output_watermark": 0}))
     verify_job(tmp_path)
 
 

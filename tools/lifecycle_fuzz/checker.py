@@ -1,5 +1,6 @@
 """Judges committed rows against a model of each query version. It shares nothing with Lockstep."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -82,19 +83,44 @@ def find_missing_rows(query: Query, rows: Iterable[Row], events: Sequence[Event]
     return sorted(filter(is_required, compute_rows(query, events) - committed_rows))
 
 
+class Marker(NamedTuple):
+    complete_second: float = -math.inf  # It stays before a gap, since the fuzzer acknowledges none.
+    output_second: float = -math.inf
+
+    def is_behind(self, other: "Marker") -> bool:
+        return self.complete_second < other.complete_second or self.output_second < other.output_second
+
+
 class Snapshot(NamedTuple):
     """What a consumer reads from a destination: first the completeness marker, and then the rows."""
 
-    complete_second: float
+    marker: Marker
     rows: list[Row]
 
 
+def is_window_due(row: Row, query: Query, second: float) -> bool:
+    return row.start_second < row.end_second <= second - query.logic.get_session_gap_seconds()
+
+
+def check_completeness(snapshot: Snapshot, versions: Mapping[int, Query], events: Sequence[Event]) -> None:
+    """Each event that every version would have counted by the marker's watermark is in a committed row."""
+
+    def collect_event_ids(rows: Iterable[Row]) -> set[int]:
+        return {id_ for row in rows for id_ in list_event_ids(versions[row.version].logic, row.key, row.start_second)}
+
+    def is_due(row: Row) -> bool:
+        return is_window_due(row, versions[row.version], snapshot.marker.complete_second)
+
+    due_ids = [collect_event_ids(filter(is_due, compute_rows(query, events))) for query in versions.values()]
+    if due_ids and (missing_ids := set.intersection(*due_ids) - collect_event_ids(snapshot.rows)):
+        raise ViolationError("marker passed a gap", f"event {min(missing_ids)} is missing at {snapshot.marker}")
+
+
 def check_progress(earlier: Snapshot, later: Snapshot, versions: Mapping[int, Query]) -> None:
-    if later.complete_second < earlier.complete_second:
-        raise ViolationError("marker moved backward", f"from {earlier.complete_second} to {later.complete_second}")
+    if later.marker.is_behind(earlier.marker):
+        raise ViolationError("marker moved backward", f"from {earlier.marker} to {later.marker}")
     if retracted_rows := set(earlier.rows) - set(later.rows):
         raise ViolationError("retracted row", str(min(retracted_rows)))
     for row in set(later.rows) - set(earlier.rows):
-        due_second = row.end_second + versions[row.version].logic.get_session_gap_seconds()
-        if row.start_second < row.end_second and due_second <= earlier.complete_second:
-            raise ViolationError("row behind the marker", f"{row} appeared after second {earlier.complete_second}")
+        if is_window_due(row, versions[row.version], earlier.marker.output_second):
+            raise ViolationError("row behind the marker", f"{row} appeared after {earlier.marker}")

@@ -3,12 +3,11 @@
 import csv
 import datetime
 import json
-import math
 from pathlib import Path
 
 from kafka_driver import KafkaDriver, Message
 
-from .checker import PARTITION_COUNT, Event, Row, Snapshot, ViolationError
+from .checker import PARTITION_COUNT, Event, Marker, Row, Snapshot, ViolationError
 from .job import Destination
 
 START_TIME = datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC)
@@ -33,32 +32,34 @@ def parse_row(line: str, directory_name: str = "") -> Row:
     return Row(int(fields[0]), int(fields[1]), parse_second(fields[2]), parse_second(fields[3]), int(fields[4]))
 
 
-def parse_marker(text: str) -> float:
-    return float(json.loads(text)["watermark"]) / 1000 - START_TIME.timestamp()
+def parse_marker(text: str) -> Marker:
+    fields = json.loads(text)
+    watermarks = fields["watermark"], fields.get("output_watermark", fields["watermark"])
+    return Marker(*(watermark / 1000 - START_TIME.timestamp() for watermark in watermarks))
 
 
 def read_directory(directory: Path) -> Snapshot:
     marker_path = max(directory.glob("_lockstep/complete-*"), default=None)
     try:
-        complete_second = parse_marker(marker_path.read_text()) if marker_path else -math.inf
+        marker = parse_marker(marker_path.read_text()) if marker_path else Marker()
     except FileNotFoundError:  # A later marker has replaced it.
         return read_directory(directory)
     paths = directory.glob("version=*/part-*" if any(directory.glob("version=*")) else "part-*")
     return Snapshot(
-        complete_second, [parse_row(line, path.parent.name) for path in paths for line in path.read_text().splitlines()]
+        marker, [parse_row(line, path.parent.name) for path in paths for line in path.read_text().splitlines()]
     )
 
 
 def read_topic(driver: KafkaDriver, topic: str) -> Snapshot:
-    complete_seconds: dict[str, float] = {}
+    markers: dict[str, Marker] = {}
     for message in driver.consume(f"_lockstep.{topic}"):
         if message.key and message.value and message.key.startswith("complete/"):
-            second = parse_marker(message.value)
-            if second < complete_seconds.get(message.key, second):
+            marker = parse_marker(message.value)
+            if marker.is_behind(markers.get(message.key, marker)):
                 raise ViolationError("marker moved backward", f"{message.key} at offset {message.offset}")
-            complete_seconds[message.key] = second
+            markers[message.key] = marker
     rows = [parse_row(message.value or "") for message in driver.consume(topic)]
-    return Snapshot(max(complete_seconds.values(), default=-math.inf), rows)
+    return Snapshot(Marker(*map(max, zip(Marker(), *markers.values(), strict=True))), rows)
 
 
 def read_destination(driver: KafkaDriver, directory: Path, destination: Destination) -> Snapshot:

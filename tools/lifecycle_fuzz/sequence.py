@@ -18,6 +18,7 @@ from .checker import (
     Row,
     Snapshot,
     ViolationError,
+    check_completeness,
     check_progress,
     check_rows,
     find_missing_rows,
@@ -262,6 +263,7 @@ class LifecycleSequence:
     def _read_rows(self, destination: Destination) -> list[Row]:
         snapshot = read_destination(self._driver, self._directory, destination)
         check_rows(snapshot.rows, self._versions[destination], self._events)
+        check_completeness(snapshot, self._versions[destination], self._events)
         check_progress(self._snapshots.get(destination, snapshot), snapshot, self._versions[destination])
         self._snapshots[destination] = snapshot
         return snapshot.rows

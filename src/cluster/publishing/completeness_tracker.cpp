@@ -9,6 +9,7 @@
 #include "checkpoint/sink_destinations.h"
 #include "cluster/backoff.h"
 #include "cluster/publishing/output_publisher.h"
+#include "connectors/gap_acknowledgement.h"
 
 namespace lockstep {
 
@@ -26,7 +27,23 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
       scope_(context.executor) {
   for (const int id : GetDestinations(*plan_)) {
     destinations_.push_back({id, std::vector<uint64_t>(node_count), ListTablesOfDestination(job, id)});
+    if (id >= 0) destinations_.back().gaps = ListGaps(destinations_.back());
   }
+}
+
+std::vector<OutputGap> CompletenessTracker::ListGaps(const Destination& sink) const {
+  const std::vector<TablePtr>& tables = plan_->logical_plan.tables;
+  std::vector<OutputGap> gaps = ListOutputGaps(manifest_->spec(), sink.shared_table_indexes);
+  for (const int table_index : sink.shared_table_indexes) {
+    OptionReader options(*tables[table_index]);
+    AcknowledgeGaps(options, gaps);
+  }
+  for (const OutputGap& gap : gaps) {
+    if (gap.is_acknowledged) continue;
+    spdlog::warn("a change of the job has left a gap in '{}': {}", tables[sink.destination_id]->name,
+                 DescribeUnacknowledgedGap(gap));
+  }
+  return gaps;
 }
 
 void CompletenessTracker::HandleProgress(int node_index, const proto::PublishProgress& progress) {
@@ -59,7 +76,8 @@ bool CompletenessTracker::IsComplete() const {
 }
 
 int64_t CompletenessTracker::GetCompleteWatermark(int table_index) const {
-  return std::ranges::find(destinations_, table_index, &Destination::destination_id)->watermark;
+  const Destination& sink = *std::ranges::find(destinations_, table_index, &Destination::destination_id);
+  return std::min(sink.watermark, FindWatermarkLimit(sink.gaps));
 }
 
 int64_t CompletenessTracker::GetSinkWatermark(const proto::PendingCheckpoint& checkpoint,
@@ -93,10 +111,10 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
                                .history = history_,
                                .checkpoint_id = position.first,
                                .watermark = GetSinkWatermark(*checkpoint, sink),
+                               .watermark_limit = FindWatermarkLimit(sink.gaps),
                                .wall_time_ms = environment_.GetWallTimeMs(),
                                .is_last = position.second};
-  const CompletenessMarker marker{job_id_, output.checkpoint_id, output.watermark,
-                                  ListOutputGaps(manifest_->spec(), sink.shared_table_indexes)};
+  const CompletenessMarker marker{job_id_, output.checkpoint_id, output.watermark, sink.gaps};
 
   sink.is_writing = true;
   const Task finish_write = [this, &sink] {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/node_context.h"
+#include "connectors/completeness_marker.h"
 
 namespace lockstep {
 
@@ -41,12 +42,14 @@ class CompletenessTracker {
     std::vector<uint64_t> node_checkpoint_ids;
     std::set<int> shared_table_indexes;  // The sinks with the same directory or topic. A marker covers them all.
     uint64_t checkpoint_id = 0;          // The minimum over the nodes.
-    int64_t watermark = kMinWatermark;
+    int64_t watermark = kMinWatermark;   // The output watermark of the last marker.
+    std::vector<OutputGap> gaps;
     std::pair<uint64_t, bool> finalized_position;  // The checkpoint id and is_last of the last FinalizeOutput.
     bool is_writing = false;
     int failure_count = 0;
   };
 
+  std::vector<OutputGap> ListGaps(const Destination& sink) const;
   void UpdateMarkers();
   void UpdateMarker(Destination& sink);
   int64_t GetSinkWatermark(const proto::PendingCheckpoint& checkpoint, const Destination& sink) const;

@@ -116,20 +116,21 @@ class FileSink final : public Sink {
   void PublishCompleteness(const CompletenessMarker& marker) const override {
     while (true) {
       const MarkerFiles markers = ReadMarkers(marker.job_id);
-      if (!markers.files.empty() && markers.watermark >= marker.watermark) return;
+      const std::optional<nlohmann::json> object = EncodeNextMarker(marker, markers.watermarks);
+      if (!object) return;
       const uint64_t next_number =
           markers.files.empty() ? 0
                                 : std::stoull(markers.files.back().key.substr(std::strlen(kCompletenessPrefix))) + 1;
       const std::string key =
           fmt::format("{}{:012}.json", kCompletenessPrefix, std::max(marker.checkpoint_id, next_number));
-      if (!CreateObject(*store_, key, EncodeCompletenessMarker(marker).dump() + '\n')) continue;
+      if (!CreateObject(*store_, key, object->dump() + '\n')) continue;
       for (const ObjectInfo& file : markers.files) store_->Delete(file.key);
       return;
     }
   }
 
   std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
-    return ReadMarkers(job_id).watermark;
+    return ReadMarkers(job_id).watermarks.output_watermark;
   }
 
   void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
@@ -152,7 +153,7 @@ class FileSink final : public Sink {
  private:
   struct MarkerFiles {
     std::vector<ObjectInfo> files;
-    int64_t watermark = kMinWatermark;  // Of the last file.
+    MarkerWatermarks watermarks;  // Of the last file.
   };
 
   // A payload starts with its directory, so that equal lines in different partitions are different rows.
@@ -196,8 +197,7 @@ class FileSink final : public Sink {
       if (files.empty()) return {};
       const std::optional<std::string> text = store_->Read(files.back().key);
       if (!text) continue;  // A later marker has replaced it.
-      const nlohmann::json marker = nlohmann::json::parse(*text);
-      return {std::move(files), marker.at("job_id") == job_id ? marker.at("watermark").get<int64_t>() : kMinWatermark};
+      return {std::move(files), DecodeMarkerWatermarks(nlohmann::json::parse(*text), job_id)};
     }
   }
 

@@ -47,11 +47,13 @@ std::string GetOpenTimeKey(const std::string& directory) {
 
 bool IsPartitionDue(ObjectStore& store, const PartitionCommitPolicy& policy, const PublishedOutput& output,
                     const std::string& directory) {
-  if (output.watermark == kMaxWatermark) return true;
+  const int64_t watermark = std::min(output.watermark, output.watermark_limit);
+  if (watermark == kMaxWatermark) return true;
   if (policy.extract_partition_time) {
     const std::optional<int64_t> time = policy.extract_partition_time(directory);
-    return time && output.watermark > Int128{*time} + policy.delay_ms;
+    return time && watermark > Int128{*time} + policy.delay_ms;
   }
+  if (output.watermark_limit != kMaxWatermark) return false;  // Any open partition may lack rows of the gap.
   if (policy.delay_ms == 0) return true;
   const auto open_time = ReadOrCreateObject(store, GetOpenTimeKey(directory), std::to_string(output.wall_time_ms));
   return open_time && output.wall_time_ms - std::stoll(*open_time) > policy.delay_ms;

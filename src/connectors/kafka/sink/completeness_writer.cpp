@@ -13,16 +13,17 @@ CompletenessWriter::CompletenessWriter(const std::shared_ptr<const KafkaSinkOpti
 void CompletenessWriter::RaiseWatermark(const CompletenessMarker& marker) {
   if (!producer_) {
     const ProducerIdentity producer = coordinator_.InitializeProducer();
-    watermark_ = commit_log_.ReadCompleteness();
+    watermarks_ = commit_log_.ReadCompleteness();
     producer_ = producer;
   }
-  if (marker.watermark <= watermark_) return;
+  const std::optional<nlohmann::json> object = EncodeNextMarker(marker, watermarks_);
+  if (!object) return;
   const ProducerIdentity producer = *std::exchange(producer_, std::nullopt);
-  std::vector<OutgoingBatch> batches = {commit_log_.MakeCompletenessBatch(marker, producer)};
+  std::vector<OutgoingBatch> batches = {commit_log_.MakeCompletenessBatch(*object, producer)};
   coordinator_.AddPartitions(producer, {{batches.front().topic->name, {batches.front().partition}}});
   ProduceBatches(commit_log_.client(), coordinator_.transactional_id(), batches);
   coordinator_.Commit(producer);
-  watermark_ = marker.watermark;
+  watermarks_ = DecodeMarkerWatermarks(*object, marker.job_id);
   producer_ = coordinator_.AdvanceEpoch(producer);
 }
 

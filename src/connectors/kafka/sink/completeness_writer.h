@@ -19,8 +19,8 @@ class CompletenessWriter {
  private:
   SinkCommitLog commit_log_;
   TransactionCoordinator coordinator_;
-  std::optional<ProducerIdentity> producer_;  // An epoch without a transaction, during which `watermark_` is exact.
-  int64_t watermark_ = 0;
+  std::optional<ProducerIdentity> producer_;  // An epoch without a transaction, during which `watermarks_` is exact.
+  MarkerWatermarks watermarks_;
 };
 
 }  // namespace lockstep

@@ -106,7 +106,7 @@ class KafkaSink final : public Sink {
   }
 
   std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
-    return SinkCommitLog(options_, job_id).ReadCompleteness();
+    return SinkCommitLog(options_, job_id).ReadCompleteness().output_watermark;
   }
 
   std::vector<SkippedOutputRow> ListSkippedRows(const std::string& job_id) const override {

@@ -44,15 +44,14 @@ ClaimedDestination SinkCommitLog::Claim(const SinkClaim& claim) {
   return {.id = GetDestinationId(), .has_rows = CheckHistory(markers, claim.history, [] {})};
 }
 
-OutgoingBatch SinkCommitLog::MakeCompletenessBatch(const CompletenessMarker& marker, ProducerIdentity producer) {
-  return log_.MakeBatch(GetCompletenessKey(), EncodeCompletenessMarker(marker), producer);
+OutgoingBatch SinkCommitLog::MakeCompletenessBatch(const nlohmann::json& marker, ProducerIdentity producer) {
+  return log_.MakeBatch(GetCompletenessKey(), marker, producer);
 }
 
-int64_t SinkCommitLog::ReadCompleteness() {
+MarkerWatermarks SinkCommitLog::ReadCompleteness() {
   const Markers markers = log_.ReadFromStart().committed;
   const auto marker = markers.find(GetCompletenessKey());
-  if (marker == markers.end() || marker->second.value.at("job_id") != job_id_) return kMinWatermark;
-  return marker->second.value.at("watermark");
+  return marker == markers.end() ? MarkerWatermarks{} : DecodeMarkerWatermarks(marker->second.value, job_id_);
 }
 
 PublishProgress SinkCommitLog::ReadProgress(const PublisherOptions& publisher) {

@@ -53,8 +53,9 @@ class SinkCommitLog {
 
   // As in Sink.
   ClaimedDestination Claim(const SinkClaim& claim);
-  int64_t ReadCompleteness();
-  OutgoingBatch MakeCompletenessBatch(const CompletenessMarker& marker, ProducerIdentity producer);
+
+  MarkerWatermarks ReadCompleteness();
+  OutgoingBatch MakeCompletenessBatch(const nlohmann::json& marker, ProducerIdentity producer);
 
   // The result is final only while the caller's producer epoch for the shard is the current one.
   PublishProgress ReadProgress(const PublisherOptions& publisher);
