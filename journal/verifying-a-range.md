@@ -13,4 +13,16 @@ Only each partition's position, watermark and clock are restored. The table's ow
 their recorded ones, but it is then below the range, where it decides nothing that is compared.
 
 The sample is a filter above each query's inputs, so that all records still move the watermarks. That leaves decoding as the
-cost: the reference decodes each record on one thread, with the plain decoder.
+cost, with the plain decoder.
+
+## The cost of a sample
+
+Ten minutes of the main job are 1.2 billion records. These runs are of 15 million, with `--sample 1000`, 8 threads and a busy machine.
+
+| Design | Result |
+|---|---|
+| Each thread reads all input for its share of the queries | Not finished after 200 s. The sinks without a key set the pace, and every thread decoded every record. |
+| A source wrapper that withholds records from the reference | Not built. It must keep each record that raises a clock or a watermark, about a quarter of them, or else repeat the rules of steps and outliers. |
+| Sampled queries get a pass of their own. A pool decodes ahead, evaluates each distinct sample filter once, and keeps only the position and WATERMARK value of an excluded row | Chosen: 45 CPU-s for the 33 keyed sinks. The merging thread took about 120 ns per record, and 1.7 µs per committed row while it also read the sinks, which the pool now does. |
+
+The seven sinks without a key still cost the reference's full time, so `--keyed-only` omits them.

@@ -1,6 +1,11 @@
 #include "audit/verification.h"
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <asio/use_future.hpp>
+
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "audit/record_spool.h"
@@ -45,6 +50,8 @@ std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job
       if (table_indexes.contains(queries[index].sink->table_index)) query_indexes.push_back(index);
     }
   }
+  asio::thread_pool threads(options.thread_count);
+  std::vector<std::future<void>> reads;
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
     const SinkScope scope = options.GetScope(table_index);
@@ -59,10 +66,13 @@ std::map<int, SinkRows> ReadSinks(const PhysicalPlan& plan, const StoredJob& job
                                                       : SinkCoverage::kCompared};
     if (!sink.result.IsCompared()) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
-    connector.ReadCommitted([&](std::string_view row) {
-      if (!scope.is_ignored_row || !scope.is_ignored_row(row)) sink.committed_rows.Append(row);
-    });
+    reads.push_back(asio::post(threads, asio::use_future([&connector, &rows = sink.committed_rows, scope] {
+                                 connector.ReadCommitted([&](std::string_view row) {
+                                   if (!scope.is_ignored_row || !scope.is_ignored_row(row)) rows.Append(row);
+                                 });
+                               })));
   }
+  for (std::future<void>& read : reads) read.get();
   return sinks;
 }
 
@@ -119,6 +129,41 @@ void SelectInput(ObjectStore& store, const StoredJob& job, const std::vector<Que
   if (range.start) SetStarts(*range.start, options);
 }
 
+// Queries that differ in these read the input separately, so that none makes another read or process more of it.
+struct ReplayPass {
+  bool is_unordered = false;
+  bool skips_input = false;
+  bool is_sampled = false;
+
+  auto operator<=>(const ReplayPass& other) const = default;
+};
+
+// Each pass maps its queries' indexes to their keys in `sinks`.
+std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& plan,
+                                                            const std::map<int, SinkRows>& sinks,
+                                                            const VerificationOptions& options) {
+  std::map<ReplayPass, std::map<int, int>> passes;
+  for (const auto& [table_index, sink] : sinks) {
+    if (!sink.result.IsCompared()) continue;
+    const SinkScope scope = options.GetScope(table_index);
+    for (const int query_index : sink.query_indexes) {
+      const bool is_unordered = IsUnordered(plan, query_index);
+      const ReplayPass pass{is_unordered, !is_unordered && scope.min_event_time != kMinWatermark,
+                            scope.scan_filters.contains(query_index)};
+      passes[pass][query_index] = table_index;
+    }
+  }
+  return passes;
+}
+
+// Each reader runs a share of the queries but decodes all records. The result makes the two take equally long.
+int CountSampleReaders(const VerificationOptions& options, size_t query_count) {
+  constexpr double kQueryCostPerDecodingCost = 0.5;
+  const double count = std::sqrt(kQueryCostPerDecodingCost * static_cast<double>(query_count) * options.thread_count /
+                                 static_cast<double>(options.sample_divisor));
+  return std::clamp(static_cast<int>(std::lround(count)), 1, options.thread_count);
+}
+
 void RunReferenceQueries(const PhysicalPlan& plan, ReferenceOptions options, std::map<int, ExpectedRows>& expected) {
   if (options.query_indexes.empty()) return;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
@@ -170,27 +215,24 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       IsFullyPublished(earlier_job) && earlier_job.manifest.checkpoint_id() == job.manifest.checkpoint_id();
 
   std::map<int, ExpectedRows> expected;
-  // A query that needs the input from the job's start does not make the others read it.
-  for (const auto& [is_unordered, skips_input] : {std::pair(false, false), {false, true}, {true, false}}) {
+  for (const auto& [pass, queries] : GroupQueriesByPass(plan, sinks, options)) {
     std::vector<QueryRange> ranges;
-    ReferenceOptions reference{.overrides = is_unordered ? std::vector<WatermarkOverride>() : overrides,
-                               .start_positions = FindStartPositions(plan, job.manifest.spec()),
-                               .thread_count = options.thread_count};
-    for (const auto& [table_index, sink] : sinks) {
+    ReferenceOptions reference{
+        .overrides = pass.is_unordered ? std::vector<WatermarkOverride>() : overrides,
+        .start_positions = FindStartPositions(plan, job.manifest.spec()),
+        .thread_count = pass.is_sampled ? CountSampleReaders(options, queries.size()) : options.thread_count};
+    reference.decoding_thread_count = options.thread_count / reference.thread_count;
+    for (const auto& [query_index, table_index] : queries) {
       const SinkScope scope = options.GetScope(table_index);
-      for (const int query_index : sink.query_indexes) {
-        if (!sink.result.IsCompared() || IsUnordered(plan, query_index) != is_unordered) continue;
-        if (!is_unordered && (scope.min_event_time != kMinWatermark) != skips_input) continue;
-        expected[query_index];
-        if (job.manifest.checkpoint_id() == 0) continue;
-        reference.query_indexes.push_back(query_index);
-        ranges.push_back({query_index, scope.min_event_time, scope.max_watermark});
-        reference.complete_watermarks[query_index] =
-            is_unordered && is_published ? kMaxWatermark : sink.result.complete_watermark;
-      }
+      expected[query_index];
+      reference.query_indexes.push_back(query_index);
+      ranges.push_back({query_index, scope.min_event_time, scope.max_watermark});
+      reference.complete_watermarks[query_index] =
+          pass.is_unordered && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
+      if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
-    if (ranges.empty()) continue;
-    SelectInput(store, job, ranges, is_unordered, reference);
+    if (job.manifest.checkpoint_id() == 0) continue;
+    SelectInput(store, job, ranges, pass.is_unordered, reference);
     RunReferenceQueries(plan, std::move(reference), expected);
   }
 

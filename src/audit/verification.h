@@ -17,6 +17,7 @@ struct SinkScope {
   int64_t min_event_time = kMinWatermark;  // The other rows do not depend on records with an earlier event time.
   int64_t max_watermark = kMaxWatermark;   // They are due at or before it.
   bool is_verifiable = true;
+  std::map<int, std::vector<ExpressionPtr>> scan_filters;  // For a sample; see ReferenceOptions.
 };
 
 struct VerificationOptions {
@@ -24,6 +25,7 @@ struct VerificationOptions {
   std::vector<int> query_indexes;  // With every query of their sinks.
   int thread_count = 1;
   size_t max_example_count = 10;
+  uint64_t sample_divisor = 1;
   std::map<int, SinkScope> scopes;  // By a sink's table index. The default covers all rows.
 
   SinkScope GetScope(int table_index) const {

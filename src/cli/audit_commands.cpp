@@ -25,6 +25,7 @@ struct VerifyArguments : StoredJobArguments {
   std::string from;
   std::string until;
   uint64_t sample_divisor = 1;
+  bool selects_keyed_sinks = false;
 };
 
 struct AuditArguments : StoredJobArguments {
@@ -71,9 +72,14 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
                                arguments.sample_divisor};
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
   VerificationOptions options{arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
-                              arguments.queries.thread_count, arguments.max_row_count};
+                              arguments.queries.thread_count, arguments.max_row_count, arguments.sample_divisor};
   for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, options.query_indexes)) {
     options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
+  }
+  if (arguments.selects_keyed_sinks) {
+    std::erase_if(options.query_indexes, [&](int index) {
+      return options.GetScope(plan.logical_plan.queries[index].sink->table_index).scan_filters.empty();
+    });
   }
   const Verification verification = VerifyJob(*store, plan, options);
   if (std::ranges::none_of(verification.sinks, &SinkVerification::IsCompared)) {
@@ -183,6 +189,10 @@ void AddVerifyCommand(CLI::App& app) {
   command.add_option("--sample", arguments->sample_divisor, "Only one in N keys of each sink that has a key")
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));
+  command
+      .add_flag("--keyed-only", arguments->selects_keyed_sinks,
+                "Omit the sinks that have no key to sample, which take far longer")
+      ->needs("--sample");
   command.footer(
       "The job may be running. Run this in its working directory.\n\nExamples:\n  lockstep verify job.sql\n"
       "  lockstep verify job.sql --from '2027-01-06 12:00' --until '2027-01-06 12:10' --sample 100");

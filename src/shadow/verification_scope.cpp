@@ -27,26 +27,37 @@ bool IsSampledKey(std::span<const Value> key, uint64_t sample_divisor) {
   return ComputeChecksum(text) % sample_divisor == 0;
 }
 
-// `filters` has one element for each query input, from left to right. This consumes those of the subtree.
-LogicalNodePtr FilterInputs(const LogicalNodePtr& node, std::span<const ExpressionPtr>& filters) {
+// Returns `filter`, which is over the columns of the query input `node`, over those of its scan.
+ExpressionPtr RewriteForScan(const ExpressionPtr& filter, const LogicalNode& node) {
+  const auto* calc = std::get_if<CalcNode>(&node.operation);
+  if (calc == nullptr) return filter;
+  return RewriteForScan(
+      ReplaceColumns(filter, [&](const Expression& column) { return calc->projections[column.column_index]; }),
+      *node.inputs[0]);
+}
+
+// `filters` has one element for each query input, from left to right. Appends those of the subtree to `scan_filters`.
+LogicalNodePtr FilterInputs(const LogicalNodePtr& node, std::span<const ExpressionPtr> filters,
+                            std::vector<ExpressionPtr>& scan_filters) {
   LogicalNode copy = *node;
   if (IsQueryInput(*node)) {
-    LOCKSTEP_CHECK(!filters.empty(), "a query has more inputs than its lineage");
-    CalcNode calc{.filter = filters.front()};
-    filters = filters.subspan(1);
+    LOCKSTEP_CHECK(scan_filters.size() < filters.size(), "a query has more inputs than the {} of its lineage",
+                   filters.size());
+    CalcNode calc{.filter = filters[scan_filters.size()]};
+    scan_filters.push_back(RewriteForScan(calc.filter, *node));
     for (const Field& field : node->schema) {
       calc.projections.push_back(MakeColumnReference(static_cast<int>(calc.projections.size()), field.type));
     }
     copy.operation = std::move(calc);
     copy.inputs = {node};
   } else {
-    for (LogicalNodePtr& input : copy.inputs) input = FilterInputs(input, filters);
+    for (LogicalNodePtr& input : copy.inputs) input = FilterInputs(input, filters, scan_filters);
   }
   return std::make_shared<const LogicalNode>(std::move(copy));
 }
 
 // Returns the output columns by which the rows are sampled; none if the sink has no integer or STRING key.
-std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor, LogicalPlan& plan) {
+std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor, LogicalPlan& plan, SinkScope& scope) {
   const QueryLineage& lineage = layout.lineage;
   std::vector<int> columns;
   std::vector<FunctionCall> calls(lineage.inputs.size(), {"IS_SAMPLED_KEY"});
@@ -64,9 +75,8 @@ std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor
   std::vector<ExpressionPtr> filters;
   std::ranges::transform(calls, std::back_inserter(filters),
                          [&](const FunctionCall& call) { return call.BindKernel(kernel); });
-  std::span<const ExpressionPtr> remaining_filters = filters;
   for (const int index : layout.query_indexes)
-    plan.queries[index].root = FilterInputs(plan.queries[index].root, remaining_filters);
+    plan.queries[index].root = FilterInputs(plan.queries[index].root, filters, scope.scan_filters[index]);
   return columns;
 }
 
@@ -111,7 +121,7 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   if (selection.until && !EmitsRowsAtOnce(*layout->root))
     scope.max_watermark = layout->lineage.window->spec.GetFireTime(*selection.until);
   std::vector<int> key_columns;
-  if (selection.sample_divisor > 1) key_columns = SampleQueries(*layout, selection.sample_divisor, plan);
+  if (selection.sample_divisor > 1) key_columns = SampleQueries(*layout, selection.sample_divisor, plan, scope);
 
   scope.is_ignored_row = [=, is_foreign_row = scope.is_ignored_row,
                           decoder = std::make_shared<PayloadDecoder>(*layout)](std::string_view payload) {

@@ -9,6 +9,7 @@ from background_process import RunningJob
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options, read_file_rows, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from vireo_workload import WORKLOAD_DIRECTORY
 
 pytestmark = pytest.mark.xdist_group("kafka")
 
@@ -90,3 +91,13 @@ def test_range_is_verified_after_the_first_records_have_expired(window, kafka, d
     )
     verify_job(tmp_path, *RANGE_OPTIONS, "--sample", 3, expected_status=DIFFERENT_STATUS)
     assert count_verified_rows(tmp_path, "--from", RANGE_END) > 0
+
+
+@pytest.mark.parametrize("order", ["watermark", "append"])
+def test_sample_of_vireo_keeps_the_watermarks_of_the_excluded_rows(order, tmp_path):
+    source = f"'vireo-generator', 'scale' = '0.002', 'partitions' = '4', 'duration' = '40 s', 'scan.order' = '{order}'"
+    sql = (WORKLOAD_DIRECTORY / "job.sql").read_text()
+    (tmp_path / "job.sql").write_text(re.sub(r"'filesystem',\s*'path' = 'input[^']*'", source, sql))
+    assert " 0 late rows" not in run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2).stderr
+    options = ["--sample", 40, "--parallelism", 3]
+    assert 0 < count_verified_rows(tmp_path, *options, "--keyed-only") < count_verified_rows(tmp_path, *options)

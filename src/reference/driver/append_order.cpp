@@ -78,12 +78,14 @@ class TableSequence {
     return !queue_.empty() && (step_ends_.empty() || queue_.begin()->first.first <= step_ends_.begin()->first);
   }
 
-  // Queues the partition's next record that has a row. Returns false if there is none.
-  bool ScheduleNextRecord(Partition& partition) {
+  // Queues the partition's next record that has a row. Returns false if there is none. Rows of `current_step` that a
+  // sample excludes are taken at once: they affect only the watermark at the end of that step.
+  bool ScheduleNextRecord(Partition& partition, std::optional<int64_t> current_step = std::nullopt) {
     PartitionCursor& cursor = *partition.scan.cursor;
     for (; std::optional<AppendedRecord> record = cursor.PeekRecord(); cursor.FinishRecord()) {
       if (table_.options().order == ScanOrder::kInherited) record->timestamp = partition.scan.watermark;
       const int64_t step = partition.clock.AssignStep(*record);
+      while (step == current_step && cursor.RecordHasRow() && cursor.IsRowExcluded()) EmitRow(partition);
       if (!cursor.RecordHasRow()) continue;
       queue_[{step, partition.scan.id}] = &partition;
       return true;
@@ -92,8 +94,17 @@ class TableSequence {
   }
 
   void TakeRow() {
-    step_ends_.try_emplace(queue_.begin()->first.first);
+    const int64_t step = queue_.begin()->first.first;
+    step_ends_.try_emplace(step);
     Partition& partition = *queue_.begin()->second;
+    EmitRow(partition);
+    if (partition.scan.cursor->RecordHasRow()) return;
+    queue_.erase(queue_.begin());
+    partition.scan.cursor->FinishRecord();
+    ScheduleNextRecord(partition, step);
+  }
+
+  void EmitRow(Partition& partition) {
     TableScan::Partition& scan = partition.scan;
     const int64_t position = *scan.cursor->PeekPosition();
     if (const std::optional<int64_t> watermark = table_.EmitNextRow(scan); watermark > scan.watermark) {
@@ -105,10 +116,6 @@ class TableSequence {
         scan.watermark = *watermark;
       }
     }
-    if (scan.cursor->RecordHasRow()) return;
-    queue_.erase(queue_.begin());
-    scan.cursor->FinishRecord();
-    ScheduleNextRecord(partition);
   }
 
   void EndStep() {

@@ -11,7 +11,8 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kChunkBytes = size_t{64} << 10;
-constexpr size_t kSessionBufferBytes = size_t{64} << 20;
+// A merge takes all of a partition's records in a step at once, so a prefetch should cover a step.
+constexpr size_t kPrefetchedChunkCount = 16;
 
 }  // namespace
 
@@ -46,12 +47,6 @@ class BlockingReader {
 
 namespace {
 
-std::optional<int64_t> EvaluateTime(const RowEvaluator& evaluate, const Row& row) {
-  if (!evaluate) return std::nullopt;
-  const Value value = evaluate(row);
-  return value.IsNull() ? std::nullopt : std::optional(value.Get<Timestamp>().millis);
-}
-
 int64_t FindEndOffset(BlockingReader& reader) {
   for (int64_t next_offset = 0;;) {
     const ReadResult result = reader.Read();
@@ -66,7 +61,7 @@ int64_t FindEndOffset(BlockingReader& reader) {
 TableInput ListTableInput(const Source& source) {
   TableInput input{.partitions = source.ListPartitions({})};
   if (source.IsBounded()) return input;
-  const std::unique_ptr<SourceSession> session = source.OpenSession(kSessionBufferBytes);
+  const std::unique_ptr<SourceSession> session = source.OpenSession(kReferenceSessionBytes);
   // All readers are open at once, so that their first fetches overlap.
   std::vector<std::unique_ptr<BlockingReader>> readers;
   readers.reserve(input.partitions.size());
@@ -80,92 +75,96 @@ TableInput ListTableInput(const Source& source) {
   return input;
 }
 
-int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field) {
-  const auto index = static_cast<int>(std::ranges::find(fields, field) - fields.begin());
-  if (index == std::ssize(fields)) fields.push_back(field);
-  return index;
-}
-
-TableReader::TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields)
-    : table_name_(table.name), session_(source.OpenSession(kSessionBufferBytes)) {
-  const auto compile_expression = [&](const ExpressionPtr& expression) {
-    return CompileRowEvaluator(ReplaceColumns(expression, [&](const Expression& column) {
-      return MakeColumnReference(FindOrAppendField(fields, {column.column_index}), column.type);
-    }));
-  };
-  if (table.watermark) watermark_ = compile_expression(table.watermark);
-  if (table.event_time) event_time_ = compile_expression(table.event_time);
-  decoder_ = source.CreateDecoder(fields, DecodeMode::kPlain);
-}
-
-std::optional<int64_t> TableReader::ComputeWatermark(const Row& row) const { return EvaluateTime(watermark_, row); }
-
-std::optional<int64_t> TableReader::ComputeEventTime(const Row& row) const { return EvaluateTime(event_time_, row); }
-
 PartitionCursor::PartitionCursor(TableReader& table, const TableInput& input, int partition_index)
     : table_(table),
       partition_index_(partition_index),
       partition_name_(input.partitions[partition_index].name),
       start_position_(input.GetStart(partition_index).position),
       stop_position_(input.GetStopPosition(partition_index)) {
-  if (stop_position_ == 0) return;
+  chunk_.is_last = stop_position_ == 0;
+  if (chunk_.is_last) return;
   const ReadPosition position{input.GetStart(partition_index).resume_token, GetOffset(start_position_)};
   reader_ =
       std::make_unique<BlockingReader>(table.session(), partition_index, input.partitions[partition_index], position);
+  if (table_.IsSampled()) StartPrefetch();
 }
 
-PartitionCursor::~PartitionCursor() = default;
+PartitionCursor::~PartitionCursor() {
+  if (prefetched_chunks_.valid()) prefetched_chunks_.wait();
+}
 
 std::optional<int64_t> PartitionCursor::PeekPosition() {
-  while (next_row_ == rows_.row_count && reader_) ReadChunk();
-  if (next_row_ == rows_.row_count) return std::nullopt;
-  const int64_t position = rows_.order.positions->data<int64_t>()[next_row_];
+  while (next_entry_ == chunk_.entries.size() && !chunk_.is_last) AdvanceChunk();
+  if (next_entry_ == chunk_.entries.size()) return std::nullopt;
+  const int64_t position = chunk_.entries[next_entry_].position;
   return position < stop_position_ ? std::optional(position) : std::nullopt;
 }
 
 std::optional<AppendedRecord> PartitionCursor::PeekRecord() {
-  while (records_.empty() && reader_) ReadChunk();
-  return records_.empty() ? std::nullopt : std::optional(records_.front());
+  while (next_record_ == chunk_.records.size() && !chunk_.is_last) AdvanceChunk();
+  return next_record_ == chunk_.records.size() ? std::nullopt : std::optional(chunk_.records[next_record_]);
 }
 
 bool PartitionCursor::RecordHasRow() const {
-  if (next_row_ == rows_.row_count) return false;
-  const int64_t position = rows_.order.positions->data<int64_t>()[next_row_];
-  return GetOffset(position) == records_.front().offset && position < stop_position_;
+  if (next_entry_ == chunk_.entries.size()) return false;
+  const int64_t position = chunk_.entries[next_entry_].position;
+  return GetOffset(position) == chunk_.records[next_record_].offset && position < stop_position_;
 }
 
 void PartitionCursor::ConsumeRow(const std::function<void(const Row& row)>& consume) {
-  const int64_t offset = GetOffset(rows_.order.positions->data<int64_t>()[next_row_]);
+  LOCKSTEP_CHECK(!IsRowExcluded(), "the next row of partition {} is not in the sample", partition_index_);
+  const int64_t offset = GetOffset(chunk_.entries[next_entry_++].position);
   try {
-    consume(rows_.GetRow(next_row_++));
+    consume(chunk_.rows.GetRow(next_row_++));
   } catch (const JobError& error) {
     throw JobError("table '{}', partition {}, offset {} ({}): {}", table_.table_name(), partition_index_, offset,
                    partition_name_, error.what());
   }
 }
 
-void PartitionCursor::ReadChunk() {
-  const ReadResult result = reader_->Read();
-  if (result.status != ReadStatus::kData) {
-    has_ended_ = result.status == ReadStatus::kFinished;
-    reader_.reset();
-    return;
+void PartitionCursor::AdvanceChunk() {
+  if (next_chunks_.empty()) {
+    next_chunks_ = table_.IsSampled() ? prefetched_chunks_.get() : ReadChunks(1);
+    if (table_.IsSampled() && !next_chunks_.back().is_last) StartPrefetch();
   }
+  chunk_ = std::move(next_chunks_.front());
+  next_chunks_.pop_front();
+  malformed_record_count_ += chunk_.malformed_record_count;
+  next_record_ = next_entry_ = next_row_ = 0;
+  for (; next_entry_ < chunk_.entries.size() && chunk_.entries[next_entry_].position < start_position_; ++next_entry_) {
+    if (!IsRowExcluded()) ++next_row_;
+  }
+}
+
+void PartitionCursor::StartPrefetch() {
+  const auto task =
+      std::make_shared<std::packaged_task<std::deque<Chunk>()>>([this] { return ReadChunks(kPrefetchedChunkCount); });
+  prefetched_chunks_ = task->get_future();
+  table_.PostTask([task] { (*task)(); });
+}
+
+std::deque<PartitionCursor::Chunk> PartitionCursor::ReadChunks(size_t max_count) {
+  std::deque<Chunk> chunks;
+  while (reader_ && chunks.size() < max_count) {
+    if (chunks.emplace_back(ReadChunk()).is_last) reader_.reset();
+  }
+  return chunks;
+}
+
+PartitionCursor::Chunk PartitionCursor::ReadChunk() {
+  const ReadResult result = reader_->Read();
+  if (result.status != ReadStatus::kData)
+    return {.is_last = true, .ends_partition = result.status == ReadStatus::kFinished};
   // A malformed record beyond the stop position must not fail the job, so it is not decoded.
   std::vector<Record>& records = result.chunk->records;
   while (!records.empty() && MakePosition(records.back().offset) >= stop_position_) records.pop_back();
+  Chunk chunk{table_.DecodeChunk(*result.chunk)};
   const std::vector<int64_t>& timestamps = result.chunk->append_timestamps;
-  records_.clear();
   for (size_t index = 0; index < records.size(); ++index) {
-    records_.push_back({records[index].offset, timestamps.empty() ? kNoAppendTimestamp : timestamps[index]});
+    chunk.records.push_back({records[index].offset, timestamps.empty() ? kNoAppendTimestamp : timestamps[index]});
   }
-  DecodedRows decoded = table_.decoder().Decode(*result.chunk);
-  rows_ = std::move(decoded.rows);
-  next_row_ = 0;
-  while (next_row_ < rows_.row_count && rows_.order.positions->data<int64_t>()[next_row_] < start_position_)
-    ++next_row_;
-  malformed_record_count_ += std::ssize(decoded.malformed_records);
-  if (MakePosition(result.chunk->next_offset) >= stop_position_) reader_.reset();
+  chunk.is_last = MakePosition(result.chunk->next_offset) >= stop_position_;
+  return chunk;
 }
 
 }  // namespace lockstep

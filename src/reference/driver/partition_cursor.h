@@ -2,13 +2,14 @@
 
 #include <cstdint>
 #include <deque>
+#include <future>
 #include <limits>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "connectors/source.h"
-#include "expression/row_evaluator.h"
+#include "reference/driver/table_reader.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -43,34 +44,13 @@ struct TableInput {
 // Lists a table's partitions. Those of an unbounded table stop where they end now. Blocks.
 TableInput ListTableInput(const Source& source);
 
-// Decodes some fields of one table and evaluates its WATERMARK expression. Not thread-safe.
-class TableReader {
- public:
-  // Rows have `fields`, followed by any other columns that the WATERMARK expression needs.
-  TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields);
-
-  // Both return nothing if the table has no WATERMARK or the value is NULL.
-  std::optional<int64_t> ComputeWatermark(const Row& row) const;
-  std::optional<int64_t> ComputeEventTime(const Row& row) const;
-
-  const std::string& table_name() const { return table_name_; }
-  SourceSession& session() { return *session_; }
-  ChunkDecoder& decoder() { return *decoder_; }
-
- private:
-  std::string table_name_;
-  RowEvaluator watermark_;
-  RowEvaluator event_time_;
-  std::unique_ptr<SourceSession> session_;
-  std::unique_ptr<ChunkDecoder> decoder_;
-};
-
 struct AppendedRecord {
   int64_t offset = 0;
   int64_t timestamp = kNoAppendTimestamp;
 };
 
-// Reads the rows of one partition in order, holding one small chunk. Calls block. `table` must outlive it.
+// Reads the rows of one partition in order, holding one small chunk, or for a sample the remains of a few dozen. Calls
+// block. `table` must outlive it.
 class PartitionCursor {
  public:
   PartitionCursor(TableReader& table, const TableInput& input, int partition_index);
@@ -83,19 +63,34 @@ class PartitionCursor {
   // returned a position.
   void ConsumeRow(const std::function<void(const Row& row)>& consume);
 
+  // With the same requirement: whether the table's sample excludes the next row. If so, SkipExcludedRow replaces
+  // ConsumeRow, and returns the row's WATERMARK value.
+  bool IsRowExcluded() const { return chunk_.entries[next_entry_].is_excluded; }
+  std::optional<int64_t> SkipExcludedRow() { return chunk_.entries[next_entry_++].excluded_watermark; }
+
   // Returns the first record that FinishRecord has not passed, or nothing as PeekPosition. It may have no rows.
   // A caller that uses these three methods takes rows only while RecordHasRow.
   std::optional<AppendedRecord> PeekRecord();
   bool RecordHasRow() const;
-  void FinishRecord() { records_.pop_front(); }
+  void FinishRecord() { ++next_record_; }
 
   // Once PeekRecord or PeekPosition has returned nothing: whether the partition has ended, as opposed to stopped.
-  bool HasEnded() const { return has_ended_; }
+  bool HasEnded() const { return chunk_.ends_partition; }
 
   int64_t malformed_record_count() const { return malformed_record_count_; }
 
  private:
-  void ReadChunk();
+  struct Chunk : SampledRows {
+    std::vector<AppendedRecord> records;
+    bool is_last = false;
+    bool ends_partition = false;
+  };
+
+  void AdvanceChunk();
+  void StartPrefetch();
+  // These two may run on another thread, and use no member after `reader_`.
+  std::deque<Chunk> ReadChunks(size_t max_count);
+  Chunk ReadChunk();
 
   TableReader& table_;
   int partition_index_;
@@ -103,14 +98,13 @@ class PartitionCursor {
   int64_t start_position_;
   int64_t stop_position_;
   std::unique_ptr<class BlockingReader> reader_;  // nullptr once there is nothing more to read.
-  std::deque<AppendedRecord> records_;
-  Batch rows_;
+  std::future<std::deque<Chunk>> prefetched_chunks_;
+  std::deque<Chunk> next_chunks_;
+  Chunk chunk_;
+  size_t next_record_ = 0;
+  size_t next_entry_ = 0;
   size_t next_row_ = 0;
-  bool has_ended_ = false;
   int64_t malformed_record_count_ = 0;
 };
-
-// Returns the index of `field` in `fields`, to which it is appended if absent.
-int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field);
 
 }  // namespace lockstep

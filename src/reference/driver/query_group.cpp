@@ -1,8 +1,10 @@
 #include "reference/driver/query_group.h"
 
 #include <deque>
+#include <set>
 #include <utility>
 
+#include "plan/fingerprint.h"
 #include "reference/driver/append_order.h"
 #include "reference/driver/watermark_order.h"
 #include "reference/operator_tree.h"
@@ -139,6 +141,13 @@ class TableFeed final : public TableScan::Consumer {
     for (const FieldPath& field : scan.fields) added.columns.push_back(FindOrAppendField(fields_, field));
   }
 
+  void FilterLastScan(const ExpressionPtr& filter) {
+    const ExpressionPtr table_filter = ReplaceColumns(filter, [&](const Expression& column) {
+      return MakeColumnReference(scans_.back().columns[column.column_index], column.type);
+    });
+    if (filter_fingerprints_.insert(ComputeFingerprint(*table_filter)).second) filters_.push_back(table_filter);
+  }
+
   void ConsumeRow(const Row& row, const OrderKey& origin) override {
     for (const Scan& scan : scans_) {
       scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), origin);
@@ -150,6 +159,7 @@ class TableFeed final : public TableScan::Consumer {
   }
 
   const std::vector<FieldPath>& fields() const { return fields_; }
+  const std::vector<ExpressionPtr>& filters() const { return filters_; }
 
  private:
   struct Scan {
@@ -161,6 +171,8 @@ class TableFeed final : public TableScan::Consumer {
   int table_index_ = 0;
   std::vector<Scan> scans_;
   std::vector<FieldPath> fields_;
+  std::vector<ExpressionPtr> filters_;
+  std::set<std::string> filter_fingerprints_;
 };
 
 // All of `query_indexes` read the same tables.
@@ -172,7 +184,10 @@ void RunQueriesOfTables(const ReferenceJob& job, const std::vector<int>& query_i
     QueryRunner& query = queries.emplace_back(job, query_index);
     for (int leaf_index = 0; leaf_index < std::ssize(query.tree().leaves()); ++leaf_index) {
       const auto& scan = std::get<ScanNode>(query.tree().leaves()[leaf_index]->operation);
-      feeds[scan.table->table_index].AddScan(query, leaf_index, scan);
+      TableFeed& feed = feeds[scan.table->table_index];
+      feed.AddScan(query, leaf_index, scan);
+      if (!job.options.scan_filters.empty())
+        feed.FilterLastScan(job.options.scan_filters.at(query_index).at(leaf_index));
     }
   }
 
@@ -184,7 +199,8 @@ void RunQueriesOfTables(const ReferenceJob& job, const std::vector<int>& query_i
   std::vector<TableScan*> tables;
   for (auto& [index, feed] : feeds) {
     scans.try_emplace(index, *job.plan.tables[index], *job.connectors.sources.at(index), job.options.inputs.at(index),
-                      feed.fields(), overrides_by_partition, job.options.ends_at_stop, feed);
+                      feed.fields(), RowSample{feed.filters(), job.options.decoding_thread_count},
+                      overrides_by_partition, job.options.ends_at_stop, feed);
     tables.push_back(&scans.at(index));
   }
   if (UsesAppendOrder(*job.plan.queries[query_indexes.front()].root, job.connectors)) {

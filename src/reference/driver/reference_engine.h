@@ -27,6 +27,10 @@ struct ReferenceOptions {
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
   std::map<int, int64_t> complete_watermarks;  // By query index, for `complete_row_count`.
+  // By query index, for all queries or none: for each scan, from left to right, a condition that every row meets on
+  // which the query's output depends.
+  std::map<int, std::vector<ExpressionPtr>> scan_filters;
+  int decoding_thread_count = 1;  // With `scan_filters`, for each of the threads below.
   // The queries are divided among this many threads. Each reads the input and runs its queries on its own.
   int thread_count = 1;
   // If set, it receives the rows of each query's scans, which are indexed from left to right, instead of the operators.

@@ -3,9 +3,9 @@
 namespace lockstep {
 
 TableScan::TableScan(const TableDefinition& table, const Source& source, const TableInput& input,
-                     std::vector<FieldPath> fields, const OverridesByPartition& overrides, bool ends_at_stop,
-                     Consumer& consumer)
-    : reader_(table, source, std::move(fields)),
+                     std::vector<FieldPath> fields, const RowSample& sample, const OverridesByPartition& overrides,
+                     bool ends_at_stop, Consumer& consumer)
+    : reader_(table, source, std::move(fields), sample),
       options_(source.GetWatermarkOptions()),
       is_bounded_(source.IsBounded()),
       ends_at_stop_(ends_at_stop),
@@ -31,6 +31,7 @@ TableScan::TableScan(const TableDefinition& table, const Source& source, const T
 std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
   const int64_t position = partition.cursor->PeekPosition().value();
   ++row_count_;
+  if (partition.cursor->IsRowExcluded()) return partition.cursor->SkipExcludedRow();
   std::optional<int64_t> watermark;
   partition.cursor->ConsumeRow([&](const Row& row) {
     consumer_.ConsumeRow(row, {partition.watermark, partition.id, position});

@@ -33,7 +33,7 @@ class TableScan {
   // With `ends_at_stop`, a partition that reaches its stop position ends. Otherwise it keeps its watermark.
   // `consumer` must outlive the scan.
   TableScan(const TableDefinition& table, const Source& source, const TableInput& input, std::vector<FieldPath> fields,
-            const OverridesByPartition& overrides, bool ends_at_stop, Consumer& consumer);
+            const RowSample& sample, const OverridesByPartition& overrides, bool ends_at_stop, Consumer& consumer);
 
   const WatermarkOptions& options() const { return options_; }
   bool is_bounded() const { return is_bounded_; }
@@ -45,7 +45,8 @@ class TableScan {
   // Requires that the partition's cursor has nothing left.
   bool HasEnded(const Partition& partition) const { return ends_at_stop_ || partition.cursor->HasEnded(); }
 
-  // Passes the partition's next row to the consumer, and returns its WATERMARK value, or nothing for NULL.
+  // Passes the partition's next row to the consumer unless the sample excludes it, and returns its WATERMARK value, or
+  // nothing for NULL.
   std::optional<int64_t> EmitNextRow(Partition& partition);
 
   // Raises the table's watermark to at least `watermark`.

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "connectors/source.h"
+#include "expression/row_evaluator.h"
+
+namespace asio {
+class thread_pool;
+}  // namespace asio
+
+namespace lockstep {
+
+inline constexpr size_t kReferenceSessionBytes = size_t{64} << 20;
+
+// Lets a run for a sample of keys skip most rows, and decode them on other threads.
+struct RowSample {
+  // Over the fields that are read, and never NULL. No query needs a row for which none is TRUE. If it is empty, all
+  // rows are needed.
+  std::vector<ExpressionPtr> filters;
+  int thread_count = 1;
+};
+
+struct RowEntry {
+  int64_t position = 0;
+  bool is_excluded = false;                   // By the sample.
+  std::optional<int64_t> excluded_watermark;  // The WATERMARK value of an excluded row.
+};
+
+struct SampledRows {
+  std::vector<RowEntry> entries;
+  Batch rows;  // Those of the entries that are not excluded.
+  int64_t malformed_record_count = 0;
+};
+
+// Decodes some fields of one table and evaluates its WATERMARK expression. Thread-safe.
+class TableReader {
+ public:
+  // Rows have `fields`, followed by any other columns that the WATERMARK expression needs.
+  TableReader(const TableDefinition& table, const Source& source, std::vector<FieldPath> fields,
+              const RowSample& sample = {});
+  ~TableReader();
+
+  // Both return nothing if the table has no WATERMARK or the value is NULL.
+  std::optional<int64_t> ComputeWatermark(const Row& row) const;
+  std::optional<int64_t> ComputeEventTime(const Row& row) const;
+
+  SampledRows DecodeChunk(const RecordChunk& chunk);
+
+  bool IsSampled() const { return !filters_.empty(); }
+  // Runs `task` on one of the sample's threads. Requires IsSampled.
+  void PostTask(std::function<void()> task);
+
+  const std::string& table_name() const { return table_name_; }
+  SourceSession& session() { return *session_; }
+
+ private:
+  DecodedRows DecodeAllRows(const RecordChunk& chunk);
+  RowEntry ClassifyRow(const Row& row, int64_t position) const;
+
+  const std::string table_name_;
+  const Source& source_;
+  std::vector<FieldPath> fields_;
+  RowEvaluator watermark_;
+  RowEvaluator event_time_;
+  std::vector<RowEvaluator> filters_;
+  std::unique_ptr<SourceSession> session_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<ChunkDecoder>> idle_decoders_;  // Guarded by `mutex_`.
+  std::unique_ptr<asio::thread_pool> threads_;
+};
+
+// Returns the index of `field` in `fields`, to which it is appended if absent.
+int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field);
+
+}  // namespace lockstep
