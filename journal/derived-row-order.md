@@ -46,10 +46,24 @@ in one instance, with reference operators for all but their stateless nodes and 
 | SESSION over timer rows | Whether a session has fired when a touching row arrives |
 | Keep-first after a window in a local time zone | A repeated hour fires after its `window_time`, so rows can be late |
 | Over a union with a derived input: an order-sensitive operator, or HOP or CUMULATE that can see late rows | How the inputs interleave |
-| In append order: keep-first rows united or joined with another table | Whether a row at its own table's watermark is late. The other table can be behind; the fuzzer found this once in 8,000 jobs |
 | Any other interval join over derived rows | Which rows are still cached |
 | A window join with a serial operator upstream and an input that can be late | The lagging input sets the watermark for both |
 | A derived time or window column that does not trace back to its timer | Whether it is late. The binder refuses the one known source, the padded side of an outer join |
+
+## Keep-first rows in append order
+
+A row at its own table's watermark fires when that watermark is passed. In append order another table of the consumer can then be
+behind, and the row is not late. The fuzzer found this once in 8,000 jobs.
+
+| Option | Result |
+|---|---|
+| Run the subtree serially | Built first. It takes one core, and a checkpoint from watermark order has no state for it. |
+| Decide when the row enters the deduplication | Impossible: it depends on which table advances first afterwards. |
+| Send the consumer's watermark changes to every shard of the deduplication | Rejected: it needs a broadcast, and consumers could no longer share the deduplication. |
+| Send only those rows through one small operator that sees the changes | Chosen (`native/consumer_watermark.h`). It starts empty beside restored state. |
+
+Lowering the row's watermark is not enough. The consumer can reach exactly that time while the row still waits in a shard, so the
+operator also holds its output 1 ms back and moves the row's fire time.
 
 ## Checks
 

@@ -126,7 +126,8 @@ void SelectInput(ObjectStore& store, const StoredJob& job, const std::vector<Que
   proto::Manifest stop = job.manifest;
   if (range.stop) *stop.mutable_progress() = range.stop->progress();
   SetInputs(stop, is_unordered, options);
-  if (range.start) SetStarts(*range.start, options);
+  const auto is_ambiguous = [&](const auto& input) { return HasSeveralScanModes(*range.start, input.first); };
+  if (range.start && std::ranges::none_of(options.inputs, is_ambiguous)) SetStarts(*range.start, options);
 }
 
 // Queries that differ in these read the input separately, so that none makes another read or process more of it.

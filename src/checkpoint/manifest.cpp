@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "checkpoint/stored_message.h"
 #include "common/error.h"
@@ -210,6 +211,14 @@ InputCounts CountInput(const proto::Manifest& manifest) {
     total.outlier_count += counts.outlier_count;
   }
   return total;
+}
+
+bool HasSeveralScanModes(const proto::Manifest& manifest, int table_index) {
+  std::set<uint32_t> modes;
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.table_index() == table_index && progress.is_ordered()) modes.insert(progress.scan_mode());
+  }
+  return modes.size() > 1;
 }
 
 }  // namespace lockstep

@@ -49,4 +49,7 @@ struct InputCounts {
 // Since the job began. A partition that two pipelines read counts once.
 InputCounts CountInput(const proto::Manifest& manifest);
 
+// Whether the table is read in order in more than one ScanMode, and so has more than one position in each partition.
+bool HasSeveralScanModes(const proto::Manifest& manifest, int table_index);
+
 }  // namespace lockstep

@@ -301,7 +301,8 @@ class QueryChanges {
             table->name, query.sink->name);
       }
       if (emits_rows_at_once &&
-          HasReadFurther(table->table_index, !is_ordered, saved_progress_, manifest_.progress())) {
+          (HasReadFurther(table->table_index, !is_ordered, saved_progress_, manifest_.progress()) ||
+           HasSeveralScanModes(manifest_, table->table_index))) {
         throw PlanError(query.location,
                         "this query could repeat results in '{}', because other queries have read further in table "
                         "'{}'. Give it a new sink, or run the earlier job until it has read all input",
@@ -354,6 +355,7 @@ class QueryChanges {
     for (const auto& [table, is_ordered] : ListInputs(index)) {
       if (!CountReadRows(*table, is_ordered)) new_table_names.insert(table->name);
       orderings.insert(is_ordered);
+      if (HasSeveralScanModes(manifest_, table->table_index)) MarkSinkChanged(sink_index);
     }
     spec_.set_min_window_starts(index, min_window_start);
     spec_.set_start_checkpoint_ids(index, manifest_.checkpoint_id());

@@ -87,4 +87,13 @@ int64_t DecodeFireTime(std::string_view sort_key) {
   return static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(sort_key.data())) ^ kSignBit);
 }
 
+int64_t DecodeWindowEnd(std::string_view sort_key) { return DecodeFireTime(sort_key.substr(sizeof(int64_t))); }
+
+void ReplaceTimes(int64_t fire_time, int64_t window_end, std::string& sort_key) {
+  std::string times;
+  AppendElement(fire_time, times);
+  AppendElement(window_end, times);
+  sort_key.replace(0, times.size(), times);
+}
+
 }  // namespace lockstep

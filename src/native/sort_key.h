@@ -21,5 +21,7 @@ struct FiringColumns {
 ColumnPtr EncodeSortKeys(const FiringColumns& firings);
 
 int64_t DecodeFireTime(std::string_view sort_key);
+int64_t DecodeWindowEnd(std::string_view sort_key);
+void ReplaceTimes(int64_t fire_time, int64_t window_end, std::string& sort_key);
 
 }  // namespace lockstep

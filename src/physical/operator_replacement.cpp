@@ -120,12 +120,16 @@ bool CanMergeTimerRows(const ReplacedNode& join) {
          std::ranges::count(scans, get_table(scans.front()), get_table) == std::ssize(scans);
 }
 
-// Whether a derived row can reach `node` with the watermark of fewer than `table_count` tables.
-bool HasLateRowsOfFewerTables(const ReplacedNode& node, size_t table_count) {
-  return std::ranges::any_of(node.inputs, [&](const ReplacedNode& input) {
-    if (!IsStateful(*input.logical)) return HasLateRowsOfFewerTables(input, table_count);
-    return input.output.can_be_late && ListScannedTables(*input.logical).size() < table_count;
-  });
+// Marks the stateful nodes next below `node` whose rows can be late.
+void RequireConsumerWatermarks(ReplacedNode& node, size_t scan_count) {
+  for (ReplacedNode& input : node.inputs) {
+    if (!IsStateful(*input.logical)) {
+      RequireConsumerWatermarks(input, scan_count);
+    } else if (input.output.can_be_late && CollectScans(*input.logical).size() < scan_count) {
+      LOCKSTEP_CHECK(input.output.origin == RowOrigin::kTimers, "{} has no timers", DescribeNode(*input.logical));
+      input.needs_consumer_watermark = input.needs_ordered_output = true;
+    }
+  }
 }
 
 std::string FindSerialReason(const ReplacedNode& node) {
@@ -137,10 +141,6 @@ std::string FindSerialReason(const ReplacedNode& node) {
   }
   for (size_t index = 0; index < node.inputs.size(); ++index) {
     if (std::string reason = FindInputSerialReason(node, index); !reason.empty()) return reason;
-  }
-  // In watermark order, no other table is behind the watermark that a row carries.
-  if (node.uses_append_order && HasLateRowsOfFewerTables(node, ListScannedTables(*node.logical).size())) {
-    return "in append order, the watermark of another table decides whether a derived row is late";
   }
   if (node.inputs.size() == 1) return "";
   if (united.can_be_late && united.has_serial_input) {
@@ -172,6 +172,10 @@ void ReplaceStatefulNode(ReplacedNode& node) {
     node.output = kSerialOutput;
     node.depth = 1;
     return;
+  }
+  // In watermark order, no other table is behind the watermark that a row carries.
+  if (node.scan_mode == ScanMode::kAppend && ListScannedTables(*node.logical).size() > 1) {
+    RequireConsumerWatermarks(node, CollectScans(*node.logical).size());
   }
   // Shards emit at different paces, so the watermarks of derived rows ascend only after reordering.
   const bool needs_ordered_watermarks = NeedsAscendingWatermarks(node);
@@ -226,13 +230,13 @@ void AddToReport(const ReplacedNode& node, QueryReport& report) {
 }  // namespace
 
 ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
-                              bool uses_append_order) {
+                              ScanMode scan_mode) {
   ReplacedNode node{.logical = root,
                     .signature = options.signature_scheme->identify_node(*root, start_checkpoint_id),
                     .start_checkpoint_id = start_checkpoint_id,
-                    .uses_append_order = uses_append_order};
+                    .scan_mode = scan_mode};
   for (const LogicalNodePtr& input : root->inputs)
-    node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id, uses_append_order));
+    node.inputs.push_back(ReplaceOperators(input, options, start_checkpoint_id, scan_mode));
   node.fallback_reason = FindMissingNativeReason(*root);
   if (node.fallback_reason.empty()) node.fallback_reason = FindSessionAssignFallbackReason(node, options);
   if (node.fallback_reason.empty() && IsChosenForReference(node, options)) {

@@ -36,8 +36,8 @@ struct ReplacedNode {
   ExecutionMode mode = ExecutionMode::kNative;
   std::string fallback_reason;  // Unless kNative.
   std::string signature;
-  uint64_t start_checkpoint_id = 0;  // Of its query.
-  bool uses_append_order = false;    // Of its query.
+  uint64_t start_checkpoint_id = 0;           // Of its query.
+  ScanMode scan_mode = ScanMode::kWatermark;  // Of its query.
   StreamProperties output;
 
   // The remaining members are for stateful nodes.
@@ -46,6 +46,8 @@ struct ReplacedNode {
   bool needs_ordered_output = false;
   // The rows of an input come from timers, and must wait in CreateReorderingOperator.
   bool needs_reordering = false;
+  // Its rows can be late, and other inputs of their consumer can be behind (native/consumer_watermark.h).
+  bool needs_consumer_watermark = false;
   // For kReferenceSubtree: its stateless nodes and interval joins are native (physical/serial_subtree.h).
   bool has_native_stages = false;
   // The greatest number of operators between the scans and the node's output.
@@ -54,7 +56,7 @@ struct ReplacedNode {
 
 // Chooses a native operator for each node of one query where an exact one exists (journal/derived-row-order.md).
 ReplacedNode ReplaceOperators(const LogicalNodePtr& root, const PlannerOptions& options, uint64_t start_checkpoint_id,
-                              bool uses_append_order);
+                              ScanMode scan_mode);
 
 QueryReport CreateQueryReport(const ReplacedNode& root);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "native/consumer_watermark.h"
 #include "native/timestamp_truncation.h"
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
@@ -41,7 +42,10 @@ bool ReadsColumn(const CalcNode& calc, int column) {
 class PhysicalPlanner {
  public:
   PhysicalPlanner(PhysicalPlan& plan, const PlannerOptions& options)
-      : plan_(plan), options_(options), pipelines_(plan.logical_plan, plan.connectors), builder_(plan.nodes) {}
+      : plan_(plan),
+        options_(options),
+        pipelines_(plan.logical_plan, plan.connectors, options.partition_counts),
+        builder_(plan.nodes) {}
 
   void PlanQueries() {
     std::vector<ReplacedNode> roots;
@@ -51,12 +55,13 @@ class PhysicalPlanner {
       const uint64_t start_checkpoint_id =
           options_.query_starts.empty() ? 0 : options_.query_starts.at(query_index).checkpoint_id;
       const ReplacedNode& root = roots.emplace_back(
-          ReplaceOperators(query.root, options_, start_checkpoint_id, UsesAppendOrder(*query.root, plan_.connectors)));
+          ReplaceOperators(query.root, options_, start_checkpoint_id, pipelines_.GetScanMode(query_index)));
       plan_.query_reports.push_back(CreateQueryReport(root));
       RegisterOperators(root, query_index);
       max_depth = std::max(max_depth, root.depth);
     }
     for (int depth = 1; depth <= max_depth; ++depth) PlanOperators(depth);
+    operator_scans_.clear();
     for (int index = 0; index < std::ssize(roots); ++index) {
       const Sink& connector = *plan_.connectors.sinks.at(plan_.logical_plan.queries[index].sink->table_index);
       SinkStep sink{MaterializeViews(PlanViews(roots[index], connector.NeedsWatermarks())), index};
@@ -70,7 +75,7 @@ class PhysicalPlanner {
   void RegisterOperators(const ReplacedNode& node, int query_index) {
     for (const ReplacedNode& input : node.inputs) RegisterOperators(input, query_index);
     if (!IsStateful(*node.logical)) return;
-    const auto [entry, is_new] = operators_.try_emplace(GetOperatorIdentity(node));
+    const auto [entry, is_new] = operators_.try_emplace({GetOperatorIdentity(node), node.scan_mode});
     SharedOperator& shared = entry->second;
     if (is_new) {
       shared.node = node;
@@ -86,6 +91,8 @@ class PhysicalPlanner {
       const ReplacedNode& node = shared->node;
       if (node.depth != depth) continue;
       operator_scans_ = IsAppendOrder(node) ? ListScanWatermarks(*node.logical) : std::vector<ScanWatermark>();
+      operator_identity_ = GetOperatorIdentity(node);
+      planned_scan_count_ = 0;
       if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
         AddAggregateRequest(*shared, groups);
         continue;
@@ -93,27 +100,35 @@ class PhysicalPlanner {
       const std::vector query_indexes(shared->query_indexes.begin(), shared->query_indexes.end());
       plan_.nodes.push_back(
           CreateOperatorNode(node, PlanOperatorStreams(node), query_indexes, options_.state_names, builder_));
+      AddModeToStateIds(plan_.nodes.size() - 1, node.scan_mode);
       shared->output = {static_cast<int>(plan_.nodes.size()) - 1};
     }
     for (AggregateGroup& group : groups) {
       group.input.column_signatures =
           builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
+      const size_t first_node_index = plan_.nodes.size();
       const std::vector<StreamId> outputs =
           PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
       for (size_t index = 0; index < outputs.size(); ++index) group.operators[index]->output = outputs[index];
+      AddModeToStateIds(first_node_index, group.operators.front()->node.scan_mode);
     }
   }
 
-  bool IsAppendOrder(const ReplacedNode& node) const {
-    return pipelines_.IsAppendOrder(ListScannedTables(*node.logical).begin()->first);
+  void AddModeToStateIds(size_t first_node_index, ScanMode mode) {
+    for (PhysicalNode& node : std::span(plan_.nodes).subspan(first_node_index)) {
+      auto* step = std::get_if<OperatorStep>(&node.step);
+      if (step != nullptr && !step->state_id.empty()) step->state_id = MakeModeStateId(step->state_id, mode);
+    }
   }
+
+  static bool IsAppendOrder(const ReplacedNode& node) { return node.scan_mode == ScanMode::kAppend; }
 
   OperatorStreams PlanOperatorStreams(const ReplacedNode& node) {
     OperatorStreams streams{.is_append_order = IsAppendOrder(node)};
     for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
     if (!IsSerialOperator(node)) return streams;
     for (const LogicalNode* scan : CollectScans(*node.logical)) {
-      const StreamView view = PlanScan(*scan, node.start_checkpoint_id, true);
+      const StreamView view = PlanScan(*scan, node, true);
       const int table_index = std::get<ScanNode>(scan->operation).table->table_index;
       streams.watermarks_by_table[table_index] = {view.stream.node_index, SourceStep::kWatermarkOutput};
       if (node.mode == ExecutionMode::kReferenceSubtree) streams.inputs.push_back({builder_.Materialize(view)});
@@ -153,10 +168,11 @@ class PhysicalPlanner {
   // Returns the views whose union is the node's output. `feeds_state` says whether a stateful node is above it.
   std::vector<StreamView> PlanViews(const ReplacedNode& node, bool feeds_state, bool needs_window_time = true) {
     const LogicalNode& logical = *node.logical;
-    if (IsStateful(logical)) {
-      return {CreateStreamView(operators_.at(GetOperatorIdentity(node)).output, node.signature, logical.schema)};
+    if (IsStateful(logical)) return PlanOperatorViews(node);
+    if (HasOperation<ScanNode>(logical)) {
+      ++planned_scan_count_;
+      return {PlanScan(logical, node, feeds_state)};
     }
-    if (HasOperation<ScanNode>(logical)) return {PlanScan(logical, node.start_checkpoint_id, feeds_state)};
 
     std::vector<StreamView> views;
     const auto* calc = node.mode == ExecutionMode::kNative ? std::get_if<CalcNode>(&logical.operation) : nullptr;
@@ -177,6 +193,33 @@ class PhysicalPlanner {
     return views;
   }
 
+  std::vector<StreamView> PlanOperatorViews(const ReplacedNode& node) {
+    const auto create_view = [&](StreamId stream) {
+      return CreateStreamView(stream, node.signature, node.logical->schema);
+    };
+    const StreamId output = operators_.at({GetOperatorIdentity(node), node.scan_mode}).output;
+    const std::vector<const LogicalNode*> scans = CollectScans(*node.logical);
+    const ScanRange range{planned_scan_count_, planned_scan_count_ + scans.size(), operator_scans_.size()};
+    planned_scan_count_ = range.end;
+    if (!node.needs_consumer_watermark) return {create_view(output)};
+
+    const auto add_filter = [&](bool keeps_boundary_rows, const std::string& description) {
+      return builder_.AddTransform(output, description, description,
+                                   [&] { return CreateBoundaryRowFilter(keeps_boundary_rows); });
+    };
+    const StreamId other_rows = add_filter(false, "Keep the rows ahead of their watermark");
+    const StreamId boundary_rows = add_filter(true, "Keep the rows at their watermark");
+    const StreamId changes{PlanScan(*scans.front(), node, true).stream.node_index, SourceStep::kWatermarkOutput};
+    OperatorStep step{
+        .inputs = {{.streams = {boundary_rows}}, {.streams = {changes}, .is_ordered = true}},
+        .distribution = Distribution::kSingle,
+        .state_id = ComputeStateId(fmt::format("watermark at scan {} of {}", range.begin, operator_identity_)),
+        .query_indexes = {{}},
+        .create_operator = [range](const OperatorContext&) { return CreateConsumerWatermarkOperator(range); }};
+    plan_.nodes.push_back({"Assign the consumer's watermark", std::move(step)});
+    return {create_view(other_rows), create_view({static_cast<int>(plan_.nodes.size()) - 1})};
+  }
+
   StreamView PlanTransform(const ReplacedNode& node, StreamId input, bool needs_window_time) {
     const bool is_native = node.mode == ExecutionMode::kNative;
     const bool is_unnest = HasOperation<UnnestNode>(*node.logical);
@@ -191,12 +234,13 @@ class PhysicalPlanner {
     return CreateStreamView(stream, signature, node.logical->schema);
   }
 
-  StreamView PlanScan(const LogicalNode& node, uint64_t start_checkpoint_id, bool feeds_state) {
+  // `query_node` is any node of the scan's query.
+  StreamView PlanScan(const LogicalNode& node, const ReplacedNode& query_node, bool feeds_state) {
     const LogicalNode rows{.operation = ScanNode{std::get<ScanNode>(node.operation).table}};
     const int table_index = std::get<ScanNode>(node.operation).table->table_index;
     const bool is_ordered = feeds_state || plan_.connectors.sources.at(table_index)->IsBounded();
-    return builder_.AddScan(node, options_.signature_scheme->identify_node(rows, start_checkpoint_id),
-                            pipelines_.GetPipelineIndex(table_index, is_ordered), is_ordered,
+    return builder_.AddScan(node, options_.signature_scheme->identify_node(rows, query_node.start_checkpoint_id),
+                            pipelines_.GetPipelineIndex(table_index, query_node.scan_mode, is_ordered), is_ordered,
                             feeds_state ? operator_scans_ : std::vector<ScanWatermark>());
   }
 
@@ -211,9 +255,13 @@ class PhysicalPlanner {
   const PlannerOptions& options_;
   PipelineAssignment pipelines_;
   StreamBuilder builder_;
-  std::vector<ScanWatermark> operator_scans_;        // SourceStep::scans for the operator that is being planned.
-  std::map<std::string, SharedOperator> operators_;  // By identity.
-  std::vector<SharedOperator*> ordered_operators_;   // By first use.
+  std::map<std::pair<std::string, ScanMode>, SharedOperator> operators_;  // By identity.
+  std::vector<SharedOperator*> ordered_operators_;                        // By first use.
+
+  // Of the operator that is being planned.
+  std::string operator_identity_;
+  std::vector<ScanWatermark> operator_scans_;  // SourceStep::scans.
+  size_t planned_scan_count_ = 0;
 };
 
 // Assigned names can demand one operator for aggregates that no longer have the same input or keys.
@@ -236,9 +284,21 @@ void CheckStateIdsAreUnique(const PhysicalPlan& plan) {
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
   ApplyQueryStarts(options.query_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
+  plan.options = options;
   PhysicalPlanner(plan, options).PlanQueries();
   CheckStateIdsAreUnique(plan);
   return plan;
+}
+
+std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const PhysicalPlan> plan,
+                                                          std::vector<int> partition_counts) {
+  const auto is_small = [&](const auto& source) { return partition_counts.at(source.first) <= 1; };
+  if (std::ranges::none_of(plan->connectors.sources, is_small)) return plan;
+  PlannerOptions options = plan->options;
+  options.partition_counts = std::move(partition_counts);
+  auto adapted_plan = std::make_shared<PhysicalPlan>(CreatePhysicalPlan(plan->logical_plan, plan->connectors, options));
+  adapted_plan->replayed_overrides = plan->replayed_overrides;
+  return adapted_plan;
 }
 
 }  // namespace lockstep

@@ -98,7 +98,7 @@ struct OperatorStep {
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;
-  std::vector<StateName> state_names;  // For each output. Empty for kLocal.
+  std::vector<StateName> state_names;  // For each output. Empty if a checkpoint need not have the state.
 };
 
 // Encodes its rows in the task that produced them.
@@ -118,23 +118,13 @@ struct Pipeline {
   bool is_ordered = true;
   bool is_append_order = false;
   int group_id = 0;  // Equal for pipelines in append order whose tables meet in stateful operators.
+  ScanMode mode = ScanMode::kWatermark;
 };
 
 struct QueryReport {
   bool is_native = true;
   std::string fallback_reason;
   std::string order_sensitivity;  // Why the result depends on the canonical order, or empty.
-};
-
-// The same job and options give the same plan on every node.
-struct PhysicalPlan {
-  LogicalPlan logical_plan;
-  JobConnectors connectors;
-  std::vector<PhysicalNode> nodes;  // Producers precede their consumers.
-  std::vector<Pipeline> pipelines;
-  std::vector<QueryReport> query_reports;  // By query index.
-  // If set, these take the place of every decision that depends on timing.
-  std::optional<OverridesByPartition> replayed_overrides;
 };
 
 struct PlannerOptions {
@@ -146,10 +136,27 @@ struct PlannerOptions {
   const SignatureScheme* signature_scheme = &kFingerprintScheme;
   bool uses_version1_operators = false;     // SESSION without an aggregate then keeps its reference operator.
   int64_t checkpoint_interval_ms = 10'000;  // It shapes only operators without state.
+  std::vector<int> partition_counts;        // By table index, or empty if they are not known yet.
+};
+
+// The same job and options give the same plan on every node.
+struct PhysicalPlan {
+  LogicalPlan logical_plan;
+  JobConnectors connectors;
+  std::vector<PhysicalNode> nodes;  // Producers precede their consumers.
+  std::vector<Pipeline> pipelines;
+  std::vector<QueryReport> query_reports;  // By query index.
+  // If set, these take the place of every decision that depends on timing.
+  std::optional<OverridesByPartition> replayed_overrides;
+  PlannerOptions options;
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options);
+
+// Returns the plan that an engine runs, in which the queries that read a single partition have their own ScanMode.
+std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const PhysicalPlan> plan,
+                                                          std::vector<int> partition_counts);
 
 // The text of `lockstep explain`.
 std::string ExplainPlan(const PhysicalPlan& plan);

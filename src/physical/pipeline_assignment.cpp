@@ -20,6 +20,18 @@ void AddScanWatermarks(const LogicalNode& node, const LogicalNode& consumer, std
   }
 }
 
+ScanMode ChooseScanMode(const LogicalNode& root, const JobConnectors& connectors,
+                        const std::vector<int>& partition_counts) {
+  if (UsesAppendOrder(root, connectors)) return ScanMode::kAppend;
+  if (partition_counts.empty()) return ScanMode::kWatermark;
+  int partition_count = 0;
+  for (const auto& [table_index, table] : ListScannedTables(root)) {
+    if (!connectors.sources.at(table_index)->HasDeterministicOutliers()) return ScanMode::kWatermark;
+    partition_count += partition_counts.at(table_index);
+  }
+  return partition_count > 1 ? ScanMode::kWatermark : ScanMode::kSinglePartition;
+}
+
 }  // namespace
 
 std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node) {
@@ -28,37 +40,37 @@ std::vector<ScanWatermark> ListScanWatermarks(const LogicalNode& node) {
   return scans;
 }
 
-PipelineAssignment::PipelineAssignment(const LogicalPlan& plan, const JobConnectors& connectors)
-    : set_ids_(plan.tables.size()), uses_append_order_(plan.tables.size()) {
-  std::iota(set_ids_.begin(), set_ids_.end(), 0);
-  for (const Query& query : plan.queries) UniteTables(*query.root, UsesAppendOrder(*query.root, connectors));
+PipelineAssignment::PipelineAssignment(const LogicalPlan& plan, const JobConnectors& connectors,
+                                       const std::vector<int>& partition_counts) {
+  for (const Query& query : plan.queries) {
+    UniteTables(*query.root, scan_modes_.emplace_back(ChooseScanMode(*query.root, connectors, partition_counts)));
+  }
 }
 
-void PipelineAssignment::UniteTables(const LogicalNode& node, bool is_append_order) {
+void PipelineAssignment::UniteTables(const LogicalNode& node, ScanMode mode) {
   if (!IsStateful(node)) {
-    for (const LogicalNodePtr& input : node.inputs) UniteTables(*input, is_append_order);
+    for (const LogicalNodePtr& input : node.inputs) UniteTables(*input, mode);
     return;
   }
-  for (const auto& [table_index, table] : ListScannedTables(node)) {
-    if (std::exchange(uses_append_order_.at(table_index), is_append_order) == !is_append_order) {
-      throw PlanError(node.location,
-                      "table '{}' is read in append order by a query that also reads Kafka, and in watermark order by "
-                      "another; declare a second table on the same path for one of them",
-                      table->name);
+  std::map<int, int>& set_ids = set_ids_[mode];
+  const std::map<int, TablePtr> tables = ListScannedTables(node);
+  for (const auto& [table_index, table] : tables) {
+    const int set_id = set_ids.try_emplace(table_index, table_index).first->second;
+    const int united_id = set_ids.at(tables.begin()->first);
+    for (auto& [other_index, other_id] : set_ids) {
+      if (other_id == set_id) other_id = united_id;
     }
   }
-  const auto get_set_id = [&](const LogicalNode* scan) {
-    return set_ids_.at(std::get<ScanNode>(scan->operation).table->table_index);
-  };
-  const std::vector<const LogicalNode*> scans = CollectScans(node);
-  for (const LogicalNode* scan : scans) std::ranges::replace(set_ids_, get_set_id(scan), get_set_id(scans.front()));
 }
 
-int PipelineAssignment::GetPipelineIndex(int table_index, bool is_ordered) {
-  const bool is_append_order = is_ordered && IsAppendOrder(table_index);
-  const auto [entry, is_new] = pipeline_indexes_.try_emplace(
-      {is_ordered && !is_append_order ? set_ids_.at(table_index) : table_index, is_ordered}, pipelines_.size());
-  if (is_new) pipelines_.push_back({is_ordered, is_append_order, set_ids_.at(table_index)});
+int PipelineAssignment::GetPipelineIndex(int table_index, ScanMode mode, bool is_ordered) {
+  if (!is_ordered) mode = ScanMode::kWatermark;
+  const bool has_state = is_ordered && set_ids_[mode].contains(table_index);
+  const int set_id = has_state ? set_ids_[mode].at(table_index) : table_index;
+  const bool is_append_order = has_state && mode == ScanMode::kAppend;
+  const auto [entry, is_new] =
+      pipeline_indexes_.try_emplace({is_append_order ? table_index : set_id, mode, is_ordered}, pipelines_.size());
+  if (is_new) pipelines_.push_back({is_ordered, is_append_order, set_id, mode});
   return entry->second;
 }
 

@@ -1,33 +1,35 @@
 #pragma once
 
 #include <map>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "physical/physical_plan.h"
 
 namespace lockstep {
 
-// Puts the tables that meet in a stateful node of any query into one ordered pipeline, or in append order into one
-// group of pipelines.
+// Puts the tables that meet in a stateful node of any query of one ScanMode into one ordered pipeline, or in append
+// order into one group of pipelines.
 class PipelineAssignment {
  public:
-  // Throws PlanError if stateful queries read one table in both orders.
-  PipelineAssignment(const LogicalPlan& plan, const JobConnectors& connectors);
+  // `partition_counts` is PlannerOptions::partition_counts.
+  PipelineAssignment(const LogicalPlan& plan, const JobConnectors& connectors,
+                     const std::vector<int>& partition_counts);
 
-  bool IsAppendOrder(int table_index) const { return uses_append_order_.at(table_index).value_or(false); }
+  ScanMode GetScanMode(int query_index) const { return scan_modes_.at(query_index); }
 
-  // Creates the pipeline if it is new. A table that is read without order has one of its own.
-  int GetPipelineIndex(int table_index, bool is_ordered);
+  // Creates the pipeline if it is new. A table that is read without order has one of its own, in whichever mode.
+  int GetPipelineIndex(int table_index, ScanMode mode, bool is_ordered);
 
   const std::vector<Pipeline>& pipelines() const { return pipelines_; }
 
  private:
-  void UniteTables(const LogicalNode& node, bool is_append_order);
+  void UniteTables(const LogicalNode& node, ScanMode mode);
 
-  std::vector<int> set_ids_;                            // By table index.
-  std::vector<std::optional<bool>> uses_append_order_;  // Likewise; empty if no stateful node reads the table.
-  std::map<std::pair<int, bool>, int> pipeline_indexes_;
+  std::vector<ScanMode> scan_modes_;  // By query index.
+  // For each table that a stateful node reads: the index of the table that stands for its set.
+  std::map<ScanMode, std::map<int, int>> set_ids_;
+  std::map<std::tuple<int, ScanMode, bool>, int> pipeline_indexes_;
   std::vector<Pipeline> pipelines_;
 };
 

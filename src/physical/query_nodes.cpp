@@ -5,6 +5,17 @@
 namespace lockstep {
 namespace {
 
+void AppendInputStateNames(const PhysicalPlan& plan, const PhysicalNode& node, std::vector<StateName>& names) {
+  for (const StreamId stream : GetInputStreams(node)) {
+    const PhysicalNode& producer = plan.nodes[stream.node_index];
+    const auto* step = std::get_if<OperatorStep>(&producer.step);
+    if (step != nullptr && !step->state_names.empty()) names.push_back(step->state_names.at(stream.output_index));
+    AppendInputStateNames(plan, producer, names);
+  }
+}
+
+}  // namespace
+
 std::vector<StreamId> GetInputStreams(const PhysicalNode& node) {
   if (const auto* transform = std::get_if<TransformStep>(&node.step)) return {transform->input};
   if (const auto* sink = std::get_if<SinkStep>(&node.step)) return sink->inputs;
@@ -14,17 +25,6 @@ std::vector<StreamId> GetInputStreams(const PhysicalNode& node) {
   }
   return streams;
 }
-
-void AppendInputStateNames(const PhysicalPlan& plan, const PhysicalNode& node, std::vector<StateName>& names) {
-  for (const StreamId stream : GetInputStreams(node)) {
-    const PhysicalNode& producer = plan.nodes[stream.node_index];
-    const auto* step = std::get_if<OperatorStep>(&producer.step);
-    if (step != nullptr && !step->state_id.empty()) names.push_back(step->state_names.at(stream.output_index));
-    AppendInputStateNames(plan, producer, names);
-  }
-}
-
-}  // namespace
 
 std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int query_index) {
   std::vector<const PhysicalNode*> nodes;

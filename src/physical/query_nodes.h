@@ -6,6 +6,8 @@
 
 namespace lockstep {
 
+std::vector<StreamId> GetInputStreams(const PhysicalNode& node);
+
 // Returns the query's sink and every node that it depends on, consumers first.
 std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int query_index);
 

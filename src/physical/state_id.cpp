@@ -10,6 +10,12 @@ std::string ComputeStateId(std::string_view identity) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
+std::string MakeModeStateId(const std::string& base_id, ScanMode mode) {
+  return mode == ScanMode::kWatermark ? base_id : fmt::format("{}-{}", base_id, static_cast<int>(mode));
+}
+
+std::string_view GetBaseStateId(std::string_view state_id) { return state_id.substr(0, state_id.find('-')); }
+
 StateName FindOrCreateStateName(const StateNames& assigned_names, const std::string& layout,
                                 const std::string& signature, std::string_view operator_identity) {
   const std::string key = ComputeStateId(layout + signature);

@@ -5,10 +5,16 @@
 #include <string>
 #include <string_view>
 
+#include "types/order_key.h"
+
 namespace lockstep {
 
 // Returns the OperatorStep::state_id for text that identifies an operator's state and its layout.
 std::string ComputeStateId(std::string_view identity);
+
+// The same state has another id in each mode.
+std::string MakeModeStateId(const std::string& base_id, ScanMode mode);
+std::string_view GetBaseStateId(std::string_view state_id);
 
 // Where checkpoints keep the state behind one output of an operator. The ids are part of the stored blocks and decide
 // their placement, so they stay as they were first assigned, even if a later plan would derive others.

@@ -6,6 +6,7 @@
 #include "runtime/cut_coordinator.h"
 #include "runtime/execution/epoch_executor.h"
 #include "runtime/input/pipeline_input.h"
+#include "runtime/input/state_inheritance.h"
 #include "runtime/input/step_merger.h"
 
 namespace lockstep {
@@ -25,7 +26,7 @@ constexpr size_t kMemoryPerEpoch = size_t{128} << 20;
 // Every method requires the scheduler's mutex. Destroy it without the mutex, after the scheduler has stopped.
 class EpochProtocol {
  public:
-  EpochProtocol(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment, const EngineOptions& options,
+  EpochProtocol(const std::shared_ptr<const PhysicalPlan>& plan, Assignment assignment, const EngineOptions& options,
                 TaskScheduler& scheduler, Environment& environment, EngineHost& host)
       : assignment_(std::move(assignment)),
         options_(options),
@@ -33,14 +34,16 @@ class EpochProtocol {
         environment_(environment),
         host_(host),
         topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
-        graph_(std::move(plan), topology_, options.parallelism),
+        graph_(AdaptPlanToPartitions(plan, CountPartitions(*plan)), topology_, options.parallelism),
         // One epoch for each stage to work on, and more for threads that assemble several epochs at once.
         max_epochs_in_flight_(3 +
                               std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerEpoch)),
-        executor_(graph_, topology_, MakeOperatorContext(), options, max_epochs_in_flight_, scheduler, host),
+        executor_(graph_, topology_, OperatorContext{CountPartitions(*plan)}, options, max_epochs_in_flight_, scheduler,
+                  host),
         coordinator_(graph_.plan().pipelines.size(), topology_.node_count, options.checkpoint_interval) {}
 
   void Restore(RestoredState restored_state) {
+    InheritOperatorState(graph_.plan(), restored_state);
     const auto state = std::make_shared<const RestoredState>(std::move(restored_state));
     executor_.SetStartPositions(state->partitions);
     const int task_count = state->shards.empty() ? 1 : options_.parallelism;
@@ -122,12 +125,12 @@ class EpochProtocol {
   }
 
  private:
-  OperatorContext MakeOperatorContext() const {
-    OperatorContext context{std::vector<int>(graph_.plan().logical_plan.tables.size())};
+  std::vector<int> CountPartitions(const PhysicalPlan& plan) const {
+    std::vector<int> partition_counts(plan.logical_plan.tables.size());
     for (const auto& [table_index, partitions] : assignment_.partitions) {
-      context.partition_counts.at(table_index) = static_cast<int>(partitions.size());
+      partition_counts.at(table_index) = static_cast<int>(partitions.size());
     }
-    return context;
+    return partition_counts;
   }
 
   PipelineInput::Limits ComputeInputLimits(size_t memory_limit) const {

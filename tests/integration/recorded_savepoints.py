@@ -189,7 +189,39 @@ def record_kafka_job(directory):
         cluster.brokers[0].stop(signal.SIGTERM)
 
 
+def format_two_table_job(other_options):
+    """Both tables read the same files. The first query shares its aggregate with the second."""
+    others = TUMBLE.replace("events", "others")
+    queries = {
+        "alone": "SELECT t, k, id, score FROM total",
+        "shared": "SELECT t, k, id, score FROM total UNION ALL SELECT t, k, id, score FROM others WHERE k = 1",
+        "united": f"SELECT window_end, k, COUNT(*), MAX(id) FROM {TUMBLE.replace('events', 'all_events')} "
+        "GROUP BY window_start, window_end, k",
+        "joined": f"SELECT l.window_end, l.k, l.id, r.score FROM (SELECT * FROM {others}) l "
+        f"JOIN (SELECT * FROM {TUMBLE.replace('events', 'first_event')}) r "
+        "ON l.window_start = r.window_start AND l.window_end = r.window_end AND l.id = r.id",
+    }
+    lines = [
+        "SET 'table.local-time-zone' = 'UTC';",
+        f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(FILE_SOURCE)});",
+        f"CREATE TABLE others ({EVENT_COLUMNS}) WITH ({format_options(FILE_SOURCE | other_options)});",
+        VIEWS,
+        "CREATE VIEW all_events AS SELECT id, k, t FROM first_event UNION ALL SELECT id, k, t FROM others;",
+    ]
+    columns = "t TIMESTAMP(3), k BIGINT, id BIGINT, score DOUBLE"
+    lines += [f"CREATE TABLE `{name}` ({columns}) WITH ({format_options(get_file_sink(name))});" for name in queries]
+    inserts = [f"INSERT INTO `{name}` {query};" for name, query in queries.items()]
+    return "\n".join([*lines, "BEGIN STATEMENT SET;", *inserts, "END;\n"])
+
+
+def record_two_table_job(directory):
+    write_input(directory)
+    (directory / "job.sql").write_text(format_two_table_job({}))
+    run_until_event(directory, STOP_EVENT_COUNT)
+
+
 RECORDERS = {
+    "two-tables": record_two_table_job,
     "native": record_file_job,
     "reference": lambda directory: record_file_job(directory, "--operators", "reference"),
     "spilled": lambda directory: record_file_job(directory, "--memory-limit", "256KiB"),

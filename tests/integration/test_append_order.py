@@ -374,3 +374,50 @@ def test_job_in_watermark_order_continues_in_append_order(create_event_topic, tm
         verify_job(tmp_path)
     write_job("watermark")
     assert "cannot return to watermark order" in run_lockstep(tmp_path, "run", "job.sql", expected_status=3).stderr
+
+
+@pytest.mark.parametrize("other_options", [{}, {"scan.order": "append", "scan.order.timestamp-column": "k"}])
+def test_file_is_read_alone_and_with_another_table(other_options, tmp_path):
+    """The far-future event makes its successors late only for the query that reads no other table."""
+    write_partitions(tmp_path / "input", [map(format_event, [*range(30), 90_000, *range(30, 100)])])
+    write_partitions(tmp_path / "others", [[format_event(0, 2**47)]])
+    queries = {"results": format_count_query(), "totals": UNION_QUERY}
+    write_two_table_job(tmp_path, FILE_SOURCE, FILE_SOURCE | {"path": "others"} | other_options, queries)
+    run_job(tmp_path)
+    assert count_committed_events(tmp_path) == 31
+    assert sum(json.loads(row)["event_count"] for row in read_committed_rows(tmp_path / "output")["totals"]) == 102
+    verify_job(tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_deduplicated_row_at_its_watermark_is_late_only_if_no_input_is_behind(seed, tmp_path):
+    generator = random.Random(seed)
+    for index, name in enumerate(["events", "others"]):
+        # Each time is the last of its window, and the tables take turns in being ahead. `k` is the append timestamp.
+        append_times = sorted(generator.sample(range(40_000), 400))
+        lines = [format_event(k // 500 + (k // 4000 + index) % 2 + 0.999, k) for k in append_times]
+        write_partitions(tmp_path / name, [lines])
+    windows = "(SELECT * FROM TABLE(TUMBLE(TABLE {}, DESCRIPTOR(t), INTERVAL '1' SECOND)))".format
+    views = "".join(
+        f"CREATE VIEW first_{name} AS SELECT k, score, t FROM "
+        f"(SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY t) AS row_index FROM {name}) WHERE row_index = 1;"
+        for name in ("events", "others")
+    )
+    queries = {"results": UNION_QUERY.replace("'10'", "'1'").replace("SUM(score)", "MAX(k)")}
+    for name in ("others", "first_others"):
+        queries[f"joined_{name}"] = (
+            f"SELECT l.window_end, MAX(l.k), COUNT(*), SUM(l.score / (r.k + 1)) FROM {windows('first_events')} l JOIN "
+            f"{windows(name)} r ON l.window_start = r.window_start AND l.window_end = r.window_end "
+            "AND MOD(l.k, 2) = MOD(r.k, 2) GROUP BY l.window_start, l.window_end"
+        )
+    archive = FILE_SOURCE | {"scan.order": "append", "scan.order.timestamp-column": "k"}
+    path = (
+        write_two_table_job(tmp_path, archive | {"path": "events"}, archive | {"path": "others"}, queries) / "job.sql"
+    )
+    sql = path.read_text().replace("t - INTERVAL '1' SECOND", "t").replace("events UNION", "first_events UNION")
+    path.write_text(sql.replace("CREATE VIEW", views + "CREATE VIEW"))
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
+    options = ["--batch-size", [1, 30, 1000][seed % 3], "--operators", "reference" if seed > 3 else "native"]
+    run_lockstep(tmp_path, "run", "job.sql", "--nodes", 1 + seed % 2, *options)
+    assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+    assert "reference subtree" not in run_lockstep(tmp_path, "explain", "job.sql").stdout

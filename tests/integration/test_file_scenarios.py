@@ -132,7 +132,3 @@ def test_outlier_rule_covers_a_single_partition_in_a_union(tmp_path):
     run_lockstep(tmp_path, "run", "job.sql")
     assert count_committed_events(tmp_path) == 201
     verify_job(tmp_path)
-
-    write_two_table_job(tmp_path, FILE_SOURCE, other_source, {"both": UNION_QUERY, "one": format_count_query()})
-    result = run_lockstep(tmp_path, "run", "job.sql", "--store", "second-store", expected_status=3)
-    assert "offset 30 of the only partition of table 'events'" in result.stderr

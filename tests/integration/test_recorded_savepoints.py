@@ -15,6 +15,7 @@ from recorded_savepoints import (
     SERVERS_VARIABLE,
     STOP_EVENT_COUNT,
     format_job,
+    format_two_table_job,
     get_file_sink,
     get_kafka_table,
     produce_events,
@@ -62,6 +63,17 @@ def test_migrated_state_survives_an_added_query_and_a_further_restart(archive_na
         wait_until(lambda: job.count_checkpoints() > 0, "a checkpoint")
     run_lockstep(tmp_path, "run", "job.sql", "--nodes", 2, "--parallelism", 1)
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("origin", RESTORE_OPTIONS)
+def test_shared_state_and_deduplications_continue_in_append_order(origin, tmp_path):
+    extract_archive("version-1-two-tables.tar.xz", tmp_path)
+    write_input(tmp_path)
+    options = {"scan.order": "append", "scan.order.timestamp-column": "ms"}
+    (tmp_path / "job.sql").write_text(format_two_table_job(options))
+    run_lockstep(tmp_path, "run", "job.sql", *RESTORE_OPTIONS[origin])
+    report = verify_job(tmp_path, *(["--store", "new-store"] if origin == "savepoint" else []))
+    assert report.count(" equal ") == 4
 
 
 def run_edited_job(directory, old_text, new_text, *options, expected_status=REFUSED_STATUS):

@@ -18,14 +18,14 @@ PLANNER_JOB_FRACTION = 0.25
 
 
 def remove_single_partition_queries(job: Job) -> Job:
-    """In Flink and in `run` queries share a source, so the outlier rule must apply to all of a table's or to none."""
+    """In Flink queries share a source, so the outlier rule must apply to all of a table's or to none."""
     joined_names = {name for query in job.queries if len(query.table_names) > 1 for name in query.table_names}
     excluded_sets = [{table.name} for table in job.tables if len(table.partitions) == 1 and table.name in joined_names]
     return replace(job, queries=tuple(query for query in job.queries if query.table_names not in excluded_sets))
 
 
-def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, allows_idle_inputs: bool = True) -> Job:
-    """Without `allows_idle_inputs`, no table of a job with several is ever wholly idle."""
+def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, is_for_flink: bool = False) -> Job:
+    """For Flink, all queries of a table read it alike, and no table of a job with several is ever wholly idle."""
     random = Random(seed)
     timeline = generate_timeline(random)
     stresses_planner = random.random() < PLANNER_JOB_FRACTION
@@ -51,17 +51,21 @@ def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, all
     used_generators = [table for table in table_generators if table.name in used_names]
     if not uses_append_order:
         tables = [generator.generate_table(row_count, has_overrides) for generator in used_generators]
-        return remove_single_partition_queries(Job(seed, timeline.time_zone, tuple(tables), queries, ()))
+        job = Job(seed, timeline.time_zone, tuple(tables), queries, ())
+        return remove_single_partition_queries(job) if is_for_flink else job
 
     append_timeline = generate_append_timeline(random, timeline.start)
-    # Every query reads an archive. The other tables are plain files, which take the order of their queries.
-    archive_names = {random.choice(sorted(query.table_names)) for query in queries}
+    # The other tables are plain files, which take the order of each of their queries.
+    append_queries = (
+        queries if is_for_flink or random.random() < 0.6 else [max(queries, key=lambda query: len(query.table_names))]
+    )
+    archive_names = {random.choice(sorted(query.table_names)) for query in append_queries}
     tables = []
     for generator in used_generators:
         if generator.name in archive_names or random.random() < 0.5:
             generator.append_timeline = append_timeline
         table = generator.generate_table(row_count, has_advances=False)
         if has_overrides and generator.append_timeline:
-            table = append_timeline.add_overrides(random, table, allows_idle_inputs or len(used_names) == 1)
+            table = append_timeline.add_overrides(random, table, not is_for_flink or len(used_names) == 1)
         tables.append(table)
     return Job(seed, timeline.time_zone, tuple(tables), queries, append_timeline.list_settings())

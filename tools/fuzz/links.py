@@ -68,7 +68,7 @@ class FlinkLink:
 
     def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
         """Leaves out the queries whose result Flink does not determine, and counts them."""
-        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order, allows_idle_inputs=False)
+        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order, is_for_flink=True)
         for query in job.queries:
             counts["section 14, choices of an order-insensitive form"] += query.avoided_order_count
             counts["section 14, excluded queries"] += bool(query.open_constructs)

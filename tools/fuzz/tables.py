@@ -178,7 +178,7 @@ class TableGenerator:
         partition_count = random.choice((1, 2, 3, 3, 5, 12))
         weights = [1.0, *random.choices((0, 0.02, 0.3, 1, 1), k=partition_count - 1)]
         random.shuffle(weights)
-        has_outliers = random.random() < (0.25 if partition_count > 1 else 0.02)
+        has_outliers = random.random() < (0.25 if partition_count > 1 else 0.15)
         counts = [round(row_count * weight / sum(weights)) for weight in weights]
         partition_times = [generate_times(random, self.timeline, count, has_outliers) for count in counts]
         records = iter(self.format_records([time for times in partition_times for time in times], counts))

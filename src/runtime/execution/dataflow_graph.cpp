@@ -133,7 +133,8 @@ void DataflowGraph::AssignShards(const Topology& topology, int parallelism) {
 
 void DataflowGraph::AssignSingleShard(const OperatorStep& step, const Topology& topology,
                                       OperatorLayout& layout) const {
-  layout.single_key_group = GetKeyGroup(XXH3_64bits(step.state_id.data(), step.state_id.size()));
+  const std::string_view base_id = GetBaseStateId(step.state_id);
+  layout.single_key_group = GetKeyGroup(XXH3_64bits(base_id.data(), base_id.size()));
   const auto is_source = [&](int index) { return std::holds_alternative<SourceStep>(plan_->nodes[index].step); };
   if (topology.group_count > 1 && step.has_small_state && step.inputs.front().is_ordered &&
       std::ranges::all_of(layout.producer_indexes, is_source)) {

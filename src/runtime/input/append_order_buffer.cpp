@@ -40,12 +40,6 @@ AppendOrderBuffer::AppendOrderBuffer(PartitionState state, TableScanState& table
   // In a bounded table, a cut names a partition only next to one of its rows.
   if (table.is_bounded && table.last_cut.partition_id == partition_id_) after_last_row_ = table.last_cut;
   for (const WatermarkOverride& entry : replayed_overrides) {
-    if (entry.kind <= Kind::kStartAppendOrder) {
-      throw JobError(
-          "the overrides of partition {} were recorded in watermark order; replay them with 'scan.order' = "
-          "'watermark', or with `lockstep reference` if the job changed its order",
-          state_.partition_index);
-    }
     const bool is_ahead = entry.step > open_step || table.last_cut == kFirstOrderKey;
     if (entry.AppliesAtStepEnd() && is_ahead) step_end_overrides_.push_back(entry);
   }

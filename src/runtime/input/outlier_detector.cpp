@@ -21,13 +21,6 @@ void OutlierDetector::ClassifyCandidates() {
     }
     const Classification classification = lookahead_->Classify(*candidate);
     if (classification == Classification::kNeedsMoreRows) return;
-    if (classification == Classification::kOutlier && table_.outlier_rule_scope == OutlierRuleScope::kSomeQueries) {
-      throw JobError(
-          "offset {} of the only partition of table '{}' is a timestamp outlier for the queries that also read another "
-          "table, but not for the others; declare a second table for those, or set 'scan.watermark.outlier-threshold' "
-          "= '0 s'",
-          GetOffset(candidate->position), table_.name);
-    }
     buffer_.ResolveCandidate(classification == Classification::kOutlier);
   }
   // A lookahead that is still ahead stays, so that a sparse partition is scanned once and not once for each candidate.

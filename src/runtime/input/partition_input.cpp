@@ -13,10 +13,23 @@ constexpr Duration kMinBacklogAge = 2 * kMaxCaughtUpAge;
 // A partition is unreachable if a read has been pending for this long plus the table's maximum append delay.
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
 
-std::span<const WatermarkOverride> FindReplayedOverrides(const TableScanState& table, const PartitionState& state) {
+std::vector<WatermarkOverride> SelectReplayedOverrides(const TableScanState& table, const PartitionState& state) {
+  using Kind = WatermarkOverride::Kind;
   const int64_t partition_id = MakePartitionId(state.table_index, state.partition_index);
   if (table.replayed_overrides == nullptr || !table.replayed_overrides->contains(partition_id)) return {};
-  return table.replayed_overrides->at(partition_id);
+  std::vector<WatermarkOverride> overrides = table.replayed_overrides->at(partition_id);
+  if (std::ranges::count(overrides, Kind::kStartAppendOrder, &WatermarkOverride::kind) != 0) {
+    throw JobError("the overrides of table '{}' change its order; replay them with `lockstep reference`", table.name);
+  }
+  const auto has_other_order = [&](const WatermarkOverride& entry) {
+    return (entry.kind > Kind::kOutlier) != state.append.has_value();
+  };
+  // Plain files can be read in both orders.
+  if (std::erase_if(overrides, has_other_order) != 0 && table.watermark_options.order != ScanOrder::kInherited) {
+    throw JobError("the overrides of table '{0}' were recorded in {1} order; replay them with 'scan.order' = '{1}'",
+                   table.name, state.append ? "watermark" : "append");
+  }
+  return overrides;
 }
 
 }  // namespace
@@ -26,6 +39,7 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
     : table_(table),
       info_(std::move(info)),
       start_{state.resume_token, GetOffset(state.position)},
+      replayed_overrides_(SelectReplayedOverrides(table, state)),
       scheduler_(scheduler),
       environment_(environment),
       on_change_(std::move(on_change)),
@@ -33,14 +47,13 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
       silence_(std::chrono::milliseconds(state.silence_ms)),
       last_read_time_(scheduler.GetTime()),
       last_advance_time_(scheduler.GetTime()) {
-  const std::span<const WatermarkOverride> replayed_overrides = FindReplayedOverrides(table, state);
   if (state.append) {
-    buffer_ = &append_buffer_.emplace(state, table, replayed_overrides);
+    buffer_ = &append_buffer_.emplace(state, table, replayed_overrides_);
     return;
   }
   const WatermarkOrderBuffer::Options options{table.watermark_options.outlier_threshold_ms,
                                               table.reports_watermark_changes, table.is_bounded};
-  buffer_ = &watermark_buffer_.emplace(state, options, replayed_overrides);
+  buffer_ = &watermark_buffer_.emplace(state, options, replayed_overrides_);
   outlier_detector_.emplace(table, *watermark_buffer_, std::bind_front(&PartitionInput::OpenReader, this), scheduler,
                             [this] { NotifyChange(); });
 }

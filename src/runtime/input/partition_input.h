@@ -82,6 +82,7 @@ class PartitionInput {
   TableScanState& table_;
   const PartitionInfo info_;
   const ReadPosition start_;
+  const std::vector<WatermarkOverride> replayed_overrides_;
   TaskScheduler& scheduler_;
   Environment& environment_;
   const Task on_change_;

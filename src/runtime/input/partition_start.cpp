@@ -1,23 +1,27 @@
 #include "runtime/input/partition_start.h"
 
+#include <set>
+
 #include "runtime/input/partition_buffer.h"
 
 namespace lockstep {
 
 std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState>& restored_partitions,
-                                                const TableDefinition& table, int partition_count, bool is_ordered,
-                                                std::optional<ScanOrder> order) {
+                                                const TableDefinition& table, int partition_count,
+                                                const Pipeline& pipeline, std::optional<ScanOrder> order) {
   using Kind = WatermarkOverride::Kind;
   std::vector<const PartitionState*> restored_states(partition_count);
   int64_t table_watermark = kMaxWatermark;
+  const auto is_candidate = [&](const PartitionState& state) {
+    return state.table_index == table.table_index && state.is_ordered == pipeline.is_ordered;
+  };
+  std::set<ScanMode> modes;
   for (const PartitionState& state : restored_partitions) {
-    if (state.table_index != table.table_index || state.is_ordered != is_ordered) continue;
-    if (state.append && order == ScanOrder::kWatermark) {
-      throw JobError(
-          "the checkpoint has table '{}' in append order, from which it cannot return to watermark order; restore its "
-          "'scan.order'",
-          table.name);
-    }
+    if (is_candidate(state)) modes.insert(state.mode);
+  }
+  for (const PartitionState& state : restored_partitions) {
+    if (!is_candidate(state) || state.mode != (modes.contains(pipeline.mode) ? pipeline.mode : *modes.begin()))
+      continue;
     restored_states.at(state.partition_index) = &state;
     if (!state.is_finished) table_watermark = std::min(table_watermark, state.watermark);
   }
@@ -26,8 +30,9 @@ std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState
   std::vector<PartitionStart> starts;
   for (int index = 0; index < partition_count; ++index) {
     const PartitionState* restored = restored_states[index];
-    auto& [state, overrides, min_watermark] = starts.emplace_back(
-        PartitionStart{restored != nullptr ? *restored : PartitionState{table.table_index, index, is_ordered}});
+    auto& [state, overrides, min_watermark] = starts.emplace_back(PartitionStart{
+        restored != nullptr ? *restored : PartitionState{table.table_index, index, pipeline.is_ordered}});
+    state.mode = pipeline.mode;
     if (order != ScanOrder::kAppend) {
       state.append.reset();
       if (restored == nullptr && order && table.watermark && table_watermark != kMaxWatermark) {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "plan/table_definition.h"
+#include "physical/physical_plan.h"
 #include "runtime/snapshot.h"
 
 namespace lockstep {
@@ -18,9 +18,9 @@ struct PartitionStart {
 };
 
 // Returns the start of each of the table's `partition_count` partitions. `order` is empty if the pipeline has no cuts.
-// Throws JobError if the checkpoint is in append order and `order` is not.
+// A pipeline without positions in its own mode takes those of another.
 std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState>& restored_partitions,
-                                                const TableDefinition& table, int partition_count, bool is_ordered,
-                                                std::optional<ScanOrder> order);
+                                                const TableDefinition& table, int partition_count,
+                                                const Pipeline& pipeline, std::optional<ScanOrder> order);
 
 }  // namespace lockstep

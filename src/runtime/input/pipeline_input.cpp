@@ -1,9 +1,7 @@
 #include "runtime/input/pipeline_input.h"
 
 #include <algorithm>
-#include <set>
 
-#include "physical/node_properties.h"
 #include "runtime/input/partition_start.h"
 #include "runtime/input/span_search.h"
 #include "runtime/input/step_report.h"
@@ -18,25 +16,6 @@ constexpr size_t kMinBatchRowsPerPartition = 64;
 constexpr size_t kReadsPerThread = 3;
 constexpr size_t kMinReadSize = 2 << 10;
 constexpr size_t kMaxReadSize = 256 << 10;
-
-bool HasStateOverTable(const LogicalNode& node, int table_index) {
-  if (IsStateful(node)) return ListScannedTables(node).contains(table_index);
-  return std::ranges::any_of(node.inputs, [&](const auto& input) { return HasStateOverTable(*input, table_index); });
-}
-
-// The rule applies to the queries that read two or more partitions.
-OutlierRuleScope FindOutlierRuleScope(const LogicalPlan& plan, const Assignment& assignment, int table_index) {
-  std::set<bool> has_rule;
-  for (const Query& query : plan.queries) {
-    if (!HasStateOverTable(*query.root, table_index)) continue;
-    size_t partition_count = 0;
-    for (const auto& [index, table] : ListScannedTables(*query.root))
-      partition_count += assignment.partitions.at(index).size();
-    has_rule.insert(partition_count > 1);
-  }
-  if (!has_rule.contains(true)) return OutlierRuleScope::kNoQuery;
-  return has_rule.contains(false) ? OutlierRuleScope::kSomeQueries : OutlierRuleScope::kAllQueries;
-}
 
 }  // namespace
 
@@ -67,13 +46,12 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   if (!has_cuts_) step.watermark = nullptr;
   const int table_index = step.table->table_index;
   const std::vector<AssignedPartition>& partitions = assignment.partitions.at(table_index);
-  const bool is_ordered = graph.plan().pipelines[pipeline_index_].is_ordered;
+  const Pipeline& pipeline = graph.plan().pipelines[pipeline_index_];
   const std::shared_ptr<const Source>& source = graph.plan().connectors.sources.at(table_index);
   const std::optional<OverridesByPartition>& replayed_overrides = graph.plan().replayed_overrides;
   TableScanState& table = tables_.emplace_back(TableScanState{
       .source_index = source_index,
       .name = step.table->name,
-      .outlier_rule_scope = FindOutlierRuleScope(graph.plan().logical_plan, assignment, table_index),
       .watermark_options = source->GetWatermarkOptions(),
       .is_bounded = source->IsBounded(),
       .can_gain_records = !source->HasDeterministicOutliers(),
@@ -85,8 +63,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
           std::make_unique<TableDecoder>(step, source, DecodeMode::kFast, is_append_order_, limits_.parallelism)});
   const bool can_be_idle = table.makes_timing_decisions && (is_append_order_ || !table.is_bounded);
   if (!can_be_idle || !step.watermark) table.watermark_options.idle_timeout_ms = 0;
-  if (step.watermark && source->HasDeterministicOutliers() && !is_append_order_ &&
-      table.outlier_rule_scope != OutlierRuleScope::kNoQuery) {
+  if (step.watermark && source->HasDeterministicOutliers() && pipeline.mode == ScanMode::kWatermark) {
     table.lookahead_decoder =
         std::make_unique<TableDecoder>(step, source, DecodeMode::kScan, false, limits_.parallelism);
   } else {
@@ -102,9 +79,17 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
     }
   }
 
+  if (has_cuts_ && !is_append_order_ && table.watermark_options.order != ScanOrder::kInherited &&
+      FindTableProgress(restored_partitions, table_index) != nullptr) {
+    throw JobError(
+        "the checkpoint has table '{}' in append order, from which it cannot return to watermark order; restore its "
+        "'scan.order'",
+        table.name);
+  }
+
   const ScanOrder order = is_append_order_ ? ScanOrder::kAppend : ScanOrder::kWatermark;
   for (PartitionStart& start :
-       PlanPartitionStarts(restored_partitions, *step.table, static_cast<int>(partitions.size()), is_ordered,
+       PlanPartitionStarts(restored_partitions, *step.table, static_cast<int>(partitions.size()), pipeline,
                            has_cuts_ ? std::optional(order) : std::nullopt)) {
     const AssignedPartition& partition = partitions[start.state.partition_index];
     if (partition.node_index != node_index) continue;

@@ -55,6 +55,7 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   Output& output = outputs_.emplace_back(Output{source_index, table_index, step.scans});
   if (output.scans.empty()) output.scans = {{table_index}};
   output.scan_watermarks.resize(output.scans.size(), kMinWatermark);
+  output.has_rows = step.scans.empty() || graph.IsConsumed({source_index, SourceStep::kRowOutput});
   output.reports_changes = is_first_node_ && graph.IsConsumed({source_index, SourceStep::kWatermarkOutput});
   if (!step.scans.empty()) return;
 
@@ -185,7 +186,7 @@ void StepMerger::LabelSlices(const Table& table, std::span<const StepSummary> st
   const auto epoch = epochs.find(table.source_index);
   if (epoch == epochs.end()) return;
   for (const Output& output : outputs_) {
-    if (output.table_index != table.table_index) continue;
+    if (output.table_index != table.table_index || !output.has_rows) continue;
     std::vector<ChunkSlice>& slices = epochs[output.source_index].slices;
     if (output.source_index != table.source_index) slices = epoch->second.slices;
     for (ChunkSlice& slice : slices) {

@@ -44,6 +44,7 @@ class StepMerger {
     int source_index = 0;
     int table_index = 0;
     std::vector<ScanWatermark> scans;
+    bool has_rows = false;
     bool reports_changes = false;
     std::vector<int64_t> scan_watermarks;
     std::vector<int64_t> step_watermarks;  // Before each step of its table in the current plan.

@@ -11,13 +11,10 @@
 
 namespace lockstep {
 
-enum class OutlierRuleScope { kNoQuery, kSomeQueries, kAllQueries };
-
 // What the partitions of one table in one pipeline share.
 struct TableScanState {
   int source_index = 0;  // Of the SourceStep in the physical plan.
   std::string name;
-  OutlierRuleScope outlier_rule_scope = OutlierRuleScope::kNoQuery;
   WatermarkOptions watermark_options;  // Without the rules that do not apply to this scan.
   bool is_bounded = false;
   bool can_gain_records = false;  // Also true of a bounded table whose end offsets may be unwritten.

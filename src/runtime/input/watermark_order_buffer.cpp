@@ -11,12 +11,6 @@ WatermarkOrderBuffer::WatermarkOrderBuffer(PartitionState state, Options options
       replayed_overrides_(replayed_overrides),
       next_position_(state_.position),
       is_input_finished_(state_.is_finished) {
-  if (std::ranges::any_of(replayed_overrides, [](const WatermarkOverride& entry) {
-        return entry.kind > WatermarkOverride::Kind::kOutlier;
-      })) {
-    throw JobError("the overrides of partition {} were recorded in append order, and its table has watermark order",
-                   state_.partition_index);
-  }
   if (!state_.is_finished) ReplayAdvances(next_position_);
 }
 

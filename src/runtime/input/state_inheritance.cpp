@@ -1,0 +1,53 @@
+#include "runtime/input/state_inheritance.h"
+
+#include <algorithm>
+#include <map>
+
+#include "physical/query_nodes.h"
+
+namespace lockstep {
+namespace {
+
+void CheckPositionsAreInherited(const PhysicalPlan& plan, const PhysicalNode& node, const RestoredState& state) {
+  for (const StreamId input : GetInputStreams(node))
+    CheckPositionsAreInherited(plan, plan.nodes[input.node_index], state);
+  const auto* source = std::get_if<SourceStep>(&node.step);
+  const auto is_own_position = [&](const PartitionState& partition) {
+    return partition.table_index == source->table->table_index && partition.is_ordered &&
+           partition.mode == plan.pipelines[source->pipeline_index].mode;
+  };
+  if (source == nullptr || std::ranges::none_of(state.partitions, is_own_position)) return;
+  throw JobError(
+      "a query on table '{}' cannot change its order, because another query already reads that table in the new order; "
+      "restore the earlier 'scan.order' options",
+      source->table->name);
+}
+
+}  // namespace
+
+void InheritOperatorState(const PhysicalPlan& plan, RestoredState& state) {
+  std::map<std::string, std::vector<size_t>, std::less<>> shard_indexes;  // By state id.
+  for (size_t index = 0; index < state.shards.size(); ++index)
+    shard_indexes[state.shards[index].state_id].push_back(index);
+  for (const PhysicalNode& node : plan.nodes) {
+    const auto* step = std::get_if<OperatorStep>(&node.step);
+    if (step == nullptr || step->state_id.empty() || shard_indexes.contains(step->state_id)) continue;
+    const std::string_view base_id = GetBaseStateId(step->state_id);
+    const auto inherited = shard_indexes.lower_bound(base_id);
+    if (inherited == shard_indexes.end() || GetBaseStateId(inherited->first) != base_id) continue;
+    if (inherited->first == MakeModeStateId(std::string(base_id), ScanMode::kAppend)) {
+      throw JobError(
+          "the checkpoint has '{}' in append order, from which it cannot return to watermark order; restore the "
+          "'scan.order' of its tables",
+          node.description);
+    }
+    CheckPositionsAreInherited(plan, node, state);
+    for (const size_t index : inherited->second) {
+      ShardState<BlockLoader> shard = state.shards[index];
+      shard.state_id = step->state_id;
+      state.shards.push_back(std::move(shard));
+    }
+  }
+}
+
+}  // namespace lockstep
