@@ -19,12 +19,6 @@ namespace {
 
 using AggregateList = std::vector<const BoundAggregate*>;
 
-// Estimates for OperatorStep::cost. A final operator sees a small fraction of the rows if its combiner reduces them.
-constexpr double kFinalCost = 0.25;
-constexpr double kSliceMemberCost = 1;
-constexpr double kSessionLookupCost = 3;
-constexpr double kSessionMemberCost = 0.75;
-
 enum class Strategy { kCombine, kOrderedSlices, kSessions };
 
 Strategy ChooseStrategy(const AggregateInput& input, const BoundAggregate& aggregate) {
@@ -119,7 +113,6 @@ class AggregatePlanner {
     OperatorStep step = CreateKeyedStep({aggregate}, {partials});
     step.state_id = name.state_id;
     step.state_names = {name};
-    step.cost = kFinalCost;
     step.create_operator = [member](const OperatorContext&) {
       return CreateSliceOperator(member, InputForm::kPartials);
     };
@@ -155,8 +148,6 @@ class AggregatePlanner {
         std::ranges::none_of(members, [](auto& member) { return member->layout.owns_heap_memory(); });
     step.state_id = names.front().state_id;
     step.state_names = std::move(names);
-    const auto member_count = static_cast<double>(members.size());
-    step.cost = has_sessions ? kSessionLookupCost + kSessionMemberCost * member_count : kSliceMemberCost * member_count;
     const OperatorFactory create_instance = has_sessions ? CompileSessionOperator(members, input_.settings) : [=] {
       return CreateSharedSliceOperator(members, !needs_reordering);
     };

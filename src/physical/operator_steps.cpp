@@ -17,11 +17,6 @@
 namespace lockstep {
 namespace {
 
-// Values of OperatorStep::cost.
-constexpr double kRankCost = 1;
-constexpr double kJoinCost = 3;
-constexpr double kReferenceCost = 50;
-
 // Precedes the exchange, because it can change keys.
 void TruncateInputTimestamps(const LogicalNode& node, OperatorStep& step, StreamBuilder& builder) {
   for (size_t index = 0; index < node.inputs.size(); ++index) {
@@ -47,7 +42,6 @@ void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams
     step.inputs[index].is_ordered = false;
   }
   step.distribution = Distribution::kSingle;
-  step.cost = node.mode == ExecutionMode::kNative ? kJoinCost : kReferenceCost;
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
                           row_input_count, watermarks_by_table, timer_input_indexes,
@@ -70,7 +64,6 @@ OperatorFactory PlanRankOperator(const ReplacedNode& node, OperatorStep& step, S
                                   fmt::format("Keep the best {} of each key in a batch", ranking.last_rank),
                                   [&] { return CreateRankFilter(ranking); });
   }
-  step.cost = kRankCost;
   return CompileWindowRankOperator(ranking, node.needs_ordered_output);
 }
 
@@ -78,17 +71,14 @@ OperatorFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBu
   const LogicalNodePtr& logical = node.logical;
   const bool emits_sort_keys = node.needs_ordered_output;
   if (node.mode == ExecutionMode::kReference) {
-    step.cost = kReferenceCost;
     return [=] { return CreateReferenceOperator(logical, emits_sort_keys); };
   }
   if (HasOperation<WindowAssignNode>(*logical)) {
-    step.cost = kJoinCost;
     return CompileSessionAssignOperator(*logical, emits_sort_keys);
   }
   if (HasOperation<DeduplicateNode>(*logical))
     return [=] { return CreateKeepFirstOperator(*logical, emits_sort_keys); };
   if (!HasOperation<WindowJoinNode>(*logical)) return PlanRankOperator(node, step, builder);
-  step.cost = kJoinCost;
   return CompileWindowJoinOperator(*logical, emits_sort_keys);
 }
 

@@ -89,8 +89,6 @@ struct OperatorStep {
   int output_count = 1;
   // Identifies the state in checkpoints, and is unique in the plan. Empty for kLocal.
   std::string state_id;
-  // Relative CPU time per source row, 1 being a sum by an integer key. It guides the number of shards per node.
-  double cost = 1;
   // For kSingle: the state is a few records whatever the input, so it is cheaper to move than the rows are.
   bool has_small_state = false;
   // The operator keeps the bulk of its state in OperatorContext::pages, so the runtime never spills it by key group.

@@ -17,6 +17,7 @@ class CutCoordinator {
   Duration epoch_interval() const { return epoch_interval_; }
 
   void RequestCheckpoint(bool rewrites_all_blocks);
+  bool has_checkpoint_request() const { return checkpoint_request_.has_value(); }
 
   // Returns the next epoch, or std::nullopt if it is not due before `next_epoch_time`.
   std::optional<EpochPlan> PlanEpoch(const EpochReport& report, Duration now);

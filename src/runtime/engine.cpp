@@ -12,18 +12,12 @@
 namespace lockstep {
 namespace {
 
-// A row in a reference operator's state is many times its size in a column, and state spills only between epochs.
-constexpr size_t kReferenceExpansion = 8;
-
-// The epochs in flight share one budget, so with little memory more of them would only be smaller.
-constexpr size_t kMemoryPerEpoch = size_t{128} << 20;
-
 // One node's side of the epoch protocol. For each epoch, reports travel up the tree of nodes and the plan travels down:
 //
-//   report -> cut -> slice the partitions -> stages of operators, with exchanges between them -> staged output
+//   report -> cut -> slice the partitions -> operators, with exchanges between them -> staged output
 //
-// A node reports for the next epoch as soon as it has sliced the current one, unless too many are unfinished.
-// Every method requires the scheduler's mutex. Destroy it without the mutex, after the scheduler has stopped.
+// A node reports for the next epoch as soon as it has sliced the current one, unless it has no credit.
+// Destroy it outside events, after the scheduler has stopped.
 class EpochProtocol {
  public:
   EpochProtocol(const std::shared_ptr<const PhysicalPlan>& plan, Assignment assignment, const EngineOptions& options,
@@ -34,24 +28,20 @@ class EpochProtocol {
         environment_(environment),
         host_(host),
         topology_(assignment_.key_groups, options.node_index, options.grid_min_node_count),
-        graph_(AdaptPlanToPartitions(plan, CountPartitions(*plan)), topology_, options.parallelism),
-        // One epoch for each stage to work on, and more for threads that assemble several epochs at once.
-        max_epochs_in_flight_(3 +
-                              std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerEpoch)),
-        executor_(graph_, topology_, OperatorContext{CountPartitions(*plan)}, options, max_epochs_in_flight_, scheduler,
-                  host),
-        coordinator_(graph_.plan().pipelines.size(), topology_.node_count, options.checkpoint_interval) {}
+        graph_(AdaptPlanToPartitions(plan, CountPartitions(*plan)), topology_),
+        coordinator_(graph_.plan().pipelines.size(), topology_.node_count, options.checkpoint_interval),
+        limits_(ComputeFlowLimits(options.memory_limit)),
+        executor_(graph_, topology_, OperatorContext{CountPartitions(*plan)}, options_, limits_, scheduler, host) {}
 
-  void Restore(RestoredState restored_state) {
+  void Restore(RestoredState restored_state) LOCKSTEP_IN_EVENT {
     InheritOperatorState(graph_.plan(), restored_state);
     const auto state = std::make_shared<const RestoredState>(std::move(restored_state));
-    executor_.SetStartPositions(state->partitions);
+    const auto shard_tasks = std::make_shared<const std::vector<Task>>(executor_.CreateOperators(state));
     const int task_count = state->shards.empty() ? 1 : options_.parallelism;
     restoring_task_count_ = task_count + 1;
     for (int task_index = 0; task_index < task_count; ++task_index) {
-      scheduler_.ScheduleBlocking([this, state, task_index, task_count]() -> Task {
-        for (int index = task_index; index < graph_.shard_count(); index += task_count)
-          executor_.RestoreShard(index, *state);
+      scheduler_.ScheduleBlocking([this, shard_tasks, task_index, task_count]() -> Task {
+        for (size_t index = task_index; index < shard_tasks->size(); index += task_count) (*shard_tasks)[index]();
         return [this] { --restoring_task_count_; };
       });
     }
@@ -64,15 +54,11 @@ class EpochProtocol {
     });
   }
 
-  void ReceiveFrame(std::string frame) {
+  void ReceiveFrame(int sender_node, std::string frame) LOCKSTEP_IN_EVENT {
     ByteReader reader(frame);
     const size_t pipeline_count = graph_.plan().pipelines.size();
     const auto kind = reader.Read<FrameKind>();
-    if (kind == FrameKind::kData) {
-      executor_.ReceiveFrame(std::move(frame));
-    } else if (kind == FrameKind::kRingState) {
-      executor_.ReceiveRingState(reader);
-    } else if (kind == FrameKind::kReport) {
+    if (kind == FrameKind::kReport) {
       EpochReport report = EpochReport::Parse(reader, pipeline_count);
       report.ShiftWallTimes(-scheduler_.GetTime());
       subtree_report_.Merge(report);
@@ -82,25 +68,29 @@ class EpochProtocol {
     } else if (kind == FrameKind::kPlan && has_reported_) {
       StartEpoch(EpochPlan::Parse(reader, pipeline_count));
     } else {
-      throw JobError("malformed data: unexpected frame of kind {}", static_cast<int>(kind));
+      executor_.ReceiveFrame(sender_node, std::move(frame));
     }
   }
 
-  void RequestCheckpoint(bool rewrites_all_blocks) { coordinator_.RequestCheckpoint(rewrites_all_blocks); }
+  void RequestCheckpoint(bool rewrites_all_blocks) LOCKSTEP_IN_EVENT {
+    coordinator_.RequestCheckpoint(rewrites_all_blocks);
+  }
 
-  void SetOutputBlocked(bool is_blocked) {
+  void SetOutputBlocked(bool is_blocked) LOCKSTEP_IN_EVENT {
+    executor_.SetOutputBlocked(is_blocked);
     if (block_time_) blocked_time_ += scheduler_.GetTime() - *block_time_;
     block_time_ = is_blocked ? std::optional(scheduler_.GetTime()) : std::nullopt;
   }
 
   void SetInputPaused(bool is_paused) { is_input_paused_ = is_paused; }
 
-  void SetMemoryLimit(size_t limit_bytes) {
+  void SetMemoryLimit(size_t limit_bytes) LOCKSTEP_IN_EVENT {
     executor_.SetMemoryLimit(limit_bytes);
+    limits_ = ComputeFlowLimits(limit_bytes);
     pending_input_limits_ = ComputeInputLimits(limit_bytes);
   }
 
-  void MakeProgress() {
+  void MakeProgress() LOCKSTEP_IN_EVENT {
     if (!are_pipelines_open_) return;
     if (const auto limits = std::exchange(pending_input_limits_, std::nullopt)) {
       for (const auto& pipeline : pipelines_) pipeline->SetLimits(*limits);
@@ -109,12 +99,12 @@ class EpochProtocol {
     do {
       epoch_count = executor_.started_epoch_count();
       executor_.MakeProgress();
-      for (const auto& pipeline : pipelines_) pipeline->StartReads(EpochExecutor::GetPriority(epoch_count, 0));
+      for (const auto& pipeline : pipelines_) pipeline->StartReads(GetTaskPriority(epoch_count, 0));
       if (restoring_task_count_ == 0 && !has_reported_) Report();
     } while (epoch_count != executor_.started_epoch_count());
   }
 
-  EngineMetrics GetMetrics() const {
+  EngineMetrics GetMetrics() const LOCKSTEP_IN_EVENT {
     EngineMetrics metrics = executor_.GetMetrics();
     metrics.busy_time = scheduler_.GetBusyTime();
     metrics.blocked_time = blocked_time_ + (block_time_ ? scheduler_.GetTime() - *block_time_ : Duration{});
@@ -133,13 +123,17 @@ class EpochProtocol {
     return partition_counts;
   }
 
+  FlowLimits ComputeFlowLimits(size_t memory_limit) const {
+    EngineOptions options = options_;
+    options.memory_limit = memory_limit;
+    return FlowLimits::Compute(graph_.plan(), topology_, options, coordinator_.epoch_interval());
+  }
+
   PipelineInput::Limits ComputeInputLimits(size_t memory_limit) const {
     const MemoryBudget budget(memory_limit);
     const size_t pipeline_count = graph_.plan().pipelines.size();
-    const size_t expansion =
-        std::ranges::all_of(graph_.plan().query_reports, &QueryReport::is_native) ? 1 : kReferenceExpansion;
     return {.batch_size = options_.batch_size,
-            .epoch_bytes = budget.epochs / (pipeline_count * max_epochs_in_flight_ * expansion),
+            .epoch_bytes = ComputeFlowLimits(memory_limit).epoch_bytes / pipeline_count,
             .read_ahead_bytes = budget.read_ahead / pipeline_count,
             .prefetch_bytes = budget.prefetch / graph_.source_indexes().size(),
             .parallelism = options_.parallelism};
@@ -155,25 +149,39 @@ class EpochProtocol {
     step_mergers_ = StepMerger::CreateAll(graph_, partitions, options_.node_index);
   }
 
+  bool HasEnoughEpochs() const LOCKSTEP_IN_EVENT {
+    return executor_.CountUnfinishedEpochs() >= FlowLimits::kMinEpochCount;
+  }
+
+  // Due work is no reason for another epoch while enough are waiting to continue it.
+  uint8_t GetReportFlags() const LOCKSTEP_IN_EVENT {
+    return executor_.report_flags() & ~(HasEnoughEpochs() ? EpochReport::kHasDueWork : 0);
+  }
+
+  // On node 0: without input or a checkpoint, epochs beyond the minimum follow each other only at the interval.
+  bool ShouldDeferEpoch(const EpochReport& report) const LOCKSTEP_IN_EVENT {
+    const bool has_input = (report.Has(EpochReport::kHasBacklog) || report.Has(EpochReport::kHasLocalRows)) &&
+                           !report.Has(EpochReport::kIsOverloaded);
+    return HasEnoughEpochs() && !has_input && !coordinator_.has_checkpoint_request() &&
+           scheduler_.GetTime() < report_deadline_;
+  }
+
   // Waits for reads only if nothing else wants an epoch, and for at most one epoch interval.
-  bool IsReadyToReport() {
-    if (executor_.started_epoch_count() - executor_.finished_epoch_count() >= max_epochs_in_flight_ ||
-        child_report_count_ < topology_.child_nodes.size()) {
-      return false;
-    }
+  bool IsReadyToReport() LOCKSTEP_IN_EVENT {
+    if (child_report_count_ < topology_.child_nodes.size()) return false;
     const auto is_ready = [](const auto& pipeline) { return pipeline->IsReady(); };
     const auto has_backlog = [](const auto& pipeline) { return pipeline->HasBacklog(); };
     if (std::ranges::all_of(pipelines_, is_ready) || std::ranges::any_of(pipelines_, has_backlog) ||
-        (executor_.report_flags() & EpochReport::kHasDueWork) != 0 || scheduler_.GetTime() >= report_deadline_) {
-      return true;
+        (GetReportFlags() & EpochReport::kHasDueWork) != 0 || scheduler_.GetTime() >= report_deadline_) {
+      return executor_.HasCredit();
     }
     scheduler_.WakeAt(report_deadline_);
     return false;
   }
 
-  void Report() {
+  void Report() LOCKSTEP_IN_EVENT {
     if (!IsReadyToReport()) return;
-    EpochReport report{std::vector<PipelineReport>(pipelines_.size()), executor_.report_flags()};
+    EpochReport report{std::vector<PipelineReport>(pipelines_.size()), GetReportFlags()};
     if (block_time_) report.flags |= EpochReport::kIsBlocked;
     if (is_input_paused_) report.flags |= EpochReport::kIsOverloaded;
     for (const auto& pipeline : pipelines_) {
@@ -189,6 +197,7 @@ class EpochProtocol {
       return;
     }
     if (!report.Has(EpochReport::kIsUnfinished) && !std::exchange(has_ended_, true)) host_.ReportEndOfInput();
+    if (ShouldDeferEpoch(report)) return scheduler_.WakeAt(report_deadline_);
     for (const StepMerger& merger : step_mergers_) merger.AlignCuts(report);
     if (std::optional<EpochPlan> plan = coordinator_.PlanEpoch(report, scheduler_.GetTime())) {
       StartEpoch(*plan);
@@ -197,7 +206,7 @@ class EpochProtocol {
     }
   }
 
-  void StartEpoch(const EpochPlan& plan) {
+  void StartEpoch(const EpochPlan& plan) LOCKSTEP_IN_EVENT {
     for (const int child_node : topology_.child_nodes) host_.SendFrame(child_node, plan.Serialize());
     subtree_report_ = {};
     child_report_count_ = 0;
@@ -226,9 +235,9 @@ class EpochProtocol {
   EngineHost& host_;
   const Topology topology_;
   const DataflowGraph graph_;
-  const size_t max_epochs_in_flight_;
-  EpochExecutor executor_;
   CutCoordinator coordinator_;
+  FlowLimits limits_;
+  EpochExecutor executor_;
   std::vector<std::unique_ptr<PipelineInput>> pipelines_;
   std::optional<PipelineInput::Limits> pending_input_limits_;
   std::vector<StepMerger> step_mergers_;
@@ -251,23 +260,26 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
   void Start(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment, RestoredState state,
              const EngineOptions& options, Environment& environment, EngineHost& host) {
     scheduler_ = std::make_shared<TaskScheduler>(
-        environment, options.parallelism, [this] { protocol_->MakeProgress(); },
+        environment, options.parallelism, [this]() LOCKSTEP_IN_EVENT { protocol_->MakeProgress(); },
         [&host](std::exception_ptr error) { host.ReportFailure(std::move(error)); });
     protocol_ = std::make_unique<EpochProtocol>(std::move(plan), std::move(assignment), options, *scheduler_,
                                                 environment, host);
-    scheduler_->PostEvent([this, state = std::move(state)]() mutable { protocol_->Restore(std::move(state)); });
+    scheduler_->PostEvent([this, state = std::move(state)]()
+                              LOCKSTEP_IN_EVENT mutable { protocol_->Restore(std::move(state)); });
   }
 
-  void ReceiveFrame(int /*node_index*/, std::string frame) override {
-    scheduler_->PostEvent([this, frame = std::move(frame)]() mutable { protocol_->ReceiveFrame(std::move(frame)); });
+  void ReceiveFrame(int node_index, std::string frame) override {
+    scheduler_->PostEvent([this, node_index, frame = std::move(frame)]()
+                              LOCKSTEP_IN_EVENT mutable { protocol_->ReceiveFrame(node_index, std::move(frame)); });
   }
 
   void RequestCheckpoint(bool rewrites_all_blocks) override {
-    scheduler_->PostEvent([this, rewrites_all_blocks] { protocol_->RequestCheckpoint(rewrites_all_blocks); });
+    scheduler_->PostEvent([this, rewrites_all_blocks]()
+                              LOCKSTEP_IN_EVENT { protocol_->RequestCheckpoint(rewrites_all_blocks); });
   }
 
   void SetOutputBlocked(bool is_blocked) override {
-    scheduler_->PostEvent([this, is_blocked] { protocol_->SetOutputBlocked(is_blocked); });
+    scheduler_->PostEvent([this, is_blocked]() LOCKSTEP_IN_EVENT { protocol_->SetOutputBlocked(is_blocked); });
   }
 
   void SetInputPaused(bool is_paused) override {
@@ -275,20 +287,22 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
   }
 
   void SetMemoryLimit(size_t limit_bytes) override {
-    scheduler_->PostEvent([this, limit_bytes] { protocol_->SetMemoryLimit(limit_bytes); });
+    scheduler_->PostEvent([this, limit_bytes]() LOCKSTEP_IN_EVENT { protocol_->SetMemoryLimit(limit_bytes); });
   }
 
   EngineMetrics GetMetrics() const override {
-    const std::unique_lock lock = scheduler_->Lock();
-    return protocol_ ? protocol_->GetMetrics() : final_metrics_;
+    EngineMetrics metrics;
+    scheduler_->RunLocked([&]() LOCKSTEP_IN_EVENT { metrics = protocol_ ? protocol_->GetMetrics() : final_metrics_; });
+    return metrics;
   }
 
   void Stop(Task on_stopped) override {
     scheduler_->Stop([self = shared_from_this(), on_stopped = std::move(on_stopped)] {
-      std::unique_lock lock = self->scheduler_->Lock();
-      std::unique_ptr<EpochProtocol> protocol = std::move(self->protocol_);
-      if (protocol) self->final_metrics_ = protocol->GetMetrics();
-      lock.unlock();
+      std::unique_ptr<EpochProtocol> protocol;
+      self->scheduler_->RunLocked([&]() LOCKSTEP_IN_EVENT {
+        protocol = std::move(self->protocol_);
+        if (protocol) self->final_metrics_ = protocol->GetMetrics();
+      });
       protocol.reset();
       on_stopped();
     });

@@ -36,6 +36,8 @@ struct EngineOptions {
   uint64_t first_checkpoint_id = 1;                                           // The following ones count up from it.
   bool is_input_paused = false;                                               // See Engine::SetInputPaused.
   int grid_min_node_count = 17;  // From this size on, the exchange has two hops and about 2 * sqrt(N) peers.
+  // A shard is divided if it would take this share of one thread on a saturated node.
+  double max_shard_utilization = 0.7;
 };
 
 // Output that belongs to a checkpoint. It may be published once that checkpoint is saved.

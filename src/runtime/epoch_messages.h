@@ -24,14 +24,8 @@ enum class FrameKind : uint8_t {
   kData,
   kRingState,
   kReportRequest,  // In place of a plan: asks for a newer report.
-};
-
-// One step of the exchange in front of one stage.
-struct HopId {
-  int stage = 0;
-  int hop_index = 0;
-
-  auto operator<=>(const HopId& other) const = default;
+  kAcknowledgment,
+  kShardRanges,
 };
 
 // Some partitions of a table in append order, at the end of one step.

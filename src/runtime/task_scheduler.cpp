@@ -68,6 +68,11 @@ void TaskScheduler::PostEvent(Task event) {
   UnlockAndStartWorkers();
 }
 
+void TaskScheduler::RunLocked(const Task& event) {
+  const std::scoped_lock lock(control_mutex_);
+  event();
+}
+
 void TaskScheduler::Stop(Task on_stopped) {
   queue_mutex_.Lock();
   is_halted_ = true;
@@ -130,7 +135,7 @@ void TaskScheduler::AddEvent(Task event) {
 }
 
 bool TaskScheduler::RunEvents(const std::vector<Task>& events) {
-  const std::unique_lock lock = Lock();
+  const std::scoped_lock lock(control_mutex_);
   try {
     for (const Task& event : events) event();
     on_progress_();

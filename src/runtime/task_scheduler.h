@@ -13,6 +13,14 @@
 
 namespace lockstep {
 
+// For the compiler's analysis: stands for the mutex of whichever scheduler runs the current event.
+class ABSL_LOCKABLE ControlCapability{};
+inline constexpr ControlCapability kControlCapability;
+
+// Mark a function that only events may call, and a member that only events may use.
+#define LOCKSTEP_IN_EVENT ABSL_EXCLUSIVE_LOCKS_REQUIRED(::lockstep::kControlCapability)
+#define LOCKSTEP_CONTROL_STATE ABSL_GUARDED_BY(::lockstep::kControlCapability)
+
 // Runs an engine's work on the node's threads, and owns the one mutex that guards the engine's control state.
 // Data is processed without the mutex; only events, the decisions between tasks, hold it. No worker waits for it: a
 // thread that finds another one running events leaves its own event to that thread.
@@ -41,7 +49,8 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   // Starts nothing more, and runs `on_stopped` as a blocking task once no work or event is running.
   void Stop(Task on_stopped);
 
-  std::unique_lock<std::mutex> Lock() { return std::unique_lock(control_mutex_); }
+  // Waits for the mutex and runs `event` with it, even after the stop. `event` must not schedule anything.
+  void RunLocked(const Task& event);
 
  private:
   // Spins before it sleeps.

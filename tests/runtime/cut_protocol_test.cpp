@@ -112,7 +112,7 @@ class EngineCluster {
   };
 
   void SendFrame(Host& host, int target_node, std::string frame) {
-    if (const auto kind = ByteReader(frame).Read<FrameKind>(); kind != FrameKind::kData) {
+    if (const auto kind = ByteReader(frame).Read<FrameKind>(); kind == FrameKind::kReport || kind == FrameKind::kPlan) {
       if (const size_t epoch = host.sent_counts[target_node]++; epoch < kEpochCount) RecordFrame(kind, epoch, frame);
     }
     environment_.PostDelayed(kNetworkLatency,

@@ -39,4 +39,8 @@ Topology::Topology(std::span<const KeyGroupRange> node_ranges, int node_index, i
   }
 }
 
+size_t Topology::FindHopIndex(int sender_node) const {
+  return std::ranges::binary_search(hops.back().target_nodes, sender_node) ? hops.size() - 1 : 0;
+}
+
 }  // namespace lockstep

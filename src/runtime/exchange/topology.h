@@ -18,7 +18,12 @@ struct Topology {
     int sender_count = 0;  // The other nodes that send to this one.
   };
 
+  static constexpr size_t kMaxHopCount = 2;
+
   Topology(std::span<const KeyGroupRange> node_ranges, int node_index, int grid_min_node_count);
+
+  // Returns the hop in which `sender_node`, which is another node, sends to this one.
+  size_t FindHopIndex(int sender_node) const;
 
   int node_index;
   int node_count;

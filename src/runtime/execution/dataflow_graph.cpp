@@ -3,27 +3,17 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cmath>
-
-#include "runtime/exchange/key_group_splitter.h"
 
 namespace lockstep {
-namespace {
 
-// Reading, decoding and ordering a row, in the unit of OperatorStep::cost.
-constexpr double kSourceCost = 10;
-
-}  // namespace
-
-DataflowGraph::DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, const Topology& topology, int parallelism)
+DataflowGraph::DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, const Topology& topology)
     : plan_(std::move(plan)),
       consumers_(plan_->nodes.size()),
       layouts_(plan_->nodes.size()),
       query_producers_(plan_->logical_plan.queries.size()),
-      stages_(1) {
+      dependent_operators_(plan_->nodes.size()) {
   ConnectNodes();
-  AssignStages();
-  AssignShards(topology, parallelism);
+  for (const int operator_index : operator_indexes_) PlaceOperator(operator_index, topology);
 }
 
 std::span<const DataflowGraph::Consumer> DataflowGraph::GetConsumers(StreamId stream) const {
@@ -87,52 +77,20 @@ void DataflowGraph::ConnectNodes() {
   }
 }
 
-// Local operators take odd stages and distributed ones even stages, so that as few stages as possible need an exchange.
-void DataflowGraph::AssignStages() {
-  for (const int index : operator_indexes_) {
-    OperatorLayout& layout = layouts_[index];
-    for (const int producer_index : layout.producer_indexes) {
-      layout.stage = std::max(layout.stage, layouts_[producer_index].stage + 1);
-    }
-    const bool is_distributed = GetStep<OperatorStep>(index).distribution != Distribution::kLocal;
-    if (is_distributed != (layout.stage % 2 == 0)) ++layout.stage;
-    stages_.resize(std::max<size_t>(stages_.size(), layout.stage + 1));
-    stages_[layout.stage].operator_indexes.push_back(index);
-    stages_[layout.stage].has_exchange = is_distributed;
+void DataflowGraph::PlaceOperator(int operator_index, const Topology& topology) {
+  const OperatorStep& step = GetStep<OperatorStep>(operator_index);
+  OperatorLayout& layout = layouts_[operator_index];
+  const bool is_local = step.distribution == Distribution::kLocal;
+  for (const int producer_index : layout.producer_indexes) {
+    LOCKSTEP_CHECK(producer_index < operator_index, "step {} follows its consumer {}", producer_index, operator_index);
+    dependent_operators_[producer_index].push_back(operator_index);
+    layout.depth = std::max(layout.depth, layouts_[producer_index].depth + 1);
+    layout.exchange_depth = std::max(layout.exchange_depth, layouts_[producer_index].exchange_depth + !is_local);
   }
-}
-
-// Operators run beside each other, and dividing rows among shards costs a copy. So an operator gets only as many shards
-// as it needs to keep up with the rest of the job.
-void DataflowGraph::AssignShards(const Topology& topology, int parallelism) {
-  const KeyGroupRange key_groups = topology.node_ranges.at(topology.node_index);
-  double total_cost = kSourceCost;
-  int hashed_count = 0;
-  for (const int index : operator_indexes_) {
-    total_cost += GetStep<OperatorStep>(index).cost;
-    hashed_count += GetStep<OperatorStep>(index).distribution == Distribution::kHash;
-  }
-  const double headroom = parallelism > 4 ? 1.5 : 1;
-  for (const int index : operator_indexes_) {
-    const OperatorStep& step = GetStep<OperatorStep>(index);
-    OperatorLayout& layout = layouts_[index];
-    const int count =
-        std::clamp(static_cast<int>(std::ceil(parallelism * headroom * step.cost / total_cost)), 1, parallelism);
-    if (step.distribution == Distribution::kLocal) {
-      layout.shard_ranges.resize(count);
-    } else if (step.distribution == Distribution::kHash) {
-      // Firing and snapshots take time in proportion to state, not rows, and should use every thread too.
-      layout.shard_ranges = DivideKeyGroups(key_groups, std::max(count, parallelism / hashed_count));
-    } else {
-      AssignSingleShard(step, topology, layout);
-    }
-    layout.first_shard_index = shard_count_;
-    shard_count_ += static_cast<int>(layout.shard_ranges.size());
-  }
-}
-
-void DataflowGraph::AssignSingleShard(const OperatorStep& step, const Topology& topology,
-                                      OperatorLayout& layout) const {
+  if (is_local) return;
+  layout.hop_count = topology.hops.size();
+  ++exchange_counts_[layout.exchange_depth];
+  if (step.distribution != Distribution::kSingle) return;
   const std::string_view base_id = GetBaseStateId(step.state_id);
   layout.single_key_group = GetKeyGroup(XXH3_64bits(base_id.data(), base_id.size()));
   const auto is_source = [&](int index) { return std::holds_alternative<SourceStep>(plan_->nodes[index].step); };
@@ -140,9 +98,6 @@ void DataflowGraph::AssignSingleShard(const OperatorStep& step, const Topology& 
       std::ranges::all_of(layout.producer_indexes, is_source)) {
     layout.ring.emplace(topology, layout.single_key_group);
     layout.single_key_group = layout.ring->own_key_group().value_or(layout.single_key_group);
-  }
-  if (topology.node_ranges[topology.node_index].Contains(layout.single_key_group)) {
-    layout.shard_ranges = {{layout.single_key_group, layout.single_key_group + 1}};
   }
 }
 

@@ -9,8 +9,7 @@
 
 namespace lockstep {
 
-// A physical plan as one node runs it: who consumes each stream, and the stage and shards of each operator.
-// Within an epoch, sources are stage 0 and a stage starts when the one before it has finished. Immutable.
+// A physical plan as one node runs it: who consumes each stream, and whom each operator waits for. Immutable.
 class DataflowGraph {
  public:
   struct Consumer {
@@ -22,20 +21,15 @@ class DataflowGraph {
   };
 
   struct OperatorLayout {
-    int stage = 0;
-    std::vector<int> producer_indexes;        // The sources and operators whose watermarks it follows.
-    uint32_t single_key_group = 0;            // For Distribution::kSingle.
-    std::optional<OperatorRing> ring;         // For some of those, in a large cluster.
-    std::vector<KeyGroupRange> shard_ranges;  // This node's shards; for kLocal only their number counts.
-    int first_shard_index = 0;                // Among the shards of all operators on this node.
+    std::vector<int> producer_indexes;  // The sources and operators whose watermarks it follows, one for each stream.
+    int depth = 0;                      // The operators on its longest path from a source, with itself.
+    int exchange_depth = 0;             // Likewise, without local operators.
+    size_t hop_count = 0;               // Of its input. It is 0 for a local operator and on a single node.
+    uint32_t single_key_group = 0;      // For Distribution::kSingle.
+    std::optional<OperatorRing> ring;   // For some of those, in a large cluster.
   };
 
-  struct Stage {
-    std::vector<int> operator_indexes;
-    bool has_exchange = false;
-  };
-
-  DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, const Topology& topology, int parallelism);
+  DataflowGraph(std::shared_ptr<const PhysicalPlan> plan, const Topology& topology);
 
   const PhysicalPlan& plan() const { return *plan_; }
 
@@ -49,9 +43,10 @@ class DataflowGraph {
   }
 
   const std::vector<int>& source_indexes() const { return source_indexes_; }
-  const std::vector<int>& operator_indexes() const { return operator_indexes_; }  // In the order of their shards.
-  const std::vector<Stage>& stages() const { return stages_; }
-  int shard_count() const { return shard_count_; }
+  const std::vector<int>& operator_indexes() const { return operator_indexes_; }
+  // The inverse of OperatorLayout::producer_indexes.
+  const std::vector<int>& GetDependentOperators(int step_index) const { return dependent_operators_[step_index]; }
+  int CountExchanges(int exchange_depth) const { return exchange_counts_.at(exchange_depth); }
   const OperatorLayout& GetLayout(int operator_index) const { return layouts_[operator_index]; }
   const std::vector<int>& GetQueryProducers(int query_index) const { return query_producers_[query_index]; }
   std::span<const Consumer> GetConsumers(StreamId stream) const;
@@ -61,9 +56,7 @@ class DataflowGraph {
 
  private:
   void ConnectNodes();
-  void AssignStages();
-  void AssignShards(const Topology& topology, int parallelism);
-  void AssignSingleShard(const OperatorStep& step, const Topology& topology, OperatorLayout& layout) const;
+  void PlaceOperator(int operator_index, const Topology& topology);
   int FindProducer(StreamId stream) const;
 
   std::shared_ptr<const PhysicalPlan> plan_;
@@ -72,8 +65,8 @@ class DataflowGraph {
   std::vector<std::vector<std::vector<Consumer>>> consumers_;  // By step index and output index.
   std::vector<OperatorLayout> layouts_;                        // By step index.
   std::vector<std::vector<int>> query_producers_;
-  std::vector<Stage> stages_;
-  int shard_count_ = 0;
+  std::vector<std::vector<int>> dependent_operators_;
+  std::map<int, int> exchange_counts_;
 };
 
 }  // namespace lockstep

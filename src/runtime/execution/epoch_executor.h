@@ -6,10 +6,7 @@
 #include <vector>
 
 #include "runtime/engine.h"
-#include "runtime/execution/epoch_exchange.h"
-#include "runtime/execution/output_collector.h"
-#include "runtime/execution/shard_runner.h"
-#include "runtime/task_scheduler.h"
+#include "runtime/execution/ring_executor.h"
 
 namespace lockstep {
 
@@ -20,110 +17,72 @@ struct EpochInput {
   std::vector<PartitionState> partition_states;  // Only for a checkpoint.
 };
 
-// Moves one node's epochs through the stages of the plan. Several epochs are in flight: each shard takes them in order,
-// and everything else in any order. Except for RestoreShard, every method requires the scheduler's mutex.
+// Holds one node's unfinished epochs: it routes their source rows, hands each operator the epochs whose input is
+// complete, and says whether the node can take another.
 class EpochExecutor {
  public:
-  EpochExecutor(const DataflowGraph& graph, const Topology& topology, const OperatorContext& operator_context,
-                const EngineOptions& options, size_t max_epochs_in_flight, TaskScheduler& scheduler, EngineHost& host);
+  // All references must outlive it. `limits` may change between events.
+  EpochExecutor(const DataflowGraph& graph, const Topology& topology, OperatorContext operator_context,
+                const EngineOptions& options, const FlowLimits& limits, TaskScheduler& scheduler, EngineHost& host);
 
-  // Must have returned for each shard before the first epoch. Blocks. Different shards can be restored at once.
-  void RestoreShard(int shard_index, const RestoredState& state);
+  // Creates the shards, and returns a function that restores each. They block, may run at once, and must have returned
+  // before the first epoch.
+  std::vector<Task> CreateOperators(const std::shared_ptr<const RestoredState>& state) LOCKSTEP_IN_EVENT;
 
-  // Call it before the first epoch, with the restored partitions of all nodes.
-  void SetStartPositions(const std::vector<PartitionState>& partitions);
+  void StartEpoch(const EpochPlan& plan, EpochInput input) LOCKSTEP_IN_EVENT;
 
-  void StartEpoch(const EpochPlan& plan, EpochInput input);
-
-  // `frame` is a FrameKind::kData frame. It can arrive before its epoch has started here.
-  void ReceiveFrame(std::string frame);
-
-  // `reader` is past the kind of a FrameKind::kRingState frame.
-  void ReceiveRingState(ByteReader& reader);
+  // For every frame but reports and plans. It can arrive before its epoch has started here.
+  void ReceiveFrame(int sender_node, std::string frame) LOCKSTEP_IN_EVENT;
 
   // Starts whatever the events since the last call have made possible.
-  void MakeProgress();
+  void MakeProgress() LOCKSTEP_IN_EVENT;
 
-  uint64_t started_epoch_count() const { return started_epoch_count_; }
-  uint64_t finished_epoch_count() const { return finished_epoch_count_; }
-  uint8_t report_flags() const { return report_flags_; }             // As of the last finished epoch.
-  size_t source_row_bytes() const { return source_width_.bytes(); }  // After the widest transform.
-  void SetMemoryLimit(size_t limit_bytes) { memory_->SetLimit(limit_bytes); }
+  // Whether the unfinished work is within the FlowLimits. If not, an event will change that without a further epoch.
+  bool HasCredit() const LOCKSTEP_IN_EVENT;
 
-  EngineMetrics GetMetrics() const;
+  uint64_t started_epoch_count() const LOCKSTEP_IN_EVENT { return started_epoch_count_; }
+  size_t CountUnfinishedEpochs() const LOCKSTEP_IN_EVENT { return started_epoch_count_ - finished_epoch_count_; }
+  uint8_t report_flags() const LOCKSTEP_IN_EVENT { return report_flags_; }             // As of the last finished epoch.
+  size_t source_row_bytes() const LOCKSTEP_IN_EVENT { return source_width_.bytes(); }  // After the widest transform.
+  void SetMemoryLimit(size_t limit_bytes) { context_.memory->SetLimit(limit_bytes); }
+  void SetOutputBlocked(bool is_blocked) LOCKSTEP_IN_EVENT { is_output_blocked_ = is_blocked; }
 
-  // Tasks of earlier epochs and later stages come first, so that rows leave memory before more enter it.
-  static uint64_t GetPriority(uint64_t epoch_number, int stage) { return (epoch_number + 1) * 1024 - stage; }
+  EngineMetrics GetMetrics() const LOCKSTEP_IN_EVENT;
 
  private:
-  struct ShardSlot {
-    ShardRunner runner;  // Belongs to a task while `is_running`.
-    uint64_t next_epoch_number = 0;
-    bool is_running = false;
-    OperatorMetrics metrics;
-    Duration busy_time{};
-    std::optional<std::string> ring_state;  // Present when it is this node's turn in the operator's ring.
-  };
-
-  struct Epoch {
-    uint64_t number = 0;
-    EpochExchange exchange;
-    EpochPlan plan;
-    std::shared_ptr<OutputCollector> collector;
-    Duration start_time{};
-    int stage = 0;
-    int unfinished_count = 0;                // The sources, shards or relay tasks that the current stage waits for.
-    bool is_stage_open = true;               // False while the stage waits for its exchange.
-    std::vector<int64_t> input_watermarks;   // By step index: the least that any node has reported so far.
-    std::vector<int64_t> output_watermarks;  // By step index: the least of this node's shards.
-    std::vector<std::vector<RoutedBatch>> shard_batches;
-    std::map<int, std::vector<RoutedBatch>> relay_batches;  // By stage.
-    std::map<int, WatermarkSpan> spans;                     // By source index.
-    uint8_t report_flags = 0;
-    NodeSnapshot snapshot;
-  };
-
-  using RouteFunction = std::function<Task(Router& router)>;
-
-  Epoch& GetEpoch(uint64_t number);
-  // Runs `route` in a task, adds its output to the epoch, and then runs the function that it returned.
-  void ScheduleRouting(Epoch& epoch, int stage, RouteFunction route);
-  void AddOutput(Epoch& epoch, RoutedOutput& output);
-  void StartSource(Epoch& epoch, int source_index, TableEpoch table);
-  void RouteSourceRows(int source_index, std::vector<ChunkSlice> slices, Router& router) const;
-  bool AdvanceEpoch(Epoch& epoch);
-  bool AdvanceExchange(Epoch& epoch);
-  void CloseOutputs(Epoch& epoch, HopId hop);
-  void StartShard(Epoch& epoch, int shard_index);
-  Task RunShard(Epoch& epoch, ShardSlot& slot, std::vector<RoutedBatch> batches, Router& router);
-  void RecordShardMetrics(ShardSlot& slot, const OperatorMetrics& metrics);
-  void FinishShard(Epoch& epoch, ShardSlot& slot, bool has_due_work);
-  void FinishEpoch(Epoch& epoch);
-
-  // In epoch_executor_ring.cpp.
-  void StartRings();
-  void StartRingTurn(Epoch& epoch, int shard_index);
-  Task RunRingTurn(Epoch& epoch, ShardSlot& slot, std::string state, std::vector<RoutedBatch> batches, Router& router);
+  std::vector<KeyGroupRange> ChooseInitialShards(int operator_index, const RestoredState& state) const;
+  Epoch& GetEpoch(uint64_t number) LOCKSTEP_IN_EVENT;
+  void StartSource(Epoch& epoch, int source_index, TableEpoch table, int64_t watermark) LOCKSTEP_IN_EVENT;
+  void RouteSourceRows(int source_index, TableEpoch table, Router& router) const;
+  void AdvanceEpoch(Epoch& epoch) LOCKSTEP_IN_EVENT;
+  void FinishEpoch(Epoch& epoch) LOCKSTEP_IN_EVENT;
+  void BalanceLoad() LOCKSTEP_IN_EVENT;
+  size_t CountInFlightBytes() const LOCKSTEP_IN_EVENT;
+  std::optional<uint64_t> GetFiringPriority() const LOCKSTEP_IN_EVENT;
 
   const DataflowGraph& graph_;
   const Topology& topology_;
+  const EngineOptions& options_;
   TaskScheduler& scheduler_;
   EngineHost& host_;
-  const std::shared_ptr<StateMemory> memory_;
-  const ExchangeSizes sizes_;
-  RowWidth source_width_{4096};  // The first epochs are small, because nothing has been measured.
-  std::vector<ShardSlot> shards_;
-  std::vector<std::vector<std::unique_ptr<SinkEncoder>>> encoders_;  // By worker index and query index.
+  EngineMetrics metrics_ LOCKSTEP_CONTROL_STATE;
+  RowExchange exchange_;
+  const ExecutionContext context_;
+  std::map<int, std::unique_ptr<OperatorExecutor>> operators_ LOCKSTEP_CONTROL_STATE;  // By step index.
 
-  std::deque<Epoch> epochs_;  // From the first that has not finished.
-  uint64_t started_epoch_count_ = 0;
-  uint64_t finished_epoch_count_ = 0;
-  uint64_t next_checkpoint_id_;
-  std::shared_ptr<OutputCollector> collector_;  // For the next checkpoint.
-  std::map<int, WatermarkSpan> spans_;          // Of the last started epoch.
-  bool has_events_ = false;
-  uint8_t report_flags_ = EpochReport::kIsUnfinished;
-  EngineMetrics metrics_;
+  std::deque<Epoch> epochs_ LOCKSTEP_CONTROL_STATE;  // From the first that has not finished.
+  uint64_t started_epoch_count_ LOCKSTEP_CONTROL_STATE = 0;
+  uint64_t finished_epoch_count_ LOCKSTEP_CONTROL_STATE = 0;
+  uint64_t next_checkpoint_id_ LOCKSTEP_CONTROL_STATE;
+  std::shared_ptr<OutputCollector> collector_ LOCKSTEP_CONTROL_STATE;  // For the next checkpoint.
+  std::map<int, WatermarkSpan> spans_ LOCKSTEP_CONTROL_STATE;          // Of the last started epoch.
+  uint8_t report_flags_ LOCKSTEP_CONTROL_STATE = EpochReport::kIsUnfinished;
+  bool is_output_blocked_ LOCKSTEP_CONTROL_STATE = false;
+
+  RowWidth source_width_ LOCKSTEP_CONTROL_STATE{4096};  // The first epochs are small: nothing has been measured.
+  LoadMeter source_load_ LOCKSTEP_CONTROL_STATE;
+  LoadMeter node_load_ LOCKSTEP_CONTROL_STATE;
+  Duration balanced_busy_time_ LOCKSTEP_CONTROL_STATE{};  // The scheduler's, at the last BalanceLoad.
 };
 
 }  // namespace lockstep

@@ -13,6 +13,11 @@ OrderKey GetOrderKeyOrDefault(const Batch& batch, size_t row) {
   return has_keys ? GetOrderKey(batch, row) : OrderKey{};
 }
 
+auto TieFields(RoutedBatch::Header& header) {
+  return std::tie(header.consumer.step_index, header.consumer.input_index, header.consumer.stream_rank,
+                  header.epoch_number, header.sequence_number, header.key_groups.begin, header.key_groups.end);
+}
+
 }  // namespace
 
 RoutedBatch::RoutedBatch(Header header, Batch rows) : header_(header), rows_(std::move(rows)) {
@@ -22,7 +27,7 @@ RoutedBatch::RoutedBatch(Header header, Batch rows) : header_(header), rows_(std
 
 void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint32_t> rows, std::string& payload) {
   ByteWriter writer(payload);
-  writer.Write(header);
+  std::apply([&](auto... field) { (writer.WriteVarint(field), ...); }, TieFields(header));
   writer.Write(GetOrderKeyOrDefault(batch, rows.front()));
   writer.Write(uint64_t{0});
   const size_t start = payload.size();
@@ -33,7 +38,7 @@ void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint
 
 RoutedBatch RoutedBatch::Parse(const EncodedBuffer& buffer, ByteReader& reader) {
   RoutedBatch batch;
-  batch.header_ = reader.Read<Header>();
+  std::apply([&](auto&... field) { ((field = reader.ReadVarint()), ...); }, TieFields(batch.header_));
   batch.first_key_ = reader.Read<OrderKey>();
   batch.encoded_rows_ = reader.ReadBytes(reader.Read<uint64_t>());
   batch.rows_.row_count = EncodedBuffer::ReadRowCount(ByteReader(batch.encoded_rows_));

@@ -17,7 +17,9 @@ class RoutedBatch {
  public:
   struct Header {
     DataflowGraph::Consumer consumer;
-    uint32_t sequence_number = 0;  // Ascends within the producing task, and so orders rows with equal order keys.
+    uint64_t epoch_number = 0;
+    uint64_t sequence_number = 0;  // Ascends within one producer's epoch, and so orders rows with equal order keys.
+    KeyGroupRange key_groups;      // For a keyed input: no row lies outside.
   };
 
   RoutedBatch(Header header, Batch rows);

@@ -1,7 +1,9 @@
 #include "runtime/execution/shard_runner.h"
 
 #include <algorithm>
+#include <deque>
 
+#include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/input_merger.h"
 
 namespace lockstep {
@@ -30,35 +32,49 @@ class RoutingOutput : public OperatorOutput {
 
 }  // namespace
 
-std::vector<ShardState<SnapshotBlock>> ShardRunner::RunEpoch(const EpochPlan& plan, Duration now,
-                                                             std::vector<RoutedBatch> batches, Router& router) {
+std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& plan, Duration now,
+                                                            std::vector<RoutedBatch> batches, size_t result_byte_budget,
+                                                            Router& router) {
+  router.set_next_sequence_number(next_sequence_number_);
   RoutingOutput output(router, operator_index_);
-  MergeOperatorInputs(graph_.GetStep<OperatorStep>(operator_index_), std::move(batches), call_row_count_,
-                      [&](std::span<const Batch> inputs) { shard_->AddInput(inputs, output); });
+  if (!batches.empty()) {
+    if (step_.distribution == Distribution::kHash) RemoveForeignRows(batches);
+    MergeOperatorInputs(step_, std::move(batches), call_row_count_,
+                        [&](std::span<const Batch> inputs) { shard_->AddInput(inputs, output); });
+  }
   const size_t row_budget =
-      std::clamp(result_byte_budget_ / std::max(result_width_.bytes(), kMinResultBytes), kMinRowBudget, kMaxRowBudget);
+      std::clamp(result_byte_budget / std::max(result_width_.bytes(), kMinResultBytes), kMinRowBudget, kMaxRowBudget);
   shard_->Run(plan, row_budget, now, output);
   result_width_.Record(router.max_row_bytes());
+  next_sequence_number_ = router.next_sequence_number();
   if (!plan.is_checkpoint) return {};
   return shard_->Snapshot(plan.rewrites_all_blocks);
 }
 
-std::string ShardRunner::ExportRingState() {
-  std::string frame;
-  ByteWriter writer(frame);
-  writer.Write(FrameKind::kRingState);
-  writer.Write(operator_index_);
-  for (const ShardState<SnapshotBlock>& state : shard_->Snapshot(true)) {
-    for (const SnapshotBlock& block : state.blocks) frame += block.serialize();
+// A sender partitions by wider ranges until it learns of a split.
+void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches) const {
+  for (RoutedBatch& batch : batches) {
+    const OperatorInput& input = step_.inputs[batch.consumer().input_index];
+    if (batch.header().key_groups == key_groups_) continue;
+    Batch rows = FilterByKeyGroup(batch.ReleaseRows(), input.key_columns, key_groups_);
+    if (rows.row_count != 0) batch = RoutedBatch(batch.header(), std::move(rows));
   }
-  return frame;
+  std::erase_if(batches, [](const RoutedBatch& batch) { return batch.row_count() == 0; });
 }
 
-void ShardRunner::ImportRingState(std::string state, Duration now) {
-  const ShardState<BlockLoader> stored{.key_groups = graph_.GetLayout(operator_index_).shard_ranges.front(),
-                                       .watermark = kMinWatermark,
-                                       .blocks = {[&state] { return std::move(state); }}};
-  shard_->Restore({&stored}, now);
+void ShardRunner::MoveStateTo(std::span<ShardRunner> parts, Duration now) {
+  std::deque<ShardState<BlockLoader>> states;
+  std::vector<const ShardState<BlockLoader>*> state_pointers;
+  for (const ShardState<SnapshotBlock>& snapshot : shard_->Snapshot(true)) {
+    states.push_back(
+        {.key_groups = snapshot.key_groups, .watermark = snapshot.watermark, .has_due_work = snapshot.has_due_work});
+    state_pointers.push_back(&states.back());
+    for (const SnapshotBlock& block : snapshot.blocks) {
+      states.back().blocks.emplace_back([bytes = block.serialize()] { return bytes; });
+    }
+  }
+  shard_->Restore({}, now);
+  for (ShardRunner& part : parts) part.shard_->Restore(state_pointers, now);
 }
 
 }  // namespace lockstep

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <string>
+#include <span>
 #include <vector>
 
 #include "runtime/execution/router.h"
@@ -10,37 +10,39 @@
 
 namespace lockstep {
 
-// The work of one shard in one epoch: it merges the input, runs the operator, routes the results and takes the
-// snapshot. One task at a time uses it, without the mutex.
+// The work of one shard: it merges the input, runs the operator, routes the results and takes the snapshot. One task at
+// a time uses it, outside events.
 class ShardRunner {
  public:
-  // The results of one epoch take about `result_byte_budget` bytes at most.
-  ShardRunner(const DataflowGraph& graph, int operator_index, std::unique_ptr<Shard> shard, size_t call_row_count,
-              size_t result_byte_budget)
-      : graph_(graph),
+  ShardRunner(const OperatorStep& step, int operator_index, KeyGroupRange key_groups, std::unique_ptr<Shard> shard,
+              size_t call_row_count)
+      : step_(step),
         operator_index_(operator_index),
+        key_groups_(key_groups),
         shard_(std::move(shard)),
-        call_row_count_(call_row_count),
-        result_byte_budget_(result_byte_budget) {}
+        call_row_count_(call_row_count) {}
 
-  int operator_index() const { return operator_index_; }
+  KeyGroupRange key_groups() const { return key_groups_; }
   Shard& shard() const { return *shard_; }
 
-  // Returns the snapshot if the epoch is a checkpoint.
-  std::vector<ShardState<SnapshotBlock>> RunEpoch(const EpochPlan& plan, Duration now, std::vector<RoutedBatch> batches,
-                                                  Router& router);
+  // Processes `batches`, and emits due results of about `result_byte_budget` bytes at most. Returns the snapshot if
+  // `plan` is a checkpoint. Otherwise, further steps without batches may follow in the same epoch.
+  std::vector<ShardState<SnapshotBlock>> RunStep(const EpochPlan& plan, Duration now, std::vector<RoutedBatch> batches,
+                                                 size_t result_byte_budget, Router& router);
 
-  // For a member of an OperatorRing: returns a FrameKind::kRingState frame, and takes what follows its operator index.
-  std::string ExportRingState();
-  void ImportRingState(std::string state, Duration now);
+  // Restores the new `parts`, which divide this shard's key groups, from its state, and empties it. Blocks.
+  void MoveStateTo(std::span<ShardRunner> parts, Duration now);
 
  private:
-  const DataflowGraph& graph_;
+  void RemoveForeignRows(std::vector<RoutedBatch>& batches) const;
+
+  const OperatorStep& step_;
   const int operator_index_;
+  const KeyGroupRange key_groups_;
   std::unique_ptr<Shard> shard_;
   const size_t call_row_count_;
-  const size_t result_byte_budget_;
   RowWidth result_width_{0};
+  uint64_t next_sequence_number_ = 0;
 };
 
 }  // namespace lockstep

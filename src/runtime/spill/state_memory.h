@@ -38,7 +38,7 @@ struct StateMemory {
   std::atomic<int> max_loaded_count;
   std::atomic<size_t> fragment_bytes;     // Spilled state is divided into fragments of about this size.
   std::atomic<size_t> max_unpaged_bytes;  // A larger fragment is loaded into the paged heap.
-  const int shard_count;
+  std::atomic<int> shard_count;
   const std::shared_ptr<PageAllocator> pages;
   const std::shared_ptr<PageAllocator> snapshot_pages;  // These do not count as spilled state.
 

@@ -1,0 +1,49 @@
+#include "runtime/execution/flow_limits.h"
+
+#include <algorithm>
+
+#include "runtime/execution/exchange_sizes.h"
+#include "runtime/memory_budget.h"
+
+namespace lockstep {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A row in a reference operator's state is many times its size in a column, and state spills only between epochs.
+constexpr size_t kReferenceExpansion = 8;
+
+// The epochs in flight share one budget, so with little memory more of them would only be smaller.
+constexpr size_t kMemoryPerFullEpoch = size_t{128} << 20;
+constexpr size_t kFullEpochBytes = size_t{24} << 20;
+
+// On a grid an epoch waits for the slowest of many nodes in each hop, and their delays average out only over a queue.
+constexpr int kGridQueueFactor = 4;
+
+constexpr Duration kMinQueueTime = milliseconds(25);
+constexpr Duration kMinChannelLatency = milliseconds(250);
+constexpr Duration kMaxChannelLatency = milliseconds(5000);
+
+}  // namespace
+
+FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topology, const EngineOptions& options,
+                               Duration epoch_interval) {
+  const size_t budget_bytes = MemoryBudget(options.memory_limit).epochs;
+  const size_t row_budget_bytes =
+      budget_bytes / (std::ranges::all_of(plan.query_reports, &QueryReport::is_native) ? 1 : kReferenceExpansion);
+  const size_t full_epoch_count =
+      kMinEpochCount + std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerFullEpoch);
+  const int queue_factor = topology.hops.size() > 1 ? kGridQueueFactor : 1;
+  size_t sender_count = 1;
+  for (const Topology::Hop& hop : topology.hops) sender_count += hop.sender_count;
+  const size_t max_channel_bytes = budget_bytes / sender_count;
+  return {.epoch_bytes = row_budget_bytes / full_epoch_count,
+          .result_bytes = budget_bytes / full_epoch_count,
+          .in_flight_bytes = std::min(row_budget_bytes, queue_factor * full_epoch_count * kFullEpochBytes),
+          .queue_time = queue_factor * std::max(epoch_interval, kMinQueueTime),
+          .min_channel_bytes = std::min(ExchangeSizes(options.batch_size).max_frame_bytes, max_channel_bytes),
+          .max_channel_bytes = max_channel_bytes,
+          .channel_latency = std::clamp(options.checkpoint_interval / 2, kMinChannelLatency, kMaxChannelLatency)};
+}
+
+}  // namespace lockstep

@@ -1,0 +1,271 @@
+#include "runtime/execution/operator_executor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/exchange/key_group_splitter.h"
+
+namespace lockstep {
+namespace {
+
+// Dividing a larger shard stops it for about 100 ms or more, which only a shard that is behind gains from.
+constexpr size_t kMaxEagerSplitBytes = size_t{32} << 20;
+// One busy key cannot be divided, and would otherwise cause a split for each bit of its key group.
+constexpr size_t kMaxShardsPerThread = 2;
+// More shards than this rarely fire in the same epoch.
+constexpr size_t kMaxFiringShardCount = 16;
+
+}  // namespace
+
+OperatorExecutor::OperatorExecutor(const ExecutionContext& context, int operator_index,
+                                   std::span<const KeyGroupRange> ranges)
+    : context_(context),
+      operator_index_(operator_index),
+      step_(context.graph.GetStep<OperatorStep>(operator_index)),
+      layout_(context.graph.GetLayout(operator_index)) {
+  for (const KeyGroupRange range : ranges) slots_.push_back({CreateRunner(range)});
+  context_.memory->shard_count += static_cast<int>(ranges.size());
+}
+
+ShardRunner OperatorExecutor::CreateRunner(KeyGroupRange range) const {
+  return {step_, operator_index_, range,
+          std::make_unique<Shard>(step_, context_.operator_context, range, context_.memory),
+          context_.sizes.call_row_count};
+}
+
+void OperatorExecutor::AddRestoreTasks(const std::shared_ptr<const RestoredState>& state, std::vector<Task>& tasks) {
+  for (ShardSlot& slot : slots_) {
+    tasks.emplace_back([this, state, &shard = slot.runner.shard()] {
+      std::vector<const ShardState<BlockLoader>*> stored_shards;
+      for (const ShardState<BlockLoader>& stored : state->shards) {
+        if (stored.state_id == step_.state_id) stored_shards.push_back(&stored);
+      }
+      shard.Restore(std::move(stored_shards), context_.scheduler.GetTime());
+    });
+  }
+}
+
+void OperatorExecutor::Start() {
+  if (step_.distribution == Distribution::kHash && slots_.size() > 1) AnnounceShards();
+}
+
+void OperatorExecutor::AddEpoch(Epoch& epoch) {
+  LOCKSTEP_CHECK(epoch.number >= next_epoch_number_, "operator {} gets epoch {} twice", operator_index_, epoch.number);
+  early_epochs_.emplace(epoch.number, &epoch);
+  for (; auto entry = early_epochs_.extract(next_epoch_number_); ++next_epoch_number_) EnqueueInputs(*entry.mapped());
+  for (ShardSlot& slot : slots_) ResumeShard(slot);
+}
+
+void OperatorExecutor::EnqueueInputs(Epoch& epoch) {
+  std::vector<RoutedBatch> batches;
+  if (auto entry = epoch.input_batches.extract(operator_index_)) batches = std::move(entry.mapped());
+  if (slots_.empty()) {
+    LOCKSTEP_CHECK(batches.empty(), "this node has rows and no shard of operator {}", operator_index_);
+    return epoch.progress.FinishProducer(operator_index_, kMaxWatermark);
+  }
+  open_epochs_[epoch.number].unfinished_shard_count = slots_.size();
+  for (ShardSlot& slot : slots_) slot.queue.push_back({&epoch});
+  const auto enqueue = [](ShardSlot& slot, RoutedBatch batch) {
+    slot.load.AddQueuedRows(batch.row_count());
+    slot.queue.back().row_count += batch.row_count();
+    slot.queue.back().batches.push_back(std::move(batch));
+  };
+  if (step_.distribution != Distribution::kHash) {
+    // Combiners take whole epochs in turn, which keeps their busy keys in the cache.
+    ShardSlot& slot = *std::next(slots_.begin(), static_cast<ptrdiff_t>(epoch.number % slots_.size()));
+    for (RoutedBatch& batch : batches) enqueue(slot, std::move(batch));
+    return;
+  }
+  for (RoutedBatch& batch : batches) {
+    const KeyGroupRange range = batch.header().key_groups;
+    ShardSlot* last_slot = nullptr;
+    for (ShardSlot& slot : slots_) {
+      if (slot.runner.key_groups().end <= range.begin || slot.runner.key_groups().begin >= range.end) continue;
+      if (last_slot != nullptr) enqueue(*last_slot, batch);
+      last_slot = &slot;
+    }
+    LOCKSTEP_CHECK(last_slot != nullptr, "no shard of operator {} has key group {}", operator_index_, range.begin);
+    enqueue(*last_slot, std::move(batch));
+  }
+}
+
+void OperatorExecutor::ResumeShard(ShardSlot& slot) {
+  if (!slot.is_running && slot.part_count > 1 && CanSplit(slot)) StartSplit(slot);
+  while (!slot.is_running && !slot.queue.empty() && StartInput(slot)) {
+  }
+}
+
+bool OperatorExecutor::StartInput(ShardSlot& slot) {
+  const Epoch& epoch = *slot.queue.front().epoch;
+  Shard& shard = slot.runner.shard();
+  shard.SetWatermark(epoch.progress.GetInputWatermark(operator_index_));
+  if (!slot.queue.front().batches.empty() || epoch.plan.is_checkpoint ||
+      (epoch.plan.fires_windows && shard.HasDueWork(epoch.start_time)) || shard.NeedsMemoryReleased()) {
+    context_.exchange.ScheduleRouting(*slot.queue.front().epoch, GetTaskPriority(epoch.number, layout_.depth),
+                                      PrepareStep(slot));
+  } else {
+    FinishStep(slot);
+  }
+  return true;
+}
+
+RowExchange::RouteFunction OperatorExecutor::PrepareStep(ShardSlot& slot) {
+  LOCKSTEP_CHECK(!slot.is_running, "two tasks run one shard of operator {}", operator_index_);
+  slot.is_running = true;
+  ShardInput& input = slot.queue.front();
+  ++input.step_count;
+  const size_t result_byte_budget =
+      context_.limits.result_bytes /
+      std::min<size_t>(context_.graph.operator_indexes().size() * slots_.size(), kMaxFiringShardCount);
+  return [this, &slot, &epoch = *input.epoch, batches = std::exchange(input.batches, {}),
+          result_byte_budget](Router& router) mutable -> Task {
+    const Duration start_time = context_.scheduler.GetTime();
+    auto states = slot.runner.RunStep(epoch.plan, epoch.start_time, std::move(batches), result_byte_budget, router);
+    return [this, &slot, &epoch, states = std::move(states), result_bytes = router.routed_bytes(),
+            busy_time = context_.scheduler.GetTime() - start_time]() LOCKSTEP_IN_EVENT mutable {
+      std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
+      epoch.result_bytes += result_bytes;
+      busy_time_ += busy_time;
+      slot.is_running = false;
+      slot.load.RecordTask(std::exchange(slot.queue.front().row_count, 0), busy_time);
+      RecordMetrics(slot, slot.runner.shard().metrics_before_firing());
+      RecordMetrics(slot, slot.runner.shard().metrics());
+      FinishStep(slot);
+      ResumeShard(slot);
+    };
+  };
+}
+
+// An epoch can take a round trip through the cluster, so a shard with nothing else to do continues to fire.
+void OperatorExecutor::FinishStep(ShardSlot& slot) {
+  Epoch& epoch = *slot.queue.front().epoch;
+  const Shard& shard = slot.runner.shard();
+  if (shard.HasDueWork(epoch.start_time)) {
+    const bool can_continue = epoch.plan.fires_windows && !epoch.plan.is_checkpoint && !layout_.ring &&
+                              slot.queue.size() == 1 && slot.queue.front().step_count < context_.sizes.max_step_count;
+    if (const std::optional<uint64_t> priority = can_continue ? context_.get_firing_priority() : std::nullopt) {
+      return context_.exchange.ScheduleRouting(epoch, *priority, PrepareStep(slot));
+    }
+    epoch.report_flags |= EpochReport::kHasDueWork | EpochReport::kIsUnfinished;
+    if (shard.IsOverloaded()) epoch.report_flags |= EpochReport::kIsOverloaded;
+  }
+  FinishInput(slot, shard.GetOutputWatermark());
+}
+
+void OperatorExecutor::FinishInput(ShardSlot& slot, int64_t output_watermark) {
+  Epoch& epoch = *slot.queue.front().epoch;
+  LOCKSTEP_CHECK(slot.queue.front().batches.empty(), "operator {} leaves rows of epoch {} unprocessed", operator_index_,
+                 epoch.number);
+  slot.queue.pop_front();
+  OpenEpoch& open_epoch = open_epochs_.at(epoch.number);
+  open_epoch.output_watermark = std::min(open_epoch.output_watermark, output_watermark);
+  if (--open_epoch.unfinished_shard_count != 0) return;
+  epoch.progress.FinishProducer(operator_index_, open_epoch.output_watermark);
+  open_epochs_.erase(epoch.number);
+}
+
+void OperatorExecutor::RecordMetrics(ShardSlot& slot, const OperatorMetrics& metrics) {
+  const OperatorMetrics previous = std::exchange(slot.metrics, metrics);
+  EngineMetrics& total = context_.metrics;
+  total.open_group_count += metrics.open_group_count - previous.open_group_count;
+  total.state_bytes += metrics.state_bytes - previous.state_bytes;
+  total.peak_open_group_count = std::max(total.peak_open_group_count, total.open_group_count);
+  total.peak_state_bytes = std::max(total.peak_state_bytes, total.state_bytes);
+}
+
+void OperatorExecutor::BalanceLoad(Duration max_busy_time) {
+  const auto is_busy = [&](const ShardSlot& slot) { return slot.load.busy_time() >= max_busy_time; };
+  if (step_.distribution == Distribution::kLocal && std::ssize(slots_) < context_.memory->parallelism &&
+      std::ranges::all_of(slots_, is_busy)) {
+    AddCombiner();
+  }
+  for (ShardSlot& slot : slots_) {
+    if (step_.distribution == Distribution::kHash) {
+      // The parts get about two thirds of the limit.
+      slot.part_count =
+          is_busy(slot) ? std::max<size_t>(slot.load.busy_time() * 3 / (max_busy_time * 2 + Duration(1)), 1) + 1 : 1;
+    }
+    slot.load.ScaleHistory(LoadMeter::kDecayFactor);
+  }
+}
+
+// Each instance creates and forwards nearly every group, so they are added only one at a time.
+void OperatorExecutor::AddCombiner() {
+  const auto old_count = static_cast<double>(slots_.size());
+  for (ShardSlot& slot : slots_) slot.load.ScaleHistory(old_count / (old_count + 1));
+  slots_.push_back({.runner = CreateRunner({}), .load = slots_.front().load.CopyHistory()});
+  slots_.back().runner.shard().Restore({}, context_.scheduler.GetTime());
+  ++context_.memory->shard_count;
+  spdlog::debug("operator {} now has {} instances", operator_index_, slots_.size());
+}
+
+// Until a split ends, the state also exists as a snapshot and in the new shards.
+bool OperatorExecutor::CanSplit(const ShardSlot& slot) const {
+  const StateMemory& memory = *context_.memory;
+  const KeyGroupRange range = slot.runner.key_groups();
+  return range.end - range.begin > 1 && slots_.size() + added_shard_count_ < kMaxShardsPerThread * memory.parallelism &&
+         memory.pages->written_bytes() == 0 && memory.resident_bytes * 3 < memory.budget.state &&
+         (slot.metrics.state_bytes <= kMaxEagerSplitBytes || slot.queue.size() > 1) &&
+         !slot.runner.shard().HasDueWork(context_.scheduler.GetTime());
+}
+
+void OperatorExecutor::StartSplit(ShardSlot& slot) {
+  slot.is_running = true;
+  const size_t free_count = kMaxShardsPerThread * context_.memory->parallelism - slots_.size() - added_shard_count_;
+  const std::vector<KeyGroupRange> ranges =
+      DivideKeyGroups(slot.runner.key_groups(), std::min(slot.part_count, free_count + 1));
+  added_shard_count_ += ranges.size() - 1;
+  context_.scheduler.ScheduleBlocking([this, &slot, ranges]() -> Task {
+    const auto parts = std::make_shared<std::vector<ShardRunner>>();
+    for (const KeyGroupRange range : ranges) parts->push_back(CreateRunner(range));
+    slot.runner.MoveStateTo(*parts, context_.scheduler.GetTime());
+    return [this, &slot, parts]() LOCKSTEP_IN_EVENT { FinishSplit(slot, *parts); };
+  });
+}
+
+void OperatorExecutor::FinishSplit(ShardSlot& slot, std::vector<ShardRunner>& parts) {
+  const size_t added_count = parts.size() - 1;
+  added_shard_count_ -= added_count;
+  context_.memory->shard_count += static_cast<int>(added_count);
+  for (const ShardInput& input : slot.queue) open_epochs_.at(input.epoch->number).unfinished_shard_count += added_count;
+  RecordMetrics(slot, {});
+  slot.load.ScaleHistory(1.0 / static_cast<double>(parts.size()));
+  const auto old_slot = std::ranges::find(slots_, &slot, [](const ShardSlot& entry) { return &entry; });
+  for (ShardRunner& part : parts) {
+    ShardSlot& new_slot = *slots_.insert(old_slot, {.runner = std::move(part), .queue = slot.queue, .load = slot.load});
+    RecordMetrics(new_slot, new_slot.runner.shard().metrics());
+  }
+  slots_.erase(old_slot);
+  spdlog::debug("operator {} now has {} shards", operator_index_, slots_.size());
+  AnnounceShards();
+  for (ShardSlot& new_slot : slots_) ResumeShard(new_slot);
+}
+
+void OperatorExecutor::AnnounceShards() {
+  std::vector<KeyGroupRange> ranges;
+  for (const ShardSlot& slot : slots_) ranges.push_back(slot.runner.key_groups());
+  context_.exchange.AnnounceShards(operator_index_, ranges);
+}
+
+void OperatorExecutor::AddQueueTimes(QueueTimes& times) const {
+  for (const ShardSlot& slot : slots_) {
+    times.longest = std::max(times.longest, slot.load.EstimateQueueTime());
+    times.total += slot.load.EstimateQueueTime();
+  }
+}
+
+void OperatorExecutor::AddQueryMetrics(std::vector<QueryMetrics>& queries) const {
+  uint64_t state_bytes = 0;
+  for (const ShardSlot& slot : slots_) state_bytes += slot.metrics.state_bytes;
+  std::vector<int> query_indexes;
+  for (const std::vector<int>& output : step_.query_indexes) {
+    query_indexes.insert(query_indexes.end(), output.begin(), output.end());
+  }
+  for (const int query_index : query_indexes) {
+    queries[query_index].state_bytes += state_bytes / query_indexes.size();
+    queries[query_index].busy_time += busy_time_ / query_indexes.size();
+  }
+}
+
+}  // namespace lockstep

@@ -1,0 +1,79 @@
+#include "runtime/execution/ring_executor.h"
+
+#include "runtime/execution/input_merger.h"
+
+namespace lockstep {
+
+void RingExecutor::Start() {
+  if (layout_.ring->is_owner()) host_.SendFrame(layout_.ring->next_node(), ExportState(slots_.front().runner.shard()));
+}
+
+void RingExecutor::ReceiveState(std::string state) {
+  if (state_) throw JobError("malformed data: this node already has the state of operator {}", operator_index_);
+  state_ = std::move(state);
+  ResumeShard(slots_.front());
+}
+
+bool RingExecutor::StartInput(ShardSlot& slot) {
+  if (slot.queue.front().batches.size() > step_.inputs.front().streams.size()) {
+    StartMerge(slot);
+    return true;
+  }
+  if (!state_) return false;
+  Epoch& epoch = *slot.queue.front().epoch;
+  slot.runner.shard().SetWatermark(epoch.progress.GetInputWatermark(operator_index_));
+  auto take_turn = [this, &epoch, &runner = slot.runner, state = *std::exchange(state_, std::nullopt),
+                    run = layout_.ring->is_owner() ? PrepareStep(slot) : PrepareFold(slot)](Router& router) mutable {
+    const ShardState<BlockLoader> stored{.key_groups = runner.key_groups(),
+                                         .blocks = {[&state] { return std::move(state); }}};
+    runner.shard().Restore({&stored}, epoch.start_time);
+    const Task finish_turn = run(router);
+    return [this, finish_turn, frame = ExportState(runner.shard())] {
+      host_.SendFrame(layout_.ring->next_node(), frame);
+      finish_turn();
+    };
+  };
+  context_.exchange.ScheduleRouting(epoch, kAwaitedTaskPriority, std::move(take_turn));
+  return true;
+}
+
+// All members merge at once, before the state arrives, so that only the fold is serial.
+void RingExecutor::StartMerge(ShardSlot& slot) {
+  slot.is_running = true;
+  auto merge = [this, &slot, runs = std::exchange(slot.queue.front().batches, {})](int /*worker_index*/) mutable {
+    return [this, &slot, batches = MergeByConsumer(context_.graph, std::move(runs))]() LOCKSTEP_IN_EVENT {
+      slot.queue.front().batches = batches;
+      slot.is_running = false;
+      ResumeShard(slot);
+    };
+  };
+  context_.scheduler.Schedule(kAwaitedTaskPriority, std::move(merge));
+}
+
+// Unlike the owner, the other members neither fire nor take snapshots.
+RowExchange::RouteFunction RingExecutor::PrepareFold(ShardSlot& slot) {
+  slot.is_running = true;
+  return [this, &slot, batches = std::exchange(slot.queue.front().batches, {})](Router& router) mutable {
+    const Duration start_time = context_.scheduler.GetTime();
+    slot.runner.RunStep({.fires_windows = false}, start_time, std::move(batches), 0, router);
+    return [this, &slot, busy_time = context_.scheduler.GetTime() - start_time]() LOCKSTEP_IN_EVENT {
+      slot.is_running = false;
+      slot.load.RecordTask(slot.queue.front().row_count, busy_time);
+      FinishInput(slot, kMaxWatermark);
+      ResumeShard(slot);
+    };
+  };
+}
+
+std::string RingExecutor::ExportState(Shard& shard) const {
+  std::string frame;
+  ByteWriter writer(frame);
+  writer.Write(FrameKind::kRingState);
+  writer.Write(operator_index_);
+  for (const ShardState<SnapshotBlock>& state : shard.Snapshot(true)) {
+    for (const SnapshotBlock& block : state.blocks) frame += block.serialize();
+  }
+  return frame;
+}
+
+}  // namespace lockstep

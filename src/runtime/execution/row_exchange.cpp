@@ -1,0 +1,168 @@
+#include "runtime/execution/row_exchange.h"
+
+#include <algorithm>
+
+namespace lockstep {
+
+RowExchange::RowExchange(const DataflowGraph& graph, const Topology& topology, const EngineOptions& options,
+                         const FlowLimits& limits, TaskScheduler& scheduler, EngineHost& host, EngineMetrics& metrics)
+    : graph_(graph),
+      topology_(topology),
+      sizes_(options.batch_size),
+      scheduler_(scheduler),
+      host_(host),
+      encoders_(options.parallelism),
+      metrics_(metrics),
+      channels_(topology, limits, sizes_.min_frame_bytes,
+                [&host, &metrics](int target_node, std::string frame) {
+                  ++metrics.sent_frame_count;
+                  metrics.sent_byte_count += frame.size();
+                  host.SendFrame(target_node, std::move(frame));
+                }),
+      shard_map_(std::make_shared<ShardMap>(topology, graph.plan().nodes.size())) {
+  for (SinkEncoders& encoders : encoders_) encoders.resize(graph.plan().logical_plan.queries.size());
+}
+
+void RowExchange::ScheduleRouting(Epoch& epoch, uint64_t priority, RouteFunction route) {
+  auto work = [this, &epoch, shard_map = shard_map_, route = std::move(route)](int worker_index) -> Task {
+    RoutedOutput output;
+    Router router({graph_, topology_, *shard_map, sizes_, epoch.number, epoch.spans}, encoders_[worker_index], output);
+    Task completion = route(router);
+    return [this, &epoch, output = std::move(output), completion = std::move(completion)]() LOCKSTEP_IN_EVENT mutable {
+      AddOutput(epoch, output);
+      completion();
+    };
+  };
+  scheduler_.Schedule(priority, std::move(work));
+}
+
+void RowExchange::AddOutput(Epoch& epoch, RoutedOutput& output) {
+  for (auto& [batch, passed_hop_count] : output.local_batches) AddBatch(epoch, std::move(batch), passed_hop_count);
+  for (auto& [target_node, payloads] : output.frame_payloads) {
+    for (std::string& payload : payloads) channels_.AddPayload(target_node, std::move(payload));
+  }
+  for (EncodedRows& rows : output.encoded_rows) {
+    metrics_.queries[rows.query_index].output_row_count += rows.row_count;
+    epoch.collector->AddRows(std::move(rows));
+  }
+  for (const LateRows& rows : output.late_rows) {
+    for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count();
+    epoch.collector->AddLateRows(rows);
+  }
+}
+
+void RowExchange::AddBatch(Epoch& epoch, RoutedBatch batch, size_t passed_hop_count) {
+  const int operator_index = batch.consumer().step_index;
+  LOCKSTEP_CHECK(!epoch.progress.IsComplete({operator_index, passed_hop_count}),
+                 "rows of epoch {} for operator {} follow the progress after {} hops", epoch.number, operator_index,
+                 passed_hop_count);
+  const bool needs_relay = passed_hop_count < graph_.GetLayout(operator_index).hop_count;
+  (needs_relay ? epoch.relay_batches : epoch.input_batches)[operator_index].push_back(std::move(batch));
+}
+
+void RowExchange::ForwardPhases(Epoch& epoch, std::span<const EpochProgress::Phase> phases) {
+  std::vector<EpochProgress::Phase> relayed_phases;
+  std::vector<RoutedBatch> batches;
+  for (const EpochProgress::Phase phase : phases) {
+    if (phase.passed_hop_count == 0 || !epoch.relay_batches.contains(phase.operator_index)) {
+      ForwardProgress(epoch, phase);
+    } else {
+      relayed_phases.push_back(phase);
+      std::ranges::move(epoch.relay_batches.extract(phase.operator_index).mapped(), std::back_inserter(batches));
+    }
+  }
+  if (batches.empty()) return;
+  auto relay = [this, &epoch, relayed_phases, batches = std::move(batches)](Router& router) mutable {
+    router.Relay(std::move(batches));
+    return [this, &epoch, relayed_phases]() LOCKSTEP_IN_EVENT {
+      for (const EpochProgress::Phase phase : relayed_phases) ForwardProgress(epoch, phase);
+    };
+  };
+  ScheduleRouting(epoch, kAwaitedTaskPriority, std::move(relay));
+}
+
+void RowExchange::ForwardProgress(Epoch& epoch, EpochProgress::Phase phase) {
+  const auto [operator_index, hop_index] = phase;
+  const int64_t watermark = epoch.progress.GetInputWatermark(operator_index);
+  channels_.AddProgress(hop_index, {epoch.number, operator_index, watermark});
+  epoch.progress.RecordProgress({operator_index, hop_index + 1}, watermark);
+  // Operators of one exchange depth do not depend on each other, so their progress can share a frame.
+  const int depth = graph_.GetLayout(operator_index).exchange_depth;
+  if (++epoch.forwarded_counts[{depth, hop_index}] == graph_.CountExchanges(depth)) channels_.RequestFlush(hop_index);
+}
+
+void RowExchange::AnnounceShards(int operator_index, std::span<const KeyGroupRange> ranges) {
+  SetShards(operator_index, topology_.node_index, ranges);
+  ByteWriter writer(shard_ranges_frame_);
+  if (shard_ranges_frame_.empty()) writer.Write(FrameKind::kShardRanges);
+  writer.Write(operator_index);
+  writer.WriteVarint(ranges.size());
+  for (const KeyGroupRange range : ranges) writer.Write(range);
+}
+
+void RowExchange::ReceiveShardRanges(int sender_node, ByteReader& reader) {
+  while (!reader.remaining().empty()) {
+    const int operator_index = reader.Read<int>();
+    CheckRemoteConsumer({operator_index});
+    std::vector<KeyGroupRange> ranges;
+    for (uint64_t count = reader.ReadVarint(); count > 0; --count) ranges.push_back(reader.Read<KeyGroupRange>());
+    SetShards(operator_index, sender_node, ranges);
+  }
+}
+
+void RowExchange::SetShards(int operator_index, int node_index, std::span<const KeyGroupRange> ranges) {
+  auto shard_map = std::make_shared<ShardMap>(*shard_map_);
+  shard_map->SetShards(operator_index, node_index, ranges);
+  shard_map_ = std::move(shard_map);
+}
+
+void RowExchange::SendFrames(uint64_t started_epoch_count, uint64_t finished_epoch_count) {
+  const std::string shard_ranges_frame = std::exchange(shard_ranges_frame_, {});
+  if (topology_.hops.empty()) return;
+  for (const int node_index : topology_.hops.back().target_nodes) {
+    if (!shard_ranges_frame.empty() && node_index != topology_.node_index) {
+      host_.SendFrame(node_index, shard_ranges_frame);
+    }
+  }
+  channels_.SendFrames(started_epoch_count, finished_epoch_count, scheduler_.GetTime());
+}
+
+void RowExchange::ReceiveFrame(int sender_node, std::string frame, EpochLookup get_epoch) {
+  ByteReader reader(frame);
+  const auto kind = reader.Read<FrameKind>();
+  if (kind == FrameKind::kData) {
+    ReceiveData(sender_node, std::move(frame), get_epoch);
+  } else if (kind == FrameKind::kAcknowledgment) {
+    channels_.ReceiveAcknowledgment(sender_node, reader, scheduler_.GetTime());
+  } else if (kind == FrameKind::kShardRanges) {
+    ReceiveShardRanges(sender_node, reader);
+  } else {
+    throw JobError("malformed data: unexpected frame of kind {}", static_cast<int>(kind));
+  }
+}
+
+void RowExchange::ReceiveData(int sender_node, std::string frame, EpochLookup get_epoch) {
+  DataFrame data = channels_.ReceiveData(sender_node, std::move(frame));
+  const size_t passed_hop_count = topology_.FindHopIndex(sender_node) + 1;
+  const EncodedBuffer buffer(std::move(data.payload));
+  for (ByteReader reader(buffer.bytes().substr(sizeof(FrameKind))); !reader.remaining().empty();) {
+    RoutedBatch batch = RoutedBatch::Parse(buffer, reader);
+    CheckRemoteConsumer(batch.consumer());
+    Epoch& epoch = get_epoch(batch.header().epoch_number);
+    AddBatch(epoch, std::move(batch), passed_hop_count);
+  }
+  for (const auto& [epoch_number, operator_index, watermark] : data.progress) {
+    CheckRemoteConsumer({operator_index});
+    get_epoch(epoch_number).progress.RecordProgress({operator_index, passed_hop_count}, watermark);
+  }
+}
+
+void RowExchange::CheckRemoteConsumer(const DataflowGraph::Consumer& consumer) const {
+  const int step_index = consumer.step_index;
+  if (static_cast<size_t>(step_index) >= graph_.plan().nodes.size() || graph_.GetLayout(step_index).hop_count == 0 ||
+      static_cast<size_t>(consumer.input_index) >= graph_.GetStep<OperatorStep>(step_index).inputs.size()) {
+    throw JobError("malformed data: input {} of step {} has no exchange", consumer.input_index, step_index);
+  }
+}
+
+}  // namespace lockstep

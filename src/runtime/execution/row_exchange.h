@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "runtime/execution/epoch.h"
+#include "runtime/execution/peer_channels.h"
+
+namespace lockstep {
+
+// Moves rows and progress from the tasks that produce them to the epochs of the nodes that consume them.
+class RowExchange {
+ public:
+  // Runs in a task, and returns an event.
+  using RouteFunction = std::function<Task(Router& router)>;
+  using EpochLookup = absl::FunctionRef<Epoch&(uint64_t epoch_number)>;
+
+  // All references must outlive it. It counts frames and rows in `metrics`.
+  RowExchange(const DataflowGraph& graph, const Topology& topology, const EngineOptions& options,
+              const FlowLimits& limits, TaskScheduler& scheduler, EngineHost& host, EngineMetrics& metrics);
+
+  // Runs `route` in a task, adds what it has routed to the started `epoch`, and then runs the event that it returned.
+  void ScheduleRouting(Epoch& epoch, uint64_t priority, RouteFunction route) LOCKSTEP_IN_EVENT;
+
+  // Sends the rows and the progress of these complete phases on their next hop.
+  void ForwardPhases(Epoch& epoch, std::span<const EpochProgress::Phase> phases) LOCKSTEP_IN_EVENT;
+
+  // Makes this node and its peers partition the rows of a keyed operator by these shards.
+  void AnnounceShards(int operator_index, std::span<const KeyGroupRange> ranges) LOCKSTEP_IN_EVENT;
+
+  // Sends what the calls since the last one have made due.
+  void SendFrames(uint64_t started_epoch_count, uint64_t finished_epoch_count) LOCKSTEP_IN_EVENT;
+
+  // For FrameKind::kData, kAcknowledgment and kShardRanges. It reads no rows. Throws JobError for malformed bytes.
+  void ReceiveFrame(int sender_node, std::string frame, EpochLookup get_epoch) LOCKSTEP_IN_EVENT;
+
+  bool HasCredit(uint64_t started_epoch_count) const LOCKSTEP_IN_EVENT {
+    return channels_.HasCredit(started_epoch_count);
+  }
+
+ private:
+  void AddOutput(Epoch& epoch, RoutedOutput& output) LOCKSTEP_IN_EVENT;
+  void AddBatch(Epoch& epoch, RoutedBatch batch, size_t passed_hop_count) LOCKSTEP_IN_EVENT;
+  void ForwardProgress(Epoch& epoch, EpochProgress::Phase phase) LOCKSTEP_IN_EVENT;
+  void ReceiveData(int sender_node, std::string frame, EpochLookup get_epoch) LOCKSTEP_IN_EVENT;
+  void ReceiveShardRanges(int sender_node, ByteReader& reader) LOCKSTEP_IN_EVENT;
+  void SetShards(int operator_index, int node_index, std::span<const KeyGroupRange> ranges) LOCKSTEP_IN_EVENT;
+  void CheckRemoteConsumer(const DataflowGraph::Consumer& consumer) const;
+
+  const DataflowGraph& graph_;
+  const Topology& topology_;
+  const ExchangeSizes sizes_;
+  TaskScheduler& scheduler_;
+  EngineHost& host_;
+  std::vector<SinkEncoders> encoders_;  // By worker index.
+  EngineMetrics& metrics_ LOCKSTEP_CONTROL_STATE;
+  PeerChannels channels_ LOCKSTEP_CONTROL_STATE;
+  std::shared_ptr<const ShardMap> shard_map_ LOCKSTEP_CONTROL_STATE;  // Each task keeps the one that it began with.
+  std::string shard_ranges_frame_ LOCKSTEP_CONTROL_STATE;             // Empty unless it waits for SendFrames.
+};
+
+}  // namespace lockstep
