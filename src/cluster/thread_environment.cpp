@@ -5,13 +5,14 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <pthread.h>
+#include <semaphore.h>
 
-#include <condition_variable>
 #include <deque>
 #include <future>
-#include <mutex>
 #include <thread>
 #include <vector>
+
+#include "runtime/spinning_mutex.h"
 
 namespace lockstep {
 namespace {
@@ -25,74 +26,72 @@ class ThreadPool {
   ThreadPool(const char* thread_name, size_t max_thread_count)
       : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
 
-  void Post(Task task) {
-    std::unique_lock lock(mutex_);
+  void Post(Task task) ABSL_LOCKS_EXCLUDED(mutex_) {
+    mutex_.Lock();
     tasks_.push_back(std::move(task));
     if (!idle_threads_.empty()) {
       // The thread that ran last has the warmest caches.
-      IdleThread* thread = idle_threads_.back();
+      sem_t* semaphore = idle_threads_.back();
       idle_threads_.pop_back();
-      thread->is_woken = true;
-      lock.unlock();
-      thread->condition.notify_one();
-    } else if (thread_count_ < max_thread_count_) {
-      ++thread_count_;
-      lock.unlock();
-      std::thread([this] { RunTasks(); }).detach();
+      mutex_.Unlock();
+      sem_post(semaphore);
+      return;
     }
+    const bool starts_thread = thread_count_ < max_thread_count_;
+    thread_count_ += starts_thread;
+    mutex_.Unlock();
+    if (starts_thread) std::thread([this] { RunTasks(); }).detach();
   }
 
   size_t max_thread_count() const { return max_thread_count_; }
 
-  Duration GetBusyTime() {
-    const std::lock_guard lock(mutex_);
+  Duration GetBusyTime() ABSL_LOCKS_EXCLUDED(mutex_) {
+    const SpinningMutexLock lock(mutex_);
     UpdateBusyTime();
     return busy_time_;
   }
 
  private:
-  void UpdateBusyTime() {
+  void UpdateBusyTime() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const auto now = std::chrono::steady_clock::now();
     busy_time_ += running_task_count_ * (now - std::exchange(update_time_, now));
   }
 
-  struct IdleThread {
-    std::condition_variable condition;
-    bool is_woken = false;
-  };
-
   [[noreturn]] void RunTasks() {
     pthread_setname_np(pthread_self(), thread_name_);
-    IdleThread self;
-    std::unique_lock lock(mutex_);
+    sem_t semaphore;
+    sem_init(&semaphore, 0, 0);
+    mutex_.Lock();
     while (true) {
       if (tasks_.empty()) {
-        self.is_woken = false;
-        idle_threads_.push_back(&self);
-        self.condition.wait(lock, [&] { return self.is_woken; });
+        idle_threads_.push_back(&semaphore);
+        mutex_.Unlock();
+        while (sem_wait(&semaphore) != 0) {  // A signal has interrupted it.
+        }
+        mutex_.Lock();
         continue;
       }
       Task task = std::move(tasks_.front());
       tasks_.pop_front();
       UpdateBusyTime();
       ++running_task_count_;
-      lock.unlock();
+      mutex_.Unlock();
       std::exchange(task, nullptr)();
-      lock.lock();
+      mutex_.Lock();
       UpdateBusyTime();
       --running_task_count_;
     }
   }
 
-  const char* thread_name_;
-  size_t max_thread_count_;
-  std::mutex mutex_;
-  std::deque<Task> tasks_;
-  std::vector<IdleThread*> idle_threads_;
-  size_t thread_count_ = 0;
-  int running_task_count_ = 0;
-  Duration busy_time_{};
-  std::chrono::steady_clock::time_point update_time_;
+  const char* const thread_name_;
+  const size_t max_thread_count_;
+  SpinningMutex mutex_;
+  std::deque<Task> tasks_ ABSL_GUARDED_BY(mutex_);
+  std::vector<sem_t*> idle_threads_ ABSL_GUARDED_BY(mutex_);
+  size_t thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  int running_task_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  Duration busy_time_ ABSL_GUARDED_BY(mutex_) = Duration::zero();
+  std::chrono::steady_clock::time_point update_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Returns multiplications per nanosecond of elapsed time.

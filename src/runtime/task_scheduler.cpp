@@ -10,9 +10,6 @@ namespace {
 // A worker then returns its thread, so that jobs on one node take turns.
 constexpr int kMaxTasksPerTurn = 32;
 
-// The queues are locked for less than a microsecond, and a sleep in the kernel costs several.
-constexpr int kLockAttemptCount = 200;
-
 }  // namespace
 
 TaskScheduler::TaskScheduler(Environment& environment, int parallelism, Task on_progress,
@@ -22,13 +19,6 @@ TaskScheduler::TaskScheduler(Environment& environment, int parallelism, Task on_
       on_failure_(std::move(on_failure)),
       free_worker_indexes_(parallelism) {
   std::iota(free_worker_indexes_.begin(), free_worker_indexes_.end(), 0);
-}
-
-void TaskScheduler::QueueMutex::Lock() {
-  for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
-    if (mutex_.try_lock()) return;
-  }
-  mutex_.lock();
 }
 
 void TaskScheduler::Schedule(uint64_t priority, Work work) {

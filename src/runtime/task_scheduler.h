@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/environment.h"
+#include "runtime/spinning_mutex.h"
 
 namespace lockstep {
 
@@ -53,16 +54,6 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   void RunLocked(const Task& event);
 
  private:
-  // Spins before it sleeps.
-  class ABSL_LOCKABLE QueueMutex {
-   public:
-    void Lock() ABSL_EXCLUSIVE_LOCK_FUNCTION();
-    void Unlock() ABSL_UNLOCK_FUNCTION() { mutex_.unlock(); }
-
-   private:
-    std::mutex mutex_;
-  };
-
   struct Entry {
     uint64_t priority;
     uint64_t sequence;
@@ -90,7 +81,7 @@ class TaskScheduler : public std::enable_shared_from_this<TaskScheduler> {
   uint64_t next_sequence_ = 0;
   Duration wake_time_ = Duration::max();
 
-  QueueMutex queue_mutex_;
+  SpinningMutex queue_mutex_;
   std::vector<Entry> queue_ ABSL_GUARDED_BY(queue_mutex_);  // A heap.
   std::vector<Task> events_ ABSL_GUARDED_BY(queue_mutex_);
   bool is_running_events_ ABSL_GUARDED_BY(queue_mutex_) = false;
