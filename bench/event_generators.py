@@ -170,3 +170,28 @@ def generate_csv_trades(random: Random, _partition_index: int, times_ms: Iterato
         trade_id, account_id, symbol, venue, quantity, price, remark = draw_trade(random)
         remark = f'"{remark}"' if "," in remark else remark
         yield f"{trade_id},{account_id},{symbol},{venue},{quantity},{price},{remark},{format_time(time_ms)}\n".encode()
+
+
+def draw_basket(random: Random) -> tuple[int, dict[str, int | str], list[dict[str, int | str]], dict[str, str]]:
+    """Returns the columns of workloads/baskets before the event time. A basket has 0 to 14 items, 4 on average."""
+    items: list[dict[str, int | str]] = [
+        {
+            "sku": f"S{product}",
+            "title": " ".join(PLAIN_WORDS[int(digit)] for digit in str(product)),
+            "category": f"{PLAIN_WORDS[product % 10]}-{product % 37}",
+            "quantity": draw_zipf_key(random, 12),
+            "price_cents": 99 + product * 7919 % 50_000,
+        }
+        for product in (draw_zipf_key(random, 200_000) for _ in range(draw_zipf_key(random, 16) - 1))
+    ]
+    attributes = {"device": f"device-{random.getrandbits(6)}", "channel": random.choice(CHANNELS)}
+    if random.random() < 0.3:
+        attributes["coupon"] = f"{random.getrandbits(40):010x}"
+    customer_id = draw_zipf_key(random, 1_000_000)
+    return random.getrandbits(48), {"id": customer_id, "country": f"C{customer_id % 40}"}, items, attributes
+
+
+def generate_json_baskets(random: Random, _partition_index: int, times_ms: Iterator[int]) -> Iterator[bytes]:
+    for time_ms in times_ms:
+        basket = dict(zip(("basket_id", "customer", "items", "attributes"), draw_basket(random), strict=True))
+        yield json.dumps(basket | {"event_time": format_time(time_ms)}, separators=(",", ":")).encode() + b"\n"

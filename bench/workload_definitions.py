@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-import avro_trades
+import avro_events
 import event_generators
 from event_generators import PARTITION_COUNT, START_TIME_MS, UNSHARED_KEY_COUNT, EventGenerator
 
@@ -137,8 +137,19 @@ WORKLOADS = {
     ),
     "avro": Workload(
         read_sql("trades/job.sql").replace("'format' = 'csv'", "'format' = 'avro'"),
-        SyntheticInput(avro_trades.generate_avro_container, 1_000_000),
-        SyntheticInput(avro_trades.generate_avro_messages, 1_000_000),
+        SyntheticInput(avro_events.generate_trade_container, 1_000_000),
+        SyntheticInput(avro_events.generate_trade_messages, 1_000_000),
+        supports_duckdb=False,
+    ),
+    "arrays-json": Workload(
+        read_sql("baskets/job.sql"),
+        SyntheticInput(event_generators.generate_json_baskets, 400_000),
+        supports_duckdb=False,
+    ),
+    "arrays-avro": Workload(
+        read_sql("baskets/job.sql").replace("'input/events', 'format' = 'json'", "'input/events', 'format' = 'avro'"),
+        SyntheticInput(avro_events.generate_basket_container, 400_000),
+        SyntheticInput(avro_events.generate_basket_messages, 400_000),
         supports_duckdb=False,
     ),
 }
