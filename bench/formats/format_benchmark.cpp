@@ -77,7 +77,7 @@ void RunBenchmark(const Benchmark& benchmark, const TableDefinition& table) {
     return time;
   };
   const auto report_decoder = [&](std::string_view name, const std::vector<FieldPath>& fields, DecodeMode mode) {
-    const auto decoder = benchmark.source->CreateDecoder(fields, mode);
+    const auto decoder = benchmark.source->CreateDecoder(fields, {mode});
     return report(name, [&](const RecordChunk& chunk) { decoder->Decode(chunk); }, read_time);
   };
   const double decode_time = report_decoder("decode all columns", all_fields, DecodeMode::kFast);
@@ -87,7 +87,7 @@ void RunBenchmark(const Benchmark& benchmark, const TableDefinition& table) {
   OptionReader options(table);
   const std::string format_name = options.GetRequiredString("format");
   const auto encoder = CreateFormat(format_name, format_name + ".", table.physical_columns, options)->CreateEncoder();
-  const auto decoder = benchmark.source->CreateDecoder(all_fields, DecodeMode::kFast);
+  const auto decoder = benchmark.source->CreateDecoder(all_fields, {DecodeMode::kFast});
   std::string output;
   std::vector<size_t> row_ends;
   const auto encode = [&](const RecordChunk& chunk) {

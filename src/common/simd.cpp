@@ -17,11 +17,9 @@ InstructionSet DetectInstructionSet() {
   return InstructionSet::kBaseline;
 }
 
-InstructionSet selected_instruction_set = DetectInstructionSet();
-
 }  // namespace
 
-InstructionSet GetInstructionSet() { return selected_instruction_set; }
+InstructionSet selected_instruction_set = DetectInstructionSet();
 
 void LimitInstructionSet(InstructionSet limit) { selected_instruction_set = std::min(limit, DetectInstructionSet()); }
 

@@ -88,8 +88,10 @@ LOCKSTEP_INLINE inline size_t WriteBitIndexes(uint64_t bits, size_t offset, Inde
 
 enum class InstructionSet { kBaseline, kAvx2, kAvx512 };
 
+extern InstructionSet selected_instruction_set;
+
 // The best that this CPU has, unless it was limited.
-InstructionSet GetInstructionSet();
+inline InstructionSet GetInstructionSet() { return selected_instruction_set; }
 
 // For tests and benchmarks. Not thread-safe.
 void LimitInstructionSet(InstructionSet limit);

@@ -25,14 +25,14 @@ bool IsBlankLine(const MalformedRecord& record) {
 }  // namespace
 
 FormatChunkDecoder::FormatChunkDecoder(TablePtr table, const Format& format, RecordSkips skips,
-                                       const std::vector<FieldPath>& fields, DecodeMode mode)
+                                       const std::vector<FieldPath>& fields, const DecodeOptions& decode_options)
     : table_(std::move(table)),
       skips_(std::move(skips)),
       fields_(fields),
       ignores_parse_errors_(format.IgnoresParseErrors()) {
   std::vector<FieldPath> physical_fields = fields;
   std::erase_if(physical_fields, [&](const FieldPath& field) { return IsMetadata(*table_, field); });
-  decoder_ = format.CreateDecoder(physical_fields, mode);
+  decoder_ = format.CreateDecoder(physical_fields, decode_options);
 }
 
 DecodedRows FormatChunkDecoder::Decode(const RecordChunk& chunk) {

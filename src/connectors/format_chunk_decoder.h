@@ -15,7 +15,7 @@ namespace lockstep {
 class FormatChunkDecoder : public ChunkDecoder {
  public:
   FormatChunkDecoder(TablePtr table, const Format& format, RecordSkips skips, const std::vector<FieldPath>& fields,
-                     DecodeMode mode);
+                     const DecodeOptions& decode_options);
 
   DecodedRows Decode(const RecordChunk& chunk) override;
 

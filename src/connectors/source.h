@@ -154,7 +154,8 @@ class Source {
   virtual std::unique_ptr<SourceSession> OpenSession(size_t max_buffered_bytes) const = 0;
 
   // The decoder returns one column for each of `fields` of the table's stored row.
-  virtual std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const = 0;
+  virtual std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                                      const DecodeOptions& decode_options) const = 0;
 };
 
 }  // namespace lockstep

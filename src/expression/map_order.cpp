@@ -43,10 +43,10 @@ uint32_t ComputeHashCode(std::string_view text, JavaKeyClass key_class) {
 
 }  // namespace
 
-uint32_t FindHashMapBucket(std::string_view key, size_t key_count) {
-  uint32_t bucket_count = 16;
-  while (key_count > size_t{bucket_count} / 4 * 3) bucket_count *= 2;
-  const uint32_t hash = HashString(key);
+uint32_t FindHashMapBucket(std::string_view key, size_t key_count, JavaKeyClass key_class, size_t initial_capacity) {
+  size_t bucket_count = std::bit_ceil(initial_capacity);
+  while (key_count > bucket_count * 3 / 4) bucket_count *= 2;
+  const uint32_t hash = ComputeHashCode(key, key_class);
   return (hash ^ hash >> 16) & (bucket_count - 1);
 }
 

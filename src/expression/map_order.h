@@ -14,8 +14,8 @@ void ApplyHashMapOrder(Row& entries, JavaKeyClass key_class = JavaKeyClass::kStr
 // The initial capacity with which Flink creates a table for `entry_count` entries.
 constexpr size_t GetHashMapCapacity(size_t entry_count) { return (entry_count * 4 + 2) / 3; }
 
-// With the default arguments, that order is by this bucket in a map of `key_count` keys, and then by first insertion,
+// That order is by this bucket in a map of `key_count` keys, and then by first insertion,
 // unless more than 8 keys share one of the first 16 buckets.
-uint32_t FindHashMapBucket(std::string_view key, size_t key_count);
+uint32_t FindHashMapBucket(std::string_view key, size_t key_count, JavaKeyClass key_class, size_t initial_capacity);
 
 }  // namespace lockstep

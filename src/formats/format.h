@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "plan/option_reader.h"
+#include "plan/subfields.h"
 #include "types/batch.h"
 
 namespace lockstep {
@@ -64,6 +65,12 @@ enum class DecodeMode {
   kScan,
 };
 
+struct DecodeOptions {
+  DecodeMode mode = DecodeMode::kFast;
+  // Of the whole row. Within a nested value, a fast path may return NULL for other fields and omit other MAP entries.
+  Subfields subfields;
+};
+
 // Encodes rows as payloads. Not thread-safe.
 class Encoder {
  public:
@@ -105,7 +112,8 @@ class Format {
   virtual bool IgnoresParseErrors() const = 0;
 
   // The decoder returns one column for each of `fields`, whose first indexes refer to the schema.
-  virtual std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const = 0;
+  virtual std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                                 const DecodeOptions& decode_options) const = 0;
   virtual std::unique_ptr<Encoder> CreateEncoder() const = 0;
 
   // The default finds the lines that are not empty.

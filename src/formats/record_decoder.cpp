@@ -7,6 +7,7 @@
 
 #include "formats/unpaired_surrogates.h"
 #include "plan/surrogate_marker.h"
+#include "types/nested_column.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -56,11 +57,13 @@ const Value& GetFieldValue(const Row& row, std::span<const int> path) {
 }
 
 RecordDecoder::RecordDecoder(const Schema& schema, const std::vector<FieldPath>& fields, bool ignores_parse_errors,
-                             std::unique_ptr<RecordParser> parser, const FastPathFactory& create_fast_path)
+                             std::unique_ptr<RecordParser> parser, const FastPathFactory& create_fast_path,
+                             bool decodes_whole_columns)
     : ignores_parse_errors_(ignores_parse_errors), parser_(std::move(parser)) {
   std::vector<FieldPath> paths = fields;
   for (FieldPath& path : paths) path.resize(RemoveSurrogateMarker(path).size());
   std::vector<FieldPath> sorted_fields = paths;
+  for (FieldPath& field : sorted_fields) field.resize(decodes_whole_columns ? 1 : field.size());
   std::ranges::sort(sorted_fields);
   for (const FieldPath& field : sorted_fields) {
     if (!decoded_fields_.empty() && Contains(decoded_fields_.back(), field)) continue;
@@ -100,12 +103,8 @@ DecodedRows RecordDecoder::Decode(std::span<const Record> records) {
 
   decoded.rows = {.row_count = rows.row_count, .order = std::move(rows.order)};
   decoded.rows.columns.reserve(outputs_.size());
-  for (const Output& output : outputs_) {
-    const ColumnPtr& column = rows.columns[output.column_index];
-    const bool replaces_surrogates = has_surrogates_[output.column_index] && !output.keeps_surrogates;
-    const bool is_unchanged = output.path.empty() && !replaces_surrogates;
-    decoded.rows.columns.push_back(is_unchanged ? column : ExtractField(*column, output, replaces_surrogates));
-  }
+  for (const Output& output : outputs_)
+    decoded.rows.columns.push_back(ExtractField(rows.columns[output.column_index], output));
   return decoded;
 }
 
@@ -173,11 +172,16 @@ std::vector<uint32_t> RecordDecoder::ParseDeclinedRecords(std::span<const Record
   return SortRows(positions);
 }
 
-ColumnPtr RecordDecoder::ExtractField(const Column& source, const Output& output, bool replaces_surrogates) {
-  auto target = std::make_shared<Column>(output.type, source.size());
-  for (size_t row = 0; row < source.size(); ++row) {
-    Value value = source.GetValue(row);
-    if (replaces_surrogates) ReplaceSurrogates(value, source.type());
+ColumnPtr RecordDecoder::ExtractField(ColumnPtr source, const Output& output) const {
+  const bool replaces_surrogates = has_surrogates_[output.column_index] && !output.keeps_surrogates;
+  if (!replaces_surrogates && (fast_path_ || output.path.empty())) {
+    for (const int index : output.path) source = SelectChild(*source, index);
+    return source;
+  }
+  auto target = std::make_shared<Column>(output.type, source->size());
+  for (size_t row = 0; row < source->size(); ++row) {
+    Value value = source->GetValue(row);
+    if (replaces_surrogates) ReplaceSurrogates(value, source->type());
     target->SetValue(row, value.IsNull() || output.path.empty() ? value : GetFieldValue(value.Get<Row>(), output.path));
   }
   return target;

@@ -64,8 +64,10 @@ const Value& GetFieldValue(const Row& row, std::span<const int> path);
 // Tries a fast path, if there is one, and gives the records that it declines to the parser.
 class RecordDecoder : public Decoder {
  public:
+  // With `decodes_whole_columns`, the fast path gets no path below a column of the schema.
   RecordDecoder(const Schema& schema, const std::vector<FieldPath>& fields, bool ignores_parse_errors,
-                std::unique_ptr<RecordParser> parser, const FastPathFactory& create_fast_path);
+                std::unique_ptr<RecordParser> parser, const FastPathFactory& create_fast_path,
+                bool decodes_whole_columns = false);
 
   DecodedRows Decode(std::span<const Record> records) override;
 
@@ -82,7 +84,7 @@ class RecordDecoder : public Decoder {
   bool ParseRecord(const Record& record, std::vector<MalformedRecord>& malformed_records);
   std::vector<uint32_t> ParseDeclinedRecords(std::span<const Record> records, std::span<Column> columns,
                                              Column& positions, std::vector<MalformedRecord>& malformed_records);
-  static ColumnPtr ExtractField(const Column& source, const Output& output, bool replaces_surrogates);
+  ColumnPtr ExtractField(ColumnPtr source, const Output& output) const;
 
   std::vector<FieldPath> decoded_fields_;
   std::vector<DataType> decoded_types_;

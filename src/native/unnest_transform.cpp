@@ -1,15 +1,21 @@
 #include "native/unnest_transform.h"
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
+
+#include "types/nested_column.h"
 
 namespace lockstep {
 namespace {
 
-size_t CountElements(const Column& arrays, size_t row) {
-  if (arrays.IsNull(row)) return 0;
-  ByteReader reader(arrays.data<StringRef>()[row].view());
-  return ReadElementCount(reader);
+// Returns the row of each element. It has no branch on the lengths, which are unpredictable.
+std::vector<uint32_t> ListParentRows(std::span<const uint32_t> offsets) {
+  std::vector<uint32_t> rows(offsets.back() + 1);
+  for (const uint32_t offset : offsets.subspan(1)) ++rows[offset];
+  rows.pop_back();
+  std::partial_sum(rows.begin(), rows.end(), rows.begin());
+  return rows;
 }
 
 class UnnestTransform final : public Transform {
@@ -18,10 +24,18 @@ class UnnestTransform final : public Transform {
       : unnest_(std::get<UnnestNode>(node.operation)), schema_(node.schema) {}
 
   Batch Apply(const Batch& input) const override {
+    if (input.row_count == 0) return {};
+    const std::vector<uint32_t>& offsets = input.columns[unnest_.array_columns.front()]->GetChildren().offsets;
     std::vector<uint32_t> source_rows;
-    for (uint32_t row = 0; row < input.row_count; ++row) {
-      const size_t element_count = CountElements(*input.columns[unnest_.array_columns.front()], row);
-      source_rows.insert(source_rows.end(), std::max<size_t>(element_count, unnest_.is_outer ? 1 : 0), row);
+    std::vector<uint32_t> element_indexes;  // Empty if no row is padded.
+    if (unnest_.is_outer && std::ranges::adjacent_find(offsets) != offsets.end()) {
+      for (uint32_t row = 0; row < input.row_count; ++row) {
+        if (offsets[row] == offsets[row + 1]) element_indexes.push_back(kMissingRow);
+        for (uint32_t index = offsets[row]; index < offsets[row + 1]; ++index) element_indexes.push_back(index);
+        source_rows.resize(element_indexes.size(), row);
+      }
+    } else {
+      source_rows = ListParentRows(offsets);
     }
     if (source_rows.empty()) return {};
     // Copying the arrays for each of their elements would take quadratic time.
@@ -32,29 +46,17 @@ class UnnestTransform final : public Transform {
     Batch output = TakeRows(repeated, source_rows);
     for (int column = 0; column < std::ssize(schema_); ++column) {
       if (!IsArrayColumn(column)) continue;
-      output.columns.insert(output.columns.begin() + column, FlattenArrays(input, column, output.row_count));
+      const ChildColumns& children = input.columns[column]->GetChildren();
+      LOCKSTEP_CHECK(children.offsets == offsets, "the arrays of column {} have other lengths", column);
+      const ColumnPtr& elements = children.columns[0];
+      output.columns.insert(output.columns.begin() + column,
+                            element_indexes.empty() ? elements : TakeOptionalRows(*elements, element_indexes));
     }
     return output;
   }
 
  private:
   bool IsArrayColumn(int column) const { return std::ranges::count(unnest_.array_columns, column) != 0; }
-
-  ColumnPtr FlattenArrays(const Batch& input, int column, size_t output_row_count) const {
-    auto output = std::make_shared<Column>(schema_[column].type, output_row_count);
-    size_t output_row = 0;
-    for (size_t row = 0; row < input.row_count; ++row) {
-      const Value array = input.columns[column]->GetValue(row);
-      const std::span<const Value> elements = array.IsNull() ? std::span<const Value>() : array.Get<Row>();
-      LOCKSTEP_CHECK(output_row + elements.size() <= output_row_count, "column {} has over {} elements", column,
-                     output_row_count);
-      if (elements.empty() && unnest_.is_outer) output->SetValue(output_row++, {});
-      for (const Value& element : elements) output->SetValue(output_row++, element);
-    }
-    LOCKSTEP_CHECK(output_row == output_row_count, "column {} has {} of {} elements", column, output_row,
-                   output_row_count);
-    return output;
-  }
 
   UnnestNode unnest_;
   Schema schema_;

@@ -286,6 +286,10 @@ PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connecto
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
   plan.options = options;
   PhysicalPlanner(plan, options).PlanQueries();
+  for (PhysicalNode& node : plan.nodes) {
+    auto* source = std::get_if<SourceStep>(&node.step);
+    if (source != nullptr) source->subfields = FindAccessedSubfields(plan.logical_plan, *source->table);
+  }
   CheckStateIdsAreUnique(plan);
   return plan;
 }

@@ -54,6 +54,7 @@ struct SourceStep {
   // In append order, for an operator over several tables: its scans, from left to right. The step then reads nothing
   // itself. It repeats the rows of the pipeline's step without `scans`, with the least watermark of these scans.
   std::vector<ScanWatermark> scans;
+  Subfields subfields;  // Of the table's stored row. The other parts of `fields` need not be decoded.
 };
 
 // Runs in the task that produced its input.

@@ -219,7 +219,7 @@ SinkLayout DescribeSink(const LogicalPlan& plan, const TablePtr& table) {
 PayloadDecoder::PayloadDecoder(const SinkLayout& layout) : layout_(layout) {
   std::vector<FieldPath> fields(layout.payload.column_indexes.size());
   for (int index = 0; index < std::ssize(fields); ++index) fields[index] = {index};
-  decoder_ = layout.payload.format->CreateDecoder(fields, DecodeMode::kPlain);
+  decoder_ = layout.payload.format->CreateDecoder(fields, {DecodeMode::kPlain});
 }
 
 Row PayloadDecoder::Decode(std::string_view payload) {

@@ -1,6 +1,10 @@
 #include "types/column.h"
 
 #include <algorithm>
+#include <mutex>
+#include <optional>
+
+#include "types/nested_column.h"
 
 namespace lockstep {
 namespace {
@@ -23,7 +27,28 @@ Storage GetStorage(const DataType& type) {
   return type.IsTimestamp() ? Storage::kTimestamp : Storage::kInt64;
 }
 
-Column::Column(DataType type, size_t size) : type_(std::move(type)), storage_(GetStorage(type_)) { Resize(size); }
+struct Column::ChildCache {
+  std::mutex mutex;
+  std::optional<ChildColumns> children;  // Guarded by `mutex` until it is set, and then immutable.
+};
+
+Column::Column(DataType type, size_t size) : type_(std::move(type)), storage_(GetStorage(type_)) {
+  Resize(size);
+  if (type_.IsNested()) child_cache_ = std::make_shared<ChildCache>();
+}
+
+const ChildColumns& Column::GetChildren() const {
+  LOCKSTEP_CHECK(child_cache_, "a column of {} has no children", type_.ToString());
+  const std::scoped_lock lock(child_cache_->mutex);
+  if (!child_cache_->children) child_cache_->children = UnpackColumn(*this);
+  return *child_cache_->children;
+}
+
+void Column::SetChildren(ChildColumns children) {
+  LOCKSTEP_CHECK(child_cache_ && children.columns.size() == type_.fields.size(),
+                 "a column of {} cannot have {} children", type_.ToString(), children.columns.size());
+  child_cache_->children = std::move(children);
+}
 
 uint8_t* Column::GetMutableNulls() {
   nulls_.resize(size_);

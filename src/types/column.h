@@ -20,7 +20,7 @@ enum class Storage : uint8_t {
   kDouble,     // double: DOUBLE, FLOAT.
   kInt128,     // Int128: DECIMAL above 18 digits.
   kTimestamp,  // Timestamp.
-  kString,     // StringRef: STRING, BYTES, and nested values in the form of WriteValue.
+  kString,     // StringRef: STRING, BYTES, and nested values in the packed form (types/packed_value.h).
 };
 
 Storage GetStorage(const DataType& type);
@@ -44,6 +44,18 @@ decltype(auto) VisitStorage(Storage storage, Function&& function) {
   }
   return function.template operator()<StringRef>();
 }
+
+class Column;
+using ColumnPtr = std::shared_ptr<const Column>;
+
+// The columnar form of a column of nested values.
+struct ChildColumns {
+  // For an ARRAY or a MAP: row i has the rows of `columns` from offsets[i] up to offsets[i + 1], and none if it is
+  // NULL.
+  std::vector<uint32_t> offsets;
+  // One for each of the type's `fields`. The fields of a NULL ROW are NULL.
+  std::vector<ColumnPtr> columns;
+};
 
 // An array of values of one type. One thread fills it; it is then shared as an immutable ColumnPtr.
 // The element of a NULL row is all zero bytes. Elements and string bytes can be read kPadding bytes past their end.
@@ -97,6 +109,11 @@ class Column {
   void ShareStrings(const Column& source);
   void RetainBuffer(std::shared_ptr<const void> buffer);
 
+  // For a filled column of a nested type. The first call unpacks the values, for all users of the column. Thread-safe.
+  const ChildColumns& GetChildren() const;
+  // Saves that work if the caller has the result.
+  void SetChildren(ChildColumns children);
+
   Value GetValue(size_t row) const;
   void SetValue(size_t row, const Value& value);
   void AppendValue(const Value& value);
@@ -106,6 +123,8 @@ class Column {
 
  private:
   using BufferList = std::vector<std::shared_ptr<const void>>;
+
+  struct ChildCache;
 
   void GrowArena(size_t size);
 
@@ -119,9 +138,8 @@ class Column {
   char* arena_cursor_ = nullptr;
   size_t arena_free_size_ = 0;
   size_t arena_block_size_ = 0;
+  std::shared_ptr<ChildCache> child_cache_;  // Only for a nested type.
 };
-
-using ColumnPtr = std::shared_ptr<const Column>;
 
 template <typename T>
 void GatherElements(const T* __restrict source, std::span<const uint32_t> rows, T* __restrict target) {

@@ -31,13 +31,20 @@ class alignas(8) StringRef {
 
   // The same, but faster. The 12 bytes from text.data() must be readable.
   static StringRef FromPaddedText(std::string_view text) {
-    const size_t size = text.size();
-    const auto get_mask = [](size_t byte_count) { return ((__uint128_t{1} << (8 * byte_count)) - 1); };
-    const uint64_t prefix = LoadUnaligned<uint32_t>(text.data()) & get_mask(std::min(size, kPrefixSize));
-    const uint64_t suffix = LoadUnaligned<uint64_t>(text.data() + kPrefixSize) &
-                            get_mask(std::clamp(size, kPrefixSize, kInlineCapacity) - kPrefixSize);
-    const uint64_t tail = size > kInlineCapacity ? reinterpret_cast<uintptr_t>(text.data()) : suffix;
-    return std::bit_cast<StringRef>(std::array<uint64_t, 2>{prefix << 32 | size, tail});
+    static constexpr auto kInlineMasks = [] {
+      std::array<std::array<uint64_t, 2>, kInlineCapacity + 1> masks{};
+      for (size_t size = 0; size < masks.size(); ++size) {
+        for (size_t index = 4; index < size + 4; ++index) masks[size][index / 8] |= uint64_t{0xff} << index % 8 * 8;
+      }
+      return masks;
+    }();
+    const auto& masks = kInlineMasks[std::min(text.size(), kInlineCapacity)];
+    const uint64_t prefix = uint64_t{LoadUnaligned<uint32_t>(text.data())} << 32 & masks[0];
+    const uint64_t suffix = LoadUnaligned<uint64_t>(text.data() + kPrefixSize) & masks[1];
+    // Sizes are unpredictable, and the compiler would turn a conditional expression into a branch.
+    const uint64_t pointer_mask = -uint64_t{text.size() > kInlineCapacity};
+    const uint64_t tail = suffix ^ ((suffix ^ reinterpret_cast<uintptr_t>(text.data())) & pointer_mask);
+    return std::bit_cast<StringRef>(std::array<uint64_t, 2>{prefix | text.size(), tail});
   }
 
   bool IsInline() const { return size_ <= kInlineCapacity; }

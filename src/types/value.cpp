@@ -1,34 +1,32 @@
 #include "types/value.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <limits>
+
+#include "types/packed_value.h"
 
 namespace lockstep {
 namespace {
 
 constexpr int kMaxNestingDepth = 256;
-constexpr uint8_t kStringTag = 6;
-constexpr uint8_t kRowTag = 7;
 
 Value ReadNestedValue(ByteReader& reader, int depth) {
-  switch (const auto index = reader.Read<uint8_t>()) {
-    case 0:
+  switch (const auto tag = reader.Read<ValueTag>()) {
+    case ValueTag::kNull:
       return {};
-    case 1:
+    case ValueTag::kBool:
       return {reader.Read<uint8_t>() != 0};
-    case 2:
+    case ValueTag::kInt64:
       return {reader.Read<int64_t>()};
-    case 3:
+    case ValueTag::kDouble:
       return {reader.Read<double>()};
-    case 4:
+    case ValueTag::kInt128:
       return {reader.Read<Int128>()};
-    case 5:
+    case ValueTag::kTimestamp:
       return {reader.Read<Timestamp>()};
-    case kStringTag:
+    case ValueTag::kString:
       return {std::string(reader.ReadString())};
-    case kRowTag: {
+    case ValueTag::kContainer: {
       if (depth == kMaxNestingDepth) throw JobError("malformed data: a value nests deeper than {}", kMaxNestingDepth);
       Row elements;
       for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
@@ -37,7 +35,7 @@ Value ReadNestedValue(ByteReader& reader, int depth) {
       return {std::move(elements)};
     }
     default:
-      throw JobError("malformed data: unknown value tag {}", index);
+      throw JobError("malformed data: unknown value tag {}", static_cast<int>(tag));
   }
 }
 
@@ -70,50 +68,26 @@ std::strong_ordering CompareKeys(const Row& left, const Row& right) {
 }
 
 void WriteValue(const Value& value, ByteWriter& writer) {
-  writer.Write(static_cast<uint8_t>(value.data.index()));
   std::visit(
       [&]<typename T>(const T& content) {
         if constexpr (std::is_same_v<T, std::string>) {
+          writer.Write(ValueTag::kString);
           writer.WriteString(content);
         } else if constexpr (std::is_same_v<T, Row>) {
+          writer.Write(ValueTag::kContainer);
           writer.WriteVarint(content.size());
           for (const Value& element : content) WriteValue(element, writer);
-        } else if constexpr (std::is_same_v<T, double>) {
-          writer.Write(std::isnan(content) ? std::numeric_limits<double>::quiet_NaN() : content);
-        } else if constexpr (!std::is_same_v<T, std::monostate>) {
-          writer.Write(content);
+        } else if constexpr (std::is_same_v<T, std::monostate>) {
+          writer.Write(ValueTag::kNull);
+        } else {
+          std::array<char, 1 + sizeof(T)> bytes;
+          PackScalar(content, bytes.data());
+          writer.Write(bytes);
         }
       },
       value.data);
 }
 
 Value ReadValue(ByteReader& reader) { return ReadNestedValue(reader, 0); }
-
-std::string_view SkipValue(ByteReader& reader) {
-  static constexpr std::array<size_t, kStringTag> kFixedSizes = {
-      0, 1, sizeof(int64_t), sizeof(double), sizeof(Int128), sizeof(Timestamp)};
-  const std::string_view start = reader.remaining();
-  for (uint64_t pending_count = 1; pending_count > 0; --pending_count) {
-    const auto tag = reader.Read<uint8_t>();
-    if (tag == kRowTag) {
-      pending_count += reader.ReadVarint();
-    } else {
-      reader.ReadBytes(tag == kStringTag ? reader.ReadVarint() : kFixedSizes.at(tag));
-    }
-  }
-  return start.substr(0, start.size() - reader.remaining().size());
-}
-
-uint64_t ReadElementCount(ByteReader& reader) {
-  const auto tag = reader.Read<uint8_t>();
-  LOCKSTEP_CHECK(tag == kRowTag, "the value has the tag {}", tag);
-  return reader.ReadVarint();
-}
-
-std::optional<std::string_view> ViewStringValue(std::string_view bytes) {
-  ByteReader reader(bytes);
-  if (reader.Read<uint8_t>() != kStringTag) return std::nullopt;
-  return reader.ReadString();
-}
 
 }  // namespace lockstep

@@ -57,14 +57,8 @@ struct KeyLess {
   }
 };
 
-// A self-describing binary form. Values that are the same key have the same bytes.
+// The packed form (types/packed_value.h). Values that are the same key have the same bytes.
 void WriteValue(const Value& value, ByteWriter& writer);
 Value ReadValue(ByteReader& reader);
-
-// These read that form without allocating. The first returns the bytes of one value; the second reads the start of a
-// Row, after which its elements follow; the third returns std::nullopt unless `bytes` hold a string.
-std::string_view SkipValue(ByteReader& reader);
-uint64_t ReadElementCount(ByteReader& reader);
-std::optional<std::string_view> ViewStringValue(std::string_view bytes);
 
 }  // namespace lockstep

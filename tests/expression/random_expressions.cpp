@@ -31,6 +31,9 @@ RandomExpressions::RandomExpressions(uint64_t seed) : random_(seed) {
     column_types_.push_back({kind});
   }
   const DataType strings{.kind = kArray, .fields = {{"", {kString}}}};
+  const DataType item{
+      .kind = kRow,
+      .fields = {{"a", {kDecimal, 38, 10}}, {"b", {kTimestamp, 9}}, {"ab", {kBoolean}}, {"name", strings}}};
   column_types_.insert(column_types_.end(), {{kDecimal, 5, 2},
                                              {kDecimal, 18, 0},
                                              {kDecimal, 19, 19},
@@ -39,6 +42,8 @@ RandomExpressions::RandomExpressions(uint64_t seed) : random_(seed) {
                                              {kTimestamp, 9},
                                              {kTimestampLtz, 3},
                                              strings,
+                                             {.kind = kArray, .fields = {{"", item}}},
+                                             {.kind = kMap, .fields = {{"", {kInt}}, {"", item}}},
                                              {.kind = kArray, .fields = {{"", {kDecimal, 12, 2}}}},
                                              {.kind = kMap, .fields = {{"", {kString}}, {"", strings}}},
                                              {.kind = kRow, .fields = {{"a", {kDouble}}, {"name", {kString}}}}});

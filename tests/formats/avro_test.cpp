@@ -69,7 +69,7 @@ class AvroTest : public SourceTest {
 
   DecodedRows Decode(const Format& format, const std::vector<std::string>& payloads,
                      DecodeMode mode = DecodeMode::kFast) {
-    return format.CreateDecoder(ListColumns(schema_), mode)->Decode(PaddedRecords(payloads).get());
+    return format.CreateDecoder(ListColumns(schema_), {mode})->Decode(PaddedRecords(payloads).get());
   }
 
   Batch LoadRows() { return Decode(*MakeFormat("json", schema_), ReadLines("rows.jsonl")).rows; }

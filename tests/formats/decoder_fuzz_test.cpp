@@ -24,6 +24,56 @@ uint64_t GetSeedCount() {
   return text == nullptr ? 20 : std::stoull(text);
 }
 
+// Removes the parts of `value` that are not among `subfields`. The order of a MAP is one, unless it is whole.
+void PruneValue(const DataType& type, const Subfields& subfields, Value& value) {
+  if (subfields.is_whole || !type.IsNested() || value.IsNull()) return;
+  Row& children = std::get<Row>(value.data);
+  if (type.kind == TypeKind::kMap) {
+    const Row entries = std::exchange(children, {});
+    for (const auto& [key, member] : subfields.members) {
+      for (size_t index = 0; index < entries.size(); index += 2) {
+        if (entries[index].Get<std::string>() != key) continue;
+        children.push_back(entries[index]);
+        PruneValue(type.fields[1].type, member, children.emplace_back(entries[index + 1]));
+      }
+    }
+    return;
+  }
+  for (size_t index = 0; index < children.size(); ++index) {
+    const Field& field = type.fields[index % type.fields.size()];
+    const Subfields* member = type.kind == TypeKind::kArray ? &subfields : subfields.FindMember(field.name);
+    if (member == nullptr) {
+      children[index] = {};
+    } else {
+      PruneValue(field.type, *member, children[index]);
+    }
+  }
+}
+
+// `subfields` has an element for each column.
+DecodedRows PruneRows(DecodedRows decoded, const std::vector<Subfields>& subfields) {
+  for (size_t index = 0; index < decoded.rows.columns.size(); ++index) {
+    ColumnPtr& column = decoded.rows.columns[index];
+    if (subfields[index].is_whole) continue;
+    auto pruned = std::make_shared<Column>(column->type());
+    for (size_t row = 0; row < column->size(); ++row) {
+      Value value = column->GetValue(row);
+      PruneValue(column->type(), subfields[index], value);
+      pruned->AppendValue(value);
+    }
+    column = pruned;
+  }
+  return decoded;
+}
+
+// Returns the parts of the field at `path` that are among the parts `subfields` of a value of `type`.
+Subfields FindSubfields(const DataType& type, const Subfields& subfields, std::span<const int> path) {
+  if (path.empty()) return subfields;
+  return FindSubfields(GetChildType(type, path[0]),
+                       type.kind == TypeKind::kArray ? subfields : *subfields.FindMember(type.fields[path[0]].name),
+                       path.subspan(1));
+}
+
 // Returns the exact content of each row, and each error, by position.
 std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded, bool includes_partial_records) {
   std::map<int64_t, std::string> descriptions;
@@ -54,6 +104,7 @@ RandomInput StartSeed(uint64_t seed) {
   RandomInput input(seed);
   input.unusual_value_rate = std::stod(input.Choose({"0", "0.01", "0.1"}));
   input.layout_change_rate = std::stod(input.Choose({"0", "0.02", "0.3", "0.6"}));
+  input.nested_type_rate = seed % 2 == 0 ? 0.2 : 0.6;
   return input;
 }
 
@@ -66,11 +117,24 @@ class DecoderFuzzTest : public testing::Test {
   }
 
   void CompareModes(RandomInput& input, const Format& format, const Schema& schema,
-                    const std::function<std::string()>& draw_payload) {
+                    const std::function<std::string()>& draw_payload, const std::string& file_header = "") {
     const std::vector<FieldPath> fields = input.DrawFields(schema);
-    const auto plain = format.CreateDecoder(fields, DecodeMode::kPlain);
-    const auto fast = format.CreateDecoder(fields, DecodeMode::kFast);
-    const auto scan = format.CreateDecoder(fields, DecodeMode::kScan);
+    const auto plain = format.CreateDecoder(fields, {DecodeMode::kPlain});
+    const DataType row_type{.kind = TypeKind::kRow, .fields = schema};
+    Subfields row_subfields{.is_whole = input.DrawChance(0.4)};
+    std::vector<Subfields> subfields;
+    for (const FieldPath& field : fields) {
+      row_subfields.Merge(input.DrawSubfields(row_type, field));
+      subfields.push_back(FindSubfields(row_type, row_subfields, field));
+    }
+    const auto describe_rows = [&](const DecodedRows& decoded, bool includes_partial_records) {
+      return DescribeRows(PruneRows(decoded, subfields), includes_partial_records);
+    };
+    const auto fast = format.CreateDecoder(fields, {DecodeMode::kFast, row_subfields});
+    const auto scan = format.CreateDecoder(fields, {DecodeMode::kScan, row_subfields});
+    for (Decoder* decoder : {plain.get(), fast.get(), scan.get()}) {
+      if (!file_header.empty()) decoder->SetFileHeader(std::make_shared<std::string>(file_header));
+    }
     const double mutation_rate = input.DrawChance(0.5) ? 0.2 : 0;
     std::vector<std::string> payloads(600);
     for (std::string& payload : payloads) {
@@ -85,10 +149,10 @@ class DecoderFuzzTest : public testing::Test {
                                expected.malformed_records.back().kind == MalformedRecord::Kind::kMalformed;
       const size_t valid_count =
           has_stopped ? expected.malformed_records.back().offset - chunk[0].offset : chunk.size();
-      ExpectSameRows(DescribeRows(expected, true), DescribeRows(fast->Decode(chunk), true), payloads);
-      auto expected_rows = DescribeRows(expected, /*includes_partial_records=*/false);
+      ExpectSameRows(describe_rows(expected, true), describe_rows(fast->Decode(chunk), true), payloads);
+      auto expected_rows = describe_rows(expected, /*includes_partial_records=*/false);
       if (has_stopped) expected_rows.erase(std::prev(expected_rows.end()));
-      ExpectSameRows(expected_rows, DescribeRows(scan->Decode(chunk.first(valid_count)), false), payloads);
+      ExpectSameRows(expected_rows, describe_rows(scan->Decode(chunk.first(valid_count)), false), payloads);
       if (has_stopped) scan->Decode(chunk.subspan(valid_count, 1));  // Any result is allowed, but no crash.
       row_count_ += expected.rows.row_count;
       malformed_count_ += expected.malformed_records.size();
@@ -151,13 +215,17 @@ TEST_F(DecoderFuzzTest, AvroFastPathEqualsParser) {
     SCOPED_TRACE(seed);
     RandomInput input = StartSeed(seed);
     const Schema schema = input.DrawSchema(2, true);
-    const auto json_decoder = MakeFormat("json", schema)->CreateDecoder(ListColumns(schema), DecodeMode::kPlain);
-    const auto format = MakeFormat("avro", schema, {{"timestamp_mapping.legacy", "false"}});
-    const auto encoder = format->CreateEncoder();
-    CompareModes(input, *format, schema, [&] {
+    const auto json_decoder = MakeFormat("json", schema)->CreateDecoder(ListColumns(schema), {DecodeMode::kPlain});
+    const OptionMap options{{"timestamp_mapping.legacy", "false"}};
+    const auto writer_format = MakeFormat("avro", schema, options);
+    const auto encoder = writer_format->CreateEncoder();
+    const auto draw_payload = [&] {
       const Batch rows = json_decoder->Decode(PaddedRecords({input.DrawJsonObject(schema)}).get()).rows;
       return rows.row_count == 0 ? std::string(schema.size(), '\0') : EncodePayloads(*encoder, rows)[0];
-    });
+    };
+    const Schema reader_schema = input.DrawChance(0.5) ? input.EvolveSchema(schema) : schema;
+    CompareModes(input, *MakeFormat("avro", reader_schema, options), reader_schema, draw_payload,
+                 writer_format->GetFileHeader());
   }
 }
 
@@ -182,7 +250,7 @@ TEST(AvroBlockSplitterTest, EqualsSkippingEachRecord) {
   for (uint64_t seed = 0; seed < GetSeedCount() * 5; ++seed) {
     RandomInput input = StartSeed(seed);
     const Schema schema = input.DrawSchema(1, true);
-    const auto decoder = MakeFormat("json", schema)->CreateDecoder(ListColumns(schema), DecodeMode::kPlain);
+    const auto decoder = MakeFormat("json", schema)->CreateDecoder(ListColumns(schema), {DecodeMode::kPlain});
     const auto encoder = MakeFormat("avro", schema, {{"timestamp_mapping.legacy", "false"}})->CreateEncoder();
     std::vector<std::string> contents(1 + input.DrawIndex(7));
     std::vector<AvroBlock> blocks(contents.size());
@@ -241,7 +309,7 @@ TEST(JsonFastPathTest, AcceptsValidRecordsInAnyLayout) {
     std::vector<Column> columns;
     for (const Field& field : schema) columns.emplace_back(field.type, payloads.size());
     std::vector<uint32_t> declined_indexes;
-    CreateJsonFastPath(schema, ListColumns(schema), {}, false)
+    CreateJsonFastPath(schema, ListColumns(schema), {}, {}, false)
         ->Decode(PaddedRecords(payloads).get(), columns, declined_indexes);
     EXPECT_EQ(declined_indexes.size(), 0) << "seed " << seed;
   }
@@ -259,7 +327,7 @@ TEST(JsonIndexReaderTest, AcceptsValidRecordsWithEscapesAndSpacing) {
     }
     std::vector<Column> columns;
     for (const Field& field : schema) columns.emplace_back(field.type, payloads.size());
-    JsonValueReader reader(schema, ListColumns(schema), {});
+    JsonValueReader reader(schema, ListColumns(schema), {}, {});
     reader.Bind(columns);
     std::vector<uint32_t> rows(payloads.size());
     std::iota(rows.begin(), rows.end(), 0);

@@ -7,7 +7,7 @@
 namespace lockstep {
 
 DataType RandomInput::DrawType(int max_depth, bool has_maps) {
-  if (max_depth > 0 && DrawChance(0.2)) {
+  if (max_depth > 0 && DrawChance(nested_type_rate)) {
     const DataType element = DrawType(max_depth - 1, has_maps);
     if (DrawChance(0.3)) return {.kind = TypeKind::kArray, .fields = {{"", element}}};
     if (has_maps && DrawChance(0.3))
@@ -45,6 +45,33 @@ std::vector<FieldPath> RandomInput::DrawFields(const Schema& schema) {
     }
   }
   return fields;
+}
+
+Subfields RandomInput::DrawSubfields(const DataType& type, std::span<const int> path) {
+  if (!type.IsNested() || DrawChance(0.2)) return {};
+  if (type.kind == TypeKind::kArray) return DrawSubfields(type.fields[0].type, path.subspan(path.empty() ? 0 : 1));
+  Subfields subfields{.is_whole = false};
+  const bool is_map = type.kind == TypeKind::kMap;
+  for (int index = 0; index < (is_map ? 10 : std::ssize(type.fields)); ++index) {
+    const Field member = is_map ? Field{std::to_string(index), type.fields[1].type} : type.fields[index];
+    if (path.empty() ? DrawChance(0.5) : path[0] == index) {
+      subfields.members[member.name] = DrawSubfields(member.type, path.subspan(path.empty() ? 0 : 1));
+    }
+  }
+  return subfields;
+}
+
+Schema RandomInput::EvolveSchema(Schema schema) {
+  for (Field& field : schema) {
+    DataType* type = &field.type;
+    while (type->kind == TypeKind::kArray || type->kind == TypeKind::kMap) type = &type->fields.back().type;
+    if (type->kind == TypeKind::kRow) type->fields = EvolveSchema(type->fields);
+  }
+  if (schema.size() > 1 && DrawChance(0.3))
+    schema.erase(schema.begin() + static_cast<ptrdiff_t>(DrawIndex(schema.size())));
+  if (DrawChance(0.3)) schema.push_back({"extra", DrawType(2, true)});
+  if (DrawChance(0.3)) std::ranges::shuffle(schema, engine_);
+  return schema;
 }
 
 std::string RandomInput::DrawDigits(size_t max_count) {

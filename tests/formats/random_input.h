@@ -20,7 +20,12 @@ class RandomInput {
   // `max_depth` limits nesting. CSV has no MAP.
   Schema DrawSchema(int max_depth, bool has_maps);
   std::vector<FieldPath> DrawFields(const Schema& schema);
+  // Returns parts of a value of `type` that include whether the value at `path` below it is NULL.
+  Subfields DrawSubfields(const DataType& type, std::span<const int> path);
+  // Returns another version of `schema`: at any depth, fields may be missing, added or in another order.
+  Schema EvolveSchema(Schema schema);
 
+  double nested_type_rate = 0.2;
   // Each is the probability of a deviation, per value or per object.
   double unusual_value_rate = 0;
   double layout_change_rate = 0;

@@ -60,7 +60,7 @@ class SourceTest : public testing::Test {
     const std::unique_ptr<SourceSession> session = source_->OpenSession(0);
     const auto reader =
         session->OpenPartition(partition_index, source_->ListPartitions({}).at(partition_index), position, [] {});
-    const auto decoder = source_->CreateDecoder(ListColumns(schema_), DecodeMode::kFast);
+    const auto decoder = source_->CreateDecoder(ListColumns(schema_), {DecodeMode::kFast});
     std::vector<std::string> rows;
     positions_.clear();
     for (ReadResult result; (result = reader->Read(read_size)).status == ReadStatus::kData;) {

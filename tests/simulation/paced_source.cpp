@@ -179,8 +179,9 @@ class PacedSource final : public Source {
     return std::make_unique<PacedSession>(table_.source->OpenSession(max_buffered_bytes), schedule_, scheduler_);
   }
 
-  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return table_.source->CreateDecoder(fields, mode);
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                              const DecodeOptions& decode_options) const override {
+    return table_.source->CreateDecoder(fields, decode_options);
   }
 
  private:

@@ -52,7 +52,7 @@ class ArchiveSession final : public SourceSession {
                                                  const ReadPosition& position, Task on_readable) override {
     return std::make_unique<ArchiveReader>(
         files_->OpenPartition(partition_index, partition, position, std::move(on_readable)),
-        format_->CreateDecoder(fields_, DecodeMode::kFast));
+        format_->CreateDecoder(fields_, {DecodeMode::kFast}));
   }
 
  private:

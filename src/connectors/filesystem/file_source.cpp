@@ -156,8 +156,9 @@ class FileSource final : public Source {
     return OpenArchiveSession(std::move(session), format_, archive_fields_);
   }
 
-  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return std::make_unique<FileChunkDecoder>(table_, *format_, skips_, fields, mode);
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                              const DecodeOptions& decode_options) const override {
+    return std::make_unique<FileChunkDecoder>(table_, *format_, skips_, fields, decode_options);
   }
 
  private:

@@ -247,8 +247,9 @@ class GeneratorSource final : public Source {
                                               watermark_options_.tick_interval_ms);
   }
 
-  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return std::make_unique<GeneratorChunkDecoder>(table_, *format_, skips_, fields, mode);
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                              const DecodeOptions& decode_options) const override {
+    return std::make_unique<GeneratorChunkDecoder>(table_, *format_, skips_, fields, decode_options);
   }
 
  private:

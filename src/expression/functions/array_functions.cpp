@@ -2,6 +2,7 @@
 #include <set>
 
 #include "expression/function_registry.h"
+#include "expression/nested_kernel.h"
 #include "expression/utf8.h"
 
 // Functions that search or build an ARRAY.
@@ -32,12 +33,33 @@ int64_t FindPosition(const Row& elements, const Value& needle) {
   return match == elements.end() ? 0 : match - elements.begin() + 1;
 }
 
+ColumnPtr SearchArrays(std::span<const ColumnPtr> arguments, const DataType& type) {
+  const ChildColumns& children = arguments[0]->GetChildren();
+  const Column& elements = *children.columns[0];
+  const Column& needles = *arguments[1];
+  auto result = std::make_shared<Column>(type, arguments[0]->size());
+  VisitStorage(elements.storage(), [&]<typename T>() {
+    for (size_t row = 0; row < result->size(); ++row) {
+      const T& needle = needles.data<T>()[row & GetRowMask(needles)];
+      const bool is_null = needles.IsNull(row & GetRowMask(needles));
+      bool is_found = false;
+      for (uint32_t index = children.offsets[row]; index < children.offsets[row + 1]; ++index) {
+        is_found |= elements.data<T>()[index] == needle && elements.IsNull(index) == is_null;
+      }
+      result->mutable_data<uint8_t>()[row] = is_found;
+    }
+  });
+  PropagateNulls(*arguments[0], *result);
+  return result;
+}
+
 ExpressionPtr ResolveSearch(FunctionCall& call) {
   RequireArrayAndElement(call);
   RequireComparableElements(call);
   if (call.name == "ARRAY_CONTAINS") {
-    return call.Bind(TypeKind::kBoolean,
-                     [](const Row& elements, const Value& needle) { return FindPosition(elements, needle) != 0; });
+    return BindNestedFunction(
+        call, {TypeKind::kBoolean},
+        [](const Row& elements, const Value& needle) { return FindPosition(elements, needle) != 0; }, SearchArrays);
   }
   if (call.name == "ARRAY_POSITION") {
     return call.Bind(TypeKind::kInt, [](const Row& elements, const Value& needle) {

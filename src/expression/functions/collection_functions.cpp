@@ -1,10 +1,12 @@
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "expression/function_registry.h"
+#include "types/nested_column.h"
+#include "types/packed_value.h"
 
-// Constructors of ROW, ARRAY and MAP values, and access to their parts. The loops over columns read the serialized form
-// in place.
+// Constructors of ROW, ARRAY and MAP values, and access to their parts.
 namespace lockstep {
 namespace {
 
@@ -30,57 +32,48 @@ class ElementKernel final : public Kernel {
 
   ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
     const Column& containers = *arguments[0];
-    auto result = std::make_shared<Column>(result_type(), row_count);
-    result->ShareStrings(containers);
-    Value selector;
-    std::string key_bytes;
-    for (size_t row = 0; row < row_count; ++row) {
-      if (row < arguments[1]->size()) {
-        selector = arguments[1]->GetValue(row);
-        key_bytes.clear();
-        if (ByteWriter writer(key_bytes); is_map_) WriteValue(selector, writer);
-      }
-      const size_t container_row = row & GetRowMask(containers);
-      std::string_view element;
-      if (!containers.IsNull(container_row) && !selector.IsNull()) {
-        ByteReader reader(containers.data<StringRef>()[container_row].view());
-        element = is_map_ ? FindMapValue(reader, key_bytes) : FindElement(reader, GetPosition(selector));
-      }
-      StoreElement(element, row, *result);
+    const ChildColumns& children = containers.GetChildren();
+    if (field_position_ != 0) {
+      const ColumnPtr& field = children.columns[field_position_ - 1];
+      return field->size() == row_count ? field : TakeRows(*field, std::vector<uint32_t>(row_count));
     }
-    return result;
+    const Column& selectors = *arguments[1];
+    std::vector<uint32_t> indexes(row_count);
+    // `find(selector, begin, end)` returns an index of the children, or kMissingRow.
+    const auto find_indexes = [&](const auto* selector_elements, const auto& find) {
+      const size_t container_mask = GetRowMask(containers);
+      const size_t selector_mask = GetRowMask(selectors);
+      for (size_t row = 0; row < row_count; ++row) {
+        const uint32_t* range = &children.offsets[row & container_mask];
+        indexes[row] = selectors.IsNull(row & selector_mask)
+                           ? kMissingRow
+                           : find(selector_elements[row & selector_mask], range[0], range[1]);
+      }
+    };
+    if (is_map_) {
+      const Column& keys = *children.columns[0];
+      LOCKSTEP_CHECK(keys.storage() == selectors.storage(), "a {} selects from a {}", selectors.type().ToString(),
+                     containers.type().ToString());
+      VisitStorage(keys.storage(), [&]<typename T>() {
+        find_indexes(selectors.data<T>(), [&](const T& key, uint32_t begin, uint32_t end) {
+          for (uint32_t index = begin; index < end; ++index) {
+            if (keys.data<T>()[index] == key && !keys.IsNull(index)) return index;
+          }
+          return kMissingRow;
+        });
+      });
+    } else {
+      find_indexes(selectors.data<int64_t>(), [](int64_t position, uint32_t begin, uint32_t end) {
+        const uint64_t index = static_cast<uint64_t>(position) - 1;
+        return index < end - begin ? begin + static_cast<uint32_t>(index) : kMissingRow;
+      });
+    }
+    return TakeOptionalRows(*children.columns.back(), indexes);
   }
 
  private:
   int64_t GetPosition(const Value& selector) const {
     return field_position_ != 0 ? field_position_ : selector.Get<int64_t>();
-  }
-
-  // Both return no bytes if there is no such element.
-  static std::string_view FindElement(ByteReader& reader, int64_t position) {
-    if (position < 1 || static_cast<uint64_t>(position) > ReadElementCount(reader)) return {};
-    for (; position > 1; --position) SkipValue(reader);
-    return SkipValue(reader);
-  }
-
-  static std::string_view FindMapValue(ByteReader& reader, std::string_view key_bytes) {
-    for (uint64_t count = ReadElementCount(reader) / 2; count > 0; --count) {
-      const bool is_match = SkipValue(reader) == key_bytes;
-      const std::string_view value = SkipValue(reader);
-      if (is_match) return value;
-    }
-    return {};
-  }
-
-  // The serialized form of NULL is its tag alone.
-  static void StoreElement(std::string_view element, size_t row, Column& result) {
-    if (element.size() <= 1) return result.SetNull(row);
-    if (result.storage() == Storage::kString) {
-      result.mutable_data<StringRef>()[row] = StringRef(ViewStringValue(element).value_or(element));
-      return;
-    }
-    ByteReader reader(element);
-    result.SetValue(row, ReadValue(reader));
   }
 
   bool is_map_;
@@ -92,9 +85,9 @@ class CardinalityKernel final : public Kernel {
   explicit CardinalityKernel(const DataType& container_type)
       : Kernel({TypeKind::kInt}, false),
         entry_size_(std::ssize(container_type.fields)),
-        serialized_kernel_(CreateTypedKernel(result_type(), false, [entry_size = entry_size_](std::string_view bytes) {
-          ByteReader reader(bytes);
-          return static_cast<int64_t>(ReadElementCount(reader)) / entry_size;
+        packed_kernel_(CreateTypedKernel(result_type(), false, [entry_size = entry_size_](std::string_view bytes) {
+          const char* position = bytes.begin();
+          return static_cast<int64_t>(ConsumePackedHead(position) >> (entry_size - 1));
         })) {}
 
   Value EvaluateRow(std::span<const Value> arguments) const override {
@@ -102,12 +95,27 @@ class CardinalityKernel final : public Kernel {
   }
 
   ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
-    return serialized_kernel_->EvaluateColumns(arguments, row_count);
+    return packed_kernel_->EvaluateColumns(arguments, row_count);
   }
 
  private:
   int64_t entry_size_;
-  KernelPtr serialized_kernel_;
+  KernelPtr packed_kernel_;
+};
+
+class ConstructorKernel final : public Kernel {
+ public:
+  explicit ConstructorKernel(DataType type) : Kernel(std::move(type), false) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override {
+    return {Row(arguments.begin(), arguments.end())};
+  }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    std::vector<uint32_t> offsets(row_count + 1);
+    std::iota(offsets.begin(), offsets.end(), 0);
+    return PackColumns(result_type(), arguments, offsets, /*nulls=*/nullptr);
+  }
 };
 
 ExpressionPtr ResolveField(FunctionCall& call) {
@@ -147,9 +155,7 @@ ExpressionPtr ResolveCardinality(FunctionCall& call) {
 }
 
 ExpressionPtr BindConstructor(const FunctionCall& call, DataType type) {
-  return call.BindKernel(CreateValueKernel(std::move(type), false, [](std::span<const Value> arguments) {
-    return Value{Row(arguments.begin(), arguments.end())};
-  }));
+  return call.BindKernel(std::make_shared<ConstructorKernel>(std::move(type)));
 }
 
 ExpressionPtr ResolveRow(FunctionCall& call) {

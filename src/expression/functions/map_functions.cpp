@@ -2,6 +2,7 @@
 
 #include "expression/function_registry.h"
 #include "expression/map_order.h"
+#include "expression/nested_kernel.h"
 
 // Functions that build or take apart a MAP.
 namespace lockstep {
@@ -12,11 +13,17 @@ using enum TypeFamily;
 ExpressionPtr ResolveKeysOrValues(FunctionCall& call) {
   call.RequireArguments({kMap});
   const size_t first_index = call.name == "MAP_KEYS" ? 0 : 1;
-  return call.Bind(MakeArrayType(call.GetType(0).fields[first_index].type), [first_index](const Row& entries) {
+  const auto select_elements = [first_index](const Row& entries) {
     Row elements;
     for (size_t index = first_index; index < entries.size(); index += 2) elements.push_back(entries[index]);
     return elements;
-  });
+  };
+  const auto select_child = [first_index](std::span<const ColumnPtr> arguments, const DataType& type) {
+    const ChildColumns& entries = arguments[0]->GetChildren();
+    return PackCollections(type, {entries.offsets, {entries.columns[first_index]}}, arguments[0]->nulls());
+  };
+  return BindNestedFunction(call, MakeArrayType(call.GetType(0).fields[first_index].type), select_elements,
+                            select_child);
 }
 
 // Flink's delimiters are regular expressions. Returns the only text that the one at `index` matches.

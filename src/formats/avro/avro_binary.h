@@ -8,6 +8,7 @@
 #include "common/simd.h"
 #include "formats/output_buffer.h"
 #include "formats/record_decoder.h"
+#include "types/decimal.h"
 
 // The primitives of Avro's binary encoding.
 namespace lockstep {
@@ -35,6 +36,30 @@ LOCKSTEP_INLINE inline const char* ReadAvroLong(const char* input, int64_t& valu
   }
   value = static_cast<int64_t>(bits >> 1 ^ -(bits & 1));
   return input + size;
+}
+
+// Reads a string or bytes at `input`, which is at most a byte past `end`. Returns false if they do not end by then.
+LOCKSTEP_INLINE inline bool ReadAvroBytes(const char* input, const char* end, std::string_view& bytes) {
+  int64_t size = static_cast<uint8_t>(*input) / 2;
+  const char* text = __builtin_expect((*input & 0x81) == 0, 1) ? input + 1 : ReadAvroLong(input, size);
+  if (text == nullptr || size < 0 || size > end - text) return false;
+  bytes = {text, static_cast<size_t>(size)};
+  return true;
+}
+
+// Reads a decimal of up to 8 bytes. Returns its end, or nullptr for any other, or if it exceeds `precision`.
+LOCKSTEP_INLINE inline const char* ReadShortAvroDecimal(const char* input, int precision, int64_t& value) {
+  const size_t size = static_cast<uint8_t>(*input) / 2;
+  if ((*input & 1) != 0 || size - 1 >= 8) return nullptr;
+  value = static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(input + 1))) >> (64 - 8 * size);
+  return FitsPrecision(value, precision) ? input + 1 + size : nullptr;
+}
+
+bool IsUtf8(std::string_view text);
+
+// The same, but faster for short ASCII. `text` has Record::kPadding.
+LOCKSTEP_INLINE inline bool IsPaddedUtf8(std::string_view text) {
+  return std::cmp_less_equal(text.size(), std::countr_zero(ByteBlock<64>(text.begin()).FindNonAscii())) || IsUtf8(text);
 }
 
 // The data ends within a value.

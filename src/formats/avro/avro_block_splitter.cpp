@@ -30,9 +30,10 @@ LOCKSTEP_INLINE inline size_t MeasureSizedBytes(uint64_t word) {
 // The unread part of one block.
 struct AvroBlockSplitter::Lane {
   // Skips any value with all checks, and returns its end.
-  const char* SkipValue(const AvroType& type, const char* position) {
+  const char* SkipValue(const Step& step, const char* position) {
+    if (const char* end = step.packer.Skip(position, input.remaining().end())) return end;
     input.ReadFixed(position - input.position());
-    SkipAvroValue(type, input);
+    SkipAvroValue(*step.type, input);
     return input.position();
   }
 
@@ -50,14 +51,12 @@ AvroBlockSplitter::AvroBlockSplitter(const AvroType& root) {
 }
 
 AvroBlockSplitter::Step AvroBlockSplitter::CreateStep(const AvroType& type) {
-  Step step{&type};
+  Step step{&type, AvroPacker(type)};
   const AvroType* value_type = &type;
-  if (type.kind == AvroKind::kUnion && type.children.size() == 2) {
-    const int value_index = type.children[0]->kind == AvroKind::kNull;
-    if (type.children[1 - value_index]->kind != AvroKind::kNull) return step;
+  if (const std::optional<int> value_index = FindNullableBranch(type)) {
     step.is_nullable = true;
-    step.value_branch = static_cast<char>(2 * value_index);
-    value_type = type.children[value_index];
+    step.value_branch = static_cast<char>(2 * *value_index);
+    value_type = type.children[*value_index];
   }
   const AvroKind kind = value_type->kind;
   if (kind == AvroKind::kInt || kind == AvroKind::kLong || kind == AvroKind::kEnum) {
@@ -118,7 +117,7 @@ void AvroBlockSplitter::SplitLanes(Lane* lanes) const {
         if (step.is_nullable)
           size = (*position & ~2) != 0 ? kUnknownSize : 1 + (size & -size_t{*position == step.value_branch});
         const bool is_valid = size <= static_cast<size_t>(lanes[lane].input.remaining().end() - position);
-        positions[lane] = __builtin_expect(is_valid, 1) ? position + size : lanes[lane].SkipValue(*step.type, position);
+        positions[lane] = __builtin_expect(is_valid, 1) ? position + size : lanes[lane].SkipValue(step, position);
       }
     };
     for (int64_t index = 0; index < record_count; ++index) {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "formats/avro/avro_schema.h"
+#include "formats/avro/avro_packer.h"
 
 namespace lockstep {
 
@@ -29,6 +29,7 @@ class AvroBlockSplitter {
   // One field of the record.
   struct Step {
     const AvroType* type = nullptr;
+    AvroPacker packer;
     Encoding encoding = Encoding::kOther;
     bool is_nullable = false;
     char value_branch = 0;  // The encoded index of the branch that is not null.

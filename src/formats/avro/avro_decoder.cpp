@@ -73,8 +73,8 @@ class AvroParser final : public RecordParser {
 
 class AvroFastPath final : public FastPath {
  public:
-  AvroFastPath(std::shared_ptr<ResolutionCache> resolutions, std::vector<FieldPath> fields)
-      : resolutions_(std::move(resolutions)), fields_(std::move(fields)) {}
+  AvroFastPath(std::shared_ptr<ResolutionCache> resolutions, std::vector<FieldPath> fields, Subfields subfields)
+      : resolutions_(std::move(resolutions)), fields_(std::move(fields)), subfields_(std::move(subfields)) {}
 
   void Decode(std::span<const Record> records, std::span<Column> columns,
               std::vector<uint32_t>& declined_indexes) override {
@@ -106,11 +106,14 @@ class AvroFastPath final : public FastPath {
           ((LoadUnaligned<uint64_t>(cursor.position) ^ first_word) & MakeLowMask(prefix_size * 8)) == 0;
       return has_prefix ? cursor.position + prefix_size : nullptr;
     });
-    DecodeAvroTile(*resolution, fields_, columns, tile_, failed_rows);
+    tile_decoders_.try_emplace(resolution, *resolution, fields_, subfields_)
+        .first->second.Decode(columns, tile_, failed_rows);
   }
 
   const std::shared_ptr<ResolutionCache> resolutions_;
   const std::vector<FieldPath> fields_;
+  const Subfields subfields_;
+  absl::node_hash_map<const AvroSchemaResolution*, AvroTileDecoder> tile_decoders_;
   RecordTile tile_;
   std::vector<uint32_t> rows_;
   std::vector<uint32_t> pending_rows_;
@@ -118,13 +121,16 @@ class AvroFastPath final : public FastPath {
 
 class AvroDecoder final : public RecordDecoder {
  public:
-  AvroDecoder(const Schema& schema, const std::vector<FieldPath>& fields, DecodeMode mode,
+  AvroDecoder(const Schema& schema, const std::vector<FieldPath>& fields, const DecodeOptions& decode_options,
               const std::shared_ptr<ResolutionCache>& resolutions)
-      : RecordDecoder(schema, fields, false, std::make_unique<AvroParser>(resolutions),
-                      [&](const std::vector<FieldPath>& decoded_fields) {
-                        return mode == DecodeMode::kPlain ? nullptr
-                                                          : std::make_unique<AvroFastPath>(resolutions, decoded_fields);
-                      }),
+      : RecordDecoder(
+            schema, fields, false, std::make_unique<AvroParser>(resolutions),
+            [&](const std::vector<FieldPath>& decoded_fields) {
+              return decode_options.mode == DecodeMode::kPlain
+                         ? nullptr
+                         : std::make_unique<AvroFastPath>(resolutions, decoded_fields, decode_options.subfields);
+            },
+            /*decodes_whole_columns=*/decode_options.mode != DecodeMode::kPlain),
         resolutions_(resolutions) {}
 
   void SetFileHeader(const std::shared_ptr<const std::string>& header) override {
@@ -138,8 +144,9 @@ class AvroDecoder final : public RecordDecoder {
 }  // namespace
 
 std::unique_ptr<Decoder> CreateAvroDecoder(const AvroTable& table, const std::vector<FieldPath>& fields,
-                                           DecodeMode mode) {
-  return std::make_unique<AvroDecoder>(table.row.type.fields, fields, mode, std::make_shared<ResolutionCache>(table));
+                                           const DecodeOptions& decode_options) {
+  return std::make_unique<AvroDecoder>(table.row.type.fields, fields, decode_options,
+                                       std::make_shared<ResolutionCache>(table));
 }
 
 }  // namespace lockstep

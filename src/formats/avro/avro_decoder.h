@@ -16,6 +16,6 @@ struct AvroTable {
 
 // The writer's schema is the one that a message's id names, or the one in the file's header, or else the table's own.
 std::unique_ptr<Decoder> CreateAvroDecoder(const AvroTable& table, const std::vector<FieldPath>& fields,
-                                           DecodeMode mode);
+                                           const DecodeOptions& decode_options);
 
 }  // namespace lockstep

@@ -1,9 +1,6 @@
 #include "formats/avro/avro_fast_path.h"
 
-#include <simdjson.h>
-
 #include "formats/string_store.h"
-#include "types/decimal.h"
 
 namespace lockstep {
 namespace {
@@ -11,15 +8,10 @@ namespace {
 // Decodes one field of the writer's record for a whole tile.
 class FieldDecoder {
  public:
-  // `fields` and `columns` are those at or below the field.
-  FieldDecoder(const AvroSchemaResolution& resolution, std::span<const FieldPath> fields, std::span<Column> columns,
-               RecordTile& tile, std::vector<uint32_t>& failed_rows)
-      : resolution_(resolution),
-        fields_(fields),
-        columns_(columns),
-        tile_(tile),
-        failed_rows_(failed_rows),
-        usual_(&resolution) {
+  // `column` is nullptr if the field is only validated.
+  FieldDecoder(const AvroSchemaResolution& resolution, Column* column, RecordTile& tile,
+               std::vector<uint32_t>& failed_rows)
+      : resolution_(resolution), column_(column), tile_(tile), failed_rows_(failed_rows), usual_(&resolution) {
     // The usual branch of a union is its first that is not null.
     const std::vector<const AvroType*>& branches = resolution.writer->children;
     if (resolution.writer->kind == AvroKind::kUnion && branches.size() >= 2) {
@@ -29,10 +21,11 @@ class FieldDecoder {
     usual_kind_ = usual_index_ < 0 ? resolution.writer->kind : branches[usual_index_]->kind;
   }
 
-  void Decode() {
+  void Decode(const AvroPacker& packer, ValuePacker& output) {
     const TypeKind target = resolution_.field == nullptr ? TypeKind::kNull : resolution_.field->type.kind;
     const bool is_skipped = resolution_.field == nullptr;
     if (!usual_->mismatch.empty()) return DecodeUnusual();
+    if (IsAvroContainer(usual_kind_)) return DecodeContainers(packer, output);
     if (usual_kind_ == AvroKind::kInt || usual_kind_ == AvroKind::kLong) {
       if (target == TypeKind::kTimestamp || target == TypeKind::kTimestampLtz) return DecodeIntegers<Timestamp>();
       if (is_skipped || target == TypeKind::kInt || target == TypeKind::kBigInt || target == TypeKind::kDate) {
@@ -55,7 +48,7 @@ class FieldDecoder {
   // Calls `read(position, end, element)` for each value of the usual branch. `element` is nullptr without a column.
   template <typename Element, typename Read>
   void DecodeUsual(const Read& read) {
-    Element* elements = columns_.empty() ? nullptr : columns_[0].mutable_data<Element>();
+    Element* elements = column_ == nullptr ? nullptr : column_->mutable_data<Element>();
     const bool is_union = usual_index_ >= 0;
     const auto index_byte = static_cast<char>(usual_index_ * 2);
     RunVectorized([&]() LOCKSTEP_INLINE {
@@ -68,6 +61,21 @@ class FieldDecoder {
         }
         return ReadAnyValue(cursor.position, cursor.end, cursor.row);
       });
+    });
+  }
+
+  void DecodeContainers(const AvroPacker& packer, ValuePacker& output) {
+    tile_.Advance(failed_rows_, [&](const RecordCursor& cursor) {
+      const char* end = column_ == nullptr ? packer.Skip(cursor.position, cursor.end)
+                                           : packer.Pack(cursor.position, cursor.end, output);
+      if (end == nullptr) return ReadAnyValue(cursor.position, cursor.end, cursor.row);
+      if (column_ == nullptr) return end;
+      if (const std::string_view value = output.value(); GetValueTag(value.begin()) == ValueTag::kNull) {
+        column_->SetNull(cursor.row);
+      } else {
+        StorePaddedString(value.begin(), value.size(), *column_, column_->mutable_data<StringRef>()[cursor.row]);
+      }
+      return end;
     });
   }
 
@@ -99,32 +107,26 @@ class FieldDecoder {
   }
 
   void DecodeStrings(bool is_utf8) {
-    Column* column = columns_.data();
-    DecodeUsual<StringRef>(
-        [=](const char* position, const char* end, StringRef* element) LOCKSTEP_INLINE -> const char* {
-          int64_t size = static_cast<uint8_t>(*position) / 2;
-          const char* text = (*position & 0x81) == 0 ? position + 1 : ReadAvroLong(position, size);
-          if (text == nullptr || size < 0 || size > end - text) return nullptr;
-          const bool is_short_ascii = size <= 32
-                                          ? (ByteBlock<32>(text).FindNonAscii() & MakeLowMask(size)) == 0
-                                          : size <= 64 && (ByteBlock<64>(text).FindNonAscii() & MakeLowMask(size)) == 0;
-          if (is_utf8 && !is_short_ascii && !simdjson::validate_utf8(text, size)) return nullptr;
-          if (element != nullptr) StorePaddedString(text, size, *column, *element);
-          return text + size;
-        });
+    Column* column = column_;
+    DecodeUsual<StringRef>([=](const char* position, const char* end, StringRef* element)
+                               LOCKSTEP_INLINE -> const char* {
+                                 std::string_view text;
+                                 if (!ReadAvroBytes(position, end, text) || (is_utf8 && !IsPaddedUtf8(text)))
+                                   return nullptr;
+                                 if (element != nullptr)
+                                   StorePaddedString(text.begin(), text.size(), *column, *element);
+                                 return text.end();
+                               });
   }
 
   template <typename Element>
   void DecodeDecimals() {
     const int precision = resolution_.field->type.precision;
     DecodeUsual<Element>([=](const char* position, const char*, Element* element) LOCKSTEP_INLINE -> const char* {
-      const size_t size = static_cast<uint8_t>(*position) / 2;
-      if ((*position & 1) != 0 || size - 1 >= 8) return nullptr;
-      const int64_t value =
-          static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(position + 1))) >> (64 - 8 * size);
-      if (!FitsPrecision(value, precision)) return nullptr;
+      int64_t value = 0;
+      position = ReadShortAvroDecimal(position, precision, value);
       if (element != nullptr) *element = value;
-      return position + 1 + size;
+      return position;
     });
   }
 
@@ -132,10 +134,7 @@ class FieldDecoder {
     try {
       AvroInput input({position, end});
       const Value value = resolution_.Read(input);
-      for (size_t index = 0; index < columns_.size(); ++index) {
-        const std::span<const int> path = std::span(fields_[index]).subspan(1);
-        columns_[index].SetValue(row, path.empty() || value.IsNull() ? value : GetFieldValue(value.Get<Row>(), path));
-      }
+      if (column_ != nullptr) column_->SetValue(row, value);
       return input.position();
     } catch (const MalformedError&) {
       return nullptr;
@@ -143,8 +142,7 @@ class FieldDecoder {
   }
 
   const AvroSchemaResolution& resolution_;
-  std::span<const FieldPath> fields_;
-  std::span<Column> columns_;
+  Column* column_;
   RecordTile& tile_;
   std::vector<uint32_t>& failed_rows_;
   const AvroSchemaResolution* usual_;
@@ -154,29 +152,37 @@ class FieldDecoder {
 
 }  // namespace
 
-void DecodeAvroTile(const AvroSchemaResolution& resolution, std::span<const FieldPath> fields,
-                    std::span<Column> columns, RecordTile& tile, std::vector<uint32_t>& failed_rows) {
-  const bool is_nullable = resolution.writer->kind == AvroKind::kUnion && resolution.children.size() == 2;
-  const AvroSchemaResolution& record = is_nullable ? resolution.children[1] : resolution;
-  const bool is_readable =
-      record.writer->kind == AvroKind::kRecord && record.mismatch.empty() && record.defaults.empty();
+AvroTileDecoder::AvroTileDecoder(const AvroSchemaResolution& resolution, std::span<const FieldPath> fields,
+                                 const Subfields& subfields)
+    : is_nullable_(resolution.writer->kind == AvroKind::kUnion && resolution.children.size() == 2) {
+  const AvroSchemaResolution& record = is_nullable_ ? resolution.children[1] : resolution;
+  is_readable_ = record.writer->kind == AvroKind::kRecord && record.mismatch.empty() && record.defaults.empty();
+  if (!is_readable_) return;
+  missing_columns_.resize(fields.size());
+  std::iota(missing_columns_.begin(), missing_columns_.end(), 0);
+  for (const AvroSchemaResolution& child : record.children) {
+    const auto field = child.field == nullptr
+                           ? fields.end()
+                           : std::ranges::find(fields, FieldPath{static_cast<int>(child.field_index)});
+    const size_t column_index = field - fields.begin();
+    const Subfields* accessed = field == fields.end() ? nullptr : subfields.FindMember(child.field->name);
+    steps_.push_back(
+        {&child, column_index, AvroPacker(child, accessed != nullptr ? *accessed : Subfields{.is_whole = false})});
+    std::erase(missing_columns_, column_index);
+  }
+}
+
+void AvroTileDecoder::Decode(std::span<Column> columns, RecordTile& tile, std::vector<uint32_t>& failed_rows) {
   tile.Advance(failed_rows, [&](const RecordCursor& cursor) -> const char* {
-    if (!is_readable || cursor.position == cursor.end || (is_nullable && *cursor.position != 2)) return nullptr;
-    return cursor.position + is_nullable;
+    if (!is_readable_ || cursor.position == cursor.end || (is_nullable_ && *cursor.position != 2)) return nullptr;
+    return cursor.position + is_nullable_;
   });
   if (tile.size() == 0) return;
-
-  const auto get_column_index = [](const FieldPath& field) { return static_cast<size_t>(field[0]); };
-  std::vector<bool> is_written(columns.size());
-  for (const AvroSchemaResolution& child : record.children) {
-    const auto child_fields = std::ranges::equal_range(fields, child.field_index, {}, get_column_index);
-    const size_t first = child_fields.begin() - fields.begin();
-    const size_t count = child.field == nullptr ? 0 : child_fields.size();
-    FieldDecoder(child, fields.subspan(first, count), columns.subspan(first, count), tile, failed_rows).Decode();
-    std::fill_n(is_written.begin() + static_cast<ptrdiff_t>(first), count, true);
+  for (const Step& step : steps_) {
+    Column* column = step.column_index < columns.size() ? &columns[step.column_index] : nullptr;
+    FieldDecoder(*step.resolution, column, tile, failed_rows).Decode(step.packer, output_);
   }
-  for (size_t index = 0; index < columns.size(); ++index) {
-    if (is_written[index]) continue;
+  for (const size_t index : missing_columns_) {
     for (const uint32_t row : tile.rows()) columns[index].SetNull(row);
   }
 }

@@ -14,8 +14,9 @@ class AvroFormat final : public Format {
 
   bool IgnoresParseErrors() const override { return false; }
 
-  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return CreateAvroDecoder(table_, fields, mode);
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                         const DecodeOptions& decode_options) const override {
+    return CreateAvroDecoder(table_, fields, decode_options);
   }
 
   std::unique_ptr<Encoder> CreateEncoder() const override {

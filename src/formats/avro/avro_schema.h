@@ -34,6 +34,10 @@ enum class AvroKind {
 
 std::string_view GetAvroKindName(AvroKind kind);
 
+inline bool IsAvroContainer(AvroKind kind) {
+  return kind == AvroKind::kRecord || kind == AvroKind::kArray || kind == AvroKind::kMap;
+}
+
 struct AvroType {
   AvroKind kind = AvroKind::kNull;
   // A record's fields, a union's branches, or the items of an array or a map. A named type may contain itself.
@@ -46,6 +50,13 @@ struct AvroType {
   std::string logical_type;
   int scale = 0;
 };
+
+// For a union of null and one other type, returns the index of that type.
+inline std::optional<int> FindNullableBranch(const AvroType& type) {
+  if (type.kind != AvroKind::kUnion || type.children.size() != 2) return std::nullopt;
+  const int index = type.children[0]->kind == AvroKind::kNull;
+  return type.children[1 - index]->kind == AvroKind::kNull ? std::optional(index) : std::nullopt;
+}
 
 // A parsed schema. Immutable.
 class AvroSchema {

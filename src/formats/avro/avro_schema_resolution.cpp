@@ -1,6 +1,5 @@
 #include "formats/avro/avro_schema_resolution.h"
 
-#include <simdjson.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -179,7 +178,7 @@ Value AvroSchemaResolution::ReadText(AvroInput& input) const {
     bytes = writer->kind == AvroKind::kFixed ? input.ReadFixed(writer->fixed_size) : input.ReadBytes();
   }
   if (field->type.kind == TypeKind::kDecimal) return ConvertDecimal(bytes, field->type);
-  if (field->type.kind == TypeKind::kString && !simdjson::validate_utf8(bytes)) {
+  if (field->type.kind == TypeKind::kString && !IsUtf8(bytes)) {
     throw MalformedError("field '{}' is not valid UTF-8", field->name);
   }
   return {std::string(bytes)};
@@ -200,7 +199,7 @@ Row AvroSchemaResolution::ReadCollection(AvroInput& input) const {
   input.ReadBlocks([&] {
     if (writer->kind == AvroKind::kMap) {
       const std::string_view key = input.ReadBytes();
-      if (!simdjson::validate_utf8(key)) throw MalformedError("a key of field '{}' is not valid UTF-8", field->name);
+      if (!IsUtf8(key)) throw MalformedError("a key of field '{}' is not valid UTF-8", field->name);
       items.push_back({std::string(key)});
     }
     items.push_back(children[0].Read(input));

@@ -19,7 +19,8 @@ class CsvFormat final : public Format {
 
   bool IgnoresParseErrors() const override { return options_.ignores_parse_errors; }
 
-  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                         const DecodeOptions& decode_options) const override {
     // Flink's file source does not convert unused columns.
     Schema schema = schema_;
     const std::vector<bool> is_used = FindUsedColumns(schema, fields);
@@ -27,7 +28,7 @@ class CsvFormat final : public Format {
       if (!is_used[index]) schema[index].type = {TypeKind::kString};
     }
     const FastPathFactory create_fast_path = [&](const std::vector<FieldPath>& decoded_fields) {
-      return mode == DecodeMode::kPlain ? nullptr : CreateCsvFastPath(schema, decoded_fields, options_);
+      return decode_options.mode == DecodeMode::kPlain ? nullptr : CreateCsvFastPath(schema, decoded_fields, options_);
     };
     return std::make_unique<RecordDecoder>(schema, fields, options_.ignores_parse_errors,
                                            CreateCsvParser(schema, options_), create_fast_path);

@@ -18,8 +18,9 @@ constexpr size_t kSearchPauseTileCount = 32;
 
 class JsonFastPath final : public FastPath {
  public:
-  JsonFastPath(const Schema& schema, const std::vector<FieldPath>& fields, const JsonOptions& options, bool is_scan)
-      : reader_(schema, fields, options), index_reader_(reader_, options.fails_on_missing_field) {
+  JsonFastPath(const Schema& schema, const std::vector<FieldPath>& fields, const Subfields& subfields,
+               const JsonOptions& options, bool is_scan)
+      : reader_(schema, fields, subfields, options), index_reader_(reader_, options.fails_on_missing_field) {
     if (is_scan && fields.size() == 1 && fields[0].size() == 1 && IsSearchableName(schema[fields[0][0]].name)) {
       searched_field_ = &reader_.root().children[fields[0][0]];
     }
@@ -101,8 +102,8 @@ class JsonFastPath final : public FastPath {
 }  // namespace
 
 std::unique_ptr<FastPath> CreateJsonFastPath(const Schema& schema, const std::vector<FieldPath>& fields,
-                                             const JsonOptions& options, bool is_scan) {
-  return std::make_unique<JsonFastPath>(schema, fields, options, is_scan);
+                                             const Subfields& subfields, const JsonOptions& options, bool is_scan) {
+  return std::make_unique<JsonFastPath>(schema, fields, subfields, options, is_scan);
 }
 
 }  // namespace lockstep

@@ -23,6 +23,8 @@ JsonField::JsonField(std::string field_name, const DataType& field_type, const F
     children.emplace_back(field.name, field.type, child_path, decoded_fields, uses_iso_8601);
   }
 
+  member_prefixes.resize(2 * children.size() + 8);
+
   // A collision costs a mispredicted branch per object, so several multipliers are tried.
   slots_.resize(std::bit_ceil(children.size() * 8 + 2));
   shift_ = 64 - std::countr_zero(slots_.size());
@@ -54,6 +56,27 @@ size_t JsonField::FillSlots() {
     slots_[index] = slot;
   }
   return collision_count;
+}
+
+void JsonField::SelectSubfields(const Subfields& subfields) {
+  if (is_decoded_whole_) return MarkPacked(subfields);
+  for (JsonField& child : children) {
+    const Subfields* member = type->kind == TypeKind::kRow ? subfields.FindMember(child.name) : &subfields;
+    if (child.column_count > 0) child.SelectSubfields(member != nullptr ? *member : Subfields{.is_whole = false});
+  }
+}
+
+void JsonField::MarkPacked(const Subfields& subfields) {
+  is_packed = true;
+  reader.BindElements(&scalar);
+  if (type->kind == TypeKind::kMap) {
+    packed_keys = ListPackedKeys(subfields);
+    return children.back().MarkPacked(subfields.MergeMembers());
+  }
+  for (JsonField& child : children) {
+    const Subfields* member = type->kind == TypeKind::kRow ? subfields.FindMember(child.name) : &subfields;
+    if (member != nullptr) child.MarkPacked(*member);
+  }
 }
 
 void JsonField::Bind(std::span<Column> columns) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "formats/text/scalar_reader.h"
+#include "formats/value_packer.h"
 #include "plan/table_definition.h"
 
 namespace lockstep {
@@ -16,6 +17,9 @@ class JsonField {
   // Describes the field at `path`. `type` outlives it. `decoded_fields` is sorted, and none contains another.
   JsonField(std::string name, const DataType& type, const FieldPath& path, std::span<const FieldPath> decoded_fields,
             bool uses_iso_8601);
+
+  // Limits the nested values that are decoded whole, at or below this field, to `subfields`.
+  void SelectSubfields(const Subfields& subfields);
 
   // Binds this field and those below it to the decoder's columns.
   void Bind(std::span<Column> columns);
@@ -59,6 +63,22 @@ class JsonField {
   size_t column_count = 0;
   uint64_t last_object_id = 0;  // Of the last object that had this field.
 
+  // The text from the end of one member of an object to the value of the next, as the last object had it.
+  struct MemberPrefix {
+    static constexpr size_t kMaxSize = 32;
+    static constexpr uint32_t kObjectEnd = kNoChild - 1;
+
+    char text[kMaxSize] = {};
+    uint32_t size = kMaxSize + 1;  // Nothing matches a size above kMaxSize.
+    uint32_t child_index = kNoChild;
+  };
+
+  // The rest is for JsonPacker.
+  bool is_packed = false;  // It is an accessed part of a nested value that is decoded whole.
+  PackedKeys packed_keys = std::vector<std::string>();  // Of a MAP.
+  std::vector<MemberPrefix> member_prefixes;  // Of a ROW, by position. The last one serves all further positions.
+  Int128 scalar = 0;                          // Where `reader` stores the value of a packed field.
+
  private:
   struct alignas(32) Slot {
     uint64_t head = 0;
@@ -82,6 +102,7 @@ class JsonField {
 
   void AddElements(const FieldPath& path, std::span<const FieldPath> decoded_fields, bool uses_iso_8601);
   size_t FillSlots();
+  void MarkPacked(const Subfields& subfields);
 
   bool is_decoded_whole_ = false;
   uint64_t multiplier_ = 0x9e3779b97f4a7c15;

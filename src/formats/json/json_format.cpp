@@ -13,11 +13,14 @@ class JsonFormat final : public Format {
 
   bool IgnoresParseErrors() const override { return options_.ignores_parse_errors; }
 
-  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                         const DecodeOptions& decode_options) const override {
     // If malformed records are skipped, a scan must recognize them as well.
-    const bool is_scan = mode == DecodeMode::kScan && !options_.ignores_parse_errors;
+    const bool is_scan = decode_options.mode == DecodeMode::kScan && !options_.ignores_parse_errors;
     const FastPathFactory create_fast_path = [&](const std::vector<FieldPath>& decoded_fields) {
-      return mode == DecodeMode::kPlain ? nullptr : CreateJsonFastPath(schema_, decoded_fields, options_, is_scan);
+      return decode_options.mode == DecodeMode::kPlain
+                 ? nullptr
+                 : CreateJsonFastPath(schema_, decoded_fields, decode_options.subfields, options_, is_scan);
     };
     // Flink's file source does not convert unused columns. With the other two options, skipping them would make a
     // query's rows or errors depend on the columns that other queries use.

@@ -73,13 +73,13 @@ LOCKSTEP_INLINE inline const char* FindPlainNumberEnd(const char* text) {
 
 // Reads a member's name and its colon, and returns the start of its value. `name` is padded, and may be in `buffer`.
 LOCKSTEP_INLINE inline const char* ReadJsonName(const char* text, const char* end, OutputBuffer& buffer,
-                                                std::string_view& name) {
+                                                std::string_view& name, bool accepts_surrogates = true) {
   if (*text != '"' || text == end) return nullptr;
   const char* position = FindPlainStringEnd(text + 1, end);
   if (position >= end) return nullptr;
   name = {text + 1, position};
   if (*position++ != '"') [[unlikely]] {
-    position = DecodeJsonString(text + 1, end, buffer);
+    position = DecodeJsonString(text + 1, end, buffer, accepts_surrogates);
     if (position == nullptr) return nullptr;
     buffer.Reserve(Record::kPadding);
     name = buffer.view();

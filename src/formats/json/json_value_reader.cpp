@@ -13,12 +13,15 @@ JsonOptions MakeStrict(JsonOptions options) {
 
 }  // namespace
 
-JsonValueReader::JsonValueReader(const Schema& schema, const std::vector<FieldPath>& fields, const JsonOptions& options)
+JsonValueReader::JsonValueReader(const Schema& schema, const std::vector<FieldPath>& fields, const Subfields& subfields,
+                                 const JsonOptions& options)
     : row_type_{.kind = TypeKind::kRow, .fields = schema},
       fails_on_missing_field_(options.fails_on_missing_field),
       root_("", row_type_, {}, fields, options.uses_iso_8601),
       parser_(schema, MakeStrict(options)),
-      serializer_(options.fails_on_missing_field) {}
+      packer_(parser_, options.fails_on_missing_field) {
+  root_.SelectSubfields(subfields);
+}
 
 void JsonValueReader::Bind(std::span<Column> columns) {
   columns_ = columns;
@@ -88,7 +91,10 @@ const char* JsonValueReader::ReadValue(JsonField* field, const char* text, const
       return ReadCollection(*field, text, end, row);
     }
   } else if (field->type->IsNested()) {
-    if (const char* value_end = serializer_.Serialize(*field, text, end, row)) return value_end;
+    if (const char* value_end = packer_.Pack(*field, text, end)) {
+      field->reader.StoreString(packer_.value().begin(), packer_.value().size(), row);
+      return value_end;
+    }
   }
   return ReadWithParser(*field, text, end, row);
 }
@@ -127,7 +133,11 @@ const char* JsonValueReader::ReadCollection(JsonField& field, const char* text, 
   const char* collection_end = ReadJsonMembers(text, end, [&](const char* position) -> const char* {
     if (std::string_view name; is_object) position = ReadJsonName(position, end, text_, name);
     if (position == nullptr) return nullptr;
-    return ReadMember(&field.children[field.FindElement(element_count++)], position, end, row);
+    JsonField& element = field.children[field.FindElement(element_count++)];
+    if (element.column_count == 0 && element.type->IsNested()) {
+      if (const char* element_end = packer_.Pack(element, position, end)) return element_end;
+    }
+    return ReadMember(&element, position, end, row);
   });
   leaves_ = leaves;
   for (size_t index = 0; index < field.selected_positions.size(); ++index) {

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "formats/json/json_field.h"
+#include "formats/json/json_packer.h"
 #include "formats/json/json_parser.h"
-#include "formats/json/json_serializer.h"
 #include "formats/json/json_syntax.h"
 #include "formats/record_tile.h"
 
@@ -23,7 +23,8 @@ struct JsonLeaf {
 class JsonValueReader {
  public:
   // `fields` are as for FastPathFactory.
-  JsonValueReader(const Schema& schema, const std::vector<FieldPath>& fields, const JsonOptions& options);
+  JsonValueReader(const Schema& schema, const std::vector<FieldPath>& fields, const Subfields& subfields,
+                  const JsonOptions& options);
 
   JsonField& root() { return root_; }
 
@@ -56,7 +57,7 @@ class JsonValueReader {
   const bool fails_on_missing_field_;
   JsonField root_;
   JsonParser parser_;
-  JsonSerializer serializer_;
+  JsonPacker packer_;
   std::span<Column> columns_;
   std::vector<JsonLeaf>* leaves_ = nullptr;
   uint64_t object_count_ = 0;

@@ -89,7 +89,8 @@ class RawFormat final : public Format {
 
   bool IgnoresParseErrors() const override { return false; }
 
-  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode /*mode*/) const override {
+  std::unique_ptr<Decoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                         const DecodeOptions& /*decode_options*/) const override {
     return std::make_unique<RecordDecoder>(schema_, fields, false, std::make_unique<RawCodec>(codec_),
                                            [](const std::vector<FieldPath>& /*fields*/) { return nullptr; });
   }

@@ -173,7 +173,8 @@ void ScalarReader::StoreStrings(std::span<const uint32_t> rows, const char* cons
       byte_size += sizes[index] > StringRef::kInlineCapacity ? sizes[index] : 0;
     if (byte_size == 0) {
       for (size_t index = 0; index < rows.size(); ++index)
-        elements[rows[index]] = MakeInlineString(texts[index], sizes[index]);
+        elements[rows[index]] =
+            StringRef::FromPaddedText({texts[index], std::min<size_t>(sizes[index], StringRef::kInlineCapacity)});
       return;
     }
     char* copy = column->AllocateString(byte_size);
@@ -181,7 +182,7 @@ void ScalarReader::StoreStrings(std::span<const uint32_t> rows, const char* cons
       // Lengths are unpredictable, so short strings are copied too, and then overwritten.
       const size_t size = sizes[index];
       const bool is_inline = size <= StringRef::kInlineCapacity;
-      const StringRef prefix = MakeInlineString(texts[index], std::min(size, StringRef::kInlineCapacity));
+      const StringRef prefix = StringRef::FromPaddedText({texts[index], std::min(size, StringRef::kInlineCapacity)});
       CopyPaddedString(texts[index], size, copy);
       const uint64_t words[] = {prefix.head() >> 32 << 32 | size,
                                 is_inline ? prefix.tail() : reinterpret_cast<uint64_t>(copy)};

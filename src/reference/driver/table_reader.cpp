@@ -66,7 +66,7 @@ void TableReader::PostTask(std::function<void()> task) { asio::post(*threads_, s
 
 DecodedRows TableReader::DecodeAllRows(const RecordChunk& chunk) {
   std::unique_lock lock(mutex_);
-  if (idle_decoders_.empty()) idle_decoders_.push_back(source_.CreateDecoder(fields_, DecodeMode::kPlain));
+  if (idle_decoders_.empty()) idle_decoders_.push_back(source_.CreateDecoder(fields_, {DecodeMode::kPlain}));
   std::unique_ptr<ChunkDecoder> decoder = std::move(idle_decoders_.back());
   idle_decoders_.pop_back();
   lock.unlock();

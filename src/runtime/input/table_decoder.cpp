@@ -48,7 +48,7 @@ TableDecoder::TableDecoder(const SourceStep& step, std::shared_ptr<const Source>
                            bool is_append_order, int worker_count)
     : source_(std::move(source)),
       table_index_(step.table->table_index),
-      mode_(mode),
+      decode_options_{mode, step.subfields},
       is_append_order_(is_append_order),
       fields_(step.fields),
       decoders_(worker_count) {
@@ -70,7 +70,7 @@ TableDecoder::TableDecoder(const SourceStep& step, std::shared_ptr<const Source>
 
 DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
   std::unique_ptr<ChunkDecoder>& decoder = decoders_[worker_index];
-  if (!decoder) decoder = source_->CreateDecoder(fields_, mode_);
+  if (!decoder) decoder = source_->CreateDecoder(fields_, decode_options_);
   if (chunk.next_offset > kMaxOffset) {
     throw JobError("offset {} of partition {} exceeds the limit of {}", chunk.next_offset, chunk.partition_index,
                    kMaxOffset);

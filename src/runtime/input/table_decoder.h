@@ -68,7 +68,7 @@ class TableDecoder {
 
   std::shared_ptr<const Source> source_;
   int table_index_;
-  DecodeMode mode_;
+  DecodeOptions decode_options_;
   bool is_append_order_;
   std::vector<FieldPath> fields_;
   ColumnEvaluator evaluate_watermark_;

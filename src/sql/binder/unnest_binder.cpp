@@ -1,6 +1,7 @@
 #include "sql/binder/unnest_binder.h"
 
 #include "expression/function_call.h"
+#include "expression/unnest_arrays.h"
 #include "sql/binder/expression_binder.h"
 
 namespace lockstep {
@@ -15,26 +16,6 @@ void RequireUnconditionalJoin(const JoinedTable& join) {
     throw PlanError(join.right->location,
                     "UNNEST needs CROSS JOIN, or [LEFT] JOIN with ON TRUE; put other conditions in WHERE");
   }
-}
-
-ExpressionPtr MakeOrdinalArray(const ExpressionPtr& array) {
-  return FunctionCall{"$ORDINALS", {array}}.Bind(MakeArrayType({TypeKind::kInt}), [](const Row& elements) {
-    Row ordinals;
-    while (ordinals.size() < elements.size()) ordinals.push_back({std::ssize(ordinals) + 1});
-    return ordinals;
-  });
-}
-
-// Flink's table function emits nothing for a NULL element of type ROW.
-ExpressionPtr SkipNullRows(const ExpressionPtr& array, const ExpressionPtr& row_array) {
-  return FunctionCall{"$SKIP_NULL_ROWS", {array, row_array}}.Bind(
-      array->type, [](const Row& elements, const Row& rows) {
-        Row kept_elements;
-        for (size_t index = 0; index < rows.size(); ++index) {
-          if (!rows[index].IsNull()) kept_elements.push_back(elements[index]);
-        }
-        return kept_elements;
-      });
 }
 
 }  // namespace

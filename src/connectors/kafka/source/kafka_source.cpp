@@ -63,8 +63,9 @@ class KafkaSource final : public Source {
     return OpenFetchSession(connection_context_, consume_options_, max_buffered_bytes);
   }
 
-  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields, DecodeMode mode) const override {
-    return CreateMessageDecoder(table_, layout_, consume_options_.skips.records(), fields, mode);
+  std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
+                                              const DecodeOptions& decode_options) const override {
+    return CreateMessageDecoder(table_, layout_, consume_options_.skips.records(), fields, decode_options);
   }
 
  private:

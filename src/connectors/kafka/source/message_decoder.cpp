@@ -26,9 +26,9 @@ struct PartDecoder {
     return true;
   }
 
-  void CreateDecoder(const MessagePart& part, DecodeMode mode) {
+  void CreateDecoder(const MessagePart& part, const DecodeOptions& decode_options) {
     if (!part.format) return;
-    decoder = part.format->CreateDecoder(fields, mode);
+    decoder = part.format->CreateDecoder(fields, decode_options);
     ignores_parse_errors = part.format->IgnoresParseErrors();
   }
 
@@ -70,7 +70,7 @@ void PairRows(std::span<const Record> records, Batch& keys, Batch& values) {
 class MessageDecoder final : public ChunkDecoder {
  public:
   MessageDecoder(TablePtr table, const MessageLayout& layout, RecordSkips skips, const std::vector<FieldPath>& fields,
-                 DecodeMode mode)
+                 const DecodeOptions& decode_options)
       : table_(std::move(table)), skips_(std::move(skips)), column_count_(fields.size()) {
     for (size_t index = 0; index < fields.size(); ++index) {
       if (value_.AddField(layout.value, fields[index], index) || key_.AddField(layout.key, fields[index], index)) {
@@ -79,8 +79,8 @@ class MessageDecoder final : public ChunkDecoder {
       const MetadataColumn& column = table_->metadata_columns[fields[index].front() - table_->physical_columns.size()];
       metadata_fields_.push_back({&column, ResolveMetadataKey(*table_, column), index});
     }
-    key_.CreateDecoder(layout.key, mode);
-    value_.CreateDecoder(layout.value, mode);
+    key_.CreateDecoder(layout.key, {decode_options.mode});  // The key's format may have other field names.
+    value_.CreateDecoder(layout.value, decode_options);
   }
 
   DecodedRows Decode(const RecordChunk& base_chunk) override {
@@ -150,8 +150,9 @@ class MessageDecoder final : public ChunkDecoder {
 }  // namespace
 
 std::unique_ptr<ChunkDecoder> CreateMessageDecoder(TablePtr table, const MessageLayout& layout, RecordSkips skips,
-                                                   const std::vector<FieldPath>& fields, DecodeMode mode) {
-  return std::make_unique<MessageDecoder>(std::move(table), layout, std::move(skips), fields, mode);
+                                                   const std::vector<FieldPath>& fields,
+                                                   const DecodeOptions& decode_options) {
+  return std::make_unique<MessageDecoder>(std::move(table), layout, std::move(skips), fields, decode_options);
 }
 
 }  // namespace lockstep
