@@ -12,6 +12,9 @@ constexpr int64_t GetIsoDayOfWeek(int64_t days) { return FloorModulo(days + 3, 7
 
 constexpr int64_t GetDayOfYear(int64_t days) { return days - ToEpochDays(ToCalendarDate(days).year, 1, 1) + 1; }
 
+// Weeks of the locale en-US start on Sunday, and week 1 contains the first day of the year or month.
+constexpr int64_t GetWeekStart(int64_t days) { return days - GetIsoDayOfWeek(days) % 7; }
+
 // An ISO week belongs to the year of its Thursday.
 constexpr int64_t GetIsoThursday(int64_t days) { return days + 4 - GetIsoDayOfWeek(days); }
 

@@ -30,6 +30,8 @@ std::vector<Token> Tokenize(std::string_view pattern, std::string_view reserved_
       AppendLiteral(character, tokens);
     } else if (index > 0 && pattern[index - 1] == character && absl::ascii_isalpha(character)) {
       ++tokens.back().count;
+    } else if (index > 0 && pattern[index - 1] == 'p' && !reserved_characters.empty()) {
+      tokens.back() = {.letter = character, .count = 1, .padded_width = tokens.back().count};
     } else {
       tokens.push_back({character, 1});
     }
@@ -42,6 +44,10 @@ bool IsValidJavaTimeToken(const Token& token) {
   if (token.IsOneOf("[]aFW")) return token.count == 1;
   if (token.IsOneOf("dHhKkmsw")) return token.count <= 2;
   if (token.IsOneOf("GMLQqEeXxZ")) return token.count <= 5;
+  if (token.letter == 'B') return token.count == 1 || token.count == 4 || token.count == 5;
+  if (token.letter == 'O') return token.count == 1 || token.count == 4;
+  if (token.letter == 'V') return token.count == 2;
+  if (token.letter == 'z') return token.count <= 4;
   if (token.letter == 'c') return token.count <= 5 && token.count != 2;
   if (token.letter == 'D') return token.count <= 3;
   if (token.letter == 'S') return token.count <= 9;
@@ -54,15 +60,16 @@ std::string_view FindRestriction(const Token& token, bool is_legacy) {
     return token.IsOneOf("GyYMLwWDdFEuaHkKhmsSzZX") && (token.letter != 'X' || token.count <= 3)
                ? ""
                : "SimpleDateFormat has no such field";
-  if (token.IsOneOf("zvVOB") || (token.letter == 'Z' && token.count == 4))
-    return "its names come from the JVM's locale and time zone data";
-  if (token.letter == 'p') return "padding is not implemented";
+  if (token.letter == 'v') return "its names come from the JVM's locale and time zone data";
+  if (token.padded_width > 0 && (token.padded_width < 2 || token.count > 2 || !token.IsOneOf("MLdHkKhms"))) {
+    return "only a number of at most two digits can be padded, to at least two characters";
+  }
   return IsValidJavaTimeToken(token) ? "" : "DateTimeFormatter has no such field";
 }
 
 std::string_view FindFormatRestriction(const Token& token, bool is_legacy) {
-  if (token.letter == 'z') return "its names come from the JVM's locale and time zone data";
-  return !is_legacy && token.IsOneOf("XxZ") ? "Flink formats a timestamp without an offset, and fails" : "";
+  if (is_legacy) return token.letter == 'z' ? "its names come from the JVM's locale and time zone data" : "";
+  return token.IsOneOf("XxZOVz") ? "Flink formats a timestamp without an offset, and fails" : "";
 }
 
 }  // namespace
@@ -95,17 +102,18 @@ std::string_view DatePattern::FindParseRestriction(size_t token_index, bool is_o
   const bool is_legacy = dialect_ == Dialect::kLegacy;
   const Token& token = tokens_[token_index];
   if (token.IsOneOf("[]")) return "";
-  if (!token.IsOneOf(is_legacy ? "yMLdDEaHkKhmsSzZX" : "yuMLdDEaHkKhmsSXxZ") ||
+  if (!token.IsOneOf(is_legacy ? "yYwMLdDEaHkKhmsSzZX" : "yuYMLdDEaHkKhmsSnXxZOVz") ||
       (!is_legacy && token.IsOneOf("MLE") && token.count == 5)) {
     return "it can only be formatted";
   }
-  for (const std::string_view field : {"yu", "MLD", "dD", "E", "a", "HkKh", "m", "s", "S", "zZXx"}) {
+  for (const std::string_view field : {"yuY", "w", "MLD", "dD", "E", "a", "HkKh", "m", "s", "Sn", "zZXxOV"}) {
     if (token.IsOneOf(field) && CountTokens(field) > 1) return "another letter sets the same field";
   }
-  if (token.IsOneOf("yu") && token.count <= 2 && is_legacy) return "the century would depend on the current date";
-  if (token.IsOneOf("yu") && token.count != 2 && token.count != 4) return "a year needs two or four letters";
+  if (token.IsOneOf("yuY") && token.count <= 2 && is_legacy) return "the century would depend on the current date";
+  if (token.IsOneOf("yuY") && token.count != 2 && token.count != 4) return "a year needs two or four letters";
   if (token.letter == 'D' && CountTokens("yu") == 0) return "it needs a year";
-  if (token.letter == 'E' && CountTokens("d") == 0) return "it needs a day of the month";
+  if (token.letter == 'w' && CountTokens("Y") == 0) return "it needs a week-based year";
+  if (token.letter == 'E' && CountTokens("dw") == 0) return "it needs a day of the month";
   if (token.letter == 'a' && CountTokens("HkKh") == 0) return "it needs an hour";
   if (is_legacy) return "";
   if (is_optional &&
@@ -114,9 +122,9 @@ std::string_view DatePattern::FindParseRestriction(size_t token_index, bool is_o
   }
   size_t next_index = token_index + 1;
   while (next_index < tokens_.size() && tokens_[next_index].IsOneOf("[]")) ++next_index;
-  const bool has_variable_width = (token.count == 1 && token.letter != 'S') ||
+  const bool has_variable_width = (token.count == 1 && token.letter != 'S') || token.letter == 'n' ||
                                   (token.letter == 'D' && token.count == 2) ||
-                                  (token.IsOneOf("yu") && token.count == 4 && next_index > token_index + 1);
+                                  (token.IsOneOf("yuY") && token.count == 4 && next_index > token_index + 1);
   const bool precedes_number = next_index < tokens_.size() && tokens_[next_index].IsParsedNumber();
   return token.IsParsedNumber() && has_variable_width && precedes_number
              ? "its width is variable, and a number follows it"

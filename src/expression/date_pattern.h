@@ -23,14 +23,16 @@ class DatePattern {
     char letter = 0;
     size_t count = 0;
     std::string text;
+    size_t padded_width = 0;  // The number of letters 'p' before it.
 
     bool IsOneOf(std::string_view letters) const { return letters.find(letter) != std::string_view::npos; }
-    bool IsParsedNumber() const { return IsOneOf("yudDHkKhmsS") || (IsOneOf("ML") && count <= 2); }
+    bool IsParsedNumber() const { return IsOneOf("yuYwdDHkKhmsSn") || (IsOneOf("ML") && count <= 2); }
   };
 
   struct ParsedTime {
     Timestamp local_time;              // With millisecond precision.
     std::optional<int64_t> offset_ms;  // Only for kLegacy, since Flink ignores an offset that java.time has parsed.
+    bool is_valid = true;  // False if the text has only part of a date, and Flink's defaults complete it to none.
   };
 
   // Throws PlanError for a pattern that is invalid, or whose Java result is not reproduced for `purpose`.
@@ -42,7 +44,7 @@ class DatePattern {
   std::optional<ParsedTime> Parse(std::string_view text) const {
     return dialect_ == Dialect::kLegacy ? ParseLegacy(text) : ParseJavaTime(text);
   }
-  bool CanParseFail() const { return dialect_ == Dialect::kLegacy && CountTokens("zZ") > 0; }
+  bool CanParseFail() const { return CountTokens(dialect_ == Dialect::kLegacy ? "zZ" : "zV") > 0; }
 
  private:
   int64_t CountTokens(std::string_view letters) const;

@@ -24,8 +24,6 @@ void AppendYear(int64_t year, size_t count, bool is_legacy, std::string& output)
   AppendNumber(std::abs(year), count, output);
 }
 
-// Weeks are those of the locale en-US: they start on Sunday, and week 1 contains the first day of the year or month.
-int64_t GetWeekStart(int64_t days) { return days - GetIsoDayOfWeek(days) % 7; }
 int64_t GetWeekNumber(int64_t days, int64_t first_day) {
   return (GetWeekStart(days) - GetWeekStart(first_day)) / 7 + 1;
 }
@@ -34,6 +32,14 @@ void AppendQuarter(int64_t quarter, size_t count, std::string& output) {
   if (count == kFullNameCount) return void(output += kQuarterNames[quarter - 1]);
   if (count == kShortNameCount) output += 'Q';
   AppendNumber(quarter, count == 2 ? 2 : 1, output);
+}
+
+std::string_view GetDayPeriodName(int64_t minute_of_day, bool is_narrow) {
+  if (minute_of_day == 0) return is_narrow ? "mi" : "midnight";
+  if (minute_of_day == int64_t{12} * 60) return is_narrow ? "n" : "noon";
+  const int64_t hour = minute_of_day / 60;
+  if (hour < 6 || hour >= 21) return "at night";
+  return hour < 12 ? "in the morning" : hour < 18 ? "in the afternoon" : "in the evening";
 }
 
 void AppendOffset(int64_t offset_ms, char letter, size_t count, std::string& output) {
@@ -59,7 +65,8 @@ void DatePattern::Format(Timestamp local_time, std::string& output, int64_t offs
   const int64_t hour = millis / kMillisPerHour;
   const CalendarDate date = convert_to_date(days);
   const auto get_week_year = [&] { return convert_to_date(GetWeekStart(days) + 6).year; };
-  for (const auto& [letter, count, text] : tokens_) {
+  for (const auto& [letter, count, text, padded_width] : tokens_) {
+    const size_t start = output.size();
     const auto append = [&, width = count](int64_t value) { AppendNumber(value, width, output); };
     const auto append_name = [&, width = count](std::string_view name) {
       output += AbbreviateName(name, is_legacy ? std::min(width, kFullNameCount) : width);
@@ -89,6 +96,7 @@ void DatePattern::Format(Timestamp local_time, std::string& output, int64_t offs
         else append_name(kDayNames[GetIsoDayOfWeek(days) - 1]);
         break;
       case 'a': output += kHalfDayNames[hour / 12]; break;
+      case 'B': output += GetDayPeriodName(millis / kMillisPerMinute, count > kFullNameCount); break;
       case 'A': append(millis); break;
       case 'n': append(GetNanosOfSecond(local_time)); break;
       case 'N': append(millis * kNanosPerMilli + local_time.nanos); break;
@@ -106,6 +114,7 @@ void DatePattern::Format(Timestamp local_time, std::string& output, int64_t offs
       default: output += text;
     }
     // clang-format on
+    if (output.size() < start + padded_width) output.insert(start, start + padded_width - output.size(), ' ');
   }
 }
 

@@ -20,6 +20,8 @@ constexpr int64_t kMaxOffsetMs = 18 * kMillisPerHour;
 
 // The values that a text has given so far.
 struct ParsedFields : DateTimeFields {
+  int64_t week_based_year = 0;  // Flink ignores it when java.time parses it without a week.
+  int64_t week = 1;
   int64_t day_of_week = 0;
   int64_t half_day = 1;  // 1 for AM and 2 for PM.
   int64_t offset_ms = 0;
@@ -30,6 +32,8 @@ struct ParsedFields : DateTimeFields {
     // clang-format off
     switch (letter) {
       case 'y': case 'u': year = value; break;
+      case 'Y': week_based_year = value; break;
+      case 'w': week = value; break;
       case 'M': case 'L': month = value; break;
       case 'd': case 'D': day = value; break;
       case 'E': day_of_week = value; break;
@@ -37,7 +41,7 @@ struct ParsedFields : DateTimeFields {
       case 'H': case 'k': case 'K': case 'h': hour = value; break;
       case 'm': minute = value; break;
       case 's': second = value; break;
-      case 'S': nanos = value; break;
+      case 'S': case 'n': nanos = value; break;
       default: offset_ms = value;
     }
     // clang-format on
@@ -99,11 +103,45 @@ std::optional<int64_t> ConsumeJavaTimeOffset(std::string_view& text, const Token
   return ConsumeOffset(text, has_colons ? ":" : "", count == 1 ? 1 : 2, count <= 3 ? 2 : 3);
 }
 
+void RefuseZoneName(std::string_view text) {
+  if (text.size() >= 2 && absl::ascii_isalpha(text[0]) && absl::ascii_isalpha(text[1])) {
+    throw JobError("the time zone name in '{}' is not supported: only GMT, UTC and offsets are", GetPrefix(text, 200));
+  }
+}
+
+std::optional<int64_t> ConsumeZoneId(std::string_view& text) {
+  const bool has_prefix = ConsumeText(text, "UTC") || ConsumeText(text, "GMT");
+  if (!has_prefix) RefuseZoneName(text);
+  if (!has_prefix && ConsumeCharacter(text, 'Z')) return 0;
+  std::string_view rest = text;
+  const std::optional<int64_t> offset_ms = ConsumeOffset(rest, ":", 2, 3);
+  if (!offset_ms) return has_prefix ? std::optional<int64_t>(0) : std::nullopt;
+  text = rest;
+  return std::abs(*offset_ms) <= kMaxOffsetMs ? offset_ms : std::nullopt;
+}
+
+std::optional<int64_t> ConsumeLocalizedOffset(std::string_view& text, bool is_full) {
+  if (!ConsumeText(text, "GMT")) return std::nullopt;
+  if (!text.starts_with('+') && !text.starts_with('-')) return 0;
+  return is_full ? ConsumeOffset(text, ":", 2, 3) : ConsumeOffset(text, ":", 1, 3, 1);
+}
+
 std::optional<int64_t> ConsumeJavaTimeField(std::string_view& text, const Token& token) {
+  if (token.padded_width > 0) {
+    if (text.size() < token.padded_width) return std::nullopt;
+    std::string_view field = text.substr(0, token.padded_width);
+    text.remove_prefix(field.size());
+    field.remove_prefix(std::min(field.find_first_not_of(' '), field.size()));
+    const std::optional<int64_t> value = ConsumeJavaTimeField(field, {token.letter, token.count});
+    return field.empty() ? value : std::nullopt;
+  }
+  if (token.IsOneOf("zV")) return ConsumeZoneId(text);
+  if (token.letter == 'O' || (token.letter == 'Z' && token.count == 4))
+    return ConsumeLocalizedOffset(text, token.count == 4);
   if (token.IsOneOf("XxZ")) return ConsumeJavaTimeOffset(text, token);
   if (!token.IsParsedNumber()) return ConsumeName(text, token.letter, token.count, false);
-  const bool is_negative = token.letter == 'u' && token.count == 4 && ConsumeCharacter(text, '-');
-  const bool is_variable = token.count == 1 && token.letter != 'S';
+  const bool is_negative = token.IsOneOf("uY") && token.count == 4 && ConsumeCharacter(text, '-');
+  const bool is_variable = (token.count == 1 && token.letter != 'S') || token.letter == 'n';
   const std::string_view digits = ConsumeAsciiDigits(text, is_variable ? 19 : token.letter == 'D' ? 3 : token.count);
   if (digits.size() < token.count) return std::nullopt;
   if (token.letter == 'S') return ParseFractionNanos(digits);
@@ -113,10 +151,11 @@ std::optional<int64_t> ConsumeJavaTimeField(std::string_view& text, const Token&
 }
 
 // As ResolverStyle.SMART, followed by Flink's defaults for the fields that remain unset.
-std::optional<Timestamp> ResolveJavaTime(ParsedFields fields) {
+std::optional<DatePattern::ParsedTime> ResolveJavaTime(ParsedFields fields) {
   const bool has_date = fields.HasAny("yu") && (fields.HasAny("D") || (fields.HasAny("ML") && fields.HasAny("d")));
   const bool has_time = fields.HasAny("Hka") && (fields.HasAny("m") || !fields.HasAny("s")) &&
-                        (fields.HasAny("s") || !fields.HasAny("S"));
+                        (fields.HasAny("s") || !fields.HasAny("Sn"));
+  if (fields.nanos >= kMillisPerSecond * kNanosPerMilli) return std::nullopt;
   if (has_date && has_time && std::abs(fields.offset_ms) > kMaxOffsetMs) return std::nullopt;
   fields.NormalizeClockHour();
   if (fields.HasAny("hK")) {
@@ -130,9 +169,10 @@ std::optional<Timestamp> ResolveJavaTime(ParsedFields fields) {
       DateTimeFields{.hour = fields.hour, .minute = fields.minute, .second = fields.second, .nanos = fields.nanos}
           .Resolve(3);
   const int64_t max_day = fields.HasAny("D") ? GetDayOfYear(ToEpochDays(fields.year, 12, 31)) : 31;
-  if (!time || (fields.HasAny("y") && fields.year < 1) || fields.month < 1 || fields.month > 12 || fields.day < 1 ||
-      fields.day > max_day) {
-    return std::nullopt;
+  if (!time || (fields.HasAny("y") && fields.year < 1)) return std::nullopt;
+  if (fields.month < 1 || fields.month > 12 || fields.day < 1 ||
+      fields.day > (has_date ? max_day : GetDaysInMonth(fields.year, static_cast<int>(fields.month)))) {
+    return has_date ? std::nullopt : std::optional(DatePattern::ParsedTime{.is_valid = false});
   }
   const auto month = static_cast<int>(fields.month);
   const int64_t day =
@@ -141,7 +181,7 @@ std::optional<Timestamp> ResolveJavaTime(ParsedFields fields) {
   if (has_date && fields.HasAny("E") && fields.day_of_week != GetIsoDayOfWeek(days)) return std::nullopt;
   // 24:00 advances only a whole date.
   time->millis = days * kMillisPerDay + (has_date ? time->millis : time->millis % kMillisPerDay);
-  return time;
+  return DatePattern::ParsedTime{*time};
 }
 
 std::optional<int64_t> ConsumeLegacyOffset(std::string_view& text, const Token& token) {
@@ -152,9 +192,7 @@ std::optional<int64_t> ConsumeLegacyOffset(std::string_view& text, const Token& 
   if (ConsumeText(text, "GMT", true))
     return text.starts_with('+') || text.starts_with('-') ? ConsumeOffset(text, ":", 2, 2, 1) : 0;
   if (ConsumeText(text, "UTC", true)) return 0;
-  if (text.size() >= 2 && absl::ascii_isalpha(text[0]) && absl::ascii_isalpha(text[1])) {
-    throw JobError("the time zone name in '{}' is not supported: only GMT, UTC and offsets are", GetPrefix(text, 200));
-  }
+  RefuseZoneName(text);
   return ConsumeOffset(text, "", 2, 2);
 }
 
@@ -211,8 +249,7 @@ std::optional<DatePattern::ParsedTime> DatePattern::ParseJavaTime(std::string_vi
       }
     }
   }
-  const std::optional<Timestamp> time = text.empty() ? ResolveJavaTime(fields) : std::nullopt;
-  return time ? std::optional(ParsedTime{*time}) : std::nullopt;
+  return text.empty() ? ResolveJavaTime(fields) : std::nullopt;
 }
 
 std::optional<DatePattern::ParsedTime> DatePattern::ParseLegacy(std::string_view text) const {
@@ -232,6 +269,11 @@ std::optional<DatePattern::ParsedTime> DatePattern::ParseLegacy(std::string_view
   }
   fields.NormalizeClockHour();
   if (fields.HasAny("hK")) fields.hour += 12 * (fields.half_day - 1);
+  if (fields.HasAny("Y")) {  // A week date replaces the month and the day.
+    const int64_t first_day = FromHybridDate(fields.week_based_year, 1, 1);
+    const CalendarDate date = ToHybridDate(GetWeekStart(first_day) + 7 * (fields.week - 1) + fields.day_of_week % 7);
+    std::tie(fields.year, fields.month, fields.day) = std::tuple(date.year, date.month, date.day);
+  }
   return ParsedTime{ResolveLeniently(fields), fields.HasAny("XzZ") ? std::optional(fields.offset_ms) : std::nullopt};
 }
 

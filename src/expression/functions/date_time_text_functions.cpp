@@ -81,7 +81,8 @@ auto CreateTimestampParser(const FunctionCall& call) {
   return [pattern = DatePattern(call.GetConstantString(1, "pattern"), kJavaTime, kParse)](std::string_view text,
                                                                                           StringRef /*pattern*/) {
     const std::optional<DatePattern::ParsedTime> time = pattern.Parse(text);
-    return time ? time->local_time : ParseJdbcTimestamp(text);
+    if (!time) return ParseJdbcTimestamp(text);
+    return time->is_valid ? std::optional(time->local_time) : std::nullopt;
   };
 }
 
