@@ -40,7 +40,7 @@ class PeerChannelsTest : public testing::Test {
 
   const Topology sender_topology_{DivideKeyGroups({}, 3), 0, 17};
   const Topology receiver_topology_{DivideKeyGroups({}, 3), 1, 17};
-  const FlowLimits limits_{.min_channel_bytes = 50, .max_channel_bytes = 2000, .channel_latency = 1s};
+  const FlowLimits limits_{.min_channel_bytes = 20, .max_channel_bytes = 2000, .channel_latency = 1s};
   Duration now_{};
   uint64_t epoch_count_ = 0;
   std::map<int, std::vector<DataFrame>> frames_;  // By target node.

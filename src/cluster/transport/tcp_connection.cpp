@@ -13,6 +13,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxChunkSize = size_t{256} << 10;
+constexpr int kMaxUnsentSize = kMaxChunkSize;
 constexpr size_t kMaxChunksPerWrite = 16;
 constexpr size_t kMaxFirstRecordSize = 8192;  // Asio joins buffers of up to this total size into one TLS record.
 constexpr size_t kMaxHelloSize = 1024;
@@ -31,6 +32,8 @@ SocketStream::SocketStream(asio::ip::tcp::socket socket, asio::ssl::context* tls
 }
 
 void SocketStream::Handshake(asio::ssl::stream_base::handshake_type role, Handler handler) {
+  // Control messages can overtake only the frames that the kernel does not have yet. A failure only delays them.
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(kMaxUnsentSize));
   std::error_code error;
   if (socket_.set_option(asio::ip::tcp::no_delay(true), error) ||
       socket_.set_option(asio::socket_base::keep_alive(true), error) || !tls_stream_) {

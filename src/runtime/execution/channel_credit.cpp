@@ -7,8 +7,14 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kRequestsPerCredit = 4;
+// Doubling from the minimum would take several round trips, which are seconds on a large cluster.
+constexpr size_t kInitialCreditFactor = 8;
 
 }  // namespace
+
+ChannelCredit::ChannelCredit(const FlowLimits& limits)
+    : limits_(limits),
+      credit_bytes_(std::min(kInitialCreditFactor * limits.min_channel_bytes, limits.max_channel_bytes)) {}
 
 bool ChannelCredit::ChargeFrame(size_t byte_count, uint64_t started_epoch_count, Duration now) {
   unrequested_bytes_ += byte_count;

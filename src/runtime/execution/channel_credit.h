@@ -13,7 +13,7 @@ namespace lockstep {
 class ChannelCredit {
  public:
   // `limits` must outlive it, and may change.
-  explicit ChannelCredit(const FlowLimits& limits) : limits_(limits), credit_bytes_(limits.min_channel_bytes) {}
+  explicit ChannelCredit(const FlowLimits& limits);
 
   // Charges a frame with rows of the first `started_epoch_count` epochs. Returns whether it must request an
   // acknowledgment of those epochs.

@@ -33,9 +33,6 @@ struct Epoch {
   NodeSnapshot snapshot LOCKSTEP_CONTROL_STATE;
 };
 
-// Of a task that other nodes wait for and that precedes all others.
-inline constexpr uint64_t kAwaitedTaskPriority = 0;
-
 // Tasks of earlier epochs and deeper operators come first, so that rows leave memory before more enter it.
 inline constexpr int kMaxPriorityDepth = 1023;
 constexpr uint64_t GetTaskPriority(uint64_t epoch_number, int depth) {

@@ -34,7 +34,7 @@ EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topolog
                .scheduler = scheduler,
                .exchange = exchange_,
                .metrics = metrics_,
-               .get_firing_priority = [this]() LOCKSTEP_IN_EVENT { return GetFiringPriority(); }},
+               .get_firing_conditions = [this]() LOCKSTEP_IN_EVENT { return GetFiringConditions(); }},
       next_checkpoint_id_(options.first_checkpoint_id) {}
 
 std::vector<Task> EpochExecutor::CreateOperators(const std::shared_ptr<const RestoredState>& state) {
@@ -260,13 +260,10 @@ bool EpochExecutor::HasCredit() const {
   return std::max(times.longest, times.total / options_.parallelism) <= context_.limits.queue_time;
 }
 
-// A further step follows the started epochs, so that a large query does not delay the small ones.
-std::optional<uint64_t> EpochExecutor::GetFiringPriority() const {
-  if (is_output_blocked_ || CountInFlightBytes() > context_.limits.in_flight_bytes / 2 ||
-      std::ranges::any_of(epochs_, [](const Epoch& epoch) { return epoch.plan.is_checkpoint; })) {
-    return {};
-  }
-  return GetTaskPriority(started_epoch_count_, 0);
+FiringConditions EpochExecutor::GetFiringConditions() const {
+  return {.has_room_for_results = !is_output_blocked_ && CountInFlightBytes() <= context_.limits.in_flight_bytes,
+          .has_unfinished_checkpoint = std::ranges::any_of(epochs_, &EpochPlan::is_checkpoint, &Epoch::plan),
+          .started_epoch_count = started_epoch_count_};
 }
 
 EngineMetrics EpochExecutor::GetMetrics() const {

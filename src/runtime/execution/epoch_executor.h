@@ -58,7 +58,7 @@ class EpochExecutor {
   void FinishEpoch(Epoch& epoch) LOCKSTEP_IN_EVENT;
   void BalanceLoad() LOCKSTEP_IN_EVENT;
   size_t CountInFlightBytes() const LOCKSTEP_IN_EVENT;
-  std::optional<uint64_t> GetFiringPriority() const LOCKSTEP_IN_EVENT;
+  FiringConditions GetFiringConditions() const LOCKSTEP_IN_EVENT;
 
   const DataflowGraph& graph_;
   const Topology& topology_;

@@ -137,20 +137,35 @@ RowExchange::RouteFunction OperatorExecutor::PrepareStep(ShardSlot& slot) {
   };
 }
 
-// An epoch can take a round trip through the cluster, so a shard with nothing else to do continues to fire.
 void OperatorExecutor::FinishStep(ShardSlot& slot) {
   Epoch& epoch = *slot.queue.front().epoch;
   const Shard& shard = slot.runner.shard();
   if (shard.HasDueWork(epoch.start_time)) {
-    const bool can_continue = epoch.plan.fires_windows && !epoch.plan.is_checkpoint && !layout_.ring &&
-                              slot.queue.size() == 1 && slot.queue.front().step_count < context_.sizes.max_step_count;
-    if (const std::optional<uint64_t> priority = can_continue ? context_.get_firing_priority() : std::nullopt) {
+    if (const std::optional<uint64_t> priority = GetNextStepPriority(slot)) {
       return context_.exchange.ScheduleRouting(epoch, *priority, PrepareStep(slot));
     }
     epoch.report_flags |= EpochReport::kHasDueWork | EpochReport::kIsUnfinished;
     if (shard.IsOverloaded()) epoch.report_flags |= EpochReport::kIsOverloaded;
   }
   FinishInput(slot, shard.GetOutputWatermark());
+}
+
+// An epoch can take a round trip through the cluster, so firing does not wait for one after each step. Returns nothing
+// if the shard is to finish its epoch instead.
+std::optional<uint64_t> OperatorExecutor::GetNextStepPriority(const ShardSlot& slot) const {
+  const Epoch& epoch = *slot.queue.front().epoch;
+  const FiringConditions conditions = context_.get_firing_conditions();
+  if (!epoch.plan.fires_windows || epoch.plan.is_checkpoint || layout_.ring || !conditions.has_room_for_results ||
+      slot.queue.front().step_count >= context_.sizes.max_step_count) {
+    return {};
+  }
+  // A combiner holds back the watermark of all its consumers, and a checkpoint would flush it anyway.
+  if (step_.distribution == Distribution::kLocal) return GetTaskPriority(epoch.number, layout_.depth);
+  if (conditions.has_unfinished_checkpoint) return {};
+  // A longer queue costs less than stopping the input of the whole cluster.
+  if (slot.runner.shard().IsOverloaded()) return GetTaskPriority(epoch.number, layout_.depth);
+  // Otherwise it follows the started epochs, so that a large query does not delay the small ones.
+  return slot.queue.size() == 1 ? std::optional(GetTaskPriority(conditions.started_epoch_count, 0)) : std::nullopt;
 }
 
 void OperatorExecutor::FinishInput(ShardSlot& slot, int64_t output_watermark) {

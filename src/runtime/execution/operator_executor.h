@@ -12,6 +12,13 @@
 
 namespace lockstep {
 
+// What decides on a node whether a shard takes a further step of firing within an epoch.
+struct FiringConditions {
+  bool has_room_for_results = false;
+  bool has_unfinished_checkpoint = false;
+  uint64_t started_epoch_count = 0;
+};
+
 // What the operators of one node share. It and everything that it refers to outlive them.
 struct ExecutionContext {
   const DataflowGraph& graph;
@@ -22,8 +29,7 @@ struct ExecutionContext {
   TaskScheduler& scheduler;
   RowExchange& exchange;
   EngineMetrics& metrics LOCKSTEP_CONTROL_STATE;
-  // Returns the priority of a further step of firing within an epoch, or nothing if it must wait for the next epoch.
-  const std::function<std::optional<uint64_t>()> get_firing_priority;
+  const std::function<FiringConditions()> get_firing_conditions;
 };
 
 // The estimated time for the rows that wait in the queues of some shards.
@@ -49,7 +55,7 @@ class OperatorExecutor {
   // Divides each shard whose recent task time is at least `max_busy_time`, and lets that time decay.
   void BalanceLoad(Duration max_busy_time) LOCKSTEP_IN_EVENT;
 
-  void AddQueueTimes(QueueTimes& times) const LOCKSTEP_IN_EVENT;
+  virtual void AddQueueTimes(QueueTimes& times) const LOCKSTEP_IN_EVENT;
   void AddQueryMetrics(std::vector<QueryMetrics>& queries) const LOCKSTEP_IN_EVENT;
 
  protected:
@@ -92,6 +98,7 @@ class OperatorExecutor {
   ShardRunner CreateRunner(KeyGroupRange range) const;
   void EnqueueInputs(Epoch& epoch) LOCKSTEP_IN_EVENT;
   void FinishStep(ShardSlot& slot) LOCKSTEP_IN_EVENT;
+  std::optional<uint64_t> GetNextStepPriority(const ShardSlot& slot) const LOCKSTEP_IN_EVENT;
   void RecordMetrics(ShardSlot& slot, const OperatorMetrics& metrics) LOCKSTEP_IN_EVENT;
   bool CanSplit(const ShardSlot& slot) const LOCKSTEP_IN_EVENT;
   void StartSplit(ShardSlot& slot) LOCKSTEP_IN_EVENT;

@@ -14,6 +14,11 @@ void RingExecutor::ReceiveState(std::string state) {
   ResumeShard(slots_.front());
 }
 
+// A lap takes a message for each member even without rows, so the rows do not tell how long the queue is.
+void RingExecutor::AddQueueTimes(QueueTimes& times) const {
+  if (slots_.front().queue.size() >= 2 * FlowLimits::kMinEpochCount) times.longest = Duration::max();
+}
+
 bool RingExecutor::StartInput(ShardSlot& slot) {
   if (slot.queue.front().batches.size() > step_.inputs.front().streams.size()) {
     StartMerge(slot);
@@ -33,21 +38,21 @@ bool RingExecutor::StartInput(ShardSlot& slot) {
       finish_turn();
     };
   };
-  context_.exchange.ScheduleRouting(epoch, kAwaitedTaskPriority, std::move(take_turn));
+  context_.exchange.ScheduleUrgentRouting(epoch, std::move(take_turn));
   return true;
 }
 
 // All members merge at once, before the state arrives, so that only the fold is serial.
 void RingExecutor::StartMerge(ShardSlot& slot) {
   slot.is_running = true;
-  auto merge = [this, &slot, runs = std::exchange(slot.queue.front().batches, {})](int /*worker_index*/) mutable {
+  auto merge = [this, &slot, runs = std::exchange(slot.queue.front().batches, {})]() mutable {
     return [this, &slot, batches = MergeByConsumer(context_.graph, std::move(runs))]() LOCKSTEP_IN_EVENT {
       slot.queue.front().batches = batches;
       slot.is_running = false;
       ResumeShard(slot);
     };
   };
-  context_.scheduler.Schedule(kAwaitedTaskPriority, std::move(merge));
+  context_.scheduler.ScheduleBlocking(std::move(merge));
 }
 
 // Unlike the owner, the other members neither fire nor take snapshots.

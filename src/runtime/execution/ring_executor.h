@@ -14,6 +14,7 @@ class RingExecutor final : public OperatorExecutor {
       : OperatorExecutor(context, operator_index, {&range, 1}), host_(host) {}
 
   void Start() override LOCKSTEP_IN_EVENT;
+  void AddQueueTimes(QueueTimes& times) const override LOCKSTEP_IN_EVENT;
 
   // `state` is what follows the operator index in a FrameKind::kRingState frame.
   void ReceiveState(std::string state) LOCKSTEP_IN_EVENT;

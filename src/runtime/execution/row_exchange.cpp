@@ -24,16 +24,27 @@ RowExchange::RowExchange(const DataflowGraph& graph, const Topology& topology, c
 }
 
 void RowExchange::ScheduleRouting(Epoch& epoch, uint64_t priority, RouteFunction route) {
-  auto work = [this, &epoch, shard_map = shard_map_, route = std::move(route)](int worker_index) -> Task {
-    RoutedOutput output;
-    Router router({graph_, topology_, *shard_map, sizes_, epoch.number, epoch.spans}, encoders_[worker_index], output);
-    Task completion = route(router);
-    return [this, &epoch, output = std::move(output), completion = std::move(completion)]() LOCKSTEP_IN_EVENT mutable {
-      AddOutput(epoch, output);
-      completion();
-    };
+  scheduler_.Schedule(priority, [this, &epoch, shard_map = shard_map_, route = std::move(route)](int worker_index) {
+    return RunRouting(epoch, *shard_map, encoders_[worker_index], route);
+  });
+}
+
+void RowExchange::ScheduleUrgentRouting(Epoch& epoch, RouteFunction route) {
+  scheduler_.ScheduleBlocking([this, &epoch, shard_map = shard_map_, route = std::move(route)] {
+    SinkEncoders encoders(graph_.plan().logical_plan.queries.size());
+    return RunRouting(epoch, *shard_map, encoders, route);
+  });
+}
+
+Task RowExchange::RunRouting(Epoch& epoch, const ShardMap& shard_map, SinkEncoders& encoders,
+                             const RouteFunction& route) {
+  RoutedOutput output;
+  Router router({graph_, topology_, shard_map, sizes_, epoch.number, epoch.spans}, encoders, output);
+  Task completion = route(router);
+  return [this, &epoch, output = std::move(output), completion = std::move(completion)]() LOCKSTEP_IN_EVENT mutable {
+    AddOutput(epoch, output);
+    completion();
   };
-  scheduler_.Schedule(priority, std::move(work));
 }
 
 void RowExchange::AddOutput(Epoch& epoch, RoutedOutput& output) {
@@ -78,7 +89,8 @@ void RowExchange::ForwardPhases(Epoch& epoch, std::span<const EpochProgress::Pha
       for (const EpochProgress::Phase phase : relayed_phases) ForwardProgress(epoch, phase);
     };
   };
-  ScheduleRouting(epoch, kAwaitedTaskPriority, std::move(relay));
+  // Other nodes wait for this task, so it precedes all work that only this node waits for.
+  ScheduleRouting(epoch, 0, std::move(relay));
 }
 
 void RowExchange::ForwardProgress(Epoch& epoch, EpochProgress::Phase phase) {

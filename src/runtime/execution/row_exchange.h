@@ -24,6 +24,9 @@ class RowExchange {
   // Runs `route` in a task, adds what it has routed to the started `epoch`, and then runs the event that it returned.
   void ScheduleRouting(Epoch& epoch, uint64_t priority, RouteFunction route) LOCKSTEP_IN_EVENT;
 
+  // The same on a thread of its own, for short work that many nodes wait for. It must not wait behind a running task.
+  void ScheduleUrgentRouting(Epoch& epoch, RouteFunction route) LOCKSTEP_IN_EVENT;
+
   // Sends the rows and the progress of these complete phases on their next hop.
   void ForwardPhases(Epoch& epoch, std::span<const EpochProgress::Phase> phases) LOCKSTEP_IN_EVENT;
 
@@ -41,6 +44,7 @@ class RowExchange {
   }
 
  private:
+  Task RunRouting(Epoch& epoch, const ShardMap& shard_map, SinkEncoders& encoders, const RouteFunction& route);
   void AddOutput(Epoch& epoch, RoutedOutput& output) LOCKSTEP_IN_EVENT;
   void AddBatch(Epoch& epoch, RoutedBatch batch, size_t passed_hop_count) LOCKSTEP_IN_EVENT;
   void ForwardProgress(Epoch& epoch, EpochProgress::Phase phase) LOCKSTEP_IN_EVENT;
