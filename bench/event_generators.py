@@ -142,6 +142,17 @@ def generate_order_events(random: Random, partition_index: int, times_ms: Iterat
         ).encode()
 
 
+def generate_payments(random: Random, _partition_index: int, times_ms: Iterator[int]) -> Iterator[bytes]:
+    """Yields card payments, and one exchange rate in 1,000 records."""
+    for time_ms in times_ms:
+        yield (
+            f'{{"kind":"{"rate" if random.random() < 0.001 else "payment"}",'
+            f'"card_id":{draw_zipf_key(random, 10_000) * 100 + random.randrange(100)},'
+            f'"merchant":"shop-{draw_zipf_key(random, 5000)}","currency":"C{draw_zipf_key(random, 150)}",'
+            f'"amount":{random.random() * 500:.2f},"event_time":"{format_time(time_ms)}"}}\n'
+        ).encode()
+
+
 def generate_page_views(random: Random, _partition_index: int, times_ms: Iterator[int]) -> Iterator[bytes]:
     """Yields views whose busiest visitors never pause, so that their sessions' distinct sets keep growing."""
     for time_ms in times_ms:

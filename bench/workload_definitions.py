@@ -108,6 +108,7 @@ GROUP BY window_start, window_end, key_{index};
 
 NEXMARK_INPUT = SyntheticInput(event_generators.generate_nexmark_events, 1_000_000)
 ORDER_INPUT = SyntheticInput(event_generators.generate_order_events, 600_000)
+PAYMENT_INPUT = SyntheticInput(event_generators.generate_payments, 600_000)
 
 WORKLOADS = {
     "vireo": Workload(read_sql("vireo/job.sql"), write_vireo_input, flink_heap_gib=20, duration_factor=1),
@@ -129,6 +130,10 @@ WORKLOADS = {
     ),
     "window-join": Workload(read_sql("joins/tables.sql", "joins/window.sql"), ORDER_INPUT, supports_jet=True),
     "interval-join": Workload(read_sql("joins/tables.sql", "joins/interval.sql"), ORDER_INPUT),
+    **{
+        name: Workload(read_sql("payments/tables.sql", f"payments/{name}.sql"), PAYMENT_INPUT, supports_duckdb=False)
+        for name in ("over", "lag", "temporal-join", "array-agg")
+    },
     "sessions": Workload(
         read_sql("sessions/job.sql"), SyntheticInput(event_generators.generate_page_views, 600_000), supports_jet=True
     ),

@@ -27,6 +27,7 @@ std::vector<Factory<Source>> ListSourceFactories() {
   return {
       {"filesystem", &CreateFileSource},
       {"kafka", &CreateKafkaSource},
+      {"upsert-kafka", &CreateUpsertKafkaSource},
       {"vireo-generator", &CreateGeneratorSource},
   };
 }

@@ -52,7 +52,7 @@ uint32_t FindHashMapBucket(std::string_view key, size_t key_count, JavaKeyClass 
 
 void ApplyHashMapOrder(Row& entries, JavaKeyClass key_class, size_t initial_capacity) {
   if (entries.size() <= 2) return;
-  JavaHashTable table(initial_capacity);
+  JavaHashTable<std::string_view> table(initial_capacity);
   std::vector<std::pair<size_t, size_t>> key_and_value_indexes;
   absl::flat_hash_map<std::string_view, size_t> entry_indexes;
   for (size_t index = 0; index < entries.size(); index += 2) {

@@ -2,31 +2,16 @@
 
 #include <algorithm>
 
+#include "types/timestamp_precision.h"
+
 namespace lockstep {
 namespace {
-
-constexpr int kMillisPrecision = 3;
-
-bool HasTruncatedTimestamp(const DataType& type) {
-  return (type.IsTimestamp() && type.precision <= kMillisPrecision) ||
-         std::ranges::any_of(type.fields, [](const Field& field) { return HasTruncatedTimestamp(field.type); });
-}
-
-void TruncateValue(const DataType& type, Value& value) {
-  if (auto* timestamp = std::get_if<Timestamp>(&value.data)) {
-    if (type.precision <= kMillisPrecision) timestamp->nanos = 0;
-  } else if (auto* elements = std::get_if<Row>(&value.data)) {
-    for (size_t index = 0; index < elements->size(); ++index) {
-      TruncateValue(type.fields[index % type.fields.size()].type, (*elements)[index]);
-    }
-  }
-}
 
 ColumnPtr TruncateNestedColumn(const Column& source) {
   auto target = std::make_shared<Column>(source.type(), source.size());
   for (size_t row = 0; row < source.size(); ++row) {
     Value value = source.GetValue(row);
-    TruncateValue(source.type(), value);
+    TruncateTimestampValue(source.type(), value);
     target->SetValue(row, value);
   }
   return target;

@@ -83,6 +83,8 @@ bool TracksTimer(const LogicalNode& node, int column, bool is_buffered) {
   if (const auto* deduplicate = std::get_if<DeduplicateNode>(&node.operation)) {
     return !is_buffered && column == deduplicate->time_column;
   }
+  if (const auto* over = std::get_if<OverAggregateNode>(&node.operation))
+    return !is_buffered && column == over->time_column;
   if (const auto* join = std::get_if<WindowJoinNode>(&node.operation)) {
     const size_t side = column < GetColumnCount(input) ? kLeftSide : kRightSide;
     const int side_column = side == kLeftSide ? column : column - GetColumnCount(input);
@@ -102,6 +104,11 @@ bool IsStateful(const LogicalNode& node) {
 bool IsSessionNode(const LogicalNode& node) {
   const WindowSpec* spec = FindWindowSpec(node);
   return spec != nullptr && spec->kind == WindowKind::kSession && FindAttachedWindow(node, 0) == nullptr;
+}
+
+bool EmitsLateTimerRows(const LogicalNode& node) {
+  const auto* over = std::get_if<OverAggregateNode>(&node.operation);
+  return over != nullptr ? over->frame.preceding.has_value() : HasOperation<DeduplicateNode>(node);
 }
 
 std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index) {
@@ -146,6 +153,8 @@ std::string DescribeNodeOrderSensitivity(const LogicalNode& node) {
   }
   if (HasOperation<IntervalJoinNode>(node))
     return "a late row of an interval join matches the rows that are still cached";
+  if (HasOperation<TemporalJoinNode>(node)) return "a row of a temporal join meets only the versions that have arrived";
+  if (HasOperation<OverAggregateNode>(node)) return "OVER takes rows with equal times in their order of arrival";
   return IsSessionNode(node) ? "a late row joins a session only if that has already opened" : "";
 }
 

@@ -18,6 +18,14 @@ bool IsStateful(const LogicalNode& node);
 // Whether the node forms sessions itself.
 bool IsSessionNode(const LogicalNode& node);
 
+// Whether the node is an interval join or a temporal join, which need every watermark of their inputs.
+inline bool IsSerialJoin(const LogicalNode& node) {
+  return HasOperation<IntervalJoinNode>(node) || HasOperation<TemporalJoinNode>(node);
+}
+
+// Whether a timer of the node can emit a row at or behind its watermark. Its rows then carry watermarks.
+bool EmitsLateTimerRows(const LogicalNode& node);
+
 // The columns of one input that are the key of a stateful node, as in Firing.
 std::vector<int> GetKeyColumns(const LogicalNode& node, size_t input_index);
 

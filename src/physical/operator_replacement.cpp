@@ -96,8 +96,12 @@ std::string FindInputSerialReason(const ReplacedNode& node, size_t input_index) 
     return "at the clock changes of this time zone, a derived row is late by the exact sequence of watermarks";
   }
   if (IsSessionNode(logical)) return "SESSION over derived rows depends on the exact sequence of watermarks";
-  if (HasOperation<DeduplicateNode>(logical) && HasLocalWindow(logical)) {
-    return "deduplication after a window in a local time zone depends on the exact sequence of watermarks";
+  const auto* over = std::get_if<OverAggregateNode>(&logical.operation);
+  if (over != nullptr && over->retracts_in_hash_order) {
+    return "over derived rows, the exact sequence of watermarks decides when a RANGE frame restarts an inexact sum";
+  }
+  if ((over != nullptr || HasOperation<DeduplicateNode>(logical)) && HasLocalWindow(logical)) {
+    return "deduplication or OVER after a window in a local time zone depends on the exact sequence of watermarks";
   }
   if (!ReadsTimerTime(logical, input_index)) {
     return "a derived time or window that can be NULL or behind the watermark is late by the exact sequence of "
@@ -120,6 +124,20 @@ bool CanMergeTimerRows(const ReplacedNode& join) {
          std::ranges::count(scans, get_table(scans.front()), get_table) == std::ssize(scans);
 }
 
+// Whether a row of a bounded OVER, which can be behind by any time, reaches `node` beside other scans.
+bool HasLateOverRows(const ReplacedNode& node, size_t scan_count) {
+  return std::ranges::any_of(node.inputs, [&](const ReplacedNode& input) {
+    if (!IsStateful(*input.logical)) return HasLateOverRows(input, scan_count);
+    return HasOperation<OverAggregateNode>(*input.logical) && input.output.can_be_late &&
+           CollectScans(*input.logical).size() < scan_count;
+  });
+}
+
+// In watermark order, no other table is behind the watermark that a row carries.
+bool CanHaveLaggingTable(const ReplacedNode& node) {
+  return node.scan_mode == ScanMode::kAppend && ListScannedTables(*node.logical).size() > 1;
+}
+
 // Marks the stateful nodes next below `node` whose rows can be late.
 void RequireConsumerWatermarks(ReplacedNode& node, size_t scan_count) {
   for (ReplacedNode& input : node.inputs) {
@@ -134,13 +152,16 @@ void RequireConsumerWatermarks(ReplacedNode& node, size_t scan_count) {
 
 std::string FindSerialReason(const ReplacedNode& node) {
   const StreamProperties united = UniteProperties(node.inputs);
-  if (HasOperation<IntervalJoinNode>(*node.logical)) {
+  if (IsSerialJoin(*node.logical)) {
     if (node.mode == ExecutionMode::kReference) return node.fallback_reason;
     if (united.origin == RowOrigin::kTables || CanMergeTimerRows(node)) return "";
-    return "an interval join over derived rows depends on the exact sequence of watermarks";
+    return "an interval or temporal join over derived rows depends on the exact sequence of watermarks";
   }
   for (size_t index = 0; index < node.inputs.size(); ++index) {
     if (std::string reason = FindInputSerialReason(node, index); !reason.empty()) return reason;
+  }
+  if (CanHaveLaggingTable(node) && HasLateOverRows(node, CollectScans(*node.logical).size())) {
+    return "in append order, the watermark of another table decides whether a row of OVER is late";
   }
   if (node.inputs.size() == 1) return "";
   if (united.can_be_late && united.has_serial_input) {
@@ -173,10 +194,7 @@ void ReplaceStatefulNode(ReplacedNode& node) {
     node.depth = 1;
     return;
   }
-  // In watermark order, no other table is behind the watermark that a row carries.
-  if (node.scan_mode == ScanMode::kAppend && ListScannedTables(*node.logical).size() > 1) {
-    RequireConsumerWatermarks(node, CollectScans(*node.logical).size());
-  }
+  if (CanHaveLaggingTable(node)) RequireConsumerWatermarks(node, CollectScans(*node.logical).size());
   // Shards emit at different paces, so the watermarks of derived rows ascend only after reordering.
   const bool needs_ordered_watermarks = NeedsAscendingWatermarks(node);
   node.needs_reordering = false;
@@ -189,10 +207,9 @@ void ReplaceStatefulNode(ReplacedNode& node) {
       node.needs_reordering = true;
     }
   }
-  node.output = HasOperation<IntervalJoinNode>(*node.logical)
-                    ? kSerialOutput
-                    : StreamProperties{RowOrigin::kTimers, HasOperation<DeduplicateNode>(*node.logical),
-                                       UniteProperties(node.inputs).has_serial_input};
+  node.output = IsSerialJoin(*node.logical) ? kSerialOutput
+                                            : StreamProperties{RowOrigin::kTimers, EmitsLateTimerRows(*node.logical),
+                                                               UniteProperties(node.inputs).has_serial_input};
 }
 
 void DeriveStatelessProperties(ReplacedNode& node) {

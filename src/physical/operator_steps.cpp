@@ -1,7 +1,7 @@
 #include "physical/operator_steps.h"
 
-#include "native/join/interval_join.h"
 #include "native/join/window_join_operator.h"
+#include "native/over/over_operator.h"
 #include "native/ranking/keep_first_operator.h"
 #include "native/ranking/rank_filter.h"
 #include "native/ranking/window_rank_operator.h"
@@ -11,6 +11,7 @@
 #include "native/windowed_input.h"
 #include "physical/node_properties.h"
 #include "physical/row_operator_adapter.h"
+#include "physical/serial_stage.h"
 #include "physical/serial_subtree.h"
 #include "physical/state_id.h"
 
@@ -51,7 +52,7 @@ void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams
       partition_counts[table_index] = is_append_order ? 1 : context.partition_counts.at(table_index);
     }
     return CreateSerialOperator(
-        is_native ? CreateIntervalJoin(*logical, keeps_timer_order) : CreateSerialSubtree(logical, has_native_stages),
+        is_native ? CreateSerialJoin(*logical, keeps_timer_order) : CreateSerialSubtree(logical, has_native_stages),
         row_input_count, partition_counts, timer_input_indexes);
   };
 }
@@ -76,6 +77,7 @@ OperatorFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBu
   if (HasOperation<WindowAssignNode>(*logical)) {
     return CompileSessionAssignOperator(*logical, emits_sort_keys);
   }
+  if (HasOperation<OverAggregateNode>(*logical)) return [=] { return CreateOverOperator(*logical, emits_sort_keys); };
   if (HasOperation<DeduplicateNode>(*logical))
     return [=] { return CreateKeepFirstOperator(*logical, emits_sort_keys); };
   if (!HasOperation<WindowJoinNode>(*logical)) return PlanRankOperator(node, step, builder);

@@ -79,7 +79,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
         output_types_(GetColumnTypes(node->schema)),
         key_types_(SelectElements(GetColumnTypes(node->inputs.front()->schema), GetKeyColumns(*node, 0))),
         emits_sort_keys_(emits_sort_keys),
-        emits_watermarks_(std::holds_alternative<DeduplicateNode>(node->operation)) {}
+        emits_watermarks_(EmitsLateTimerRows(*node)) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     std::vector<uint32_t> next_rows(inputs.size());

@@ -4,6 +4,7 @@
 
 #include "native/expression/column_evaluator.h"
 #include "native/join/interval_join.h"
+#include "native/temporal_join/temporal_join.h"
 #include "native/timestamp_truncation.h"
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
@@ -102,9 +103,9 @@ class UnionStage final : public SerialStage {
   }
 };
 
-class IntervalJoinStage final : public SerialStage, private OperatorOutput {
+class JoinStage final : public SerialStage, private OperatorOutput {
  public:
-  explicit IntervalJoinStage(const LogicalNode& node) : join_(CreateIntervalJoin(node, /*keeps_timer_order=*/true)) {}
+  explicit JoinStage(const LogicalNode& node) : join_(CreateSerialJoin(node, /*keeps_timer_order=*/true)) {}
 
   StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& /*report_late_row*/) override {
     for (StepTrace& input : inputs) {
@@ -146,7 +147,7 @@ class IntervalJoinStage final : public SerialStage, private OperatorOutput {
   }
 
   void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows) override {
-    throw InternalError("an interval join dropped {} rows as late", rows.size());
+    throw InternalError("a serial join dropped {} rows as late", rows.size());
   }
 
   std::unique_ptr<SerialComputation> join_;
@@ -220,11 +221,16 @@ class ReferenceStage final : public SerialStage, private RowCollector {
 
 }  // namespace
 
-bool HasNativeStage(const LogicalNode& node) { return !IsStateful(node) || HasOperation<IntervalJoinNode>(node); }
+std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order) {
+  return HasOperation<TemporalJoinNode>(node) ? CreateTemporalJoin(node, keeps_timer_order)
+                                              : CreateIntervalJoin(node, keeps_timer_order);
+}
+
+bool HasNativeStage(const LogicalNode& node) { return !IsStateful(node) || IsSerialJoin(node); }
 
 std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native) {
   if (!prefers_native || !HasNativeStage(*node)) return std::make_unique<ReferenceStage>(node);
-  if (HasOperation<IntervalJoinNode>(*node)) return std::make_unique<IntervalJoinStage>(*node);
+  if (IsSerialJoin(*node)) return std::make_unique<JoinStage>(*node);
   if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
   if (HasOperation<UnnestNode>(*node)) return std::make_unique<TransformStage>(CreateUnnestTransform(*node));
   const auto* calc = std::get_if<CalcNode>(&node->operation);

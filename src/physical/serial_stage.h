@@ -60,4 +60,7 @@ bool HasNativeStage(const LogicalNode& node);
 // `node` is not a scan.
 std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native);
 
+// Requires IsSerialJoin(node).
+std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order);
+
 }  // namespace lockstep

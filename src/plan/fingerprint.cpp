@@ -67,9 +67,16 @@ class OperationHasher {
     const auto& [window, time_column, key_columns, aggregates] = node;
     builder_.Add("window aggregate", time_column, key_columns);
     AddWindow(window);
-    for (const auto& [function, argument_column, filter_column, is_distinct, delimiter, result_type] : aggregates) {
-      builder_.Add(function, argument_column, filter_column, is_distinct, delimiter, result_type);
-    }
+    AddAggregates(aggregates);
+  }
+
+  void operator()(const OverAggregateNode& node) {
+    const auto& [key_columns, time_column, frame, aggregates, lags, retracts_in_hash_order] = node;
+    const auto& [is_rows, preceding] = frame;
+    builder_.Add("over aggregate", key_columns, time_column, is_rows, preceding.value_or(-1), retracts_in_hash_order,
+                 aggregates.size());
+    AddAggregates(aggregates);
+    for (const auto& [column, offset] : lags) builder_.Add(column, offset);
   }
 
   void operator()(const WindowTopNNode& node) {
@@ -106,7 +113,19 @@ class OperationHasher {
     AddCondition(condition);
   }
 
+  void operator()(const TemporalJoinNode& node) {
+    const auto& [condition, left_time_column, right_time_column, version_rule, tombstone_column] = node;
+    builder_.Add("temporal join", left_time_column, right_time_column, version_rule, tombstone_column);
+    AddCondition(condition);
+  }
+
  private:
+  void AddAggregates(const std::vector<AggregateCall>& aggregates) {
+    for (const auto& [function, argument_column, filter_column, is_distinct, delimiter, result_type] : aggregates) {
+      builder_.Add(function, argument_column, filter_column, is_distinct, delimiter, result_type);
+    }
+  }
+
   void AddWindow(const WindowSpec& window) {
     const auto& [kind, size, step, offset, is_legacy, time_zone] = window;
     builder_.Add(kind, size, step, offset, is_legacy, time_zone.IsUtc() ? "" : time_zone.name());

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -108,6 +109,33 @@ struct DeduplicateNode {
   int time_column = -1;
 };
 
+// The value of `column` in the row that is `offset` rows before the frame's last, or NULL if there is none.
+struct LagCall {
+  int column = -1;
+  int64_t offset = 1;
+};
+
+// The rows of a key, by event time, up to the current row (ROWS) or to the last one with its time (RANGE).
+struct OverFrame {
+  bool is_rows = false;
+  std::optional<int64_t> preceding;  // In rows or milliseconds. std::nullopt for UNBOUNDED.
+
+  bool IsBoundedRange() const { return preceding && !is_rows; }
+  bool operator==(const OverFrame& other) const = default;
+};
+
+// Section 15. Outputs the input columns, the aggregates and the lags. No aggregate has a filter or is kAvg, and a
+// bounded frame has no kSum and DISTINCT only in kCount and kSumZero.
+struct OverAggregateNode {
+  std::vector<int> key_columns;
+  int time_column = -1;
+  OverFrame frame;
+  std::vector<AggregateCall> aggregates;
+  std::vector<LagCall> lags;  // Only with an unbounded frame.
+  // Set for a bounded RANGE with a sum that can round or overflow. Otherwise the order of retractions has no effect.
+  bool retracts_in_hash_order = false;
+};
+
 enum class JoinType { kInner, kLeft, kRight, kFull, kSemi, kAnti };
 
 // A pair of columns of one type that must be the same key.
@@ -140,12 +168,29 @@ struct IntervalJoinNode {
   int64_t upper_bound = 0;
 };
 
+// What the operator that Flink runs before a temporal join makes of each right row.
+enum class VersionRule {
+  kEveryRow,    // There is none.
+  kKeepLast,    // A row that is older than its key's newest is ignored.
+  kNormalized,  // A repetition of the key's previous row is ignored, and a tombstone has the time of that row.
+};
+
+// Section 16. The join is INNER or LEFT, and every key matches NULL.
+struct TemporalJoinNode {
+  JoinCondition condition;
+  int left_time_column = -1;
+  int right_time_column = -1;
+  VersionRule version_rule = VersionRule::kEveryRow;
+  int tombstone_column = -1;  // A BOOLEAN column of the right input, or -1.
+};
+
 struct LogicalNode;
 using LogicalNodePtr = std::shared_ptr<const LogicalNode>;
 
 struct LogicalNode {
   std::variant<ScanNode, CalcNode, UnionNode, WindowAssignNode, WindowAggregateNode, WindowTopNNode,
-               WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode, UnnestNode>
+               WindowDeduplicateNode, DeduplicateNode, WindowJoinNode, IntervalJoinNode, UnnestNode, OverAggregateNode,
+               TemporalJoinNode>
       operation;
   std::vector<LogicalNodePtr> inputs;
   Schema schema;  // Of the output.

@@ -137,6 +137,27 @@ class NodePrinter {
                        join.upper_bound);
   }
 
+  std::string operator()(const OverAggregateNode& over) const {
+    std::vector<std::string> calls;
+    calls.reserve(over.aggregates.size() + over.lags.size());
+    for (const AggregateCall& call : over.aggregates) calls.push_back(FormatCall(call));
+    for (const LagCall& lag : over.lags)
+      calls.push_back(fmt::format("LAG({}, {})", FormatColumn(lag.column), lag.offset));
+    const auto& [is_rows, preceding] = over.frame;
+    const std::string bound = !preceding ? "UNBOUNDED"
+                              : is_rows  ? std::to_string(*preceding)
+                                         : FormatDuration(*preceding);
+    return fmt::format("OverAggregate {} {} PRECEDING on {} by {} [{}]", is_rows ? "ROWS" : "RANGE", bound,
+                       FormatColumn(over.time_column), FormatColumns(over.key_columns), fmt::join(calls, ", "));
+  }
+
+  std::string operator()(const TemporalJoinNode& join) const {
+    static constexpr std::array kRules = {"", ", keep last", ", normalized"};
+    return fmt::format("TemporalJoin {} as of {} versions by {}{}", FormatCondition(join.condition),
+                       FormatColumn(join.left_time_column), FormatColumn(join.right_time_column, 1),
+                       kRules.at(static_cast<size_t>(join.version_rule)));
+  }
+
  private:
   std::string FormatColumn(size_t column, size_t input_index = 0) const {
     if (is_signature_) return fmt::format("${}", column);

@@ -129,6 +129,8 @@ Completeness FindCompleteness(const LogicalNode& node, const std::map<int, int64
     return AssignWindows(input, aggregate->window.spec);
   }
   const bool has_unbounded_history = std::holds_alternative<DeduplicateNode>(node.operation) ||
+                                     std::holds_alternative<OverAggregateNode>(node.operation) ||
+                                     std::holds_alternative<TemporalJoinNode>(node.operation) ||
                                      std::holds_alternative<IntervalJoinNode>(node.operation);
   return has_unbounded_history && input.event_time != kMinWatermark ? Completeness{kMaxWatermark, kMaxWatermark}
                                                                     : input;

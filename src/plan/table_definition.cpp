@@ -28,4 +28,12 @@ std::string FormatFieldName(const TableDefinition& table, const FieldPath& path)
   return path.back() == kSurrogateMarker ? field.name + " with surrogates" : field.name;
 }
 
+DataType GetFieldType(const TableDefinition& table, const FieldPath& path) {
+  const auto metadata_index = path.front() - std::ssize(table.physical_columns);
+  const DataType* type = metadata_index >= 0 ? &table.metadata_columns.at(metadata_index).type
+                                             : &table.physical_columns[path.front()].type;
+  for (const int index : RemoveSurrogateMarker(path).subspan(1)) type = &GetChildType(*type, index);
+  return *type;
+}
+
 }  // namespace lockstep

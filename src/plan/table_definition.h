@@ -46,6 +46,8 @@ using FieldPath = std::vector<int>;
 // Returns the path that a chain of FIELD calls over a column of the stored row reads, or an empty path.
 FieldPath FindFieldPath(const Expression& expression);
 
+DataType GetFieldType(const TableDefinition& table, const FieldPath& path);
+
 // Returns the field's qualified name, for people: two fields can have the same.
 std::string FormatFieldName(const TableDefinition& table, const FieldPath& path);
 

@@ -17,26 +17,6 @@ int64_t WrapInteger(int64_t value, TypeKind kind) {
 
 Value ToValue(std::optional<Int128> decimal) { return decimal ? Value{*decimal} : Value{}; }
 
-Value MakeZero(const DataType& type) {
-  if (type.IsInteger()) return {int64_t{0}};
-  return type.IsFloatingPoint() ? Value{0.0} : Value{Int128{0}};
-}
-
-// Returns NULL if an operand is NULL or a DECIMAL overflows.
-Value AddNumbers(const Value& left, const Value& right, const DataType& type) {
-  if (left.IsNull() || right.IsNull()) return {};
-  if (type.IsInteger()) {
-    const uint64_t sum = static_cast<uint64_t>(left.Get<int64_t>()) + static_cast<uint64_t>(right.Get<int64_t>());
-    return {WrapInteger(static_cast<int64_t>(sum), type.kind)};
-  }
-  if (type.kind == TypeKind::kFloat) {
-    return {double{static_cast<float>(left.Get<double>()) + static_cast<float>(right.Get<double>())}};
-  }
-  if (type.kind == TypeKind::kDouble) return {left.Get<double>() + right.Get<double>()};
-  return ToValue(
-      AddDecimals(left.Get<Int128>(), type.scale, right.Get<Int128>(), type.scale, type.precision, type.scale));
-}
-
 // SQL's `<`: false for NaN and between signed zeros.
 bool IsLess(const Value& left, const Value& right) {
   if (const auto* number = std::get_if<double>(&left.data)) return *number < right.Get<double>();
@@ -101,10 +81,34 @@ std::vector<const Value*> ListDistinctValuesByRank(const RowAccumulator& accumul
   return values;
 }
 
+const std::vector<AggregateCall>& GetAggregateCalls(const LogicalNode& node) {
+  const auto* over = std::get_if<OverAggregateNode>(&node.operation);
+  return over != nullptr ? over->aggregates : std::get<WindowAggregateNode>(node.operation).aggregates;
+}
+
 }  // namespace
 
-Aggregator::Aggregator(const LogicalNode& node) : node_(std::get<WindowAggregateNode>(node.operation)) {
-  for (const AggregateCall& call : node_.aggregates) {
+Value MakeZero(const DataType& type) {
+  if (type.IsInteger()) return {int64_t{0}};
+  return type.IsFloatingPoint() ? Value{0.0} : Value{Int128{0}};
+}
+
+Value AddNumbers(const Value& left, const Value& right, const DataType& type) {
+  if (left.IsNull() || right.IsNull()) return {};
+  if (type.IsInteger()) {
+    const uint64_t sum = static_cast<uint64_t>(left.Get<int64_t>()) + static_cast<uint64_t>(right.Get<int64_t>());
+    return {WrapInteger(static_cast<int64_t>(sum), type.kind)};
+  }
+  if (type.kind == TypeKind::kFloat) {
+    return {double{static_cast<float>(left.Get<double>()) + static_cast<float>(right.Get<double>())}};
+  }
+  if (type.kind == TypeKind::kDouble) return {left.Get<double>() + right.Get<double>()};
+  return ToValue(
+      AddDecimals(left.Get<Int128>(), type.scale, right.Get<Int128>(), type.scale, type.precision, type.scale));
+}
+
+Aggregator::Aggregator(const LogicalNode& node) : node_(node), calls_(GetAggregateCalls(node)) {
+  for (const AggregateCall& call : calls_) {
     value_types_.push_back(call.function == AggregateFunction::kAvg
                                ? GetAverageSumType(node.inputs[0]->schema[call.argument_column].type)
                                : call.result_type);
@@ -113,16 +117,16 @@ Aggregator::Aggregator(const LogicalNode& node) : node_(std::get<WindowAggregate
 
 void Aggregator::InitializeIfEmpty(Accumulators& accumulators) const {
   if (!accumulators.empty()) return;
-  accumulators.resize(node_.aggregates.size());
+  accumulators.resize(calls_.size());
   for (size_t index = 0; index < accumulators.size(); ++index) {
-    if (StartsAtZero(node_.aggregates[index].function)) accumulators[index].value = MakeZero(value_types_[index]);
+    if (StartsAtZero(calls_[index].function)) accumulators[index].value = MakeZero(value_types_[index]);
   }
 }
 
 void Aggregator::Fold(const Row& row, Accumulators& target) const {
   InitializeIfEmpty(target);
   for (size_t index = 0; index < target.size(); ++index) {
-    const AggregateCall& call = node_.aggregates[index];
+    const AggregateCall& call = calls_[index];
     if (call.filter_column >= 0 && (row[call.filter_column].IsNull() || !row[call.filter_column].Get<bool>())) continue;
     if (call.argument_column < 0) {
       ++target[index].count;
@@ -135,7 +139,7 @@ void Aggregator::Fold(const Row& row, Accumulators& target) const {
 void Aggregator::Merge(const Accumulators& other, Accumulators& target) const {
   InitializeIfEmpty(target);
   for (size_t index = 0; index < other.size(); ++index) {
-    const AggregateCall& call = node_.aggregates[index];
+    const AggregateCall& call = calls_[index];
     if (call.is_distinct) {
       for (const Value* value : ListDistinctValuesByRank(other[index])) {
         AddInput(call, value_types_[index], *value, target[index]);
@@ -146,19 +150,23 @@ void Aggregator::Merge(const Accumulators& other, Accumulators& target) const {
   }
 }
 
-Row Aggregator::ComputeResult(const Window& window, const Row& key, const Accumulators& accumulators) const {
-  Row result = key;
+void Aggregator::AppendResults(const Accumulators& accumulators, Row& row) const {
   for (size_t index = 0; index < accumulators.size(); ++index) {
-    const AggregateCall& call = node_.aggregates[index];
+    const AggregateCall& call = calls_[index];
     if (call.function == AggregateFunction::kCount) {
-      result.push_back({accumulators[index].count});
+      row.push_back({accumulators[index].count});
     } else if (call.function == AggregateFunction::kAvg) {
-      result.push_back(ComputeAverage(accumulators[index], value_types_[index], call.result_type));
+      row.push_back(ComputeAverage(accumulators[index], value_types_[index], call.result_type));
     } else {
-      result.push_back(accumulators[index].value);
+      row.push_back(accumulators[index].value);
     }
   }
-  AppendWindowColumns(node_.window.spec, window, result);
+}
+
+Row Aggregator::ComputeResult(const Window& window, const Row& key, const Accumulators& accumulators) const {
+  Row result = key;
+  AppendResults(accumulators, result);
+  AppendWindowColumns(std::get<WindowAggregateNode>(node_.operation).window.spec, window, result);
   return result;
 }
 

@@ -19,7 +19,7 @@ struct RowAccumulator {
 // One accumulator for each call of a node, or none before the first fold or merge.
 using Accumulators = std::vector<RowAccumulator>;
 
-// The aggregate functions of one WindowAggregateNode (section 5). The node must outlive it.
+// The aggregate functions of one WindowAggregateNode or OverAggregateNode (section 5). The node must outlive it.
 class Aggregator {
  public:
   explicit Aggregator(const LogicalNode& node);
@@ -27,15 +27,24 @@ class Aggregator {
   void Fold(const Row& row, Accumulators& target) const;
   void Merge(const Accumulators& other, Accumulators& target) const;
 
-  // Returns the node's output row.
+  // Appends the result of each call to `row`.
+  void AppendResults(const Accumulators& accumulators, Row& row) const;
+
+  // Returns the output row of a WindowAggregateNode.
   Row ComputeResult(const Window& window, const Row& key, const Accumulators& accumulators) const;
 
  private:
   void InitializeIfEmpty(Accumulators& accumulators) const;
 
-  const WindowAggregateNode& node_;
+  const LogicalNode& node_;
+  const std::vector<AggregateCall>& calls_;
   std::vector<DataType> value_types_;  // Of RowAccumulator::value, by call.
 };
+
+Value MakeZero(const DataType& type);
+
+// Returns NULL if an operand is NULL or a DECIMAL overflows.
+Value AddNumbers(const Value& left, const Value& right, const DataType& type);
 
 Value EncodeAccumulators(const Accumulators& accumulators);
 Accumulators DecodeAccumulators(const Value& value);

@@ -9,7 +9,7 @@
 
 namespace lockstep {
 
-// What the window join and the interval join have in common. A side is an input index. The node must outlive it.
+// What the joins have in common. A side is an input index. The node must outlive it.
 class JoinMatcher {
  public:
   static constexpr int kLeft = 0;

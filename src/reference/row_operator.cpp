@@ -31,6 +31,8 @@ std::unique_ptr<RowOperator> CreateRowOperator(const LogicalNodePtr& node) {
   if (std::holds_alternative<DeduplicateNode>(operation)) return CreateDeduplicateRowOperator(node);
   if (std::holds_alternative<WindowJoinNode>(operation)) return CreateWindowJoinRowOperator(node);
   if (std::holds_alternative<IntervalJoinNode>(operation)) return CreateIntervalJoinRowOperator(node);
+  if (std::holds_alternative<OverAggregateNode>(operation)) return CreateOverAggregateRowOperator(node);
+  if (std::holds_alternative<TemporalJoinNode>(operation)) return CreateTemporalJoinRowOperator(node);
   throw InternalError("the node '{}' has no row operator", DescribeNode(*node));
 }
 

@@ -13,7 +13,7 @@ namespace lockstep {
 // key, sequence), with keys ordered by CompareKeys.
 struct Firing {
   int64_t fire_time = 0;   // The least watermark that emits the row.
-  int64_t window_end = 0;  // Keep-first deduplication: the row's event time, in both bounds.
+  int64_t window_end = 0;  // Keep-first deduplication and OVER: the row's event time, in both bounds.
   int64_t window_start = 0;
   Row key;               // The node's key columns; for a join, the join key.
   int64_t sequence = 0;  // Counts the rows of one window and key from 0.
@@ -23,7 +23,7 @@ class RowCollector {
  public:
   virtual ~RowCollector() = default;
 
-  // `firing` is nullptr for stateless operators and the interval join.
+  // `firing` is nullptr for stateless operators, the interval join and the temporal join.
   virtual void Emit(Row row, const Firing* firing) = 0;
 
   // The row that is being processed was dropped as late.

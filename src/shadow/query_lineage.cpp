@@ -27,6 +27,7 @@ ExpressionPtr InlineProjections(const ExpressionPtr& expression, const CalcNode&
 
 const JoinCondition* FindJoinCondition(const LogicalNode& node) {
   if (const auto* join = GetIf<WindowJoinNode>(node)) return &join->condition;
+  if (const auto* join = GetIf<TemporalJoinNode>(node)) return &join->condition;
   const auto* join = GetIf<IntervalJoinNode>(node);
   return join != nullptr ? &join->condition : nullptr;
 }

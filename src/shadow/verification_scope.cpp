@@ -89,7 +89,9 @@ bool AssignsSessions(const LogicalNode& node) {
 
 // Whether a window of the output can depend on records of any age. A session in a cascade can have any length.
 bool HasUnboundedLookback(const LogicalNode& node, bool is_cascade) {
-  return std::holds_alternative<DeduplicateNode>(node.operation) || (is_cascade && AssignsSessions(node)) ||
+  return std::holds_alternative<DeduplicateNode>(node.operation) ||
+         std::holds_alternative<OverAggregateNode>(node.operation) ||
+         std::holds_alternative<TemporalJoinNode>(node.operation) || (is_cascade && AssignsSessions(node)) ||
          std::ranges::any_of(node.inputs,
                              [&](const LogicalNodePtr& input) { return HasUnboundedLookback(*input, is_cascade); });
 }

@@ -5,6 +5,7 @@
 
 #include "plan/fire_time_order.h"
 #include "plan/result_bounds.h"
+#include "plan/tombstone_column.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/upsert_sink.h"
@@ -53,6 +54,18 @@ void ValidateClockChanges(const LogicalNode& node) {
                     "window depends on timing; use TUMBLE, or a 'table.local-time-zone' with a fixed offset",
                     window->time_zone.name());
   }
+}
+
+void RefuseUpdatingScans(const LogicalNode& node, SqlLocation location) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation); scan != nullptr && IsUpsertTable(*scan->table)) {
+    throw PlanError(location,
+                    "the rows of the 'upsert-kafka' table '{}' update, so a query can read it only with FOR "
+                    "SYSTEM_TIME AS OF",
+                    scan->table->name);
+  }
+  const auto* join = std::get_if<TemporalJoinNode>(&node.operation);
+  if (join != nullptr && join->tombstone_column >= 0) return RefuseUpdatingScans(*node.inputs[0], location);
+  for (const LogicalNodePtr& input : node.inputs) RefuseUpdatingScans(*input, location);
 }
 
 class JobCompiler {
@@ -111,6 +124,7 @@ class JobCompiler {
     });
     RefuseRemovableRelations(relation);
     RefuseUnrecognizedRanks(*root);
+    RefuseUpdatingScans(*root, insert.location);
     ValidateClockChanges(*root);
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(root, *sink.definition);

@@ -133,6 +133,11 @@ void ValidateStateRetention(const OptionMap& settings, const LogicalNode& root) 
                     "deduplicate per window",
                     kStateRetentionKey);
   }
+  const auto* over = std::get_if<OverAggregateNode>(&root.operation);
+  if (over != nullptr ? !over->frame.IsBoundedRange() : std::holds_alternative<TemporalJoinNode>(root.operation)) {
+    throw PlanError(root.location, "with '{}' this {} would forget keys by processing time; remove the setting",
+                    kStateRetentionKey, over != nullptr ? "OVER aggregate" : "temporal join");
+  }
   for (const LogicalNodePtr& input : root.inputs) ValidateStateRetention(settings, *input);
 }
 

@@ -1,8 +1,10 @@
 """Builds and runs jobs that read and write Kafka."""
 
 import json
+import subprocess
 import uuid
 
+from kafka_cluster import build_java_command
 from kafka_driver import Message
 from lockstep_command import read_committed_rows, run_lockstep
 
@@ -61,3 +63,20 @@ def consume_ids(driver, topic, isolation_level="read_committed"):
 
 def run_job(directory, expected_status=0):
     return run_lockstep(directory, "run", "job.sql", "--parallelism", 2, expected_status=expected_status, timeout=120)
+
+
+def describe_group(kafka, group):
+    """Returns the committed offset and the lag by partition."""
+    command = build_java_command("org.apache.kafka.tools.consumer.group.ConsumerGroupCommand")
+    command += [
+        "--bootstrap-server",
+        kafka.get_bootstrap_servers(),
+        "--describe",
+        "--group",
+        group,
+        "--timeout",
+        "60000",
+    ]
+    lines = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    rows = [line.split() for line in lines if line.startswith(group)]
+    return {int(row[2]): (int(row[3]), int(row[5])) for row in rows}

@@ -39,3 +39,11 @@ def read_committed_rows(output_directory):
         if not any(part.startswith((".", "_")) for part in parts) and path.is_file():
             rows.setdefault(parts[0], []).extend(read_lines(path))
     return {sink: sorted(lines) for sink, lines in rows.items() if lines}
+
+
+def read_partitions(directory):
+    """Returns each partition's sorted lines."""
+    lines = {}
+    for path in directory.glob("[!_]*/**/part-*"):
+        lines.setdefault(str(path.parent.relative_to(directory)), []).extend(path.read_text().splitlines())
+    return {partition: sorted(values) for partition, values in lines.items()}

@@ -1,30 +1,19 @@
 """Checkpointed offsets in the table's consumer group, as Kafka's own tool shows them."""
 
-import subprocess
-
 import pytest
 from background_process import RunningJob
-from kafka_cluster import build_java_command
-from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, run_job, write_job
+from kafka_jobs import (
+    BOUNDED,
+    create_topic,
+    describe_group,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    run_job,
+    write_job,
+)
 
 pytestmark = pytest.mark.xdist_group("kafka")
-
-
-def describe_group(kafka, group):
-    """Returns the committed offset and the lag by partition."""
-    command = build_java_command("org.apache.kafka.tools.consumer.group.ConsumerGroupCommand")
-    command += [
-        "--bootstrap-server",
-        kafka.get_bootstrap_servers(),
-        "--describe",
-        "--group",
-        group,
-        "--timeout",
-        "60000",
-    ]
-    lines = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
-    rows = [line.split() for line in lines if line.startswith(group)]
-    return {int(row[2]): (int(row[3]), int(row[5])) for row in rows}
 
 
 def test_group_shows_the_lag_of_the_last_checkpoint(kafka, driver, tmp_path):

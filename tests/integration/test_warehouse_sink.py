@@ -9,7 +9,7 @@ from background_process import RunningJob
 from flink_job import FlinkJob
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options, read_file_ids
-from lockstep_command import REFUSED_STATUS, run_lockstep
+from lockstep_command import REFUSED_STATUS, read_partitions, run_lockstep
 
 pytestmark = pytest.mark.xdist_group("kafka")
 
@@ -19,14 +19,6 @@ HOURLY_SUCCESS_FILES = {
     "sink.partition-commit.delay": "1 h",
     "partition.time-extractor.timestamp-pattern": "$dt $hr:00:00",
 }
-
-
-def read_partitions(directory):
-    """Returns each partition's sorted lines."""
-    lines = {}
-    for path in directory.glob("[!_]*/**/part-*"):
-        lines.setdefault(str(path.parent.relative_to(directory)), []).extend(path.read_text().splitlines())
-    return {partition: sorted(values) for partition, values in lines.items()}
 
 
 @pytest.mark.usefixtures("require_micromamba")

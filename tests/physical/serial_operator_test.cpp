@@ -6,6 +6,7 @@
 #include <array>
 
 #include "native/join/interval_join.h"
+#include "physical/serial_stage.h"
 #include "physical/serial_subtree.h"
 #include "physical/shard_group.h"
 #include "reference/operator_tree.h"
@@ -96,7 +97,7 @@ std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_n
                                            std::span<const SourceEvent> events, int64_t max_epoch_size,
                                            RandomSource& random) {
   const auto create_operator = [&] {
-    return CreateSerialOperator(is_native ? CreateIntervalJoin(*node, true) : CreateSerialSubtree(node, false), 2,
+    return CreateSerialOperator(is_native ? CreateSerialJoin(*node, true) : CreateSerialSubtree(node, false), 2,
                                 {{0, kPartitionCount}});
   };
   ShardGroup shards(create_operator, {{}, {}, {}}, random);
@@ -140,6 +141,30 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceInOrderAndWatermarks) {
     row_count += expected.size();
   }
   EXPECT_GT(row_count, 20000);
+}
+
+// No file can hold tombstones, so the fuzzers do not reach them.
+TEST(SerialOperatorTest, TemporalJoinWithTombstonesEqualsReference) {
+  size_t row_count = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSource random(seed);
+    JoinCondition condition = DrawJoinCondition({JoinType::kInner, JoinType::kLeft}, random);
+    for (JoinKey& key : condition.keys) key.matches_null = true;
+    const auto node = std::make_shared<LogicalNode>(*CreateJoinNode(condition, 0, 0));
+    const VersionRule rule = random.DrawBoolean() ? VersionRule::kNormalized : VersionRule::kEveryRow;
+    node->operation = TemporalJoinNode{condition, kTime, kTime, rule, kFlag};
+    std::vector<TestRow> rows = GenerateRows(2, random);
+    for (size_t index = 0; index < rows.size(); ++index) {
+      rows[index].values[kFlag] = {random.DrawBoolean(4)};
+      if (index >= 5 && random.DrawBoolean(5)) rows[index] = rows[index - 5];
+    }
+    const std::vector<SourceEvent> events = CreateEvents(rows, random);
+    const std::vector<std::string> expected = RunOperatorTree(node, events);
+    ASSERT_EQ(RunSerialOperator(node, seed % 4 != 0, events, 60, random), expected);
+    row_count += expected.size();
+  }
+  EXPECT_GT(row_count, 3000);
 }
 
 TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {

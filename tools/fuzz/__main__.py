@@ -3,6 +3,7 @@
 import argparse
 import multiprocessing
 import os
+import re
 import resource
 import shutil
 import statistics
@@ -91,6 +92,9 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
     counts: Counter[str] = Counter()
     uses_append_order = arguments.order == "append" if arguments.order else seed % 2 == 1
     job = get_link(arguments.link).generate_job(seed, uses_append_order, counts)
+    if pattern := arguments.operator:
+        queries = (query for query in job.queries if any(re.search(pattern, name) for name in query.operators))
+        job = replace(job, queries=tuple(queries))
     if not job.queries:
         return SeedResult(counts)
     failure_directory = arguments.failure_directory / f"{arguments.link}_{seed}"
@@ -119,6 +123,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=100, help="the number of seeds")
     parser.add_argument("--first-seed", type=int, help="default: derived from the clock")
     parser.add_argument("--order", choices=("append", "watermark"), help="default: append order for odd seeds")
+    parser.add_argument(
+        "--operator", help="keep only the queries with an operator that matches this regular expression"
+    )
     parser.add_argument("--workers", type=int, default=max(1, (os.cpu_count() or 1) // 2))
     parser.add_argument("--max-differences", type=int, default=10, help="stop after this many")
     parser.add_argument("--max-seconds", type=float, default=float("inf"), help="stop after this time")

@@ -20,6 +20,7 @@ class Kind(Enum):
     ROW = "ROW<a INT, b STRING>"
     ARRAY = "ARRAY<INT>"
     MAP = "MAP<STRING, INT>"
+    AGGREGATED_ARRAY = ""  # The result of ARRAY_AGG, whose column has a type.
 
 
 NUMERIC_KINDS = (Kind.INTEGER, Kind.FLOATING, Kind.DECIMAL)
@@ -46,7 +47,7 @@ TYPE_KINDS = {
     ),
     "TIMESTAMP(3)": Kind.TIMESTAMP,
     "TIMESTAMP_LTZ(3)": Kind.INSTANT,
-    **{kind.value: kind for kind in Kind if kind not in NUMERIC_KINDS},
+    **{kind.value: kind for kind in Kind if kind not in (*NUMERIC_KINDS, Kind.AGGREGATED_ARRAY)},
 }
 
 WORDS = (

@@ -16,6 +16,7 @@ REASONS = {
     "may remove an aggregate": "aggregate by the keys of grouping sets",
     "drops the subtotals": "grouping sets in a subquery",
     "as an OVER aggregate": "deduplication that Flink may not recognize",
+    "no output uses this aggregate with OVER": "unused OVER aggregate",
 }
 
 

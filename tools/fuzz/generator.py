@@ -31,13 +31,19 @@ def generate_job(seed: int, allows_overrides: bool, uses_append_order: bool, is_
     stresses_planner = random.random() < PLANNER_JOB_FRACTION
     table_names = [f"t{index}" for index in range(random.choice((1, 2, 2, 3)))]
     table_generators = [TableGenerator(random, timeline, name, stresses_planner) for name in table_names]
-    relations = [Relation(table.name, tuple(table.columns), frozenset({table.name})) for table in table_generators]
+    # Flink's optimizer would trust its primary key, so only temporal joins read it.
+    table_generators.append(TableGenerator(random, timeline, "versions", stresses_planner, has_primary_key=True))
+    *relations, versions = [
+        Relation(table.name, tuple(table.columns), frozenset({table.name})) for table in table_generators
+    ]
     windows = [generate_window(random, timeline.unit) for _ in range(random.randint(1, 4))]
     name_numbers = itertools.count(1)
     # Many aggregates of one table have common keys, slices and accumulators.
     is_shared = random.random() < 0.15
     queries = tuple(
-        QueryGenerator(random, timeline, relations, windows, name_numbers, stresses_planner).generate_query(is_shared)
+        QueryGenerator(random, timeline, relations, versions, windows, name_numbers, stresses_planner).generate_query(
+            is_shared
+        )
         for _ in range(8 if is_shared else random.choice((1, 2, 3, 4, 6)))
     )
 

@@ -13,7 +13,8 @@ from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_pro
 from .generator import generate_job
 from .job import Job, Output, write_json_lines
 from .outcome import FAILED, FINISHED, REFUSED, Difference, Outcome, compare_outcomes
-from .queries import ATTACHED_SESSION, DERIVED_STREAM
+from .queries import ATTACHED_SESSION
+from .relations import DERIVED_STREAM
 
 # Only queries with one of these may need a reference operator.
 FALLBACK_OPERATORS = frozenset({DERIVED_STREAM, ATTACHED_SESSION, "ROLLUP or CUBE"})

@@ -8,20 +8,15 @@ from .aggregates import AggregateCall, generate_aggregates
 from .columns import SCALAR_KINDS, Column, Kind
 from .expressions import generate_condition, generate_expression
 from .job import Output, Query
-from .relations import Relation, Window
+from .relations import DERIVED_STREAM, TIMER_ORDER, Relation, Window, join_names
 from .tables import Timeline, format_interval
+from .timer_queries import add_over_aggregate, add_temporal_join
 
-TIMER_ORDER = "order of equal timers or of two paths"
-DERIVED_STREAM = "a stream derived by a stateful operator"
 ATTACHED_SESSION = "a SESSION that may be assigned before its aggregate"
 JOIN_TYPES = ("INNER", "INNER", "LEFT", "RIGHT", "FULL")
 MAX_RELATION_ROW_COUNT = 2_000_000
 # The assumed ratio of output to input rows of an operator that emits a few rows for each key.
 GROUPING_FACTOR = 0.1
-
-
-def join_names(columns: Sequence[Column], *more_names: str) -> str:
-    return ", ".join([*(column.name for column in columns), *more_names])
 
 
 class QueryGenerator:
@@ -35,6 +30,7 @@ class QueryGenerator:
         random: Random,
         timeline: Timeline,
         tables: Sequence[Relation],
+        versioned_table: Relation,
         windows: Sequence[Window],
         name_numbers: Iterator[int],
         stresses_planner: bool,
@@ -42,6 +38,7 @@ class QueryGenerator:
         self.random = random
         self.timeline = timeline
         self.tables = tables
+        self.versioned_table = versioned_table
         self.windows = windows
         self.name_numbers = name_numbers
         self.steps: list[tuple[str, str]] = []
@@ -147,7 +144,7 @@ class QueryGenerator:
         columns, right_names, left_names = [], [], []
         for column in left.columns:
             partners = [other for other in right.columns if (other.kind, other.is_key) == (column.kind, column.is_key)]
-            if partners:
+            if partners and column.kind != Kind.AGGREGATED_ARRAY:
                 left_names.append(column.name)
                 right_names.append(self.random.choice(partners).name)
                 columns.append(Column(column.name, column.kind, is_key=column.is_key))
@@ -231,9 +228,12 @@ class QueryGenerator:
         result = replace(source, columns=(*source.columns, start), window=None)
         return self.add_step(f"SELECT {select_list} FROM {source.name}", result)
 
+    def choose_table(self, other: Relation | None) -> Relation:
+        unread_tables = [table for table in self.tables if other is None or table.name not in other.table_names]
+        return self.random.choice(unread_tables if unread_tables and self.draw_flag(0.9) else self.tables)
+
     def generate_stream(self, depth: int, other: Relation | None = None, allows_cascade: bool = True) -> Relation:
         """Prefers tables that `other` does not read."""
-        unread_tables = [table for table in self.tables if other is None or table.name not in other.table_names]
         choice = self.random.random() if depth > 0 else 1
         if 0.15 <= choice < 0.27 and not allows_cascade:
             choice = 1
@@ -247,10 +247,13 @@ class QueryGenerator:
             stream = self.add_interval_join(left, self.generate_stream(0, left), is_final=False)
         elif choice < 0.27:
             stream = self.convert_to_stream(self.generate_windowed(depth - 1))
+        elif choice < 0.31:
+            stream = add_over_aggregate(self, self.generate_stream(depth - 1, other, allows_cascade))
+        elif choice < 0.35:
+            stream = add_temporal_join(self, self.generate_stream(depth - 1, other, allows_cascade))
         else:
-            stream = self.random.choice(unread_tables if unread_tables and self.draw_flag(0.9) else self.tables)
-            stream = self.add_unnest(stream)
-        if 0.08 <= choice < 0.15:
+            stream = self.add_unnest(self.choose_table(other))
+        if 0.08 <= choice < 0.35:
             self.operators.add(DERIVED_STREAM)
         return self.add_calculation(stream) if self.draw_flag(0.3) else stream
 
@@ -422,6 +425,10 @@ class QueryGenerator:
             if stream.has_open_order and stream.may_be_late:
                 self.open_constructs.add(TIMER_ORDER)
             return self.add_window_assignment(stream, window, self.choose_keys(stream))
+        if choice < 0.38:
+            add_operator = add_over_aggregate if choice < 0.32 else add_temporal_join
+            stream = add_operator(self, self.generate_stream(1))
+            return self.add_calculation(stream) if self.draw_flag(0.3) or not self.steps else stream
         return self.generate_windowed(self.random.choice((1, 1, 2)), is_final=True)
 
     def describe_output(self, name: str, expression: str, column: Column) -> Output:

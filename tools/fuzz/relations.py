@@ -1,10 +1,18 @@
 """What the query generator knows about a window and about an intermediate relation."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
 from .columns import Column
 from .tables import format_interval
+
+TIMER_ORDER = "order of equal timers or of two paths"
+DERIVED_STREAM = "a stream derived by a stateful operator"
+
+
+def join_names(columns: Sequence[Column], *more_names: str) -> str:
+    return ", ".join([*(column.name for column in columns), *more_names])
 
 
 @dataclass(frozen=True)

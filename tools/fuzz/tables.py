@@ -121,11 +121,14 @@ def convert_to_csv(json_value: str) -> str:
 class TableGenerator:
     """Generates one table. Its event time column is `ts`."""
 
-    def __init__(self, random: Random, timeline: Timeline, name: str, favors_extremes: bool) -> None:
+    def __init__(
+        self, random: Random, timeline: Timeline, name: str, favors_extremes: bool, has_primary_key: bool = False
+    ) -> None:
         self.append_timeline: AppendTimeline | None = None  # If set, the table is an archive in append order.
         self.random = random
         self.timeline = timeline
         self.name = name
+        self.has_primary_key = has_primary_key
         self.extreme_fraction = 0.9 if favors_extremes else 0.4
         self.is_csv = random.random() < 0.1
         self.has_computed_time = timeline.time_kind == Kind.INSTANT and random.random() < 0.5
@@ -140,6 +143,7 @@ class TableGenerator:
         lines += [f"{column.name} {column.sql_type}" for column in self.stored_columns]
         lines += ["append_time BIGINT"] if self.append_timeline else []
         lines += ["twice AS c0 * 2", *(["ts AS TO_TIMESTAMP_LTZ(ms, 3)"] if self.has_computed_time else [])]
+        lines += ["PRIMARY KEY (k) NOT ENFORCED"] if self.has_primary_key else []
         delay = self.timeline.unit * self.random.choice((0, 1, 2, 5))
         lines.append("WATERMARK FOR ts AS ts" + (f" - {format_interval(delay)}" if delay else ""))
         options = f"'connector'='filesystem', 'path'='input/{self.name}', "
@@ -165,6 +169,8 @@ class TableGenerator:
             generate_fields(self.random, column, len(times), self.extreme_fraction) for column in self.stored_columns
         ]
         names = ["id", "ms" if self.has_computed_time else "ts", *(column.name for column in self.stored_columns)]
+        if self.has_primary_key:
+            fields[names.index("k")] = [key.replace("null", "0") for key in fields[names.index("k")]]
         if self.append_timeline:
             names.append("append_time")
             fields.append(list(map(json.dumps, self.append_timeline.generate_timestamps(self.random, partition_sizes))))

@@ -4,10 +4,12 @@
 
 #include "connectors/kafka/protocol/record_batch.h"
 #include "expression/map_order.h"
+#include "plan/tombstone_column.h"
 
 namespace lockstep {
 namespace {
 
+bool IsBoolean(const DataType& type) { return type.kind == TypeKind::kBoolean; }
 bool IsString(const DataType& type) { return type.kind == TypeKind::kString; }
 bool IsBigInt(const DataType& type) { return type.kind == TypeKind::kBigInt; }
 bool HoldsInt(const DataType& type) { return type.kind == TypeKind::kInt || IsBigInt(type); }
@@ -32,6 +34,7 @@ constexpr MetadataDescription kMetadataDescriptions[] = {
     {"timestamp", KafkaMetadataKey::kTimestamp, HoldsMillis, "TIMESTAMP_LTZ(3) or TIMESTAMP(3)"},
     {"timestamp-type", KafkaMetadataKey::kTimestampType, IsString, "STRING"},
     {"headers", KafkaMetadataKey::kHeaders, HoldsHeaders, "MAP<STRING, BYTES>"},
+    {kTombstoneColumn, KafkaMetadataKey::kTombstone, IsBoolean, "BOOLEAN"},
 };
 
 Row ReadHeaders(std::string_view headers) {
@@ -81,6 +84,8 @@ Value ReadMetadataValue(KafkaMetadataKey key, const MetadataColumn& column, cons
                                                                  : details.timestamp}};
     case KafkaMetadataKey::kTimestampType:
       return {std::string(details.has_log_append_time ? "LogAppendTime" : "CreateTime")};
+    case KafkaMetadataKey::kTombstone:
+      return {chunk.records[record_index].payload.data() == nullptr};
     case KafkaMetadataKey::kHeaders:
       break;
   }

@@ -8,7 +8,16 @@
 // The metadata columns of Kafka tables, with Flink's keys.
 namespace lockstep {
 
-enum class KafkaMetadataKey { kTopic, kPartition, kOffset, kLeaderEpoch, kTimestamp, kTimestampType, kHeaders };
+enum class KafkaMetadataKey {
+  kTopic,
+  kPartition,
+  kOffset,
+  kLeaderEpoch,
+  kTimestamp,
+  kTimestampType,
+  kHeaders,
+  kTombstone
+};
 
 // Throws PlanError for an unknown key, or a declared type that does not hold the key's values.
 KafkaMetadataKey ResolveMetadataKey(const TableDefinition& table, const MetadataColumn& column);

@@ -17,6 +17,7 @@ const std::map<std::string_view, AggregateTerm>& GetAggregatePrototypes() {
       {"FIRST_VALUE", {kFirstValue}},
       {"LAST_VALUE", {kLastValue}},
       {"LISTAGG", {kListAgg}},
+      {"ARRAY_AGG", {.function = kListAgg, .array_form = ArrayForm::kRespectsNulls}},
       {"VAR_POP", {kAvg, VarianceForm{}}},
       {"VAR_SAMP", {kAvg, VarianceForm{.is_sample = true}}},
       {"VARIANCE", {kAvg, VarianceForm{.is_sample = true}}},
@@ -26,8 +27,8 @@ const std::map<std::string_view, AggregateTerm>& GetAggregatePrototypes() {
   return kPrototypes;
 }
 
-bool AcceptsArgumentType(AggregateFunction function, const DataType& type) {
-  switch (function) {
+bool AcceptsArgumentType(const AggregateTerm& term, const DataType& type) {
+  switch (term.function) {
     case AggregateFunction::kCount:
       return true;
     case AggregateFunction::kSum:
@@ -43,7 +44,7 @@ bool AcceptsArgumentType(AggregateFunction function, const DataType& type) {
     case AggregateFunction::kListAgg:
       break;
   }
-  return type.kind == TypeKind::kString;
+  return term.array_form != ArrayForm::kNone ? type.kind != TypeKind::kNull : type.kind == TypeKind::kString;
 }
 
 std::string BindDelimiter(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
@@ -57,7 +58,7 @@ std::string BindDelimiter(const SyntaxExpression& syntax, const ExpressionBinder
 
 bool IsAggregateCall(const SyntaxExpression& syntax) {
   static const std::set<std::string_view> kUnsupportedNames = {
-      "ANY_VALUE",  "APPROX_COUNT_DISTINCT", "ARRAY_AGG", "COLLECT", "JSON_ARRAYAGG", "JSON_OBJECTAGG", "LAG", "LEAD",
+      "ANY_VALUE",  "APPROX_COUNT_DISTINCT", "COLLECT", "JSON_ARRAYAGG", "JSON_OBJECTAGG", "LAG", "LEAD",
       "PERCENTILE", "SINGLE_VALUE"};
   return GetAggregatePrototypes().contains(syntax.function_name) || kUnsupportedNames.contains(syntax.function_name);
 }
@@ -66,6 +67,7 @@ AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBi
   const std::string& name = call.function_name;
   const auto prototype = GetAggregatePrototypes().find(name);
   if (prototype == GetAggregatePrototypes().end()) {
+    if (name == "LAG") throw PlanError(call.location, "LAG needs OVER");
     throw PlanError(call.location, "the aggregate function {} is not supported", name);
   }
   AggregateTerm term = prototype->second;
@@ -75,17 +77,18 @@ AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBi
   if (call.filter) term.filter = binder.BindCondition(*call.filter);
 
   const SyntaxExpressions& arguments = call.arguments;
-  if (term.function == AggregateFunction::kListAgg) {
+  if (name == "LISTAGG") {
     term.has_delimiter_argument = arguments.size() == 2;
     term.delimiter = term.has_delimiter_argument ? BindDelimiter(*arguments[1], binder) : ",";
   }
-  if (arguments.size() != 1 && !(term.function == AggregateFunction::kListAgg && arguments.size() == 2)) {
+  if (arguments.size() != 1 && !term.has_delimiter_argument) {
     throw PlanError(call.location, "{} takes one argument, but has {}", name, arguments.size());
   }
   const bool is_star = arguments[0]->kind == SyntaxExpression::Kind::kStar && arguments[0]->names.empty();
   if (is_star && term.function == AggregateFunction::kCount && !term.is_distinct) return term;
   term.argument = binder.Bind(*arguments[0]);
-  if (!AcceptsArgumentType(term.function, term.argument->type)) {
+  if (call.ignores_nulls) term.array_form = ArrayForm::kIgnoresNulls;
+  if (!AcceptsArgumentType(term, term.argument->type)) {
     throw PlanError(call.location, "{} does not accept {}", name, term.argument->type.ToString());
   }
   return term;

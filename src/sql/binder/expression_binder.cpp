@@ -27,7 +27,9 @@ void RefuseUnrepeatableCall(const SyntaxExpression& call) {
 
 void RefuseMisplacedCall(const SyntaxExpression& call) {
   const std::string& name = call.function_name;
-  if (call.over) throw PlanError(call.location, "ROW_NUMBER is allowed only in the select list and in QUALIFY");
+  if (call.over)
+    throw PlanError(call.location, "{} with OVER is allowed only in the select list and in QUALIFY, outside aggregates",
+                    name);
   if (IsAggregateCall(call) || name == "GROUPING" || name == "GROUPING_ID") {
     throw PlanError(call.location, "{} is allowed only in the select list and in HAVING, outside other aggregates",
                     name);

@@ -37,7 +37,7 @@ GroupingBinder::GroupingBinder(const SelectClause& select, RelationPtr input, co
 }
 
 ExpressionPtr GroupingBinder::BindTerm(const SyntaxExpression& syntax) {
-  if (IsAggregateCall(syntax)) {
+  if (IsAggregateCall(syntax) && !syntax.over) {
     if (key_sets_.empty()) location_ = syntax.location;
     AggregateTerm term = BindAggregateCall(syntax, binder_);
     // Flink appends IS TRUE to a nullable filter.

@@ -4,6 +4,7 @@
 
 #include "sql/binder/select_binder.h"
 #include "sql/binder/unnest_binder.h"
+#include "sql/binder/versioned_table.h"
 #include "sql/binder/window_binder.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -131,6 +132,9 @@ RelationPtr QueryBinder::BindUnion(const std::vector<SyntaxQueryPtr>& inputs, Sq
 }
 
 QueryBinder::BoundFrom QueryBinder::BindFrom(const SyntaxTable& table) {
+  if (table.as_of_time) {
+    throw PlanError(table.as_of_time->location, "FOR SYSTEM_TIME AS OF is supported only on the right side of a join");
+  }
   RelationPtr relation;
   std::string name = table.alias;
   if (const auto* named = std::get_if<NamedTable>(&table.source)) {
@@ -167,7 +171,10 @@ QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocatio
     catalog_.ChargeSize(left.relation->column_count(), location);
     return left;
   }
-  BoundFrom right = BindFrom(*join.right);
+  SyntaxTable right_table = *join.right;
+  const SyntaxExpressionPtr as_of = std::exchange(right_table.as_of_time, nullptr);
+  const ExpressionPtr as_of_time = as_of ? ExpressionBinder(left.scope, catalog_.time_zone()).Bind(*as_of) : nullptr;
+  BoundFrom right = BindFrom(right_table);
   // The names must refer to the join's own columns, where a padded side is nullable.
   const RelationPtr product = MakeRelation(JoinRelation{.type = join.type}, {left.relation, right.relation}, location);
   const Expressions references = MakeIdentityProjection(*product).expressions;
@@ -192,6 +199,10 @@ QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocatio
   if (join.condition) {
     const ExpressionPtr condition = ExpressionBinder(scope, catalog_.time_zone()).BindCondition(*join.condition);
     operation.conjuncts = SplitOperands(SimplifyCondition(condition), "AND");
+  }
+  if (as_of_time) {
+    return {MakeTemporalJoin(std::move(operation), left.relation, right.relation, as_of_time, location),
+            std::move(scope)};
   }
   return {MakeRelation(std::move(operation), {left.relation, right.relation}, location), std::move(scope)};
 }

@@ -4,7 +4,9 @@
 
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/grouping_binder.h"
+#include "sql/binder/over_binder.h"
 #include "sql/plan_limits.h"
+#include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
@@ -69,6 +71,7 @@ class SelectBinder {
         relation_(std::move(input)),
         grouping_(select, relation_, scope, time_zone),
         group_binder_(scope, time_zone, [this](const SyntaxExpression& syntax) { return grouping_.BindTerm(syntax); }),
+        over_(select, group_binder_),
         output_binder_(scope, time_zone, [this](const SyntaxExpression& syntax) { return BindOutputTerm(syntax); }) {}
 
   RelationPtr Bind(SqlLocation location) {
@@ -78,21 +81,26 @@ class SelectBinder {
 
     if (grouping_.IsAggregating()) relation_ = grouping_.CreateRelation();
     if (having) ApplyFilter(having, select_.having->location);
+    if (rank_ && over_.relation()) {
+      throw PlanError(rank_location_,
+                      "a SELECT cannot have both ROW_NUMBER and an aggregate with OVER; use a subquery");
+    }
     if (rank_) ApplyRank();
-    if (qualify) ApplyFilter(qualify, select_.qualify->location);
+    if (qualify && !over_.relation()) ApplyFilter(qualify, select_.qualify->location);
 
     ProjectRelation project;
     for (const OutputColumn& output : outputs_) {
       project.expressions.push_back(SimplifyPredicates(Rewrite(output.expression, output.location)));
       project.names.push_back(output.name);
     }
+    if (over_.relation()) ApplyOver(qualify, project);
     return select_.is_distinct ? ApplyDistinct(std::move(project), location)
                                : MakeRelation(std::move(project), {relation_}, location);
   }
 
  private:
   ExpressionPtr BindOutputTerm(const SyntaxExpression& syntax) {
-    if (syntax.over) return BindRank(syntax);
+    if (syntax.over) return syntax.function_name == "ROW_NUMBER" ? BindRank(syntax) : over_.BindCall(syntax);
     // Only QUALIFY, which is bound after the select list, can use its aliases.
     if (syntax.kind == SyntaxExpression::Kind::kName && syntax.names.size() == 1 && !outputs_.empty() &&
         scope_.Find(syntax.names).column == nullptr) {
@@ -105,11 +113,13 @@ class SelectBinder {
   ExpressionPtr BindRank(const SyntaxExpression& call) {
     if (!call.arguments.empty() || call.filter)
       throw PlanError(call.location, "ROW_NUMBER takes no argument and no FILTER");
-    if (call.over->sort_keys.empty()) throw PlanError(call.location, "ROW_NUMBER needs ORDER BY");
-    RankRelation rank{.keys = group_binder_.BindAll(call.over->partition_keys)};
+    const OverClause& window = over_.ResolveWindow(*call.over);
+    if (window.frame) throw PlanError(call.location, "ROW_NUMBER takes no frame");
+    if (window.sort_keys.empty()) throw PlanError(call.location, "ROW_NUMBER needs ORDER BY");
+    RankRelation rank{.keys = group_binder_.BindAll(window.partition_keys)};
     std::string identity;
     for (const ExpressionPtr& key : rank.keys) identity += ToString(*key) + ",";
-    for (const SyntaxSortKey& key : call.over->sort_keys) {
+    for (const SyntaxSortKey& key : window.sort_keys) {
       rank.order.push_back({group_binder_.Bind(*key.expression), key.is_descending, key.has_nulls_first});
       identity +=
           fmt::format("{} {} {},", ToString(*rank.order.back().expression), key.is_descending, key.has_nulls_first);
@@ -123,12 +133,36 @@ class SelectBinder {
     return MakeColumnReference(kRankColumn, {TypeKind::kBigInt});
   }
 
-  // Maps a bound expression to the columns of relation_, whose last column is the rank once there is one.
+  // Maps a bound expression to the columns of relation_, whose last column is the rank once there is one. The terms of
+  // OVER follow them.
   ExpressionPtr Rewrite(ExpressionPtr expression, SqlLocation location) const {
-    if (grouping_.IsAggregating()) expression = grouping_.RewriteExpression(expression, kRankColumn, location);
-    if (!rank_) return expression;
-    return RenumberColumns(expression,
-                           [&](int column) { return column == kRankColumn ? relation_->column_count() - 1 : column; });
+    if (grouping_.IsAggregating())
+      expression = grouping_.RewriteExpression(expression, OverBinder::kFirstTermColumn, location);
+    if (!rank_ && !over_.relation()) return expression;
+    return RenumberColumns(expression, [&](int column) {
+      if (column < OverBinder::kFirstTermColumn) return column;
+      return relation_->column_count() + (column == kRankColumn ? -1 : column - OverBinder::kFirstTermColumn);
+    });
+  }
+
+  // Computes `project` and `qualify`, which may be nullptr, and leaves in `project` the selection of the outputs.
+  void ApplyOver(const ExpressionPtr& qualify, ProjectRelation& project) {
+    const SqlLocation location = over_.location();
+    RelationOperation over = *over_.relation();
+    for (ExpressionPtr* expression : CollectExpressions(over)) *expression = Rewrite(*expression, location);
+    if (qualify) {
+      project.expressions.push_back(SimplifyPredicates(Rewrite(qualify, location)));
+      project.names.emplace_back("$qualify");
+    }
+    relation_ = MakeOverProjection(project, std::get<OverRelation>(std::move(over)), relation_, location,
+                                   [](const ProjectRelation& lower, const RelationPtr& input, SqlLocation position) {
+                                     return MakeRelation(lower, {input}, position);
+                                   });
+    project = MakeIdentityProjection(*relation_);
+    if (!qualify) return;
+    relation_ = MakeFilter(relation_, {project.expressions.back()}, location);
+    project.expressions.pop_back();
+    project.names.pop_back();
   }
 
   void ApplyFilter(const ExpressionPtr& condition, SqlLocation location) {
@@ -167,8 +201,9 @@ class SelectBinder {
   const Scope& scope_;
   RelationPtr relation_;
   GroupingBinder grouping_;
-  ExpressionBinder group_binder_;   // Allows aggregates.
-  ExpressionBinder output_binder_;  // Also allows ROW_NUMBER.
+  ExpressionBinder group_binder_;  // Allows aggregates.
+  OverBinder over_;
+  ExpressionBinder output_binder_;  // Also allows OVER.
   std::vector<OutputColumn> outputs_;
   std::optional<RankRelation> rank_;
   std::string rank_identity_;

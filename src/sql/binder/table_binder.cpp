@@ -5,6 +5,7 @@
 #include <set>
 
 #include "plan/partition_keys.h"
+#include "plan/tombstone_column.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/upsert_sink.h"
 
@@ -95,6 +96,16 @@ ScanRelation DeclareStoredColumns(const CreateTableStatement& statement, TableDe
       scan.stored_indexes.push_back(static_cast<int>(scan.columns.size()));
       scan.columns.push_back({column.name.text, declared.type, declared.is_not_null, declared.max_length});
     }
+  }
+  if (IsUpsertTable(table)) {
+    const std::string name(kTombstoneColumn);
+    table.metadata_columns.push_back({name, name, {TypeKind::kBoolean}, /*is_virtual=*/true});
+    scan.stored_indexes.push_back(static_cast<int>(scan.columns.size()));
+    scan.columns.push_back({name, {TypeKind::kBoolean}, true});
+  }
+  for (const SyntaxName& key : statement.primary_key) {
+    scan.primary_key.push_back(
+        static_cast<int>(std::ranges::find(scan.columns, key.text, &RelationColumn::name) - scan.columns.begin()));
   }
   scan.stored_indexes.push_back(ScanRelation::kProcessingTime);
   scan.columns.push_back({"", {TypeKind::kTimestampLtz, 3}, true});

@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
+#include "plan/tombstone_column.h"
+
 namespace lockstep {
-namespace {
-
-bool IsUpsertTable(const TableDefinition& table) {
-  return table.options.contains("connector") && table.options.at("connector").value == "upsert-kafka";
-}
-
-}  // namespace
 
 void DeriveUpsertKeyFields(const CreateTableStatement& statement, TableDefinition& table) {
   if (!IsUpsertTable(table)) return;

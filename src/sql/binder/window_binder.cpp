@@ -13,20 +13,6 @@ namespace {
 // Keeps all window arithmetic far from overflow.
 constexpr int64_t kMaxWindowDays = 1'000'000;
 
-int64_t BindDuration(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
-  const ExpressionPtr expression = binder.Bind(syntax);
-  if (expression->type.kind != TypeKind::kIntervalMillis) {
-    throw PlanError(syntax.location, "expected an INTERVAL in seconds, minutes, hours, days or weeks, but found {}",
-                    expression->type.ToString());
-  }
-  const Value value = EvaluateConstant(expression, syntax.location);
-  constexpr int64_t kMaxMillis = kMaxWindowDays * kMillisPerDay;
-  if (value.IsNull() || value.Get<int64_t>() < -kMaxMillis || value.Get<int64_t>() > kMaxMillis) {
-    throw PlanError(syntax.location, "the interval must be at most {} days, and not NULL", kMaxWindowDays);
-  }
-  return value.Get<int64_t>();
-}
-
 int64_t BindLength(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
   const int64_t length = BindDuration(syntax, binder);
   if (length <= 0) throw PlanError(syntax.location, "the interval must be positive, but is {} ms", length);
@@ -56,6 +42,20 @@ void RequireTimestamp(const Expression& time, SqlLocation location) {
 }
 
 }  // namespace
+
+int64_t BindDuration(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
+  const ExpressionPtr expression = binder.Bind(syntax);
+  if (expression->type.kind != TypeKind::kIntervalMillis) {
+    throw PlanError(syntax.location, "expected an INTERVAL in seconds, minutes, hours, days or weeks, but found {}",
+                    expression->type.ToString());
+  }
+  const Value value = EvaluateConstant(expression, syntax.location);
+  constexpr int64_t kMaxMillis = kMaxWindowDays * kMillisPerDay;
+  if (value.IsNull() || value.Get<int64_t>() < -kMaxMillis || value.Get<int64_t>() > kMaxMillis) {
+    throw PlanError(syntax.location, "the interval must be at most {} days, and not NULL", kMaxWindowDays);
+  }
+  return value.Get<int64_t>();
+}
 
 RelationPtr BindWindowFunction(const WindowTableFunction& function, RelationPtr input, const TimeZone& time_zone,
                                SqlLocation location) {

@@ -8,6 +8,9 @@
 // Window table functions and legacy group windows. Every function throws PlanError for an invalid argument.
 namespace lockstep {
 
+// Returns the milliseconds of a constant INTERVAL.
+int64_t BindDuration(const SyntaxExpression& syntax, const ExpressionBinder& binder);
+
 RelationPtr BindWindowFunction(const WindowTableFunction& function, RelationPtr input, const TimeZone& time_zone,
                                SqlLocation location);
 

@@ -228,6 +228,7 @@ SyntaxExpressionPtr MakeSyntaxExpression(SyntaxExpression expression) {
   if (expression.over) {
     std::ranges::for_each(expression.over->partition_keys, add_child);
     std::ranges::for_each(expression.over->sort_keys, add_child, &SyntaxSortKey::expression);
+    if (expression.over->frame && expression.over->frame->preceding) add_child(expression.over->frame->preceding);
   }
   CheckExpressionLimits(expression.size, expression.depth, expression.location);
   return std::make_shared<SyntaxExpression>(std::move(expression));

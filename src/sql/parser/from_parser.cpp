@@ -123,7 +123,10 @@ SyntaxTablePtr ParseTablePrimary(TokenCursor& cursor) {
   } else {
     table.source = ParseNamedTable(cursor);
   }
-  cursor.RefuseAt("FOR SYSTEM_TIME", "use a window join or an interval join instead of a temporal or lookup join");
+  if (cursor.Accept("FOR SYSTEM_TIME")) {
+    cursor.Expect("AS OF");
+    table.as_of_time = ParseArithmetic(cursor);
+  }
   cursor.RefuseAt("MATCH_RECOGNIZE", "only window queries and stateless queries are");
   if (cursor.Accept("AS") || cursor.IsAtName()) {
     table.alias = cursor.ExpectName("a table alias").text;

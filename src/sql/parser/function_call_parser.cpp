@@ -152,19 +152,47 @@ SyntaxSortKey ParseSortKey(TokenCursor& cursor) {
   return key;
 }
 
-OverClause ParseOverClause(TokenCursor& cursor) {
-  OverClause over;
-  if (cursor.IsAtName())
-    throw PlanError(cursor.location(), "a named window is not supported; write its definition after OVER");
-  cursor.Expect("(");
-  if (cursor.Accept("PARTITION BY")) over.partition_keys = cursor.ParseList(ParseExpression);
-  if (cursor.Accept("ORDER BY")) over.sort_keys = cursor.ParseList(ParseSortKey);
-  for (const std::string_view frame : {"ROWS", "RANGE"}) cursor.RefuseAt(frame, "ROW_NUMBER takes no frame");
-  cursor.Expect(")");
-  return over;
+FrameClause ParseFrame(TokenCursor& cursor) {
+  const SqlLocation location = cursor.location();
+  FrameClause frame{.is_rows = cursor.TakeToken().text == "ROWS"};
+  const bool has_upper_bound = cursor.Accept("BETWEEN");
+  if (!cursor.Accept("UNBOUNDED") && !cursor.IsAt("CURRENT ROW")) frame.preceding = ParseArithmetic(cursor);
+  if (!cursor.Accept("PRECEDING") || (has_upper_bound && !cursor.Accept("AND CURRENT ROW"))) {
+    throw PlanError(location, "as in Flink, a frame over a stream must be BETWEEN ... PRECEDING AND CURRENT ROW");
+  }
+  cursor.RefuseAt("EXCLUDE", "a frame over a stream has every row between its bounds");
+  return frame;
+}
+
+// Flink accepts IGNORE NULLS for LAG too, but does not apply it.
+void ParseNullTreatment(TokenCursor& cursor, SyntaxExpression& call) {
+  if (call.function_name == "ARRAY_AGG") {
+    call.ignores_nulls |= !cursor.Accept("RESPECT NULLS") && cursor.Accept("IGNORE NULLS");
+  } else if (call.function_name == "LAG") {
+    cursor.Accept("RESPECT NULLS");
+    cursor.RefuseAt("IGNORE NULLS", "Flink's LAG returns a NULL in spite of it");
+  } else {
+    for (const std::string_view clause : {"IGNORE NULLS", "RESPECT NULLS"})
+      cursor.RefuseAt(clause, "aggregates ignore NULL");
+  }
 }
 
 }  // namespace
+
+OverClause ParseWindowDefinition(TokenCursor& cursor) {
+  OverClause over;
+  cursor.Expect("(");
+  if (cursor.Accept("PARTITION BY")) over.partition_keys = cursor.ParseList(ParseExpression);
+  if (cursor.Accept("ORDER BY")) over.sort_keys = cursor.ParseList(ParseSortKey);
+  if (cursor.IsAt("ROWS") || cursor.IsAt("RANGE")) over.frame = ParseFrame(cursor);
+  if (cursor.IsAtName() && over.partition_keys.empty() && over.sort_keys.empty()) {
+    throw PlanError(cursor.location(),
+                    "a window that extends another is not supported, because Flink loses the bounds of its frame; "
+                    "write its whole definition");
+  }
+  cursor.Expect(")");
+  return over;
+}
 
 SyntaxExpressionPtr ParseFunctionCall(TokenCursor& cursor) {
   const Token& name = cursor.TakeToken();
@@ -173,24 +201,20 @@ SyntaxExpressionPtr ParseFunctionCall(TokenCursor& cursor) {
                         .function_name = absl::AsciiStrToUpper(name.text)};
   cursor.Expect("(");
   ParseArguments(cursor, call);
-  for (const std::string_view clause : {"IGNORE NULLS", "RESPECT NULLS"})
-    cursor.RefuseAt(clause, "aggregates ignore NULL");
+  ParseNullTreatment(cursor, call);
   cursor.RefuseAt("ORDER BY", "aggregates take their rows in the canonical order");
   if (call.function_name == "JSON_EXISTS" && !cursor.Accept("FALSE ON ERROR") && cursor.IsAt("ON ERROR", 1)) {
     throw PlanError(cursor.location(), "JSON_EXISTS supports only FALSE ON ERROR");
   }
   cursor.Expect(")");
+  ParseNullTreatment(cursor, call);
   cursor.RefuseAt("WITHIN GROUP", "aggregates take their rows in the canonical order");
   if (cursor.Accept("FILTER ( WHERE")) {
     call.filter = ParseExpression(cursor);
     cursor.Expect(")");
   }
   if (cursor.Accept("OVER")) {
-    if (call.function_name != "ROW_NUMBER") {
-      throw PlanError(call.location, "{} with OVER is not supported; the only OVER function is ROW_NUMBER",
-                      call.function_name);
-    }
-    call.over = ParseOverClause(cursor);
+    call.over = cursor.IsAtName() ? OverClause{cursor.ExpectName("a window name")} : ParseWindowDefinition(cursor);
   }
   return MakeSyntaxExpression(std::move(call));
 }

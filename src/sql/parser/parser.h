@@ -31,6 +31,7 @@ SyntaxExpressionPtr ParseExpression(TokenCursor& cursor);
 // An expression without comparisons and logical operators.
 SyntaxExpressionPtr ParseArithmetic(TokenCursor& cursor);
 SyntaxExpressionPtr ParseFunctionCall(TokenCursor& cursor);
+OverClause ParseWindowDefinition(TokenCursor& cursor);
 SyntaxExpressionPtr MakeSyntaxExpression(SyntaxExpression expression);
 SyntaxExpressionPtr MakeSyntaxCall(SqlLocation location, std::string function_name, SyntaxExpressions arguments);
 SyntaxExpressionPtr MakeSyntaxLiteral(SqlLocation location, Value value, DataType type);

@@ -86,7 +86,13 @@ SelectClause ParseSelect(TokenCursor& cursor) {
     } while (cursor.Accept(","));
   }
   if (cursor.Accept("HAVING")) select.having = ParseExpression(cursor);
-  cursor.RefuseAt("WINDOW", "write the window after OVER");
+  for (bool has_window = cursor.Accept("WINDOW"); has_window; has_window = cursor.Accept(",")) {
+    const SyntaxName name = cursor.ExpectName("a window name");
+    cursor.Expect("AS");
+    if (!select.windows.emplace(name.text, ParseWindowDefinition(cursor)).second) {
+      throw PlanError(name.location, "two windows are named '{}'", name.text);
+    }
+  }
   if (cursor.Accept("QUALIFY")) select.qualify = ParseExpression(cursor);
   return select;
 }

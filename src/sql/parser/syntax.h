@@ -40,9 +40,17 @@ struct SyntaxSortKey {
   bool has_nulls_first = true;
 };
 
+struct FrameClause {
+  bool is_rows = false;
+  SyntaxExpressionPtr preceding;  // nullptr for UNBOUNDED.
+};
+
+// The name of a window of the WINDOW clause, or a definition.
 struct OverClause {
+  std::optional<SyntaxName> name;
   SyntaxExpressions partition_keys;
   std::vector<SyntaxSortKey> sort_keys;
+  std::optional<FrameClause> frame;
 };
 
 struct SyntaxExpression {
@@ -62,6 +70,7 @@ struct SyntaxExpression {
   std::string function_name;
   SyntaxExpressions arguments;
   bool is_distinct = false;
+  bool ignores_nulls = false;  // ARRAY_AGG only.
   SyntaxExpressionPtr filter;
   std::optional<OverClause> over;
   DeclaredType cast_type;
@@ -104,6 +113,7 @@ struct SyntaxTable {
   SqlLocation location;
   std::string alias;
   std::vector<SyntaxName> column_aliases;
+  SyntaxExpressionPtr as_of_time;  // Of FOR SYSTEM_TIME AS OF, or nullptr.
 };
 
 struct SelectItem {
@@ -120,6 +130,7 @@ struct SelectClause {
   std::vector<SyntaxExpressions> grouping_sets;
   SqlLocation grouping_location;
   SyntaxExpressionPtr having;
+  std::map<std::string, OverClause> windows;
   SyntaxExpressionPtr qualify;
 };
 

@@ -5,13 +5,6 @@
 namespace lockstep {
 namespace {
 
-ExpressionPtr MakeBigInt(int64_t value) { return MakeLiteral({value}, {TypeKind::kBigInt}); }
-
-// Returns NULL if `count` equals `excluded_count`, and otherwise `value`.
-ExpressionPtr MakeNullForCount(const ExpressionPtr& count, int64_t excluded_count, const ExpressionPtr& value) {
-  return MakeCall("CASE", {MakeCall("=", {count, MakeBigInt(excluded_count)}), MakeLiteral({}, value->type), value});
-}
-
 bool TriggersRewrite(const AggregateTerm& term) {
   return term.function == AggregateFunction::kSum || term.function == AggregateFunction::kAvg;
 }
@@ -64,7 +57,7 @@ class TermReducer {
     const ExpressionPtr count = AddCall(term, AggregateFunction::kCount, term.argument);
     const ExpressionPtr deviation = MakeCall("-", {square_sum, MakeCall("/", {MakeCall("*", {sum, sum}), count})});
     const ExpressionPtr divisor =
-        term.variance->is_sample ? MakeNullForCount(count, 1, MakeCall("-", {count, MakeBigInt(1)})) : count;
+        term.variance->is_sample ? MakeNullForCount(count, 1, MakeCall("-", {count, MakeBigIntLiteral(1)})) : count;
     ExpressionPtr result = MakeCall("/", {deviation, divisor});
     if (term.variance->is_standard_deviation) {
       result = MakeCall("POWER", {result, MakeLiteral({Int128{5}}, {TypeKind::kDecimal, 2, 1})});

@@ -1,15 +1,13 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/planner/aggregate_lowering.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/stream.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
 namespace {
-
-// An overflow, which depends on the order, needs over 10^10 values of such a DECIMAL.
-constexpr int kMaxOrderFreePrecision = 28;
 
 void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
   using enum AggregateFunction;
@@ -18,7 +16,7 @@ void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
     throw PlanError(term.location,
                     "FIRST_VALUE and LAST_VALUE cannot merge partial results, so they need a TUMBLE window");
   }
-  if (term.function == kListAgg && term.filter && term.delimiter != "," &&
+  if (term.function == kListAgg && term.filter && term.has_delimiter_argument && term.delimiter != "," &&
       node.window.spec.kind == WindowKind::kSession) {
     throw PlanError(term.location,
                     "Flink's LISTAGG loses its delimiter when it merges a session whose rows the FILTER rejects; write "
@@ -29,13 +27,12 @@ void ValidateTerm(const AggregateTerm& term, const WindowAggregateNode& node) {
       !node.window.spec.is_legacy) {
     throw PlanError(term.location, "Flink does not support SUM(DISTINCT ...) in a HOP window");
   }
-  const DataType& type = term.argument->type;
-  if (term.function == kListAgg || type.IsFloatingPoint() || type.precision > kMaxOrderFreePrecision) {
-    throw PlanError(
-        term.location,
-        "DISTINCT in LISTAGG, or in a sum of floating-point numbers or of DECIMAL with more than {} digits, needs a "
-        "TUMBLE window: in other windows Flink's result depends on the iteration order of a hash table",
-        kMaxOrderFreePrecision);
+  if (term.function == kListAgg || HasInexactSum(term.argument->type)) {
+    throw PlanError(term.location,
+                    "DISTINCT in LISTAGG or ARRAY_AGG, or in a sum of floating-point numbers or of DECIMAL with more "
+                    "than {} digits, needs a "
+                    "TUMBLE window: in other windows Flink's result depends on the iteration order of a hash table",
+                    kMaxOrderFreePrecision);
   }
 }
 
@@ -70,7 +67,8 @@ bool NeedsCalc(const AggregateRelation& aggregate, const PlannedStream& input, c
   const CalcView calc = ViewAsCalc(input.node);
   return std::ranges::any_of(aggregate.terms,
                              [](const AggregateTerm& term) { return term.filter || term.has_delimiter_argument; }) ||
-         std::ranges::any_of(columns, [&](const ExpressionPtr& column) {
+         std::ranges::any_of(columns, [&](const ExpressionPtr& lowered) {
+           const ExpressionPtr column = SkipElementEncoding(lowered);
            return !IsColumn(*column) || !IsColumn(*calc.projections[column->column_index]) ||
                   input.GetTraits(*column).is_event_time;
          });
@@ -105,7 +103,7 @@ LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions co
 bool DependsOnSlicing(const AggregateRelation& aggregate, const StreamWindow& window) {
   const auto depends_on_order = [](const AggregateTerm& term) {
     using enum AggregateFunction;
-    if (term.function == kCount) return false;
+    if (term.function == kCount || term.function == kListAgg) return term.function == kListAgg;
     const bool is_extremum = term.function == kMin || term.function == kMax;
     const DataType& type = term.argument->type;
     return type.IsFloatingPoint() || (!is_extremum && (!type.IsNumeric() || type.precision > kMaxOrderFreePrecision));
@@ -154,11 +152,7 @@ PlannedStream CreateAggregateOperator(const AggregateRelation& aggregate, const 
   WindowAggregateNode node;
   ExpressionSet columns;
   for (const ExpressionPtr& key : keys) node.key_columns.push_back(columns.FindOrAdd(key));
-  for (const AggregateTerm& term : aggregate.terms) {
-    node.aggregates.push_back({term.function, term.argument ? columns.FindOrAdd(term.argument) : -1,
-                               term.filter ? columns.FindOrAdd(term.filter) : -1, term.is_distinct, term.delimiter,
-                               term.InferType()});
-  }
+  for (const AggregateTerm& term : aggregate.terms) node.aggregates.push_back(LowerAggregateTerm(term, columns));
   const LogicalNodePtr source = ConnectWindow(aggregate, input, std::move(columns), node, location);
   for (const AggregateTerm& term : aggregate.terms) ValidateTerm(term, node);
 
@@ -194,9 +188,13 @@ PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedS
   Expressions plain_keys = aggregate.keys;
   std::erase_if(plain_keys, [&](const ExpressionPtr& key) { return get_role(key) != WindowRole::kNone; });
   PlannedStream stream = CreateAggregateOperator(aggregate, plain_keys, input, location);
-  if (aggregate.legacy_time) return stream;
+  Expressions columns = MakeReferences(*stream.node);
+  for (size_t index = 0; index < aggregate.terms.size(); ++index) {
+    ExpressionPtr& result = columns[plain_keys.size() + index];
+    result = DecodeAggregateResult(aggregate.terms[index], result);
+  }
+  if (aggregate.legacy_time) return ApplyCalc(stream, nullptr, std::move(columns), {}, location);
 
-  const Expressions columns = MakeReferences(*stream.node);
   Expressions outputs;
   auto next = columns.begin();
   for (const ExpressionPtr& key : aggregate.keys) {

@@ -81,7 +81,8 @@ void ReplaceNullVariances(const AggregateRelation& aggregate, const Relation& in
 bool IsStateless(const RelationPtr& relation) {
   const RelationOperation& operation = relation->operation;
   return !std::holds_alternative<AggregateRelation>(operation) && !std::holds_alternative<RankRelation>(operation) &&
-         !std::holds_alternative<JoinRelation>(operation) && std::ranges::all_of(relation->inputs, IsStateless);
+         !std::holds_alternative<JoinRelation>(operation) && !std::holds_alternative<OverRelation>(operation) &&
+         std::ranges::all_of(relation->inputs, IsStateless);
 }
 
 // Otherwise the order of Flink's rules decides between equal costs, and its row estimates are unknown.

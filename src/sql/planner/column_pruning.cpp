@@ -25,7 +25,8 @@ int CountForwardedColumns(const Relation& relation) {
   if (std::holds_alternative<JoinRelation>(operation)) return relation.column_count();
   const bool forwards_input =
       std::holds_alternative<FilterRelation>(operation) || std::holds_alternative<WindowRelation>(operation) ||
-      std::holds_alternative<UnnestRelation>(operation) || std::holds_alternative<RankRelation>(operation);
+      std::holds_alternative<UnnestRelation>(operation) || std::holds_alternative<RankRelation>(operation) ||
+      std::holds_alternative<OverRelation>(operation);
   return forwards_input ? relation.inputs[0]->column_count() : 0;
 }
 
@@ -91,6 +92,18 @@ std::vector<int> RemoveUnusedOutputs(const Relation& relation, const std::vector
     *project = {TakeElements(project->expressions, used), TakeElements(project->names, used),
                 std::ranges::binary_search(used, time) ? FindIndex(used, time) : -1};
     return used;
+  }
+  if (auto* over = std::get_if<OverRelation>(&operation)) {
+    const int input_count = CountForwardedColumns(relation);
+    std::vector<int> outputs(std::ranges::lower_bound(used, input_count), used.end());
+    if (outputs.empty()) {
+      throw PlanError(relation.location,
+                      "no output uses this aggregate with OVER, so Flink's optimizer may remove the "
+                      "operator and keep its late rows; remove it");
+    }
+    const std::vector<AggregateTerm> terms = std::exchange(over->terms, {});
+    for (const int column : outputs) over->terms.push_back(terms[column - input_count]);
+    return outputs;
   }
   auto* aggregate = std::get_if<AggregateRelation>(&operation);
   const int first_term = aggregate != nullptr ? static_cast<int>(aggregate->keys.size()) : 0;

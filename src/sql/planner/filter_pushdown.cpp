@@ -5,6 +5,7 @@
 #include "sql/planner/join_filters.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/selectivity.h"
+#include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
@@ -14,6 +15,7 @@ namespace {
 enum class ZeroPropagation { kCertain, kUncertain };
 
 RelationPtr PushConjuncts(const RelationPtr& relation, Expressions conjuncts, ZeroPropagation propagation);
+RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location);
 
 // Removes the conjuncts that read only the first `column_count` columns, and returns them.
 Expressions ExtractConjuncts(Expressions& conjuncts, int column_count) {
@@ -67,8 +69,25 @@ RelationPtr MakeSimplifiedRelation(RelationOperation operation, const RelationPt
                      : MakeRelation(std::move(operation), {input}, location);
 }
 
+// Flink merges `project` with the select list that has the calls with OVER, if only projections lie between them.
+// Returns nullptr otherwise.
+RelationPtr MergeIntoOver(ProjectRelation project, const Relation& input, SqlLocation location) {
+  std::vector<const ProjectRelation*> projections;
+  const Relation* source = &input;
+  for (; FindMergeableProjection(*source) != nullptr; source = source->inputs[0].get())
+    projections.push_back(FindMergeableProjection(*source));
+  const auto* over = std::get_if<OverRelation>(&source->operation);
+  if (over == nullptr || project.feeds_over) return nullptr;
+  for (const ProjectRelation* inner : projections) {
+    for (ExpressionPtr& output : project.expressions) output = SubstituteColumns(output, inner->expressions, location);
+  }
+  for (ExpressionPtr& output : project.expressions) output = SimplifyPredicates(output);
+  return MakeOverProjection(std::move(project), *over, source->inputs[0], source->location, ProjectBelowUnions);
+}
+
 // Flink projects before a UNION ALL serializes the rows, which drops digits of timestamps and changes string order.
 RelationPtr ProjectBelowUnions(const ProjectRelation& project, const RelationPtr& input, SqlLocation location) {
+  if (RelationPtr merged = MergeIntoOver(project, *input, location)) return merged;
   if (!std::holds_alternative<UnionRelation>(input->operation)) return MakeSimplifiedRelation(project, input, location);
   std::vector<RelationPtr> branches = input->inputs;
   for (RelationPtr& branch : branches) branch = ProjectBelowUnions(project, branch, location);
@@ -288,7 +307,15 @@ class FilterPusher {
     return MakeRelation(std::move(rank), {PushFilters(relation_->inputs[0])}, relation_->location);
   }
 
+  RelationPtr operator()(const OverRelation& over) const {
+    return MakeRelation(over, {PushFilters(relation_->inputs[0])}, relation_->location);
+  }
+
   RelationPtr operator()(const JoinRelation& join) const {
+    if (join.temporal) {
+      return MakeRelation(join, {PushFilters(relation_->inputs[0]), PushFilters(relation_->inputs[1])},
+                          relation_->location);
+    }
     JoinFilters filters = DistributeJoinFilters(join, conjuncts_, relation_->inputs[0]->column_count());
     conjuncts_ = std::move(filters.above);
     // For a condition of an outer join, it depends on whether Flink has a projection between the filter and the join.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "sql/planner/stream.h"
 
@@ -52,10 +53,23 @@ std::optional<ShiftedTime> MatchShiftedTime(const ExpressionPtr& expression, con
   return ShiftedTime{columns[0], value.Get<Timestamp>().millis};
 }
 
+// Whether the scan below `node` outputs metadata besides its tombstone flag.
+bool ReadsMetadata(const LogicalNode& node) {
+  const auto* scan = std::get_if<ScanNode>(&node.operation);
+  if (scan == nullptr) return ReadsMetadata(*node.inputs[0]);
+  const auto is_metadata = [&](const FieldPath& path) { return path[0] >= std::ssize(scan->table->physical_columns); };
+  return std::ranges::count_if(scan->fields, is_metadata) > 1;
+}
+
 class JoinBuilder {
  public:
   JoinBuilder(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right, SqlLocation location)
-      : type_(join.type), left_(left), right_(right), location_(location), conjuncts_(join.conjuncts) {}
+      : type_(join.type),
+        left_(left),
+        right_(right),
+        location_(location),
+        conjuncts_(join.conjuncts),
+        matches_null_keys_(join.temporal.has_value()) {}
 
   PlannedStream Build() {
     if (std::optional<WindowJoinNode> node = MatchWindowJoin()) return CreateOperator(std::move(*node), left_.window);
@@ -66,7 +80,59 @@ class JoinBuilder {
         OutputsRightSide(type_) ? ", or give the difference of their event times one lower and one upper bound" : "");
   }
 
+  PlannedStream BuildTemporalJoin(const TemporalCondition& temporal) const {
+    const ExpressionPtr right_time = ShiftColumns(temporal.right_time, -left_.column_count());
+    left_.RequireEventTime(*temporal.left_time, "FOR SYSTEM_TIME AS OF", location_);
+    right_.RequireEventTime(*right_time, "the ROW_NUMBER of a versioned view", location_);
+    TemporalJoinNode node{.left_time_column = temporal.left_time->column_index,
+                          .right_time_column = right_time->column_index};
+    RequireOneTimeType(node.left_time_column, node.right_time_column, "a temporal join");
+    if (temporal.keeps_last) node.version_rule = VersionRule::kKeepLast;
+    if (temporal.is_tombstone) {
+      node.tombstone_column = temporal.is_tombstone->column_index - left_.column_count();
+      if (ReadsMetadata(*right_.node)) node.version_rule = VersionRule::kNormalized;
+    }
+    ValidateTemporalKeys(temporal);
+    PlannedStream stream = CreateOperator(std::move(node), std::nullopt);
+    std::fill(stream.traits.begin() + left_.column_count(), stream.traits.end(), ColumnTraits{});
+    return stream;
+  }
+
  private:
+  void ValidateTemporalKeys(const TemporalCondition& temporal) const {
+    std::set<int> key_columns;  // -1 stands for any expression.
+    for (const ExpressionPtr& conjunct : conjuncts_) {
+      const std::optional<CrossComparison> comparison = MatchCrossComparison(*conjunct, left_.column_count());
+      if (!comparison || (comparison->name != "=" && !comparison->name.starts_with("IS"))) continue;
+      const Expression& key = *comparison->right;
+      const bool widens_integer = key.function_name == "CAST" && key.type.IsInteger() &&
+                                  key.arguments[0]->type.IsInteger() && key.arguments[0]->type.kind < key.type.kind;
+      key_columns.insert((widens_integer ? *key.arguments[0] : key).column_index);
+    }
+    std::set<int> primary_key;
+    for (const ExpressionPtr& key : temporal.primary_key) primary_key.insert(key->column_index - left_.column_count());
+    for (const int column : primary_key) {
+      if (key_columns.contains(column)) continue;
+      throw PlanError(location_,
+                      "the ON of a temporal join must equate the whole key of the versioned table, but lacks '{}'",
+                      right_.node->schema[column].name);
+    }
+    if (key_columns != primary_key && (temporal.keeps_last || temporal.is_tombstone)) {
+      throw PlanError(location_,
+                      "with an equality in ON beyond the key of the versioned table, Flink joins versions that "
+                      "have been replaced or deleted; move it into WHERE");
+    }
+  }
+
+  void RequireOneTimeType(int left_column, int right_column, std::string_view join_name) const {
+    const DataType& left_type = left_.node->schema[left_column].type;
+    const DataType& right_type = right_.node->schema[right_column].type;
+    if (left_type.kind != right_type.kind) {
+      throw PlanError(location_, "{} needs event times of one type, but they are {} and {}", join_name,
+                      left_type.ToString(), right_type.ToString());
+    }
+  }
+
   // Both Match methods remove the conjuncts that the operator itself implements, if they match.
   std::optional<WindowJoinNode> MatchWindowJoin() {
     if (!left_.window || !right_.window) return std::nullopt;
@@ -132,12 +198,7 @@ class JoinBuilder {
   }
 
   void ValidateIntervalJoin(const IntervalJoinNode& node) const {
-    const DataType& left_type = left_.node->schema[node.left_time_column].type;
-    const DataType& right_type = right_.node->schema[node.right_time_column].type;
-    if (left_type.kind != right_type.kind) {
-      throw PlanError(location_, "an interval join needs event times of one type, but they are {} and {}",
-                      left_type.ToString(), right_type.ToString());
-    }
+    RequireOneTimeType(node.left_time_column, node.right_time_column, "an interval join");
     if (node.lower_bound > node.upper_bound) {
       throw PlanError(location_,
                       "the interval join can match no rows: its lower bound is {} ms and its upper bound {} ms",
@@ -162,7 +223,7 @@ class JoinBuilder {
                                 : AttachLocation(location_, [&] { return FindCommonType(left_type, right_type); });
       condition.keys.push_back({left_columns.FindOrAdd(MakeCast(comparison->left, type, conjunct->time_zone)),
                                 right_columns.FindOrAdd(MakeCast(comparison->right, type, conjunct->time_zone)),
-                                comparison->name != "="});
+                                comparison->name != "=" || matches_null_keys_});
     }
     if (residual.empty()) return condition;
     const int added_count = left_columns.size() - left_.column_count();
@@ -204,13 +265,15 @@ class JoinBuilder {
   const PlannedStream& right_;
   SqlLocation location_;
   Expressions conjuncts_;
+  bool matches_null_keys_;  // Flink's temporal join does not filter them.
 };
 
 }  // namespace
 
 PlannedStream CreateJoin(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
                          SqlLocation location) {
-  return JoinBuilder(join, left, right, location).Build();
+  JoinBuilder builder(join, left, right, location);
+  return join.temporal ? builder.BuildTemporalJoin(*join.temporal) : builder.Build();
 }
 
 }  // namespace lockstep

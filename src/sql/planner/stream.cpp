@@ -70,7 +70,7 @@ class StreamBuilder {
     if (!ReadsOnlyTables(inputs_[0].node)) {
       throw PlanError(
           relation_.location,
-          "UNNEST after a window, a join or a deduplication is not supported; unnest the table in a view first");
+          "UNNEST after a window, a join, OVER or a deduplication is not supported; unnest the table in a view first");
     }
     UnnestNode node{.is_outer = unnest.is_outer};
     for (const ExpressionPtr& array : unnest.arrays) node.array_columns.push_back(array->column_index);
@@ -95,7 +95,7 @@ class StreamBuilder {
 
   PlannedStream operator()(const AggregateRelation& aggregate) const {
     for (const AggregateTerm& term : aggregate.terms) {
-      if (term.function == AggregateFunction::kListAgg && term.filter &&
+      if (term.function == AggregateFunction::kListAgg && term.array_form == ArrayForm::kNone && term.filter &&
           IsNotNull(*term.argument, relation_.inputs[0]->columns)) {
         throw PlanError(
             term.location,
@@ -107,6 +107,10 @@ class StreamBuilder {
   }
 
   PlannedStream operator()(const RankRelation& rank) const { return CreateRank(rank, inputs_[0], relation_.location); }
+
+  PlannedStream operator()(const OverRelation& over) const {
+    return CreateOverAggregate(over, inputs_[0], relation_.location);
+  }
 
   PlannedStream operator()(const JoinRelation& join) const {
     return CreateJoin(join, inputs_[0], inputs_[1], relation_.location);

@@ -58,6 +58,7 @@ ExpressionSet MakeColumnSet(const PlannedStream& stream);
 
 PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location);
 PlannedStream CreateRank(const RankRelation& rank, const PlannedStream& input, SqlLocation location);
+PlannedStream CreateOverAggregate(const OverRelation& over, const PlannedStream& input, SqlLocation location);
 PlannedStream CreateJoin(const JoinRelation& join, const PlannedStream& left, const PlannedStream& right,
                          SqlLocation location);
 

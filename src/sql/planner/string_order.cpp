@@ -44,6 +44,8 @@ LogicalNodePtr SelectStringOrder(const LogicalNodePtr& node) {
     window_join->condition.residual = ResolveForSerializedRows(window_join->condition.residual);
   } else if (auto* interval_join = std::get_if<IntervalJoinNode>(&result.operation)) {
     interval_join->condition.residual = ResolveForSerializedRows(interval_join->condition.residual);
+  } else if (auto* temporal_join = std::get_if<TemporalJoinNode>(&result.operation)) {
+    temporal_join->condition.residual = ResolveForSerializedRows(temporal_join->condition.residual);
   }
   return std::make_shared<LogicalNode>(std::move(result));
 }

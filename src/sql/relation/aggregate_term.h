@@ -12,6 +12,9 @@ struct VarianceForm {
   bool is_standard_deviation = false;
 };
 
+// ARRAY_AGG has the function kListAgg: operators concatenate its encoded elements (planner/aggregate_lowering.h).
+enum class ArrayForm { kNone, kRespectsNulls, kIgnoresNulls };
+
 // An aggregate call over expressions.
 struct AggregateTerm {
   // A variance has the function kAvg, whose result type it shares, until ReduceAggregates replaces it.
@@ -24,11 +27,19 @@ struct AggregateTerm {
   SqlLocation location;
   bool has_delimiter_argument = false;  // Flink computes it as an input column.
   bool is_rewritten = false;            // The query has another function.
+  ArrayForm array_form = ArrayForm::kNone;
+  std::optional<int64_t> lag_offset;  // Makes a kLastValue with OVER a LAG.
 
   DataType InferType() const;
 
   // Returns text that is equal for two terms if and only if they compute the same value.
   std::string ComputeIdentity() const;
 };
+
+// Parts of the expressions to which Flink expands an aggregate.
+ExpressionPtr MakeBigIntLiteral(int64_t value);
+ExpressionPtr MakeSquareRoot(const ExpressionPtr& value);
+// Returns NULL if `count` equals `excluded_count`, and otherwise `value`.
+ExpressionPtr MakeNullForCount(const ExpressionPtr& count, int64_t excluded_count, const ExpressionPtr& value);
 
 }  // namespace lockstep

@@ -54,7 +54,8 @@ class ColumnDeriver {
     for (const ExpressionPtr& key : aggregate.keys) columns.push_back(DeriveColumn(*key));
     for (const AggregateTerm& term : aggregate.terms) {
       const bool is_not_null = term.function == AggregateFunction::kCount ||
-                               (!term.filter && !term.variance && IsNotNull(*term.argument, inputs_[0]->columns));
+                               (!term.filter && !term.variance && term.array_form == ArrayForm::kNone &&
+                                IsNotNull(*term.argument, inputs_[0]->columns));
       columns.push_back({fmt::format("$f{}", columns.size()), term.InferType(), is_not_null});
     }
     return aggregate.legacy_time ? AppendWindowColumns(std::move(columns), *aggregate.legacy_time) : columns;
@@ -63,6 +64,15 @@ class ColumnDeriver {
   RelationColumns operator()(const RankRelation& /*rank*/) const {
     RelationColumns columns = inputs_[0]->columns;
     columns.push_back({"row_number", {TypeKind::kBigInt}, true});
+    return columns;
+  }
+
+  RelationColumns operator()(const OverRelation& over) const {
+    RelationColumns columns = inputs_[0]->columns;
+    for (const AggregateTerm& term : over.terms) {
+      columns.push_back(
+          {fmt::format("$f{}", columns.size()), term.InferType(), term.function == AggregateFunction::kCount});
+    }
     return columns;
   }
 
@@ -168,6 +178,16 @@ std::vector<ExpressionPtr*> CollectExpressions(RelationOperation& operation) {
     std::ranges::for_each(rank->order, add, &RankKey::expression);
   } else if (auto* join = std::get_if<JoinRelation>(&operation)) {
     std::ranges::for_each(join->conjuncts, add);
+    if (join->temporal) {
+      add(join->temporal->left_time);
+      add(join->temporal->right_time);
+      add(join->temporal->is_tombstone);
+      std::ranges::for_each(join->temporal->primary_key, add);
+    }
+  } else if (auto* over = std::get_if<OverRelation>(&operation)) {
+    std::ranges::for_each(over->keys, add);
+    add(over->time);
+    std::ranges::for_each(over->terms, add, &AggregateTerm::argument);
   }
   return expressions;
 }

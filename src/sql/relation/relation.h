@@ -32,12 +32,14 @@ struct ScanRelation {
   TablePtr table;
   std::vector<int> stored_indexes;
   RelationColumns columns;
+  std::vector<int> primary_key;  // Indexes in the stored row.
 };
 
 struct ProjectRelation {
   Expressions expressions;
   std::vector<std::string> names;
   int event_time_column = -1;  // The output column that a WATERMARK clause names, or -1.
+  bool feeds_over = false;     // It computes the inputs of an OverRelation, and is not merged with an earlier one.
 };
 
 struct FilterRelation {
@@ -95,13 +97,31 @@ struct RankRelation {
   std::optional<std::vector<int>> selected_columns;
 };
 
+// Appends the terms. Each of its expressions is a column.
+struct OverRelation {
+  Expressions keys;
+  ExpressionPtr time;
+  OverFrame frame;
+  std::vector<AggregateTerm> terms;
+};
+
+// What makes a join temporal. Its expressions are columns.
+struct TemporalCondition {
+  ExpressionPtr left_time;
+  ExpressionPtr right_time;
+  ExpressionPtr is_tombstone;  // Or nullptr.
+  Expressions primary_key;
+  bool keeps_last = false;  // The right side was a keep-last deduplication, which the join includes.
+};
+
 struct JoinRelation {
   JoinType type = JoinType::kInner;
   Expressions conjuncts;
+  std::optional<TemporalCondition> temporal;
 };
 
 using RelationOperation = std::variant<ScanRelation, ProjectRelation, FilterRelation, UnionRelation, WindowRelation,
-                                       AggregateRelation, RankRelation, JoinRelation, UnnestRelation>;
+                                       AggregateRelation, RankRelation, JoinRelation, UnnestRelation, OverRelation>;
 
 struct Relation;
 using RelationPtr = std::shared_ptr<const Relation>;

@@ -84,4 +84,9 @@ std::shared_ptr<const Source> CreateKafkaSource(const ConnectorContext& context)
   return std::make_shared<KafkaSource>(context);
 }
 
+std::shared_ptr<const Source> CreateUpsertKafkaSource(const ConnectorContext& context) {
+  context.options.GetRequiredString("key.format");
+  return CreateKafkaSource(context);
+}
+
 }  // namespace lockstep

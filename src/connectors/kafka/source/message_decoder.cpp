@@ -1,9 +1,11 @@
 #include "connectors/kafka/source/message_decoder.h"
 
 #include <algorithm>
+#include <map>
 
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/kafka/metadata_columns.h"
+#include "plan/tombstone_column.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -67,12 +69,16 @@ void PairRows(std::span<const Record> records, Batch& keys, Batch& values) {
   values.order.positions = std::move(column);
 }
 
+bool IsTombstone(const Record& record) { return record.payload.data() == nullptr; }
+
 class MessageDecoder final : public ChunkDecoder {
  public:
   MessageDecoder(TablePtr table, const MessageLayout& layout, RecordSkips skips, const std::vector<FieldPath>& fields,
                  const DecodeOptions& decode_options)
-      : table_(std::move(table)), skips_(std::move(skips)), column_count_(fields.size()) {
+      : table_(std::move(table)), skips_(std::move(skips)) {
     for (size_t index = 0; index < fields.size(); ++index) {
+      tombstone_key_.AddField(layout.key, fields[index], index);
+      output_types_.push_back(GetFieldType(*table_, fields[index]));
       if (value_.AddField(layout.value, fields[index], index) || key_.AddField(layout.key, fields[index], index)) {
         continue;
       }
@@ -81,15 +87,19 @@ class MessageDecoder final : public ChunkDecoder {
     }
     key_.CreateDecoder(layout.key, {decode_options.mode});  // The key's format may have other field names.
     value_.CreateDecoder(layout.value, decode_options);
+    if (IsUpsertTable(*table_)) tombstone_key_.CreateDecoder(layout.key, {decode_options.mode});
   }
 
   DecodedRows Decode(const RecordChunk& base_chunk) override {
     const auto& chunk = static_cast<const KafkaChunk&>(base_chunk);
-    DecodedRows result = DecodePart(value_, chunk.records, chunk);
+    std::vector<Record> values;
+    if (tombstone_key_.decoder) std::ranges::remove_copy_if(chunk.records, std::back_inserter(values), IsTombstone);
+    DecodedRows result = DecodePart(value_, tombstone_key_.decoder ? values : chunk.records, chunk);
     if (chunk.skipped_range) result.malformed_records.push_back(*chunk.skipped_range);
-    std::vector<ColumnPtr> columns(column_count_);
+    std::vector<ColumnPtr> columns(output_types_.size());
     if (key_.decoder) DecodeKeys(chunk, result, columns);
     value_.MoveColumns(result.rows, columns);
+    if (tombstone_key_.decoder && values.size() < chunk.records.size()) AddTombstoneRows(chunk, result, columns);
     if (!metadata_fields_.empty()) FillMetadata(chunk, result.rows, columns);
     if (std::ranges::count(columns, nullptr) > 0) columns.clear();  // Only a batch without rows lacks any.
     result.rows.columns = std::move(columns);
@@ -108,7 +118,7 @@ class MessageDecoder final : public ChunkDecoder {
     std::vector<Record> storage;
     std::vector<MalformedRecord> skipped_records;
     DecodedRows decoded = part.decoder->Decode(skips_.FilterRecords(name, records, storage, skipped_records));
-    if (&part == &key_) {
+    if (&part != &value_) {
       for (MalformedRecord& record : decoded.malformed_records) record.reason.insert(0, "in the key: ");
     }
     if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !part.ignores_parse_errors) {
@@ -118,9 +128,42 @@ class MessageDecoder final : public ChunkDecoder {
     return decoded;
   }
 
+  // Returns with their keys as payloads the tombstones of an 'upsert-kafka' table, or all other records.
+  std::vector<Record> ListKeyRecords(const KafkaChunk& chunk, bool selects_tombstones) const {
+    std::vector<Record> records;
+    records.reserve(chunk.records.size());
+    for (size_t index = 0; index < chunk.records.size(); ++index) {
+      if ((tombstone_key_.decoder && IsTombstone(chunk.records[index])) != selects_tombstones) continue;
+      records.emplace_back(chunk.records[index]).payload = chunk.details[index].key;
+    }
+    return records;
+  }
+
+  // Their columns outside the key are NULL.
+  void AddTombstoneRows(const KafkaChunk& chunk, DecodedRows& result, std::vector<ColumnPtr>& columns) {
+    DecodedRows keys = DecodePart(tombstone_key_, ListKeyRecords(chunk, /*selects_tombstones=*/true), chunk);
+    MergeMalformedRecords(std::move(keys.malformed_records), result.malformed_records);
+    std::vector<ColumnPtr> key_columns(columns.size());
+    tombstone_key_.MoveColumns(keys.rows, key_columns);
+    std::map<int64_t, Row> rows_by_position;
+    for (const auto& [batch, sources] : {std::pair(&result.rows, &columns), std::pair(&keys.rows, &key_columns)}) {
+      for (size_t row = 0; row < batch->row_count; ++row) {
+        Row& values = rows_by_position[batch->order.positions->data<int64_t>()[row]];
+        for (const ColumnPtr& column : *sources) values.push_back(column ? column->GetValue(row) : Value{});
+      }
+    }
+    std::vector<Row> rows;
+    auto positions = std::make_shared<Column>(DataType{TypeKind::kBigInt});
+    for (auto& [position, row] : rows_by_position) {
+      positions->AppendValue({position});
+      rows.push_back(std::move(row));
+    }
+    columns = MakeBatch(output_types_, rows).columns;
+    result.rows = {.row_count = rows.size(), .order = {.positions = std::move(positions)}};
+  }
+
   void DecodeKeys(const KafkaChunk& chunk, DecodedRows& result, std::vector<ColumnPtr>& columns) {
-    std::vector<Record> records = chunk.records;
-    for (size_t index = 0; index < records.size(); ++index) records[index].payload = chunk.details[index].key;
+    const std::vector<Record> records = ListKeyRecords(chunk, /*selects_tombstones=*/false);
     DecodedRows keys = DecodePart(key_, records, chunk);
     PairRows(records, keys.rows, result.rows);
     key_.MoveColumns(keys.rows, columns);
@@ -141,9 +184,10 @@ class MessageDecoder final : public ChunkDecoder {
 
   TablePtr table_;
   RecordSkips skips_;
-  size_t column_count_;
+  std::vector<DataType> output_types_;
   PartDecoder key_;
   PartDecoder value_;
+  PartDecoder tombstone_key_;  // It has a decoder only for an 'upsert-kafka' table.
   std::vector<MetadataField> metadata_fields_;
 };
 

@@ -9,6 +9,7 @@
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/message_layout.h"
 #include "connectors/kafka/source/kafka_partition.h"
+#include "plan/tombstone_column.h"
 
 namespace lockstep {
 namespace {
@@ -86,8 +87,10 @@ PartitionLister::PartitionLister(OptionReader& options)
   }
   start_ = ReadOffsetSelection(
       options, "scan.startup.",
-      options.GetChoice("scan.startup.mode",
-                        {"group-offsets", "earliest-offset", "latest-offset", "timestamp", "specific-offsets"}));
+      IsUpsertTable(options.table())
+          ? options.GetChoice("scan.startup.mode", {"earliest-offset"})
+          : options.GetChoice("scan.startup.mode",
+                              {"group-offsets", "earliest-offset", "latest-offset", "timestamp", "specific-offsets"}));
   const std::string reset = options.GetChoice("properties.auto.offset.reset", {"none", "earliest", "latest"});
   if (reset == "latest") start_.fallback_timestamp = kLatestTimestamp;
   if (reset == "earliest" || start_.mode == Mode::kSpecific) start_.fallback_timestamp = kEarliestTimestamp;

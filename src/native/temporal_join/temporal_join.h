@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+
+#include "native/serial_operator.h"
+#include "plan/logical_plan.h"
+
+namespace lockstep {
+
+// Computes a TemporalJoinNode. Without `keeps_timer_order`, the rows of one watermark leave in any order. A row's
+// position is the index of the call that caused it, counted from 0 after each FinishSteps.
+std::unique_ptr<SerialComputation> CreateTemporalJoin(const LogicalNode& node, bool keeps_timer_order);
+
+}  // namespace lockstep

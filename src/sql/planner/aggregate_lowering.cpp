@@ -1,0 +1,103 @@
+#include "sql/planner/aggregate_lowering.h"
+
+#include "expression/function_call.h"
+#include "types/packed_value.h"
+#include "types/timestamp_precision.h"
+
+namespace lockstep {
+namespace {
+
+// $ENCODE_ELEMENT(value, keeps_null) returns the form of WriteValue. Without `keeps_null`, NULL stays NULL.
+class ElementEncodingKernel final : public Kernel {
+ public:
+  ElementEncodingKernel(DataType type, bool keeps_null)
+      : Kernel({TypeKind::kBytes}, /*can_fail=*/false), type_(std::move(type)), keeps_null_(keeps_null) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override {
+    std::string bytes;
+    return EncodeElement(arguments[0], bytes) ? Value{std::move(bytes)} : Value{};
+  }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    const Column& values = *arguments[0];
+    auto result = std::make_shared<Column>(result_type(), row_count);
+    std::string bytes;
+    for (size_t row = 0; row < row_count; ++row) {
+      EncodeElement(values.GetValue(row & GetRowMask(values)), bytes) ? result->SetString(row, bytes)
+                                                                      : result->SetNull(row);
+    }
+    return result;
+  }
+
+ private:
+  bool EncodeElement(Value value, std::string& bytes) const {
+    TruncateTimestampValue(type_, value);
+    bytes.clear();
+    ByteWriter writer(bytes);
+    WriteValue(value, writer);
+    return keeps_null_ || !value.IsNull();
+  }
+
+  DataType type_;
+  bool keeps_null_;
+};
+
+// $DECODE_ARRAY(elements) reads a concatenation of those.
+class ArrayDecodingKernel final : public Kernel {
+ public:
+  explicit ArrayDecodingKernel(DataType type) : Kernel(std::move(type), /*can_fail=*/false) {}
+
+  Value EvaluateRow(std::span<const Value> arguments) const override {
+    if (arguments[0].IsNull()) return {};
+    Row elements;
+    for (ByteReader reader(arguments[0].Get<std::string>()); !reader.remaining().empty();)
+      elements.push_back(ReadValue(reader));
+    return {std::move(elements)};
+  }
+
+  ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
+    const Column& lists = *arguments[0];
+    auto result = std::make_shared<Column>(result_type(), row_count);
+    std::string bytes;
+    for (size_t row = 0; row < row_count; ++row) {
+      const std::string_view elements = lists.data<StringRef>()[row & GetRowMask(lists)].view();
+      uint64_t count = 0;
+      for (const char* element = elements.begin(); element != elements.end(); ++count)
+        element = SkipPackedValue(element);
+      bytes.resize(GetPackedHeadSize(count));
+      PackHead(ValueTag::kContainer, count, bytes.data());
+      count == 0 ? result->SetNull(row) : result->SetString(row, bytes.append(elements));
+    }
+    return result;
+  }
+};
+
+}  // namespace
+
+AggregateCall LowerAggregateTerm(const AggregateTerm& term, ExpressionSet& columns) {
+  ExpressionPtr argument = term.argument;
+  DataType result_type = term.InferType();
+  if (term.array_form != ArrayForm::kNone) {
+    const bool keeps_null = term.array_form == ArrayForm::kRespectsNulls;
+    const FunctionCall call{"$ENCODE_ELEMENT", {argument, MakeLiteral({keeps_null}, {TypeKind::kBoolean})}};
+    argument = call.BindKernel(std::make_shared<ElementEncodingKernel>(argument->type, keeps_null));
+    result_type = argument->type;
+  }
+  return {term.function,
+          argument ? columns.FindOrAdd(argument) : -1,
+          term.filter ? columns.FindOrAdd(term.filter) : -1,
+          term.is_distinct,
+          term.delimiter,
+          result_type};
+}
+
+ExpressionPtr SkipElementEncoding(const ExpressionPtr& column) {
+  return column->function_name == "$ENCODE_ELEMENT" ? column->arguments[0] : column;
+}
+
+ExpressionPtr DecodeAggregateResult(const AggregateTerm& term, const ExpressionPtr& result) {
+  if (term.array_form == ArrayForm::kNone) return result;
+  return FunctionCall{"$DECODE_ARRAY", {result}}.BindKernel(std::make_shared<ArrayDecodingKernel>(term.InferType()));
+}
+
+}  // namespace lockstep

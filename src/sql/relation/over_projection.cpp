@@ -1,0 +1,53 @@
+#include "sql/relation/over_projection.h"
+
+#include <algorithm>
+
+#include "expression/function_call.h"
+
+namespace lockstep {
+namespace {
+
+// Replaces each largest subexpression that reads only the first `input_count` columns by its column in `inputs`. A
+// term gets the index `first_term` plus its rank.
+ExpressionPtr ExtractInputs(const ExpressionPtr& expression, int input_count, int first_term, ExpressionSet& inputs) {
+  if (ReadsOnlyColumns(*expression, 0, 0)) return expression;
+  if (IsColumn(*expression)) {
+    return expression->column_index < input_count ? expression : ShiftColumns(expression, first_term - input_count);
+  }
+  // As a column, the result of a JSON constructor would become a string in an enclosing one.
+  if (ReadsOnlyColumns(*expression, 0, input_count) && !ProducesRawJson(*expression)) {
+    return MakeColumnReference(inputs.FindOrAdd(expression), expression->type);
+  }
+  Expression call = *expression;
+  for (ExpressionPtr& argument : call.arguments) argument = ExtractInputs(argument, input_count, first_term, inputs);
+  return std::make_shared<Expression>(std::move(call));
+}
+
+}  // namespace
+
+RelationPtr MakeOverProjection(ProjectRelation project, OverRelation over, const RelationPtr& input,
+                               SqlLocation location, const ProjectionBuilder& project_input) {
+  const int input_count = input->column_count();
+  if (std::ranges::all_of(project.expressions,
+                          [&](const ExpressionPtr& output) { return ReadsOnlyColumns(*output, 0, input_count); })) {
+    return project_input(project, input, location);
+  }
+  ProjectRelation lower = MakeIdentityProjection(*input);
+  ExpressionSet inputs;
+  for (const ExpressionPtr& column : lower.expressions) inputs.FindOrAdd(column);
+  RelationOperation operation = std::move(over);
+  for (ExpressionPtr* expression : CollectExpressions(operation)) {
+    *expression = MakeColumnReference(inputs.FindOrAdd(*expression), (*expression)->type);
+  }
+  // The first pass only completes `inputs`, whose size is the index of the first term.
+  for (const ExpressionPtr& output : project.expressions) ExtractInputs(output, input_count, input_count, inputs);
+  for (ExpressionPtr& output : project.expressions) output = ExtractInputs(output, input_count, inputs.size(), inputs);
+
+  lower.expressions = inputs.expressions();
+  lower.feeds_over = true;
+  for (int column = input_count; column < inputs.size(); ++column) lower.names.push_back(fmt::format("$f{}", column));
+  const RelationPtr result = MakeRelation(std::move(operation), {project_input(lower, input, location)}, location);
+  return MakeRelation(std::move(project), {result}, location);
+}
+
+}  // namespace lockstep
