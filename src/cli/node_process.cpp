@@ -41,7 +41,7 @@ SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& a
 // The page cache does for a directory what the part cache does for S3.
 std::shared_ptr<ObjectStore> OpenNodeStore(const NodeConfiguration& configuration) {
   std::shared_ptr<ObjectStore> store = OpenObjectStore(configuration.store_location);
-  if (!configuration.store_location.starts_with("s3://")) return store;
+  if (!configuration.node.has_s3_store) return store;
   return CreatePartCache(std::move(store), configuration.node.engine.memory_limit / kPartCacheShareDivisor);
 }
 
@@ -111,6 +111,7 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
   if (arguments.log_format == "json") EnableJsonLogs();
   spdlog::set_level(spdlog::level::from_str(arguments.log_level));
   NodeConfiguration configuration{.store_location = arguments.store};
+  configuration.node.has_s3_store = IsS3Location(arguments.store);
   EngineOptions& engine = configuration.node.engine;
   engine.memory_limit = arguments.memory_limit > 0 ? arguments.memory_limit
                                                    : GetAvailableMemoryBytes() / kMemoryShareDivisor / local_node_count;

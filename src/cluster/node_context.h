@@ -46,6 +46,7 @@ struct NodeOptions {
   uint64_t run_id = 0;
   // A new leader starts the jobs as soon as this many nodes have joined; 0 if the number is unknown.
   int initial_node_count = 0;
+  bool has_s3_store = false;
   int tree_min_node_count = 17;  // From this size on, control messages pass through relays.
   size_t max_part_object_bytes = size_t{16} << 20;
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.

@@ -5,6 +5,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,11 @@ class SinkEncoder {
   virtual void Encode(const Batch& rows, std::string& staged_bytes) = 0;
 };
 
+// Says that a destination's commit log has a checkpoint or a descendant of it.
+struct CommitReceipt {
+  bool merges_output = false;  // The destination has a ClaimedDestination::merged_format.
+};
+
 // The output of one shard of a sink at one checkpoint. Its content never changes.
 struct OutputUnit {
   uint64_t checkpoint_id = 0;
@@ -32,6 +38,7 @@ struct OutputUnit {
   std::vector<std::function<std::string()>> segment_loaders;
   // Numbers the units of one checkpoint and shard if several tables have the same destination.
   int writer_index = 0;
+  std::optional<CommitReceipt> receipt;  // Without one, the publisher records the checkpoint itself.
 };
 
 // Makes the output of one shard of a sink visible exactly once. Calls block. Not thread-safe.
@@ -57,6 +64,9 @@ struct PublisherOptions {
   CheckpointHistory history;
   // As the leader's claim returned it. Publish throws JobError if this node reaches another destination.
   std::optional<uint64_t> destination_id;
+  // Whether the node is known to reach the same S3 servers as the leader, and so the same destination on them.
+  bool is_s3_endpoint_confirmed = false;
+  std::stop_token stop_token;  // Tells, without I/O, that the node has ended the attempt.
 };
 
 struct SinkClaim {
@@ -114,6 +124,14 @@ class Sink {
 
   // nullptr if the sink has no servers of its own.
   virtual std::shared_ptr<const ServerMonitor> GetServerMonitor() const { return nullptr; }
+
+  // Whether each checkpoint with rows must be recorded in the destination, once for all shards, before they publish it.
+  virtual bool RecordsCheckpoints() const { return false; }
+
+  // Blocks, and throws as SinkPublisher::Publish does. The checkpoint must be saved.
+  virtual CommitReceipt RecordCheckpoint(const PublisherOptions& /*options*/, uint64_t /*checkpoint_id*/) const {
+    return {};
+  }
 
   // Performs no I/O.
   virtual std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const = 0;

@@ -34,15 +34,17 @@ std::vector<std::string> RaceCreates(ObjectStore& store, const std::string& key)
 
 }  // namespace
 
+bool IsS3Location(std::string_view location) {
+  // Flink also accepts the schemes of its Hadoop and Presto clients.
+  return location.starts_with("s3://") || location.starts_with("s3a://") || location.starts_with("s3p://");
+}
+
 std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location,
                                              const std::filesystem::path& working_directory) {
   for (const std::string_view scheme : {"file://", "file:"}) {
     if (location.starts_with(scheme)) return OpenDirectoryStore(working_directory / location.substr(scheme.size()));
   }
-  // Flink also accepts the schemes of its Hadoop and Presto clients.
-  for (const std::string_view scheme : {"s3://", "s3a://", "s3p://"}) {
-    if (location.starts_with(scheme)) return OpenS3Store(location.substr(scheme.size()), ReadS3Environment());
-  }
+  if (IsS3Location(location)) return OpenS3Store(location.substr(location.find("://") + 3), ReadS3Environment());
   if (location.find("://") != std::string::npos) throw PlanError("the location '{}' has an unknown scheme", location);
   return OpenDirectoryStore(working_directory / location);
 }

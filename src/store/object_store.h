@@ -49,6 +49,9 @@ inline std::optional<std::string> ReadOrCreateObject(ObjectStore& store, const s
   return CreateObject(store, key, content) ? content : store.Read(key);
 }
 
+// All such locations of a process are on the same servers, which its environment variables name.
+bool IsS3Location(std::string_view location);
+
 // Opens a directory, which is created on first use, or s3://bucket/prefix. A relative directory starts at
 // `working_directory`. Throws PlanError for an invalid location. Performs no I/O.
 std::shared_ptr<ObjectStore> OpenObjectStore(const std::string& location,

@@ -8,7 +8,7 @@ import subprocess
 import time
 import uuid
 import xml.etree.ElementTree as ElementTree
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import pytest
 from api_requests import TOKEN, write_token
@@ -175,6 +175,24 @@ def test_body_is_sent_without_waiting_for_the_server(minio, use_endpoint, tmp_pa
         use_endpoint(proxy.server_port)
         run_lockstep(tmp_path, "run", "job.sql", *arguments)
     assert proxy.continue_count == 0
+
+
+def test_requests_for_the_metadata_of_a_sink_do_not_grow_with_the_node_count(minio, use_endpoint, tmp_path):
+    def count_requests(node_count):
+        directory = tmp_path / str(node_count)
+        directory.mkdir()
+        _, arguments = write_s3_job(directory, 0)
+        (directory / "events.json").unlink()
+        (directory / "events.json").mkdir()
+        for index in range(node_count):
+            (directory / f"events.json/{index}").write_text(f'{{"id":{index}}}\n')
+        paths = []
+        with run_s3_proxy(minio.port, lambda _, path: paths.append(unquote(path))) as proxy:
+            use_endpoint(proxy.server_port)
+            run_lockstep(directory, "run", "job.sql", "--nodes", node_count, "--checkpoint-interval", "1h", *arguments)
+        return sum("/output/_lockstep/" in path for path in paths)
+
+    assert count_requests(8) < count_requests(1) + 7
 
 
 def test_wrong_clock_does_not_fail_the_job(minio, use_endpoint, tmp_path):

@@ -166,6 +166,12 @@ class CheckedSink final : public ForwardingSink {
   bool FinalizeOutput(const PublishedOutput& output) const override { return sink().FinalizeOutput(output); }
   int GetMaxShardCount() const override { return sink().GetMaxShardCount(); }
   std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return sink().GetServerMonitor(); }
+  bool RecordsCheckpoints() const override { return sink().RecordsCheckpoints(); }
+
+  CommitReceipt RecordCheckpoint(const PublisherOptions& options, uint64_t checkpoint_id) const override {
+    check_release_(checkpoint_id);
+    return sink().RecordCheckpoint(options, checkpoint_id);
+  }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     const std::shared_ptr<SinkPublisher> publisher = sink().CreatePublisher(std::move(options));

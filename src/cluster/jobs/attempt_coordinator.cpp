@@ -6,6 +6,7 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
 #include "checkpoint/stored_message.h"
@@ -36,6 +37,10 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       node_count_(node_count),
       send_command_(std::move(send_command)),
       callbacks_(std::move(callbacks)),
+      commit_recorder_(
+          context, job.plan, GetRecord(), GetAttemptHistory(GetRecord(), *job.manifest),
+          [this](const proto::SinkCommits& receipts) { SendReceipts(receipts); },
+          [this](const proto::Failure& failure) { ReportFailure(failure); }),
       tracker_(
           context, job.plan, GetRecord(), node_count, job.manifest, [this] { CheckDrained(); },
           [this](const proto::Failure& failure) { ReportFailure(failure); }),
@@ -60,6 +65,8 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
   const auto node_index = static_cast<int>(report.node_index());
   if (report.has_part_saved()) {
     HandlePart(node_index, report.part_saved());
+  } else if (report.has_commit_request()) {
+    commit_recorder_.HandleRequest(report.commit_request());
   } else if (report.has_publish_progress()) {
     tracker_.HandleProgress(node_index, report.publish_progress());
     CheckDrained();
@@ -190,6 +197,13 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   });
 }
 
+void AttemptCoordinator::SendReceipts(const proto::SinkCommits& receipts) {
+  proto::Command command;
+  command.set_attempt_id(attempt_id_);
+  *command.mutable_commit_receipts() = receipts;
+  send_command_(command);
+}
+
 // A missing entry only makes `verify` start at an earlier one.
 void AttemptCoordinator::RecordPositions() {
   const Duration now = context_.environment.GetMonotonicTime();
@@ -227,6 +241,7 @@ void AttemptCoordinator::DescribeAttempt(JobStatus& status) const {
   status.has_attempt = true;
   status.last_checkpoint = last_checkpoint_;
   status.metrics = metrics_;
+  commit_recorder_.AddErrors(status.metrics);
   status.has_all_metrics = std::cmp_greater_equal(metrics_.reading_node_count(), node_count_);
   status.offset_commit_errors = offset_committer_.GetErrors();
   const auto& [first_time, first_count] = input_row_counts_.front();

@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_status.h"
 #include "cluster/log_writer.h"
+#include "cluster/publishing/commit_recorder.h"
 #include "cluster/publishing/completeness_tracker.h"
 #include "cluster/publishing/offset_committer.h"
 
@@ -39,6 +40,7 @@ class AttemptCoordinator {
                      Callbacks callbacks);
 
   uint64_t attempt_id() const { return attempt_id_; }
+  uint64_t GetPublishedCheckpointId() const { return tracker_.GetReleasedCheckpointId(); }
 
   void HandleReport(const proto::Report& report);
 
@@ -58,6 +60,7 @@ class AttemptCoordinator {
   void ConfirmPartitions();
   void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
+  void SendReceipts(const proto::SinkCommits& receipts);
   void RecordPositions();
   void CheckDrained();
   void ReportFailure(const proto::Failure& failure);
@@ -71,6 +74,7 @@ class AttemptCoordinator {
   int node_count_;
   CommandSender send_command_;
   Callbacks callbacks_;
+  CommitRecorder commit_recorder_;
   CompletenessTracker tracker_;
   OffsetCommitter offset_committer_;
 

@@ -114,17 +114,24 @@ void AttemptRunner::Launch(Restoration restoration) {
   committed_checkpoint_id_ = restoration.manifest.checkpoint_id();
   collector_.emplace(context_, start_.job(), channel_.node_index(), channel_.node_count());
   collector_->CollectAbandonedParts(committed_checkpoint_id_);
-  publisher_.emplace(
-      context_, compiled_plan_.plan, start_.job(), GetAttemptHistory(start_.job(), restoration.manifest),
-      channel_.node_index(), channel_.node_count(), [this] { HandlePublishProgress(); },
-      [this](const proto::Failure& failure) { Fail(failure); });
+  const auto request_commits = [this](proto::SinkCommits request) {
+    proto::Report report;
+    *report.mutable_commit_request() = std::move(request);
+    SendReport(std::move(report));
+  };
+  publisher_.emplace(context_, compiled_plan_.plan, start_.job(), GetAttemptHistory(start_.job(), restoration.manifest),
+                     channel_.node_index(), channel_.node_count(),
+                     OutputPublisher::Callbacks{[this] { HandlePublishProgress(); }, request_commits,
+                                                [this](const proto::Failure& failure) { Fail(failure); }});
+  publisher_->HandleReceipts(std::exchange(early_receipts_, {}));
   for (const proto::PendingCheckpoint& pending : restoration.manifest.pending()) {
     PartIndexes& indexes = restoration.unpublished_parts[pending.checkpoint_id()];
     for (const proto::PartReference& part : pending.parts()) {
       const auto index = indexes.find(part.shard_index());
       if (index != indexes.end()) collector_->RetainOutput(pending.checkpoint_id(), part, index->second);
     }
-    publisher_->AddCheckpoint(pending, std::move(indexes));
+    if (pending.checkpoint_id() > start_.published_checkpoint_id())
+      publisher_->AddCheckpoint(pending, std::move(indexes));
   }
   if (awaits_first_output_ && !restoration.manifest.is_final()) publisher_->PrepareSinks();
   try {
@@ -173,6 +180,9 @@ void AttemptRunner::SetJobCount(uint32_t job_count) {
 void AttemptRunner::HandleCommand(const proto::Command& command) {
   if (command.has_commit_checkpoint()) {
     HandleCommit(command.commit_checkpoint());
+  } else if (command.has_commit_receipts()) {
+    publisher_ ? publisher_->HandleReceipts(command.commit_receipts())
+               : early_receipts_.MergeFrom(command.commit_receipts());
   } else if (command.has_request_checkpoint() && engine_ != nullptr) {
     RequestCheckpoint(command.request_checkpoint());
   } else if (command.has_request_checkpoint()) {

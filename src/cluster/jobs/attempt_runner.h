@@ -80,6 +80,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
 
   std::vector<std::pair<int, std::string>> early_frames_;
   std::optional<proto::CheckpointRequest> early_request_;
+  proto::SinkCommits early_receipts_;
   std::map<uint64_t, SavedPart> uncommitted_parts_;  // By checkpoint id.
   uint64_t committed_checkpoint_id_ = 0;
   uint64_t reported_spilled_bytes_ = 0;

@@ -130,6 +130,7 @@ void JobCoordinator::LaunchAttempt() {
   proto::Command command;
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
+  start.set_published_checkpoint_id(published_checkpoint_id_);
   start.set_job_count(callbacks_.count_active_jobs());
   start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
   AssignWork(*job_.plan, *job_.manifest, *view_, start);
@@ -155,6 +156,7 @@ void JobCoordinator::LaunchAttempt() {
 void JobCoordinator::EndAttempt() {
   attempt_scope_.Reset();
   if (attempt_ == nullptr) return;
+  published_checkpoint_id_ = std::max(published_checkpoint_id_, attempt_->GetPublishedCheckpointId());
   proto::Command command;
   command.set_attempt_id(std::exchange(attempt_, nullptr)->attempt_id());
   command.mutable_end_attempt();

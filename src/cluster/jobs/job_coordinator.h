@@ -74,7 +74,8 @@ class JobCoordinator {
   SinkClaims sink_claims_;
   bool is_ending_ = false;
   bool has_ended_ = false;
-  int failure_count_ = 0;  // Since the last checkpoint.
+  uint64_t published_checkpoint_id_ = 0;  // By the attempts that have ended.
+  int failure_count_ = 0;                 // Since the last checkpoint.
   std::string last_failure_;
   TaskScope attempt_scope_;
   TaskScope job_scope_;

@@ -36,23 +36,21 @@ std::vector<int> GetDestinations(const PhysicalPlan& plan) {
 
 OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan,
                                  const proto::JobRecord& job, CheckpointHistory history, int node_index, int node_count,
-                                 Task on_progress, FailureHandler on_failure)
+                                 Callbacks callbacks)
     : context_(context),
       plan_(std::move(plan)),
       job_(job),
       history_(std::move(history)),
       node_index_(node_index),
       node_count_(node_count),
-      confirm_ownership_([check = std::make_shared<OwnershipCheck>(context.store, context.environment, job)] {
-        check->ConfirmOwnership();
-      }),
-      on_progress_(std::move(on_progress)),
-      on_failure_(std::move(on_failure)),
+      confirm_ownership_(CreateOwnershipCheck(context.store, context.environment, job)),
+      callbacks_(std::move(callbacks)),
       scope_(context.executor) {
   for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
     destinations_.at(table_index).shard_count = sink->GetMaxShardCount();
     destinations_.at(table_index).shared_table_indexes = ListTablesOfDestination(job_, table_index);
+    if (sink->RecordsCheckpoints()) destinations_.at(table_index).recorded_checkpoint_id = 0;
   }
 }
 
@@ -89,9 +87,9 @@ void OutputPublisher::ReadIndexes() {
         AddUnits(unread_checkpoints_.front().first.checkpoint_id(), indexes);
         unread_checkpoints_.pop_front();
         if (!unread_checkpoints_.empty()) ReadIndexes();
-        on_progress_();
+        callbacks_.on_progress();
       },
-      on_failure_);
+      callbacks_.on_failure);
 }
 
 // A unit has the same segments in the same order in every attempt, which its progress marker relies on.
@@ -117,11 +115,29 @@ void OutputPublisher::AddUnits(uint64_t checkpoint_id, const PartIndexes& indexe
       }
     }
   }
+  proto::SinkCommits request;
   for (auto& [key, queued] : units) {
     Destination& destination = destinations_.at(key.first);
+    if (checkpoint_id > destination.recorded_checkpoint_id) {
+      proto::SinkCommits::Entry& entry = *request.add_entries();
+      entry.set_table_index(key.first);
+      entry.set_checkpoint_id(checkpoint_id);
+    }
     destination.units.push_back(std::move(queued));
     ++unit_count_;
     if (destination.units.size() == 1 && !destination.is_preparing) EnqueueDestination(key.first);
+  }
+  if (!request.entries().empty()) callbacks_.request_commits(std::move(request));
+}
+
+void OutputPublisher::HandleReceipts(const proto::SinkCommits& receipts) {
+  for (const proto::SinkCommits::Entry& entry : receipts.entries()) {
+    const auto found = destinations_.find(entry.table_index());
+    if (found == destinations_.end()) continue;
+    Destination& destination = found->second;
+    destination.recorded_checkpoint_id = entry.checkpoint_id();
+    destination.receipt = {.merges_output = entry.merges_output()};
+    if (std::exchange(destination.awaits_receipt, false)) EnqueueDestination(entry.table_index());
   }
 }
 
@@ -195,7 +211,8 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
                                                           destination_id, shard_index)
                                    : plan_->connectors.sinks.at(destination_id)
                                          ->CreatePublisher({job_.job_id(), shard_index, confirm_ownership_, history_,
-                                                            FindDestinationId(job_, destination_id)});
+                                                            FindDestinationId(job_, destination_id),
+                                                            context_.options.has_s3_store, stop_source_.get_token()});
   }
   return publisher;
 }
@@ -208,7 +225,13 @@ void OutputPublisher::EnqueueDestination(int destination_id) {
 void OutputPublisher::StartWaitingDestinations() {
   while (!waiting_destination_ids_.empty()) {
     const int destination_id = waiting_destination_ids_.front();
-    const uint64_t byte_count = std::min(destinations_.at(destination_id).units.front().byte_count, kMaxHeldBytes);
+    Destination& destination = destinations_.at(destination_id);
+    if (destination.units.front().unit.checkpoint_id > destination.recorded_checkpoint_id) {
+      destination.awaits_receipt = true;
+      waiting_destination_ids_.pop_front();
+      continue;
+    }
+    const uint64_t byte_count = std::min(destination.units.front().byte_count, kMaxHeldBytes);
     const uint64_t max_bytes = context_.options.engine.memory_limit / kMemoryShareDivisor;
     if (reserved_bytes_ != 0 && reserved_bytes_ + byte_count > max_bytes) return;
     waiting_destination_ids_.pop_front();
@@ -224,7 +247,8 @@ void OutputPublisher::StartWaitingDestinations() {
 
 void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_bytes) {
   Destination& destination = destinations_.at(destination_id);
-  const QueuedUnit& queued = destination.units.front();
+  QueuedUnit& queued = destination.units.front();
+  queued.unit.receipt = destination.receipt;
   scope_.RunBlocking(
       // A publisher may refer to its sink, which the plan owns.
       [plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index), unit = queued.unit] {
@@ -236,7 +260,7 @@ void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_b
         --unit_count_;
         if (!destination.units.empty()) waiting_destination_ids_.push_back(destination_id);
         release_bytes();
-        on_progress_();
+        callbacks_.on_progress();
       },
       [this, destination_id, release_bytes](const proto::Failure& failure) {
         release_bytes();
@@ -245,7 +269,7 @@ void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_b
 }
 
 void OutputPublisher::HandleFailure(int destination_id, const proto::Failure& failure) {
-  if (failure.kind() != proto::Failure::TRANSIENT) return on_failure_(failure);
+  if (failure.kind() != proto::Failure::TRANSIENT) return callbacks_.on_failure(failure);
   destinations_.at(destination_id).last_error = failure.message();
   spdlog::warn("publishing output failed and will be retried: {}", failure.message());
   scope_.PostDelayed(ComputeBackoff(++destinations_.at(destination_id).failure_count),

@@ -22,14 +22,22 @@ using PartIndexes = std::map<uint32_t, proto::PartIndex>;  // By the index of th
 // and different destinations concurrently. It retries transient failures until it is destroyed. Use it on the executor.
 class OutputPublisher {
  public:
-  // `on_progress` runs after each published unit, and `on_failure` after an error that ends the attempt.
+  struct Callbacks {
+    Task on_progress;                                                 // After each published unit.
+    std::function<void(proto::SinkCommits request)> request_commits;  // From the leader's CommitRecorder.
+    FailureHandler on_failure;                                        // After an error that ends the attempt.
+  };
+
   OutputPublisher(NodeContext& context, std::shared_ptr<const PhysicalPlan> plan, const proto::JobRecord& job,
-                  CheckpointHistory history, int node_index, int node_count, Task on_progress,
-                  FailureHandler on_failure);
+                  CheckpointHistory history, int node_index, int node_count, Callbacks callbacks);
+  ~OutputPublisher() { stop_source_.request_stop(); }
 
   // The checkpoint must be saved. Call it by ascending id. `indexes` are those at hand; it reads the others that it
   // needs.
   void AddCheckpoint(proto::PendingCheckpoint checkpoint, PartIndexes indexes);
+
+  // A sink's receipts arrive by ascending checkpoint id, and may precede the checkpoint.
+  void HandleReceipts(const proto::SinkCommits& receipts);
 
   // Takes over this node's shard of each sink that has nothing to publish, so that its first output does not wait for
   // that.
@@ -63,6 +71,9 @@ class OutputPublisher {
     int failure_count = 0;
     std::string last_error;  // Valid while `failure_count` is positive.
     bool is_preparing = false;
+    uint64_t recorded_checkpoint_id = UINT64_MAX;  // Later units wait for a receipt.
+    std::optional<CommitReceipt> receipt;
+    bool awaits_receipt = false;
   };
 
   // Returns the destination's shard for the output of a part, if this node publishes it.
@@ -82,8 +93,8 @@ class OutputPublisher {
   int node_index_;
   int node_count_;
   Task confirm_ownership_;
-  Task on_progress_;
-  FailureHandler on_failure_;
+  std::stop_source stop_source_;
+  Callbacks callbacks_;
   std::map<int, Destination> destinations_;
   std::deque<std::pair<proto::PendingCheckpoint, PartIndexes>> unread_checkpoints_;  // The first is being read.
   size_t unit_count_ = 0;

@@ -2,6 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
+#include <string>
+
 #include "checkpoint/cluster_log.h"
 #include "common/error.h"
 
@@ -11,7 +14,25 @@ namespace {
 // The simulator cannot suspend a task on a mutex, so waiting tasks sleep.
 constexpr Duration kPollInterval = std::chrono::milliseconds(5);
 
-}  // namespace
+class OwnershipCheck {
+ public:
+  OwnershipCheck(std::shared_ptr<ObjectStore> store, Environment& environment, const proto::JobRecord& job)
+      : store_(std::move(store)), environment_(environment), job_name_(job.name()), attempt_id_(job.attempt_id()) {}
+
+  void ConfirmOwnership();
+
+ private:
+  void ReadLog();
+
+  const std::shared_ptr<ObjectStore> store_;
+  Environment& environment_;
+  const std::string job_name_;
+  const uint64_t attempt_id_;
+  std::atomic<bool> is_reading_ = false;
+  std::atomic<uint64_t> started_read_count_ = 0;
+  std::atomic<uint64_t> confirming_read_number_ = 0;
+  uint64_t confirmed_sequence_ = 0;  // Guarded by `is_reading_`.
+};
 
 void OwnershipCheck::ConfirmOwnership() {
   const uint64_t earlier_read_count = started_read_count_;
@@ -35,6 +56,12 @@ void OwnershipCheck::ReadLog() {
     throw TransientError("attempt {} of job '{}' is no longer current", attempt_id_, job_name_);
   }
   confirmed_sequence_ = entry->sequence();
+}
+
+}  // namespace
+
+Task CreateOwnershipCheck(std::shared_ptr<ObjectStore> store, Environment& environment, const proto::JobRecord& job) {
+  return [check = std::make_shared<OwnershipCheck>(std::move(store), environment, job)] { check->ConfirmOwnership(); };
 }
 
 }  // namespace lockstep

@@ -14,6 +14,16 @@ namespace {
 // content of the file names that a restored job publishes again.
 constexpr size_t kTargetFileSize = size_t{8} << 20;
 
+DirectoryIdentity ConfirmDestination(const FileSinkOptions& sink, const PublisherOptions& options) {
+  if (!options.destination_id) return {};  // A command that publishes outside a job has no leader to roll its files.
+  const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*sink.store);
+  if (directory && directory->id == options.destination_id) return *directory;
+  throw JobError(
+      "{} is not the directory that the leader claimed: on the node of shard {}, its file {} is missing or differs. "
+      "Give all nodes the same directory at that path, and resume the job",
+      sink.description, options.shard_index, kDirectoryIdentityKey);
+}
+
 class FilePublisher final : public SinkPublisher {
  public:
   FilePublisher(std::shared_ptr<const FileSinkOptions> sink_options, PublisherOptions options)
@@ -29,7 +39,7 @@ class FilePublisher final : public SinkPublisher {
         file_size += segments.emplace_back((*loader)()).size();
       }
       if (file_size == 0) return;
-      if (file_index == 0) RecordCheckpoint(unit.checkpoint_id);
+      if (file_index == 0) BeginUnit(unit);
       CreateFiles(unit.checkpoint_id,
                   fmt::format("{}{}-{}{}.{}", GetPartFilePrefix(options_.job_id, unit.checkpoint_id),
                               options_.shard_index, file_index, writer_suffix, sink_->extension),
@@ -38,34 +48,15 @@ class FilePublisher final : public SinkPublisher {
   }
 
  private:
-  // Returns once the commit log ends with the checkpoint or with a descendant of it.
-  void RecordCheckpoint(uint64_t checkpoint_id) {
-    std::optional<FileCommit> commit = ReadLastFileCommit(store_);
-    if (!commit || !directory_) ConfirmDestination();
-    while (true) {
-      if (commit && !options_.history.ContainsCheckpoint(commit->checkpoint)) {
-        options_.confirm_ownership();  // A stale attempt does not know the branches of its successors.
-        throw MakeDivergedHistoryError(sink_->description, commit->checkpoint);
-      }
-      if (commit && commit->checkpoint.checkpoint_id >= checkpoint_id) return;
-      commit = AppendFileCommit(store_, commit, options_.history.IdentifyCheckpoint(checkpoint_id));
-    }
-  }
-
-  void ConfirmDestination() {
-    // A command that publishes outside a job has no leader to roll its files.
-    directory_ = options_.destination_id ? ReadDirectoryIdentity(store_) : DirectoryIdentity{};
-    if (directory_ && directory_->id == options_.destination_id.value_or(0)) return;
-    directory_.reset();
-    throw JobError(
-        "{} is not the directory that the leader claimed: on the node of shard {}, its file {} is missing or differs. "
-        "Give all nodes the same directory at that path, and resume the job",
-        sink_->description, options_.shard_index, kDirectoryIdentityKey);
+  void BeginUnit(const OutputUnit& unit) {
+    rolls_files_ =
+        (unit.receipt ? *unit.receipt : RecordFileCommit(*sink_, options_, unit.checkpoint_id)).merges_output;
+    if (unit.receipt && !(sink_->is_on_s3 && options_.is_s3_endpoint_confirmed)) ConfirmDestination(*sink_, options_);
   }
 
   // Creates the file `name` in each partition that has rows in `segments`.
   void CreateFiles(uint64_t checkpoint_id, const std::string& name, const std::vector<std::string>& segments) {
-    const std::string header = directory_->rolls_files ? "" : sink_->format->GetFileHeader();
+    const std::string header = rolls_files_ ? "" : sink_->format->GetFileHeader();
     std::map<std::string, std::vector<std::string_view>> contents;  // By partition directory.
     for (const std::string& segment : segments) {
       ForEachStagedPartition(segment, sink_->is_partitioned(), [&](std::string_view directory, std::string_view bytes) {
@@ -74,7 +65,7 @@ class FilePublisher final : public SinkPublisher {
     }
     for (const auto& [directory, parts] : contents) {
       if (sink_->commit_policy) MarkPartitionOpen(store_, directory, checkpoint_id);
-      const std::string key = fmt::format("{}{}{}", directory_->rolls_files ? kPendingFilePrefix : "", directory, name);
+      const std::string key = fmt::format("{}{}{}", rolls_files_ ? kPendingFilePrefix : "", directory, name);
       CreateOrCompareFile(store_, sink_->description, key, parts);
     }
   }
@@ -82,10 +73,23 @@ class FilePublisher final : public SinkPublisher {
   const std::shared_ptr<const FileSinkOptions> sink_;
   ObjectStore& store_;
   const PublisherOptions options_;
-  std::optional<DirectoryIdentity> directory_;  // Set once it is confirmed.
+  bool rolls_files_ = false;
 };
 
 }  // namespace
+
+CommitReceipt RecordFileCommit(const FileSinkOptions& sink, const PublisherOptions& options, uint64_t checkpoint_id) {
+  std::optional<FileCommit> commit = ReadLastFileCommit(*sink.store);
+  const DirectoryIdentity directory = ConfirmDestination(sink, options);
+  while (true) {
+    if (commit && !options.history.ContainsCheckpoint(commit->checkpoint)) {
+      options.confirm_ownership();  // A stale attempt does not know the branches of its successors.
+      throw MakeDivergedHistoryError(sink.description, commit->checkpoint);
+    }
+    if (commit && commit->checkpoint.checkpoint_id >= checkpoint_id) return {.merges_output = directory.rolls_files};
+    commit = AppendFileCommit(*sink.store, commit, options.history.IdentifyCheckpoint(checkpoint_id));
+  }
+}
 
 std::unique_ptr<SinkPublisher> CreateFilePublisher(std::shared_ptr<const FileSinkOptions> sink_options,
                                                    PublisherOptions options) {

@@ -4,6 +4,9 @@
 
 namespace lockstep {
 
+// Blocks until the commit log ends with the checkpoint or with a descendant of it.
+CommitReceipt RecordFileCommit(const FileSinkOptions& sink, const PublisherOptions& options, uint64_t checkpoint_id);
+
 // A file's name and content depend only on the unit, so a repeated or stale publisher finds that its files exist.
 std::unique_ptr<SinkPublisher> CreateFilePublisher(std::shared_ptr<const FileSinkOptions> sink_options,
                                                    PublisherOptions options);

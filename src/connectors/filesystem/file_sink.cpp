@@ -95,6 +95,12 @@ class FileSink final : public Sink {
     return "format";
   }
 
+  bool RecordsCheckpoints() const override { return true; }
+
+  CommitReceipt RecordCheckpoint(const PublisherOptions& options, uint64_t checkpoint_id) const override {
+    return RecordFileCommit(*options_, options, checkpoint_id);
+  }
+
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
     return CreateFilePublisher(options_, std::move(options));
   }
@@ -218,7 +224,9 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
   } catch (const PlanError& error) {
     options.RefuseOption("path", error.what());
   }
-  return CreateFileSinkOnStore(options, std::move(store));
+  FileSinkOptions sink_options = ReadFileSinkOptions(options, std::move(store));
+  sink_options.is_on_s3 = IsS3Location(path);
+  return std::make_shared<FileSink>(std::move(sink_options));
 }
 
 std::shared_ptr<const Sink> CreateFileSinkOnStore(OptionReader& options, std::shared_ptr<ObjectStore> store) {

@@ -23,6 +23,7 @@ struct FileSinkOptions {
   std::shared_ptr<const Format> format;
   std::optional<RollingPolicy> rolling_policy;
   std::optional<PartitionCommitPolicy> commit_policy;
+  bool is_on_s3 = false;
 
   bool is_partitioned() const { return !partitioning.key_columns.empty(); }
 };
