@@ -9,6 +9,7 @@ import time
 
 import pytest
 from background_process import RunningJob
+from cluster_client import start_node, submit_job, wait_for_nodes
 from fault_proxies import (
     ADD_PARTITIONS,
     END_TRANSACTION,
@@ -160,6 +161,39 @@ def test_delayed_commit_does_not_apply_to_the_next_transaction(kafka, driver, tm
         job.stop()
     assert error_codes == [PRODUCER_FENCED]
     assert consume_ids(driver, output_topic) == list(range(1000))
+
+
+def test_publisher_of_an_ended_attempt_does_not_abort_its_successor(kafka, driver, tmp_path):
+    """The first attempt is still retrying the end of its epoch while the second has an open transaction."""
+    stale_identities = []
+    is_rescaled, is_next_transaction_open = threading.Event(), threading.Event()
+
+    def handle_request(api_key, frame, forward):
+        if b"-complete" in frame:
+            return forward()
+        identity = frame[-11:-1]  # Of InitProducerId: the producer id and the epoch.
+        if api_key == INIT_PRODUCER_ID and identity != b"\xff" * 10:
+            stale_identities.append(identity)
+            if identity == stale_identities[0] and not is_next_transaction_open.is_set():
+                return None
+        if api_key == END_TRANSACTION and is_rescaled.is_set():
+            is_next_transaction_open.set()
+            time.sleep(1)  # Longer than the pause between two retries.
+        return forward()
+
+    topic, output_topic = create_topic(driver, 2), create_topic(driver)
+    write_job(tmp_path, get_table_options(kafka, topic), get_table_options(kafka, output_topic, "PROXIED"))
+    driver.produce(topic, make_messages(range(10), 2))
+    with run_kafka_proxy(kafka, handle_request), start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        wait_until(lambda: stale_identities, "the first commit")
+        with start_node(tmp_path):
+            wait_for_nodes(tmp_path, 2)
+            is_rescaled.set()
+            driver.produce(topic, make_messages(range(10, 20), 2))
+            wait_until(lambda: len(consume_ids(driver, output_topic)) >= 20, "the output")
+    assert consume_ids(driver, output_topic, "read_uncommitted") == list(range(20))
 
 
 def test_lost_repeated_and_slow_requests(kafka, driver, tmp_path):

@@ -45,7 +45,7 @@ class KafkaPublisher final : public SinkPublisher {
       commit_log_.emplace(sink_options_, options_.job_id);
       coordinator_.emplace(commit_log_->client(),
                            sink_options_->GetTransactionalId(options_.job_id, std::to_string(options_.shard_index)),
-                           sink_options_->transaction_timeout);
+                           sink_options_->transaction_timeout, options_.stop_token);
     }
     // A stale node must not fence the current one. If it does so between these two checks, it writes nothing, and the
     // current one takes the shard over again.

@@ -57,6 +57,10 @@ void TransactionCoordinator::Call(const KafkaApi& api, const WireWriter& request
   const std::string operation = fmt::format("{} for transactional id '{}'", api.name, transactional_id_);
   KafkaError error = KafkaError::kNone;
   RetryKafkaOperation([&](bool /*is_retry*/) {
+    if (api.key == kInitProducerIdApi.key && stop_token_.stop_requested()) {
+      error = KafkaError::kProducerFenced;
+      return;
+    }
     const BrokerAddress address = address_ ? *std::exchange(address_, std::nullopt)
                                            : client_.FindCoordinator(CoordinatorKind::kTransaction, transactional_id_);
     client_.GetConnection(address).Call(api, request, [&](WireReader& response) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -19,9 +20,14 @@ struct TopicPartitions {
 // producer is fenced or its transaction has timed out; then it throws TransientError at once. Not thread-safe.
 class TransactionCoordinator {
  public:
-  // `client` must outlive this object.
-  TransactionCoordinator(KafkaClient& client, std::string transactional_id, std::chrono::milliseconds timeout)
-      : client_(client), transactional_id_(std::move(transactional_id)), timeout_(timeout) {}
+  // `client` must outlive this object. Once `stop_token` is set, no InitProducerId is sent: even with a stale epoch,
+  // that request aborts the open transaction of the id's next owner, and is answered with a retriable error.
+  TransactionCoordinator(KafkaClient& client, std::string transactional_id, std::chrono::milliseconds timeout,
+                         std::stop_token stop_token = {})
+      : client_(client),
+        transactional_id_(std::move(transactional_id)),
+        timeout_(timeout),
+        stop_token_(std::move(stop_token)) {}
 
   const std::string& transactional_id() const { return transactional_id_; }
 
@@ -45,6 +51,7 @@ class TransactionCoordinator {
   KafkaClient& client_;
   std::string transactional_id_;
   std::chrono::milliseconds timeout_;
+  std::stop_token stop_token_;
   std::optional<BrokerAddress> address_;
 };
 
