@@ -92,6 +92,10 @@ def rewind_second_checkpoint(run, _):
     run.log[1].checkpoint.next_offsets = run.log[1].checkpoint.record_counts = [10_000, 13]
 
 
+def append_at_start_of_gap(run, _):
+    run.partitions[1].append_times[13] = run.partitions[1].gaps[13][0] + 10
+
+
 def stall_watermark(run, _):
     run.faults[0].time = 24_500
     run.log[1].checkpoint.watermark = 20_000
@@ -111,6 +115,7 @@ ALTERATIONS = {
     "early_marker": ("completeness", lambda _, sink: sink.markers.insert(1, Marker(27_050, [2], 23_000))),
     "missing_marker": ("completeness", lambda _, sink: sink.markers.pop()),
     "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "idle"))),
+    "idleness_during_replication": ("overrides", append_at_start_of_gap),
     "false_clock_raise": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "raise_clock"))),
     "late_reactivation": ("overrides", lambda run, _: run.overrides[1].step.update(tick=142)),
     "ignored_punctual_timestamp": ("overrides", lambda run, _: setattr(run.overrides[2], "offset_count", 2)),

@@ -137,7 +137,7 @@ public class Recorder {
     long invisibleTime = Objects.requireNonNullElse(partition.invisibleTimes.remove(record.offset()), 0L);
     long gapEndTime = Math.max(record.timestamp(), invisibleTime);
     if (gapEndTime - partition.lastAppendTime >= MIN_GAP_MS) {
-      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, gapEndTime);
+      writeLine("gaps", record.partition(), record.offset(), partition.lastAppendTime, gapEndTime, record.timestamp());
     }
     if (record.timestamp() != partition.lastAppendTime) {
       writeLine("timestamps-" + record.partition(), record.offset(), record.timestamp());

@@ -48,6 +48,7 @@ class InputPartition:
     # By offset, (the previous record's append time, the last time at which this one was known to be invisible), if they
     # are at least 200 ms apart.
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
+    append_times: dict[int, int] = dataclasses.field(default_factory=dict)  # By offset, of the records in `gaps`.
     record_count: int = 0
     last_append_time: int = 0
     checksum: int = 0
@@ -192,7 +193,8 @@ def load_partitions(directory: Path) -> list[InputPartition]:
     partitions = [InputPartition(expected_checksum=checksum) for checksum in checksums]
     for index, append_time, event_time in read_numbers("steps"):
         partitions[index].steps.append((append_time, event_time))
-    for index, offset, start_time, end_time in read_numbers("gaps"):
+    for index, offset, start_time, end_time, append_time in read_numbers("gaps"):
+        partitions[index].append_times[offset] = append_time
         partitions[index].gaps[offset] = (start_time, end_time)
     for index, *totals in read_numbers("ends"):
         partition = partitions[index]

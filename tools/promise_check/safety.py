@@ -66,8 +66,9 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
     for override in run.overrides:
         period = find_idle_period(run.partitions[override.partition], override.offset)
         if override.kind == "idle":
-            # The high watermarks are sampled, so a reader can see a longer pause.
-            if not period or period[1] - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
+            # A record that awaits replication is unread, so only the append times count.
+            append_time = run.partitions[override.partition].append_times.get(override.offset, math.inf)
+            if not period or min(period[1], append_time) - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
                 yield f"the partition was not idle at {override}"
         elif override.kind in ("raise_clock", "active"):
             if not period:
