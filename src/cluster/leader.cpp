@@ -16,6 +16,9 @@ constexpr int kMaxJoinWaitTicks = CountTicks(2000);
 constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
+// Beyond this many joining nodes, further ones join through them.
+constexpr size_t kMaxDirectJoinCount = 8;
+constexpr int kMaxJoinContactCount = 32;
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
 
@@ -54,7 +57,7 @@ void Leader::AddCoordinator(const std::string& name) {
                                                  std::move(callbacks));
 }
 
-void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id) {
+void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id, bool is_direct) {
   if (membership_.Contains(member.node_id())) {
     // The node has given up the current view, and stopped its attempts.
     if (view_ && view_->view_id() == last_view_id) ChangeView(false);
@@ -62,9 +65,21 @@ void Leader::HandleJoin(const proto::Member& member, uint64_t last_view_id) {
   }
   if (!membership_.AddJoining(member)) return;
   if (awaits_replacement_) return PersistView();
+  if (is_direct) AddJoinContacts();
   tick_count_since_join_ = 0;
   const auto node_count = static_cast<int>(membership_.members().size() + membership_.joining_count());
   if (!view_ && node_count == context_.options.initial_node_count) ChangeView(false);
+}
+
+void Leader::AddJoinContacts() {
+  auto& contacts = *log_.entry().mutable_join_contacts();
+  if (membership_.joining_count() <= kMaxDirectJoinCount || contacts.size() >= kMaxJoinContactCount) return;
+  for (const auto& [node_id, member] : membership_.joining_members()) {
+    if (contacts.size() < kMaxJoinContactCount && std::ranges::count(contacts, node_id, &proto::Member::node_id) == 0) {
+      *contacts.Add() = member;
+    }
+  }
+  log_.Persist([] {});
 }
 
 void Leader::HandleReport(const proto::Report& report) {
@@ -201,6 +216,11 @@ void Leader::AnnounceView(uint64_t view_id) {
   view_->mutable_members()->Add(membership_.members().begin(), membership_.members().end());
   log_.entry().set_node_count(view_->members_size());
   view_->set_group_size(NodeGroups::ChooseGroupSize(view_->members_size(), context_.options.tree_min_node_count));
+  const NodeGroups tree = GetControlTree(*view_);
+  log_.entry().clear_join_contacts();
+  for (int group = 1; group < tree.group_count(); ++group) {
+    *log_.entry().add_join_contacts() = view_->members(tree.GetFirstNode(group));
+  }
   slow_node_detector_.emplace(context_, *view_, [this](const proto::Command& command) { host_.SendCommand(command); });
   spdlog::info("leading {} node(s) in term {}", view_->members_size(), view_->term());
   host_.AnnounceView(*view_);

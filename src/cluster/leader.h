@@ -42,8 +42,9 @@ class Leader {
 
   uint64_t log_sequence() const { return log_.entry().sequence(); }
 
-  // `last_view_id` is that of the last view that the node was in.
-  void HandleJoin(const proto::Member& member, uint64_t last_view_id);
+  // `last_view_id` is that of the last view that the node was in. `is_direct` says that no contact has forwarded the
+  // request.
+  void HandleJoin(const proto::Member& member, uint64_t last_view_id, bool is_direct);
   void HandleReport(const proto::Report& report);
   void HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed);
   void HandleMetrics(const proto::SubtreeMetrics& metrics);
@@ -68,6 +69,7 @@ class Leader {
   void UpdateMonitoring();
   void AddCoordinator(const std::string& name);
   void StartSubmittedJob(const proto::JobRecord& record);
+  void AddJoinContacts();
   void ExcludeNode(uint64_t node_id, std::string_view reason);
   void RescaleAfterCheckpoint();
   void Rescale(bool is_planned);

@@ -37,7 +37,7 @@ Node::Node(const NodeOptions& options, Environment& environment, Transport& tran
       on_exit_(std::move(on_exit)),
       links_(transport),
       election_(context_, {[this](const proto::LogEntry& entry) { return HandleLogEntry(entry); },
-                           [this](const proto::Member& leader) { links_.SendPing(GetEndpoint(leader)); },
+                           [this](const proto::Member& contact) { links_.SendPing(GetEndpoint(contact)); },
                            [this](const proto::LogEntry& entry, uint64_t term) { BecomeLeader(entry, term); },
                            [this](const proto::Failure& failure) { HandleStoreFailure(failure); }}),
       store_probe_(context_, [this](const proto::Failure& failure) { HandleProbeFailure(failure); }),
@@ -45,6 +45,9 @@ Node::Node(const NodeOptions& options, Environment& environment, Transport& tran
       speed_monitor_(context_, standby_, [this](proto::Report report) { SendReport(std::move(report)); }),
       attempts_(context_),
       connectivity_monitor_(context_, attempts_, links_, standby_),
+      network_monitor_(context_, last_view_, links_, standby_,
+                       {[this](bool is_paused) { attempts_.SetInputPaused(is_paused); },
+                        [this] { return GetEndpoint(election_.GetJoinContact()); }}),
       scope_(context_.executor) {
   scope_.Post([this, &transport] {
     transport.Start(*this);
@@ -69,7 +72,7 @@ void Node::StopJobs() {
 
 void Node::CallLeader(LeaderTask task) {
   scope_.Post([this, task = std::move(task)] {
-    const proto::Member& leader = channel_ != nullptr ? last_view_.members(0) : election_.latest_entry().leader();
+    const proto::Member& leader = GetLeader();
     task(leader_.get(), leader.node_id() == context_.member.node_id() ? "" : leader.api_url());
   });
 }
@@ -93,13 +96,15 @@ void Node::HandleMessage(const Endpoint& sender, const proto::ControlMessage& me
     proto::ControlMessage response;
     response.set_view_id(channel_ != nullptr ? last_view_.view_id() : 0);
     response.mutable_pong()->set_log_sequence(leader_ != nullptr ? leader_->log_sequence() : election_.log_sequence());
+    *response.mutable_pong()->mutable_ping() = message.ping();
+    response.mutable_pong()->set_link_delay_ns(links_.GetDelay().count());
     links_.SendControl(sender, response);
   } else if (message.has_pong()) {
     HandlePong(sender, message);
-  } else if (message.has_join() && leader_ != nullptr) {
-    leader_->HandleJoin(message.join(), message.view_id());
-  } else if (message.has_join() && election_.is_busy()) {
-    early_joins_[sender.node_id] = message;
+  } else if (message.has_join()) {
+    HandleJoin(sender, message);
+  } else if (message.has_bandwidth_probe()) {
+    network_monitor_.HandleProbe(sender, message.bandwidth_probe());
   } else if (message.has_view()) {
     InstallView(message.view());
   } else if (channel_ != nullptr && message.view_id() == last_view_.view_id()) {
@@ -124,19 +129,37 @@ void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage
   }
 }
 
+void Node::HandleJoin(const Endpoint& sender, const proto::ControlMessage& message) {
+  const bool is_direct = sender.node_id == message.join().node_id();
+  if (leader_ != nullptr) return leader_->HandleJoin(message.join(), message.view_id(), is_direct);
+  if (election_.is_candidate()) {
+    early_joins_[message.join().node_id()] = message;
+  } else if (is_direct && GetLeader().node_id() != 0) {
+    links_.SendControl(GetEndpoint(GetLeader()), message);
+  }
+}
+
+const proto::Member& Node::GetLeader() const {
+  return channel_ != nullptr ? last_view_.members(0) : election_.latest_entry().leader();
+}
+
 void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& message) {
   if (channel_ != nullptr) {
     const bool is_in_view = message.view_id() == last_view_.view_id();
     links_.HandlePong(sender.node_id, is_in_view);
+    if (const proto::Ping& ping = message.pong().ping(); ping.has_send_time_ns()) {
+      links_.RecordRoundTrip(sender.node_id, context_.environment.GetMonotonicTime() - Duration(ping.send_time_ns()),
+                             Duration(message.pong().link_delay_ns()));
+    }
     if (is_in_view) election_.ObserveSequence(message.pong().log_sequence());
-  } else if (leader_ == nullptr && sender.node_id == election_.latest_entry().leader().node_id()) {
-    // The node has just read the store, and reached the leader in both directions.
+  } else if (leader_ == nullptr && sender.node_id == election_.GetJoinContact().node_id()) {
+    // The node has just read the store, and reached its contact in both directions.
     if (message.view_id() != 0) {
       // A leader with a view ends its term itself if it cannot append.
       election_.ObserveSequence(message.pong().log_sequence());
       election_.PausePolling();
     }
-    if (standby_.is_active()) return;
+    if (standby_.is_active() || !network_monitor_.AllowsRejoining(message.view_id())) return;
     proto::ControlMessage request;
     request.set_view_id(last_view_.view_id());
     *request.mutable_join() = context_.member;
@@ -147,12 +170,12 @@ void Node::HandlePong(const Endpoint& sender, const proto::ControlMessage& messa
 void Node::HandleTick() {
   scope_.PostDelayed(kTickInterval, [this] { HandleTick(); });
   election_.HandleTick();
-  const std::vector<uint64_t> timed_out_ids = links_.HandleTick();
-  if (!timed_out_ids.empty() && leader_ != nullptr && channel_->IsIsolated()) {
-    // The followers are more likely alive than all dead, and one of them can then lead the rest.
-    spdlog::warn("giving up leadership: no follower responds");
+  const std::vector<uint64_t> timed_out_ids = links_.HandleTick(context_.environment.GetMonotonicTime());
+  if (!timed_out_ids.empty() && leader_ != nullptr && links_.IsCongested()) {
+    // The followers are more likely alive than all dead or slow, and one of them can then lead the rest.
+    spdlog::warn("giving up leadership: its links to most followers are delayed");
     CloseView();
-    last_view_.clear_members();
+    last_view_.set_term(0);  // A later term of this node must not take over the members.
     leader_->Resign();
   }
   for (const uint64_t node_id : timed_out_ids) HandleUnreachablePeer(node_id, true);
@@ -160,6 +183,7 @@ void Node::HandleTick() {
   if (channel_ != nullptr) {
     attempts_.HandleTick();
     connectivity_monitor_.HandleTick(last_view_);
+    network_monitor_.HandleTick();
     if (leader_ == nullptr) store_probe_.HandleTick(election_.log_sequence(), channel_->node_count());
     SendRequests();
     if (++tick_count_ % kMetricsPeriodTicks == 0) SendMetrics();
@@ -241,7 +265,7 @@ void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {
       last_view_.members(0).node_id() != context_.member.node_id()) {
     leader_->RecordLostNode(last_view_.members(0), fmt::format("it stopped leading term {}", previous_term));
   }
-  for (const auto& [node_id, message] : std::exchange(early_joins_, {})) leader_->HandleJoin(message.join(), 0);
+  for (const auto& [node_id, message] : std::exchange(early_joins_, {})) leader_->HandleJoin(message.join(), 0, true);
 }
 
 void Node::EndTerm(std::optional<proto::Failure> failure) {
@@ -290,7 +314,7 @@ void Node::InstallView(const proto::View& view) {
   if (node_index > 0) leader_.reset();
   CloseView();
   early_joins_.clear();
-  election_.ResumePolling();
+  election_.HandleNewView();
   last_view_ = view;
   attempts_.DiscardFramesThrough(view.view_id());
   channel_ = std::make_unique<ViewChannel>(context_, links_, view, node_index,
@@ -321,8 +345,9 @@ void Node::HandleUnreachablePeer(uint64_t node_id, bool is_timeout) {
   if (leader_ != nullptr) return leader_->HandleUnreachableNode(context_.member.node_id(), node_id, !is_timeout);
   const bool is_leader = node_id == last_view_.members(0).node_id();
   if (is_leader && !is_timeout) election_.PresumeLeaderDead(last_view_.term());
-  // A node that hears nobody is itself at fault, and must not report others.
-  if (node_id == channel_->GetParentId() || (is_timeout && is_parent_silent)) return AbandonView();
+  // A node that hears everybody late or never is itself at fault, and must not report others.
+  if (node_id == channel_->GetParentId() || (is_timeout && (is_parent_silent || links_.IsCongested())))
+    return AbandonView();
   proto::Report report;
   report.set_unreachable_node_id(node_id);
   report.set_is_link_closed(!is_timeout);

@@ -10,6 +10,7 @@
 #include "cluster/leader.h"
 #include "cluster/membership/connectivity_monitor.h"
 #include "cluster/membership/election.h"
+#include "cluster/membership/network_monitor.h"
 #include "cluster/membership/speed_monitor.h"
 #include "cluster/membership/store_probe.h"
 #include "cluster/transport/peer_links.h"
@@ -56,11 +57,13 @@ class Node final : private TransportListener, private LeaderHost {
 
   void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleViewMessage(const Endpoint& sender, const proto::ControlMessage& message);
+  void HandleJoin(const Endpoint& sender, const proto::ControlMessage& message);
   void HandlePong(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleTick();
   void SendRequests();
   void SendReport(proto::Report report);
   void SendMetrics();
+  const proto::Member& GetLeader() const;  // Its id is 0 if there is none.
 
   bool HandleLogEntry(const proto::LogEntry& entry);
   void HandleStoreFailure(const proto::Failure& failure);
@@ -84,6 +87,7 @@ class Node final : private TransportListener, private LeaderHost {
   ConnectivityMonitor connectivity_monitor_;
   std::unique_ptr<Leader> leader_;
   proto::View last_view_;
+  NetworkMonitor network_monitor_;
   std::map<uint64_t, proto::SubtreeMetrics> child_metrics_;  // By node id.
   std::map<uint64_t, proto::ControlMessage> early_joins_;    // Received while this node was becoming the leader.
   uint64_t tick_count_ = 0;

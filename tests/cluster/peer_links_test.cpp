@@ -28,7 +28,7 @@ class PeerLinksTest : public testing::Test {
   int CountTicksUntilTimeout() {
     links_.HandlePong(1, true);
     int tick_count = 0;
-    while (links_.HandleTick().empty()) ++tick_count;
+    while (links_.HandleTick({}).empty()) ++tick_count;
     return tick_count;
   }
 
@@ -39,7 +39,7 @@ class PeerLinksTest : public testing::Test {
 TEST_F(PeerLinksTest, PingsManyPeersInTurnsAlsoIfNoneResponds) {
   links_.BeginView(1000);
   for (uint64_t node_id = 1; node_id <= 60; ++node_id) links_.Watch({.node_id = node_id}, false);
-  for (int tick = 0; tick < 30; ++tick) links_.HandleTick();
+  for (int tick = 0; tick < 30; ++tick) links_.HandleTick({});
   for (uint64_t node_id = 1; node_id <= 60; ++node_id) {
     EXPECT_EQ(std::ranges::count(transport_.destination_ids, node_id), 2) << node_id;
   }
@@ -50,7 +50,7 @@ TEST_F(PeerLinksTest, OnlyASilentPeerTimesOutWhileViewsChange) {
     bool has_timed_out = false;
     for (int tick = 0; tick < 2 * kPeerTimeoutTicks; ++tick) {
       InstallView(10);
-      has_timed_out |= !links_.HandleTick().empty();
+      has_timed_out |= !links_.HandleTick({}).empty();
       if (responds) links_.HandlePong(1, false);
     }
     EXPECT_EQ(has_timed_out, !responds);
@@ -60,10 +60,10 @@ TEST_F(PeerLinksTest, OnlyASilentPeerTimesOutWhileViewsChange) {
 TEST_F(PeerLinksTest, APeerThatStaysOutsideTheViewTimesOut) {
   InstallView(10);
   for (int tick = 0; tick < kPeerTimeoutTicks; ++tick) {
-    EXPECT_TRUE(links_.HandleTick().empty());
+    EXPECT_TRUE(links_.HandleTick({}).empty());
     links_.HandlePong(1, false);
   }
-  EXPECT_FALSE(links_.HandleTick().empty());
+  EXPECT_FALSE(links_.HandleTick({}).empty());
 }
 
 TEST_F(PeerLinksTest, RecentViewsLengthenTimeoutsOnlyInAVeryLargeCluster) {
@@ -74,6 +74,26 @@ TEST_F(PeerLinksTest, RecentViewsLengthenTimeoutsOnlyInAVeryLargeCluster) {
   EXPECT_NEAR(CountTicksUntilTimeout(), 6 * kPeerTimeoutTicks, 2);
   InstallView(100);
   EXPECT_EQ(CountTicksUntilTimeout(), kPeerTimeoutTicks);
+}
+
+TEST_F(PeerLinksTest, CongestionNeedsDelayedLinksToPeersWithoutDelay) {
+  using namespace std::chrono_literals;
+  const auto is_congested = [&](const std::vector<Duration>& round_trip_times, Duration peer_delay) {
+    links_.UnwatchAll();
+    for (uint64_t node_id = 1; node_id <= round_trip_times.size(); ++node_id) {
+      links_.Watch({.node_id = node_id}, true);
+      links_.HandlePong(node_id, true);
+      links_.RecordRoundTrip(node_id, round_trip_times[node_id - 1], peer_delay);
+    }
+    links_.HandleTick({});
+    return links_.IsCongested();
+  };
+  EXPECT_TRUE(is_congested({900ms, 400ms}, 2ms));
+  EXPECT_TRUE(is_congested({900ms, 400ms, 2ms, 700ms}, 2ms));
+  EXPECT_TRUE(is_congested({900ms}, 2ms));
+  EXPECT_FALSE(is_congested({900ms}, 0ms));
+  EXPECT_FALSE(is_congested({900ms, 2ms}, 2ms));
+  EXPECT_FALSE(is_congested({900ms, 400ms}, 300ms));
 }
 
 }  // namespace

@@ -177,10 +177,13 @@ int Simulate(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   using lockstep::ScheduleKind;
-  const std::map<std::string, ScheduleKind> kinds = {
-      {"faults", ScheduleKind::kFaults},        {"recovery", ScheduleKind::kRecovery},
-      {"slow-node", ScheduleKind::kSlowNode},   {"lost-broker", ScheduleKind::kLostBroker},
-      {"fault-free", ScheduleKind::kFaultFree}, {"scale", ScheduleKind::kScale}};
+  const std::map<std::string, ScheduleKind> kinds = {{"faults", ScheduleKind::kFaults},
+                                                     {"recovery", ScheduleKind::kRecovery},
+                                                     {"slow-node", ScheduleKind::kSlowNode},
+                                                     {"slow-network", ScheduleKind::kSlowNetwork},
+                                                     {"lost-broker", ScheduleKind::kLostBroker},
+                                                     {"fault-free", ScheduleKind::kFaultFree},
+                                                     {"scale", ScheduleKind::kScale}};
   lockstep::Arguments arguments;
   CLI::App app("Runs Lockstep clusters on a simulated clock, network, store and sink, and checks their promises.");
   app.add_option("directories", arguments.directories, "Cases, or directories of cases")->check(CLI::ExistingDirectory);

@@ -20,6 +20,8 @@ constexpr Duration kEpochTimeout = 100ms;
 constexpr Duration kMaxRecoveryTime = 10s;
 constexpr Duration kMaxSlowNodeTime = 1min;
 constexpr Duration kMaxLostBrokerTime = 5s;
+constexpr Duration kMaxSlowNetworkTime = 15s;
+constexpr double kSlowBytesPerSecond = 2.5e6;
 constexpr double kUsualLoad = 0.2;
 
 const Scheduler* current_scheduler = nullptr;
@@ -29,8 +31,7 @@ class Schedule {
   Schedule(uint64_t seed, const std::vector<Workload>& workloads, const ScheduleOptions& options)
       : workloads_(workloads),
         options_(options),
-        is_ordinary_(options.kind == ScheduleKind::kRecovery || options.kind == ScheduleKind::kSlowNode ||
-                     options.kind == ScheduleKind::kLostBroker || options.kind == ScheduleKind::kScale),
+        is_ordinary_(options.kind != ScheduleKind::kFaults && options.kind != ScheduleKind::kFaultFree),
         scheduler_(seed),
         cluster_(
             scheduler_, [this](const proto::JobSpec& spec) { return jobs_.at(std::stoul(spec.name()))->plan(); },
@@ -49,6 +50,9 @@ class Schedule {
         break;
       case ScheduleKind::kSlowNode:
         RunSlowNode();
+        break;
+      case ScheduleKind::kSlowNetwork:
+        RunSlowNetwork();
         break;
       case ScheduleKind::kLostBroker:
         RunLostBroker();
@@ -141,6 +145,30 @@ class Schedule {
     RequireStandby(machine_index, kMaxSlowNodeTime, [&] { process.SetLoad(kUsualLoad); });
   }
 
+  void RunSlowNetwork() {
+    const int machine_index = StartStandbyTest(4min, /*min_node_count=*/3);
+    SimulatedNetwork& network = cluster_.network();
+    network.LimitBandwidth(machine_index, kSlowBytesPerSecond);
+    // A delay above 1 s makes pings time out.
+    queueing_delay_ = scheduler_.DrawDuration(100ms, 2s);
+    UpdateQueueingDelay(machine_index);
+    RequireStandby(machine_index, kMaxSlowNetworkTime, [&] {
+      network.LimitBandwidth(machine_index, 0);
+      queueing_delay_ = {};
+    });
+  }
+
+  // The machine's links are congested while it has work. No other node may be excluded for that.
+  void UpdateQueueingDelay(int machine_index) {
+    const bool has_work = cluster_.FindNode(machine_index)->HasView();
+    cluster_.network().SetQueueingDelay(machine_index, has_work ? queueing_delay_ : Duration{});
+    for (const int lost_index : cluster_.ListLostMachines()) {
+      if (lost_index != machine_index)
+        scheduler_.RecordViolation(fmt::format("healthy machine {} was excluded", lost_index));
+    }
+    scheduler_.Schedule(kObservationInterval, [=, this] { UpdateQueueingDelay(machine_index); });
+  }
+
   void RunLostBroker() {
     const int machine_index = StartStandbyTest(4min);
     const auto has_broker = [](const auto& item) { return item.second->GetServerMonitor() != nullptr; };
@@ -155,8 +183,8 @@ class Schedule {
   }
 
   // Returns the machine that is to fail.
-  int StartStandbyTest(Duration input_end_time) {
-    StartCluster(2, 20);
+  int StartStandbyTest(Duration input_end_time, uint64_t min_node_count = 2) {
+    StartCluster(min_node_count, 20);
     AddJob(input_end_time, 10s, true);
     RunFor(10s);
     return DrawVictim(cluster_);
@@ -197,9 +225,7 @@ class Schedule {
   void RunScale() {
     StartCluster(100, 100);
     AddJob(25s, 2s, true);
-    // The leader's links to joining nodes are closed by then.
     RunFor(15s);
-    cluster_.network().ResetMaxLinkCount();
     cluster_.store_service().ResetRequestCounts();
     const uint64_t first_checkpoint_id = jobs_.front()->saved_checkpoint_id();
     RunFor(8s);
@@ -289,6 +315,7 @@ class Schedule {
   Scheduler scheduler_;
   std::vector<std::unique_ptr<SimulatedJob>> jobs_;  // They outlive the nodes, whose sinks call them.
   SimulatedCluster cluster_;
+  Duration queueing_delay_{};  // Of the slow machine of kSlowNetwork.
   ScheduleResult result_;
 };
 

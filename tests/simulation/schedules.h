@@ -15,6 +15,9 @@ enum class ScheduleKind {
   // A busy node drops to a tenth of its speed, and recovers. Its work must move within a minute, stay away, and return.
   // Before that, neither a node with ten times the work nor an overload of all may cause a move.
   kSlowNode,
+  // A node's network drops to 20 Mbit/s, and recovers. It must leave within 15 s, stay away, and return, and no other
+  // node may be excluded.
+  kSlowNetwork,
   // An outage of the broker must move nothing. A node that alone loses it must leave within 5 s, stay away, and return.
   kLostBroker,
   // No fault, and 1 to 4 nodes: only the engine's options and the timing vary.

@@ -90,4 +90,11 @@ std::optional<int> SimulatedCluster::FindLeaderMachine() {
   return entry.has_leader() ? std::optional(std::stoi(entry.leader().api_url())) : std::nullopt;
 }
 
+std::vector<int> SimulatedCluster::ListLostMachines() {
+  const proto::LogEntry entry = ReadLatestEntry(*observed_store_);
+  std::vector<int> machine_indexes;
+  for (const proto::LostNode& node : entry.lost_nodes()) machine_indexes.push_back(std::stoi(node.member().api_url()));
+  return machine_indexes;
+}
+
 }  // namespace lockstep

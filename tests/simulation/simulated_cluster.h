@@ -40,6 +40,7 @@ class SimulatedCluster {
 
   // The machine that the log names, whether or not its node is alive.
   std::optional<int> FindLeaderMachine();
+  std::vector<int> ListLostMachines();  // As the log has them.
 
  private:
   struct Machine {

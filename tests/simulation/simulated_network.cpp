@@ -11,6 +11,7 @@ struct SimulatedNetwork::Link {
   struct Message {
     uint64_t channel = 0;
     std::string bytes;
+    Duration min_delivery_time{};
   };
 
   Port* source = nullptr;
@@ -36,7 +37,8 @@ class SimulatedNetwork::Port final : public Transport {
     network_.max_link_count_ = std::max(network_.max_link_count_, links.size());
     if (link->has_failed) return;
     const size_t lane = channel == kControlChannel ? 0 : 1;
-    link->lanes[lane].push_back({channel, std::move(bytes)});
+    const Duration delay = network_.ReserveInterfaces(*link, bytes.size());
+    link->lanes[lane].push_back({channel, std::move(bytes), network_.scheduler_.now() + delay});
     network_.Transmit(link, lane);
   }
 
@@ -70,6 +72,23 @@ Transport& SimulatedNetwork::CreateTransport(SimulatedProcess& process, int mach
   return *(ports_[node_id] = std::make_unique<Port>(*this, process, machine_index, node_id));
 }
 
+Duration SimulatedNetwork::ReserveInterfaces(const Link& link, size_t byte_count) {
+  const Duration now = scheduler_.now();
+  const std::array machine_indexes = {link.source->machine_index, link.destination->machine_index};
+  Duration delay{};
+  for (size_t direction = 0; direction < machine_indexes.size(); ++direction) {
+    const auto found = interfaces_.find(machine_indexes[direction]);
+    if (found == interfaces_.end()) continue;
+    Interface& interface = found->second;
+    delay += interface.queueing_delay;
+    if (interface.bytes_per_second == 0) continue;
+    Duration& end_time = interface.busy_end_times[direction];
+    end_time = std::max(end_time, now) + Duration(static_cast<int64_t>(byte_count * 1e9 / interface.bytes_per_second));
+    delay += end_time - now;
+  }
+  return delay;
+}
+
 void SimulatedNetwork::Transmit(const std::shared_ptr<Link>& link, size_t lane) {
   if (link->lanes[lane].empty() || std::exchange(link->is_transmitting[lane], true)) return;
   const auto deliver = [this, link, lane] {
@@ -81,12 +100,14 @@ void SimulatedNetwork::Transmit(const std::shared_ptr<Link>& link, size_t lane) 
     if (messages.empty()) return;
     const Endpoint sender = link->source->GetLocalEndpoint();
     for (uint64_t count = scheduler_.DrawInteger((messages.size() + 1) / 2, messages.size()); count > 0; --count) {
+      if (messages.front().min_delivery_time > scheduler_.now()) break;
       destination.listener->OnMessage(sender, messages.front().channel, std::move(messages.front().bytes));
       messages.pop_front();
     }
     Transmit(link, lane);
   };
-  scheduler_.Schedule(scheduler_.DrawDuration(microseconds(20), max_latency_), deliver);
+  const Duration delay = std::max(link->lanes[lane].front().min_delivery_time - scheduler_.now(), Duration{});
+  scheduler_.Schedule(delay + scheduler_.DrawDuration(microseconds(20), max_latency_), deliver);
 }
 
 void SimulatedNetwork::FailLink(const std::shared_ptr<Link>& link) {

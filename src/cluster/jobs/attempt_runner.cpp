@@ -177,6 +177,11 @@ void AttemptRunner::SetJobCount(uint32_t job_count) {
   if (engine_ != nullptr) engine_->SetMemoryLimit(GetMemoryLimit());
 }
 
+void AttemptRunner::SetInputPaused(bool is_paused) {
+  is_input_paused_ = is_paused;
+  UpdateBackpressure();
+}
+
 void AttemptRunner::HandleCommand(const proto::Command& command) {
   if (command.has_commit_checkpoint()) {
     HandleCommit(command.commit_checkpoint());
@@ -311,7 +316,7 @@ void AttemptRunner::SendPublishProgress() {
 
 void AttemptRunner::UpdateBackpressure() {
   if (engine_ == nullptr) return;
-  const bool is_blocked = is_backlogged_ || stager_->IsFull();
+  const bool is_blocked = is_input_paused_ || is_backlogged_ || stager_->IsFull();
   if (std::exchange(is_output_blocked_, is_blocked) != is_blocked) engine_->SetOutputBlocked(is_blocked);
 }
 

@@ -36,6 +36,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   void Start();
   // Gives the attempt an equal share of the node's memory among `job_count` jobs.
   void SetJobCount(uint32_t job_count);
+  void SetInputPaused(bool is_paused);
 
   void HandleCommand(const proto::Command& command);
   void ReceiveFrame(int node_index, std::string frame);
@@ -87,6 +88,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   bool awaits_first_output_ = false;
   bool has_unreported_progress_ = false;
   bool is_backlogged_ = false;
+  bool is_input_paused_ = false;
   bool is_output_blocked_ = false;
   bool has_failed_ = false;
   TaskScope scope_;

@@ -81,6 +81,12 @@ proto::SubtreeMetrics AttemptTable::GetMetrics() const {
   return metrics;
 }
 
+void AttemptTable::SetInputPaused(bool is_paused) {
+  for (auto& [name, job] : jobs_) {
+    if (job.runner != nullptr) job.runner->SetInputPaused(is_paused);
+  }
+}
+
 void AttemptTable::StopAll() {
   for (auto& [name, job] : jobs_) StopRunner(job);
 }

@@ -32,6 +32,7 @@ class AttemptTable {
 
   void HandleTick();
   proto::SubtreeMetrics GetMetrics() const;
+  void SetInputPaused(bool is_paused);  // Of the attempts that are running.
   void StopAll();
 
  private:

@@ -78,8 +78,8 @@ void ConnectivityMonitor::HandleProbeRequest(const Endpoint& sender, const proto
 void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {
   const std::shared_ptr<const ServerMonitor> monitor = FindMonitor(probe);
   if (monitor == nullptr) return;
-  const Standby::HealthCheck is_healthy = [monitor, probe, &environment = context_.environment,
-                                           deadline = context_.environment.GetMonotonicTime() + kMaxStandbyTime] {
+  const auto is_healthy = [monitor, probe, &environment = context_.environment,
+                           deadline = context_.environment.GetMonotonicTime() + kMaxStandbyTime] {
     return environment.GetMonotonicTime() > deadline ||
            monitor->ProbeServer({probe.host(), probe.port()}, kDirectProbeTimeout);
   };
@@ -87,7 +87,8 @@ void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {
       is_healthy,
       [this, is_healthy,
        reason = fmt::format("it alone cannot reach {}:{}", probe.host(), probe.port())](bool is_reached) {
-        if (!is_reached) standby_.Begin(Standby::Cause::kUnreachableServer, reason, is_healthy);
+        if (!is_reached)
+          standby_.Begin(Standby::Cause::kUnreachableServer, reason, standby_.CreateBlockingCheck(is_healthy));
       },
       LogFailure);
 }

@@ -14,6 +14,12 @@ constexpr Duration kUsualPollDuration = std::chrono::milliseconds(150);
 constexpr int kMaxPollDelayFactor = 40;
 constexpr Duration kMaxPollDelayPerNode = std::chrono::milliseconds(20);
 
+// Of nodes that start at once, a few contact the leader first, and become the join contacts of the others. The share of
+// nodes that proceed grows by this factor with each poll, and also with the number of contacts.
+constexpr int kJoinGrowthFactor = 6;
+constexpr int kMaxJoinDelayPollCount = 2;
+constexpr int kPollsPerContact = 16;  // A contact may be unreachable.
+
 }  // namespace
 
 void Election::ObserveSequence(uint64_t log_sequence) {
@@ -27,6 +33,11 @@ void Election::DeferCandidacy() { deferral_tick_count_ = kDeferralTicks; }
 void Election::PausePolling() {
   pause_tick_count_ = kMinPauseTicks + static_cast<int>(context_.random() % kMinPauseTicks);
   DeferCandidacy();
+}
+
+void Election::HandleNewView() {
+  pause_tick_count_ = 0;
+  has_joined_ = true;
 }
 
 void Election::HandleTick() {
@@ -66,22 +77,40 @@ void Election::HandleEntry() {
   const bool is_vacant = !latest_entry_.has_leader() || is_own_term || latest_entry_.term() == dead_term_ ||
                          lease_tick_count_ >= kLeaseTimeoutTicks * GetTimeoutFactor(latest_entry_.node_count());
   if (!is_vacant) {
-    callbacks_.on_leader_found(latest_entry_.leader());
+    ContactLeader();
   } else if (deferral_tick_count_ == 0) {
     StartTerm();
   }
 }
 
+const proto::Member& Election::GetJoinContact() const {
+  const auto& contacts = latest_entry_.join_contacts();
+  const uint64_t node_id = context_.member.node_id();
+  if (contacts.empty() || std::ranges::count(contacts, node_id, &proto::Member::node_id) != 0)
+    return latest_entry_.leader();
+  return contacts[static_cast<int>(std::mt19937_64(node_id + contact_count_ / kPollsPerContact)() % contacts.size())];
+}
+
+void Election::ContactLeader() {
+  const int remaining_poll_count = kMaxJoinDelayPollCount - contact_count_++;
+  if (remaining_poll_count > 0 && !has_joined_ && context_.options.initial_node_count == 0) {
+    const auto divisor = static_cast<uint64_t>(std::pow(kJoinGrowthFactor, remaining_poll_count));
+    if (std::cmp_greater(context_.random() % divisor, latest_entry_.join_contacts_size())) return;
+  }
+  callbacks_.on_leader_found(GetJoinContact());
+}
+
 void Election::StartTerm() {
-  is_busy_ = true;
+  is_busy_ = is_candidate_ = true;
   proto::LogEntry entry = latest_entry_;
   entry.set_sequence(entry.sequence() + 1);
   entry.set_term(entry.sequence());
   entry.set_writer_id(context_.random());
   *entry.mutable_leader() = context_.member;
+  entry.clear_join_contacts();
   scope_.RunBlocking([store = context_.store, entry] { return AppendEntry(*store, entry); },
                      [this, entry](bool is_appended) {
-                       is_busy_ = false;
+                       is_busy_ = is_candidate_ = false;
                        if (is_appended) return callbacks_.on_elected(entry, latest_entry_.term());
                        // Either another node has won, or the presumed dead leader is alive.
                        dead_term_ = 0;
@@ -91,7 +120,7 @@ void Election::StartTerm() {
 }
 
 void Election::HandleFailure(const proto::Failure& failure) {
-  is_busy_ = false;
+  is_busy_ = is_candidate_ = false;
   callbacks_.on_failure(failure);
 }
 

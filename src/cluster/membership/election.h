@@ -14,7 +14,7 @@ class Election {
   struct Callbacks {
     // Receives every entry that a poll finds. Returns whether the node may start a term after it.
     std::function<bool(const proto::LogEntry& entry)> on_entry;
-    std::function<void(const proto::Member& leader)> on_leader_found;
+    std::function<void(const proto::Member& join_contact)> on_leader_found;
     std::function<void(const proto::LogEntry& entry, uint64_t previous_term)> on_elected;
     FailureHandler on_failure;
   };
@@ -24,7 +24,10 @@ class Election {
 
   uint64_t log_sequence() const { return log_sequence_; }
   const proto::LogEntry& latest_entry() const { return latest_entry_; }
-  bool is_busy() const { return is_busy_; }
+  bool is_candidate() const { return is_candidate_; }  // The entry that starts its term is being written.
+
+  // The leader of the latest entry, or the node that forwards this one's request to join.
+  const proto::Member& GetJoinContact() const;
 
   // Records a sequence number that another member has reported.
   void ObserveSequence(uint64_t log_sequence);
@@ -38,7 +41,7 @@ class Election {
   // Neither polls nor lets the lease run out for about two seconds, since the leader is alive or other nodes are better
   // placed to replace it. Otherwise the nodes of a large cluster would flood the store with polls and candidacies.
   void PausePolling();
-  void ResumePolling() { pause_tick_count_ = 0; }
+  void HandleNewView();
 
   void HandleTick();
 
@@ -48,6 +51,7 @@ class Election {
  private:
   void DelayNextPoll(Duration start_time);
   void HandleEntry();
+  void ContactLeader();
   void StartTerm();
   void HandleFailure(const proto::Failure& failure);
 
@@ -60,7 +64,10 @@ class Election {
   int pause_tick_count_ = 0;
   Duration next_poll_time_ = Duration::min();
   uint64_t dead_term_ = 0;
+  int contact_count_ = 0;  // The polls that have found a leader.
+  bool has_joined_ = false;
   bool is_busy_ = false;
+  bool is_candidate_ = false;
   TaskScope scope_;
 };
 

@@ -18,6 +18,7 @@ class Membership {
       : environment_(environment), members_(std::move(members)) {}
 
   const std::vector<proto::Member>& members() const { return members_; }
+  const std::map<uint64_t, proto::Member>& joining_members() const { return joining_; }  // By node id.
   size_t joining_count() const { return joining_.size(); }
   bool Contains(uint64_t node_id) const;
 

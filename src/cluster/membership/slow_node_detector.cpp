@@ -6,6 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "cluster/membership/standby.h"
+
 namespace lockstep {
 namespace {
 
@@ -18,10 +20,6 @@ constexpr int kRequiredSlowCount = 3;
 constexpr Duration kRepetitionDelay = std::chrono::seconds(2);
 // A node with a hot key stays a suspect, and each measurement takes CPU time from it.
 constexpr Duration kDelayAfterFastResult = std::chrono::seconds(25);
-
-// Relative to the median of the other measured nodes. The gap between the two prevents oscillation.
-constexpr double kStandbySpeed = 0.3;
-constexpr double kReturnSpeed = 0.45;
 
 }  // namespace
 
@@ -52,7 +50,7 @@ void SlowNodeDetector::RequestSpeeds() {
 
 void SlowNodeDetector::HandleSpeed(uint64_t node_id, double speed) {
   speeds_[node_id] = speed;
-  if (speeds_.size() == requested_count_ && speeds_.contains(suspect_id_)) JudgeSuspect();
+  if (speeds_.size() == requested_count_ && speeds_.contains(suspect_id_)) CompareSpeeds();
 }
 
 // Without the suspect, the cluster must be faster than at the suspect's pace.
@@ -66,7 +64,7 @@ double SlowNodeDetector::GetMaxRelativeSpeed() const {
   return std::min(kStandbySpeed, remaining_weight / total_weight);
 }
 
-void SlowNodeDetector::JudgeSuspect() {
+void SlowNodeDetector::CompareSpeeds() {
   std::vector<double> other_speeds;
   for (const auto& [node_id, speed] : speeds_) {
     if (node_id != suspect_id_) other_speeds.push_back(speed);

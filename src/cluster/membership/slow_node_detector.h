@@ -24,7 +24,7 @@ class SlowNodeDetector {
 
  private:
   void RequestSpeeds();
-  void JudgeSuspect();
+  void CompareSpeeds();
   double GetMaxRelativeSpeed() const;
 
   NodeContext& context_;

@@ -53,10 +53,11 @@ void SpeedMonitor::HandleCommand(const proto::Command& command) {
         },
         [](const proto::Failure& failure) { spdlog::warn("measuring the speed: {}", failure.message()); });
   } else if (command.has_standby() && command.standby().node_id() == node_id) {
-    standby_.Begin(Standby::Cause::kSlowProcessor, "it is much slower than the others",
-                   [&environment = context_.environment, min_speed = command.standby().min_speed()] {
-                     return environment.MeasureSpeed(kMeasurementTime) >= min_speed;
-                   });
+    standby_.Begin(
+        Standby::Cause::kSlowProcessor, "it is much slower than the others",
+        standby_.CreateBlockingCheck([&environment = context_.environment, min_speed = command.standby().min_speed()] {
+          return environment.MeasureSpeed(kMeasurementTime) >= min_speed;
+        }));
   }
 }
 

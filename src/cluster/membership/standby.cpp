@@ -16,11 +16,17 @@ constexpr Duration kRepeatedFailurePeriod = std::chrono::minutes(30);
 
 }  // namespace
 
-void Standby::Begin(Cause cause, std::string_view reason, HealthCheck is_healthy) {
+Standby::HealthCheck Standby::CreateBlockingCheck(std::function<bool()> is_healthy) {
+  return [this, is_healthy = std::move(is_healthy)](const HealthHandler& on_result) {
+    scope_.RunBlocking(is_healthy, on_result, [on_result](const proto::Failure&) { on_result(false); });
+  };
+}
+
+void Standby::Begin(Cause cause, std::string_view reason, HealthCheck check_health) {
   if (is_active()) return;
   spdlog::warn("this node gives up its work for as long as {}", reason);
   cause_ = cause;
-  is_healthy_ = std::move(is_healthy);
+  check_health_ = std::move(check_health);
   const bool is_repeated_failure =
       end_time_ && context_.environment.GetMonotonicTime() - *end_time_ < kRepeatedFailurePeriod;
   required_healthy_count_ =
@@ -31,14 +37,14 @@ void Standby::Begin(Cause cause, std::string_view reason, HealthCheck is_healthy
 void Standby::ScheduleCheck(int healthy_count) {
   if (healthy_count == required_healthy_count_) return End();
   scope_.PostDelayed(kCheckInterval, [this, healthy_count] {
-    scope_.RunBlocking(
-        is_healthy_, [this, healthy_count](bool is_healthy) { ScheduleCheck(is_healthy ? healthy_count + 1 : 0); },
-        [this](const proto::Failure&) { ScheduleCheck(0); });
+    const Task on_healthy = scope_.Guard([=, this] { ScheduleCheck(healthy_count + 1); });
+    const Task on_unhealthy = scope_.Guard([this] { ScheduleCheck(0); });
+    check_health_([=](bool is_healthy) { is_healthy ? on_healthy() : on_unhealthy(); });
   });
 }
 
 void Standby::End() {
-  if (std::exchange(is_healthy_, nullptr) == nullptr) return;
+  if (std::exchange(check_health_, nullptr) == nullptr) return;
   spdlog::info("this node takes work again");
   scope_.Reset();
   end_time_ = context_.environment.GetMonotonicTime();

@@ -8,24 +8,31 @@
 
 namespace lockstep {
 
+// Speeds relative to those of other nodes. The gap between the two prevents oscillation.
+inline constexpr double kStandbySpeed = 0.3;
+inline constexpr double kReturnSpeed = 0.45;
+
 // A node in standby is alive but would hold the jobs back. It leaves its view, and joins no other
 // until it has been healthy for some time. Use it on the executor.
 class Standby {
  public:
-  // Blocks, and may outlive the object.
-  using HealthCheck = std::function<bool()>;
+  using HealthHandler = std::function<void(bool is_healthy)>;
+  using HealthCheck = std::function<void(const HealthHandler& on_result)>;
 
-  enum class Cause { kSlowProcessor, kUnreachableServer };
+  enum class Cause { kSlowProcessor, kSlowNetwork, kUnreachableServer };
 
   explicit Standby(NodeContext& context) : context_(context), scope_(context.executor) {}
 
-  bool is_active() const { return is_healthy_ != nullptr; }
+  bool is_active() const { return check_health_ != nullptr; }
 
-  // A checkpoint needs the brokers, to confirm partition lists and to validate output.
-  bool BlocksCheckpoints() const { return is_active() && cause_ == Cause::kUnreachableServer; }
+  // A checkpoint needs bandwidth for its parts, and the brokers to confirm partition lists and to validate output.
+  bool BlocksCheckpoints() const { return is_active() && cause_ != Cause::kSlowProcessor; }
+
+  // `is_healthy` blocks, and may outlive the object.
+  HealthCheck CreateBlockingCheck(std::function<bool()> is_healthy);
 
   // Each does nothing if the node is already in that state.
-  void Begin(Cause cause, std::string_view reason, HealthCheck is_healthy);
+  void Begin(Cause cause, std::string_view reason, HealthCheck check_health);
   void End();
 
  private:
@@ -33,7 +40,7 @@ class Standby {
 
   NodeContext& context_;
   Cause cause_ = Cause::kSlowProcessor;
-  HealthCheck is_healthy_;
+  HealthCheck check_health_;
   int required_healthy_count_ = 0;  // The consecutive checks that end the standby.
   std::optional<Duration> end_time_;
   TaskScope scope_;

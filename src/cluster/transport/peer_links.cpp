@@ -9,6 +9,8 @@ constexpr int kIdleTimeoutTicks = CountTicks(10'000);
 constexpr int kMaxRecentViewCount = 6;
 constexpr int kViewExpiryTicks = CountTicks(20'000);
 constexpr size_t kMaxPingsPerTick = 4;  // Besides those to neighbours.
+constexpr Duration kMinCongestionDelay = std::chrono::milliseconds(150);
+constexpr int kMinCongestionFactor = 4;  // Relative to the median delay of the peers.
 constexpr uint64_t kTrafficLogPeriodTicks = std::chrono::seconds(10) / kTickInterval;
 
 }  // namespace
@@ -32,9 +34,10 @@ void PeerLinks::SendBytes(const Endpoint& peer, uint64_t channel, std::string by
   transport_.Send(peer, channel, std::move(bytes));
 }
 
-void PeerLinks::SendPing(const Endpoint& peer) {
+void PeerLinks::SendPing(const Endpoint& peer, std::optional<Duration> send_time) {
   proto::ControlMessage message;
-  message.mutable_ping();
+  proto::Ping& ping = *message.mutable_ping();
+  if (send_time) ping.set_send_time_ns(send_time->count());
   SendControl(peer, message);
 }
 
@@ -77,12 +80,41 @@ void PeerLinks::HandlePong(uint64_t node_id, bool is_in_view) {
   link->second.has_responded = true;
 }
 
+void PeerLinks::RecordRoundTrip(uint64_t node_id, Duration round_trip_time, Duration peer_delay) {
+  const auto link = links_.find(node_id);
+  if (link == links_.end()) return;
+  link->second.round_trip_time = round_trip_time;
+  link->second.peer_delay = peer_delay;
+}
+
+void PeerLinks::UpdateDelay() {
+  std::vector<Duration> delays;
+  std::vector<Duration> peer_delays;
+  for (const auto& [node_id, link] : links_) {
+    if (!link.is_watched) continue;
+    delays.push_back(std::max(link.round_trip_time, link.silent_tick_count * kTickInterval));
+    peer_delays.push_back(link.peer_delay);
+  }
+  delay_ = {};
+  is_congested_ = false;
+  if (delays.empty()) return;
+  std::ranges::sort(delays);
+  std::ranges::sort(peer_delays);
+  const Duration delay = delays[(delays.size() - 1) / 3];
+  const Duration peer_delay = peer_delays[peer_delays.size() / 2];
+  // The delay of one link can be attributed to an end only if that or the other end has further links.
+  if (delays.size() > 1) delay_ = delay;
+  is_congested_ = (delays.size() > 1 || peer_delay > Duration{}) &&
+                  delay >= std::max(kMinCongestionDelay * timeout_factor_, kMinCongestionFactor * peer_delay);
+}
+
 bool PeerLinks::IsSilent(uint64_t node_id) const {
   const auto link = links_.find(node_id);
   return link == links_.end() || link->second.missed_pong_count >= kPeerSilenceTicks * timeout_factor_;
 }
 
-std::vector<uint64_t> PeerLinks::HandleTick() {
+std::vector<uint64_t> PeerLinks::HandleTick(Duration now) {
+  UpdateDelay();
   std::vector<uint64_t> timed_out_ids;
   std::vector<uint64_t> idle_ids;
   if (++tick_count_ % kTrafficLogPeriodTicks == 0) {
@@ -104,7 +136,7 @@ std::vector<uint64_t> PeerLinks::HandleTick() {
       if (++link.missed_pong_count > GetTimeoutTicks(link)) {
         timed_out_ids.push_back(node_id);
       } else if (is_ping_due) {
-        SendPing(link.peer);
+        SendPing(link.peer, now);
       }
     }
   }

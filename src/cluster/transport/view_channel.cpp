@@ -1,7 +1,5 @@
 #include "cluster/transport/view_channel.h"
 
-#include <algorithm>
-
 namespace lockstep {
 namespace {
 
@@ -38,11 +36,6 @@ uint64_t ViewChannel::GetParentId() const { return node_index_ == 0 ? 0 : endpoi
 std::optional<int> ViewChannel::FindNodeIndex(uint64_t node_id) const {
   const auto found = node_indexes_.find(node_id);
   return found == node_indexes_.end() ? std::nullopt : std::optional(found->second);
-}
-
-bool ViewChannel::IsIsolated() const {
-  return child_indexes_.size() > 1 &&
-         std::ranges::all_of(child_indexes_, [&](int index) { return links_.IsSilent(endpoints_[index].node_id); });
 }
 
 void ViewChannel::SendToChildren(proto::ControlMessage message) {

@@ -33,9 +33,6 @@ class ViewChannel {
   uint64_t GetParentId() const;  // 0 on the leader.
   std::optional<int> FindNodeIndex(uint64_t node_id) const;
 
-  // Whether the node has several children and hears none of them.
-  bool IsIsolated() const;
-
   // These set the message's view id.
   void SendToChildren(proto::ControlMessage message);
   void SendToParent(proto::ControlMessage message);
