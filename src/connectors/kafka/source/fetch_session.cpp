@@ -233,6 +233,7 @@ class FetchSession final : public SourceSession {
     if (subscription->broker != nullptr) subscription->broker->subscriptions.erase(subscription->broker_entry);
     subscription->broker = broker;
     subscription->state.ForgetConfirmation();
+    subscription->state.SetLogEndOffset(std::nullopt);
     ++subscription->assignment_count;
     if (broker == nullptr) return;
     subscription->broker_entry = broker->subscriptions.insert(broker->subscriptions.begin(), subscription);
@@ -314,11 +315,10 @@ class FetchSession final : public SourceSession {
     const std::vector<PartitionFetch> request = SelectPartitions(broker, polls_all, fetches);
     if (request.empty()) return false;
     const Clock::time_point start_time = broker.fetch_start_time.emplace(Clock::now());
-    if (polls_all && start_time >= broker.next_log_end_check_time) {
-      broker.next_log_end_check_time = start_time + kLogEndCheckInterval;
-      for (auto& [key, fetch] : fetches) {
-        if (fetch.subscription->state.StartLogEndCheck()) fetch.log_end_offset = -1;
-      }
+    const bool checks_log_ends = polls_all && start_time >= broker.next_log_end_check_time;
+    if (checks_log_ends) broker.next_log_end_check_time = start_time + kLogEndCheckInterval;
+    for (auto& [key, fetch] : fetches) {
+      if (fetch.subscription->state.StartLogEndCheck(checks_log_ends)) fetch.log_end_offset = -1;
     }
     lock.unlock();
     std::vector<FetchedPartition> response;

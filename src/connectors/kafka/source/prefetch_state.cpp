@@ -53,7 +53,8 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   fetched.batches = fetched.batches.substr(0, ScanBatches(fetched.batches));
   // An open transaction and an unreplicated record count as unread. A new leader's high watermark can lag, and then
   // proves nothing.
-  if (position_.offset == high_watermark_ && position_.offset >= log_end_offset_) confirmation_time_ = send_time;
+  if (position_.offset == high_watermark_ && position_.offset >= log_end_offset_.value_or(-1))
+    confirmation_time_ = send_time;
   if (fetched.batches.empty()) return false;
   has_recent_batches_ = true;
   buffered_byte_count_ += fetched.batches.size();

@@ -32,11 +32,13 @@ class PrefetchState {
   // TransientError if the leader must be looked up again, and JobError if records would be skipped or repeated.
   bool AcceptResponse(FetchedPartition fetched, TimePoint send_time);
 
-  // While replication stalls, a fetch shows nothing of the records above the high watermark. So the log end offset of
-  // a quiet partition is requested periodically. The first method returns whether no batch has arrived since its last
-  // call.
-  bool StartLogEndCheck() { return !std::exchange(has_recent_batches_, false); }
-  void SetLogEndOffset(int64_t offset) { log_end_offset_ = offset; }
+  // A fetch shows nothing of the records above the high watermark, which lags while replication stalls and after an
+  // election. Returns whether the log end offset must be requested before the next fetch: from each new leader, and in
+  // a periodic check if no batch has arrived since the previous one.
+  bool StartLogEndCheck(bool is_periodic_check) {
+    return (is_periodic_check && !std::exchange(has_recent_batches_, false)) || !log_end_offset_;
+  }
+  void SetLogEndOffset(std::optional<int64_t> offset) { log_end_offset_ = offset; }
 
   // The broker's last answer no longer proves that nothing is unread.
   void ForgetConfirmation() { confirmation_time_.reset(); }
@@ -83,7 +85,7 @@ class PrefetchState {
   size_t buffered_byte_count_ = 0;
   size_t batch_size_ = 1;  // The largest in the last response.
   int64_t high_watermark_ = -1;
-  int64_t log_end_offset_ = -1;
+  std::optional<int64_t> log_end_offset_;  // Empty until the current leader has been asked.
   bool has_recent_batches_ = false;
   int64_t readable_end_offset_ = KafkaPartition::kNoStopOffset;
   std::optional<TimePoint> confirmation_time_;
