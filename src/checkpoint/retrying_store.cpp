@@ -33,6 +33,8 @@ class RetryingStore final : public ObjectStore {
     for (int retry_count = 0;; ++retry_count) {
       try {
         return call();
+      } catch (const StoreUnavailableError&) {
+        throw;
       } catch (const TransientError& error) {
         if (retry_count == kMaxRetryCount) throw StoreUnavailableError("the store is unavailable: {}", error.what());
       }

@@ -3,16 +3,10 @@
 #include <memory>
 
 #include "common/environment.h"
-#include "common/error.h"
 #include "store/object_store.h"
+#include "store/store_error.h"
 
 namespace lockstep {
-
-// The store kept failing for this node.
-class StoreUnavailableError : public TransientError {
- public:
-  using TransientError::TransientError;
-};
 
 // Returns a store that repeats a call after a TransientError, for about a second and a half, and then throws
 // StoreUnavailableError. `environment` must outlive it.

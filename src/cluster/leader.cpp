@@ -155,7 +155,7 @@ void Leader::HandleTick() {
   log_.HandleTick();
   // Followers that still hear this node would never replace it. The only node of a run has no replacement.
   if (log_.IsStalled() && context_.options.initial_node_count != 1) {
-    spdlog::warn("giving up leadership: the store has not completed a write for several seconds");
+    spdlog::warn("giving up leadership: the store does not complete its writes");
     return host_.EndTerm(std::nullopt);
   }
   if (view_ && !membership_.HasPlannedChanges()) return;

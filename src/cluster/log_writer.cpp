@@ -54,6 +54,7 @@ void LogWriter::Append(const proto::LogEntry& entry, int failure_count) {
       [this, sequence = entry.sequence()](bool is_appended) { is_appended ? FinishAppend(sequence) : on_fenced_(); },
       [this, entry, failure_count](const proto::Failure& failure) {
         if (!IsTransient(failure)) return on_failure_(failure);
+        if (failure.kind() == proto::Failure::STORE_UNAVAILABLE) has_lost_store_ = true;
         // The entry may exist, so only the same bytes may be written under its number.
         spdlog::warn("writing log entry {} failed and will be retried: {}", entry.sequence(), failure.message());
         scope_.PostDelayed(ComputeBackoff(failure_count + 1), [=, this] { Append(entry, failure_count + 1); });
@@ -62,7 +63,7 @@ void LogWriter::Append(const proto::LogEntry& entry, int failure_count) {
 
 void LogWriter::FinishAppend(uint64_t sequence) {
   entry_.set_sequence(sequence);
-  is_appending_ = false;
+  is_appending_ = has_lost_store_ = false;
   for (const Task& callback : std::exchange(current_callbacks_, {})) callback();
   if (sequence % kTrimPeriod == 0) {
     scope_.RunBlocking([store = context_.store, sequence] { TrimLog(*store, sequence); }, [] {},

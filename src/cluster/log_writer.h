@@ -28,7 +28,8 @@ class LogWriter {
 
   bool IsSlow() const { return is_appending_ && tick_count_ > CountTicks(250); }
   bool IsStalled() const {
-    return is_appending_ && tick_count_ > kStoreTimeoutTicks * GetTimeoutFactor(entry_.node_count());
+    return has_lost_store_ ||
+           (is_appending_ && tick_count_ > kStoreTimeoutTicks * GetTimeoutFactor(entry_.node_count()));
   }
 
  private:
@@ -43,6 +44,7 @@ class LogWriter {
   std::vector<Task> current_callbacks_;
   std::vector<Task> next_callbacks_;
   bool is_appending_ = false;
+  bool has_lost_store_ = false;
   int tick_count_ = 0;  // Since the last append began.
   TaskScope scope_;
 };

@@ -14,6 +14,7 @@
 #include "common/error.h"
 #include "store/aws_credential_cache.h"
 #include "store/curl_handle_pool.h"
+#include "store/store_error.h"
 
 namespace lockstep {
 namespace {
@@ -91,12 +92,11 @@ bool IsAnswer(const S3Response& response) {
          (response.status == 404 && response.error_code != "NoSuchBucket");
 }
 
-// 409 is a race between conditional requests, and 503 is throttling. A wrong clock is a fault of one node, which
-// must cost the job that node and no more.
+// 409 is a race between conditional requests, and 503 is throttling.
 bool IsRetriable(const S3Response& response) {
   return (response.status >= 500 && response.status != 501) || response.status == 408 || response.status == 409 ||
          response.status == 429 || response.error_code == "RequestTimeout" || response.error_code == "IncompleteBody" ||
-         response.error_code == "RequestTimeTooSkewed" || response.error_code == "ExpiredToken";
+         response.error_code == "ExpiredToken";
 }
 
 }  // namespace
@@ -122,7 +122,11 @@ S3Response S3Client::Send(const S3Request& request) {
       S3Response response = SendOnce(request, body_digest);
       if (IsAnswer(response)) return response;
       cause = fmt::format("HTTP status {} {}", response.status, response.error_code);
+      // One node's wrong clock must cost the job that node, at once, and no more.
+      if (response.error_code == "RequestTimeTooSkewed") throw StoreUnavailableError("{} failed: {}", operation, cause);
       if (!IsRetriable(response)) throw JobError("{} failed: {}", operation, cause);
+    } catch (const StoreUnavailableError&) {
+      throw;
     } catch (const TransientError& error) {
       cause = error.what();
     }

@@ -20,7 +20,7 @@ namespace {
 // not start earlier, since it would have no rows and delay the one that has (journal/recovery-time.md).
 constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
-constexpr Duration kMinPauseAfterRestore = std::chrono::seconds(1);
+constexpr int kRecoveryPauseDivisor = 4;  // A pause is this part of the time since the restore.
 constexpr Duration kPositionInterval = std::chrono::minutes(1);
 constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
@@ -51,7 +51,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       scope_(context.executor) {
   if (is_draining_) offset_committer_.CommitCheckpoint(job.manifest);
   const bool is_restored = IsRestored(GetRecord(), *job.manifest);
-  if (is_restored) recovery_end_time_ = context.environment.GetMonotonicTime() + kRecoveryPeriod;
+  if (is_restored) restore_time_ = context.environment.GetMonotonicTime();
   ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
 }
 
@@ -190,8 +190,10 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   scope_.Post([this, duration] {
     is_checkpointing_ = false;
     const Duration pause = std::max(GetInterval() - duration, Duration::zero());
-    const bool is_recovering = context_.environment.GetMonotonicTime() < recovery_end_time_;
-    ScheduleCheckpoint(is_recovering ? std::min(pause, std::max(duration, kMinPauseAfterRestore)) : pause);
+    const Duration recovery_duration = context_.environment.GetMonotonicTime() - restore_time_.value_or(Duration{});
+    const bool is_recovering = restore_time_ && recovery_duration < kRecoveryPeriod;
+    ScheduleCheckpoint(is_recovering ? std::min(pause, std::max(duration, recovery_duration / kRecoveryPauseDivisor))
+                                     : pause);
     for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
     CheckDrained();
   });

@@ -88,7 +88,7 @@ class AttemptCoordinator {
   std::vector<Task> current_waiters_;
   std::vector<Task> next_waiters_;
   Duration checkpoint_start_time_{};
-  Duration recovery_end_time_ = Duration::min();  // Until then, checkpoints are frequent.
+  std::optional<Duration> restore_time_;  // Empty if the attempt is not restored.
   Duration next_position_time_ = Duration::min();
   Duration next_position_deletion_time_ = Duration::min();
   uint64_t written_bytes_ = 0;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kDeferralTicks = CountTicks(1500);
 constexpr int kMinPauseTicks = CountTicks(1500);
+constexpr Duration kPollDelayAfterFailure = std::chrono::seconds(1);
 
 // A slow poll suggests that many nodes poll at once. Each then waits for a random multiple of the excess, which keeps
 // the store's queue, and with it the leader's appends, short (journal/large-clusters.md).
@@ -121,6 +122,7 @@ void Election::StartTerm() {
 
 void Election::HandleFailure(const proto::Failure& failure) {
   is_busy_ = is_candidate_ = false;
+  next_poll_time_ = context_.environment.GetMonotonicTime() + kPollDelayAfterFailure;
   callbacks_.on_failure(failure);
 }
 
