@@ -81,5 +81,47 @@ TEST(KeyTableTest, MatchesOrderedMapThroughGrowthAndCompaction) {
   }
 }
 
+// Each record counts the selected rows of its key, through every size of the index.
+void CheckRecordCounts(size_t column_count, uint64_t key_count, std::mt19937_64& random) {
+  const std::string initial_record(sizeof(uint32_t) + random() % 200, '\0');
+  KeyTable table(initial_record);
+  std::map<int64_t, uint32_t> expected_counts;
+  for (size_t total_row_count = 0; total_row_count < 3 * key_count + 5000;) {
+    std::vector<int64_t> keys(1 + random() % (random() % 2 == 0 ? 70 : 1500));
+    std::vector<uint8_t> is_selected(keys.size());
+    std::ranges::generate(keys, [&] { return static_cast<int64_t>(random() % key_count) << 32; });
+    std::ranges::generate(is_selected, [&] { return random() % 8 != 0; });
+    is_selected.back() = 1;
+    auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, keys.size());
+    std::ranges::copy(keys, column->mutable_data<int64_t>());
+    std::vector<uint32_t> slots(keys.size());
+    std::vector<char*> records(keys.size());
+    table.FindOrInsert({std::vector<ColumnPtr>(column_count, column), keys.size()}, {0, keys.size()}, slots.data(),
+                       records.data(), is_selected.data());
+    for (size_t row = 0; row < keys.size(); ++row) {
+      ASSERT_LT(slots[row], table.size());
+      if (is_selected[row] == 0) continue;
+      ASSERT_EQ(records[row], table.GetRecord(slots[row]));
+      const uint32_t count = LoadUnaligned<uint32_t>(records[row]) + 1;
+      ASSERT_EQ(count, ++expected_counts[keys[row]]);
+      std::memcpy(records[row], &count, sizeof(count));
+    }
+    ASSERT_EQ(table.size(), expected_counts.size());
+    if (random() % 64 == 0) table.ReleaseIndex();
+    total_row_count += keys.size();
+  }
+}
+
+TEST(KeyTableTest, FindsRecordsWithEveryInstructionSet) {
+  std::mt19937_64 random(1);
+  using enum InstructionSet;
+  for (const InstructionSet instruction_set : {kBaseline, kAvx2, kAvx512}) {
+    LimitInstructionSet(instruction_set);
+    for (const size_t column_count : {1, 2, 5, 7}) {
+      for (const uint64_t key_count : {1, 30, 700, 30000}) CheckRecordCounts(column_count, key_count, random);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lockstep
