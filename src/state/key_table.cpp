@@ -7,22 +7,27 @@
 #include <bit>
 
 #include "common/simd.h"
+#include "state/key_index.h"
 #include "state/prefetch.h"
 
 namespace lockstep {
 namespace {
 
-constexpr size_t kBucketSize = 8;
-constexpr size_t kMinIndexSize = 16;
 constexpr size_t kMaxIndexSize = size_t{1} << 32;
 constexpr size_t kMaxSparseKeyCount = 4 << 10;
+
+// A table with at most this many keys is loaded into the L1 cache by the first rows of a chunk, and needs no prefetch.
+constexpr size_t kMaxTinyKeyCount = 128;
+// Once a tiny table gets many rows, its index is sized for this many times its keys, so that hardly any two collide.
+constexpr size_t kTinyIndexFactor = 16;
 // The rows that pass through each stage of a lookup together. Each stage is a short loop without a branch that depends
 // on a key, so that the processor overlaps the cache misses of many rows.
 constexpr size_t kProbeChunkSize = 512;
 // Longer keys use loops that are not unrolled, and a buffer on the heap.
 constexpr size_t kMaxUnrolledWordCount = 6;
 
-using Bucket = std::array<uint32_t, kBucketSize>;
+// The rows between the prefetch of an entry and its comparison. More would evict the first entries from the L1 cache.
+constexpr size_t kEntryPrefetchDistance = 64;
 
 uint64_t LoadWord(const void* words, size_t index) {
   return LoadUnaligned<uint64_t>(static_cast<const char*>(words) + index * sizeof(uint64_t));
@@ -52,36 +57,14 @@ LOCKSTEP_INLINE inline bool HasEqualWords(const void* left, const void* right, s
   return difference == 0;
 }
 
-size_t GetHomePosition(uint32_t hash, uint32_t mask) { return hash & mask & ~(kBucketSize - 1); }
-
-// Returns one bit for each entry of a bucket, which is set if the entry's bits under `mask` equal `expected`.
-uint32_t MatchEntries(const uint32_t* bucket, uint32_t mask, uint32_t expected) {
-  using Entries __attribute__((ext_vector_type(kBucketSize))) = uint32_t;
-  using Flags __attribute__((ext_vector_type(kBucketSize))) = bool;
-  Entries entries;
-  std::memcpy(&entries, bucket, sizeof(entries));
-  return __builtin_bit_cast(uint8_t, __builtin_convertvector((entries & mask) == expected, Flags));
-}
-
-// Sets slots[i] to the least slot in the home bucket whose entry has the bits of hashes[i], or to `last_slot` for the
-// key comparison to refute. Without those bits and the 1, such an entry is its slot, and any other is at least `mask`.
-LOCKSTEP_INLINE inline void ChooseCandidateSlots(const uint32_t* entries, uint32_t mask,
-                                                 std::span<const uint32_t> hashes, uint32_t last_slot,
-                                                 uint32_t* __restrict slots) {
-  for (const uint32_t hash : hashes) __builtin_prefetch(entries + GetHomePosition(hash, mask));
-  // Copying the buckets first lets the compiler choose among those of several rows with one instruction.
-  std::array<Bucket, 64> buckets;
-  for (size_t begin = 0; begin < hashes.size(); begin += buckets.size()) {
-    const size_t count = std::min(buckets.size(), hashes.size() - begin);
-    for (size_t index = 0; index < count; ++index) {
-      std::memcpy(&buckets[index], entries + GetHomePosition(hashes[begin + index], mask), sizeof(Bucket));
-    }
-    for (size_t index = 0; index < count; ++index) {
-      uint32_t slot = last_slot;
-      for (const uint32_t entry : buckets[index]) slot = std::min(slot, (entry ^ (hashes[begin + index] & ~mask)) - 1);
-      slots[begin + index] = slot;
-    }
+// Calls `function` with the template argument `word_count`, or 0 if that exceeds kMaxUnrolledWordCount. The function is
+// LOCKSTEP_INLINE, and is compiled for each instruction set.
+template <size_t kWordCount = kMaxUnrolledWordCount, typename Function>
+void VisitWordCount(size_t word_count, const Function& function) {
+  if constexpr (kWordCount != 0) {
+    if (word_count != kWordCount) return VisitWordCount<kWordCount - 1>(word_count, function);
   }
+  RunVectorized([&]() LOCKSTEP_INLINE { function.template operator()<kWordCount>(); });
 }
 
 }  // namespace
@@ -100,106 +83,137 @@ struct KeyTable::Chunk {
   std::array<uint8_t, kProbeChunkSize> is_miss;
 };
 
-// `kWordCount` is 0 if it exceeds kMaxUnrolledWordCount.
-template <size_t kWordCount>
-void KeyTable::FindCandidates(Chunk& chunk) const {
-  RunVectorized([&]() LOCKSTEP_INLINE {
-    const size_t word_count = kWordCount != 0 ? kWordCount : codec_.word_count();
-    const size_t key_size = word_count * sizeof(uint64_t);
-    const size_t row_count = chunk.rows.size();
-    const uint64_t* words = chunk.encoded.words;
-    for (size_t index = 0; index < row_count; ++index) {
-      chunk.hashes[index] = HashWords(words + index * word_count, word_count);
-    }
-    ChooseCandidateSlots(index_.data(), index_.size() - 1, {chunk.hashes.data(), row_count}, size() - 1, chunk.slots);
-    char** records = chunk.records;
-    const size_t last_offset = entries_.record_size() - 1;
-    entries_.VisitRecords(RowList({chunk.slots, row_count}), [=](size_t index, char* entry) {
-      records[index] = entry + key_size;
-      __builtin_prefetch(entry);
-      __builtin_prefetch(entry + std::min(last_offset, kCacheLineSize));
-    });
-    uint8_t* is_miss = chunk.is_miss.data();
-    const auto compare_key = [=](size_t index) LOCKSTEP_INLINE {
-      is_miss[index] = !HasEqualWords(records[index] - key_size, words + index * word_count, word_count);
-    };
-    if (last_offset <= kCacheLineSize)
-      return RowList(0, row_count).ForEach([=](size_t index, size_t) { compare_key(index); });
-    for (size_t index = 0; index < row_count; ++index) {
-      compare_key(index);
-      __builtin_prefetch(records[index] - key_size + last_offset);
-      if (last_offset > 2 * kCacheLineSize) __builtin_prefetch(records[index] - key_size + 2 * kCacheLineSize);
-    }
+LOCKSTEP_INLINE inline void KeyTable::FindCandidates(Chunk& chunk, size_t word_count) const {
+  const KeyIndex key_index(index_);
+  const size_t row_count = chunk.rows.size();
+  const auto last_slot = static_cast<uint32_t>(size() - 1);
+  const uint64_t* words = chunk.encoded.words;
+  uint32_t* hashes = chunk.hashes.data();
+  uint32_t* slots = chunk.slots;
+  uint8_t* is_miss = chunk.is_miss.data();
+  if (word_count <= 2) {
+    for (size_t index = 0; index < row_count; ++index)
+      hashes[index] = HashWords(words + index * word_count, word_count);
+  } else {
+#pragma clang loop vectorize(disable)
+    for (size_t index = 0; index < row_count; ++index)
+      hashes[index] = HashWords(words + index * word_count, word_count);
+  }
+  if (size() > kMaxTinyKeyCount) {
+    for (size_t index = 0; index < row_count; ++index) __builtin_prefetch(&key_index.GetHomeEntry(hashes[index]));
+  }
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (size_t index = 0; index < row_count; ++index) slots[index] = key_index.GetHomeEntry(hashes[index]);
+#pragma clang loop vectorize(assume_safety) interleave(disable)
+  for (size_t index = 0; index < row_count; ++index) {
+    slots[index] = key_index.GetSlot(slots[index], hashes[index]);
+    is_miss[index] = slots[index] > last_slot;
+  }
+  ForEachFlag({is_miss, row_count}, [=, entries = index_.data()](size_t index) LOCKSTEP_INLINE {
+    const size_t position = key_index.FindPosition(hashes[index], [](uint32_t) { return true; });
+    slots[index] = std::min(key_index.GetSlot(entries[position], hashes[index]), last_slot);
   });
+}
+
+LOCKSTEP_INLINE inline void KeyTable::CompareCandidates(Chunk& chunk, size_t word_count) const {
+  const size_t key_size = word_count * sizeof(uint64_t);
+  const size_t row_count = chunk.rows.size();
+  const uint32_t* slots = chunk.slots;
+  char** records = chunk.records;
+  const auto compare_key = [=, words = chunk.encoded.words,
+                            is_miss = chunk.is_miss.data()](size_t index) LOCKSTEP_INLINE {
+    is_miss[index] = !HasEqualWords(records[index] - key_size, words + index * word_count, word_count);
+  };
+  size_t compared_count = 0;
+  if (size() <= kMaxTinyKeyCount) {
+    static_assert(kMaxTinyKeyCount <= SlotArray::kPageSlotCount);
+    char* first_record = entries_.GetRecord(0) + key_size;
+    const size_t entry_size = entries_.record_size();
+    for (size_t index = 0; index < row_count; ++index) records[index] = first_record + slots[index] * entry_size;
+  } else {
+    const size_t lead_count = std::min(row_count, kEntryPrefetchDistance);
+    compared_count = row_count - lead_count;
+    const size_t last_offset = std::min(key_size + prefetched_size_, entries_.record_size()) - 1;
+    const auto locate_entries = [&]<bool kHasMiddleLines>() LOCKSTEP_INLINE {
+      const auto locate_entry = [=](size_t index, char* entry) LOCKSTEP_INLINE {
+        records[index] = entry + key_size;
+        __builtin_prefetch(entry);
+        if constexpr (kHasMiddleLines) {
+          __builtin_prefetch(entry + kCacheLineSize);
+          if (last_offset > 2 * kCacheLineSize) __builtin_prefetch(entry + 2 * kCacheLineSize);
+        }
+        __builtin_prefetch(entry + last_offset);
+      };
+      entries_.VisitRecords(RowList({slots, lead_count}), locate_entry);
+      entries_.VisitRecords(RowList({slots + lead_count, compared_count}),
+                            [=](size_t index, char* entry) LOCKSTEP_INLINE {
+                              locate_entry(index + kEntryPrefetchDistance, entry);
+                              compare_key(index);
+                            });
+    };
+    last_offset > kCacheLineSize ? locate_entries.operator()<true>() : locate_entries.operator()<false>();
+  }
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (size_t index = compared_count; index < row_count; ++index) compare_key(index);
 }
 
 template <typename ResolveMiss>
 void KeyTable::Probe(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records, const uint8_t* is_selected,
                      ResolveMiss resolve_miss) const {
-  static constexpr std::array kFinders = {&KeyTable::FindCandidates<0>, &KeyTable::FindCandidates<1>,
-                                          &KeyTable::FindCandidates<2>, &KeyTable::FindCandidates<3>,
-                                          &KeyTable::FindCandidates<4>, &KeyTable::FindCandidates<5>,
-                                          &KeyTable::FindCandidates<6>};
-  static_assert(kFinders.size() == kMaxUnrolledWordCount + 1);
-  const auto find_candidates = kFinders[codec_.word_count() < kFinders.size() ? codec_.word_count() : 0];
   Chunk chunk(keys, rows.size(), codec_.word_count());
   std::array<char*, kProbeChunkSize> unused_records;
   for (size_t begin = 0; begin < rows.size(); begin += kProbeChunkSize) {
     chunk.rows = rows.GetPart(begin, std::min(kProbeChunkSize, rows.size() - begin));
     chunk.slots = slots + begin;
     chunk.records = records != nullptr ? records + begin : unused_records.data();
-    chunk.encoded = codec_.Encode(keys.columns, chunk.rows, chunk.word_buffer.data());
-    (this->*find_candidates)(chunk);
-    if (chunk.encoded.has_remainders)
-      codec_.CompareRemainders(keys.columns, chunk.rows, chunk.slots, chunk.is_miss.data());
+    MatchCandidates(chunk);
     if (is_selected != nullptr) {
       std::transform(is_selected + begin, is_selected + begin + chunk.rows.size(), chunk.is_miss.begin(),
                      chunk.is_miss.begin(), std::bit_and<>());
     }
-    ForEachFlag({chunk.is_miss.data(), chunk.rows.size()}, [&](size_t index) {
-      const uint32_t slot = chunk.slots[index] = resolve_miss(chunk, index);
-      chunk.records[index] = slot != kNoSlot ? GetRecord(slot) : nullptr;
+    VisitWordCount(codec_.word_count(), [&]<size_t kWordCount>() LOCKSTEP_INLINE {
+      ForEachFlag({chunk.is_miss.data(), chunk.rows.size()}, [&](size_t index) LOCKSTEP_INLINE {
+        const uint32_t slot = resolve_miss(chunk, index, kWordCount != 0 ? kWordCount : codec_.word_count());
+        chunk.slots[index] = slot;
+        chunk.records[index] = slot != kNoSlot ? GetRecord(slot) : nullptr;
+      });
     });
   }
 }
 
-inline size_t KeyTable::FindPosition(const Chunk& chunk, size_t index) const {
-  const size_t word_count = codec_.word_count();
-  const uint32_t hash = chunk.hashes[index];
-  const auto mask = static_cast<uint32_t>(index_.size() - 1);
-  for (size_t start = GetHomePosition(hash, mask);; start = (start + kBucketSize) & mask) {
-    const uint32_t empty_entries = MatchEntries(&index_[start], ~0U, 0);
-    for (uint32_t bits = MatchEntries(&index_[start], ~mask, hash & ~mask) & ~empty_entries; bits != 0;
-         bits &= bits - 1) {
-      const size_t position = start + std::countr_zero(bits);
-      const uint32_t slot = (index_[position] & mask) - 1;
-      uint8_t is_different =
-          !HasEqualWords(entries_.GetRecord(slot), chunk.encoded.words + index * word_count, word_count);
-      if (chunk.encoded.has_remainders) {
-        codec_.CompareRemainders(chunk.keys.columns, chunk.rows.GetPart(index, 1), &slot, &is_different);
-      }
-      if (is_different == 0) return position;
-    }
-    if (empty_entries != 0) return start + std::countr_zero(empty_entries);
+void KeyTable::MatchCandidates(Chunk& chunk) const {
+  chunk.encoded = codec_.Encode(chunk.keys.columns, chunk.rows, chunk.word_buffer.data());
+  VisitWordCount(codec_.word_count(), [&]<size_t kWordCount>() LOCKSTEP_INLINE {
+    const size_t word_count = kWordCount != 0 ? kWordCount : codec_.word_count();
+    FindCandidates(chunk, word_count);
+    CompareCandidates(chunk, word_count);
+  });
+  if (chunk.encoded.has_remainders) {
+    codec_.CompareRemainders(chunk.keys.columns, chunk.rows, chunk.slots, chunk.is_miss.data());
   }
 }
 
-inline uint32_t KeyTable::FindOrInsertKey(const Chunk& chunk, size_t index) {
+LOCKSTEP_INLINE inline size_t KeyTable::FindPosition(const Chunk& chunk, size_t index, size_t word_count) const {
+  return KeyIndex(index_).FindPosition(chunk.hashes[index], [&](uint32_t slot) LOCKSTEP_INLINE {
+    uint8_t is_different =
+        !HasEqualWords(entries_.GetRecord(slot), chunk.encoded.words + index * word_count, word_count);
+    if (chunk.encoded.has_remainders) {
+      codec_.CompareRemainders(chunk.keys.columns, chunk.rows.GetPart(index, 1), &slot, &is_different);
+    }
+    return is_different == 0;
+  });
+}
+
+LOCKSTEP_INLINE inline uint32_t KeyTable::FindOrInsertKey(const Chunk& chunk, size_t index, size_t word_count) {
   const auto slot = static_cast<uint32_t>(size());
   if (slot >= index_key_limit_) [[unlikely]] {
     RebuildIndex(size() + 1);
   }
-  const auto mask = static_cast<uint32_t>(index_.size() - 1);
-  uint32_t& entry = index_[FindPosition(chunk, index)];
-  if (entry != 0) return (entry & mask) - 1;
-  entry = (chunk.hashes[index] & ~mask) | (slot + 1);
+  uint32_t& entry = index_[FindPosition(chunk, index, word_count)];
+  if (entry != 0) return KeyIndex(index_).GetSlot(entry, chunk.hashes[index]);
+  entry = KeyIndex(index_).MakeEntry(chunk.hashes[index], slot);
   entries_.Grow(size() + 1);
-  char* key = entries_.GetRecord(slot);
-#pragma clang loop vectorize(disable) unroll(disable)
-  for (size_t word = 0; word < codec_.word_count(); ++word) {
-    std::memcpy(key + word * sizeof(uint64_t), &chunk.encoded.words[index * codec_.word_count() + word],
-                sizeof(uint64_t));
-  }
+  std::memcpy(entries_.GetRecord(slot), chunk.encoded.words + index * word_count, word_count * sizeof(uint64_t));
   if (chunk.encoded.has_remainders) codec_.StoreRemainder(chunk.keys.columns, chunk.rows[index], slot);
   return slot;
 }
@@ -213,7 +227,7 @@ void KeyTable::InsertFirstKey(const KeyColumns& keys, RowList rows) {
   chunk.rows = rows.GetPart(0, 1);
   chunk.encoded = codec_.Encode(keys.columns, chunk.rows, chunk.word_buffer.data());
   chunk.hashes[0] = HashWords(chunk.encoded.words, codec_.word_count());
-  FindOrInsertKey(chunk, 0);
+  FindOrInsertKey(chunk, 0, codec_.word_count());
 }
 
 void KeyTable::FindOrInsert(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records,
@@ -225,10 +239,12 @@ void KeyTable::FindOrInsert(const KeyColumns& keys, RowList rows, uint32_t* slot
     InsertFirstKey(keys, rows.GetPart(first_index, rows.size() - first_index));
   }
   if (keys.columns.empty()) return Find(keys, rows, slots, records);
-  Reserve(size());
+  const bool is_tiny_and_busy = size() <= kMaxTinyKeyCount && rows.size() >= 2 * kMaxTinyKeyCount;
+  Reserve(is_tiny_and_busy ? size() * kTinyIndexFactor : size());
   const size_t relocation_count = entries_.relocation_count();
   Probe(keys, rows, slots, records, is_selected,
-        [this](const Chunk& chunk, size_t index) { return FindOrInsertKey(chunk, index); });
+        [this](const Chunk& chunk, size_t index, size_t word_count)
+            LOCKSTEP_INLINE { return FindOrInsertKey(chunk, index, word_count); });
   if (records != nullptr && entries_.relocation_count() != relocation_count) {
     std::transform(slots, slots + rows.size(), records, [this](uint32_t slot) { return GetRecord(slot); });
   }
@@ -241,9 +257,11 @@ void KeyTable::Find(const KeyColumns& keys, RowList rows, uint32_t* slots, char*
     return;
   }
   LOCKSTEP_CHECK(!index_.empty(), "Find on {} keys whose index was released", size());
-  Probe(keys, rows, slots, records, nullptr, [this](const Chunk& chunk, size_t index) -> uint32_t {
-    return (index_[FindPosition(chunk, index)] & (index_.size() - 1)) - 1;  // An empty entry gives kNoSlot.
-  });
+  Probe(keys, rows, slots, records, nullptr,
+        [this](const Chunk& chunk, size_t index, size_t word_count) LOCKSTEP_INLINE -> uint32_t {
+          // An empty entry gives kNoSlot.
+          return (index_[FindPosition(chunk, index, word_count)] & (index_.size() - 1)) - 1;
+        });
 }
 
 void KeyTable::Reserve(size_t key_count) {
@@ -258,25 +276,27 @@ void KeyTable::ReleaseIndex() {
 void KeyTable::RebuildIndex(size_t key_count) {
   // Small indexes are sparse because their memory does not matter and fewer rebuilds and collisions do.
   const size_t min_index_size = key_count < kMaxSparseKeyCount ? key_count * 4 : key_count * 4 / 3 + 1;
-  const size_t index_size = std::bit_ceil(std::max(min_index_size, kMinIndexSize));
+  const size_t index_size = std::bit_ceil(std::max(min_index_size, KeyIndex::kBucketSize));
   if (index_size > kMaxIndexSize) throw JobError("one shard of an operator holds {} keys, the maximum", size());
   ReleaseIndex();  // Before the new one is allocated.
   index_.assign(index_size, 0);
   index_key_limit_ = index_size / 4 * 3;
-  const auto mask = static_cast<uint32_t>(index_size - 1);
-  std::array<uint32_t, kProbeChunkSize> hashes;
-  for (size_t begin = 0; begin < size(); begin += kProbeChunkSize) {
-    const RowList slots(begin, std::min(kProbeChunkSize, size() - begin));
-    entries_.VisitRecords(slots, [&](size_t index, const char* entry) {
-      hashes[index] = HashWords(entry, codec_.word_count());
-      __builtin_prefetch(&index_[GetHomePosition(hashes[index], mask)], 1);
-    });
-    slots.ForEach([&](size_t index, size_t slot) {
-      size_t start = GetHomePosition(hashes[index], mask);
-      while (index_[start + kBucketSize - 1] != 0) start = (start + kBucketSize) & mask;
-      index_[start + std::countr_zero(MatchEntries(&index_[start], ~0U, 0))] = (hashes[index] & ~mask) | (slot + 1);
-    });
-  }
+  VisitWordCount(codec_.word_count(), [&]<size_t kWordCount>() LOCKSTEP_INLINE {
+    const KeyIndex key_index(index_);
+    std::array<uint32_t, kProbeChunkSize> hashes;
+    for (size_t begin = 0; begin < size(); begin += kProbeChunkSize) {
+      const RowList slots(begin, std::min(kProbeChunkSize, size() - begin));
+      entries_.VisitRecords(slots, [&](size_t index, const char* entry) LOCKSTEP_INLINE {
+        PrefetchAhead(*entry, kEntryPrefetchDistance * entries_.record_size());
+        hashes[index] = HashWords(entry, kWordCount != 0 ? kWordCount : codec_.word_count());
+        __builtin_prefetch(&key_index.GetHomeEntry(hashes[index]), 1);
+      });
+      slots.ForEach([&](size_t index, size_t slot) LOCKSTEP_INLINE {
+        index_[key_index.FindPosition(hashes[index], [](uint32_t) { return false; })] =
+            key_index.MakeEntry(hashes[index], slot);
+      });
+    }
+  });
 }
 
 std::vector<ColumnPtr> KeyTable::ExportKeys(RowList slots, char** records) const {
@@ -298,7 +318,7 @@ std::shared_ptr<const KeyTable> KeyTable::ShareRecords() const {
 void KeyTable::Compact(std::span<const uint32_t> kept_slots) {
   LOCKSTEP_CHECK(std::ranges::is_sorted(kept_slots), "the {} kept slots do not ascend", kept_slots.size());
   if (kept_slots.empty()) {
-    *this = KeyTable(initial_record_);
+    *this = KeyTable(initial_record_, prefetched_size_);
     return;
   }
   codec_.Compact(kept_slots);

@@ -35,8 +35,10 @@ class KeyTable {
 
   KeyTable() = default;
 
-  // A new record is a copy of `initial_record`, which must outlive the table.
-  explicit KeyTable(std::string_view initial_record) : initial_record_(initial_record) {}
+  // A new record is a copy of `initial_record`, which must outlive the table. A lookup prefetches the first
+  // `prefetched_size` bytes of a record.
+  explicit KeyTable(std::string_view initial_record, uint32_t prefetched_size = UINT32_MAX)
+      : initial_record_(initial_record), prefetched_size_(prefetched_size) {}
 
   // Sets slots[i] to the slot of the key in row rows[i], and records[i] to its record unless `records` is nullptr. A
   // new key gets the slot size(). If there is `is_selected`, the rows with is_selected[i] == 0, which are not all,
@@ -92,25 +94,27 @@ class KeyTable {
 
   size_t GetKeySize() const { return codec_.word_count() * sizeof(uint64_t); }
 
-  // Calls `resolve_miss(chunk, index)` for the slot of each row whose key is not the candidate in its home bucket.
+  // Calls `resolve_miss(chunk, index, word_count)` for the slot of each row whose key is not that of its candidate.
   template <typename ResolveMiss>
   void Probe(const KeyColumns& keys, RowList rows, uint32_t* slots, char** records, const uint8_t* is_selected,
              ResolveMiss resolve_miss) const;
-  template <size_t kWordCount>
-  void FindCandidates(Chunk& chunk) const;
+  // Sets each row's slot and record to a candidate that has its hash bits, or else to any, and flags the wrong ones.
+  void MatchCandidates(Chunk& chunk) const;
+  // The functions that take `word_count` are inlined where it is a constant.
+  void FindCandidates(Chunk& chunk, size_t word_count) const;
+  void CompareCandidates(Chunk& chunk, size_t word_count) const;
   // Returns the position in `index_` of the entry of the chunk's key `index`, or of the empty entry for it.
-  size_t FindPosition(const Chunk& chunk, size_t index) const;
+  size_t FindPosition(const Chunk& chunk, size_t index, size_t word_count) const;
 
-  uint32_t FindOrInsertKey(const Chunk& chunk, size_t index);
+  uint32_t FindOrInsertKey(const Chunk& chunk, size_t index, size_t word_count);
   void InsertFirstKey(const KeyColumns& keys, RowList rows);
   void RebuildIndex(size_t key_count);
 
   std::string_view initial_record_;
+  uint32_t prefetched_size_ = 0;
   KeyCodec codec_;
-  SlotArray entries_;  // The words of a key, then its record.
-  // Linear probing from a bucket of eight entries. An entry is 0 or holds slot + 1 in the bits that address `index_`,
-  // and hash bits in the others.
-  std::vector<uint32_t> index_;
+  SlotArray entries_;            // The words of a key, then its record.
+  std::vector<uint32_t> index_;  // The entries of a KeyIndex.
   size_t index_key_limit_ = 0;
 };
 

@@ -45,7 +45,7 @@ class RowList {
 // Calls `function(index)` for each of `flags` that equals `value`, in ascending order. The memory after `flags` must be
 // readable up to a multiple of 64 bytes.
 template <typename Function>
-void ForEachFlag(std::span<const uint8_t> flags, Function function, char value = 1) {
+LOCKSTEP_INLINE inline void ForEachFlag(std::span<const uint8_t> flags, Function function, char value = 1) {
   for (size_t begin = 0; begin < flags.size(); begin += 64) {
     uint64_t bits = 0;
     for (size_t offset = 0; offset < 64; offset += 16) {

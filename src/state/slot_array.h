@@ -14,6 +14,8 @@ namespace lockstep {
 // one. Records are moved with memcpy and never destructed. A copy of the array shares its pages. Not thread-safe.
 class SlotArray {
  public:
+  static constexpr size_t kPageSlotCount = 512;  // The records of a page are adjacent.
+
   // A new record is a copy of `initial_record`.
   explicit SlotArray(std::string initial_record = "") : initial_record_(std::move(initial_record)) {}
 
@@ -45,8 +47,6 @@ class SlotArray {
   size_t GetByteSize() const { return capacity_ * initial_record_.size(); }
 
  private:
-  static constexpr size_t kPageSlotCount = 512;
-
   void AddCapacity(size_t size);
   std::shared_ptr<char[]> CreatePage(size_t slot_count) const;
 
