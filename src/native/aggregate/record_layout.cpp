@@ -29,6 +29,12 @@ RowFlags GetRowFlags(const AccumulatorSpec& spec, std::span<const ColumnPtr> col
           spec.argument_column >= 0 ? columns[spec.argument_column]->nulls() : nullptr};
 }
 
+void PrefetchStates(std::span<char* const> records, const ChunkSelection& selection, size_t offset) {
+  for (const uint16_t index : selection.rows()) {
+    if (records[index] != nullptr) __builtin_prefetch(records[index] + offset);
+  }
+}
+
 }  // namespace
 
 RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
@@ -37,19 +43,21 @@ RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
     fields_.push_back({CreateAccumulator(spec)});
     owns_heap_memory_ |= fields_.back().accumulator->OwnsHeapMemory();
   }
-  // States of whole words come first, so that they stay aligned.
-  for (const bool is_whole_words : {true, false}) {
-    for (Field& field : fields_) {
-      const std::string state = field.accumulator->GetInitialState();
-      if ((state.size() % sizeof(uint64_t) == 0) != is_whole_words) continue;
-      field.offset = initial_record_.size();
-      initial_record_ += state;
-    }
-  }
-  initial_record_.resize((initial_record_.size() + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment);
   std::iota(all_accumulators_.begin(), all_accumulators_.end(), 0);
   update_order_ = all_accumulators_;
   std::ranges::stable_sort(update_order_, {}, [&](size_t index) { return specs_[index].filter_column; });
+  std::vector<int> storage_order = update_order_;
+  // Within one filter, states of whole words come first, so that they stay aligned.
+  std::ranges::stable_sort(storage_order, {}, [&](size_t index) {
+    return std::pair(specs_[index].filter_column,
+                     fields_[index].accumulator->GetInitialState().size() % sizeof(uint64_t) != 0);
+  });
+  for (const int index : storage_order) {
+    fields_[index].offset = initial_record_.size();
+    initial_record_ += fields_[index].accumulator->GetInitialState();
+    if (specs_[index].filter_column < 0) unfiltered_size_ = initial_record_.size();
+  }
+  initial_record_.resize((initial_record_.size() + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment);
 }
 
 void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, std::span<char* const> records,
@@ -78,6 +86,7 @@ void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, 
       if (flags != selected_flags) {
         selection.Select(AdvanceFlags(flags.filter, first_row), AdvanceFlags(flags.nulls, first_row), records.size());
         selected_flags = flags;
+        if (flags.filter != nullptr) PrefetchStates(records, selection, input.offset);
       }
       input.selection = &selection;
     }

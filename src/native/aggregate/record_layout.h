@@ -20,6 +20,8 @@ class RecordLayout {
 
   const std::vector<AccumulatorSpec>& specs() const { return specs_; }
   const std::string& initial_record() const { return initial_record_; }
+  // The accumulators without a filter are the first this many bytes, so most rows need not load the others.
+  size_t unfiltered_size() const { return unfiltered_size_; }
   bool owns_heap_memory() const { return owns_heap_memory_; }
 
   // Folds rows of `columns`, which the specs' column numbers refer to.
@@ -62,6 +64,7 @@ class RecordLayout {
   std::vector<int> all_accumulators_;
   std::vector<int> update_order_;  // Indexes of `fields_`, with equal filters adjacent.
   std::string initial_record_;
+  size_t unfiltered_size_ = 0;
   bool owns_heap_memory_ = false;
 };
 

@@ -22,9 +22,11 @@ SessionKeys::SessionKeys(size_t key_count, const TimeZone& time_zone)
       ends_({.kind = WindowKind::kSession, .size = 1, .step = 1, .time_zone = time_zone}),
       initial_record_(sizeof(uint32_t), '\0') {}
 
-size_t SessionKeys::AddToRecord(const std::string& initial_session) {
-  table_ = KeyTable(initial_record_ += initial_session);
-  return initial_record_.size() - initial_session.size();
+size_t SessionKeys::AddToRecord(const std::string& initial_session, size_t prefetched_size) {
+  const size_t offset = initial_record_.size();
+  if (prefetched_size != 0) prefetched_size_ = offset + prefetched_size;
+  table_ = KeyTable(initial_record_ += initial_session, prefetched_size_);
+  return offset;
 }
 
 KeyColumns SessionKeys::GetKeyColumns(const Batch& batch) const {

@@ -29,16 +29,19 @@ struct SessionChunk {
 };
 
 // Calls `function(index)` for the rows of `chunk` for which `filter_column`, unless it is -1, is TRUE. Sets
-// accumulators[index] to nullptr for the others.
+// accumulators[index] to nullptr for the others. A filtered owner's sessions, at `offset` in the records, are
+// prefetched only here.
 template <typename Function>
-[[gnu::always_inline]] inline void ForEachSelectedRow(const SessionChunk& chunk, int filter_column, char** accumulators,
-                                                      Function function) {
+[[gnu::always_inline]] inline void ForEachSelectedRow(const SessionChunk& chunk, int filter_column, size_t offset,
+                                                      char** accumulators, Function function) {
   if (filter_column < 0) {
     for (size_t index = 0, count = chunk.row_count; index < count; ++index) function(index);
     return;
   }
   std::fill_n(accumulators, chunk.row_count, nullptr);
-  ForEachFlag({chunk.input.columns[filter_column]->data<uint8_t>() + chunk.first_row, chunk.row_count}, function);
+  const std::span flags(chunk.input.columns[filter_column]->data<uint8_t>() + chunk.first_row, chunk.row_count);
+  ForEachFlag(flags, [&](size_t index) { __builtin_prefetch(chunk.key_records[index] + offset); });
+  ForEachFlag(flags, function);
 }
 
 // Appends one owner's sessions in `key_records` to `block`. It may outlive that owner. Thread-safe.
@@ -53,7 +56,8 @@ class SessionKeys {
   SessionKeys& operator=(const SessionKeys&) = delete;
 
   // Extends the record of every future key by `initial_session`, and returns its offset. There must be no keys yet.
-  size_t AddToRecord(const std::string& initial_session);
+  // Lookups prefetch its first `prefetched_size` bytes.
+  size_t AddToRecord(const std::string& initial_session, size_t prefetched_size);
 
   // A session can end at any millisecond.
   const WindowAssigner& ends() const { return ends_; }
@@ -91,6 +95,7 @@ class SessionKeys {
   size_t key_count_;
   WindowAssigner ends_;
   std::string initial_record_;  // Starts with the uint32_t that CountSession changes.
+  size_t prefetched_size_ = 0;
   KeyTable table_;
   ChangeLog change_log_;
   size_t live_key_count_ = 0;

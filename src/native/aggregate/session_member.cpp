@@ -24,7 +24,8 @@ uint32_t ComputeMergeBucket(int64_t start, int64_t end) {
 SessionMember::SessionMember(AggregateMemberPtr member, SessionKeys& keys)
     : member_(std::move(member)), layout_(member_->layout), keys_(keys), gap_(member_->definition.window().size) {
   ByteWriter(initial_session_).Write(Session{0, kNoSession});
-  offset_ = keys.AddToRecord(initial_session_ += layout_.initial_record());
+  offset_ = keys.AddToRecord(initial_session_ += layout_.initial_record(),
+                             member_->filter_column < 0 ? sizeof(Session) + layout_.unfiltered_size() : 0);
 }
 
 SessionMember::~SessionMember() {
@@ -54,7 +55,7 @@ void SessionMember::Fold(const SessionChunk& chunk, std::vector<uint32_t>& late_
     }
     accumulators[index] = session->GetAccumulators();
   };
-  ForEachSelectedRow(chunk, member_->filter_column, accumulators.data(), assign_row);
+  ForEachSelectedRow(chunk, member_->filter_column, offset_, accumulators.data(), assign_row);
   ApplyUpdates(pending, chunk.row_count);
 }
 

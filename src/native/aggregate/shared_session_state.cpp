@@ -55,7 +55,8 @@ SharedSessionState::SharedSessionState(const SharedSessionPlan& plan, SessionKey
       bypass_row_count_(is_sharing_useful ? 0 : std::numeric_limits<size_t>::max()) {
   std::string session;
   ByteWriter(session).Write(Session{0, 0, Status::kNoMembers});
-  offset_ = keys.AddToRecord(session + plan.layout.initial_record() + std::string(plan.gaps.size(), '\0'));
+  offset_ = keys.AddToRecord(session + plan.layout.initial_record() + std::string(plan.gaps.size(), '\0'),
+                             filter_column() < 0 ? sizeof(Session) + plan.layout.unfiltered_size() : 0);
 }
 
 SharedSessionState::~SharedSessionState() {
@@ -90,7 +91,7 @@ void SharedSessionState::Fold(const SessionChunk& chunk) {
       accumulators[index] = AssignRow(chunk, index);
     }
   };
-  ForEachSelectedRow(chunk, filter_column(), accumulators.data(), assign_row);
+  ForEachSelectedRow(chunk, filter_column(), offset_, accumulators.data(), assign_row);
   if (without_session_count > 0) {
     AssignRowsWithoutSession(chunk, {rows_without_session.data(), without_session_count}, accumulators.data());
   }
