@@ -68,7 +68,7 @@ size_t EncodeShortStrings(const StringRef* strings, RowList rows, uint64_t* __re
     const size_t size = text.size();
     std::array<uint64_t, kWordCount> field;
     if constexpr (kWordCount == 1) {
-      field[0] = text.head() >> 32 | text.tail() << 32;
+      field[0] = LoadUnaligned<uint64_t>(reinterpret_cast<const char*>(&text) + sizeof(uint32_t));
       size_bound |= size;
     } else {
       const char* bytes = text.data();

@@ -186,12 +186,17 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
         return BindColumn<Argument>(*arguments.column);
       }
     }();
-    if (!arguments.count_offset) return arguments.ForEachRow(add_row);
-    const auto count_distance = static_cast<ptrdiff_t>(*arguments.count_offset - arguments.offset);
-    arguments.ForEachRow([=](char* state, size_t row) {
-      add_row(state, row);
-      IncrementCount(state + count_distance);
-    });
+    if (arguments.has_single_record) return UpdateSingleRecord(arguments);
+    const size_t offset = arguments.offset;
+    const auto add_rows = [&](auto... count_offsets) {
+      arguments.ForEachRow([=](char* state, size_t row) {
+        add_row(state, row);
+        (IncrementCount(state - offset + count_offsets), ...);
+      });
+    };
+    const std::span<const size_t> counts = arguments.count_offsets;
+    if (counts.empty()) return add_rows();
+    counts.size() == 1 ? add_rows(counts[0]) : add_rows(counts[0], counts[1]);
   }
 
   void Merge(const AccumulatorInput& partials, uint64_t& /*heap_bytes*/) const override {
@@ -221,6 +226,24 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
  private:
   using State = typename Rule::State;
   using Partial = typename Rule::Partial;
+
+  // Through memory, each row would wait for the store of the previous one.
+  static void UpdateSingleRecord(const AccumulatorInput& arguments) {
+    const std::span<const uint16_t> rows = arguments.selection->rows();
+    if (rows.empty()) return;
+    char* address = arguments.records[rows.front()] + arguments.offset;
+    if constexpr (std::is_void_v<Argument>) {
+      AddToState<Rule>(address, std::ssize(rows));
+    } else {
+      const std::span elements(arguments.column->data<Argument>() + arguments.first_row, arguments.records.size());
+      auto state = LoadUnaligned<State>(address);
+      for (const uint16_t index : rows) {
+        PrefetchAhead(elements[index], kChunkRowCount);
+        AddToState<Rule>(reinterpret_cast<char*>(&state), elements[index]);
+      }
+      std::memcpy(address, &state, sizeof(state));
+    }
+  }
 
   // Returns a function that adds a row of `column` to a state.
   template <typename T>

@@ -40,6 +40,8 @@ struct AccumulatorSpec {
   bool operator==(const AccumulatorSpec& other) const = default;
 };
 
+inline constexpr size_t kMaxFusedCountCount = 2;
+
 // Consecutive rows of one column, each with the record of its group.
 struct AccumulatorInput {
   const Column* column = nullptr;  // nullptr for COUNT(*).
@@ -47,8 +49,11 @@ struct AccumulatorInput {
   std::span<char* const> records;             // A row whose record is nullptr is skipped.
   const ChunkSelection* selection = nullptr;  // The rows to use, none of which is NULL; nullptr for all rows.
   size_t offset = 0;                          // Of the accumulator's state in each record.
-  // Of a count that Update increments for the same rows. Only for accumulators that own no heap memory.
-  std::optional<size_t> count_offset;
+  // Of up to kMaxFusedCountCount counts that Update increments for the same rows. Only for accumulators that own no
+  // heap memory.
+  std::span<const size_t> count_offsets;
+  // All rows of `selection` have one record, so Update may keep the state in registers. There is no count offset.
+  bool has_single_record = false;
 
   // Calls `function(state, row)` in row order.
   template <typename Function>

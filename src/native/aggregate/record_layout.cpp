@@ -29,6 +29,10 @@ RowFlags GetRowFlags(const AccumulatorSpec& spec, std::span<const ColumnPtr> col
           spec.argument_column >= 0 ? columns[spec.argument_column]->nulls() : nullptr};
 }
 
+const Column* GetArgumentColumn(const AccumulatorSpec& spec, std::span<const ColumnPtr> columns) {
+  return spec.argument_column >= 0 ? columns[spec.argument_column].get() : nullptr;
+}
+
 void PrefetchStates(std::span<char* const> records, const ChunkSelection& selection, size_t offset) {
   for (const uint16_t index : selection.rows()) {
     if (records[index] != nullptr) __builtin_prefetch(records[index] + offset);
@@ -45,7 +49,8 @@ RecordLayout::RecordLayout(std::vector<AccumulatorSpec> specs)
   }
   std::iota(all_accumulators_.begin(), all_accumulators_.end(), 0);
   update_order_ = all_accumulators_;
-  std::ranges::stable_sort(update_order_, {}, [&](size_t index) { return specs_[index].filter_column; });
+  std::ranges::stable_sort(
+      update_order_, {}, [&](size_t index) { return std::pair(specs_[index].filter_column, !IsCount(specs_[index])); });
   std::vector<int> storage_order = update_order_;
   // Within one filter, states of whole words come first, so that they stay aligned.
   std::ranges::stable_sort(storage_order, {}, [&](size_t index) {
@@ -64,24 +69,22 @@ void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, 
                           uint64_t& heap_bytes) const {
   ChunkSelection selection;
   RowFlags selected_flags;
-  for (size_t position = 0; position < update_order_.size(); ++position) {
-    size_t index = update_order_[position];
+  std::array<size_t, kMaxFusedCountCount> count_offsets;
+  size_t fused_count = 0;
+  for (auto next = update_order_.begin(); next != update_order_.end();) {
+    const int index = *next++;
     const RowFlags flags = GetRowFlags(specs_[index], columns);
-    AccumulatorInput input{.first_row = first_row, .records = records};
-    // A count shares the pass of an adjacent accumulator that reads the same rows.
-    if (position + 1 < update_order_.size()) {
-      const size_t next_index = update_order_[position + 1];
-      const auto [count_index, other_index] =
-          IsCount(specs_[index]) ? std::pair(index, next_index) : std::pair(next_index, index);
-      if (IsCount(specs_[count_index]) && !fields_[other_index].accumulator->OwnsHeapMemory() &&
-          flags == GetRowFlags(specs_[next_index], columns)) {
-        input.count_offset = fields_[count_index].offset;
-        index = other_index;
-        ++position;
-      }
+    // A count shares the pass of the next accumulator if that reads the same rows.
+    if (IsCount(specs_[index]) && fused_count < count_offsets.size() && next != update_order_.end() &&
+        !fields_[*next].accumulator->OwnsHeapMemory() && flags == GetRowFlags(specs_[*next], columns)) {
+      count_offsets[fused_count++] = fields_[index].offset;
+      continue;
     }
-    input.offset = fields_[index].offset;
-    if (specs_[index].argument_column >= 0) input.column = columns[specs_[index].argument_column].get();
+    AccumulatorInput input{.column = GetArgumentColumn(specs_[index], columns),
+                           .first_row = first_row,
+                           .records = records,
+                           .offset = fields_[index].offset,
+                           .count_offsets = {count_offsets.data(), std::exchange(fused_count, 0)}};
     if (flags != RowFlags{}) {
       if (flags != selected_flags) {
         selection.Select(AdvanceFlags(flags.filter, first_row), AdvanceFlags(flags.nulls, first_row), records.size());
@@ -90,6 +93,34 @@ void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, 
       }
       input.selection = &selection;
     }
+    fields_[index].accumulator->Update(input, heap_bytes);
+  }
+}
+
+void RecordLayout::UpdateSingleRecord(std::span<const ColumnPtr> columns, size_t first_row,
+                                      std::span<const uint8_t> is_selected, char* record, uint64_t& heap_bytes) const {
+  std::array<char*, kChunkRowCount> all_records;
+  const std::span records(all_records.data(), is_selected.size());
+  std::ranges::fill(records, record);
+  ChunkSelection selection;
+  std::optional<RowFlags> selected_flags;
+  for (const int index : update_order_) {
+    const RowFlags flags = GetRowFlags(specs_[index], columns);
+    if (std::exchange(selected_flags, flags) != flags) {
+      std::array<uint8_t, kChunkRowCount> filter;
+      if (flags.filter != nullptr) {
+        std::transform(is_selected.begin(), is_selected.end(), flags.filter + first_row, filter.begin(),
+                       std::bit_and<>());
+      }
+      selection.Select(flags.filter != nullptr ? filter.data() : is_selected.data(),
+                       AdvanceFlags(flags.nulls, first_row), records.size());
+    }
+    const AccumulatorInput input{.column = GetArgumentColumn(specs_[index], columns),
+                                 .first_row = first_row,
+                                 .records = records,
+                                 .selection = &selection,
+                                 .offset = fields_[index].offset,
+                                 .has_single_record = true};
     fields_[index].accumulator->Update(input, heap_bytes);
   }
 }

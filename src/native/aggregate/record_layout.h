@@ -28,6 +28,10 @@ class RecordLayout {
   void Update(std::span<const ColumnPtr> columns, size_t first_row, std::span<char* const> records,
               uint64_t& heap_bytes) const;
 
+  // Like Update, and faster for many rows: folds the rows with is_selected[i] == 1 into `record`.
+  void UpdateSingleRecord(std::span<const ColumnPtr> columns, size_t first_row, std::span<const uint8_t> is_selected,
+                          char* record, uint64_t& heap_bytes) const;
+
   // Merges rows of `partials`, whose leading columns correspond to the specs. A column that is nullptr is skipped.
   void Merge(std::span<const ColumnPtr> partials, size_t first_row, std::span<char* const> records,
              uint64_t& heap_bytes) const;
@@ -62,7 +66,7 @@ class RecordLayout {
   std::vector<AccumulatorSpec> specs_;
   std::vector<Field> fields_;
   std::vector<int> all_accumulators_;
-  std::vector<int> update_order_;  // Indexes of `fields_`, with equal filters adjacent.
+  std::vector<int> update_order_;  // Indexes of `fields_`, with equal filters adjacent and their counts first.
   std::string initial_record_;
   size_t unfiltered_size_ = 0;
   bool owns_heap_memory_ = false;

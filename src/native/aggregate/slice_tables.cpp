@@ -11,6 +11,8 @@
 namespace lockstep {
 namespace {
 
+constexpr size_t kMinSingleGroupRowCount = 128;
+
 // Moves the rows for which `should_move` holds to `target`, and keeps the order in both. Returns the others.
 template <typename ShouldMove>
 std::span<uint32_t> MoveRowsIf(std::span<uint32_t> rows, ShouldMove should_move, uint32_t* __restrict target) {
@@ -225,6 +227,19 @@ GroupTable& SliceTables::FindOrCreateTable(int64_t slice_end) {
   return *table;
 }
 
+void SliceTables::FoldSingleGroup(const Batch& input, RowList chunk, RowList rows, const uint8_t* is_selected,
+                                  GroupTable& table) {
+  std::array<uint8_t, kChunkRowCount> flags{};
+  if (is_selected == nullptr) {
+    rows.ForEach([&](size_t, size_t row) { flags[row - chunk[0]] = 1; });
+    is_selected = flags.data();
+  }
+  char* record = nullptr;
+  table.FindOrCreateRecords({{}, 1}, {0, 1}, 0, &record);
+  context_.layout.UpdateSingleRecord(input.columns, chunk[0], {is_selected, chunk.size()}, record,
+                                     context_.metrics.state_bytes);
+}
+
 std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int filter_column) {
   if (input.row_count == 0) return {};
   const KeyColumns keys({input.columns.begin(), input.columns.begin() + context_.key_count}, input.row_count);
@@ -237,7 +252,11 @@ std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int 
     splitter.Split(filter, begin, records.size(), [&](int64_t slice_end, RowList rows, const uint8_t* is_selected) {
       // A HOP whose slide exceeds its size has slices without a window.
       if (assigner_.GetFirstWindowEnd(slice_end) > assigner_.GetLastWindowEnd(slice_end)) return;
-      FindOrCreateTable(slice_end).FindOrCreateRecords(keys, rows, begin, records.data(), is_selected);
+      GroupTable& table = FindOrCreateTable(slice_end);
+      if (context_.key_count == 0 && form == InputForm::kRows && rows.size() >= kMinSingleGroupRowCount) {
+        return FoldSingleGroup(input, {begin, records.size()}, rows, is_selected, table);
+      }
+      table.FindOrCreateRecords(keys, rows, begin, records.data(), is_selected);
       if (is_selected != nullptr)
         ForEachFlag({is_selected, rows.size()}, [&](size_t index) { records[index] = nullptr; }, 0);
     });

@@ -60,6 +60,9 @@ class SliceTables {
   const TableMap& tables() const { return tables_; }
 
  private:
+  // Folds the `rows` of `chunk`, or those of them that `is_selected` flags, into a table without keys.
+  void FoldSingleGroup(const Batch& input, RowList chunk, RowList rows, const uint8_t* is_selected, GroupTable& table);
+
   const WindowAssigner& assigner_;
   GroupContext context_;
   bool has_ordered_input_;
