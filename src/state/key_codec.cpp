@@ -26,7 +26,7 @@ constexpr size_t GetStringCapacity(size_t word_count) { return word_count * kWor
 // The bytes from kMaskCenter - size on are a mask of the first `size` bytes.
 constexpr size_t kMaskCenter = kMaxStringWordCount * kWordSize;
 constexpr auto kByteMasks = [] {
-  std::array<uint8_t, 2 * kMaskCenter> masks{};
+  std::array<uint8_t, kMaskCenter + Column::kPadding> masks{};
   std::fill_n(masks.begin(), kMaskCenter, 0xff);
   return masks;
 }();
@@ -44,11 +44,18 @@ size_t ChooseStringWordCount(const StringRef* strings, RowList rows) {
   return 1;
 }
 
+// Calls `function(index, element)` for the elements of `rows`, in a loop that can be vectorized if they are a range.
+template <typename T, typename Function>
+LOCKSTEP_INLINE inline void ForEachElement(const T* elements, RowList rows, Function function) {
+  if (!rows.IsRange()) return rows.ForEach([&](size_t index, size_t row) { function(index, elements[row]); });
+  const std::span range(elements + rows[0], rows.size());
+  PrefetchRangeAhead(range, kInputPrefetchDistance);
+  for (size_t index = 0; index < range.size(); ++index) function(index, range[index]);
+}
+
 template <typename T>
-void EncodeScalars(const T* elements, RowList rows, uint64_t* __restrict words, size_t stride) {
-  rows.ForEach([=](size_t index, size_t row) {
-    PrefetchAhead(elements[row], kInputPrefetchDistance);
-    std::conditional_t<sizeof(T) == 1, uint64_t, T> element = elements[row];
+void EncodeScalars(const T* elements, RowList rows, uint64_t* words, size_t stride) {
+  ForEachElement(elements, rows, [=](size_t index, std::conditional_t<sizeof(T) == 1, uint64_t, T> element) {
     if constexpr (std::is_same_v<T, double>) {
       if (std::isnan(element)) element = std::numeric_limits<double>::quiet_NaN();
     }
@@ -56,38 +63,47 @@ void EncodeScalars(const T* elements, RowList rows, uint64_t* __restrict words, 
   });
 }
 
-// Returns the bitwise OR of the sizes if `kWordCount` is 1, and otherwise their maximum. The words of a string that is
-// too long are arbitrary.
+// Returns the bitwise OR of the sizes. The word of a string that is too long is arbitrary.
+size_t EncodeOneWordStrings(const StringRef* strings, RowList rows, uint64_t* words, size_t stride) {
+  const auto encode = [&](uint64_t* __restrict target, size_t target_stride) LOCKSTEP_INLINE {
+    uint64_t heads = 0;
+    ForEachElement(strings, rows, [&](size_t index, const StringRef& text) LOCKSTEP_INLINE {
+      const uint64_t head = text.head();
+      target[index * target_stride] = head >> 32 | text.tail() << 32 | head << kTagShift;
+      heads |= head;
+    });
+    return static_cast<uint32_t>(heads);
+  };
+  return stride == 1 ? RunVectorized([&]() LOCKSTEP_INLINE { return encode(words, 1); }) : encode(words, stride);
+}
+
+// Returns the maximum of the sizes. The words of a string that is too long are arbitrary.
 template <size_t kWordCount>
-size_t EncodeShortStrings(const StringRef* strings, RowList rows, uint64_t* __restrict words, size_t stride) {
-  size_t size_bound = 0;
-  if constexpr (kWordCount > 1) rows.ForEach([=](size_t, size_t row) { strings[row].Prefetch(); });
-  rows.ForEach([&](size_t index, size_t row) {
-    const StringRef& text = strings[row];
-    PrefetchAhead(text, kInputPrefetchDistance);
-    const size_t size = text.size();
-    std::array<uint64_t, kWordCount> field;
-    if constexpr (kWordCount == 1) {
-      field[0] = LoadUnaligned<uint64_t>(reinterpret_cast<const char*>(&text) + sizeof(uint32_t));
-      size_bound |= size;
-    } else {
-      const char* bytes = text.data();
-      const uint8_t* mask = &kByteMasks[kMaskCenter - std::min(size, kMaskCenter)];
-      for (size_t word = 0; word < kWordCount; ++word) {
-        field[word] =
-            LoadUnaligned<uint64_t>(bytes + word * kWordSize) & LoadUnaligned<uint64_t>(mask + word * kWordSize);
-      }
-      size_bound = std::max(size_bound, size);
-    }
-    field.back() |= size << kTagShift;
-    std::memcpy(words + index * stride, field.data(), sizeof(field));
+size_t EncodeShortStrings(const StringRef* strings, RowList rows, uint64_t* words, size_t stride) {
+  using Words __attribute__((ext_vector_type(kWordCount))) = uint64_t;
+  rows.ForEach([=](size_t, size_t row) { strings[row].Prefetch(); });
+  return RunVectorized([=]() LOCKSTEP_INLINE {
+    size_t max_size = 0;
+    ForEachElement(strings, rows, [&max_size, words, stride](size_t index, const StringRef& text) LOCKSTEP_INLINE {
+      const size_t size = text.size();
+      static_assert(sizeof(Words) <= Column::kPadding);
+      Words field;
+      Words mask;
+      std::memcpy(&field, text.data(), sizeof(field));
+      std::memcpy(&mask, &kByteMasks[kMaskCenter - std::min(size, kMaskCenter)], sizeof(mask));
+      field &= mask;
+      auto* target = reinterpret_cast<uint8_t*>(words + index * stride);
+      std::memcpy(target, &field, kWordCount * kWordSize);
+      target[GetStringCapacity(kWordCount)] = size;
+      max_size = std::max(max_size, size);
+    });
+    return max_size;
   });
-  return size_bound;
 }
 
 // Returns whether a string is too long for the field.
 bool EncodeStrings(const StringRef* strings, RowList rows, size_t word_count, uint64_t* words, size_t stride) {
-  static constexpr std::array kEncoders = {EncodeShortStrings<1>, EncodeShortStrings<2>, EncodeShortStrings<3>,
+  static constexpr std::array kEncoders = {EncodeOneWordStrings,  EncodeShortStrings<2>, EncodeShortStrings<3>,
                                            EncodeShortStrings<4>, EncodeShortStrings<5>, EncodeShortStrings<6>};
   static_assert(kEncoders.size() == kMaxStringWordCount);
   const size_t capacity = GetStringCapacity(word_count);
@@ -101,6 +117,14 @@ bool EncodeStrings(const StringRef* strings, RowList rows, size_t word_count, ui
     field[word_count - 1] = XXH3_64bits(text.data(), text.size()) | kLongStringTag << kTagShift;
   });
   return true;
+}
+
+LOCKSTEP_INLINE inline void InterleaveWords(std::span<const uint64_t> first, const uint64_t* second,
+                                            uint64_t* __restrict pairs) {
+  for (size_t index = 0; index < first.size(); ++index) {
+    pairs[2 * index] = first[index];
+    pairs[2 * index + 1] = second[index];
+  }
 }
 
 // The field is zero after the string, as an inline StringRef is.
@@ -139,26 +163,41 @@ KeyCodec::KeyCodec(Columns columns, RowList sample_rows) {
   }
 }
 
+KeyCodec::EncodedKeys KeyCodec::EncodeField(const KeyField& field, const Column& column, RowList rows, uint64_t* words,
+                                            size_t stride) {
+  EncodedKeys encoded{words, column.nulls() != nullptr || !field.nulls.empty()};
+  if (stride == 1 && column.storage() == Storage::kInt64 && rows.IsRange()) {
+    encoded.words = column.data<uint64_t>() + rows[0];
+    PrefetchRangeAhead(std::span(encoded.words, rows.size()), kInputPrefetchDistance);
+    return encoded;
+  }
+  VisitStorage(column.storage(), [&]<typename T>() {
+    if constexpr (std::is_same_v<T, StringRef>) {
+      encoded.has_remainders |= EncodeStrings(column.data<T>(), rows, field.word_count, words, stride);
+    } else {
+      EncodeScalars(column.data<T>(), rows, words, stride);
+    }
+  });
+  return encoded;
+}
+
 KeyCodec::EncodedKeys KeyCodec::Encode(Columns columns, RowList rows, uint64_t* words) const {
-  bool has_remainder = false;
+  LOCKSTEP_CHECK(rows.size() <= kMaxRowCount, "{} keys are encoded at once", rows.size());
+  if (fields_.size() == 1) return EncodeField(fields_[0], *columns[0], rows, words, word_count_);
+  // Two vectorized loops and an interleaving cost half as much as two loops with a stride.
+  if (word_count_ == 2) {
+    std::array<std::array<uint64_t, kMaxRowCount>, 2> buffers;
+    const EncodedKeys first = EncodeField(fields_[0], *columns[0], rows, buffers[0].data(), 1);
+    const EncodedKeys second = EncodeField(fields_[1], *columns[1], rows, buffers[1].data(), 1);
+    RunVectorized([&]() LOCKSTEP_INLINE { InterleaveWords({first.words, rows.size()}, second.words, words); });
+    return {words, first.has_remainders || second.has_remainders};
+  }
+  bool has_remainders = false;
   for (size_t index = 0; index < fields_.size(); ++index) {
     const KeyField& field = fields_[index];
-    const Column& column = *columns[index];
-    has_remainder |= column.nulls() != nullptr || !field.nulls.empty();
-    if (fields_.size() == 1 && column.storage() == Storage::kInt64 && rows.IsRange()) {
-      const std::span integers(column.data<uint64_t>() + rows[0], rows.size());
-      PrefetchRangeAhead(integers, kInputPrefetchDistance);
-      return {integers.data(), has_remainder};
-    }
-    VisitStorage(column.storage(), [&]<typename T>() {
-      if constexpr (std::is_same_v<T, StringRef>) {
-        has_remainder |= EncodeStrings(column.data<T>(), rows, field.word_count, words + field.first_word, word_count_);
-      } else {
-        EncodeScalars(column.data<T>(), rows, words + field.first_word, word_count_);
-      }
-    });
+    has_remainders |= EncodeField(field, *columns[index], rows, words + field.first_word, word_count_).has_remainders;
   }
-  return {words, has_remainder};
+  return {words, has_remainders};
 }
 
 void KeyCodec::CompareRemainders(Columns columns, RowList rows, const uint32_t* slots, uint8_t* is_different) const {
@@ -211,6 +250,8 @@ void KeyCodec::DecodeStrings(const KeyField& field, RowList slots, std::span<cha
                              Column& column) const {
   const size_t capacity = GetStringCapacity(field.word_count);
   auto* strings = column.mutable_data<StringRef>();
+  const size_t field_size = capacity + 1;
+  char* copies = nullptr;
   slots.ForEach([&](size_t index, size_t slot) {
     const char* bytes = addresses[index] + field.first_word * kWordSize;
     const size_t size = static_cast<uint8_t>(bytes[capacity]);
@@ -219,7 +260,16 @@ void KeyCodec::DecodeStrings(const KeyField& field, RowList slots, std::span<cha
     } else if (size <= StringRef::kInlineCapacity) {
       strings[index] = DecodeInlineString(bytes, size, field.word_count);
     } else {
-      column.SetString(index, {bytes, size});
+      if (copies == nullptr) copies = column.AllocateString((slots.size() - index) * field_size);
+#pragma clang loop vectorize(disable) unroll(disable)
+      for (size_t offset = 0; offset < field_size; offset += kWordSize) {
+        // The empty statement keeps the compiler from calling memcpy for these few words.
+        asm("");
+        std::memcpy(copies + offset, bytes + offset, kWordSize);
+      }
+      strings[index] = std::bit_cast<StringRef>(
+          std::array<uint64_t, 2>{LoadUnaligned<uint64_t>(bytes) << 32 | size,
+                                  reinterpret_cast<uintptr_t>(std::exchange(copies, copies + size))});
     }
   });
   if (string_arena_) column.ShareStrings(*string_arena_);

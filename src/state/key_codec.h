@@ -21,6 +21,8 @@ class KeyCodec {
  public:
   using Columns = std::span<const ColumnPtr>;
 
+  static constexpr size_t kMaxRowCount = 512;
+
   KeyCodec() = default;
 
   // Takes the types of `columns`, and chooses the width of each string field from the strings in `sample_rows`.
@@ -33,7 +35,7 @@ class KeyCodec {
     bool has_remainders = false;      // If false, the words alone decide equality with the stored keys.
   };
 
-  // The result points to `words`, which has room for it, or into `columns`. `rows` is not empty.
+  // The result points to `words`, which has room for it, or into `columns`. There are 1 to kMaxRowCount `rows`.
   EncodedKeys Encode(Columns columns, RowList rows, uint64_t* words) const;
 
   // Sets is_different[i] to 1 if the remainder of row rows[i] differs from that of slots[i]. Unless is_different[i] is
@@ -66,6 +68,9 @@ class KeyCodec {
     bool IsNull(size_t slot) const { return slot < nulls.size() && nulls[slot] != 0; }
   };
 
+  // Writes the field of each row `stride` words after that of the previous one.
+  static EncodedKeys EncodeField(const KeyField& field, const Column& column, RowList rows, uint64_t* words,
+                                 size_t stride);
   template <typename T>
   void AppendElement(std::vector<T>& elements, size_t slot, const T& element);
   void AppendLongString(KeyField& field, size_t slot, const StringRef& text);

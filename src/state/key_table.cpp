@@ -22,7 +22,7 @@ constexpr size_t kMaxTinyKeyCount = 128;
 constexpr size_t kTinyIndexFactor = 16;
 // The rows that pass through each stage of a lookup together. Each stage is a short loop without a branch that depends
 // on a key, so that the processor overlaps the cache misses of many rows.
-constexpr size_t kProbeChunkSize = 512;
+constexpr size_t kProbeChunkSize = KeyCodec::kMaxRowCount;
 // Longer keys use loops that are not unrolled, and a buffer on the heap.
 constexpr size_t kMaxUnrolledWordCount = 6;
 
@@ -302,7 +302,12 @@ void KeyTable::RebuildIndex(size_t key_count) {
 std::vector<ColumnPtr> KeyTable::ExportKeys(RowList slots, char** records) const {
   absl::FixedArray<char*> own_addresses(records == nullptr ? slots.size() : 0);
   const std::span addresses(records == nullptr ? own_addresses.data() : records, slots.size());
-  entries_.VisitRecords(slots, [=](size_t index, char* entry) { __builtin_prefetch(addresses[index] = entry); });
+  const size_t last_offset = std::max<size_t>(records != nullptr ? entries_.record_size() : GetKeySize(), 1) - 1;
+  entries_.VisitRecords(slots, [=](size_t index, char* entry) {
+    addresses[index] = entry;
+    for (size_t offset = 0; offset < last_offset; offset += kCacheLineSize) __builtin_prefetch(entry + offset);
+    __builtin_prefetch(entry + last_offset);
+  });
   std::vector<ColumnPtr> columns = codec_.Decode(slots, addresses);
   for (const size_t key_size = GetKeySize(); char*& address : addresses) address += key_size;
   return columns;

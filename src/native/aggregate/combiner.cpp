@@ -99,6 +99,9 @@ class Level {
         closing_end_ = slice.key();
         closing_table_ = std::move(slice.mapped());
         closing_table_->ReleaseIndex();
+        // A flush also ends slices that have only begun.
+        recent_group_count_ = std::max(closing_table_->size(), recent_group_count_ - recent_group_count_ / 8);
+        slices_.SetExpectedGroupCount(recent_group_count_);
         next_slot_ = 0;
       }
       Batch partials = closing_table_->ExportNext(next_slot_, closing_table_->size(), row_budget);
@@ -237,6 +240,7 @@ class Level {
   std::shared_ptr<GroupTable> closing_table_;  // Its groups before `next_slot_` have been forwarded.
   int64_t closing_end_ = 0;
   size_t next_slot_ = 0;
+  size_t recent_group_count_ = 0;  // A decaying maximum over the forwarded slices.
 
   std::vector<Batch> held_rows_;
   std::optional<int64_t> held_deadline_;

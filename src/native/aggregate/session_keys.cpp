@@ -9,8 +9,8 @@
 namespace lockstep {
 namespace {
 
-// The key records of a chunk should stay in the L1 cache while every owner visits them.
-constexpr size_t kSessionChunkRowCount = 256;
+// Each stage of a lookup waits once for memory, and the key records of a chunk should stay in cache for every owner.
+constexpr size_t kSessionChunkRowCount = 512;
 static_assert(kSessionChunkRowCount <= kChunkRowCount);
 
 bool IsLive(const char* record) { return LoadUnaligned<uint32_t>(record) != 0; }

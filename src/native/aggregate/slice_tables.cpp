@@ -256,6 +256,7 @@ std::vector<uint32_t> SliceTables::Fold(const Batch& input, InputForm form, int 
       if (context_.key_count == 0 && form == InputForm::kRows && rows.size() >= kMinSingleGroupRowCount) {
         return FoldSingleGroup(input, {begin, records.size()}, rows, is_selected, table);
       }
+      if (table.size() > expected_group_count_ / 16) table.Reserve(expected_group_count_);
       table.FindOrCreateRecords(keys, rows, begin, records.data(), is_selected);
       if (is_selected != nullptr)
         ForEachFlag({is_selected, rows.size()}, [&](size_t index) { records[index] = nullptr; }, 0);

@@ -52,6 +52,9 @@ class SliceTables {
 
   GroupTable& FindOrCreateTable(int64_t slice_end);
 
+  // A slice that reaches a sixteenth of `group_count` then gets an index for all at once, which saves rebuilding it.
+  void SetExpectedGroupCount(size_t group_count) { expected_group_count_ = group_count; }
+
   // Removes the slices that end at or before `time`.
   void EraseUntil(int64_t time) { tables_.erase(tables_.begin(), tables_.upper_bound(time)); }
 
@@ -67,6 +70,7 @@ class SliceTables {
   GroupContext context_;
   bool has_ordered_input_;
   TableMap tables_;
+  size_t expected_group_count_ = 0;
 };
 
 }  // namespace lockstep
