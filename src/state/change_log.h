@@ -31,6 +31,8 @@ class ChangeLog {
     if (const std::shared_ptr<PinnedSlots> pinned = FindPinnedSlots()) pinned->UnpinAll();
   }
 
+  bool HasPinnedSlots() const { return FindPinnedSlots() != nullptr; }
+
   // Includes Unpin. Slots that were added since the last snapshot count as changed without this call.
   void MarkChanged(std::span<const uint32_t> slots) {
     if (block_ids_.empty()) return;

@@ -16,15 +16,17 @@ PinnedSlots::PinnedSlots(std::vector<uint64_t> slot_bits, BlockFactory create_bl
     : create_block_(std::move(create_block)), piece_size_(piece_size), slot_bits_(std::move(slot_bits)) {}
 
 void PinnedSlots::ClaimNextSlots(size_t total_count, std::vector<uint32_t>& slots) {
-  while (slots.size() < total_count && next_word_ < slot_bits_.size()) {
-    uint64_t& word = slot_bits_[next_word_];
-    if (word == 0) {
-      ++next_word_;
-    } else {
-      slots.push_back(next_word_ * 64 + std::countr_zero(word));
-      word &= word - 1;
-    }
+  size_t count = slots.size();
+  if (count >= total_count) return;
+  slots.resize(total_count);
+  while (count < total_count && next_word_ < slot_bits_.size()) {
+    uint64_t word = slot_bits_[next_word_];
+    for (; word != 0 && count < total_count; word &= word - 1)
+      slots[count++] = next_word_ * 64 + std::countr_zero(word);
+    slot_bits_[next_word_] = word;
+    next_word_ += word == 0;
   }
+  slots.resize(count);
 }
 
 void PinnedSlots::AddExportedRows(StateBlock block) {

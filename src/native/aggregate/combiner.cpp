@@ -5,6 +5,7 @@
 #include <numeric>
 #include <optional>
 
+#include "native/aggregate/group_buffer.h"
 #include "native/aggregate/slice_tables.h"
 #include "native/expression/column_program.h"
 #include "native/row_store.h"
@@ -91,10 +92,11 @@ class Level {
   // Forwards what is due at `watermark`, and superseded slices.
   void Advance(int64_t watermark, size_t& row_budget, OperatorOutput& output) {
     if (held_deadline_ && *held_deadline_ <= watermark) ForwardHeldRows(output);
+    GroupBuffer buffer;
     for (UpdateDeadline(); row_budget > 0; UpdateDeadline()) {
       if (!closing_table_) {
         const auto next_slice = deadline_ && *deadline_ <= watermark ? slices_.tables().begin() : FindSupersededSlice();
-        if (next_slice == slices_.tables().end()) return;
+        if (next_slice == slices_.tables().end()) break;
         auto slice = slices_.tables().extract(next_slice);
         closing_end_ = slice.key();
         closing_table_ = std::move(slice.mapped());
@@ -104,11 +106,11 @@ class Level {
         slices_.SetExpectedGroupCount(recent_group_count_);
         next_slot_ = 0;
       }
-      Batch partials = closing_table_->ExportNext(next_slot_, closing_table_->size(), row_budget);
+      buffer.Add(closing_table_->ExportNext(next_slot_, closing_table_->size(), row_budget), closing_end_ - 1);
       if (next_slot_ == closing_table_->size()) closing_table_.reset();
-      partials.columns.push_back(MakeBigIntColumn(std::vector<int64_t>(partials.row_count, closing_end_ - 1)));
-      Forward(partials, output);
+      if (buffer.IsFull()) Forward(buffer.TakeGroups(), output);
     }
+    if (!buffer.empty()) Forward(buffer.TakeGroups(), output);
   }
 
   void Flush(OperatorOutput& output) {

@@ -29,7 +29,7 @@ std::unique_ptr<HopMerger> CreateDirectHopMerger(const SliceTables& slices, cons
                                                  const GroupContext& context);
 
 // Merges each slice a constant number of times, whatever the number of slices in a window. Only for accumulators that
-// are insensitive to order and of fixed size.
+// are insensitive to order and do not grow with their rows.
 std::unique_ptr<HopMerger> CreateTwoStackHopMerger(const SliceTables& slices, const WindowAssigner& assigner,
                                                    const GroupContext& context);
 

@@ -108,7 +108,8 @@ void SessionKeys::Snapshot(const std::string& header, const std::vector<SessionE
 }
 
 std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
-  if (table_.size() - live_key_count_ <= live_key_count_ / 8) return std::nullopt;
+  // Compacting during a snapshot would export the rest of that on the data path.
+  if (table_.size() - live_key_count_ <= live_key_count_ / (change_log_.HasPinnedSlots() ? 2 : 8)) return std::nullopt;
   std::vector<uint32_t> kept_slots;
   kept_slots.reserve(live_key_count_);
   std::vector<uint32_t> new_slots(table_.size(), KeyTable::kNoSlot);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "native/aggregate/distinct_counter.h"
+#include "native/aggregate/group_buffer.h"
 #include "native/aggregate/hop_merger.h"
 #include "native/row_store.h"
 
@@ -38,6 +39,8 @@ class SliceOperator final : public Operator {
   SliceOperator(AggregateMemberPtr member, InputForm form, bool has_ordered_input)
       : member_(std::move(member)),
         form_(form),
+        has_distinct_sets_(
+            std::ranges::count(member_->layout.specs(), AccumulatorKind::kDistinctValues, &AccumulatorSpec::kind) != 0),
         assigner_(member_->definition.window()),
         context_{member_->layout, member_->definition.key_count(), metrics_},
         slices_(assigner_, context_, has_ordered_input) {}
@@ -56,6 +59,8 @@ class SliceOperator final : public Operator {
         ComputeResult(*next_window_end_, row_budget);
       }
     }
+    repeated_groups_.reset();
+    if (!result_buffer_.empty()) EmitBufferedResults(output);
     if (!late_rows_.empty() && !HasDueWork(watermark) && !result_.table) {
       FoldLateRows(assigner_.GetFirstUnfiredEnd(watermark));
       UpdateNextWindow();
@@ -155,6 +160,7 @@ class SliceOperator final : public Operator {
         }
         slices_.Fold(partials, InputForm::kPartials);
         if (hop_merger_) hop_merger_->NoteLateRows(partials);
+        repeated_groups_.reset();
       }
     }
   }
@@ -204,13 +210,20 @@ class SliceOperator final : public Operator {
     if (!hop_merger_ && member_->count_layout) {
       hop_merger_ = CreateDistinctHopCounter(slices_, assigner_, GetResultContext());
     } else if (!hop_merger_) {
-      const bool uses_two_stacks = form_ == InputForm::kPartials && !context_.layout.owns_heap_memory() &&
+      const bool uses_two_stacks = form_ == InputForm::kPartials && !has_distinct_sets_ &&
                                    assigner_.spec().size / assigner_.step() >= kMinTwoStackSliceCount;
       hop_merger_ = (uses_two_stacks ? CreateTwoStackHopMerger : CreateDirectHopMerger)(slices_, assigner_, context_);
     }
-    std::shared_ptr<const GroupTable> table = hop_merger_->MergeWindow(window_end, row_budget);
+    std::shared_ptr<const GroupTable> table =
+        repeated_groups_ ? std::exchange(repeated_groups_, nullptr) : hop_merger_->MergeWindow(window_end, row_budget);
     if (!table) return nullptr;
-    slices_.EraseUntil(assigner_.GetWindowStart(window_end + assigner_.step()));
+    const int64_t next_end = window_end + assigner_.step();
+    const int64_t next_start = assigner_.GetWindowStart(next_end);
+    const SliceTables::TableMap& slices = slices_.tables();
+    if (slices.begin()->first > next_start && slices.upper_bound(window_end) == slices.upper_bound(next_end)) {
+      repeated_groups_ = table;
+    }
+    slices_.EraseUntil(next_start);
     if (slices_.tables().empty()) hop_merger_.reset();
     return table;
   }
@@ -250,22 +263,34 @@ class SliceOperator final : public Operator {
   }
 
   void EmitResult(size_t& row_budget, OperatorOutput& output) {
-    const Batch groups = result_.table->ExportNext(result_.next_slot, result_.table->size(), row_budget);
-    const int64_t window_start = assigner_.GetWindowStart(result_.window_end);
-    const WindowColumns windows{{&window_start, 1}, {&result_.window_end, 1}};
-    const AggregateDefinition& definition = member_->definition;
-    Batch results = result_.has_running_slots ? definition.ComputeResults(groups, windows, running_reducers_,
-                                                                          result_.next_slot - groups.row_count)
-                                              : definition.ComputeResults(groups, windows);
+    Batch groups = result_.table->ExportNext(result_.next_slot, result_.table->size(), row_budget);
+    if (result_.has_running_slots && has_distinct_sets_) {
+      const int64_t window_start = assigner_.GetWindowStart(result_.window_end);
+      output.Emit(0, member_->definition.ComputeResults(groups, {{&window_start, 1}, {&result_.window_end, 1}},
+                                                        running_reducers_, result_.next_slot - groups.row_count));
+    } else {
+      result_buffer_.Add(std::move(groups), result_.window_end);
+      // Sets can be too large to keep those of many windows.
+      if (result_buffer_.IsFull() || has_distinct_sets_) EmitBufferedResults(output);
+    }
+    if (result_.next_slot < result_.table->size()) return;
+    if (result_.table != running_) running_reducers_.clear();
+    result_ = {};
+  }
+
+  void EmitBufferedResults(OperatorOutput& output) {
+    const Batch groups = result_buffer_.TakeGroups();
+    std::span ends(groups.columns.back()->data<int64_t>(), groups.row_count);
+    if (ends.front() == ends.back()) ends = ends.first(1);
+    std::vector<int64_t> starts(ends.size());
+    std::ranges::transform(ends, starts.begin(), [&](int64_t end) { return assigner_.GetWindowStart(end); });
+    Batch results = member_->definition.ComputeResults(groups, {starts, ends});
     if (member_->count_layout) {
-      const auto* counts = results.columns.emplace_back(groups.columns.back())->data<int64_t>();
+      const auto* counts = results.columns.emplace_back(groups.columns.end()[-2])->data<int64_t>();
       std::vector<uint32_t> rows = MakeRowRange(0, results.row_count);
       if (std::erase_if(rows, [&](uint32_t row) { return counts[row] == 0; }) > 0) results = TakeRows(results, rows);
     }
     if (results.row_count > 0) output.Emit(0, std::move(results));
-    if (result_.next_slot < result_.table->size()) return;
-    if (result_.table != running_) running_reducers_.clear();
-    result_ = {};
   }
 
   // Copying a large result would delay the checkpoint, so that is deferred unless something else can change its table.
@@ -296,18 +321,22 @@ class SliceOperator final : public Operator {
 
   AggregateMemberPtr member_;
   InputForm form_;
+  bool has_distinct_sets_;
   WindowAssigner assigner_;
   OperatorMetrics metrics_;
   GroupContext context_;
   SliceTables slices_;
   std::map<int64_t, std::vector<Batch>> late_rows_;  // Partials in arrival order, by their first window's end.
   std::unique_ptr<HopMerger> hop_merger_;
+  // HOP: the last window's groups, if the next window has the same slices. Empty between calls.
+  std::shared_ptr<const GroupTable> repeated_groups_;
   std::shared_ptr<GroupTable> running_;         // CUMULATE: the slices and late rows of the current period so far.
   size_t merged_slot_count_ = 0;                // CUMULATE: the groups of the first slice that `running_` already has.
   std::shared_ptr<GroupTable> running_counts_;  // Derived from the first `counted_slot_count_` groups of `running_`.
   size_t counted_slot_count_ = 0;
   DistinctReducers running_reducers_;  // Derived from `running_`.
   Result result_;
+  GroupBuffer result_buffer_;                                 // By window end. Empty between calls.
   int64_t computed_end_ = WindowAssigner::kBeforeAllWindows;  // No window up to this end is left to compute.
   std::optional<int64_t> next_window_end_;
   int64_t next_fire_time_ = kMaxWatermark;
