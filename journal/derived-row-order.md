@@ -37,7 +37,7 @@ The first two were rejected by this arithmetic and not built.
 - **A serial operator** has one instance and reads the watermark changes of its tables. It stamps its rows with
   (its output watermark, partition -1, a sequence number), so its consumers treat it as a table.
 
-The interval join over tables is a native serial operator, because its `expiration` is shared by all keys. So is
+An interval join over tables that [cannot be divided by key](sharded-interval-join.md) is a native serial operator. So is
 one over the rows and timers of a single table ([ranking-and-joins.md](ranking-and-joins.md)). These run whole, from their scans,
 in one instance, with reference operators for all but their stateless nodes and interval joins:
 

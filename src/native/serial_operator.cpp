@@ -167,14 +167,13 @@ class SerialOperator final : public Operator {
   }
 
   void Snapshot(StateWriter& writer) override {
-    BlockIdSequence block_ids;
-    writer.Add(block_ids.GenerateId(), {EncodeWatermarks()});
+    writer.Add(block_ids_.GenerateId(), {EncodeWatermarks()});
     for (size_t index = 0; index < inputs_.size(); ++index) {
       std::string header(1, kPendingRowsTag);
       ByteWriter(header).WriteVarint(index);
-      inputs_[index].Snapshot(header, block_ids, writer);
+      inputs_[index].Snapshot(header, block_ids_, writer);
     }
-    computation_->Snapshot({kComputationTag}, block_ids, writer);
+    computation_->Snapshot({kComputationTag}, block_ids_, writer);
   }
 
   void Restore(const StateBlock& block) override {
@@ -321,6 +320,7 @@ class SerialOperator final : public Operator {
   std::vector<Table> tables_;
   int64_t min_watermark_ = kMinWatermark;
   int64_t next_position_ = 0;
+  BlockIdSequence block_ids_;
 };
 
 }  // namespace

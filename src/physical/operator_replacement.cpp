@@ -201,6 +201,7 @@ void ReplaceStatefulNode(ReplacedNode& node) {
   node.depth = 0;
   for (ReplacedNode& input : node.inputs) {
     node.depth = std::max(node.depth, input.depth + 1);
+    if (input.output.origin == RowOrigin::kSerial && needs_ordered_watermarks) RequireOrderedOutput(input);
     if (input.output.origin != RowOrigin::kTimers) continue;
     if (node.needs_ordered_input ? !ComparesSortKeys(node) : input.output.can_be_late && needs_ordered_watermarks) {
       RequireOrderedOutput(input);

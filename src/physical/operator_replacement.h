@@ -44,6 +44,7 @@ struct ReplacedNode {
   std::string subtree_signature;  // Replaces `signature` in the identity of a kReferenceSubtree.
   bool needs_ordered_input = false;
   bool needs_ordered_output = false;
+  bool feeds_state = false;  // A stateful node is above it.
   // The rows of an input come from timers, and must wait in CreateReorderingOperator.
   bool needs_reordering = false;
   // Its rows can be late, and other inputs of their consumer can be behind (native/consumer_watermark.h).

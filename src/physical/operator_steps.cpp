@@ -1,5 +1,8 @@
 #include "physical/operator_steps.h"
 
+#include <set>
+
+#include "native/join/sharded_interval_join.h"
 #include "native/join/window_join_operator.h"
 #include "native/over/over_operator.h"
 #include "native/ranking/keep_first_operator.h"
@@ -30,11 +33,23 @@ void TruncateInputTimestamps(const LogicalNode& node, OperatorStep& step, Stream
   }
 }
 
+OperatorInput CreateWatermarkInput(const OperatorStreams& streams) {
+  OperatorInput input{.is_ordered = true};
+  for (const auto& [table_index, stream] : streams.watermarks_by_table) input.streams.push_back(stream);
+  return input;
+}
+
+// Returns the argument of CreateSerialOperator.
+std::map<int, int> CountPartitions(const OperatorStreams& streams, const OperatorContext& context) {
+  std::map<int, int> partition_counts;
+  for (const auto& [table_index, stream] : streams.watermarks_by_table)
+    partition_counts[table_index] = streams.is_append_order ? 1 : context.partition_counts.at(table_index);
+  return partition_counts;
+}
+
 void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams, OperatorStep& step) {
-  const std::map<int, StreamId>& watermarks_by_table = streams.watermarks_by_table;
   const size_t row_input_count = step.inputs.size();
-  step.inputs.emplace_back();
-  for (const auto& [table_index, stream] : watermarks_by_table) step.inputs.back().streams.push_back(stream);
+  step.inputs.push_back(CreateWatermarkInput(streams));
   for (OperatorInput& input : step.inputs) input.is_ordered = true;
   std::vector<size_t> timer_input_indexes;
   for (size_t index = 0; index < node.inputs.size(); ++index) {
@@ -45,16 +60,59 @@ void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams
   step.distribution = Distribution::kSingle;
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
-                          row_input_count, watermarks_by_table, timer_input_indexes,
-                          is_append_order = streams.is_append_order](const OperatorContext& context) {
-    std::map<int, int> partition_counts;
-    for (const auto& [table_index, stream] : watermarks_by_table) {
-      partition_counts[table_index] = is_append_order ? 1 : context.partition_counts.at(table_index);
-    }
+                          row_input_count, streams, timer_input_indexes](const OperatorContext& context) {
     return CreateSerialOperator(
         is_native ? CreateSerialJoin(*logical, keeps_timer_order) : CreateSerialSubtree(logical, has_native_stages),
-        row_input_count, partition_counts, timer_input_indexes);
+        row_input_count, CountPartitions(streams, context), timer_input_indexes);
   };
+}
+
+// Whether `node` gives at most one row for each row of its tables, none of which is in `table_indexes`. Adds them.
+bool HasDistinctOrderKeys(const LogicalNode& node, std::set<int>& table_indexes) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation))
+    return table_indexes.insert(scan->table->table_index).second;
+  return (HasOperation<CalcNode>(node) || HasOperation<UnionNode>(node)) &&
+         std::ranges::all_of(node.inputs,
+                             [&](const auto& input) { return HasDistinctOrderKeys(*input, table_indexes); });
+}
+
+bool CanShardIntervalJoin(const ReplacedNode& node) {
+  return HasOperation<IntervalJoinNode>(*node.logical) && node.mode == ExecutionMode::kNative &&
+         !node.needs_ordered_output && !GetKeyColumns(*node.logical, 0).empty() &&
+         std::ranges::all_of(node.logical->inputs, [](const LogicalNodePtr& input) {
+           std::set<int> table_indexes;
+           return HasDistinctOrderKeys(*input, table_indexes);
+         });
+}
+
+// Adds the shards, and the resolver after them. `name` is that of the single instance which they replace.
+void AddShardedIntervalJoin(const ReplacedNode& node, const OperatorStreams& streams, const StateName& name,
+                            OperatorStep shards, std::vector<PhysicalNode>& nodes) {
+  const auto program = std::make_shared<const IntervalJoinProgram>(*node.logical);
+  OperatorStep resolver{
+      .inputs = {{{{static_cast<int>(nodes.size()), kJoinMessageOutput}}}, CreateWatermarkInput(streams)},
+      .distribution = Distribution::kSingle,
+      .state_id = ComputeStateId("resolver " + name.state_id),
+      .query_indexes = shards.query_indexes,
+      .create_operator =
+          [=](const auto& context) { return CreateExpirationResolver(program, CountPartitions(streams, context)); },
+      .state_names = {name},
+      .former_state = FormerState{name.state_id, &ConvertBlockForResolver}};
+  for (size_t side = 0; side < shards.inputs.size(); ++side) {
+    shards.inputs[side].key_columns = GetKeyColumns(*node.logical, side);
+    shards.inputs[side].is_ordered = true;
+  }
+  shards.output_count = 2;
+  shards.query_indexes.resize(2);
+  shards.state_names = {name, name};
+  shards.state_id = ComputeStateId("shards " + name.state_id);
+  shards.create_operator = [program, needs_watermarks = node.feeds_state](const OperatorContext& /*context*/) {
+    return CreateIntervalJoinShard(program, needs_watermarks);
+  };
+  shards.former_state = {name.state_id,
+                         [=](const StateBlock& block) { return ConvertBlockForShards(*program, block); }};
+  nodes.push_back({DescribeNode(*node.logical) + " [native]", std::move(shards)});
+  nodes.push_back({"Resolve the late rows of the interval join", std::move(resolver)});
 }
 
 OperatorFactory PlanRankOperator(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
@@ -118,20 +176,30 @@ std::string GetOperatorIdentity(const ReplacedNode& node) {
 
 bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == RowOrigin::kSerial; }
 
-PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
-                                std::vector<int> query_indexes, const StateNames& state_names, StreamBuilder& builder) {
-  const StateName name = FindOrCreateStateName(state_names, "", GetOperatorIdentity(node));
+std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorStreams& streams,
+                                       std::vector<int> query_indexes, const StateNames& state_names,
+                                       StreamBuilder& builder, std::vector<PhysicalNode>& nodes) {
+  const std::string identity = GetOperatorIdentity(node);
+  const StateName name = FindOrCreateStateName(state_names, "", identity);
   OperatorStep step{.state_id = name.state_id, .query_indexes = {std::move(query_indexes)}, .state_names = {name}};
   for (const std::vector<StreamId>& input_streams : streams.inputs) step.inputs.push_back({input_streams});
   if (node.mode != ExecutionMode::kReferenceSubtree) TruncateInputTimestamps(*node.logical, step, builder);
+  const auto get_last_index = [&] { return static_cast<int>(nodes.size()) - 1; };
+  // A join that has run as one instance, for a consumer that the job has since lost, stays one.
+  if (CanShardIntervalJoin(node) && !state_names.contains(name.key)) {
+    AddShardedIntervalJoin(node, streams, FindOrCreateStateName(state_names, "by key ", identity, identity),
+                           std::move(step), nodes);
+    return {{get_last_index() - 1, kJoinResultOutput}, {get_last_index()}};
+  }
   if (IsSerialOperator(node)) {
     PlanSerialOperator(node, streams, step);
   } else {
     PlanShardedOperator(node, step, builder);
   }
-  return {fmt::format("{} [{}{}]", DescribeNode(*node.logical), GetModeName(node.mode),
-                      node.needs_reordering ? ", reorders derived rows" : ""),
-          std::move(step)};
+  nodes.push_back({fmt::format("{} [{}{}]", DescribeNode(*node.logical), GetModeName(node.mode),
+                               node.needs_reordering ? ", reorders derived rows" : ""),
+                   std::move(step)});
+  return {{get_last_index()}};
 }
 
 }  // namespace lockstep

@@ -11,7 +11,7 @@ namespace lockstep {
 // Equal for two stateful nodes if and only if they can be one operator.
 std::string GetOperatorIdentity(const ReplacedNode& node);
 
-// Whether the operator has one instance that reads the watermarks of its tables.
+// Whether the node has an operator with one instance that reads the watermarks of its tables.
 bool IsSerialOperator(const ReplacedNode& node);
 
 // The streams that a stateful node reads.
@@ -21,9 +21,10 @@ struct OperatorStreams {
   bool is_append_order = false;
 };
 
-// Returns the operator of any stateful node except a native aggregate, and adds the transforms that precede its
-// exchange to `builder`.
-PhysicalNode CreateOperatorNode(const ReplacedNode& node, const OperatorStreams& streams,
-                                std::vector<int> query_indexes, const StateNames& state_names, StreamBuilder& builder);
+// Adds the operators of any stateful node except a native aggregate to `nodes`, and the transforms that precede its
+// exchange to `builder`. Returns the one or two streams that have the node's results.
+std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorStreams& streams,
+                                       std::vector<int> query_indexes, const StateNames& state_names,
+                                       StreamBuilder& builder, std::vector<PhysicalNode>& nodes);
 
 }  // namespace lockstep

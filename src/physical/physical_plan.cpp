@@ -12,6 +12,7 @@
 #include "physical/operator_steps.h"
 #include "physical/pipeline_assignment.h"
 #include "physical/row_operator_adapter.h"
+#include "physical/stream_union.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -68,12 +69,14 @@ class PhysicalPlanner {
       plan_.nodes.push_back({"Write " + plan_.logical_plan.queries[index].sink->name, std::move(sink)});
     }
     builder_.Finish();
+    UniteStreams(added_streams_, plan_.nodes);
     plan_.pipelines = pipelines_.pipelines();
   }
 
  private:
-  void RegisterOperators(const ReplacedNode& node, int query_index) {
-    for (const ReplacedNode& input : node.inputs) RegisterOperators(input, query_index);
+  void RegisterOperators(const ReplacedNode& node, int query_index, bool feeds_state = false) {
+    for (const ReplacedNode& input : node.inputs)
+      RegisterOperators(input, query_index, feeds_state || IsStateful(*node.logical));
     if (!IsStateful(*node.logical)) return;
     const auto [entry, is_new] = operators_.try_emplace({GetOperatorIdentity(node), node.scan_mode});
     SharedOperator& shared = entry->second;
@@ -82,6 +85,7 @@ class PhysicalPlanner {
       ordered_operators_.push_back(&shared);
     }
     shared.node.needs_ordered_output |= node.needs_ordered_output;
+    shared.node.feeds_state |= feeds_state;
     shared.query_indexes.insert(query_index);
   }
 
@@ -98,10 +102,11 @@ class PhysicalPlanner {
         continue;
       }
       const std::vector query_indexes(shared->query_indexes.begin(), shared->query_indexes.end());
-      plan_.nodes.push_back(
-          CreateOperatorNode(node, PlanOperatorStreams(node), query_indexes, options_.state_names, builder_));
-      AddModeToStateIds(plan_.nodes.size() - 1, node.scan_mode);
-      shared->output = {static_cast<int>(plan_.nodes.size()) - 1};
+      const std::vector<StreamId> outputs =
+          AddOperatorNodes(node, PlanOperatorStreams(node), query_indexes, options_.state_names, builder_, plan_.nodes);
+      AddModeToStateIds(outputs.front().node_index, node.scan_mode);
+      shared->output = outputs.front();
+      if (outputs.size() > 1) added_streams_[outputs.front()] = outputs.back();
     }
     for (AggregateGroup& group : groups) {
       group.input.column_signatures =
@@ -257,6 +262,7 @@ class PhysicalPlanner {
   StreamBuilder builder_;
   std::map<std::pair<std::string, ScanMode>, SharedOperator> operators_;  // By identity.
   std::vector<SharedOperator*> ordered_operators_;                        // By first use.
+  std::map<StreamId, StreamId> added_streams_;                            // For UniteStreams.
 
   // Of the operator that is being planned.
   std::string operator_identity_;

@@ -84,6 +84,13 @@ struct OperatorContext {
   std::shared_ptr<PageAllocator> pages = GetProcessPageAllocator();
 };
 
+// The state of an operator with one instance that an earlier release ran instead of the current ones.
+struct FormerState {
+  std::string state_id;
+  // Returns a block for Operator::Restore, or nothing if the operator does not need it. Thread-safe.
+  std::function<std::optional<StateBlock>(const StateBlock& block)> convert_block;
+};
+
 struct OperatorStep {
   std::vector<OperatorInput> inputs;
   Distribution distribution = Distribution::kHash;
@@ -97,7 +104,8 @@ struct OperatorStep {
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;
-  std::vector<StateName> state_names;  // For each output. Empty if a checkpoint need not have the state.
+  std::vector<StateName> state_names;       // For each output. Empty if a checkpoint need not have the state.
+  std::optional<FormerState> former_state;  // Restored if the checkpoint lacks `state_id`.
 };
 
 // Encodes its rows in the task that produced them.

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "native/join/interval_join.h"
+#include "native/join/sharded_interval_join.h"
 #include "physical/serial_stage.h"
 #include "physical/serial_subtree.h"
 #include "physical/shard_group.h"
@@ -24,8 +25,10 @@ struct SourceEvent {
   Row values;
 };
 
-// Divides the rows among partitions, and returns them with the changes of watermarks in canonical order.
-std::vector<SourceEvent> CreateEvents(const std::vector<TestRow>& rows, RandomSource& random) {
+// Divides the rows among partitions, and returns them with the changes of watermarks in canonical order. The watermarks
+// follow the event times, or with `uses_row_watermarks` TestRow::watermark.
+std::vector<SourceEvent> CreateEvents(const std::vector<TestRow>& rows, RandomSource& random,
+                                      bool uses_row_watermarks = false) {
   const int64_t delay = random.DrawInteger(20);
   std::vector<SourceEvent> events;
   std::array<OrderKey, kPartitionCount> last_keys;
@@ -34,7 +37,8 @@ std::vector<SourceEvent> CreateEvents(const std::vector<TestRow>& rows, RandomSo
     const int64_t partition = random.DrawInteger(kPartitionCount);
     const OrderKey key = last_keys[partition] = {watermarks[partition], partition, position};
     events.push_back({key, rows[position].input_index, rows[position].values});
-    const int64_t watermark = rows[position].values[kTime].Get<Timestamp>().millis - delay;
+    const int64_t watermark =
+        uses_row_watermarks ? rows[position].watermark : rows[position].values[kTime].Get<Timestamp>().millis - delay;
     if (watermark <= watermarks[partition]) continue;
     watermarks[partition] = watermark;
     events.push_back({key, kWatermarkInput, {{partition}, {watermark}}});
@@ -93,6 +97,27 @@ Batch CreateInput(std::span<const SourceEvent> events, size_t input_index) {
   return batch;
 }
 
+// Calls `run_epoch(inputs, watermark)` for epochs of random sizes.
+template <typename RunEpoch>
+void ForEachEpoch(std::span<const SourceEvent> events, int64_t max_epoch_size, RandomSource& random,
+                  RunEpoch run_epoch) {
+  while (!events.empty()) {
+    size_t size = std::min<size_t>(events.size(), 1 + random.DrawInteger(max_epoch_size));
+    while (size < events.size() && events[size].order_key == events[size - 1].order_key) ++size;
+    const auto epoch = events.first(size);
+    events = events.subspan(size);
+    const std::array inputs = {CreateInput(epoch, 0), CreateInput(epoch, 1), CreateInput(epoch, kWatermarkInput)};
+    run_epoch(std::span<const Batch>(inputs), events.empty() ? kMaxWatermark : events.front().order_key.rank);
+  }
+}
+
+std::vector<std::string> FormatStampedRows(const Batch& output) {
+  std::vector<std::string> rows(output.row_count);
+  for (size_t row = 0; row < rows.size(); ++row)
+    rows[row] = FormatStampedRow(output.GetRow(row), output.order.watermarks->data<int64_t>()[row]);
+  return rows;
+}
+
 std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_native,
                                            std::span<const SourceEvent> events, int64_t max_epoch_size,
                                            RandomSource& random) {
@@ -101,19 +126,55 @@ std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_n
                                 {{0, kPartitionCount}});
   };
   ShardGroup shards(create_operator, {{}, {}, {}}, random);
-  while (!events.empty()) {
-    size_t size = std::min<size_t>(events.size(), 1 + random.DrawInteger(max_epoch_size));
-    while (size < events.size() && events[size].order_key == events[size - 1].order_key) ++size;
-    const auto epoch = events.first(size);
-    events = events.subspan(size);
-    const std::array inputs = {CreateInput(epoch, 0), CreateInput(epoch, 1), CreateInput(epoch, kWatermarkInput)};
-    shards.RunEpoch(inputs, events.empty() ? kMaxWatermark : events.front().order_key.rank);
-  }
+  ForEachEpoch(events, max_epoch_size, random, std::bind_front(&ShardGroup::RunEpoch, &shards));
   const Batch output = ConcatenateBatches(shards.output_batches());
-  std::vector<std::string> rows;
-  for (size_t row = 0; row < output.row_count; ++row) {
-    EXPECT_EQ(output.order.positions->data<int64_t>()[row], row);
-    rows.push_back(FormatStampedRow(output.GetRow(row), output.order.watermarks->data<int64_t>()[row]));
+  for (size_t row = 0; row < output.row_count; ++row) EXPECT_EQ(output.order.positions->data<int64_t>()[row], row);
+  return FormatStampedRows(output);
+}
+
+// Returns the number of rows that the resolver has emitted.
+size_t ExpectShardedJoinEqualsReference(const LogicalNodePtr& node, const std::vector<SourceEvent>& events,
+                                        int64_t max_epoch_size, RandomSource& random) {
+  const auto program = std::make_shared<const IntervalJoinProgram>(*node);
+  const JoinCondition& condition = std::get<IntervalJoinNode>(node->operation).condition;
+  ShardGroup shards([&] { return CreateIntervalJoinShard(program, /*needs_watermarks=*/true); },
+                    {GetJoinKeyColumns(condition, kLeftSide), GetJoinKeyColumns(condition, kRightSide)}, random);
+  ShardGroup resolver([&] { return CreateExpirationResolver(program, {{0, kPartitionCount}}); }, {{}, {}}, random);
+  ForEachEpoch(events, max_epoch_size, random, [&](std::span<const Batch> inputs, int64_t watermark) {
+    shards.RunEpoch(inputs.first(2), watermark);
+    resolver.RunEpoch(std::array{ConcatenateBatches(shards.TakeSecondOutput()), inputs.back()},
+                      shards.GetOutputWatermark());
+  });
+  std::vector<std::string> rows = FormatStampedRows(ConcatenateBatches(resolver.output_batches()));
+  const size_t resolved_row_count = rows.size();
+  for (const Batch& batch : resolver.output_batches())
+    EXPECT_TRUE(std::ranges::is_sorted(std::span(batch.order.watermarks->data<int64_t>(), batch.row_count)));
+  std::ranges::move(FormatStampedRows(ConcatenateBatches(shards.output_batches())), std::back_inserter(rows));
+  std::vector<std::string> expected = RunOperatorTree(node, events);
+  std::ranges::sort(rows);
+  std::ranges::sort(expected);
+  EXPECT_EQ(rows, expected);
+  return resolved_row_count;
+}
+
+// Early rows delay their keys' timers, so that expired rows stay cached. For long periods, all rows of one side
+// are too late to evict unless `expiration` is stale. Some seeds start before 1970.
+std::vector<TestRow> GenerateLateRows(RandomSource& random) {
+  std::vector<TestRow> rows(400, GenerateRows(1, random).front());
+  const auto key_count = random.DrawElement<int64_t>({2, 3, 8});
+  const auto disorder = random.DrawElement<int64_t>({5, 20, 60});
+  auto time = random.DrawElement<int64_t>({-20, 20, 100000});
+  size_t late_side = random.DrawInteger(2);
+  for (int64_t id = 0; id < std::ssize(rows); ++id) {
+    time += random.DrawInteger(3);
+    late_side ^= random.DrawBoolean(100);
+    rows[id].input_index = random.DrawInteger(2);
+    const bool is_late = rows[id].input_index == late_side && !random.DrawBoolean(20);
+    const int64_t offset = is_late ? -25 : random.DrawBoolean(2) ? 100 : 0;
+    rows[id].values[kInteger] = {random.DrawInteger(key_count)};
+    rows[id].values[kId] = {id};
+    rows[id].values[kTime] = {Timestamp{time + offset - random.DrawInteger(disorder)}};
+    rows[id].watermark = time;
   }
   return rows;
 }
@@ -123,6 +184,26 @@ LogicalNodePtr CreateJoinNode(const JoinCondition& condition, int64_t lower_boun
   LogicalNode node{IntervalJoinNode{condition, kTime, kTime, lower_bound, upper_bound}, {scan, scan}, scan->schema};
   node.schema.insert(node.schema.end(), scan->schema.begin(), scan->schema.end());
   return std::make_shared<LogicalNode>(std::move(node));
+}
+
+TEST(ShardedIntervalJoinTest, EqualsReferenceInRowsAndWatermarks) {
+  size_t resolved_pair_count = 0;
+  for (uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSource random(seed);
+    JoinCondition condition =
+        DrawJoinCondition({JoinType::kInner, JoinType::kLeft, JoinType::kRight, JoinType::kFull}, random);
+    const bool has_late_rows = seed % 4 != 0;
+    if (has_late_rows || condition.keys.empty()) condition.keys = {{kInteger, kInteger}};
+    const int64_t lower_bound = random.DrawInteger(30) - 20;
+    const LogicalNodePtr node = CreateJoinNode(condition, lower_bound, lower_bound + random.DrawInteger(20));
+    const auto events =
+        CreateEvents(has_late_rows ? GenerateLateRows(random) : GenerateRows(2, random), random, has_late_rows);
+    if (seed % 8 == 1) EXPECT_EQ(RunSerialOperator(node, true, events, 20, random), RunOperatorTree(node, events));
+    const size_t resolved_row_count = ExpectShardedJoinEqualsReference(node, events, 20, random);
+    if (condition.type == JoinType::kInner) resolved_pair_count += resolved_row_count;
+  }
+  EXPECT_GT(resolved_pair_count, 50);
 }
 
 // Every fourth seed runs the reference subtree instead of the native join.
@@ -179,6 +260,7 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {
   const LogicalNodePtr node = CreateJoinNode({JoinType::kFull, {{kInteger, kInteger}}}, -5, 5);
   const std::vector<SourceEvent> events = CreateEvents(rows, random);
   EXPECT_EQ(RunSerialOperator(node, true, events, 20000, random), RunOperatorTree(node, events));
+  ExpectShardedJoinEqualsReference(node, events, 20000, random);
 }
 
 // Key 0 is hot and disordered, so its rows move to a B-tree. The other rows are too late to be cached, which leaves the
@@ -196,6 +278,7 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceWithHotKeyAndSparseBlocks) {
   const LogicalNodePtr node = CreateJoinNode({JoinType::kLeft, {{kInteger, kInteger}}}, -3000, -2990);
   const std::vector<SourceEvent> events = CreateEvents(rows, random);
   EXPECT_EQ(RunSerialOperator(node, true, events, 40000, random), RunOperatorTree(node, events));
+  ExpectShardedJoinEqualsReference(node, events, 40000, random);
 }
 
 // The timer of key 2 raises `expiration` beyond a row of key 1 that is still cached, so the late row must not match it.

@@ -83,14 +83,18 @@ void ShardGroup::AdvanceShard(Shard& shard, int64_t watermark) {
   if (random_.DrawBoolean(8)) TakeSnapshot(shard);
 }
 
-void ShardGroup::Emit(int /*output_index*/, Batch rows) {
+int64_t ShardGroup::GetOutputWatermark() const {
+  return std::ranges::min_element(shards_, {}, &Shard::output_watermark)->output_watermark;
+}
+
+void ShardGroup::Emit(int output_index, Batch rows) {
   for (size_t row = 0; row < rows.row_count; ++row) {
     if (const ColumnPtr& sort_keys = rows.order.sort_keys) {
       ASSERT_GT(DecodeFireTime(sort_keys->data<StringRef>()[row].view()), promised_watermark_);
     }
     if (rows.order.watermarks) ASSERT_GE(rows.order.watermarks->data<int64_t>()[row], promised_watermark_);
   }
-  output_batches_.push_back(std::move(rows));
+  (output_index == 0 ? output_batches_ : second_output_batches_).push_back(std::move(rows));
 }
 
 void ShardGroup::ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows) {

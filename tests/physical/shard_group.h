@@ -22,6 +22,9 @@ class ShardGroup : private OperatorOutput {
   void RunEpoch(std::span<const Batch> inputs, int64_t watermark);
 
   const std::vector<Batch>& output_batches() const { return output_batches_; }
+  // Returns and forgets the batches of the second output.
+  std::vector<Batch> TakeSecondOutput() { return std::exchange(second_output_batches_, {}); }
+  int64_t GetOutputWatermark() const;
   size_t late_row_count() const { return late_row_count_; }
 
  private:
@@ -46,6 +49,7 @@ class ShardGroup : private OperatorOutput {
   std::vector<Shard> shards_;
   int64_t promised_watermark_ = kMinWatermark;  // Of the shard that is running.
   std::vector<Batch> output_batches_;
+  std::vector<Batch> second_output_batches_;
   size_t late_row_count_ = 0;
 };
 

@@ -8,6 +8,7 @@
 #include "checkpoint/history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/state_migration.h"
 #include "checkpoint/store_layout.h"
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/attempt_metrics.h"
@@ -98,6 +99,7 @@ void AttemptRunner::Start() {
         CheckPlanIdentity(*restoration.compiled_plan.plan, manifest, address);
         restoration.assignment = DecodeAssignment(start, manifest);
         restoration.state = LoadRestoredState(store, manifest, restoration.assignment.key_groups.at(node_index));
+        AddMigratedStates(store, manifest, *restoration.compiled_plan.plan, restoration.state);
         restoration.ReadUnpublishedParts(*store, node_index, node_count);
         return restoration;
       },

@@ -2,12 +2,21 @@
 
 #include <algorithm>
 
-#include "native/row_store.h"
-
 namespace lockstep {
+namespace {
+
+// A block whose rows are due within this span is queued at once. A longer span is queued by halves.
+constexpr int64_t kMinQueuedSpanMs = 4096;
+
+bool IsRowNeeded(int64_t eviction_time, int64_t flags, bool is_outer, int64_t watermark) {
+  if (eviction_time == kMinWatermark || (flags & RowCache::kEvicted) != 0) return false;
+  return eviction_time > watermark || (is_outer && (flags & RowCache::kMatched) == 0);
+}
+
+}  // namespace
 
 uint32_t RowCache::GetFreeRowCount() const {
-  return kBlockRowCount - (block_order_.empty() ? 0 : blocks_[block_order_.back()]->row_count % kBlockRowCount);
+  return kBlockRowCount - (HasOpenBlock() ? blocks_[block_order_.back()]->rows->row_count() : 0);
 }
 
 void RowCache::AddBlock() {
@@ -15,112 +24,156 @@ void RowCache::AddBlock() {
     if (blocks_.size() == kNoRow / kBlockRowCount) throw JobError("an interval join cannot hold {} rows", kNoRow);
     free_block_indexes_.push_back(blocks_.size());
     blocks_.emplace_back();
-    cached_row_counts_.push_back(0);
+    row_blocks_.emplace_back();
   }
-  block_order_.push_back(free_block_indexes_.back());
+  const uint32_t block_index = block_order_.emplace_back(free_block_indexes_.back());
   free_block_indexes_.pop_back();
-  Block& block = *(blocks_[block_order_.back()] = std::make_unique<Block>());
-  block.byte_size = sizeof(Block);
-  for (const DataType& type : types_)
-    block.byte_size += block.columns.emplace_back(type, kBlockRowCount).ComputeByteSize();
-  byte_size_ += block.byte_size;
+  Block& block = *(blocks_[block_index] = std::make_unique<Block>());
+  block.rows = std::make_shared<RowBlock>(side_->stored_types);
+  block.eviction_times = std::make_shared_for_overwrite<EvictionTimes>();
+  block.first_sequence_number = std::exchange(next_sequence_number_, next_sequence_number_ + kBlockRowCount);
+  row_blocks_[block_index] = block.rows.get();
 }
 
-uint32_t RowCache::Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count) {
-  if (block_order_.empty() || blocks_[block_order_.back()]->row_count == kBlockRowCount) AddBlock();
+uint32_t RowCache::Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count, bool shares_strings) {
+  if (!HasOpenBlock()) AddBlock();
   Block& block = *blocks_[block_order_.back()];
-  size_t string_byte_size = 0;
-  for (size_t index = 0; index < types_.size(); ++index) {
-    const Column& source = *columns[index];
-    Column& target = block.columns[index];
-    VisitStorage(source.storage(), [&]<typename T>() {
-      const std::span elements(source.data<T>() + begin, row_count);
-      std::ranges::copy(elements, target.mutable_data<T>() + block.row_count);
-      if constexpr (std::is_same_v<T, StringRef>) {
-        for (const StringRef& text : elements) string_byte_size += text.IsInline() ? 0 : text.size();
-      }
-    });
-    if (source.nulls() != nullptr)
-      std::copy_n(source.nulls() + begin, row_count, target.GetMutableNulls() + block.row_count);
-    target.ShareStrings(source);
-  }
-  block.byte_size += string_byte_size;
-  byte_size_ += string_byte_size;
-  return block_order_.back() * kBlockRowCount + std::exchange(block.row_count, block.row_count + row_count);
+  const uint32_t offset = block.rows->row_count();
+  byte_size_ -= block.rows->GetByteSize();
+  block.rows->Append(columns, RowList(begin, row_count), shares_strings);
+  byte_size_ += block.rows->GetByteSize();
+  std::fill_n(block.eviction_times->begin() + offset, row_count, kMinWatermark);
+  block.is_changed = true;
+  return block_order_.back() * kBlockRowCount + offset;
 }
 
-ColumnPtr RowCache::TakeRows(size_t column_index, std::span<const uint32_t> rows) const {
-  auto target = std::make_shared<Column>(types_[column_index], rows.size());
-  VisitStorage(target->storage(), [&]<typename T>() {
-    T* elements = target->mutable_data<T>();
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const Column* source = rows[index] == kNoRow ? nullptr : &GetBlock(rows[index]).columns[column_index];
-      if (source == nullptr || source->IsNull(rows[index] % kBlockRowCount)) {
-        target->SetNull(index);
-      } else {
-        elements[index] = source->data<T>()[rows[index] % kBlockRowCount];
-      }
-    }
-  });
-  CopyStrings(*target, 0);
-  return target;
+std::string_view RowCache::GetRowId(uint32_t row) const {
+  const auto& ids = GetBlock(row).marks.ids;
+  const auto entry = ids.find(row % kBlockRowCount);
+  return entry == ids.end() ? std::string_view() : entry->second;
 }
 
-Batch RowCache::ExportRows(std::span<const uint32_t> rows) const {
-  Batch batch{rows.size()};
-  for (size_t index = 0; index < types_.size(); ++index) batch.columns.push_back(TakeRows(index, rows));
-  auto is_matched = std::make_shared<Column>(DataType{TypeKind::kBoolean}, rows.size());
-  std::ranges::transform(rows, is_matched->mutable_data<uint8_t>(), [&](uint32_t row) { return IsMatched(row); });
-  batch.columns.push_back(std::move(is_matched));
-  return batch;
+void RowCache::SetRowId(uint32_t row, std::string id) {
+  GetBlock(row).marks.ids[row % kBlockRowCount] = std::move(id);
+  GetBlock(row).is_changed = true;
 }
 
-std::vector<uint32_t> RowCache::ImportRows(const Batch& rows) {
-  std::vector<uint32_t> stored_rows;
-  while (stored_rows.size() < rows.row_count) {
-    const uint32_t count = std::min<size_t>(GetFreeRowCount(), rows.row_count - stored_rows.size());
-    const uint32_t first_row = Append(rows.columns, stored_rows.size(), count);
-    for (uint32_t row = first_row; row < first_row + count; ++row) {
-      AddCachedRow(row);
-      if (rows.columns.back()->data<uint8_t>()[stored_rows.size()] != 0) MarkMatched(row);
-      stored_rows.push_back(row);
-    }
-  }
-  return stored_rows;
+ColumnPtr RowCache::TakeRows(size_t stored_index, std::span<const uint32_t> rows) const {
+  return TakeBlockRows(row_blocks_, side_->stored_types[stored_index], stored_index, rows);
 }
 
-void RowCache::SortRows(std::vector<uint32_t>& rows) const {
-  constexpr uint32_t kWordCount = kBlockRowCount / 64;
-  std::vector<uint64_t> words(blocks_.size() * kWordCount);
-  for (const uint32_t row : rows) words[row / 64] |= uint64_t{1} << row % 64;
-  rows.clear();
+void RowCache::PopDueRows(size_t max_count, std::vector<uint32_t>& rows) {
+  const int64_t time = GetNextDueTime();
+  if (min_unqueued_time_ == time) QueueNextRows();
+  if (due_rows_.HasDueTimer(time)) due_rows_.PopTimers(max_count, rows);
+}
+
+void RowCache::QueueNextRows() {
+  const int64_t time = std::exchange(min_unqueued_time_, kMaxWatermark);
+  const uint8_t skipped_flags = kEvicted | (lists_matched_rows_ ? 0 : kMatched);
   for (const uint32_t block_index : block_order_) {
-    for (uint32_t index = block_index * kWordCount; index < (block_index + 1) * kWordCount; ++index) {
-      for (uint64_t word = words[index]; word != 0; word &= word - 1)
-        rows.push_back(index * 64 + std::countr_zero(word));
+    Block& block = *blocks_[block_index];
+    if (block.min_unqueued_time == time) {
+      block.queued_until = time + std::max((block.max_eviction_time - time) / 2, kMinQueuedSpanMs);
+      block.min_unqueued_time = kMaxWatermark;
+      for (uint32_t offset = 0; offset < block.rows->row_count(); ++offset) {
+        const int64_t eviction_time = (*block.eviction_times)[offset];
+        if (eviction_time < time || (block.marks.flags[offset] & skipped_flags) != 0) continue;
+        ScheduleRow(block, block_index * kBlockRowCount + offset, eviction_time);
+      }
     }
+    min_unqueued_time_ = std::min(min_unqueued_time_, block.min_unqueued_time);
   }
 }
 
-void RowCache::FreeEvictedBlocks() {
+void RowCache::FreeExpiredBlocks(int64_t watermark) {
+  const int64_t max_time = std::min(watermark, GetNextDueTime() - 1);
+  stored_row_count_ = cached_row_count_ = byte_size_ = 0;
   std::erase_if(block_order_, [&](uint32_t block_index) {
     std::unique_ptr<Block>& block = blocks_[block_index];
-    if (cached_row_counts_[block_index] > 0 || block->row_count < kBlockRowCount) return false;
-    byte_size_ -= block->byte_size;
-    block.reset();
-    free_block_indexes_.push_back(block_index);
-    return true;
+    const bool is_expired = block->max_eviction_time <= max_time;
+    if (is_expired && (block->rows->IsFull() || watermark == kMaxWatermark)) {
+      block.reset();
+      row_blocks_[block_index] = nullptr;
+      free_block_indexes_.push_back(block_index);
+      return true;
+    }
+    if (is_expired) block->cached_row_count = 0;
+    stored_row_count_ += block->rows->row_count();
+    cached_row_count_ += block->cached_row_count;
+    byte_size_ += block->rows->GetByteSize() + sizeof(Block) + sizeof(EvictionTimes);
+    return false;
   });
 }
 
-std::vector<uint32_t> RowCache::Compact(std::span<const uint32_t> rows) {
-  std::vector<uint32_t> new_rows = InvertSelection(rows, blocks_.size() * kBlockRowCount);
-  RowCache compacted(types_);
-  for (size_t begin = 0; begin < rows.size(); begin += kBlockRowCount) {
-    compacted.ImportRows(ExportRows(rows.subspan(begin, std::min<size_t>(kBlockRowCount, rows.size() - begin))));
+std::function<Batch()> RowCache::PrepareExport(const Block& block, int64_t watermark) const {
+  return [rows = block.rows, eviction_times = block.eviction_times, marks = block.marks, is_outer = side_->is_outer,
+          watermark] {
+    std::vector<uint32_t> offsets;
+    std::vector<int64_t> times;
+    std::vector<int64_t> flags;
+    for (uint32_t offset = 0; offset < rows->row_count(); ++offset) {
+      if (!IsRowNeeded((*eviction_times)[offset], marks.flags[offset], is_outer, watermark)) continue;
+      offsets.push_back(offset);
+      times.push_back((*eviction_times)[offset]);
+      flags.push_back(marks.flags[offset]);
+    }
+    auto ids = std::make_shared<Column>(DataType{TypeKind::kBytes}, offsets.size());
+    for (size_t index = 0; index < offsets.size(); ++index) {
+      const auto id = marks.ids.find(offsets[index]);
+      ids->SetString(index, id == marks.ids.end() ? std::string_view("") : id->second);
+    }
+    Batch batch = lockstep::TakeRows(rows->GetRows(), offsets);
+    batch.columns.insert(batch.columns.end(), {MakeBigIntColumn(times), MakeBigIntColumn(flags), std::move(ids)});
+    return batch;
+  };
+}
+
+void RowCache::Snapshot(const std::string& header, int64_t watermark, BlockIdSequence& block_ids, StateWriter& writer) {
+  for (const uint32_t block_index : block_order_) {
+    Block& block = *blocks_[block_index];
+    if (!std::exchange(block.is_changed, false) && writer.Reuse(block.block_id)) continue;
+    block.block_id = block_ids.GenerateId();
+    const auto create_block = [header, export_rows = PrepareExport(block, watermark)] {
+      return StateBlock{header, export_rows()};
+    };
+    block.rows->IsFull() ? writer.AddDeferred(block.block_id, create_block)
+                         : writer.Add(block.block_id, create_block());
   }
-  *this = std::move(compacted);
-  return new_rows;
+}
+
+void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCallback& on_import) {
+  const size_t column_count = side_->stored_types.size();
+  const auto get_integer = [&](size_t index, uint32_t row) {
+    return rows.columns[column_count + index]->data<int64_t>()[row];
+  };
+  std::vector<uint32_t> needed_rows;
+  for (uint32_t row = 0; row < rows.row_count; ++row) {
+    if (IsRowNeeded(get_integer(0, row), get_integer(1, row), side_->is_outer, watermark)) needed_rows.push_back(row);
+  }
+  for (std::span<const uint32_t> remaining_rows = needed_rows; !remaining_rows.empty();) {
+    const auto source_rows = remaining_rows.first(std::min<size_t>(GetFreeRowCount(), remaining_rows.size()));
+    remaining_rows = remaining_rows.subspan(source_rows.size());
+    const Batch part = lockstep::TakeRows(rows, source_rows);
+    const uint32_t first_row = Append(part.columns, 0, part.row_count, /*shares_strings=*/false);
+    for (uint32_t row = first_row; const uint32_t source_row : source_rows) {
+      CacheRow(row, get_integer(0, source_row));
+      GetBlock(row).marks.flags[row % kBlockRowCount] = get_integer(1, source_row);
+      const std::string_view id = rows.columns.back()->data<StringRef>()[source_row].view();
+      if (!id.empty()) SetRowId(row, std::string(id));
+      ++row;
+    }
+    cached_row_count_ += part.row_count;
+    on_import({first_row, part});
+  }
+}
+
+void RowCache::Compact(int64_t watermark, const ImportCallback& on_import) {
+  RowCache old_cache = std::exchange(*this, RowCache(*side_, lists_matched_rows_));
+  for (const uint32_t block_index : old_cache.block_order_) {
+    const std::unique_ptr<Block> block = std::move(old_cache.blocks_[block_index]);
+    ImportRows(PrepareExport(*block, watermark)(), watermark, on_import);
+  }
 }
 
 }  // namespace lockstep

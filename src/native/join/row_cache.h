@@ -1,85 +1,152 @@
 #pragma once
 
-#include <bitset>
+#include <array>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
-#include "types/batch.h"
+#include "native/join/interval_join_program.h"
+#include "native/operator.h"
+#include "native/row_block.h"
+#include "native/row_store.h"
+#include "native/timer_queue.h"
 
 namespace lockstep {
 
-// The rows of one side of an interval join. They expire roughly in order of arrival, so they are stored in blocks that
-// are freed whole, and are rarely moved. Not thread-safe.
+// The rows of one side of an interval join, each with its eviction time: that of the timer which will remove it. Rows
+// expire roughly in order of arrival, so they are stored in blocks that are freed whole. Not thread-safe.
 class RowCache {
  public:
-  static constexpr uint32_t kBlockRowCount = 4096;
+  enum Flag : uint8_t {
+    kMatched = 1,   // Or padded. Only kept for an outer side.
+    kEvicted = 2,   // By a row of the other side, before its eviction time.
+    kDeferred = 4,  // Only the ExpirationResolver knows whether it is evicted.
+  };
 
-  explicit RowCache(std::vector<DataType> types) : types_(std::move(types)) {}
+  // The rows that one call has imported.
+  struct ImportedRows {
+    uint32_t first_row = 0;
+    const Batch& rows;  // The stored columns, and then the eviction times.
+  };
+  using ImportCallback = std::function<void(const ImportedRows& imported)>;
+
+  // `side` must outlive the cache. With `lists_matched_rows`, PopDueRows also returns rows that have matched.
+  RowCache(const IntervalJoinSide& side, bool lists_matched_rows)
+      : side_(&side), lists_matched_rows_(lists_matched_rows) {}
 
   // How many rows the next Append can take.
   uint32_t GetFreeRowCount() const;
 
-  // Stores `row_count` rows of `columns` from `begin` on, neither cached nor matched. They get consecutive numbers, and
-  // the first is returned. The strings are shared, so `columns` should own little else.
-  uint32_t Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count);
+  // As RowBlock::Append. The rows are not cached yet. They get consecutive numbers, and the first is returned.
+  uint32_t Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count, bool shares_strings);
 
-  // Counts the cached rows of each block. The caller knows which they are.
-  void AddCachedRow(uint32_t row) { AddToCachedCount(row, 1); }
-  void RemoveCachedRow(uint32_t row) { AddToCachedCount(row, -1); }
-
-  void MarkMatched(uint32_t row) { GetBlock(row).is_matched.set(row % kBlockRowCount); }
-  bool IsMatched(uint32_t row) const { return GetBlock(row).is_matched[row % kBlockRowCount]; }
-
-  // Returns a column with its own strings. kNoRow gives NULL.
-  ColumnPtr TakeRows(size_t column_index, std::span<const uint32_t> rows) const;
-
-  // Returns all columns and then whether each row has matched.
-  Batch ExportRows(std::span<const uint32_t> rows) const;
-
-  // Stores all of a result of ExportRows as cached rows, and returns their numbers.
-  std::vector<uint32_t> ImportRows(const Batch& rows);
-
-  // Puts distinct rows in their order of arrival.
-  void SortRows(std::vector<uint32_t>& rows) const;
-
-  // Invalidates rows that are not cached.
-  void FreeEvictedBlocks();
-
-  // Whether a few long-lived rows keep most blocks from being freed.
-  bool IsFragmented() const {
-    return block_order_.size() * kBlockRowCount > 3 * cached_row_count_ + 4 * kBlockRowCount;
+  void CacheRow(uint32_t row, int64_t eviction_time) {
+    Block& block = GetBlock(row);
+    (*block.eviction_times)[row % kBlockRowCount] = eviction_time;
+    block.max_eviction_time = std::max(block.max_eviction_time, eviction_time);
+    ++block.cached_row_count;
+    if (side_->is_outer) ScheduleRow(block, row, eviction_time);
   }
 
-  // Moves `rows`, the sorted cached rows, to new blocks, and returns the new number of each by its old one.
-  std::vector<uint32_t> Compact(std::span<const uint32_t> rows);
+  int64_t GetEvictionTime(uint32_t row) const { return (*GetBlock(row).eviction_times)[row % kBlockRowCount]; }
 
-  size_t cached_row_count() const { return cached_row_count_; }
-  size_t byte_size() const { return byte_size_; }
+  bool HasFlag(uint32_t row, Flag flag) const { return (GetBlock(row).marks.flags[row % kBlockRowCount] & flag) != 0; }
+  void SetFlag(uint32_t row, Flag flag) {
+    Block& block = GetBlock(row);
+    uint8_t& flags = block.marks.flags[row % kBlockRowCount];
+    block.is_changed |= (flags & flag) == 0;
+    flags |= flag;
+  }
+
+  // Few rows have an id, which unlike their number stays the same in a snapshot. It is empty for the others.
+  std::string_view GetRowId(uint32_t row) const;
+  void SetRowId(uint32_t row, std::string id);
+
+  // Ascends with the order in which rows were stored.
+  uint64_t GetSequenceNumber(uint32_t row) const { return GetBlock(row).first_sequence_number + row % kBlockRowCount; }
+
+  // Returns a stored column with its own strings. kNoRow gives NULL.
+  ColumnPtr TakeRows(size_t stored_index, std::span<const uint32_t> rows) const;
+
+  // A lower bound of the eviction times of the rows that PopDueRows will return, or kMaxWatermark.
+  int64_t GetNextDueTime() const { return std::min(due_rows_.GetNextTime(), min_unqueued_time_); }
+  bool HasDueRows(int64_t watermark) const { return GetNextDueTime() <= std::min(watermark, kMaxWatermark - 1); }
+
+  // Appends up to `max_count` rows of an outer side with the eviction time GetNextDueTime(), possibly none.
+  void PopDueRows(size_t max_count, std::vector<uint32_t>& rows);
+
+  // Invalidates the rows that are not cached at `watermark` and not due.
+  void FreeExpiredBlocks(int64_t watermark);
+
+  // Whether a few long-lived rows keep most blocks from being freed.
+  bool IsFragmented(size_t live_row_count) const {
+    return stored_row_count_ > 4 * live_row_count + 4 * size_t{kBlockRowCount};
+  }
+
+  // Moves the rows that are needed at `watermark` to new blocks.
+  void Compact(int64_t watermark, const ImportCallback& on_import);
+
+  // A block has the stored columns, and then the eviction times, the flags and the ids.
+  void Snapshot(const std::string& header, int64_t watermark, BlockIdSequence& block_ids, StateWriter& writer);
+
+  // Stores those rows of a block of a snapshot that are needed at the snapshot's `watermark`.
+  void ImportRows(const Batch& rows, int64_t watermark, const ImportCallback& on_import);
+
+  // The count includes the expired rows of blocks that have cached ones.
+  OperatorMetrics GetMetrics() const { return {cached_row_count_, byte_size_ + due_rows_.GetByteSize()}; }
 
  private:
+  static constexpr uint32_t kBlockRowCount = RowBlock::kMaxRowCount;
+
+  using EvictionTimes = std::array<int64_t, kBlockRowCount>;  // kMinWatermark for a row that was never cached.
+
+  struct Marks {
+    std::array<uint8_t, kBlockRowCount> flags = {};
+    std::map<uint32_t, std::string> ids;
+  };
+
   struct Block {
-    std::vector<Column> columns;
-    uint32_t row_count = 0;
-    size_t byte_size = 0;
-    std::bitset<kBlockRowCount> is_matched;
+    std::shared_ptr<RowBlock> rows;
+    std::shared_ptr<EvictionTimes> eviction_times;
+    int64_t max_eviction_time = kMinWatermark;
+    int64_t queued_until = kMinWatermark;  // Rows up to this eviction time are, or were, in `due_rows_`.
+    int64_t min_unqueued_time = kMaxWatermark;
+    uint64_t first_sequence_number = 0;
+    uint32_t cached_row_count = 0;
+    bool is_changed = true;  // Since the snapshot that has it as `block_id`.
+    uint64_t block_id = 0;
+    Marks marks;
   };
 
   Block& GetBlock(uint32_t row) const { return *blocks_[row / kBlockRowCount]; }
+  bool HasOpenBlock() const { return !block_order_.empty() && !blocks_[block_order_.back()]->rows->IsFull(); }
 
-  void AddToCachedCount(uint32_t row, int change) {
-    cached_row_counts_[row / kBlockRowCount] += change;
-    cached_row_count_ += change;
+  void ScheduleRow(Block& block, uint32_t row, int64_t eviction_time) {
+    if (eviction_time <= block.queued_until) return due_rows_.AddTimer(eviction_time, row);
+    block.min_unqueued_time = std::min(block.min_unqueued_time, eviction_time);
+    min_unqueued_time_ = std::min(min_unqueued_time_, eviction_time);
   }
 
   void AddBlock();
+  void QueueNextRows();
+  // The result may be called on any thread, at any time if the block is full.
+  std::function<Batch()> PrepareExport(const Block& block, int64_t watermark) const;
 
-  std::vector<DataType> types_;
+  const IntervalJoinSide* side_;
+  bool lists_matched_rows_;
   std::vector<std::unique_ptr<Block>> blocks_;
-  std::vector<int32_t> cached_row_counts_;  // By block index.
-  std::vector<uint32_t> block_order_;       // The indexes of the blocks that are not null, from the oldest.
+  std::vector<const RowBlock*> row_blocks_;  // Those of `blocks_`.
+  std::vector<uint32_t> block_order_;        // The indexes of the blocks that are not null, from the oldest.
   std::vector<uint32_t> free_block_indexes_;
+  uint64_t next_sequence_number_ = 0;
+  // Rows enter the queue shortly before they are due, when most have matched and need no timer.
+  TimerQueue due_rows_;
+  int64_t min_unqueued_time_ = kMaxWatermark;
+  size_t stored_row_count_ = 0;
   size_t cached_row_count_ = 0;
   size_t byte_size_ = 0;
 };

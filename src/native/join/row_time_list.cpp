@@ -11,67 +11,62 @@ constexpr size_t kTreeEntrySize = 18;  // Nodes are two thirds full.
 
 }  // namespace
 
-void RowTimeList::InsertAmongOthers(Entry entry, size_t& byte_size) {
+void RowTimeList::InsertAllocatedRow(Entry entry, int64_t timer_time, size_t& byte_size) {
+  if (!IsEmpty()) timer_time = std::min(timer_time, GetTimerTime());
   if (state_.count > kMaxShiftedRowCount) {
     if (state_.count == kMaxArraySize || entry < GetEntries().last(kMaxShiftedRowCount).front()) MoveToTree(byte_size);
   }
   if (IsTree()) {
-    state_.tree->insert(entry);
+    GetTree()->entries.insert(entry);
     byte_size += kTreeEntrySize;
-    return;
+  } else {
+    if (IsInline() || state_.allocation.begin + state_.count == 1U << state_.form) ReallocateArray(byte_size);
+    Entry* first = state_.allocation.header + state_.allocation.begin;
+    Entry* position = first + state_.count++;
+    for (; position != first && entry < position[-1]; --position) *position = position[-1];
+    *position = entry;
   }
-  if (IsInline() || state_.array.begin + state_.count == 1U << state_.form) ReallocateArray(byte_size);
-  Entry* first = state_.array.entries + state_.array.begin;
-  Entry* position = first + state_.count++;
-  for (; position != first && entry < position[-1]; --position) *position = position[-1];
-  *position = entry;
+  state_.allocation.header->time = timer_time;
 }
 
-uint32_t RowTimeList::RemoveFirstAllocatedRow(size_t& byte_size) {
-  uint32_t row = 0;
+void RowTimeList::RemoveAllocatedRows(int64_t max_time, size_t& byte_size) {
   if (IsTree()) {
-    row = state_.tree->begin()->row;
-    state_.tree->erase(state_.tree->begin());
-    state_.count = !state_.tree->empty();
-    byte_size -= kTreeEntrySize;
+    auto& entries = GetTree()->entries;
+    byte_size -= entries.size() * kTreeEntrySize;
+    entries.erase(entries.begin(), entries.upper_bound({max_time}));
+    byte_size += entries.size() * kTreeEntrySize;
+    state_.count = !entries.empty();
+  } else if (GetEntries().back().time <= max_time) {
+    state_.count = 0;
   } else {
-    row = state_.array.entries[state_.array.begin++].row;
-    --state_.count;
+    for (; GetEntries().front().time <= max_time; --state_.count) ++state_.allocation.begin;
   }
   if (IsEmpty()) byte_size -= Release();
-  return row;
 }
 
 // At least a third of the new array is free, so the copies are amortized.
 void RowTimeList::ReallocateArray(size_t& byte_size) {
-  const uint32_t capacity = std::bit_ceil<uint32_t>(state_.count * 3 / 2 + 2);
-  auto* entries = new Entry[capacity];
-  std::ranges::copy(GetEntries(), entries);
-  byte_size += capacity * sizeof(Entry) - Release();
-  state_.array = {entries, 0};
-  state_.form = std::countr_zero(capacity);
+  const uint32_t size = std::bit_ceil<uint32_t>(state_.count * 3 / 2 + 3);
+  auto* header = new Entry[size];
+  std::ranges::copy(GetEntries(), header + 1);
+  byte_size += size * sizeof(Entry) - Release();
+  state_.allocation = {header, 1};
+  state_.form = std::countr_zero(size);
 }
 
 void RowTimeList::MoveToTree(size_t& byte_size) {
-  auto* tree = new Tree(GetEntries().begin(), GetEntries().end());
-  byte_size += tree->size() * kTreeEntrySize - Release();
-  state_.tree = tree;
+  auto* tree = new Tree{{}, {GetEntries().begin(), GetEntries().end()}};
+  byte_size += tree->entries.size() * kTreeEntrySize - Release();
+  state_.allocation = {tree};
   state_.count = 1;
   state_.form = kTreeForm;
 }
 
 size_t RowTimeList::ReleaseAllocation() {
-  const size_t byte_size = IsTree() ? state_.tree->size() * kTreeEntrySize : sizeof(Entry) << state_.form;
-  IsTree() ? delete state_.tree : delete[] state_.array.entries;
+  const size_t byte_size = IsTree() ? GetTree()->entries.size() * kTreeEntrySize : sizeof(Entry) << state_.form;
+  IsTree() ? delete GetTree() : delete[] state_.allocation.header;
   state_.form = 0;
   return byte_size;
-}
-
-void RowTimeList::RenumberRows(std::span<const uint32_t> new_rows) {
-  const auto renumber = [&](const auto& entries) {
-    for (const Entry& entry : entries) entry.row = new_rows[entry.row];
-  };
-  IsTree() ? renumber(*state_.tree) : renumber(GetEntries());
 }
 
 }  // namespace lockstep

@@ -9,8 +9,8 @@
 
 namespace lockstep {
 
-// The cached rows of one key on one side of an interval join, by ascending time and then in order of insertion.
-// Not thread-safe.
+// The cached rows of one key on one side of an interval join, by ascending time and then in order of insertion, and
+// the key's timer. A timer's time is that of the row which expires with it. Not thread-safe.
 //
 // One row is stored inline and more in a sorted array, so a key costs at most two cache misses. A hot key moves to a
 // B-tree once its disorder makes inserting into the array slow.
@@ -25,92 +25,109 @@ class RowTimeList {
   ~RowTimeList() { Release(); }
 
   bool IsEmpty() const { return state_.count == 0; }
-  bool has_timer() const { return state_.has_timer; }
-  void SetHasTimer(bool has_timer) { state_.has_timer = has_timer; }
+  size_t GetRowCount() const { return IsTree() ? GetTree()->entries.size() : state_.count; }
 
-  // The list must not be empty.
-  int64_t GetFirstTime() const { return IsTree() ? state_.tree->begin()->time : GetEntries().front().time; }
+  // For both, the list must not be empty.
+  int64_t GetFirstTime() const { return IsTree() ? GetTree()->entries.begin()->time : GetEntries().front().time; }
+  int64_t GetTimerTime() const { return IsInline() ? state_.entry.time : state_.allocation.header->time; }
 
-  // Starts to load the first and the last row.
+  // Starts to load the timer and the last row.
   void Prefetch() const {
-    const Entry* first = IsInline() ? &state_.entry : state_.array.entries + state_.array.begin;
-    __builtin_prefetch(first);
-    __builtin_prefetch(first + state_.count);
+    if (IsInline()) return;
+    __builtin_prefetch(state_.allocation.header);
+    if (!IsTree()) __builtin_prefetch(state_.allocation.header + state_.allocation.begin + state_.count);
   }
 
-  // Both mutators add the change of the allocated bytes to `byte_size`.
-  void InsertRow(int64_t time, uint32_t row, size_t& byte_size) {
-    if (!IsEmpty()) return InsertAmongOthers({time, row}, byte_size);
+  // The mutators add the change of the allocated bytes to `byte_size`.
+
+  // The row leaves with the timer at `timer_time`. That becomes the key's timer unless it has an earlier one.
+  void InsertRow(int64_t time, uint32_t row, int64_t timer_time, size_t& byte_size) {
+    if (!IsEmpty() || time != timer_time) return InsertAllocatedRow({time, row}, timer_time, byte_size);
     state_.entry = {time, row};
     state_.count = 1;
   }
 
-  // Removes the rows with a time up to `max_time`, and calls `visit(row)` for each.
-  template <typename Visit>
-  void RemoveRows(int64_t max_time, size_t& byte_size, const Visit& visit) {
-    while (!IsEmpty() && GetFirstTime() <= max_time) visit(RemoveFirstRow(byte_size));
+  // Removes the rows with a time up to `max_time`.
+  void RemoveRows(int64_t max_time, size_t& byte_size) {
+    if (!IsInline()) return RemoveAllocatedRows(max_time, byte_size);
+    if (state_.entry.time <= max_time) state_.count = 0;
   }
 
-  // Calls `visit(row)` for the rows with a time from `min_time` to `max_time`.
+  // Does the same, and sets the timer for the earliest remaining row.
+  void FireTimer(int64_t max_time, size_t& byte_size) {
+    RemoveRows(max_time, byte_size);
+    if (!IsInline()) state_.allocation.header->time = GetFirstTime();
+  }
+
+  // Calls `visit(time, row)` for the rows with a time from `min_time` to `max_time`.
   template <typename Visit>
   void VisitRows(int64_t min_time, int64_t max_time, const Visit& visit) const {
     const auto visit_from = [&](auto entry, auto end) {
-      for (; entry != end && entry->time <= max_time; ++entry) visit(entry->row);
+      for (; entry != end && entry->time <= max_time; ++entry) visit(int64_t{entry->time}, uint32_t{entry->row});
     };
-    if (IsTree()) return visit_from(state_.tree->lower_bound({min_time}), state_.tree->end());
+    if (IsTree()) return visit_from(GetTree()->entries.lower_bound({min_time}), GetTree()->entries.end());
     const std::span<const Entry> entries = GetEntries();
-    visit_from(std::lower_bound(entries.begin(), entries.end(), Entry{min_time}), entries.end());
+    const bool skips_rows = !entries.empty() && entries.front().time < min_time;
+    visit_from(skips_rows ? std::lower_bound(entries.begin(), entries.end(), Entry{min_time}) : entries.begin(),
+               entries.end());
   }
 
-  // Replaces each row with new_rows[row].
-  void RenumberRows(std::span<const uint32_t> new_rows);
+  // Calls `visit(time, row)` for the rows with a time up to `max_time`, from the last, until it returns false.
+  template <typename Visit>
+  void VisitRowsBackward(int64_t max_time, const Visit& visit) const {
+    const auto visit_before = [&](auto end, auto begin) {
+      for (auto entry = std::reverse_iterator(end); entry.base() != begin; ++entry) {
+        if (!visit(int64_t{entry->time}, uint32_t{entry->row})) return;
+      }
+    };
+    if (IsTree()) return visit_before(GetTree()->entries.upper_bound({max_time}), GetTree()->entries.begin());
+    const std::span<const Entry> entries = GetEntries();
+    visit_before(std::upper_bound(entries.begin(), entries.end(), Entry{max_time}), entries.begin());
+  }
 
  private:
   struct __attribute__((packed, aligned(4))) Entry {
     int64_t time;
-    mutable uint32_t row;
+    uint32_t row;
 
     bool operator<(const Entry& other) const { return time < other.time; }
   };
 
-  struct __attribute__((packed, aligned(4))) Array {
-    Entry* entries;
+  // The header has the timer's time. The rows of an array follow it, from header[begin] on.
+  struct __attribute__((packed, aligned(4))) Allocation {
+    Entry* header;
     uint32_t begin;
   };
 
-  using Tree = absl::btree_multiset<Entry>;
+  // The base is the header.
+  struct Tree : Entry {
+    absl::btree_multiset<Entry> entries;
+  };
 
   static constexpr uint32_t kTreeForm = 31;
 
   struct State {
     union __attribute__((packed, aligned(4))) {
       Entry entry{};
-      Array array;
-      Tree* tree;
+      Allocation allocation;
     };
-    uint32_t count : 26 = 0;  // 1 for a tree.
-    uint32_t form : 5 = 0;    // 0 for inline, kTreeForm, or the binary logarithm of the array's capacity.
-    uint32_t has_timer : 1 = 0;
+    uint32_t count : 27 = 0;  // 1 for a tree.
+    uint32_t form : 5 = 0;    // 0 for inline, kTreeForm, or the binary logarithm of the array's size with its header.
   };
 
   bool IsInline() const { return state_.form == 0; }
   bool IsTree() const { return state_.form == kTreeForm; }
+  Tree* GetTree() const { return static_cast<Tree*>(state_.allocation.header); }
 
   std::span<const Entry> GetEntries() const {
-    return {IsInline() ? &state_.entry : state_.array.entries + state_.array.begin, state_.count};
-  }
-
-  uint32_t RemoveFirstRow(size_t& byte_size) {
-    if (!IsInline()) return RemoveFirstAllocatedRow(byte_size);
-    state_.count = 0;
-    return state_.entry.row;
+    return {IsInline() ? &state_.entry : state_.allocation.header + state_.allocation.begin, state_.count};
   }
 
   // Frees the array or the tree, and returns its size in bytes. The count stays.
   size_t Release() { return IsInline() ? 0 : ReleaseAllocation(); }
 
-  void InsertAmongOthers(Entry entry, size_t& byte_size);
-  uint32_t RemoveFirstAllocatedRow(size_t& byte_size);
+  void InsertAllocatedRow(Entry entry, int64_t timer_time, size_t& byte_size);
+  void RemoveAllocatedRows(int64_t max_time, size_t& byte_size);
   void ReallocateArray(size_t& byte_size);
   void MoveToTree(size_t& byte_size);
   size_t ReleaseAllocation();

@@ -1,0 +1,62 @@
+# Dividing an interval join by key
+
+## Problem
+
+An interval join was one instance in the whole cluster, and a job of joins ran 1.4 times as fast on 16 threads as on one. Two
+things seemed to need every row and every watermark (section 9 of `docs/flink-semantics.md`):
+
+1. Timers. A key's timer is set by its first row, not its earliest, so an expired row stays cached until that timer fires, and a
+   late row still matches it.
+2. `expiration`, one value per side for all keys. Any key's eviction updates it, and it decides whether a very late row matches.
+
+## Timers need no watermark sequence
+
+Between two rows of one key, its timer fires some number of times, and always ends at the least expiry time above the current
+watermark. So a row's *eviction time* is known when it arrives: the later of its own expiry time and the key's timer. The
+timer in turn is the least eviction time of the key's cached rows. Both follow from the watermarks that the key's own rows carry.
+
+So the join stores each row's eviction time and has no timer per key. A key's list drops its evicted rows when it is next used, blocks are freed
+by their greatest eviction time, and only unmatched rows of an outer side enter a timer queue. A full block of an inner join almost never
+changes, which makes snapshots incremental.
+
+## `expiration`
+
+It is at most what an eviction would set now, so every row that is not later than the whole interval matches. It is at least what
+the shard's own last eviction set, so most later rows do not. What remains are rows whose limit falls between the two.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Broadcast watermarks, and compute `expiration` in one narrow operator ahead of the shards | It needs each key's timer, so that operator does a key lookup for every row | Does not scale |
+| A keyed stage that tracks timers, a reduction, a broadcast, and then the join | Two key lookups and two exchanges per row | About 1.6 times the join's CPU, by estimate |
+| A shard that meets such a row waits for all others | A cycle in the dataflow, and a round trip per row on sparse input | Rejected |
+| Move the row's key to one exact instance | A busy key never comes back | Degrades for good |
+| Send only the results that depend on the row to one resolver | One bit per timer and one entry per shard, side and watermark | Chosen |
+
+Only the last was built. The shard marks the key's expired rows as deferred, and sends each pair and padded row that depends on
+them. The resolver orders these messages and the shards' reports of evictions, replays `expiration`, and evaluates the residual
+condition, so that one which can fail sees only the pairs that Flink tests. It also gives padded rows the watermark before their
+timer, if a stateful operator reads them.
+
+The two output streams are united after all other planning (`stream_union.h`). As two views they would have changed how the
+aggregates above them share state, and so their state ids.
+
+These joins remain one instance:
+
+| Join | Why |
+|---|---|
+| Without a key | Nothing divides it. |
+| Below an operator that depends on order, HOP or CUMULATE | Its output needs one total order. |
+| Over derived rows, as in Nexmark q7 | Such a row does not carry the watermark that it meets. |
+| With UNNEST, or one table twice, on one side | Two very late rows of one record would need an order across shards. |
+
+## Checks
+
+`ShardedIntervalJoinTest` compares rows and watermarks with the reference under random budgets, snapshots, splits and merges. Random
+disorder sent only 17 pairs of inner joins through the resolver in 600 seeds, so the test has a generator that keeps `expiration` stale.
+
+## Wrong guesses
+
+- A migrated resolver inherited the old operator's input watermark. Its own input lags by the join's reach, so it ran ahead of the
+  shards. An assertion on late timer reports caught that with a batch size of 1.
+- The resolver emitted padded rows in any order. A combiner takes the last watermark of a batch as its greatest, so late
+  rows were counted. The fuzzer found that in 3 of 537 jobs once it drew interval joins more often.

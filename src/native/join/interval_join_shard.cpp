@@ -1,0 +1,321 @@
+#include <algorithm>
+
+#include "native/join/expiration_messages.h"
+#include "native/join/interval_join_core.h"
+#include "native/join/pending_join_rows.h"
+#include "native/join/sharded_interval_join.h"
+
+namespace lockstep {
+namespace {
+
+constexpr char kPendingRowsTag = 'P';  // The side follows.
+
+// Process joins its rows at once, without a copy, until they have given this many pairs each.
+constexpr size_t kImmediatePairsPerRow = 4;
+
+using ArrivingRow = IntervalJoinCore::ArrivingRow;
+using MessageKind = ExpirationMessage::Kind;
+
+// What a shard knows about one side's `expiration`. It is 0 until the first eviction, and never decreases after it.
+class ExpirationBounds {
+ public:
+  enum class Outcome { kMatches, kDoesNotMatch, kUnknown };
+
+  explicit ExpirationBounds(const IntervalJoinSide& side)
+      : lower_bound_(std::min<int64_t>(side.GetExpiration(kMinWatermark), 0)) {}
+
+  // An eviction now would set `expiration` to `current_value`.
+  Outcome ClassifyRow(int64_t last_match_time, int64_t current_value) const {
+    if (last_match_time > current_value && (has_evicted_ || last_match_time > 0)) return Outcome::kMatches;
+    return last_match_time <= lower_bound_ ? Outcome::kDoesNotMatch : Outcome::kUnknown;
+  }
+
+  // Some eviction has set `expiration` to at least `value`. Returns whether that was not known.
+  bool RecordEviction(int64_t value) {
+    if (has_evicted_ && value <= lower_bound_) return false;
+    has_evicted_ = true;
+    lower_bound_ = value;
+    return true;
+  }
+
+  // After a row of unknown outcome, `expiration` is at least its last match time either way, unless it is the initial
+  // 0.
+  void RecordUnknownOutcome(int64_t last_match_time) {
+    if (has_evicted_ || last_match_time > 0) RecordEviction(last_match_time);
+  }
+
+ private:
+  bool has_evicted_ = false;
+  int64_t lower_bound_;
+};
+
+class IntervalJoinShard final : public Operator {
+ public:
+  IntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, bool needs_watermarks)
+      : program_(std::move(program)),
+        sides_(program_->sides),
+        needs_watermarks_(needs_watermarks),
+        core_(*program_, {}, [this](const JoinResults& results) { EmitResults(results); }),
+        inputs_{PendingJoinRows(sides_[kLeftSide]), PendingJoinRows(sides_[kRightSide])},
+        bounds_{ExpirationBounds(sides_[kLeftSide]), ExpirationBounds(sides_[kRightSide])} {}
+
+  void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
+    output_ = &output;
+    const bool had_pending_rows = HasPendingRows();
+    for (const size_t side : {kLeftSide, kRightSide}) inputs_[side].BorrowRows(inputs[side]);
+    if (!had_pending_rows) {
+      const size_t row_count = inputs[kLeftSide].row_count + inputs[kRightSide].row_count;
+      ProcessPendingRows(core_.listed_pair_count() + kImmediatePairsPerRow * row_count);
+      FinishCall();
+    }
+    for (PendingJoinRows& input : inputs_) input.CopyBorrowedRows();
+  }
+
+  void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
+    output_ = &output;
+    row_budget = std::max<size_t>(row_budget, 1);
+    ProcessPendingRows(core_.listed_pair_count() + row_budget);
+    RaiseWatermark(std::min(watermark, GetPendingWatermark()));
+    core_.PadEvictedRows(core_.listed_pair_count() + row_budget, std::nullopt);
+    FinishCall();
+  }
+
+  bool HasDueWork(int64_t watermark) const override {
+    return HasPendingRows() || GetNextTimerTime() <= std::min(watermark, kMaxWatermark - 1);
+  }
+
+  int64_t GetOutputWatermark(int64_t watermark) const override {
+    const int64_t timer_time = GetNextTimerTime();
+    return program_->ToOutputWatermark(
+        std::min({watermark, GetPendingWatermark(), timer_time - (timer_time != kMaxWatermark)}));
+  }
+
+  void Snapshot(StateWriter& writer) override {
+    core_.Snapshot("", block_ids_, writer);
+    for (const size_t side : {kLeftSide, kRightSide})
+      inputs_[side].Snapshot({kPendingRowsTag, static_cast<char>(side)}, block_ids_, writer);
+  }
+
+  void Restore(const StateBlock& block) override {
+    ByteReader header(block.header);
+    const char tag = header.Read<char>();
+    if (tag == kPendingRowsTag) return inputs_.at(header.Read<uint8_t>()).Restore(block.rows);
+    core_.Restore(tag, header, block.rows);
+  }
+
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics = core_.GetMetrics();
+    for (const PendingJoinRows& input : inputs_) metrics.state_bytes += input.byte_size();
+    return metrics;
+  }
+
+ private:
+  bool HasPendingRows() const { return !inputs_[kLeftSide].IsEmpty() || !inputs_[kRightSide].IsEmpty(); }
+
+  size_t GetNextSide() const {
+    const auto& [left, right] = inputs_;
+    return left.IsEmpty() || (!right.IsEmpty() && right.rank() < left.rank()) ? kRightSide : kLeftSide;
+  }
+
+  int64_t GetPendingWatermark() const {
+    return HasPendingRows() ? inputs_[GetNextSide()].rank().watermark : kMaxWatermark;
+  }
+
+  int64_t GetNextTimerTime() const {
+    const auto& [left_times, right_times] = core_.timer_times();
+    return std::min({left_times.first_time(), right_times.first_time(), core_.GetNextPaddingTime()});
+  }
+
+  void RaiseWatermark(int64_t watermark) {
+    core_.RaiseWatermark(watermark);
+    for (const size_t side : {kLeftSide, kRightSide}) {
+      core_.timer_times(side).RemoveTimes(watermark, [&](TimeWord times) {
+        bounds_[side].RecordEviction(sides_[side].GetExpiration(times.GetLastTime()));
+        evictions_.fired_timers[side].push_back(times);
+      });
+    }
+  }
+
+  void ProcessPendingRows(size_t max_pair_count) {
+    while (HasPendingRows() && core_.listed_pair_count() < max_pair_count) {
+      const size_t side = GetNextSide();
+      PendingJoinRows& input = inputs_[side];
+      if (input.rank().watermark > core_.watermark()) RaiseWatermark(input.rank().watermark);
+      ProcessRow(core_.AddRow(side, input.batch(), input.row()), input.rank().order_key);
+      input.RemoveRow();
+    }
+  }
+
+  void ProcessRow(const ArrivingRow& row, const OrderKey& order_key) {
+    ExpirationBounds& bounds = bounds_[1 - row.side];
+    const int64_t expired_time = core_.expired_time(1 - row.side);
+    const ExpirationBounds::Outcome outcome = bounds.ClassifyRow(row.last_match_time, expired_time);
+    if (outcome == ExpirationBounds::Outcome::kMatches) [[likely]] {
+      const RowTimeList& partners = core_.GetPartners(row);
+      const bool is_reported =
+          !partners.IsEmpty() && partners.GetFirstTime() <= expired_time && MatchDeferredPartners(row, order_key);
+      if (bounds.RecordEviction(expired_time) && !is_reported)
+        evictions_.evicting_rows.push_back({core_.watermark(), row.side, order_key});
+      core_.MatchRow(row);
+    } else if (outcome == ExpirationBounds::Outcome::kUnknown) {
+      bounds.RecordUnknownOutcome(row.last_match_time);
+      DeferToResolver(row, order_key, kMaxWatermark);
+    }
+    core_.FinishRow(row);
+  }
+
+  // The deferred partners are the earliest. Returns whether there were any.
+  bool MatchDeferredPartners(const ArrivingRow& row, const OrderKey& order_key) {
+    std::optional<int64_t> last_time;
+    core_.GetPartners(row).VisitRows(kMinWatermark, core_.expired_time(1 - row.side),
+                                     [&](int64_t time, uint32_t partner) {
+                                       if (core_.cache(1 - row.side).HasFlag(partner, RowCache::kDeferred))
+                                         last_time = time;
+                                     });
+    if (!last_time) return false;
+    DeferToResolver(row, order_key, *last_time);
+    core_.EvictPartners(row, *last_time);
+    return true;
+  }
+
+  // Leaves it to the resolver whether `row` matches and evicts its partners up to `max_time`.
+  void DeferToResolver(const ArrivingRow& row, const OrderKey& order_key, int64_t max_time) {
+    const size_t other_side = 1 - row.side;
+    const int64_t expired_time = std::min(max_time, core_.expired_time(other_side));
+    const RowTimeList& partners = core_.GetPartners(row);
+    RowCache& cache = core_.cache(other_side);
+    ExpirationMessage probe{.kind = MessageKind::kProbe,
+                            .side = static_cast<uint8_t>(row.side),
+                            .order_key = order_key,
+                            .last_match_time = row.last_match_time};
+    if (!partners.IsEmpty() && partners.GetFirstTime() <= expired_time) {
+      core_.FlushPairs();  // Settles which partners have matched.
+      probe.key = core_.EncodeKey(row);
+      probe.eviction_time = sides_[other_side].GetExpiryTime(partners.GetTimerTime());
+    }
+    const auto send_partner = [&](MessageKind kind, uint32_t own_row, int64_t time, uint32_t partner) {
+      ExpirationMessage message = probe;
+      message.kind = kind;
+      message.expiry_time = sides_[other_side].GetExpiryTime(time);
+      std::array<uint32_t, 2> rows = {own_row, partner};
+      if (row.side == kRightSide) std::swap(rows[kLeftSide], rows[kRightSide]);
+      for (const size_t side : {kLeftSide, kRightSide}) message.row_ids[side] = FindOrAssignId(side, rows[side], probe);
+      AddMessage(rows, core_.watermark(), EncodeExpirationMessage(message));
+    };
+    partners.VisitRowsBackward(expired_time, [&](int64_t time, uint32_t partner) {
+      if (cache.HasFlag(partner, RowCache::kDeferred)) return false;
+      cache.SetFlag(partner, RowCache::kDeferred);
+      if (sides_[other_side].is_outer && !cache.HasFlag(partner, RowCache::kMatched)) {
+        send_partner(MessageKind::kDeferredPadding, kNoRow, time, partner);
+        cache.SetFlag(partner, RowCache::kMatched);
+      }
+      return true;
+    });
+    if (row.can_match) {
+      partners.VisitRows(
+          row.first_match_time, std::min(row.last_match_time, max_time),
+          [&](int64_t time, uint32_t partner) { send_partner(MessageKind::kPair, row.row, time, partner); });
+    }
+    AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(probe));
+  }
+
+  // The padding of a row with an id goes through the resolver.
+  std::string FindOrAssignId(size_t side, uint32_t row, const ExpirationMessage& probe) {
+    if (row == kNoRow || !sides_[side].is_outer) return "";
+    RowCache& cache = core_.cache(side);
+    if (cache.GetRowId(row).empty()) {
+      const uint64_t number = uint64_t{row} << 2 | side << 1 | probe.side;
+      cache.SetRowId(row, MakeRowId(cache.GetEvictionTime(row), probe.order_key, number));
+    }
+    return std::string(cache.GetRowId(row));
+  }
+
+  void AddMessage(std::array<uint32_t, 2> rows, int64_t watermark, std::string message) {
+    for (const size_t side : {kLeftSide, kRightSide}) message_rows_[side].push_back(rows[side]);
+    message_watermarks_.push_back(watermark);
+    messages_.push_back(std::move(message));
+  }
+
+  // Returns whether the result is a padded row that the resolver must check, or stamp with the watermark that precedes
+  // its timer.
+  bool DeferPadding(std::array<uint32_t, 2> rows, int64_t watermark) {
+    if (rows[kLeftSide] != kNoRow && rows[kRightSide] != kNoRow) return false;
+    const size_t side = rows[kLeftSide] == kNoRow ? kRightSide : kLeftSide;
+    const std::string_view row_id = core_.cache(side).GetRowId(rows[side]);
+    if (row_id.empty() && !needs_watermarks_) return false;
+    ExpirationMessage message;
+    message.row_ids[side] = row_id;
+    AddMessage(rows, watermark, row_id.empty() ? "" : EncodeExpirationMessage(message));
+    return true;
+  }
+
+  void EmitResults(const JoinResults& results) {
+    if (!sides_[kLeftSide].is_outer && !sides_[kRightSide].is_outer) return EmitFinalResults(results);
+    JoinResults final_results;
+    for (size_t index = 0; index < results.watermarks.size(); ++index) {
+      if (DeferPadding({results.rows[kLeftSide][index], results.rows[kRightSide][index]}, results.watermarks[index]))
+        continue;
+      for (const size_t side : {kLeftSide, kRightSide}) final_results.rows[side].push_back(results.rows[side][index]);
+      final_results.watermarks.push_back(results.watermarks[index]);
+    }
+    if (!final_results.watermarks.empty()) EmitFinalResults(final_results);
+  }
+
+  void EmitFinalResults(const JoinResults& results) {
+    Batch batch = core_.LoadRows(results.rows);
+    if (needs_watermarks_) StampUnorderedResults(batch, program_->ToOutputWatermarks(results.watermarks));
+    output_->Emit(kJoinResultOutput, std::move(batch));
+  }
+
+  void FinishCall() {
+    core_.FlushPairs();
+    if (!evictions_.evicting_rows.empty() || !std::ranges::all_of(evictions_.fired_timers, std::ranges::empty)) {
+      AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(evictions_));
+      evictions_ = {MessageKind::kEvictions};
+    }
+    if (!messages_.empty()) {
+      output_->Emit(kJoinMessageOutput,
+                    AttachMessages(core_.LoadRows(std::exchange(message_rows_, {})),
+                                   std::exchange(message_watermarks_, {}), std::exchange(messages_, {})));
+    }
+    core_.FinishSteps();
+  }
+
+  std::shared_ptr<const IntervalJoinProgram> program_;
+  const std::array<IntervalJoinSide, 2>& sides_;
+  bool needs_watermarks_;
+  IntervalJoinCore core_;
+  std::array<PendingJoinRows, 2> inputs_;
+  std::array<ExpirationBounds, 2> bounds_;  // Not stored: without them the resolver decides more rows.
+  BlockIdSequence block_ids_;
+
+  // Of the current call.
+  OperatorOutput* output_ = nullptr;
+  ExpirationMessage evictions_{MessageKind::kEvictions};
+  RowPairs message_rows_;
+  std::vector<int64_t> message_watermarks_;
+  std::vector<std::string> messages_;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
+                                                  bool needs_watermarks) {
+  return std::make_unique<IntervalJoinShard>(std::move(program), needs_watermarks);
+}
+
+std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, const StateBlock& block) {
+  if (ConvertBlockForResolver(block) || block.rows.row_count == 0) return std::nullopt;
+  const char side = block.header.back();
+  const IntervalJoinSide& definition = program.sides.at(side);
+  if (block.header.front() == kVersion1PendingRowsTag) {
+    // The order key has the watermark. The least rank puts the rows before later ones in either canonical order.
+    Batch rows = block.rows;
+    rows.columns.insert(rows.columns.end() - 2, MakeBigIntColumn(std::vector(rows.row_count, kMinWatermark)));
+    return StateBlock{{kPendingRowsTag, side}, definition.PrependKeyColumns(rows)};
+  }
+  const char tag = block.header.at(1);
+  return StateBlock{{tag, side}, tag == kVersion1RowsTag ? definition.PrependKeyColumns(block.rows) : block.rows};
+}
+
+}  // namespace lockstep

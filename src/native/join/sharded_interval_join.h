@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "native/join/interval_join_program.h"
+#include "native/operator.h"
+
+// An interval join whose state is divided by key (journal/sharded-interval-join.md).
+//
+// All keys share `expiration`, which decides whether a very late row matches and evicts. A shard knows bounds of it,
+// and they settle nearly every row. The results that depend on the other rows go to one resolver, which learns from
+// all shards when `expiration` changes. The join's output is the union of the shards' and the resolver's, in no order.
+//
+// The inputs must be rows of tables, and those of one side must have distinct order keys.
+namespace lockstep {
+
+inline constexpr int kJoinResultOutput = 0;
+inline constexpr int kJoinMessageOutput = 1;
+
+// Its two inputs are ordered. Without `needs_watermarks`, the results have no order columns.
+std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
+                                                  bool needs_watermarks);
+
+// Its inputs are the shards' kJoinMessageOutput, and the changes of watermarks as for CreateSerialOperator.
+std::unique_ptr<Operator> CreateExpirationResolver(std::shared_ptr<const IntervalJoinProgram> program,
+                                                   const std::map<int, int>& partition_counts);
+
+// Both convert a block of the join's only instance in version 0.1.0, and return nothing if it is not needed.
+std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, const StateBlock& block);
+std::optional<StateBlock> ConvertBlockForResolver(const StateBlock& block);
+
+}  // namespace lockstep
