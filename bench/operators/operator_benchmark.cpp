@@ -147,7 +147,9 @@ void RunBenchmarks(const Benchmark& benchmark) {
         CreateNode(WindowTopNNode{window, std::move(key_columns), {{kPrice, true}, {kId}}, 1, last_rank}), false);
   };
   const auto create_join = [&](JoinType type) {
-    return CompileWindowJoinOperator(CreateNode(WindowJoinNode{{type, {{kId, kId}}}, window, window}), false);
+    const auto program =
+        std::make_shared<WindowJoinProgram>(CreateNode(WindowJoinNode{{type, {{kId, kId}}}, window, window}), false);
+    return [program] { return CreateWindowJoinOperator(program, GetProcessPageAllocator()); };
   };
   benchmark.MeasureTransform("assign TUMBLE",
                              *CreateWindowAssignTransform(CreateNode(WindowAssignNode{window.spec, kTime}), false));

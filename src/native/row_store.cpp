@@ -113,16 +113,17 @@ void RowStore::Append(std::span<const ColumnPtr> columns, std::span<const uint32
 void RowStore::Reserve(size_t row_count) {
   if (row_count <= capacity_) return;
   capacity_ = row_count;
-  // Column::Resize would double the capacity.
-  for (const std::shared_ptr<Column>& column : columns_) {
+  // Column::Resize would double the capacity, and free elements that PinRows has shared.
+  for (std::shared_ptr<Column>& column : columns_) {
     Column grown(column->type(), capacity_);
     grown.Resize(size());
     VisitStorage(grown.storage(),
                  [&]<typename T>() { std::copy_n(column->data<T>(), size(), grown.mutable_data<T>()); });
     if (column->nulls() != nullptr) std::copy_n(column->nulls(), size(), grown.GetMutableNulls());
     grown.ShareStrings(*column);
-    *column = std::move(grown);
+    column = std::make_shared<Column>(std::move(grown));
   }
+  std::ranges::copy(columns_, rows_.columns.begin());
 }
 
 void RowStore::Compact(std::span<const uint32_t> kept_rows) {
@@ -132,14 +133,45 @@ void RowStore::Compact(std::span<const uint32_t> kept_rows) {
   *this = std::move(compacted);
 }
 
+RowReader RowStore::PinRows() const {
+  // Append changes the members of a column, but not its existing elements.
+  struct PinnedColumn {
+    std::shared_ptr<const void> elements;
+    std::vector<uint8_t> nulls;
+    Column string_owner;
+  };
+  auto pinned_columns = std::make_shared<std::vector<PinnedColumn>>();
+  for (const std::shared_ptr<Column>& column : columns_) {
+    const std::span nulls(column->nulls(), column->nulls() != nullptr ? size() : 0);
+    pinned_columns->push_back({{column, column->data<char>()}, {nulls.begin(), nulls.end()}, Column(column->type())});
+    pinned_columns->back().string_owner.ShareStrings(*column);
+  }
+  return [pinned_columns](std::span<const uint32_t> rows) {
+    Batch batch{rows.size()};
+    for (const PinnedColumn& pinned : *pinned_columns) {
+      auto column = std::make_shared<Column>(pinned.string_owner.type(), rows.size());
+      VisitStorage(column->storage(), [&]<typename T>() {
+        GatherElements(static_cast<const T*>(pinned.elements.get()), rows, column->mutable_data<T>());
+      });
+      if (!pinned.nulls.empty()) GatherElements(pinned.nulls.data(), rows, column->GetMutableNulls());
+      column->ShareStrings(pinned.string_owner);
+      batch.columns.push_back(std::move(column));
+    }
+    return batch;
+  };
+}
+
 void RowStore::Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer) {
+  RowReader read_rows;
   for (size_t begin = 0, index = 0; begin < size(); begin += kBlockRowCount, ++index) {
     if (index == written_blocks_.size()) written_blocks_.push_back({block_ids.GenerateId()});
     WrittenBlock& block = written_blocks_[index];
     const size_t row_count = std::min(kBlockRowCount, size() - begin);
     if (block.row_count == row_count && writer.Reuse(block.block_id)) continue;
     block.row_count = row_count;
-    writer.Add(block.block_id, {header, TakeRows(rows_, MakeRowRange(begin, begin + row_count))});
+    if (!read_rows) read_rows = PinRows();
+    writer.AddDeferred(block.block_id,
+                       [=] { return StateBlock{header, read_rows(MakeRowRange(begin, begin + row_count))}; });
   }
 }
 
@@ -154,6 +186,17 @@ void WriteBlocks(const std::string& header, const Batch& source, std::span<const
   for (size_t begin = 0; begin < rows.size(); begin += kBlockRowCount) {
     const size_t row_count = std::min(kBlockRowCount, rows.size() - begin);
     writer.Add(block_ids.GenerateId(), {header, TakeRows(source, rows.subspan(begin, row_count))});
+  }
+}
+
+void WriteDeferredBlocks(const std::string& header, const RowReader& read_rows, std::vector<uint32_t> rows,
+                         BlockIdSequence& block_ids, StateWriter& writer) {
+  const auto shared_rows = std::make_shared<const std::vector<uint32_t>>(std::move(rows));
+  for (size_t begin = 0; begin < shared_rows->size(); begin += kBlockRowCount) {
+    const size_t row_count = std::min(kBlockRowCount, shared_rows->size() - begin);
+    writer.AddDeferred(block_ids.GenerateId(), [=] {
+      return StateBlock{header, read_rows(std::span(*shared_rows).subspan(begin, row_count))};
+    });
   }
 }
 

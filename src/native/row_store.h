@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <span>
@@ -58,6 +59,9 @@ class BlockIdSequence {
   uint64_t next_id_ = 0;
 };
 
+// Returns some rows of a snapshot. Any thread may call it, even after their source is destroyed.
+using RowReader = std::function<Batch(std::span<const uint32_t> rows)>;
+
 // Append-only columns that own their string bytes. Not thread-safe.
 class RowStore {
  public:
@@ -78,7 +82,10 @@ class RowStore {
   // The allocated bytes, including unused capacity.
   size_t GetByteSize() const { return capacity_ * row_byte_size_ + string_byte_size_; }
 
-  // Writes all rows. It copies only the blocks that have changed since the previous call.
+  // Shares the current rows. It copies only their NULL flags.
+  RowReader PinRows() const;
+
+  // Writes all rows. Only the blocks that have changed since the previous call are copied, and later.
   void Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer);
 
  private:
@@ -101,5 +108,9 @@ Batch CopyRows(std::span<const ColumnPtr> columns, std::span<const uint32_t> row
 // Writes the given rows of `source` as new blocks.
 void WriteBlocks(const std::string& header, const Batch& source, std::span<const uint32_t> rows,
                  BlockIdSequence& block_ids, StateWriter& writer);
+
+// The same, but the writer reads the rows later.
+void WriteDeferredBlocks(const std::string& header, const RowReader& read_rows, std::vector<uint32_t> rows,
+                         BlockIdSequence& block_ids, StateWriter& writer);
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "native/row_block.h"
 #include "native/sort_key.h"
 #include "plan/fire_time_order.h"
 
@@ -20,8 +21,9 @@ constexpr size_t kMinReservedKeyCount = 4096;
 
 class WindowBufferOperator final : public Operator {
  public:
-  WindowBufferOperator(std::span<const WindowedInput> inputs, WindowBufferFactory create_buffer)
-      : inputs_(inputs), create_buffer_(std::move(create_buffer)) {}
+  WindowBufferOperator(std::span<const WindowedInput> inputs, WindowBufferFactory create_buffer,
+                       std::shared_ptr<const PageAllocator> pages)
+      : inputs_(inputs), create_buffer_(std::move(create_buffer)), pages_(std::move(pages)) {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     for (size_t index = 0; index < inputs.size(); ++index) {
@@ -29,12 +31,12 @@ class WindowBufferOperator final : public Operator {
       if (input.row_count == 0) continue;
       const RowsByWindow groups = GroupRowsByWindow(input, inputs_[index].window());
       if (!groups.late_rows.empty()) output.ReportLateRows(0, input, groups.late_rows);
-      const std::vector<ColumnPtr> columns = inputs_[index].GetStoredColumns(input);
-      const KeyColumns keys = SelectKeyColumns(columns, input.row_count);
+      const Batch rows{input.row_count, inputs_[index].GetStoredColumns(input)};
       for (const WindowRows& group : groups.windows) {
-        UpdateBuffer(group.bounds, [&](WindowBuffer& buffer) { buffer.AddRows(index, columns, keys, group.rows); });
+        UpdateBuffer(group.bounds, [&](WindowBuffer& buffer) { buffer.AddRows(index, rows, group.rows); });
       }
     }
+    MoveToPagesIfNeeded();
   }
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
@@ -43,12 +45,12 @@ class WindowBufferOperator final : public Operator {
       WindowBuffer& buffer = *windows_.begin()->second.buffer;
       if (!std::exchange(windows_.begin()->second.is_firing, true))
         fired_key_count_ = buffer.GetMetrics().open_group_count;
-      SubtractMetrics(buffer);
+      metrics_ -= buffer.GetMetrics();
       work_count += buffer.EmitRows(std::min(row_budget - work_count, kMaxEmittedRowCount), output);
       if (buffer.IsFinished()) {
         windows_.erase(windows_.begin());
       } else {
-        AddMetrics(buffer);
+        metrics_ += buffer.GetMetrics();
       }
     }
   }
@@ -77,19 +79,10 @@ class WindowBufferOperator final : public Operator {
   }
 
   void Restore(const StateBlock& block) override {
-    const Batch& rows = block.rows;
-    if (rows.row_count == 0) return;
-    ByteReader reader(block.header);
-    const auto bounds = reader.Read<WindowBounds>();
-    const size_t input_index = reader.Read<uint8_t>();
-    const KeyColumns keys = SelectKeyColumns(rows.columns, rows.row_count);
-    UpdateBuffer(bounds, [&](WindowBuffer& buffer) {
-      if (input_index < inputs_.size()) {
-        buffer.AddRows(input_index, rows.columns, keys, MakeRowRange(0, rows.row_count));
-      } else {
-        buffer.RestoreProgress(rows, keys);
-      }
-    });
+    if (block.rows.row_count == 0) return;
+    ByteReader header(block.header);
+    UpdateBuffer(header.Read<WindowBounds>(), [&](WindowBuffer& buffer) { buffer.Restore(header, block.rows); });
+    MoveToPagesIfNeeded();
   }
 
   OperatorMetrics GetMetrics() const override { return metrics_; }
@@ -102,8 +95,17 @@ class WindowBufferOperator final : public Operator {
     bool is_firing = false;
   };
 
-  KeyColumns SelectKeyColumns(const std::vector<ColumnPtr>& columns, size_t row_count) const {
-    return {{columns.begin(), columns.begin() + static_cast<ptrdiff_t>(inputs_.front().key_column_count())}, row_count};
+  // Visiting all windows is amortized by waiting until the bytes that could not move have grown by a quarter.
+  void MoveToPagesIfNeeded() {
+    const auto get_table_bytes = [&] { return metrics_.state_bytes - metrics_.page_bytes; };
+    unmovable_bytes_ = std::min(unmovable_bytes_, get_table_bytes());
+    if (!pages_ || get_table_bytes() <= unmovable_bytes_ * 5 / 4 || !ShouldMoveToPages(*pages_, metrics_)) return;
+    for (auto& [bounds, window] : windows_) {
+      metrics_ -= window.buffer->GetMetrics();
+      window.buffer->MoveToPages();
+      metrics_ += window.buffer->GetMetrics();
+    }
+    unmovable_bytes_ = get_table_bytes();
   }
 
   template <typename Update>
@@ -113,7 +115,7 @@ class WindowBufferOperator final : public Operator {
       ThrowUnorderedClockChange(spec.time_zone, bounds.end);
     OpenWindow& window = windows_[bounds];
     if (window.buffer) {
-      SubtractMetrics(*window.buffer);
+      metrics_ -= window.buffer->GetMetrics();
     } else {
       window.fire_time = spec.GetFireTime(bounds.end);
       window.buffer = create_buffer_({bounds, window.fire_time});
@@ -124,26 +126,16 @@ class WindowBufferOperator final : public Operator {
       window.buffer->Reserve(fired_key_count_ + fired_key_count_ / 16);
       window.is_reserved = true;
     }
-    AddMetrics(*window.buffer);
-  }
-
-  void AddMetrics(const WindowBuffer& buffer) {
-    const OperatorMetrics metrics = buffer.GetMetrics();
-    metrics_.open_group_count += metrics.open_group_count;
-    metrics_.state_bytes += metrics.state_bytes;
-  }
-
-  void SubtractMetrics(const WindowBuffer& buffer) {
-    const OperatorMetrics metrics = buffer.GetMetrics();
-    metrics_.open_group_count -= metrics.open_group_count;
-    metrics_.state_bytes -= metrics.state_bytes;
+    metrics_ += window.buffer->GetMetrics();
   }
 
   std::span<const WindowedInput> inputs_;
   WindowBufferFactory create_buffer_;
+  std::shared_ptr<const PageAllocator> pages_;
   absl::btree_map<WindowBounds, OpenWindow> windows_;
   BlockIdSequence block_ids_;
   OperatorMetrics metrics_;
+  uint64_t unmovable_bytes_ = 0;
   size_t fired_key_count_ = 0;  // Of the last window that began to fire.
 };
 
@@ -158,8 +150,9 @@ ColumnPtr FiringWindow::EncodeSortKeys(std::span<const ColumnPtr> keys, std::spa
 }
 
 std::unique_ptr<Operator> CreateWindowBufferOperator(std::span<const WindowedInput> inputs,
-                                                     WindowBufferFactory create_buffer) {
-  return std::make_unique<WindowBufferOperator>(inputs, std::move(create_buffer));
+                                                     WindowBufferFactory create_buffer,
+                                                     std::shared_ptr<const PageAllocator> pages) {
+  return std::make_unique<WindowBufferOperator>(inputs, std::move(create_buffer), std::move(pages));
 }
 
 }  // namespace lockstep

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "common/buffer_manager.h"
+#include "common/bytes.h"
 #include "native/operator.h"
 #include "native/row_store.h"
 #include "native/windowed_input.h"
@@ -27,22 +29,23 @@ class WindowBuffer {
  public:
   virtual ~WindowBuffer() = default;
 
-  // `columns` are in the stored form of WindowedInput.
-  virtual void AddRows(size_t input_index, std::span<const ColumnPtr> columns, const KeyColumns& keys,
-                       std::span<const uint32_t> rows) = 0;
+  // `input` is in the stored form of WindowedInput.
+  virtual void AddRows(size_t input_index, const Batch& input, std::span<const uint32_t> rows) = 0;
 
-  // Makes room for about the given total of keys, and for rows in proportion to those that it has.
-  virtual void Reserve(size_t key_count) = 0;
+  // Makes room for about the given total of open groups.
+  virtual void Reserve(size_t /*group_count*/) {}
+
+  // Makes as much of the state evictable as it can.
+  virtual void MoveToPages() {}
 
   // Emits the next results, and returns the number of rows that it worked on: at least 1, and about `row_budget` at
   // most.
   virtual size_t EmitRows(size_t row_budget, OperatorOutput& output) = 0;
   virtual bool IsFinished() const = 0;
 
-  // The header of each block is `header_prefix` and one byte. A byte below the number of inputs is an input index, and
-  // the block is restored through AddRows. Any other block is restored through RestoreProgress.
+  // Each header starts with `header_prefix`, and Restore receives the rest of it, unless the block has no rows.
   virtual void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) = 0;
-  virtual void RestoreProgress(const Batch& /*rows*/, const KeyColumns& /*keys*/) {}
+  virtual void Restore(ByteReader& header, const Batch& rows) = 0;
 
   virtual OperatorMetrics GetMetrics() const = 0;
 };
@@ -50,8 +53,9 @@ class WindowBuffer {
 using WindowBufferFactory = std::function<std::unique_ptr<WindowBuffer>(const FiringWindow& window)>;
 
 // Returns an operator that drops late rows, keeps one buffer for each window, and fires the buffers in order.
-// `inputs` must stay valid as long as `create_buffer` exists.
+// `inputs` must stay valid as long as `create_buffer` exists. `pages` is that of the buffers, if they use any.
 std::unique_ptr<Operator> CreateWindowBufferOperator(std::span<const WindowedInput> inputs,
-                                                     WindowBufferFactory create_buffer);
+                                                     WindowBufferFactory create_buffer,
+                                                     std::shared_ptr<const PageAllocator> pages = nullptr);
 
 }  // namespace lockstep

@@ -118,6 +118,11 @@ std::vector<ColumnPtr> WindowedInput::GetStoredColumns(const Batch& input) const
   return columns;
 }
 
+KeyColumns WindowedInput::SelectKeys(const Batch& stored_rows) const {
+  const auto keys = std::span(stored_rows.columns).first(key_column_count_);
+  return {{keys.begin(), keys.end()}, stored_rows.row_count};
+}
+
 ColumnPtr WindowedInput::LoadColumn(const Batch& stored_rows, int column, std::span<const uint32_t> rows,
                                     WindowBounds bounds) const {
   const int index = stored_indexes_[column];

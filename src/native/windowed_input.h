@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "plan/window.h"
+#include "state/key_table.h"
 #include "types/batch.h"
 
 namespace lockstep {
@@ -45,12 +46,13 @@ class WindowedInput {
 
   const AttachedWindow& window() const { return window_; }
   const std::vector<DataType>& stored_types() const { return stored_types_; }
-  size_t key_column_count() const { return key_column_count_; }
+  int GetColumnCount() const { return static_cast<int>(stored_indexes_.size()); }
 
   // Returns -1 for a bound that is not stored.
   int GetStoredIndex(int column) const { return stored_indexes_[column]; }
 
   std::vector<ColumnPtr> GetStoredColumns(const Batch& input) const;
+  KeyColumns SelectKeys(const Batch& stored_rows) const;
 
   // Returns one of the input's columns for `rows` of `stored_rows`. kNoRow gives NULL.
   ColumnPtr LoadColumn(const Batch& stored_rows, int column, std::span<const uint32_t> rows, WindowBounds bounds) const;

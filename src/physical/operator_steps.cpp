@@ -126,7 +126,10 @@ OperatorFactory PlanRankOperator(const ReplacedNode& node, OperatorStep& step, S
   return CompileWindowRankOperator(ranking, node.needs_ordered_output);
 }
 
-OperatorFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+using ShardFactory = decltype(OperatorStep::create_operator);
+
+// For the operators that need no context.
+OperatorFactory PlanPlainShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
   const LogicalNodePtr& logical = node.logical;
   const bool emits_sort_keys = node.needs_ordered_output;
   if (node.mode == ExecutionMode::kReference) {
@@ -138,8 +141,14 @@ OperatorFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBu
   if (HasOperation<OverAggregateNode>(*logical)) return [=] { return CreateOverOperator(*logical, emits_sort_keys); };
   if (HasOperation<DeduplicateNode>(*logical))
     return [=] { return CreateKeepFirstOperator(*logical, emits_sort_keys); };
-  if (!HasOperation<WindowJoinNode>(*logical)) return PlanRankOperator(node, step, builder);
-  return CompileWindowJoinOperator(*logical, emits_sort_keys);
+  return PlanRankOperator(node, step, builder);
+}
+
+ShardFactory PlanShard(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
+  if (node.mode == ExecutionMode::kReference || !HasOperation<WindowJoinNode>(*node.logical))
+    return [create_shard = PlanPlainShard(node, step, builder)](const OperatorContext&) { return create_shard(); };
+  const auto program = std::make_shared<const WindowJoinProgram>(*node.logical, node.needs_ordered_output);
+  return [program](const OperatorContext& context) { return CreateWindowJoinOperator(program, context.pages); };
 }
 
 void PlanShardedOperator(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
@@ -156,8 +165,8 @@ void PlanShardedOperator(const ReplacedNode& node, OperatorStep& step, StreamBui
   }
   if (key_columns.front().empty()) step.distribution = Distribution::kSingle;
   step.create_operator = [create_shard = PlanShard(node, step, builder), needs_reordering = node.needs_reordering,
-                          key_columns](const OperatorContext& /*context*/) {
-    return needs_reordering ? CreateReorderingOperator(create_shard(), key_columns) : create_shard();
+                          key_columns](const OperatorContext& context) {
+    return needs_reordering ? CreateReorderingOperator(create_shard(context), key_columns) : create_shard(context);
   };
 }
 

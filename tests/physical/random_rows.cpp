@@ -102,6 +102,14 @@ std::vector<TestRow> GenerateRows(size_t input_count, RandomSource& random) {
   return rows;
 }
 
+std::shared_ptr<PageAllocator> DrawPageAllocator(RandomSource& random) {
+  return CreatePageAllocator(random.DrawElement<size_t>({0, 100'000, size_t{1} << 40}));
+}
+
+std::shared_ptr<PageAllocator> CreatePageAllocator(size_t capacity) {
+  return std::make_shared<PageAllocator>(std::make_shared<BufferManager>(capacity, CreateFileSpillDevice({})));
+}
+
 std::string FormatRow(const Row& row) {
   std::string text = "(";
   for (const Value& value : row) text += FormatValue(value) + ",";

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/buffer_manager.h"
 #include "plan/logical_plan.h"
 
 namespace lockstep {
@@ -57,6 +58,10 @@ JoinCondition DrawJoinCondition(const std::vector<JoinType>& types, RandomSource
 
 // Returns rows by ascending watermark, with NULLs, NaN, signed zeros, ties and late rows.
 std::vector<TestRow> GenerateRows(size_t input_count, RandomSource& random);
+
+// Its capacity is unlimited, small, or too small for any page.
+std::shared_ptr<PageAllocator> DrawPageAllocator(RandomSource& random);
+std::shared_ptr<PageAllocator> CreatePageAllocator(size_t capacity);
 
 std::string FormatRow(const Row& row);
 

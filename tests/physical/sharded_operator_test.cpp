@@ -107,7 +107,8 @@ ShardedOperator CreateShardedOperator(const LogicalNodePtr& node, bool is_native
   if (!is_native) {
     sharded.create_operator = [node] { return CreateReferenceOperator(node, true); };
   } else if (HasOperation<WindowJoinNode>(*node)) {
-    sharded.create_operator = CompileWindowJoinOperator(*node, true);
+    sharded.create_operator = [program = std::make_shared<WindowJoinProgram>(*node, true),
+                               pages = DrawPageAllocator(random)] { return CreateWindowJoinOperator(program, pages); };
   } else if (HasOperation<DeduplicateNode>(*node)) {
     sharded.create_operator = [node] { return CreateKeepFirstOperator(*node, true); };
   } else {
@@ -180,6 +181,74 @@ TEST(ShardedOperatorTest, WindowJoinEqualsReference) {
     return CreateNode(WindowJoinNode{condition, CreateTestWindow(), CreateTestWindow()}, 2,
                       is_filter ? Schema{} : CreateTestScan()->schema);
   });
+}
+
+// Several blocks on each side, in pages. A third of the rows have one key, and nearly all of those are on the left.
+TEST(ShardedOperatorTest, LargeWindowJoinEqualsReference) {
+  for (const JoinType type : {JoinType::kInner, JoinType::kRight, JoinType::kFull, JoinType::kAnti}) {
+    RandomSource random(static_cast<uint64_t>(type));
+    std::vector<TestRow> rows(14000, GenerateRows(1, random).front());
+    for (int64_t id = 0; id < std::ssize(rows); ++id) {
+      const bool is_hot = random.DrawBoolean(3);
+      rows[id].input_index = random.DrawBoolean(is_hot ? 2000 : 2);
+      rows[id].values[kInteger] = {is_hot ? 0 : random.DrawInteger(20000)};
+      rows[id].values[kId] = {id};
+      rows[id].watermark = kMinWatermark;
+    }
+    const LogicalNodePtr node =
+        CreateNode(WindowJoinNode{{type, {{kInteger, kInteger}}}, CreateTestWindow(), CreateTestWindow()}, 2,
+                   type == JoinType::kAnti ? Schema{} : CreateTestScan()->schema);
+    const auto program = std::make_shared<WindowJoinProgram>(*node, true);
+    const auto pages = CreatePageAllocator(100'000);
+    const ShardedOperator sharded{[&] { return CreateWindowJoinOperator(program, pages); }, {{kInteger}, {kInteger}}};
+    EXPECT_EQ(RunShards(sharded, rows, random, 3000).rows, RunRowOperator(node, rows).rows);
+    EXPECT_GT(pages->written_bytes(), 1'000'000);
+  }
+}
+
+// Version 0.1.0 stored a position in the nested loops over one key's rows. Each position is tried.
+TEST(ShardedOperatorTest, WindowJoinContinuesAPartlyEmittedKeyOfVersion1) {
+  RandomSource random(1);
+  std::vector<TestRow> rows(6, GenerateRows(1, random).front());
+  for (int64_t id = 0; id < std::ssize(rows); ++id) {
+    rows[id].input_index = id / 3;
+    rows[id].values[kId] = {id};
+    rows[id].watermark = kMinWatermark;
+  }
+  for (const JoinType type : {JoinType::kInner, JoinType::kRight, JoinType::kFull}) {
+    // The full join's key is NULL, so it pads 3 left rows and then 3 right rows.
+    const bool has_pairs = type != JoinType::kFull;
+    for (TestRow& row : rows) row.values[kInteger] = has_pairs ? Value{int64_t{7}} : Value{};
+    const LogicalNodePtr node =
+        CreateNode(WindowJoinNode{{type, {{kInteger, kInteger}}}, CreateTestWindow(), CreateTestWindow()}, 2,
+                   CreateTestScan()->schema);
+    const auto program = std::make_shared<WindowJoinProgram>(*node, true);
+    const std::vector<std::string> expected = RunRowOperator(node, rows).rows;
+    for (uint32_t emitted_count = 0; emitted_count <= expected.size(); ++emitted_count) {
+      const uint32_t driving_index = has_pairs ? emitted_count / 3 : std::min(emitted_count, 3U);
+      const uint32_t probed_index = has_pairs ? emitted_count % 3 : emitted_count - driving_index;
+      std::string progress;
+      ByteWriter(progress).Write(std::array{driving_index, probed_index});
+      ByteWriter(progress).Write<uint8_t>(has_pairs && probed_index != 0);
+      ByteWriter(progress).Write<int64_t>(emitted_count);
+      progress.append(has_pairs ? 0 : 3, '\0');
+      std::string header;
+      ByteWriter(header).Write(WindowBounds{rows[0].values[kWindowEnd].Get<Timestamp>().millis,
+                                            rows[0].values[kWindowStart].Get<Timestamp>().millis});
+      std::unique_ptr<Operator> restored = CreateWindowJoinOperator(program, GetProcessPageAllocator());
+      const std::array types = {program->inputs[0].stored_types().front(), DataType{TypeKind::kBytes}};
+      restored->Restore({header + '\2', MakeBatch(types, std::array{Row{rows[0].values[kInteger], Value{progress}}})});
+      for (const size_t side : {kLeftSide, kRightSide}) {
+        const Batch input = CreateInput(rows, side, false, random);
+        restored->Restore({header + static_cast<char>(side), {3, program->inputs[side].GetStoredColumns(input)}});
+      }
+      const auto create_operator = [&] {
+        return restored ? std::move(restored) : CreateWindowJoinOperator(program, GetProcessPageAllocator());
+      };
+      EXPECT_EQ(RunShards({create_operator, {{kInteger}, {kInteger}}}, {}, random, 1).rows,
+                std::vector(expected.begin() + emitted_count, expected.end()));
+    }
+  }
 }
 
 // Enough keys for several state blocks and for compactions.

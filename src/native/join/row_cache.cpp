@@ -137,8 +137,7 @@ void RowCache::Snapshot(const std::string& header, int64_t watermark, BlockIdSeq
     const auto create_block = [header, export_rows = PrepareExport(block, watermark)] {
       return StateBlock{header, export_rows()};
     };
-    block.rows->IsFull() ? writer.AddDeferred(block.block_id, create_block)
-                         : writer.Add(block.block_id, create_block());
+    AddBlockToSnapshot(*block.rows, block.block_id, create_block, writer);
   }
 }
 

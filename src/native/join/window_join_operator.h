@@ -1,12 +1,15 @@
 #pragma once
 
+#include <memory>
+
+#include "common/buffer_manager.h"
+#include "native/join/window_join_program.h"
 #include "native/operator.h"
-#include "plan/logical_plan.h"
 
 namespace lockstep {
 
-// Computes a WindowJoinNode. Each input is distributed by GetDistributionKey, and must be ordered if `emits_sort_keys`.
-// A semi or anti join may evaluate its residual condition beyond a row's first match, so that must be unable to fail.
-OperatorFactory CompileWindowJoinOperator(const LogicalNode& node, bool emits_sort_keys);
+// The inputs must be ordered if the program emits sort keys.
+std::unique_ptr<Operator> CreateWindowJoinOperator(const std::shared_ptr<const WindowJoinProgram>& program,
+                                                   const std::shared_ptr<PageAllocator>& pages);
 
 }  // namespace lockstep

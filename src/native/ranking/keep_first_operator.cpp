@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kKeysHeader = "keys";
 constexpr std::string_view kCandidatesHeader = "candidates";  // The key, the input columns and the fire time.
 constexpr size_t kKeyBlockSize = 16384;
+constexpr uint64_t kFirstKeyBlockId = uint64_t{1} << 32;  // Above the ids of the candidates' blocks.
 constexpr size_t kMinCompactedRowCount = 1024;
 constexpr size_t kMaxEmittedRowCount = 4096;
 
@@ -50,7 +51,7 @@ class KeepFirstOperator final : public Operator {
       } else if (const uint32_t row = candidate_rows_[slots[index]]; row == kNoRow || time >= candidates_[row].time) {
         continue;
       }
-      AddCandidate({time, slots[index]}, time + (time == get_watermark(rows[index])));
+      AddCandidate({time, slots[index], time == get_watermark(rows[index])});
       accepted_rows.push_back(rows[index]);
     }
     store_.Append(input.columns, accepted_rows);
@@ -81,24 +82,39 @@ class KeepFirstOperator final : public Operator {
   }
 
   void Snapshot(StateWriter& writer) override {
-    // Keys are only appended. A block of them has an even id, and a block of candidates an odd one.
+    // Keys are only appended.
+    const std::shared_ptr<const KeyTable> keys = keys_.ShareRecords();
     for (size_t begin = 0; begin < keys_.size(); begin += kKeyBlockSize) {
       const size_t end = std::min(begin + kKeyBlockSize, keys_.size());
-      const uint64_t block_id = begin / kKeyBlockSize * 2;
+      const uint64_t block_id = kFirstKeyBlockId + begin / kKeyBlockSize;
       if (end <= written_key_count_ && writer.Reuse(block_id)) continue;
-      writer.Add(block_id, {std::string(kKeysHeader), {end - begin, keys_.ExportKeyRange(begin, end)}});
+      writer.AddDeferred(block_id, [=] {
+        return StateBlock{std::string(kKeysHeader), {end - begin, keys->ExportKeyRange(begin, end)}};
+      });
     }
     written_key_count_ = keys_.size();
 
-    const auto [rows, fire_times] = CollectCandidates();
-    for (size_t begin = 0; begin < rows.size(); begin += kKeyBlockSize) {
-      const size_t count = std::min(kKeyBlockSize, rows.size() - begin);
-      Batch block = TakeRows(store_.rows(), std::span(rows).subspan(begin, count));
-      const std::vector<ColumnPtr> keys = SelectElements(block.columns, deduplicate_.key_columns);
-      block.columns.insert(block.columns.begin(), keys.begin(), keys.end());
-      block.columns.push_back(MakeBigIntColumn(std::span(fire_times).subspan(begin, count)));
-      writer.Add(begin / kKeyBlockSize * 2 + 1, {std::string(kCandidatesHeader), std::move(block)});
+    std::vector<uint32_t> rows(candidates_.size());
+    auto delays = std::make_shared<std::vector<uint8_t>>(candidates_.size());
+    for (uint32_t row = 0, count = 0; row < candidates_.size(); count += candidates_[row++].is_current) {
+      rows[count] = row;
+      (*delays)[row] = candidates_[row].is_at_watermark;
     }
+    rows.resize(current_count_);
+    const auto read_candidates = [read_rows = store_.PinRows(), delays,
+                                  node = deduplicate_](std::span<const uint32_t> block_rows) {
+      Batch block = read_rows(block_rows);
+      std::vector<int64_t> fire_times(block.row_count);
+      for (size_t index = 0; index < fire_times.size(); ++index)
+        fire_times[index] =
+            block.columns[node.time_column]->data<Timestamp>()[index].millis + (*delays)[block_rows[index]];
+      const std::vector<ColumnPtr> key_columns = SelectElements(block.columns, node.key_columns);
+      block.columns.insert(block.columns.begin(), key_columns.begin(), key_columns.end());
+      block.columns.push_back(MakeBigIntColumn(fire_times));
+      return block;
+    };
+    BlockIdSequence block_ids;
+    WriteDeferredBlocks(std::string(kCandidatesHeader), read_candidates, std::move(rows), block_ids, writer);
   }
 
   void Restore(const StateBlock& block) override {
@@ -113,7 +129,8 @@ class KeepFirstOperator final : public Operator {
     const std::span<const ColumnPtr> columns(key_end, rows.columns.end() - 1);
     const auto* times = columns[deduplicate_.time_column]->data<Timestamp>();
     const auto* fire_times = rows.columns.back()->data<int64_t>();
-    for (size_t row = 0; row < rows.row_count; ++row) AddCandidate({times[row].millis, slots[row]}, fire_times[row]);
+    for (size_t row = 0; row < rows.row_count; ++row)
+      AddCandidate({times[row].millis, slots[row], fire_times[row] != times[row].millis});
     store_.Append(columns, MakeRowRange(0, rows.row_count));
   }
 
@@ -127,18 +144,16 @@ class KeepFirstOperator final : public Operator {
   struct Candidate {
     int64_t time = 0;
     uint32_t slot = 0;
+    bool is_at_watermark = false;
     bool is_current = true;  // Neither replaced nor emitted.
-  };
 
-  struct TimedRows {
-    std::vector<uint32_t> rows;
-    std::vector<int64_t> fire_times;
+    int64_t GetFireTime() const { return time + is_at_watermark; }
   };
 
   bool IsCurrent(uint32_t row) const { return row != kNoRow && candidates_[row].is_current; }
 
   // The caller appends the candidate's row to `store_`.
-  void AddCandidate(Candidate candidate, int64_t fire_time) {
+  void AddCandidate(Candidate candidate) {
     const auto row = static_cast<uint32_t>(candidates_.size());
     candidates_.push_back(candidate);
     if (const uint32_t replaced_row = std::exchange(candidate_rows_[candidate.slot], row); replaced_row != kNoRow) {
@@ -146,21 +161,7 @@ class KeepFirstOperator final : public Operator {
     } else {
       ++current_count_;
     }
-    timers_.AddTimer(fire_time, row);
-  }
-
-  TimedRows CollectCandidates() const {
-    std::vector<int64_t> fire_times(candidates_.size());
-    timers_.VisitTimers([&](int64_t fire_time, uint32_t row) {
-      if (row != kNoRow) fire_times[row] = fire_time;
-    });
-    TimedRows result;
-    for (uint32_t row = 0; row < candidates_.size(); ++row) {
-      if (!IsCurrent(row)) continue;
-      result.rows.push_back(row);
-      result.fire_times.push_back(fire_times[row]);
-    }
-    return result;
+    timers_.AddTimer(candidate.GetFireTime(), row);
   }
 
   // The timers of replaced candidates stay, with the id kNoRow.

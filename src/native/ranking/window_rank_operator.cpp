@@ -42,11 +42,11 @@ class RankBuffer final : public WindowBuffer {
   RankBuffer(const RankProgram& program, const FiringWindow& window)
       : program_(program), window_(window), store_(program.input.stored_types()) {}
 
-  void AddRows(size_t /*input_index*/, std::span<const ColumnPtr> columns, const KeyColumns& keys,
-               std::span<const uint32_t> rows) override {
+  void AddRows(size_t /*input_index*/, const Batch& input, std::span<const uint32_t> rows) override {
     if (program_.limit == 0) return;
+    const std::span<const ColumnPtr> columns = input.columns;
     std::vector<uint32_t> slots(rows.size());
-    keys_.FindOrInsert(keys, rows, slots.data());
+    keys_.FindOrInsert(program_.input.SelectKeys(input), rows, slots.data());
     threshold_rows_.resize(keys_.size(), kNoRow);
     if (!IsTopOne()) row_counts_.resize(keys_.size());
 
@@ -93,10 +93,15 @@ class RankBuffer final : public WindowBuffer {
     const std::string header = header_prefix + '\0';
     if (next_slot_ == 0) return store_.Snapshot(header, block_ids, writer);
     std::vector<uint32_t> rows;
-    for (uint32_t slot = next_slot_; slot < keys_.size(); ++slot) {
-      for (const RankedRow& ranked : SortCandidates(slot, grouped_rows_)) rows.push_back(ranked.row);
+    if (IsTopOne()) rows.assign(threshold_rows_.begin() + next_slot_, threshold_rows_.end());
+    for (uint32_t row = 0; row < row_slots_.size(); ++row) {
+      if (row_slots_[row] >= next_slot_) rows.push_back(row);
     }
-    WriteBlocks(header, store_.rows(), rows, block_ids, writer);
+    WriteDeferredBlocks(header, store_.PinRows(), std::move(rows), block_ids, writer);
+  }
+
+  void Restore(ByteReader& /*header*/, const Batch& rows) override {
+    AddRows(0, rows, MakeRowRange(0, rows.row_count));
   }
 
   OperatorMetrics GetMetrics() const override {
