@@ -1,10 +1,13 @@
 """Starts and stops the servers that tests, benchmarks and examples use. They listen on loopback by default."""
 
+import fcntl
 import functools
+import os
 import random
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -20,12 +23,19 @@ def run_installer(script_name: str, *arguments: str) -> Path:
     return Path(subprocess.check_output([TOOLS_DIRECTORY / script_name, *arguments], text=True).strip())
 
 
+@functools.cache
+def open_port_lock_file() -> int:
+    """A process reserves a port until it exits by locking the byte at that offset."""
+    return os.open(Path(tempfile.gettempdir()) / f"lockstep-ports-{os.getuid()}", os.O_WRONLY | os.O_CREAT, 0o600)
+
+
 def find_free_port() -> int:
     """Returns a port below the ephemeral range, so that no client socket takes it while its server restarts."""
     while True:
         port = random.SystemRandom().randrange(12000, 32000)
         with socket.socket() as probe:
             try:
+                fcntl.lockf(open_port_lock_file(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
                 probe.bind((LOOPBACK_HOST, port))
             except OSError:
                 continue
