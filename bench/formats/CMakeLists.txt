@@ -1,3 +1,5 @@
 add_executable(format_benchmark EXCLUDE_FROM_ALL format_benchmark.cpp)
 find_package(simdjson REQUIRED)
 target_link_libraries(format_benchmark PRIVATE lockstep_connectors lockstep_sql simdjson::simdjson lockstep_allocator)
+add_executable(lz4_benchmark EXCLUDE_FROM_ALL lz4_benchmark.cpp)
+target_link_libraries(lz4_benchmark PRIVATE lockstep_formats)

@@ -21,6 +21,8 @@ char* ChunkBuffer::Allocate(size_t size) {
   return reinterpret_cast<char*>(block_.lines.get());
 }
 
+size_t ChunkBuffer::GetCapacity() const { return block_.line_count * sizeof(CacheLine) - Record::kPadding; }
+
 ChunkBuffer::Block& ChunkBuffer::GetSpareBlock() {
   thread_local Block spare;
   return spare;

@@ -17,6 +17,9 @@ class ChunkBuffer {
   // Returns room for `size` bytes, aligned to a cache line. Earlier content is lost.
   char* Allocate(size_t size);
 
+  // The room that Allocate has really provided.
+  size_t GetCapacity() const;
+
  private:
   struct alignas(64) CacheLine {
     char bytes[64];

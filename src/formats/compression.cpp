@@ -1,7 +1,6 @@
 #include "formats/compression.h"
 
 #include <isa-l/igzip_lib.h>
-#include <lz4frame.h>
 #include <snappy.h>
 #include <zlib.h>
 #include <zstd.h>
@@ -77,40 +76,6 @@ class ZstdDecompressor final : public StreamDecompressor {
   bool is_at_frame_end_ = false;
 };
 
-class Lz4Decompressor final : public StreamDecompressor {
- public:
-  Lz4Decompressor() { Reset(); }
-
-  size_t Decompress(std::string_view& input, std::span<char> output) override {
-    if (is_at_frame_end_ && input.empty()) return 0;
-    size_t input_size = input.size();
-    size_t output_size = output.size();
-    const size_t status =
-        LZ4F_decompress(context_.get(), output.data(), &output_size, input.data(), &input_size, nullptr);
-    is_at_frame_end_ = status == 0;
-    if (LZ4F_isError(status) != 0) throw JobError("corrupt lz4 data: {}", LZ4F_getErrorName(status));
-    input.remove_prefix(input_size);
-    return output_size;
-  }
-
-  bool IsAtFrameEnd() const override { return is_at_frame_end_; }
-  size_t GetByteSize() const override { return 8 << 20; }  // At most an input and an output block of 4 MiB.
-
-  void Reset() override {
-    // After a complete frame the context is ready for the next one. After an incomplete one, lz4 1.9.4's
-    // LZ4F_resetDecompressionContext keeps the remaining content size.
-    if (std::exchange(is_at_frame_end_, false)) return;
-    LZ4F_dctx* context = nullptr;
-    if (LZ4F_isError(LZ4F_createDecompressionContext(&context, LZ4F_VERSION)) != 0) throw std::bad_alloc();
-    context_.reset(context);
-  }
-
- private:
-  std::unique_ptr<LZ4F_dctx, decltype(&LZ4F_freeDecompressionContext)> context_{nullptr,
-                                                                                &LZ4F_freeDecompressionContext};
-  bool is_at_frame_end_ = false;
-};
-
 [[noreturn]] void ThrowContentTooLarge(size_t max_size) {
   throw JobError("compressed data expands beyond the limit of {} bytes", max_size);
 }
@@ -143,7 +108,6 @@ void AppendSnappy(std::string_view input, size_t max_size, std::string& output) 
 std::unique_ptr<StreamDecompressor> CreateStreamDecompressor(Codec codec) {
   LOCKSTEP_CHECK(codec != Codec::kSnappy, "snappy has no stream decompressor");
   if (codec == Codec::kZstd) return std::make_unique<ZstdDecompressor>();
-  if (codec == Codec::kLz4) return std::make_unique<Lz4Decompressor>();
   return std::make_unique<InflateDecompressor>(codec == Codec::kGzip);
 }
 

@@ -11,7 +11,6 @@ enum class Codec {
   kGzip,     // One or more members.
   kDeflate,  // Without a header.
   kZstd,     // One or more frames.
-  kLz4,      // One or more frames.
   kSnappy,   // A raw block or snappy-java's stream. It has no StreamDecompressor.
 };
 

@@ -123,14 +123,27 @@ class RecordTile {
   size_t size_ = 0;
 };
 
+// Starts to load the elements from `begin` up to `end`. A new column is in no cache, so stores to it would fill the
+// store queue and stall the decoder.
+inline void PrefetchRows(std::span<const Column> columns, size_t begin, size_t end) {
+  constexpr size_t kCacheLineSize = 64;
+  for (const Column& column : columns) {
+    VisitStorage(column.storage(), [&]<typename T>() {
+      for (size_t row = begin; row < end; row += kCacheLineSize / sizeof(T))
+        __builtin_prefetch(column.data<T>() + row, 1);
+    });
+  }
+}
+
 // Calls `decode_tile(rows)` with the indexes of each tile of `records`. It leaves in `rows` those that it declines,
 // which are appended to `declined_indexes` in order.
 template <typename DecodeTile>
-void DecodeTiles(std::span<const Record> records, std::vector<uint32_t>& rows, std::vector<uint32_t>& declined_indexes,
-                 const DecodeTile& decode_tile) {
+void DecodeTiles(std::span<const Record> records, std::span<const Column> columns, std::vector<uint32_t>& rows,
+                 std::vector<uint32_t>& declined_indexes, const DecodeTile& decode_tile) {
   for (size_t start = 0; start < records.size();) {
     rows.resize(RecordTile::ChooseSize(records.subspan(start)));
     std::iota(rows.begin(), rows.end(), start);
+    PrefetchRows(columns, start == 0 ? 0 : start + rows.size(), std::min(start + 2 * rows.size(), records.size()));
     start += rows.size();
     decode_tile(rows);
     std::ranges::sort(rows);

@@ -64,7 +64,8 @@ void Column::Resize(size_t size) {
   if (size > capacity_ || !elements_) {
     const size_t element_size = GetElementSize(storage_);
     capacity_ = std::max(size, capacity_ * 2);
-    auto elements = std::make_unique_for_overwrite<std::byte[]>(capacity_ * element_size + kPadding);
+    const size_t byte_size = capacity_ * element_size + kPadding;
+    decltype(elements_) elements(std::allocator<std::byte>().allocate(byte_size), {byte_size});
     std::copy_n(elements_.get(), size_ * element_size, elements.get());
     elements_ = std::move(elements);
   }
@@ -75,8 +76,9 @@ void Column::Resize(size_t size) {
 void Column::GrowArena(size_t size) {
   arena_block_size_ = std::clamp(std::max(arena_block_size_ * 2, size_ * 16), kMinArenaBlockSize, kMaxArenaBlockSize);
   arena_free_size_ = std::max(size, arena_block_size_);
-  std::shared_ptr<char[]> block(new char[arena_free_size_ + kPadding]);  // NOLINT(modernize-make-shared): not zeroed.
-  arena_cursor_ = block.get();
+  const size_t byte_size = arena_free_size_ + kPadding;
+  std::shared_ptr<std::byte> block(std::allocator<std::byte>().allocate(byte_size), SizedDeleter{byte_size});
+  arena_cursor_ = reinterpret_cast<char*>(block.get());
   RetainBuffer(std::move(block));
 }
 

@@ -126,13 +126,19 @@ class Column {
 
   struct ChildCache;
 
+  // Without the size, the allocator would look it up.
+  struct SizedDeleter {
+    void operator()(std::byte* bytes) const { std::allocator<std::byte>().deallocate(bytes, size); }
+    size_t size;
+  };
+
   void GrowArena(size_t size);
 
   DataType type_;
   Storage storage_;
   size_t size_ = 0;
   size_t capacity_ = 0;
-  std::unique_ptr<std::byte[]> elements_;
+  std::unique_ptr<std::byte, SizedDeleter> elements_;
   std::vector<uint8_t> nulls_;
   std::shared_ptr<BufferList> string_buffers_;
   char* arena_cursor_ = nullptr;

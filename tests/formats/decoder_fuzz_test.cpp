@@ -2,7 +2,6 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <set>
 
 #include "common/simd.h"
@@ -12,17 +11,13 @@
 #include "formats/json/json_fast_path.h"
 #include "formats/json/json_index_reader.h"
 #include "formats/random_input.h"
+#include "formats/seed_count.h"
 #include "formats/text/number_writer.h"
 #include "types/decimal.h"
 #include "types/order_key.h"
 
 namespace lockstep {
 namespace {
-
-uint64_t GetSeedCount() {
-  const char* text = std::getenv("LOCKSTEP_FUZZ_SEED_COUNT");
-  return text == nullptr ? 20 : std::stoull(text);
-}
 
 // Removes the parts of `value` that are not among `subfields`. The order of a MAP is one, unless it is whole.
 void PruneValue(const DataType& type, const Subfields& subfields, Value& value) {

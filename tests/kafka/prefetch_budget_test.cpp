@@ -7,8 +7,8 @@
 namespace lockstep {
 namespace {
 
-TEST(PrefetchBudgetTest, LoansStayWithinTheTotalAndPassToOtherReaders) {
-  constexpr size_t kTotalSize = 8 << 20;
+TEST(PrefetchBudgetTest, ExtraQuotasStayWithinTheTotalAndPassToOtherReaders) {
+  constexpr size_t kTotalSize = 4 << 20;
   PrefetchBudget budget(kTotalSize);
   std::array<size_t, 4> extra_quotas{};
   for (size_t index = 0; index < extra_quotas.size(); ++index) budget.AddReader();
@@ -22,6 +22,15 @@ TEST(PrefetchBudgetTest, LoansStayWithinTheTotalAndPassToOtherReaders) {
   budget.Shrink(extra_quotas[0], /*used_size=*/0);
   budget.Grow(extra_quotas[1]);
   EXPECT_EQ(budget.GetReaderBudget(extra_quotas[1]), kTotalSize / 4);
+}
+
+TEST(PrefetchBudgetTest, AReaderUsesAmpleMemoryOnlyAfterRunningEmpty) {
+  PrefetchBudget budget(256 << 20);
+  budget.AddReader();
+  size_t extra_quota_bytes = 0;
+  EXPECT_EQ(budget.GetReaderBudget(extra_quota_bytes), 512 << 10);
+  for (int step = 0; step < 5; ++step) budget.Grow(extra_quota_bytes);
+  EXPECT_EQ(budget.GetReaderBudget(extra_quota_bytes), 16 << 20);
 }
 
 }  // namespace

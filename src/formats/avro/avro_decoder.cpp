@@ -78,7 +78,7 @@ class AvroFastPath final : public FastPath {
 
   void Decode(std::span<const Record> records, std::span<Column> columns,
               std::vector<uint32_t>& declined_indexes) override {
-    DecodeTiles(records, rows_, declined_indexes, [&](std::vector<uint32_t>& failed_rows) {
+    DecodeTiles(records, columns, rows_, declined_indexes, [&](std::vector<uint32_t>& failed_rows) {
       pending_rows_.clear();
       pending_rows_.swap(failed_rows);
       while (!pending_rows_.empty()) DecodeFirstSchema(records, columns, failed_rows);

@@ -55,7 +55,7 @@ class CsvFastPath final : public FastPath {
   void Decode(std::span<const Record> records, std::span<Column> columns,
               std::vector<uint32_t>& declined_indexes) override {
     for (size_t index = 0; index < fields_.size(); ++index) readers_[fields_[index][0]].Bind(&columns[index]);
-    DecodeTiles(records, rows_, declined_indexes, [&](std::vector<uint32_t>& rows) {
+    DecodeTiles(records, columns, rows_, declined_indexes, [&](std::vector<uint32_t>& rows) {
       tile_.Reset(records, rows);
       rows.clear();
       tile_.Advance(rows, [&](const RecordCursor& cursor) { return HasPreamble(cursor) ? nullptr : cursor.position; });

@@ -29,7 +29,7 @@ class JsonFastPath final : public FastPath {
   void Decode(std::span<const Record> records, std::span<Column> columns,
               std::vector<uint32_t>& declined_indexes) override {
     reader_.Bind(columns);
-    DecodeTiles(records, rows_, declined_indexes, [&](std::vector<uint32_t>& rows) {
+    DecodeTiles(records, columns, rows_, declined_indexes, [&](std::vector<uint32_t>& rows) {
       if (searched_field_ != nullptr) SearchField(records, rows);
       for (ScoredLayout& layout : layouts_) {
         if (!rows.empty()) ApplyLayout(layout, records, rows);

@@ -9,6 +9,40 @@ namespace {
 
 constexpr size_t kBlockSize = 64;
 
+// Accepts ASCII without escapes. It builds each StringRef from the vector in which it finds the closing quote. Returns
+// false as soon as a string is too long for that.
+LOCKSTEP_INLINE inline bool ReadInlineStrings(Column& column, const RecordTile& tile,
+                                              RecordTile::Positions& value_ends) {
+  using Bytes __attribute__((vector_size(16))) = uint8_t;
+  constexpr size_t kLongSize = StringRef::kInlineCapacity + 1;
+  // By size: a StringRef whose characters have all bits set.
+  static constexpr auto kMasks = [] {
+    std::array<std::array<uint8_t, sizeof(Bytes)>, kLongSize + 1> masks{};
+    for (uint8_t size = 0; size < kLongSize; ++size) {
+      masks[size][0] = size;
+      std::fill_n(&masks[size][4], size, 0xff);
+    }
+    return masks;
+  }();
+  auto* elements = column.mutable_data<StringRef>();
+  const std::span<const char* const> positions = tile.positions();
+  const uint32_t* rows = tile.rows().data();
+  for (size_t index = 0; index < positions.size(); ++index) {
+    const char* text = positions[index] + 1;
+    const size_t size = std::countr_zero(ByteBlock<16>(text).FindBelowOrAnyOf(0, '"', '\\') | 1 << kLongSize);
+    const char* end = text + size + 1;
+    if (text[-1] != '"' || text[size] != '"' || size == kLongSize) [[unlikely]] {
+      if (text[-1] == '"' && size == kLongSize) return false;
+      end = nullptr;
+    }
+    value_ends[index] = end;
+    const Bytes bytes = __builtin_shufflevector(~Bytes{}, LoadUnaligned<Bytes>(text), 12, 13, 14, 15, 16, 17, 18, 19,
+                                                20, 21, 22, 23, 24, 25, 26, 27);
+    elements[rows[index]] = std::bit_cast<StringRef>(bytes & LoadUnaligned<Bytes>(kMasks[size].data()));
+  }
+  return true;
+}
+
 // Accepts ASCII without escapes. It stores two masks for each string, so that the arithmetic on them is vectorized.
 LOCKSTEP_INLINE inline void ReadStrings(ScalarReader& reader, const RecordTile& tile,
                                         RecordTile::Positions& value_ends) {
@@ -54,7 +88,10 @@ LOCKSTEP_INLINE inline void ReadStrings(ScalarReader& reader, const RecordTile& 
 
 void ReadUsualJsonValues(ScalarReader& reader, const RecordTile& tile, RecordTile::Positions& value_ends) {
   if (reader.kind() == ScalarKind::kString) {
-    return RunVectorized([&]() LOCKSTEP_INLINE { ReadStrings(reader, tile, value_ends); });
+    return RunVectorized([&]() LOCKSTEP_INLINE {
+      if (reader.column() == nullptr || !ReadInlineStrings(*reader.column(), tile, value_ends))
+        ReadStrings(reader, tile, value_ends);
+    });
   }
   if (reader.ReadTile(tile, /*has_quoted_timestamps=*/true, value_ends)) return;
   VisitScalarKind(reader.kind(), [&]<ScalarKind Kind>() {

@@ -87,7 +87,7 @@ class ScalarReader::LaneParser {
   }
 
   LOCKSTEP_LANES Result ParseInteger(const Text& text, Lanes counts) const {
-    const Lanes values = text.Convert<3>(counts);
+    const Lanes values = IsAtMost(counts, 16) == 0xff ? text.Convert<2>(counts) : text.Convert<3>(counts);
     return {_kand_mask8(IsAtMost(counts, 19), IsAtMost(values, reader_.max_integer_)), counts, values};
   }
 

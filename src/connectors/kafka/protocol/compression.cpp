@@ -11,9 +11,13 @@
 #include "common/error.h"
 #include "connectors/kafka/protocol/wire.h"
 #include "formats/compression.h"
+#include "formats/format.h"
+#include "formats/lz4_decoder.h"
 
 namespace lockstep {
 namespace {
+
+static_assert(Record::kPadding >= kLz4InputPadding);
 
 constexpr int kGzipWindowBits = 15 + 16;
 // The Java client frames Snappy blocks as snappy-java does: this magic and two versions, then sized blocks.
@@ -87,7 +91,7 @@ std::optional<size_t> DecompressRecords(KafkaCodec codec, std::string_view input
     case KafkaCodec::kSnappy:
       return DecompressSnappy(input, output);
     case KafkaCodec::kLz4:
-      return DecompressStream<Codec::kLz4>(input, output);
+      return DecompressLz4Frames(input, output);
     case KafkaCodec::kZstd:
       return DecompressStream<Codec::kZstd>(input, output);
     default:

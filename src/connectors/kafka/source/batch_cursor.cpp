@@ -3,11 +3,18 @@
 #include <algorithm>
 #include <array>
 
+#include "types/order_key.h"
+
 namespace lockstep {
 namespace {
 
-// LZ4 decompresses in place only if the output has room for a whole block, and otherwise through a copy.
-constexpr size_t kLz4BlockSize = 64 << 10;
+// Decompression is slower near the end of its output.
+constexpr size_t kSpareOutputSize = 32 << 10;
+
+// It takes copies: a reference to a record's member would keep the whole record out of registers.
+[[noreturn]] void ThrowInvalidOffsetDelta(int64_t delta, int64_t previous_delta) {
+  throw JobError("corrupt record batch: offset delta {} follows {}", delta, previous_delta);
+}
 
 }  // namespace
 
@@ -25,7 +32,8 @@ void BatchCursor::Append(FetchedPartition fetched) {
 std::unique_ptr<KafkaChunk> BatchCursor::ReadChunk(size_t max_bytes, size_t max_batch_bytes) {
   auto chunk = std::make_unique<KafkaChunk>();
   chunk->partition = partition_;
-  const double expected_size = std::min<double>(max_bytes, buffered_byte_count_ * expansion_ratio_);
+  // The last batch exceeds `max_bytes`.
+  const double expected_size = std::min<double>(1.5 * max_bytes, buffered_byte_count_ * expansion_ratio_);
   chunk->records.reserve(static_cast<size_t>(expected_size * records_per_byte_ * 1.125));
   chunk->append_timestamps.reserve(chunk->records.capacity());
   decompression_space_ = {};
@@ -118,9 +126,23 @@ void BatchCursor::RemoveBatch(size_t size) {
 
 std::optional<std::string_view> BatchCursor::ReadContent(const RecordBatch& batch, size_t max_bytes,
                                                          KafkaChunk& chunk) {
+  const bool is_compressed = batch.codec() != KafkaCodec::kNone;
+  const bool has_records = !batch.is_control() && batch.record_count() > 0;
+  if (is_compressed && has_records && !batch.is_transactional()) {
+    // Decompression hides the cache misses for which the checksum alone would wait, so it comes first.
+    std::string_view records;
+    try {
+      records = Decompress(batch, max_bytes, chunk);
+    } catch (const JobError&) {
+      batch.VerifyChecksum();
+      throw;
+    }
+    batch.VerifyChecksum();
+    return records;
+  }
   batch.VerifyChecksum();
-  if (IsAborted(batch) || batch.is_control() || batch.record_count() == 0) return std::nullopt;
-  if (batch.codec() != KafkaCodec::kNone) return Decompress(batch, max_bytes, chunk);
+  if (IsAborted(batch) || !has_records) return std::nullopt;
+  if (is_compressed) return Decompress(batch, max_bytes, chunk);
   if (chunk.buffers.empty() || chunk.buffers.back() != fetches_.front().buffer.data) {
     chunk.buffers.push_back(fetches_.front().buffer.data);
   }
@@ -148,13 +170,13 @@ bool BatchCursor::IsAborted(const RecordBatch& batch) {
 
 std::string_view BatchCursor::Decompress(const RecordBatch& batch, size_t max_bytes, KafkaChunk& chunk) {
   const auto estimate_size = [&](size_t size) { return static_cast<size_t>(expansion_ratio_ * 1.125 * size); };
-  size_t required_size = std::min(estimate_size(batch.size()) + kLz4BlockSize, kMaxBatchContentSize);
+  size_t required_size = std::min(estimate_size(batch.size()), kMaxBatchContentSize);
   while (true) {
     if (decompression_space_.size() < required_size) {
       const size_t expected_size = std::min(max_bytes, estimate_size(buffered_byte_count_ - batch.size()));
-      PooledBuffer buffer = pool_->Allocate(std::min(required_size + expected_size, kMaxBatchContentSize));
-      decompression_space_ = {buffer.data.get(), buffer.capacity};
-      chunk.buffers.push_back(std::move(buffer.data));
+      ChunkBuffer& buffer = chunk.decompressed_buffers.emplace_front();
+      char* bytes = buffer.Allocate(std::min(required_size + expected_size + kSpareOutputSize, kMaxBatchContentSize));
+      decompression_space_ = {bytes, std::min(buffer.GetCapacity(), kMaxBatchContentSize)};
     }
     if (const std::optional<size_t> size = DecompressRecords(batch.codec(), batch.records(), decompression_space_)) {
       const std::string_view records(decompression_space_.data(), *size);
@@ -176,30 +198,41 @@ void BatchCursor::AppendRecords(const RecordBatch& batch, std::string_view recor
   const int64_t stop_offset = partition_->stop_offset;
   const bool has_log_append_time = batch.has_log_append_time();
   const int64_t base_timestamp = has_log_append_time ? batch.max_timestamp() : batch.base_timestamp();
+  constexpr size_t kMinRecordSize = 6;
+  if (std::cmp_greater(batch.record_count(), records.size() / kMinRecordSize)) {
+    throw JobError("corrupt record batch: {} bytes cannot hold {} records", records.size(), batch.record_count());
+  }
+  // Stores through local pointers need not reload the vectors. After an error, SkipCorruptBatch removes the unused
+  // elements by their offset.
+  size_t record_count = chunk.records.size();
+  chunk.records.resize(record_count + batch.record_count(), {.offset = kMaxOffset});
+  chunk.append_timestamps.resize(chunk.records.size());
+  Record* const outputs = chunk.records.data();
+  int64_t* const append_timestamps = chunk.append_timestamps.data();
+  const bool keeps_details = options_.keeps_details;
   BatchParser parser(records);
   int64_t previous_delta = -1;
   for (int32_t count = batch.record_count(); count > 0; --count) {
     const BatchRecord record = parser.ReadRecord();
     if (record.offset_delta <= previous_delta || record.offset_delta >= end_delta) [[unlikely]] {
-      throw JobError("corrupt record batch: offset delta {} follows {}", record.offset_delta, previous_delta);
+      ThrowInvalidOffsetDelta(record.offset_delta, previous_delta);
     }
     previous_delta = record.offset_delta;
     const int64_t offset = base_offset + record.offset_delta;
     if (offset < first_offset || offset >= stop_offset) continue;
-    // Copying a whole temporary would wait for its three stores to retire.
-    Record& output = chunk.records.emplace_back();
-    output.payload = record.value;
-    output.offset = offset;
+    outputs[record_count] = {record.value, offset};
     const auto create_time = static_cast<int64_t>(base_timestamp + static_cast<uint64_t>(record.timestamp_delta));
     const int64_t timestamp = has_log_append_time ? base_timestamp : create_time;
-    chunk.append_timestamps.push_back(ToAppendTimestamp(timestamp));
-    if (!options_.keeps_details) continue;
+    append_timestamps[record_count++] = ToAppendTimestamp(timestamp);
+    if (!keeps_details) continue;
     chunk.details.push_back({.key = record.key,
                              .headers = record.headers,
                              .timestamp = timestamp,
                              .leader_epoch = batch.leader_epoch(),
                              .has_log_append_time = has_log_append_time});
   }
+  chunk.records.resize(record_count);
+  chunk.append_timestamps.resize(record_count);
   if (!parser.IsAtEnd()) throw JobError("corrupt record batch: bytes follow its {} records", batch.record_count());
 }
 

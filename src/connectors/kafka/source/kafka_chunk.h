@@ -1,9 +1,11 @@
 #pragma once
 
+#include <forward_list>
 #include <memory>
 #include <string_view>
 #include <vector>
 
+#include "connectors/chunk_buffer.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "connectors/kafka/source/kafka_skips.h"
 #include "connectors/source.h"
@@ -26,8 +28,9 @@ constexpr int64_t ToAppendTimestamp(int64_t kafka_timestamp) {
 
 struct KafkaChunk : RecordChunk {
   std::shared_ptr<const KafkaPartition> partition;
-  std::vector<MessageDetails> details;  // One for each record, if ConsumeOptions::keeps_details.
-  std::vector<std::shared_ptr<char[]>> buffers;
+  std::vector<MessageDetails> details;           // One for each record, if ConsumeOptions::keeps_details.
+  std::vector<std::shared_ptr<char[]>> buffers;  // Of the fetches that are not compressed.
+  std::forward_list<ChunkBuffer> decompressed_buffers;
   std::optional<MalformedRecord> skipped_range;  // Offsets after `records` that are expired or corrupt.
 };
 

@@ -5,8 +5,8 @@
 
 namespace lockstep {
 
-// Divides a session's prefetch memory among its readers. Half is shared equally. The other half is granted to readers
-// that run empty while their partition has a backlog, because a few partitions usually carry most of the data.
+// Divides a session's prefetch memory among its readers. Up to half is shared equally. The other half is granted to
+// readers that run empty while their partition has a backlog, because a few partitions usually carry most of the data.
 // Each reader keeps its own `extra_quota_bytes` variable. Not thread-safe.
 class PrefetchBudget {
  public:
@@ -20,7 +20,8 @@ class PrefetchBudget {
 
   // Requires at least one reader.
   size_t GetReaderBudget(size_t extra_quota_bytes) const {
-    return std::clamp(half_size_ / reader_count_ + extra_quota_bytes, kMinReaderBudget, kMaxReaderBudget);
+    return std::clamp(std::min(half_size_ / reader_count_, kMaxEqualShare) + extra_quota_bytes, kMinReaderBudget,
+                      kMaxReaderBudget);
   }
 
   // A fetch has at least one batch, whatever the budget. What exceeds this size waits in the spill file.
@@ -46,6 +47,7 @@ class PrefetchBudget {
  private:
   static constexpr size_t kMinResidentSize = 8 << 20;
   static constexpr size_t kMinReaderBudget = 64 << 10;
+  static constexpr size_t kMaxEqualShare = 512 << 10;  // A backlog fills any budget, and new pages are expensive.
   static constexpr size_t kMaxReaderBudget = 16 << 20;
 
   const size_t half_size_;

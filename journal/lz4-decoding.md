@@ -1,0 +1,76 @@
+# From a fetched batch to columns: LZ4 and the caches
+
+## Problem
+
+In the main job, liblz4 1.9.4 took 110 to 120 ns per event and JSON 100 to 125, although `format_benchmark` decodes the same JSON in 55.
+
+All figures are from a *busy* machine: an EPYC of family 26 at 3.5 GHz, at a load of 60 to 170 on 32 virtual cores, without hardware
+counters. Two processes on one topic differed by 20% with the same code, so each comparison below alternates within one process.
+
+## Roofline
+
+A Vireo record in a batch of 33 KB is 133 compressed bytes in 19.2 sequences.
+
+| Stage | Bound, ns per event | From |
+|---|---|---|
+| Finding the tokens of one block | 30 | A load and an addition for each sequence, 5.5 cycles |
+| Copying | 19 to 30 | Measured, with all addresses known: 32 bytes of literals, and 32 or 64 of the match |
+| JSON | 50 | Measured, with the input and the columns in the L2 cache |
+
+## Decoders
+
+Median ns per record, on blocks of 33 KB with Kafka's record framing. Rows of one round can be compared.
+
+| Round | Decoder | Vireo | CSV trades | JSON baskets | `nested` |
+|---|---|---|---|---|---|
+| 1, least | liblz4 | 77 | 25 | 148 | 280 |
+| | Scalar without branches on the lengths, copies of 64 bytes | 73 | 31 | 179 | 372 |
+| | The same with masked AVX-512 stores | 79 | 33 | 228 | 486 |
+| | The same on two blocks in turns | 44 | 18 | 116 | 253 |
+| 2 | liblz4 | 86 | 30 | 186 | 351 |
+| | Scalar on two blocks in turns, again | 62 | 28 | 159 | 358 |
+| | AVX-512 finds all tokens of 64 bytes by pointer doubling; a second loop copies | 60 | 28 | 143 | 318 |
+| | Vectors compute a table of the sequence that would start at each byte | 58 | 28 | 152 | 345 |
+| 3 | liblz4 | 86 | 36 | 208 | 410 |
+| | **The table with a copy of the input, all reached from one pointer** | 58 | 27 | 168 | 380 |
+| | The same with matches of 32 bytes | 68 | 26 | 173 | 332 |
+| | The same on two blocks in turns | 54 | 26 | 160 | 377 |
+
+The table was chosen: it needs no AVX-512, and no second batch. `lz4_benchmark` has it at 0.62 to 0.73 of the library's time on Vireo in
+frames of 32 KB, 0.72 to 1.0 on the other inputs, and 0.73 to 1.17 in frames of 2 KB. With SSE only it is slower than the library on
+most small frames. Prefetching the output, smaller tables and copies of 48 bytes gained nothing. No other library was tried.
+
+The decoder is an exception to "compression is one library call". `lz4_decoder_test` compares it with liblz4, and was run under
+AddressSanitizer. Of 600,000 damaged frames it accepted 14 that the library refuses; those that we inspected end with fewer than 5
+literals, which the format lets a decoder accept.
+
+## Each change by itself
+
+A live job with one node's share of the main job chose a variant at random for each chunk, and timed reading (checksum, LZ4, record
+headers) and decoding with the thread's clock. Two runs, in ns per event.
+
+| Change | Reading | Decoding | Decision |
+|---|---|---|---|
+| Our LZ4 decoder | -37, -39 | | Kept |
+| Decompress into the thread's last buffer instead of one from a shared pool | -11, -12 | -11, -10 | Kept |
+| The checksum after decompression, which hides the cache misses | -6, -6 | | Kept |
+| Short strings become a `StringRef` from the vector that finds their end | | -5, -3 | Kept |
+| Two words instead of three for integers of up to 16 digits | | -4, -1 | Kept |
+| Prefetch the next tile's elements of each column, one column at each layout step | | -10, -15 | |
+| The same for all columns at the start of a tile | | -10, -13 | Kept: it serves CSV and Avro too |
+| Prefetch the string arena | | 0, -2 | Rejected |
+| Prefetch the tile's text into the L1 cache | | 0, -2 | Rejected |
+| Chunks of 64 KiB instead of 256 | +14, +6 | +15, +11 | Rejected |
+| Chunks of 512 KiB | +3, 0 | +6, -5 | Rejected |
+| Tiles of 10 KB instead of 24, in a microbenchmark | | +6, +6 | Rejected |
+
+Record headers went from 15 to 10 in profiles: an error message took a member of the parsed record by reference, which kept the record
+in memory and stalled on copying it. Sized deallocation of columns and the smaller first prefetch budget were not measured by themselves.
+
+## Wrong guesses
+
+- **The JSON code was not slow.** Its samples lay on the loads of the text, so we prefetched the text. The cause was the stores to new
+  columns, which are in no cache.
+- **Without branches, LZ4 is no faster.** The dependency from one token to the next grows from 7 to about 11 cycles, which costs what the
+  mispredictions did. The table takes the arithmetic off that chain.
+- **Decoding each batch at once, from the L1 or L2 cache, loses.** A chunk has a fixed cost of about 20 microseconds.
