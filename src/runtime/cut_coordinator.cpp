@@ -65,7 +65,8 @@ std::optional<EpochPlan> CutCoordinator::PlanEpoch(const EpochReport& report, Du
     }
     const PipelinePlan& last = last_pipelines_[index];
     has_progress |= pipeline.cut != last.cut || pipeline.idle_watermark != last.idle_watermark ||
-                    pipeline.clocks.settled != last.clocks.settled || pipeline.delayed_step != last.delayed_step;
+                    pipeline.clocks.settled.front() != last.clocks.settled.front() ||
+                    pipeline.delayed_step != last.delayed_step;
     has_ended &= pipeline.cut == kLastOrderKey;
   }
 

@@ -48,7 +48,7 @@ struct StepSummary {
 // The greatest clock of a table's records, now and in the recent past.
 struct TableClocks {
   static constexpr int64_t kNoClock = kMinWatermark;
-  static constexpr Duration kSampleInterval = std::chrono::milliseconds(200);
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds(50);
 
   TableClocks() { settled.fill(kNoClock); }
 
@@ -57,7 +57,7 @@ struct TableClocks {
 
   int64_t latest = kNoClock;
   // Element i covers the records that were readable the maximum append delay plus i sample intervals ago.
-  std::array<int64_t, 12> settled{};
+  std::array<int64_t, 32> settled{};
 };
 
 struct PipelineReport {

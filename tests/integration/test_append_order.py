@@ -421,3 +421,18 @@ def test_deduplicated_row_at_its_watermark_is_late_only_if_no_input_is_behind(se
     run_lockstep(tmp_path, "run", "job.sql", "--nodes", 1 + seed % 2, *options)
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
     assert "reference subtree" not in run_lockstep(tmp_path, "explain", "job.sql").stdout
+
+
+@pytest.mark.parametrize("batch_size", [1, 7, 50])
+def test_cuts_span_missing_and_far_future_timestamps(batch_size, tmp_path):
+    """With a tick of 1 ms, their steps are 2^63 apart."""
+    timestamps = [*[-1] * 3, *[2**63 - 1] * 200]
+    write_partitions(tmp_path / "input", [[format_event(0, timestamp) for timestamp in timestamps]] * 2)
+    path = (
+        write_event_job(tmp_path, FILE_SOURCE | {"scan.order": "append", "scan.order.timestamp-column": "k"})
+        / "job.sql"
+    )
+    settings = "SET 'pipeline.auto-watermark-interval' = '1 ms'; SET 'lockstep.step-offsets' = '100';"
+    path.write_text(settings + path.read_text())
+    run_lockstep(tmp_path, "run", "job.sql", "--batch-size", batch_size)
+    assert count_committed_events(tmp_path) == 2 * len(timestamps)

@@ -18,6 +18,13 @@ constexpr size_t kMinSuccessorCount = 4;
 constexpr int kRaiseLagScore = 4;
 constexpr int kShiftLagScore = 8 * kRaiseLagScore;
 
+// Records that precede the attempt count as punctual, so that a restart does not wait for the append delay again.
+Duration EstimateReadableTime(const ChunkArrival& arrival, int64_t clock) {
+  if (!arrival.precedes_first_read) return arrival.readable_time;
+  const std::chrono::milliseconds age(std::clamp<int64_t>(arrival.wall_time_ms - clock, 0, kMillisPerDay));
+  return std::min(arrival.readable_time, arrival.time - age);
+}
+
 int64_t ShiftTimestamp(int64_t timestamp, const PartitionClock& clock) {
   return timestamp == kMinClock ? kMinClock : std::min(timestamp + clock.shift_ms, kMaxClock);
 }
@@ -69,7 +76,8 @@ void AppendOrderBuffer::AssignOrderKeys(bool awaits_successors) {
     const DecodedChunk& chunk = *pending.chunk;
     const size_t first_record = pending.record;
     while (pending.record < chunk.offsets.size() && AdvanceClock(pending, awaits_successors)) ExtendRun(pending);
-    if (pending.record != first_record) table_.clock_history.RecordClock(chunk.arrival.readable_time, clock_.time);
+    if (pending.record != first_record)
+      table_.clock_history.RecordClock(EstimateReadableTime(chunk.arrival, clock_.time), clock_.time);
     if (pending.record < chunk.offsets.size()) return;
     next_position_ = std::max(next_position_, chunk.end_position);
     runs_.push_back({.chunk = pending.chunk,
@@ -212,6 +220,7 @@ void AppendOrderBuffer::ExtendRun(PendingChunk& pending) {
                      .first_record = pending.record,
                      .first_row = pending.row,
                      .row_begin = pending.row,
+                     .row_end = pending.row,
                      .first_clock = clock_.time});
   }
 
@@ -236,7 +245,7 @@ void AppendOrderBuffer::ExtendRun(PendingChunk& pending) {
   if (pending.record == segment.record_end) ++pending.segment;
 
   Run& run = runs_.back();
-  run.row_end = pending.row;
+  ordered_row_count_ += pending.row - std::exchange(run.row_end, pending.row);
   run.end_position = next_position_ = MakePosition(chunk.offsets[pending.record - 1] + 1);
   run.clock = clock_;
   run.watermark = watermark_;
@@ -365,16 +374,6 @@ size_t AppendOrderBuffer::FindEnd(const Run& run, const OrderKey& cut) const {
   if (order != 0) return order < 0 ? run.row_end : run.row_begin;
   const auto positions = run.chunk->GetPositions().subspan(run.row_begin, run.row_end - run.row_begin);
   return run.row_begin + (std::ranges::lower_bound(positions, cut.position) - positions.begin());
-}
-
-size_t AppendOrderBuffer::CountRowsBelow(const OrderKey& cut) const {
-  size_t row_count = 0;
-  for (const Run& run : runs_) {
-    const size_t end = FindEnd(run, cut);
-    row_count += end - run.row_begin;
-    if (end < run.row_end) break;
-  }
-  return row_count;
 }
 
 OrderKey AppendOrderBuffer::GetRowKey(size_t row_index) const {

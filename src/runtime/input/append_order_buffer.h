@@ -50,7 +50,6 @@ class AppendOrderBuffer final : public PartitionBuffer {
   bool NeedsCut() const override;
   OrderKey GetFrontier() const override;
   OrderKey GetHead() const override;
-  size_t CountRowsBelow(const OrderKey& cut) const override;
   OrderKey GetRowKey(size_t row_index) const override;
   void Consume(const OrderKey& cut, TableEpoch& epoch) override;
   PartitionState GetState() const override;

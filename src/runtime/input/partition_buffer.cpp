@@ -23,6 +23,8 @@ ChunkSlice& PartitionBuffer::ConsumeSlice(const std::shared_ptr<DecodedChunk>& c
   LOCKSTEP_CHECK(positions[begin] >= state_.position, "partition id {} repeats position {} after position {}",
                  partition_id_, positions[begin], state_.position);
   row_count_ -= end - begin;
+  ordered_row_count_ -= end - begin;
+  consumed_row_count_ += end - begin;
   state_.row_count += end - begin;
   // A restore must not need a record that is wholly consumed, because the broker may expire it.
   const int64_t next_record_position = MakePosition(GetOffset(positions[end - 1]) + 1);
@@ -39,7 +41,7 @@ void PartitionBuffer::ConsumePositions(DecodedChunk& chunk, int64_t end_position
     state_.CountDroppedRecord(records[index]);
   }
   state_.position = std::max(state_.position, end_position);
-  state_.resume_token = chunk.resume_token;
+  if (!chunk.resume_token.empty()) state_.resume_token = std::exchange(chunk.resume_token, {});
 }
 
 }  // namespace lockstep

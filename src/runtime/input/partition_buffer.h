@@ -50,6 +50,8 @@ class PartitionBuffer {
 
   int64_t partition_id() const { return partition_id_; }
   size_t row_count() const { return row_count_; }
+  size_t ordered_row_count() const { return ordered_row_count_; }  // Those of the rows that have an order key.
+  size_t consumed_row_count() const { return consumed_row_count_; }
   size_t byte_size() const { return byte_size_; }
   int64_t watermark() const { return watermark_; }  // After the last row that has an order key.
 
@@ -67,7 +69,6 @@ class PartitionBuffer {
   virtual OrderKey GetFrontier() const = 0;
   virtual OrderKey GetHead() const = 0;
 
-  virtual size_t CountRowsBelow(const OrderKey& cut) const = 0;
   virtual OrderKey GetRowKey(size_t row_index) const = 0;  // Counted from the first row that is not consumed.
 
   // Moves everything below `cut`, which must not exceed the frontier, to `epoch`.
@@ -88,6 +89,8 @@ class PartitionBuffer {
   const int64_t partition_id_;
   PartitionState state_;
   size_t row_count_ = 0;
+  size_t ordered_row_count_ = 0;
+  size_t consumed_row_count_ = 0;
   size_t byte_size_ = 0;
   int64_t watermark_;
 };

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kStatusRefreshInterval = std::chrono::milliseconds(100);
 // Records are a backlog if their partition was last caught up longer ago than this.
 constexpr Duration kMinBacklogAge = 2 * kMaxCaughtUpAge;
+// They span more than the maximum append delay, after which the exact age of a record does not matter.
+constexpr size_t kMaxEndOffsetCount = 64;
 // A partition is unreachable if a read has been pending for this long plus the table's maximum append delay.
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(2);
 
@@ -85,13 +87,18 @@ Duration PartitionInput::GetCaughtUpAge(Duration now) const {
 std::optional<int64_t> PartitionInput::GetReadPriority() const {
   if (!is_readable_ || is_deferred_ || is_reader_busy_ || last_status_ == ReadStatus::kFinished) return {};
   if (watermark_buffer_ && watermark_buffer_->candidate()) return {};
-  if (running_read_count_ == 0) return buffer_->GetOrderTime();
-  return EstimateOrderTime(running_read_count_);
+  return running_read_count_ == 0 ? ConvertToRank(buffer_->GetOrderTime()) : EstimateRank(running_read_count_);
 }
 
-std::optional<int64_t> PartitionInput::EstimateOrderTime(int read_count) const {
+std::optional<int64_t> PartitionInput::EstimateRank(int read_count) const {
   if (running_read_count_ == 0 || !last_chunk_duration_ms_) return {};
-  return buffer_->GetOrderTime() + read_count * *last_chunk_duration_ms_;
+  return ConvertToRank(buffer_->GetOrderTime() + read_count * *last_chunk_duration_ms_);
+}
+
+// A step can exceed the buffer. Its partitions are read one after another, as cuts pass them.
+int64_t PartitionInput::ConvertToRank(int64_t order_time) const {
+  if (!append_buffer_) return order_time;
+  return std::max(table_.GetFirstStep(std::min(order_time, kMaxClock)), buffer_->GetFrontier().rank);
 }
 
 void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
@@ -112,6 +119,8 @@ void PartitionInput::StartRead(size_t max_bytes, uint64_t priority) {
     if (result.status == ReadStatus::kCaughtUp) read.caught_up_time = start_time - result.caught_up_age;
     if (result.chunk)
       read.chunk = std::make_shared<DecodedChunk>(table_.row_decoder->Decode(*result.chunk, worker_index));
+    if (read.chunk && watermark_buffer_)
+      WatermarkOrderBuffer::PrepareChunk(*read.chunk, table_.watermark_options.outlier_threshold_ms);
     return [this, sequence, read = std::move(read)] { FinishDecoding(sequence, read); };
   });
 }
@@ -140,6 +149,7 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
     if (chunk) AppendChunk(std::move(chunk), unread_record_count);
     if (caught_up_time && append_buffer_) append_buffer_->MarkCaughtUp();
     caught_up_time_ = std::max(caught_up_time_, caught_up_time);
+    if (caught_up_time && append_buffer_ && table_.can_gain_records) RaiseClock();
   }
   if (last_status_ == ReadStatus::kFinished && running_read_count_ == 0) buffer_->MarkFinished();
   if (outlier_detector_) outlier_detector_->ClassifyCandidates();
@@ -148,14 +158,18 @@ void PartitionInput::FinishDecoding(uint64_t sequence, CompletedRead read) {
 
 void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t unread_record_count) {
   const Duration now = scheduler_.GetTime();
-  if (GetOffset(chunk->end_position) > known_end_offset_) {
-    known_end_offset_ = GetOffset(chunk->end_position) + std::max<int64_t>(unread_record_count, 0);
-    known_end_time_ = now;
-  }
+  const int64_t chunk_end_offset = GetOffset(chunk->end_position);
+  const int64_t end_offset = chunk_end_offset + std::max<int64_t>(unread_record_count, 0);
+  end_offsets_.erase(end_offsets_.begin(),
+                     std::ranges::lower_bound(end_offsets_, chunk_end_offset, {}, &EndOffset::offset));
+  if (!first_end_offset_) first_end_offset_ = caught_up_time_ ? -1 : end_offset;
+  if (end_offsets_.size() == kMaxEndOffsetCount) end_offsets_.pop_back();
+  if (end_offsets_.empty() || end_offset > end_offsets_.back().offset) end_offsets_.push_back({end_offset, now});
   // The median corrects a slow local clock, and the local clock corrects a median that a delayed plan has carried.
   const int64_t median_time_ms = (now + table_.median_clock_offset) / std::chrono::milliseconds(1);
-  chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms), known_end_time_,
-                    !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge};
+  chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms), end_offsets_.front().time,
+                    !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge,
+                    chunk_end_offset <= *first_end_offset_};
   input_byte_count_ += chunk->input_byte_count;
   last_chunk_row_count_ = chunk->rows.row_count;
   const int64_t old_time = buffer_->GetOrderTime();
@@ -195,19 +209,24 @@ void PartitionInput::UpdateActivity(Duration now) {
   if (append_buffer_->UpdateActivity(activity, now)) NotifyChange();
 }
 
-void PartitionInput::RaiseClock(const TableClocks& clocks, Duration now) {
-  const int64_t clock = clocks.GetSettledClock(GetCaughtUpAge(now));
+// Clocks are raised during a replay of overrides too, or its last step would never end.
+bool PartitionInput::RaiseClock() {
+  const int64_t clock = table_.clocks.GetSettledClock(GetCaughtUpAge(table_.clocks_time));
   // A bounded partition that has just had data may have ended with it.
   const bool awaits_records = !table_.is_bounded || last_status_ == ReadStatus::kCaughtUp;
-  if (clock != TableClocks::kNoClock && awaits_records && append_buffer_->RaiseClockPast(clock)) NotifyChange();
+  return clock != TableClocks::kNoClock && awaits_records && append_buffer_->RaiseClockPast(clock);
+}
+
+void PartitionInput::FollowTableClock(Duration now) {
+  if (RaiseClock()) NotifyChange();
   if (IsCaughtUp() && !is_readable_ && now - last_refresh_time_ >= kStatusRefreshInterval) {
     last_refresh_time_ = now;
     RefreshStatus();
   }
 }
 
-void PartitionInput::ResumeReading() {
-  if (std::exchange(is_deferred_, false) && is_readable_) NotifyChange();
+void PartitionInput::ResumeReading(Duration max_read_time) {
+  if (last_read_time_ <= max_read_time && std::exchange(is_deferred_, false) && is_readable_) NotifyChange();
 }
 
 void PartitionInput::RefreshStatus() {

@@ -33,6 +33,7 @@ class PartitionInput {
 
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
+  bool WasCaughtUpAtLastRead() const { return last_status_ == ReadStatus::kCaughtUp; }
   bool WasIdleAtLastRead() const;
   bool IsUnreachable(Duration now) const;
 
@@ -41,12 +42,13 @@ class PartitionInput {
   Duration GetCaughtUpAge(Duration now) const;
 
   // A partition that has caught up is not read again until this call, so that its records form few, large chunks.
-  void ResumeReading();
+  // It has no effect if the last read ended after `max_read_time`.
+  void ResumeReading(Duration max_read_time);
 
-  // Returns the estimated PartitionBuffer::GetOrderTime after the running reads, if another read can start.
+  // Returns the estimated rank of the frontier after the running reads, if another read can start.
   std::optional<int64_t> GetReadPriority() const;
   // While reads are running, returns that estimate after `read_count` of them.
-  std::optional<int64_t> EstimateOrderTime(int read_count) const;
+  std::optional<int64_t> EstimateRank(int read_count) const;
   void StartRead(size_t max_bytes, uint64_t priority);
 
   // Moves the rows below `cut` to `epoch`.
@@ -58,7 +60,7 @@ class PartitionInput {
 
   // In append order, on live input: call the first before each report, and the second with each plan.
   void UpdateActivity(Duration now);
-  void RaiseClock(const TableClocks& clocks, Duration now);
+  void FollowTableClock(Duration now);
 
  private:
   struct CompletedRead {
@@ -67,6 +69,14 @@ class PartitionInput {
     std::optional<Duration> caught_up_time;
   };
 
+  // The log had reached `offset` at `time`.
+  struct EndOffset {
+    int64_t offset = 0;
+    Duration time{};
+  };
+
+  int64_t ConvertToRank(int64_t order_time) const;
+  bool RaiseClock();  // Returns whether the frontier has moved.
   // The time since the last record in which the partition was confirmed empty. It excludes outages: producers could not
   // write then, and their retries would be late if the partition became idle at the first fetch afterwards.
   Duration GetSilence(Duration now) const;
@@ -109,9 +119,8 @@ class PartitionInput {
   int64_t last_watermark_ = kMinWatermark;
   Duration last_refresh_time_{};
   std::optional<Duration> caught_up_time_;
-  // The log had reached this offset at this time.
-  int64_t known_end_offset_ = -1;
-  Duration known_end_time_{};
+  std::optional<int64_t> first_end_offset_;
+  std::vector<EndOffset> end_offsets_;  // Ascending, from the end of the last chunk.
 
   std::optional<OutlierDetector> outlier_detector_;
   std::unique_ptr<PartitionReader> reader_;

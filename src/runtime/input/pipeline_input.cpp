@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/input/partition_start.h"
-#include "runtime/input/span_search.h"
 #include "runtime/input/step_report.h"
 
 namespace lockstep {
@@ -12,6 +11,10 @@ namespace {
 // Large epochs let a busy key's state stay in the cache for many rows (journal/engine-performance.md).
 constexpr size_t kDefaultBatchSize = 131072;
 constexpr size_t kMinBatchRowsPerPartition = 64;
+constexpr size_t kMinSamplesPerBatch = 64;
+// A chunk has a fixed cost, so the more live partitions a node has, the less often it reads each of them.
+constexpr Duration kReadIntervalPerPartition = std::chrono::microseconds(300);
+constexpr Duration kMaxReadInterval = std::chrono::milliseconds(500);
 // Queued reads keep the threads busy while one of them makes a cut.
 constexpr size_t kReadsPerThread = 3;
 constexpr size_t kMinReadSize = 2 << 10;
@@ -36,7 +39,11 @@ PipelineInput::PipelineInput(const DataflowGraph& graph, int pipeline_index, con
   for (const auto& [table_index, source_index] : sources_by_table) {
     AddTable(graph, source_index, assignment, node_index, restored_partitions, environment);
   }
-  for (size_t index = 0; index < entries_.size(); ++index) UpdateEntry(index);
+  sample_stride_ = ChooseSampleStride();
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    entries_[index].next_sample_row = sample_stride_ - 1;
+    UpdateEntry(index);
+  }
   read_size_ = std::clamp(limits.read_ahead_bytes / (entries_.size() + 1), kMinReadSize, kMaxReadSize);
 }
 
@@ -121,6 +128,10 @@ void PipelineInput::UpdateEntry(size_t index) {
   }
   entry.head = buffer.GetHead();
   entry.needs_cut = buffer.NeedsCut();
+  entry.was_caught_up = input.WasCaughtUpAtLastRead();
+  entry.next_sample_row -=
+      buffer.consumed_row_count() - std::exchange(entry.consumed_row_count, buffer.consumed_row_count());
+  SampleNewRows(entry);
   row_count_ += buffer.row_count() - std::exchange(entry.row_count, buffer.row_count());
   byte_size_ += buffer.byte_size() - std::exchange(entry.byte_size, buffer.byte_size());
   const size_t last_chunk_row_count = std::min(input.last_chunk_row_count(), buffer.row_count());
@@ -147,16 +158,19 @@ bool PipelineInput::IsBufferFull() const {
 // it room for only one read at a time.
 bool PipelineInput::IsFarAhead(const Entry& entry) const {
   if (!has_cuts_ || entry.row_count == 0 || frontiers_.empty()) return false;
-  const std::optional<int64_t> horizon =
-      entries_[frontiers_.begin()->second].input->EstimateOrderTime(limits_.parallelism);
+  const std::optional<int64_t> horizon = entries_[frontiers_.begin()->second].input->EstimateRank(limits_.parallelism);
   return horizon && *entry.read_priority > *horizon;
 }
 
 // A buffer can be full of rows far above the frontier. If any row below it were enough, each epoch would pass only one
 // of the cluster's partitions (journal/large-clusters.md). Reading on adds at most a chunk for each partition.
-bool PipelineInput::HasRowsForEpoch() const {
-  const size_t max_row_count = byte_size_ < limits_.read_ahead_bytes ? GetBatchSize() / 2 : 0;
-  return CountRowsBelow(GetFrontier(), max_row_count) > max_row_count;
+bool PipelineInput::HasRowsForEpoch() {
+  const OrderKey frontier = GetFrontier();
+  if (byte_size_ >= limits_.read_ahead_bytes) {
+    return std::ranges::any_of(entries_, [&](const Entry& entry) { return entry.head < frontier; });
+  }
+  const size_t sample_count = GetBatchSize() / 2 / sample_stride_ + 1;
+  return samples_.CountBelow(frontier, sample_count) == sample_count;
 }
 
 void PipelineInput::StartReads(uint64_t priority) {
@@ -224,6 +238,10 @@ void PipelineInput::ReportSteps(PipelineReport& report) {
   const std::chrono::milliseconds delay(
       std::max(options.max_append_delay_ms + extra_delay_ms, options.tick_interval_ms));
   report.clocks = tables_.front().clock_history.GetClocks(now - delay);
+  // A clock that changes within its tick is no progress.
+  for (int64_t& clock : report.clocks.settled) {
+    if (clock != TableClocks::kNoClock) clock = tables_.front().GetStartTime(tables_.front().GetFirstStep(clock));
+  }
 }
 
 void PipelineInput::ReportIdleness(EpochReport& report) const {
@@ -247,40 +265,29 @@ void PipelineInput::ReportIdleness(EpochReport& report) const {
   }
 }
 
-// Stops counting once the count exceeds `max_count`.
-size_t PipelineInput::CountRowsBelow(const OrderKey& cut, size_t max_count) const {
-  size_t row_count = 0;
-  for (const Entry& entry : entries_) {
-    if (entry.head < cut) row_count += entry.input->buffer().CountRowsBelow(cut);
-    if (row_count > max_count) break;
+void PipelineInput::SampleNewRows(Entry& entry) {
+  const PartitionBuffer& buffer = entry.input->buffer();
+  for (; has_cuts_ && entry.next_sample_row < buffer.ordered_row_count(); entry.next_sample_row += sample_stride_) {
+    samples_.AddKey(buffer.GetRowKey(entry.next_sample_row));
   }
-  return row_count;
 }
 
-// Returns a cut at or below `frontier` with at most one batch of rows, and with most of a batch if there are that many.
+// Returns a cut at or below `frontier` with about one batch of rows, if there are that many.
 OrderKey PipelineInput::LimitCut(const OrderKey& frontier) {
-  const size_t batch_size = GetBatchSize();
-  if (row_count_ <= batch_size || CountRowsBelow(frontier, batch_size) <= batch_size) return frontier;
-  const int64_t first_rank = std::ranges::min_element(entries_, {}, &Entry::head)->head.rank;
-  const auto make_cut = [&](uint64_t span) {
-    return std::min(frontier, MakeCutAfter(static_cast<int64_t>(first_rank + span)));
-  };
-  if (first_rank == kMinWatermark) return LimitCutWithinRank(make_cut(0));
-
-  epoch_span_ = FindFittingSpan(epoch_span_, static_cast<uint64_t>(frontier.rank) - first_rank + 1, batch_size,
-                                [&](uint64_t span) { return CountRowsBelow(make_cut(span), batch_size); });
-  return epoch_span_ == 0 ? LimitCutWithinRank(make_cut(0)) : make_cut(epoch_span_);
+  const size_t stride = ChooseSampleStride();
+  if (stride * 3 < sample_stride_ * 2 || stride > sample_stride_ * 2) {
+    sample_stride_ = stride;
+    samples_ = {};
+    for (Entry& entry : entries_) {
+      entry.next_sample_row = stride - 1;
+      SampleNewRows(entry);
+    }
+  }
+  return samples_.FindCut(frontier, GetBatchSize() / sample_stride_);
 }
 
-// All rows below `cut` have one rank, so their order is that of the partitions.
-OrderKey PipelineInput::LimitCutWithinRank(const OrderKey& cut) const {
-  size_t free_row_count = GetBatchSize();
-  for (const Entry& entry : entries_) {
-    const size_t row_count = entry.head < cut ? entry.input->buffer().CountRowsBelow(cut) : 0;
-    if (row_count > free_row_count) return entry.input->buffer().GetRowKey(free_row_count);
-    free_row_count -= row_count;
-  }
-  return cut;
+size_t PipelineInput::ChooseSampleStride() const {
+  return std::max<size_t>(GetBatchSize() / std::max(2 * entries_.size(), kMinSamplesPerBatch), 1);
 }
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
@@ -294,31 +301,40 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
     epoch.overrides = std::exchange(table.initial_overrides, {});
   }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
+  const Duration now = scheduler_.GetTime();
+  const Duration read_interval = std::min(kReadIntervalPerPartition * std::ssize(entries_), kMaxReadInterval);
+  if (plan.consumes_input) {
+    tables_.front().clocks = pipeline.clocks;
+    tables_.front().clocks_time = now;
+    ApplyCut(pipeline, tables);
+  }
+  for (const Entry& entry : entries_) {
+    if (!entry.was_caught_up) continue;
+    entry.input->ResumeReading(now - read_interval);
+    if (!plan.consumes_input || !entry.input->table().can_gain_records) continue;
+    is_append_order_ ? entry.input->FollowTableClock(now)
+                     : entry.input->AdvanceWatermarkIfIdle(pipeline.idle_watermark);
+  }
+  return last_cut_.rank;
+}
+
+void PipelineInput::ApplyCut(const PipelinePlan& pipeline, std::map<int, TableEpoch>& tables) {
   const OrderKey& cut = pipeline.cut;
-  for (const Entry& entry : entries_) entry.input->ResumeReading();
-  if (!plan.consumes_input) return last_cut_.rank;
   last_cut_ = cut;
   for (TableScanState& table : tables_) table.last_cut = cut;
   for (const StepSummary& summary : pipeline.steps) {
     if (summary.step < cut.rank) tables_.front().is_idle = summary.IsIdle();
   }
-  const Duration now = scheduler_.GetTime();
   const OrderKey local_cut = has_cuts_ ? cut : kLastOrderKey;
+  samples_.RemoveBelow(local_cut);
   for (const Entry& entry : entries_) {
-    PartitionInput& input = *entry.input;
-    if (entry.head < local_cut || entry.needs_cut) {
-      TableEpoch& table = tables[input.table().source_index];
-      input.ApplyCut(local_cut, table);
-      if (!table.slices.empty()) {
-        const DecodedChunk& chunk = *table.slices.back().chunk;
-        row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
-      }
-    }
-    if (!input.table().can_gain_records) continue;
-    // Clocks are raised during a replay of overrides too, or its last step would never end.
-    is_append_order_ ? input.RaiseClock(pipeline.clocks, now) : input.AdvanceWatermarkIfIdle(pipeline.idle_watermark);
+    if (entry.head >= local_cut && !entry.needs_cut) continue;
+    TableEpoch& table = tables[entry.input->table().source_index];
+    entry.input->ApplyCut(local_cut, table);
+    if (table.slices.empty()) continue;
+    const DecodedChunk& chunk = *table.slices.back().chunk;
+    row_byte_size_ = (row_byte_size_ * 7 + chunk.byte_size / chunk.rows.row_count) / 8 + 1;
   }
-  return cut.rank;
 }
 
 void PipelineInput::AddPartitionStates(std::vector<PartitionState>& states) const {

@@ -8,6 +8,7 @@
 
 #include "runtime/epoch_messages.h"
 #include "runtime/execution/dataflow_graph.h"
+#include "runtime/input/key_samples.h"
 #include "runtime/input/partition_input.h"
 
 namespace lockstep {
@@ -62,6 +63,9 @@ class PipelineInput {
     std::optional<int64_t> read_priority;
     bool has_joined_late = false;  // Its first step is the override that raises its watermark above earlier cuts.
     bool needs_cut = true;         // Even if it has no row below the cut.
+    bool was_caught_up = false;
+    size_t next_sample_row = 0;  // Counted from the first row that is not consumed.
+    size_t consumed_row_count = 0;
     size_t row_count = 0;
     size_t byte_size = 0;
     size_t last_chunk_row_count = 0;
@@ -74,14 +78,15 @@ class PipelineInput {
   OrderKey GetFrontier() const;
   size_t GetBatchSize() const;
   bool IsBufferFull() const;
-  bool HasRowsForEpoch() const;
+  bool HasRowsForEpoch();
   bool IsFarAhead(const Entry& entry) const;          // It must be readable.
   const PartitionInput* FindWatermarkHolder() const;  // nullptr if all are idle.
   void ReportSteps(PipelineReport& report);
   void ReportIdleness(EpochReport& report) const;
-  size_t CountRowsBelow(const OrderKey& cut, size_t max_count) const;
+  void SampleNewRows(Entry& entry);
+  size_t ChooseSampleStride() const;
   OrderKey LimitCut(const OrderKey& frontier);
-  OrderKey LimitCutWithinRank(const OrderKey& cut) const;
+  void ApplyCut(const PipelinePlan& pipeline, std::map<int, TableEpoch>& tables);
 
   const int pipeline_index_;
   const bool has_cuts_;         // False if no operator needs order: every epoch then takes all buffered rows.
@@ -102,7 +107,8 @@ class PipelineInput {
   int64_t read_count_ = 0;
   size_t computed_row_bytes_ = 0;
   size_t row_byte_size_ = 256;  // Of recent rows.
-  uint64_t epoch_span_ = 0;     // The span of ranks that last filled an epoch.
+  KeySamples samples_;
+  size_t sample_stride_ = 1;
   OrderKey last_cut_ = kFirstOrderKey;
 };
 

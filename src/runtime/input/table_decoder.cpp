@@ -83,11 +83,7 @@ DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
     if (evaluate_event_time_)
       decoded.event_times = EvaluateMilliseconds(evaluate_event_time_, result.rows, partition_id);
     decoded.rows = std::move(result.rows);
-    if (is_append_order_) {
-      FindSegments(chunk, decoded);
-    } else {
-      decoded.rows.order.watermarks = decoded.watermarks;
-    }
+    if (is_append_order_) FindSegments(chunk, decoded);
     decoded.malformed_records = std::move(result.malformed_records);
   } catch (const JobError&) {
     decoded.error = std::current_exception();

@@ -23,15 +23,15 @@ struct RecordSegment {
 struct ChunkArrival {
   Duration time{};
   int64_t wall_time_ms = 0;
-  Duration readable_time{};  // By then, all its records were in the log.
-  bool is_backlog = false;   // The partition has not been caught up recently.
+  Duration readable_time{};          // By then, all its records were in the log.
+  bool is_backlog = false;           // The partition has not been caught up recently.
+  bool precedes_first_read = false;  // Its records were in the log when this attempt first read the partition.
 };
 
 // The rows of one RecordChunk.
 struct DecodedChunk {
   Batch rows;
-  // The watermark that each row proposes, or kMinWatermark for none. In watermark order it is also
-  // rows.order.watermarks, and the buffer replaces each value with the partition's watermark before the row.
+  // The watermark that each row proposes, or kMinWatermark for none.
   std::shared_ptr<Column> watermarks;
   ColumnPtr event_times;  // Only with DecodeMode::kScan.
   std::vector<MalformedRecord> malformed_records;
@@ -41,6 +41,10 @@ struct DecodedChunk {
   size_t byte_size = 0;
   std::exception_ptr error;  // It is thrown in partition order, so that a job names its first malformed record.
   size_t reported_malformed_count = 0;
+
+  // Only in watermark order.
+  int64_t* row_watermarks = nullptr;  // The values of rows.order.watermarks.
+  size_t candidate_row_end = 0;       // No row from this one on raises them by more than the outlier threshold.
 
   // Only in append order. The first two are by record, and a timestamp that moves no clock is kMinClock.
   std::vector<int64_t> offsets;

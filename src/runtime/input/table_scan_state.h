@@ -30,6 +30,8 @@ struct TableScanState {
   bool is_idle = false;                              // At the end of the last step before `last_cut`.
   std::vector<WatermarkOverride> initial_overrides;  // Of new partitions, or of the change to this order.
   ClockHistory clock_history;
+  TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
+  Duration clocks_time{};
   Duration median_clock_offset{};  // The nodes' median wall time minus this node's monotonic time.
 
   int64_t GetFirstStep(int64_t clock) const { return MakeStep(FloorDivide(clock, watermark_options.tick_interval_ms)); }

@@ -3,6 +3,28 @@
 #include <algorithm>
 
 namespace lockstep {
+namespace {
+
+bool IsCandidate(int64_t watermark, int64_t proposal, int64_t threshold_ms) {
+  return threshold_ms != 0 &&
+         static_cast<uint64_t>(std::max(watermark, proposal)) - watermark > static_cast<uint64_t>(threshold_ms);
+}
+
+}  // namespace
+
+void WatermarkOrderBuffer::PrepareChunk(DecodedChunk& chunk, int64_t outlier_threshold_ms) {
+  if (chunk.error) return;
+  auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, chunk.rows.row_count);
+  int64_t* watermarks = chunk.row_watermarks = column->mutable_data<int64_t>();
+  const int64_t* proposals = chunk.watermarks->data<int64_t>();
+  int64_t watermark = kMinWatermark;
+  for (size_t row = 0, row_count = chunk.rows.row_count; row < row_count; ++row) {
+    if (IsCandidate(watermark, proposals[row], outlier_threshold_ms)) chunk.candidate_row_end = row + 1;
+    watermarks[row] = std::exchange(watermark, std::max(watermark, proposals[row]));
+  }
+  chunk.byte_size += 2 * chunk.rows.row_count * sizeof(int64_t);
+  chunk.rows.order.watermarks = std::move(column);
+}
 
 WatermarkOrderBuffer::WatermarkOrderBuffer(PartitionState state, Options options,
                                            std::span<const WatermarkOverride> replayed_overrides)
@@ -70,34 +92,38 @@ void WatermarkOrderBuffer::AssignOrderKeys() {
 
 // Stops at a candidate.
 void WatermarkOrderBuffer::AssignOrderKeysBefore(BufferedChunk& buffered, size_t end) {
-  const int64_t threshold_ms = options_.outlier_threshold_ms;
   const std::span<const int64_t> positions = buffered.chunk->GetPositions();
-  int64_t* values = buffered.chunk->watermarks->mutable_data<int64_t>();
+  const DecodedChunk& chunk = *buffered.chunk;
+  const int64_t* proposals = chunk.watermarks->data<int64_t>();
   int64_t watermark = watermark_;
   size_t row = buffered.ordered_end;
-  for (; row < end; ++row) {
-    const int64_t raised = std::max(watermark, values[row]);
-    if (static_cast<uint64_t>(raised) - watermark > static_cast<uint64_t>(threshold_ms) && threshold_ms != 0) break;
-    values[row] = std::exchange(watermark, raised);
+  while (row < end && !IsCandidate(watermark, proposals[row], options_.outlier_threshold_ms)) {
+    chunk.row_watermarks[row] = std::exchange(watermark, std::max(watermark, proposals[row]));
+    if (++row == end || row < chunk.candidate_row_end || chunk.row_watermarks[row] != watermark) continue;
+    // The remaining rows have the watermarks that PrepareChunk gave them.
+    watermark = std::max(chunk.row_watermarks[end - 1], proposals[end - 1]);
+    row = end;
   }
   if (row != buffered.ordered_end) {
     last_row_key_ = GetKey(buffered, row - 1);
-    next_row_number_ += static_cast<int64_t>(row - std::exchange(buffered.ordered_end, row));
+    ordered_row_count_ += row - std::exchange(buffered.ordered_end, row);
     buffered.watermark_after = watermark_ = watermark;
   }
   if (row == end) return;
-  candidate_ = OutlierCandidate{next_row_number_, positions[row], watermark_, values[row]};
+  candidate_ = OutlierCandidate{next_row_number(), positions[row], watermark_, proposals[row]};
   next_position_ = positions[row];
 }
 
 ReadPosition WatermarkOrderBuffer::GetLookaheadPosition() const {
-  return {chunks_[ordered_chunk_count_].chunk->resume_token, GetOffset(candidate_->position)};
+  // The state takes the token of a chunk that is consumed in part.
+  const std::string& token = chunks_[ordered_chunk_count_].chunk->resume_token;
+  return {token.empty() ? state_.resume_token : token, GetOffset(candidate_->position)};
 }
 
 void WatermarkOrderBuffer::ResolveCandidate(bool is_outlier) {
   const OutlierCandidate candidate = *std::exchange(candidate_, std::nullopt);
   BufferedChunk& buffered = chunks_[ordered_chunk_count_];
-  buffered.chunk->watermarks->mutable_data<int64_t>()[buffered.ordered_end] = watermark_;
+  buffered.chunk->row_watermarks[buffered.ordered_end] = watermark_;
   last_row_key_ = GetKey(buffered, buffered.ordered_end++);
   if (is_outlier) {
     overrides_.push_back(
@@ -108,7 +134,7 @@ void WatermarkOrderBuffer::ResolveCandidate(bool is_outlier) {
   }
   buffered.watermark_after = watermark_;
   next_position_ = candidate.position + 1;
-  ++next_row_number_;
+  ++ordered_row_count_;
   AssignOrderKeys();
 }
 
@@ -140,33 +166,32 @@ OrderKey WatermarkOrderBuffer::GetHead() const {
 }
 
 OrderKey WatermarkOrderBuffer::GetKey(const BufferedChunk& buffered, size_t row) const {
-  return {buffered.chunk->watermarks->data<int64_t>()[row], partition_id_, buffered.chunk->GetPositions()[row]};
+  return {buffered.chunk->row_watermarks[row], partition_id_, buffered.chunk->GetPositions()[row]};
 }
 
+// The chunk has left the cache, so the search starts where evenly rising watermarks would reach the cut.
 size_t WatermarkOrderBuffer::FindEnd(const BufferedChunk& buffered, const OrderKey& cut) const {
   size_t begin = buffered.consumed_end;
   size_t end = buffered.ordered_end;
-  if (buffered.watermark_after < cut.rank) return end;
-  const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
-  while (begin < end) {
-    const size_t middle = (begin + end) / 2;
-    if (watermarks[middle] < cut.rank || (watermarks[middle] == cut.rank && GetKey(buffered, middle) < cut)) {
-      begin = middle + 1;
+  if (begin == end || buffered.watermark_after < cut.rank) return end;
+  const int64_t* watermarks = buffered.chunk->row_watermarks;
+  const int64_t first_watermark = buffered.head ? buffered.head->rank : watermarks[begin];
+  if (first_watermark > cut.rank) return begin;
+  const auto get_distance = [&](int64_t watermark) {
+    return static_cast<double>(static_cast<uint64_t>(watermark) - first_watermark);
+  };
+  const double fraction = get_distance(cut.rank) / (get_distance(buffered.watermark_after) + 1);
+  size_t row = begin + static_cast<size_t>(fraction * static_cast<double>(end - begin - 1));
+  for (size_t stride = 8; begin < end; stride = std::min(2 * stride, end - begin)) {
+    if (watermarks[row] < cut.rank || (watermarks[row] == cut.rank && GetKey(buffered, row) < cut)) {
+      begin = row + 1;
+      row = begin + std::min(stride, (end - begin) / 2);
     } else {
-      end = middle;
+      end = row;
+      row = end - std::min(stride, (end - begin + 1) / 2);
     }
   }
   return begin;
-}
-
-size_t WatermarkOrderBuffer::CountRowsBelow(const OrderKey& cut) const {
-  size_t row_count = 0;
-  for (const BufferedChunk& buffered : chunks_) {
-    const size_t end = FindEnd(buffered, cut);
-    row_count += end - buffered.consumed_end;
-    if (end < buffered.chunk->rows.row_count) break;
-  }
-  return row_count;
 }
 
 OrderKey WatermarkOrderBuffer::GetRowKey(size_t row_index) const {
@@ -210,7 +235,7 @@ void WatermarkOrderBuffer::ConsumeRows(BufferedChunk& buffered, size_t end, Tabl
   buffered.head.reset();
   ConsumeSlice(buffered.chunk, begin, end, epoch);
   if (!options_.reports_watermark_changes) return;
-  const int64_t* watermarks = buffered.chunk->watermarks->data<int64_t>();
+  const int64_t* watermarks = buffered.chunk->row_watermarks;
   for (size_t row = begin; row < end; ++row) {
     const int64_t after = GetWatermarkAfter(buffered, row);
     if (after != watermarks[row]) epoch.watermark_changes.push_back({GetKey(buffered, row), partition_id_, after});
@@ -220,7 +245,7 @@ void WatermarkOrderBuffer::ConsumeRows(BufferedChunk& buffered, size_t end, Tabl
 // Returns the watermark after an ordered row and before any override that follows it.
 int64_t WatermarkOrderBuffer::GetWatermarkAfter(const BufferedChunk& buffered, size_t row) const {
   if (row + 1 == buffered.ordered_end) return buffered.watermark_after;
-  const int64_t watermark = buffered.chunk->watermarks->data<int64_t>()[row + 1];
+  const int64_t watermark = buffered.chunk->row_watermarks[row + 1];
   if (overrides_.empty()) return watermark;
   const auto next =
       std::ranges::upper_bound(overrides_, GetKey(buffered, row), {}, &std::pair<OrderKey, WatermarkOverride>::first);

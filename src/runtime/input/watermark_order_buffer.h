@@ -20,8 +20,12 @@ class WatermarkOrderBuffer final : public PartitionBuffer {
   // `replayed_overrides` are in the order in which they take effect, and must outlive the buffer.
   WatermarkOrderBuffer(PartitionState state, Options options, std::span<const WatermarkOverride> replayed_overrides);
 
+  // Gives the rows the watermarks that they would have if the partition began with them. It needs no mutex, and leaves
+  // AppendChunk only the first few rows to correct.
+  static void PrepareChunk(DecodedChunk& chunk, int64_t outlier_threshold_ms);
+
   bool IsFullyOrdered() const { return is_input_finished_ && !candidate_; }
-  int64_t next_row_number() const { return next_row_number_; }
+  int64_t next_row_number() const { return static_cast<int64_t>(consumed_row_count_ + ordered_row_count_) + 1; }
 
   // Raises the watermark after all rows so far. There must be no candidate.
   void AdvanceWatermark(int64_t watermark);
@@ -36,7 +40,6 @@ class WatermarkOrderBuffer final : public PartitionBuffer {
   bool NeedsCut() const override;
   OrderKey GetFrontier() const override;
   OrderKey GetHead() const override;
-  size_t CountRowsBelow(const OrderKey& cut) const override;
   OrderKey GetRowKey(size_t row_index) const override;
   void Consume(const OrderKey& cut, TableEpoch& epoch) override;
   PartitionState GetState() const override;
@@ -67,7 +70,6 @@ class WatermarkOrderBuffer final : public PartitionBuffer {
   std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
 
   int64_t next_position_;
-  int64_t next_row_number_ = 1;
   std::optional<OrderKey> last_row_key_;
   std::optional<OutlierCandidate> candidate_;
   bool is_input_finished_;

@@ -1,0 +1,22 @@
+#include "runtime/input/key_samples.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/epoch_messages.h"
+
+namespace lockstep {
+namespace {
+
+TEST(KeySamplesTest, LimitsTheCutByCountAndByFrontier) {
+  KeySamples samples;
+  for (const int64_t rank : {5, 1, 9, 3}) samples.AddKey({rank, 0, 0});
+  EXPECT_EQ(samples.FindCut({4}, 2), OrderKey{4});
+  samples.AddKey({4, 1, 7});
+  EXPECT_EQ(samples.FindCut({8}, 2), (OrderKey{4, 1, 7}));
+  samples.RemoveBelow({2});  // Another node has lowered the cut.
+  EXPECT_EQ(samples.FindCut({8}, 2), (OrderKey{5, 0, 0}));
+  EXPECT_EQ(samples.CountBelow(kLastOrderKey, 100), 4);
+}
+
+}  // namespace
+}  // namespace lockstep
