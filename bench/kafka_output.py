@@ -6,9 +6,10 @@ import math
 import os
 import re
 import subprocess
+import sys
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -36,6 +37,7 @@ class Stream:
     seed: int
     partition_count: int
     rate_factor: int = 1  # Multiplies `rate` without adding keys.
+    measured_sample_divisor: int | None = None
 
     @property
     def start_ms(self) -> int:
@@ -48,8 +50,9 @@ class Stream:
 
     @property
     def sample_divisor(self) -> int:
-        """There are about rate / 5 users at a time, and each stays for 40 s."""
-        return max(1, self.rate // 5 * (self.seconds + 15) // 40 // MIN_SAMPLED_KEY_COUNT)
+        """A power of two. There are about rate / 5 users at a time, and each stays for 40 s."""
+        estimate = max(1, self.rate // 5 * (self.seconds + 15) // 40 // MIN_SAMPLED_KEY_COUNT)
+        return self.measured_sample_divisor or 1 << (estimate.bit_length() - 1)
 
     def format_start_time(self) -> str:
         return f"{datetime.fromtimestamp(self.start_ms / 1000, UTC):%Y-%m-%d %H:%M:%S}"
@@ -131,7 +134,7 @@ class Output:
 
         self.digests = {(row[0], int(row[1])): Digest(*map(int, row[2:])) for row in read_fields("digests.txt")}
         self.row_count = sum(digest.row_count for digest in self.digests.values())
-        self.sampled_key_count = len(read_fields("sampled-keys.txt"))
+        self.sample_divisor, self.sampled_key_count = map(int, read_fields("sample.txt")[0])
         self.sparse_bids = [SparseBid(*map(int, row)) for row in read_fields("sparse-bids.txt")]
 
 
@@ -140,7 +143,9 @@ def digest_output(result_directory: Path, stream: Stream, *source: str) -> Itera
     """Runs OutputDigest.java on `source` until the block ends."""
     options = ["-XX:+UseSerialGC", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off"]
     program = str(PROJECT_DIRECTORY / "bench/kafka/OutputDigest.java")
-    command = build_java_command(*options, program, str(result_directory), str(stream.sample_divisor), *source)
+    # A live job leaves windows open, so the keys in its output cannot be estimated.
+    limits = (1, MIN_SAMPLED_KEY_COUNT) if source[0] == "kafka" else (stream.sample_divisor, sys.maxsize)
+    command = build_java_command(*options, program, str(result_directory), *map(str, limits), *source)
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout is not None
         if source[0] == "kafka":
@@ -221,6 +226,7 @@ def check_output(
         expected = compute_output(directory / "reference", stream, stream.build_generator_job("append"), command)
         print(f"{compare_digests(actual, expected, watermarks)} rows equal the reference's")
         return
+    stream = replace(stream, measured_sample_divisor=actual.sample_divisor)
     sample = compute_sample_output(binary, directory / "sample", stream, overrides)
     row_count = compare_digests(actual, sample, watermarks, is_sample=True)
     print(f"{row_count} rows of {actual.sampled_key_count} sampled keys equal the reference's")

@@ -10,38 +10,47 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Digests Vireo's output as it appears, for kafka_output.py. When its standard input ends, it reads what is left and
- * writes its results into RESULT_DIRECTORY.
+ * writes its results into RESULT_DIRECTORY. The sample has the keys that are divisible by the greatest power of two
+ * that leaves at least MIN_KEY_COUNT of them, or else by the power of two MIN_DIVISOR.
  *
  * <pre>
- * OutputDigest RESULT_DIRECTORY SAMPLE_DIVISOR directory OUTPUT_DIRECTORY      (deletes the files that it has read)
- * OutputDigest RESULT_DIRECTORY SAMPLE_DIVISOR kafka SERVERS TOPIC_PREFIX SINK...
+ * OutputDigest RESULT_DIRECTORY MIN_DIVISOR MIN_KEY_COUNT directory OUTPUT_DIRECTORY      (deletes the files that it has read)
+ * OutputDigest RESULT_DIRECTORY MIN_DIVISOR MIN_KEY_COUNT kafka SERVERS TOPIC_PREFIX SINK...
  * </pre>
  */
 public class OutputDigest {
   /** Sessions end at any millisecond, so the windows of one such interval share a digest. */
   private static final long BUCKET_MS = 100;
+  private static final int MAX_SAMPLE_BITS = 16;
+
+  private record Key(String text, int trailingZeroCount) {}
 
   private static final class Digest {
-    long rowCount, hashSum, sampledRowCount, sampledHashSum, maxWindowEndMs, visibleTimeMs;
+    long rowCount, hashSum, maxWindowEndMs, visibleTimeMs;
+    /** By the base-2 logarithm of the sample's divisor. */
+    final long[] sampledRowCounts = new long[MAX_SAMPLE_BITS + 1], sampledHashSums = new long[MAX_SAMPLE_BITS + 1];
   }
 
   private final Map<String, Map<Long, Digest>> digests = new TreeMap<>();
-  private final Set<String> sampledKeys = new HashSet<>();
+  private final Set<Key> sampledKeys = new HashSet<>();
   private final List<String> sparseBids = new ArrayList<>();
-  private final long sampleDivisor;
+  private final long minKeyCount;
+  private int sampleBits = 0;
+  private long nextSampleKeyCount = 0;
   private volatile boolean isStopping;
 
-  OutputDigest(long sampleDivisor) {
-    this.sampleDivisor = sampleDivisor;
+  OutputDigest(long minDivisor, long minKeyCount) {
+    this.sampleBits = Long.numberOfTrailingZeros(minDivisor);
+    this.minKeyCount = minKeyCount;
   }
 
   public static void main(String[] arguments) throws Exception {
-    var digest = new OutputDigest(Long.parseLong(arguments[1]));
+    var digest = new OutputDigest(Long.parseLong(arguments[1]), Long.parseLong(arguments[2]));
     new Thread(digest::waitForEndOfInput).start();
-    if (arguments[2].equals("directory")) {
-      digest.readDirectory(Path.of(arguments[3]));
+    if (arguments[3].equals("directory")) {
+      digest.readDirectory(Path.of(arguments[4]));
     } else {
-      digest.readTopics(arguments[3], arguments[4], List.of(arguments).subList(5, arguments.length));
+      digest.readTopics(arguments[4], arguments[5], List.of(arguments).subList(6, arguments.length));
     }
     digest.writeResults(Path.of(arguments[0]));
   }
@@ -120,21 +129,31 @@ public class OutputDigest {
     digest.hashSum += hash;
     digest.maxWindowEndMs = Math.max(digest.maxWindowEndMs, windowEndMs);
     digest.visibleTimeMs = visibleTimeMs;
-    String key = findSampledKey(row);
-    if (key == null) return;
-    sampledKeys.add(key);
-    digest.sampledRowCount++;
-    digest.sampledHashSum += hash;
+    Key key = findKey(row);
+    if (key == null || key.trailingZeroCount < sampleBits) return;
+    for (int bits = sampleBits; bits <= key.trailingZeroCount; bits++) {
+      digest.sampledRowCounts[bits]++;
+      digest.sampledHashSums[bits] += hash;
+    }
+    if (sampledKeys.add(key) && key.trailingZeroCount > sampleBits && ++nextSampleKeyCount >= minKeyCount) {
+      sampleBits++;
+      sampledKeys.removeIf(other -> other.trailingZeroCount < sampleBits);
+      nextSampleKeyCount = sampledKeys.stream().filter(other -> other.trailingZeroCount > sampleBits).count();
+    }
   }
 
-  /** The rule is that of `lockstep generate --sample`. */
-  private String findSampledKey(String row) {
+  /** The number in a key is that of `lockstep generate --sample`. */
+  private static Key findKey(String row) {
     int start = findValue(row, "\"user_id\":\"");
-    if (start >= 0) return Long.parseLong(row, start, start + 8, 16) % sampleDivisor == 0 ? row.substring(start, start + 36) : null;
+    if (start >= 0) return createKey(row.substring(start, start + 36), Long.parseLong(row, start, start + 8, 16));
     start = findValue(row, "\"bidder_id\":");
     if (start < 0) return null;
     int end = row.indexOf(',', start);
-    return Long.parseLong(row, start, end, 10) % sampleDivisor == 0 ? row.substring(start, end) : null;
+    return createKey(row.substring(start, end), Long.parseLong(row, start, end, 10));
+  }
+
+  private static Key createKey(String text, long number) {
+    return new Key(text, Math.min(Long.numberOfTrailingZeros(number), MAX_SAMPLE_BITS));
   }
 
   private static int findValue(String row, String prefix) {
@@ -169,10 +188,10 @@ public class OutputDigest {
     Files.createDirectories(directory);
     try (var file = new PrintWriter(Files.newBufferedWriter(directory.resolve("digests.txt")))) {
       digests.forEach((sink, buckets) -> buckets.forEach((bucket, digest) -> file.printf("%s %d %d %d %d %d %d %d%n",
-          sink, (bucket + 1) * BUCKET_MS - 1, digest.rowCount, digest.hashSum, digest.sampledRowCount,
-          digest.sampledHashSum, digest.maxWindowEndMs, digest.visibleTimeMs)));
+          sink, (bucket + 1) * BUCKET_MS - 1, digest.rowCount, digest.hashSum, digest.sampledRowCounts[sampleBits],
+          digest.sampledHashSums[sampleBits], digest.maxWindowEndMs, digest.visibleTimeMs)));
     }
-    Files.write(directory.resolve("sampled-keys.txt"), sampledKeys);
+    Files.writeString(directory.resolve("sample.txt"), (1 << sampleBits) + " " + sampledKeys.size());
     Files.write(directory.resolve("sparse-bids.txt"), sparseBids);
   }
 }

@@ -1,113 +1,61 @@
 """Compares the records that two live stock Flink jobs and several Lockstep jobs drop as late from the same topics.
 
-The exit status is 1 if `lockstep verify` fails, or if in any scenario the records that only the default Lockstep job
-drops exceed both 0.01% of the input and the records on which the Flink jobs disagree.
+Each run has its own broker. The exit status is 1 if `lockstep verify` fails, or if in a punctual run the records that
+only the live Lockstep job drops exceed both 0.01% of the input and the records on which the Flink jobs disagree.
 """
 
 import argparse
+import statistics
 import sys
-import tempfile
-import time
-from pathlib import Path
-from threading import Timer
+from concurrent.futures import ProcessPoolExecutor
 
-from flink_job import FlinkJob
-from kafka_cluster import KafkaCluster
-from kafka_driver import KafkaDriver
-
-from .engines import (
-    WINDOW_MS,
-    read_kept_ids,
-    run_lockstep,
-    run_lockstep_with_kills,
-    start_lockstep,
-    verify_job,
-    write_job,
-)
-from .traffic import PARTITION_COUNT, SCENARIOS, WARM_UP_TOPIC, generate_schedule, produce_schedule
-
-# By job name.
-SOURCE_OPTIONS = {
-    "flink1": "",
-    "flink4": "",
-    "default": "",
-    "killed": "",
-    "backlog": ", 'scan.bounded.mode'='latest-offset'",
-    "watermark_order": ", 'scan.order'='watermark'",
-}
-FLINK_STARTUP_SECONDS = 60
-# Windows that end this close to the end of the input may not have fired.
-UNCOMPARED_TAIL_MS = 30_000
+from .comparison import LOCKSTEP_JOBS, VARIANTS, Run, RunResult, compare_run
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.live_lateness", description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="each has a punctual run")
+    parser.add_argument(
+        "--variants", nargs="*", choices=VARIANTS, default=VARIANTS, help="further runs of the first seed"
+    )
     parser.add_argument("--seconds", type=int, default=150, help="the duration of the input")
-    parser.add_argument("--transaction-seconds", type=int, default=0, help="produce in transactions of this length")
-    parser.add_argument("--restart-broker", action="store_true", help="kill and restart the broker during the run")
+    parser.add_argument("--workers", type=int, default=1, help="simultaneous runs; each needs 4 cores and 6 GB")
     return parser.parse_args()
 
 
-def restart_broker(cluster: KafkaCluster) -> None:
-    cluster.brokers[0].stop()
-    cluster.brokers[0].start()
-
-
-def compare_scenario(servers: str, scenario: str, record_ids: set[int]) -> bool:
-    """Prints one line, and returns whether the default job is within the limit."""
-    dropped_ids = {name: record_ids - read_kept_ids(servers, f"{scenario}-{name}") for name in SOURCE_OPTIONS}
-    dropped_by_either = dropped_ids["flink1"] | dropped_ids["flink4"]
-    dropped_by_both = dropped_ids["flink1"] & dropped_ids["flink4"]
-    disagreement_count = len(dropped_by_either - dropped_by_both)
-    cells = ", ".join(
-        f"{name} {len(ids)} ({len(ids - dropped_by_either)}/{len(dropped_by_both - ids)})"
-        for name, ids in dropped_ids.items()
-    )
-    print(f"{scenario}: {len(record_ids)} records, Flink jobs disagree on {disagreement_count}; {cells}", flush=True)
-    return len(dropped_ids["default"] - dropped_by_either) <= max(len(record_ids) / 10_000, disagreement_count)
-
-
-def run_comparison(arguments: argparse.Namespace, directory: Path, cluster: KafkaCluster) -> bool:
-    servers = cluster.get_bootstrap_servers()
-    with KafkaDriver(servers) as driver:
-        driver.create_topic(WARM_UP_TOPIC)
-        for scenario in SCENARIOS:
-            driver.create_topic(scenario, PARTITION_COUNT)
-            for name in SOURCE_OPTIONS:
-                driver.create_topic(f"{scenario}-{name}", 1)
-    jobs = {name: write_job(directory / name, servers, options) for name, options in SOURCE_OPTIONS.items()}
-    duration_ms = arguments.seconds * 1000
-    schedule = generate_schedule(arguments.seed, duration_ms)
-    with (
-        FlinkJob(jobs["flink1"], parallelism=1),
-        FlinkJob(jobs["flink4"], parallelism=4),
-        run_lockstep(jobs["default"]),
-        run_lockstep(jobs["watermark_order"]),
-        run_lockstep_with_kills(jobs["killed"]),
-    ):
-        time.sleep(FLINK_STARTUP_SECONDS)
-        if arguments.restart_broker:
-            Timer(arguments.seconds / 4, restart_broker, [cluster]).start()
-        start_time = produce_schedule(servers, schedule, arguments.transaction_seconds * 1000)
-        time.sleep(8)
-    start_lockstep(jobs["backlog"]).wait()
-
-    record_ids: dict[str, set[int]] = {scenario: set() for scenario in SCENARIOS}
-    for record_id, record in enumerate(schedule):
-        window_end = ((start_time + record.event_time) // WINDOW_MS + 1) * WINDOW_MS
-        if 0 < window_end - start_time < duration_ms - UNCOMPARED_TAIL_MS:
-            record_ids[record.scenario].add(record_id)
-    print("Each job: records dropped (of which both Flink jobs keep / records kept that both drop)")
-    results = [compare_scenario(servers, scenario, ids) for scenario, ids in record_ids.items()]
-    results += [verify_job(path) for name, path in jobs.items() if not name.startswith("flink")]
-    return all(results)
+def print_results(results: dict[Run, RunResult]) -> None:
+    print("Records that a job drops and both Flink jobs keep / the reverse; * exceeds the limit")
+    print(f"{'run':17}{'scenario':18}{'Flink':>5} {'differ':>6} {' '.join(LOCKSTEP_JOBS)}")
+    for run, result in results.items():
+        labels = [f"{run.seed} {run.variant}", f" latency {result.max_latency_seconds:.1f} s"]
+        labels += [
+            " verified" if result.is_verified else " VERIFY FAILED",
+            f" {result.scenarios[0].record_count} records",
+        ]
+        for label, scenario in zip(labels, result.scenarios, strict=True):
+            cells = [f"{dropped_count}/{kept_count}" for dropped_count, kept_count in scenario.differences.values()]
+            cells[0] += "" if scenario.is_within_limit else "*"
+            counts = f"{scenario.flink_dropped_count:5} {scenario.disagreement_count:6}"
+            print(f"{label:17}{scenario.name:18}{counts} {' '.join(cells)}")
+    punctual_results = [result for run, result in results.items() if run.variant == "punctual"]
+    for name in punctual_results[0].costs:
+        costs = [result.costs[name] for result in punctual_results]
+        cpu_seconds, peak_rss_bytes, delay_seconds = map(statistics.median, zip(*costs, strict=True))
+        print(
+            f"{name}: {cpu_seconds:.1f} CPU-s, peak RSS {peak_rss_bytes / 1e6:.0f} MB, median delay {delay_seconds:.2f} s"
+        )
 
 
 def main() -> int:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory() as directory, KafkaCluster(Path(directory) / "kafka") as cluster:
-        return 0 if run_comparison(arguments, Path(directory), cluster) else 1
+    runs = [Run(seed, "punctual", arguments.seconds) for seed in arguments.seeds]
+    runs += [Run(arguments.seeds[0], variant, arguments.seconds) for variant in arguments.variants]
+    with ProcessPoolExecutor(arguments.workers) as executor:
+        results = dict(zip(runs, executor.map(compare_run, runs), strict=True))
+    print_results(results)
+    scenarios = [scenario for run in runs if run.variant == "punctual" for scenario in results[run].scenarios]
+    is_verified = all(result.is_verified for result in results.values())
+    return 0 if is_verified and all(scenario.is_within_limit for scenario in scenarios) else 1
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ from .traffic import SCENARIOS
 
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", Path(__file__).parents[2] / "build" / "lockstep")).resolve()
 WINDOW_MS = 5_000
+WATERMARK_DELAY_MS = 4_000
 KILL_INTERVAL_SECONDS = 25
 
 
@@ -23,7 +24,7 @@ def write_job(directory: Path, servers: str, source_options: str = "") -> Path:
     options = f"'connector'='kafka', 'properties.bootstrap.servers'='{servers}', 'format'='json'"
     statements = [
         f"""CREATE TABLE {name} (id BIGINT, ts BIGINT, event_time AS TO_TIMESTAMP_LTZ(ts, 3),
-  WATERMARK FOR event_time AS event_time - INTERVAL '4' SECOND)
+  WATERMARK FOR event_time AS event_time - INTERVAL '{WATERMARK_DELAY_MS // 1000}' SECOND)
   WITH ({options}, 'topic'='{name}', 'scan.startup.mode'='earliest-offset',
     'properties.isolation.level'='read_committed'{source_options});
 CREATE TABLE {name}_kept (id BIGINT, row_count BIGINT) WITH ({options}, 'topic'='{name}-{directory.name}');
@@ -46,14 +47,12 @@ def start_lockstep(job_path: Path, *options: str) -> subprocess.Popen[bytes]:
 
 @contextmanager
 def run_lockstep(job_path: Path) -> Iterator[None]:
-    """Prints the resource usage at the end."""
-    process = start_lockstep(job_path)
+    process = start_lockstep(job_path, "--report=report.json")
     try:
         yield
     finally:
-        os.kill(process.pid, signal.SIGTERM)
-        _, _, usage = os.wait4(process.pid, 0)
-        print(f"{job_path.stem}: {usage.ru_utime + usage.ru_stime:.1f} CPU-seconds")
+        process.terminate()
+        process.wait()
 
 
 @contextmanager
@@ -82,15 +81,16 @@ def verify_job(job_path: Path) -> bool:
     return result.returncode == 0
 
 
-def read_kept_ids(servers: str, topic: str) -> set[int]:
+def read_output_times(servers: str, topic: str) -> dict[int, int]:
+    """Returns the timestamp of each kept record's output, by record id."""
     consumer = Consumer(
         {"bootstrap.servers": servers, "group.id": "check", "enable.partition.eof": True, "enable.auto.commit": False}
     )
     consumer.assign([TopicPartition(topic, 0, 0)])
-    kept_ids: set[int] = set()
+    times: dict[int, int] = {}
     while True:
         for message in consumer.consume(10_000, 0.1):
             if message.error():
                 consumer.close()
-                return kept_ids
-            kept_ids.add(json.loads(message.value() or b"")["id"])
+                return times
+            times[json.loads(message.value() or b"")["id"]] = message.timestamp()[1]

@@ -55,8 +55,11 @@ def get_wall_time_ms() -> int:
     return time.time_ns() // 1_000_000
 
 
-def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_ms: int) -> int:
-    """Sends each record to its scenario's topic, in transactions unless `transaction_ms` is 0. Returns the start."""
+def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_ms: int) -> tuple[int, float]:
+    """Sends each record to its scenario's topic, in transactions unless `transaction_ms` is 0.
+
+    Returns the start time, and the greatest delivery latency in seconds.
+    """
     options = {"bootstrap.servers": servers, "linger.ms": "20", "enable.idempotence": "true", "log_level": "0"}
     options["queue.buffering.max.messages"] = str(len(schedule))
     if transaction_ms:
@@ -70,13 +73,12 @@ def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_
         producer.produce(WARM_UP_TOPIC, b"")
     for producer in producers:
         producer.flush()
-    max_latencies = dict.fromkeys(SCENARIOS, 0.0)
+    latencies: list[float] = []
 
     def record_delivery(error: KafkaError | None, message: Message) -> None:
         if error:
             raise KafkaException(error)
-        topic = message.topic() or ""
-        max_latencies[topic] = max(max_latencies[topic], message.latency() or 0)
+        latencies.append(message.latency() or 0)
 
     start_time = get_wall_time_ms()
     commit_time = transaction_ms
@@ -98,5 +100,4 @@ def produce_schedule(servers: str, schedule: list[ScheduledRecord], transaction_
         producer.commit_transaction()
     for producer in producers:
         producer.flush()
-    print("greatest delivery latency:", ", ".join(f"{name} {seconds:.1f} s" for name, seconds in max_latencies.items()))
-    return start_time
+    return start_time, max(latencies)
