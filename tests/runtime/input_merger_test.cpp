@@ -31,16 +31,17 @@ Batch MakeKeyedRows(std::span<const KeyedRow> rows) {
        make_column([](auto& row) { return row.key.position; })}};
 }
 
-RoutedBatch EncodeAndParse(RoutedBatch::Header header, const Batch& batch) {
+RoutedBatch EncodeAndParse(RoutedBatch::Header header, const Batch& batch, std::span<const OrderRun> runs) {
   std::string payload;
-  RoutedBatch::Encode(header, batch, MakeRowRange(0, batch.row_count), payload);
+  RoutedBatch::Encode(header, batch, MakeRowRange(0, batch.row_count), runs, payload);
   const EncodedBuffer buffer(std::move(payload));
   ByteReader reader(buffer.bytes());
   return RoutedBatch::Parse(buffer, reader);
 }
 
-// The parameters are the number of distinct watermarks, few of which give long runs, and the number of streams.
-class InputMergerTest : public testing::TestWithParam<std::tuple<int, int>> {
+// The parameters are the number of distinct watermarks, few of which give long runs, the number of streams, and the
+// number of senders that send runs instead of order columns.
+class InputMergerTest : public testing::TestWithParam<std::tuple<int, int, int>> {
  protected:
   static constexpr int kSenderCount = 3;
 
@@ -56,9 +57,12 @@ class InputMergerTest : public testing::TestWithParam<std::tuple<int, int>> {
     }
     RoutedBatch::Header header{.consumer = {.stream_rank = stream_rank}};
     for (std::span remaining_rows(rows); !remaining_rows.empty(); ++header.sequence_number) {
-      const Batch batch = MakeKeyedRows(remaining_rows.first(std::min<size_t>(1 + draw(100), remaining_rows.size())));
+      Batch batch = MakeKeyedRows(remaining_rows.first(std::min<size_t>(1 + draw(100), remaining_rows.size())));
       remaining_rows = remaining_rows.subspan(batch.row_count);
-      batches_.push_back(sender_index == 0 ? RoutedBatch(header, batch) : EncodeAndParse(header, batch));
+      batch.order.step_numbers = batch.order.watermarks;
+      const std::vector<OrderRun> runs = FindOrderRuns(batch, sender_index < std::get<2>(GetParam()) ? SIZE_MAX : 0);
+      if (!runs.empty()) batch.order = {.positions = batch.order.positions};
+      batches_.push_back(sender_index == 0 ? RoutedBatch(header, batch, runs) : EncodeAndParse(header, batch, runs));
     }
   }
 
@@ -81,6 +85,7 @@ TEST_P(InputMergerTest, MergesShuffledBatchesInCallsThatEndBetweenKeys) {
       EXPECT_LT(batch.row_count, call_row_count + 1000);
       EXPECT_TRUE(actual_rows.empty() || actual_rows.back().key < GetOrderKey(batch, 0));
       for (size_t row = 0; row < batch.row_count; ++row) {
+        ASSERT_EQ(batch.order.watermarks->data<int64_t>()[row], GetOrderKey(batch, row).rank);
         actual_rows.push_back({GetOrderKey(batch, row), batch.columns[0]->data<int64_t>()[row]});
       }
     });
@@ -89,7 +94,8 @@ TEST_P(InputMergerTest, MergesShuffledBatchesInCallsThatEndBetweenKeys) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RunLengths, InputMergerTest,
-                         testing::Combine(testing::Values(1, 4, 1000), testing::Values(1, 2)));
+                         testing::Combine(testing::Values(1, 4, 1000), testing::Values(1, 2),
+                                          testing::Values(0, 2, 3)));
 
 }  // namespace
 }  // namespace lockstep

@@ -24,6 +24,7 @@ struct ExchangeSizes {
 
   size_t batch_row_count;                       // The mean of a RoutedBatch that results from dividing a larger one.
   size_t call_row_count = 3 * batch_row_count;  // Of an ordered input of Operator::Process.
+  size_t min_run_row_count = batch_row_count / 256 + 1;  // Shorter runs, on average, cost more than order columns.
   size_t min_frame_bytes = 16 * batch_row_count + 256;
   size_t max_frame_bytes = 16 * min_frame_bytes;     // A frame ends with the batch that exceeds it.
   size_t max_step_count = 2 + batch_row_count / 32;  // Of one shard's firing in one epoch.

@@ -80,6 +80,48 @@ void MergeIncrementally(std::span<RoutedBatch> batches, size_t call_row_count, P
   LOCKSTEP_CHECK(open_batches.empty(), "{} of {} batches were not merged", open_batches.size(), batches.size());
 }
 
+// For batches of one stream that all have runs. Only the runs are sorted, and a batch is decoded for its first one.
+void MergeRuns(std::span<RoutedBatch> batches, size_t call_row_count, ProcessFunction process) {
+  struct Part {
+    OrderRun run;
+    size_t batch_index;
+    size_t begin;
+  };
+  std::vector<Part> parts;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    size_t begin = 0;
+    for (const OrderRun& run : batches[index].runs())
+      parts.push_back({run, index, std::exchange(begin, begin + run.row_count)});
+  }
+  std::ranges::stable_sort(parts, {},
+                           [](const Part& part) { return std::pair(part.run.step_number, part.run.partition_id); });
+
+  std::vector<Batch> decoded_batches(batches.size());
+  OrderRunExpander expander;
+  std::vector<BatchSlice> slices;
+  std::vector<OrderRun> runs;
+  for (auto next = parts.begin(); next != parts.end(); slices.clear(), runs.clear()) {
+    size_t row_count = 0;
+    // Rows with equal keys can lie in successive batches.
+    for (OrderKey last_key;
+         next != parts.end() && (row_count < call_row_count || batches[next->batch_index].first_key() == last_key);
+         ++next) {
+      Batch& rows = decoded_batches[next->batch_index];
+      if (next->begin == 0) rows = batches[next->batch_index].ReleaseRowsWithoutRunColumns();
+      const OrderRun& run = runs.emplace_back(next->run);
+      slices.push_back({&rows, next->begin, next->begin + run.row_count});
+      row_count += run.row_count;
+      last_key = {run.step_number, run.partition_id, rows.order.positions->data<int64_t>()[slices.back().end - 1]};
+    }
+    Batch rows = ConcatenateSlices(slices);
+    for (const BatchSlice& slice : slices) {
+      if (slice.end == slice.batch->row_count) decoded_batches[slice.batch - decoded_batches.data()] = {};
+    }
+    expander.SetOrderColumns(runs, rows);
+    process({&rows, 1});
+  }
+}
+
 }  // namespace
 
 void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batches, size_t call_row_count,
@@ -92,6 +134,9 @@ void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batc
     });
   }
   if (step.inputs.size() == 1 && step.inputs.front().is_ordered && !batches.empty()) {
+    const bool has_only_runs =
+        std::ranges::none_of(batches, [](const RoutedBatch& batch) { return batch.runs().empty(); });
+    if (has_only_runs && !MaySharePartitions(batches)) return MergeRuns(batches, call_row_count, process);
     return MergeIncrementally(batches, call_row_count, process);
   }
   std::vector<Batch> inputs(step.inputs.size());

@@ -8,7 +8,8 @@
 namespace lockstep {
 namespace {
 
-OrderKey GetOrderKeyOrDefault(const Batch& batch, size_t row) {
+OrderKey GetFirstKey(const Batch& batch, size_t row, std::span<const OrderRun> runs) {
+  if (!runs.empty()) return {runs[0].step_number, runs[0].partition_id, batch.order.positions->data<int64_t>()[row]};
   const bool has_keys = batch.order.watermarks && batch.order.partition_ids && batch.order.positions;
   return has_keys ? GetOrderKey(batch, row) : OrderKey{};
 }
@@ -18,17 +19,44 @@ auto TieFields(RoutedBatch::Header& header) {
                   header.epoch_number, header.sequence_number, header.key_groups.begin, header.key_groups.end);
 }
 
-}  // namespace
+constexpr std::array kRunKeyFields = {&OrderRun::step_number, &OrderRun::partition_id, &OrderRun::watermark};
 
-RoutedBatch::RoutedBatch(Header header, Batch rows) : header_(header), rows_(std::move(rows)) {
-  LOCKSTEP_CHECK(rows_.row_count != 0, "an empty batch was routed to step {}", header.consumer.step_index);
-  first_key_ = GetOrderKeyOrDefault(rows_, 0);
+// Neighbouring runs differ in few bits.
+void WriteRuns(std::span<const OrderRun> runs, ByteWriter& writer) {
+  writer.WriteVarint(runs.size());
+  OrderRun previous_run;
+  for (const OrderRun& run : runs) {
+    for (const auto field : kRunKeyFields) writer.WriteVarint(run.*field ^ previous_run.*field);
+    writer.WriteVarint(run.row_count - 1);
+    previous_run = run;
+  }
 }
 
-void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint32_t> rows, std::string& payload) {
+std::vector<OrderRun> ReadRuns(ByteReader& reader) {
+  std::vector<OrderRun> runs;
+  OrderRun run;
+  for (uint64_t count = reader.ReadVarint(); count > 0; --count) {
+    for (const auto field : kRunKeyFields) run.*field ^= static_cast<int64_t>(reader.ReadVarint());
+    run.row_count = size_t{static_cast<uint32_t>(reader.ReadVarint())} + 1;
+    runs.push_back(run);
+  }
+  return runs;
+}
+
+}  // namespace
+
+RoutedBatch::RoutedBatch(Header header, Batch rows, std::vector<OrderRun> runs)
+    : header_(header), runs_(std::move(runs)), rows_(std::move(rows)) {
+  LOCKSTEP_CHECK(rows_.row_count != 0, "an empty batch was routed to step {}", header.consumer.step_index);
+  first_key_ = GetFirstKey(rows_, 0, runs_);
+}
+
+void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint32_t> rows,
+                         std::span<const OrderRun> runs, std::string& payload) {
   ByteWriter writer(payload);
   std::apply([&](auto... field) { (writer.WriteVarint(field), ...); }, TieFields(header));
-  writer.Write(GetOrderKeyOrDefault(batch, rows.front()));
+  writer.Write(GetFirstKey(batch, rows.front(), runs));
+  WriteRuns(runs, writer);
   writer.Write(uint64_t{0});
   const size_t start = payload.size();
   WriteBatch(batch, rows, payload);
@@ -40,14 +68,25 @@ RoutedBatch RoutedBatch::Parse(const EncodedBuffer& buffer, ByteReader& reader) 
   RoutedBatch batch;
   std::apply([&](auto&... field) { ((field = reader.ReadVarint()), ...); }, TieFields(batch.header_));
   batch.first_key_ = reader.Read<OrderKey>();
+  batch.runs_ = ReadRuns(reader);
   batch.encoded_rows_ = reader.ReadBytes(reader.Read<uint64_t>());
   batch.rows_.row_count = EncodedBuffer::ReadRowCount(ByteReader(batch.encoded_rows_));
-  if (batch.row_count() == 0) throw JobError("malformed data: a frame has a batch without rows");
+  size_t run_row_count = 0;
+  for (const OrderRun& run : batch.runs_) run_row_count += run.row_count;
+  if (batch.row_count() == 0 || (!batch.runs_.empty() && run_row_count != batch.row_count())) {
+    throw JobError("malformed data: a batch has {} rows, and its runs have {}", batch.row_count(), run_row_count);
+  }
   batch.buffer_ = buffer;
   return batch;
 }
 
 Batch RoutedBatch::ReleaseRows() {
+  Batch rows = ReleaseRowsWithoutRunColumns();
+  if (!runs_.empty()) OrderRunExpander().SetOrderColumns(runs_, rows);
+  return rows;
+}
+
+Batch RoutedBatch::ReleaseRowsWithoutRunColumns() {
   LOCKSTEP_CHECK(rows_.row_count != 0, "a batch for step {} was released twice", header_.consumer.step_index);
   if (buffer_) {
     ByteReader reader(encoded_rows_);

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "runtime/exchange/batch_codec.h"
+#include "runtime/exchange/order_runs.h"
 #include "runtime/execution/dataflow_graph.h"
 
 namespace lockstep {
@@ -22,27 +23,32 @@ class RoutedBatch {
     KeyGroupRange key_groups;      // For a keyed input: no row lies outside.
   };
 
-  RoutedBatch(Header header, Batch rows);
+  // If there are `runs`, they stand for all order columns of `rows` but the positions.
+  RoutedBatch(Header header, Batch rows, std::vector<OrderRun> runs = {});
 
-  // Appends the wire form of the ascending `rows` of `batch`, which are not empty, to `payload`.
-  static void Encode(Header header, const Batch& batch, std::span<const uint32_t> rows, std::string& payload);
+  // Appends the wire form of the ascending `rows` of `batch`, which are not empty and have `runs`, to `payload`.
+  static void Encode(Header header, const Batch& batch, std::span<const uint32_t> rows, std::span<const OrderRun> runs,
+                     std::string& payload);
 
   // Reads what Encode wrote. `reader` must read from the bytes of `buffer`. Throws JobError for malformed bytes.
   static RoutedBatch Parse(const EncodedBuffer& buffer, ByteReader& reader);
 
   const Header& header() const { return header_; }
   const DataflowGraph::Consumer& consumer() const { return header_.consumer; }
+  std::span<const OrderRun> runs() const { return runs_; }
   size_t row_count() const { return rows_.row_count; }
   const OrderKey& first_key() const { return first_key_; }  // The default key if the rows have no order keys.
 
-  // Returns the rows, decoding them if necessary, and releases their memory here. Call it once.
+  // These return the rows, decoding them if necessary, and release their memory here. Call one of them, once.
   Batch ReleaseRows();
+  Batch ReleaseRowsWithoutRunColumns();
 
  private:
   RoutedBatch() = default;
 
   Header header_;
   OrderKey first_key_;
+  std::vector<OrderRun> runs_;
   Batch rows_;  // Has only its row count while `buffer_` is set.
   std::optional<EncodedBuffer> buffer_;
   std::string_view encoded_rows_;

@@ -63,8 +63,9 @@ void Router::SendToOperator(const DataflowGraph::Consumer& consumer, const Batch
   if (hop.target_nodes.size() == 1) {
     SendWholeBatch(get_target(0), batch);
   } else if (is_keyed) {
+    const RunBatch run_batch = ExtractRuns(consumer, batch, hop.target_nodes.size());
     PartitionRows(batch, input.key_columns, hop.target_ranges, context_.sizes.batch_row_count,
-                  [&](size_t index, std::span<const uint32_t> rows) { SendRows(get_target(index), batch, rows); });
+                  [&](size_t index, std::span<const uint32_t> rows) { SendRows(get_target(index), run_batch, rows); });
   } else if (layout.ring) {
     const std::vector<Batch> parts =
         layout.ring->SplitRows(batch, context_.spans.at(layout.producer_indexes.front()), hop.target_ranges);
@@ -79,19 +80,35 @@ void Router::SendToOperator(const DataflowGraph::Consumer& consumer, const Batch
   }
 }
 
+Router::RunBatch Router::ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch,
+                                     size_t target_count) const {
+  RunBatch result{batch};
+  if (batch.order.step_numbers && graph_.GetInput(consumer).is_ordered &&
+      graph_.GetLayout(consumer.step_index).depth == 1) {
+    result.runs = FindOrderRuns(batch, batch.row_count / (target_count * context_.sizes.min_run_row_count) + 1);
+  }
+  RowOrder& order = result.rows.order;
+  if (!result.runs.empty()) order.watermarks = order.step_numbers = order.partition_ids = nullptr;
+  return result;
+}
+
 void Router::SendWholeBatch(const Target& target, const Batch& batch) {
   if (target.node_index == context_.topology.node_index) return KeepBatch(target, batch);
+  const RunBatch run_batch = ExtractRuns(target.consumer, batch, 1);
   std::vector<uint32_t> rows;
   for (size_t begin = 0; begin < batch.row_count; begin += rows.size()) {
     rows.resize(std::min(context_.sizes.batch_row_count, batch.row_count - begin));
     std::iota(rows.begin(), rows.end(), static_cast<uint32_t>(begin));
-    SendRows(target, batch, rows);
+    SendRows(target, run_batch, rows);
   }
 }
 
 // The rows for another node are encoded straight from `batch`.
-void Router::SendRows(const Target& target, const Batch& batch, std::span<const uint32_t> rows) {
-  if (target.node_index == context_.topology.node_index) return KeepBatch(target, TakeRows(batch, rows));
+void Router::SendRows(const Target& target, const RunBatch& batch, std::span<const uint32_t> rows) {
+  std::vector<OrderRun> runs = SelectOrderRuns(batch.runs, rows);
+  if (target.node_index == context_.topology.node_index) {
+    return KeepBatch(target, TakeRows(batch.rows, rows), std::move(runs));
+  }
   const ExchangeSizes& sizes = context_.sizes;
   std::vector<std::string>& payloads = output_.frame_payloads[target.node_index];
   if (payloads.empty() || payloads.back().size() >= sizes.max_frame_bytes) {
@@ -102,13 +119,14 @@ void Router::SendRows(const Target& target, const Batch& batch, std::span<const 
   if (payload.size() >= sizes.min_frame_bytes && payload.capacity() < sizes.max_frame_bytes) {
     payload.reserve(sizes.max_frame_bytes * 4 / 3);
   }
-  RoutedBatch::Encode(CreateHeader(target), batch, rows, payload);
+  RoutedBatch::Encode(CreateHeader(target), batch.rows, rows, runs, payload);
 }
 
-void Router::KeepBatch(const Target& target, Batch batch) {
+void Router::KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> runs) {
   const size_t passed_hop_count =
       std::min(target.hop_index + 1, graph_.GetLayout(target.consumer.step_index).hop_count);
-  output_.local_batches.emplace_back(RoutedBatch(CreateHeader(target), std::move(batch)), passed_hop_count);
+  output_.local_batches.emplace_back(RoutedBatch(CreateHeader(target), std::move(batch), std::move(runs)),
+                                     passed_hop_count);
 }
 
 }  // namespace lockstep

@@ -69,11 +69,18 @@ class Router {
     KeyGroupRange key_groups;
   };
 
+  // If there are `runs`, `rows` lacks the order columns that they stand for.
+  struct RunBatch {
+    Batch rows;
+    std::vector<OrderRun> runs;
+  };
+
   void EncodeForSink(int query_index, const Batch& rows);
   void SendToOperator(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index);
+  RunBatch ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t target_count) const;
   void SendWholeBatch(const Target& target, const Batch& batch);
-  void SendRows(const Target& target, const Batch& batch, std::span<const uint32_t> rows);
-  void KeepBatch(const Target& target, Batch batch);
+  void SendRows(const Target& target, const RunBatch& batch, std::span<const uint32_t> rows);
+  void KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> runs = {});
   RoutedBatch::Header CreateHeader(const Target& target) {
     return {target.consumer, context_.epoch_number, next_sequence_number_++, target.key_groups};
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/exchange/batch_order.h"
+#include "runtime/exchange/order_runs.h"
 #include "runtime/row_runs.h"
 
 namespace lockstep {
@@ -10,37 +11,24 @@ namespace {
 
 bool IsAppendOrder(const ChunkSlice& slice) { return slice.chunk->rows.order.watermarks == nullptr; }
 
-// Successive batches mostly lie within one step. They then share the columns that are constant, which so stay in the
-// cache.
-ColumnPtr MakeRunColumn(std::span<const ChunkSlice> runs, size_t row_count, int64_t ChunkSlice::* member,
-                        const ColumnPtr& previous_column) {
-  const int64_t value = runs.front().*member;
-  if (previous_column && previous_column->size() == row_count && runs.back().*member == value &&
-      previous_column->data<int64_t>()[0] == value && previous_column->data<int64_t>()[row_count - 1] == value) {
-    return previous_column;
-  }
-  auto column = std::make_shared<Column>(DataType{TypeKind::kBigInt}, row_count);
-  int64_t* values = column->mutable_data<int64_t>();
-  for (const ChunkSlice& run : runs) values = std::fill_n(values, run.end - run.begin, run.*member);
-  return column;
-}
-
-// `runs` are in canonical order, so their steps and watermarks ascend.
-Batch ConcatenateRuns(std::span<const ChunkSlice> runs, const RowOrder& previous_order) {
+Batch ConcatenateRuns(std::span<const ChunkSlice> runs, OrderRunExpander& expander) {
   std::vector<BatchSlice> batch_slices;
+  std::vector<OrderRun> order_runs;
   batch_slices.reserve(runs.size());
-  for (const ChunkSlice& run : runs) batch_slices.push_back({&run.chunk->rows, run.begin, run.end});
+  order_runs.reserve(runs.size());
+  for (const ChunkSlice& run : runs) {
+    batch_slices.push_back({&run.chunk->rows, run.begin, run.end});
+    order_runs.push_back({run.step_number, run.partition_id, run.watermark, run.end - run.begin});
+  }
   Batch rows = ConcatenateSlices(batch_slices);
-  rows.order.watermarks = MakeRunColumn(runs, rows.row_count, &ChunkSlice::watermark, previous_order.watermarks);
-  rows.order.step_numbers = MakeRunColumn(runs, rows.row_count, &ChunkSlice::step_number, previous_order.step_numbers);
-  rows.order.partition_ids = MakeRunColumn(runs, rows.row_count, &ChunkSlice::partition_id, nullptr);
+  expander.SetOrderColumns(order_runs, rows);
   return rows;
 }
 
 // In append order each slice is a run of the canonical order, so only the slices are sorted.
 void AssembleRuns(std::vector<ChunkSlice> runs, size_t batch_row_count, absl::FunctionRef<void(const Batch&)> consume) {
   std::ranges::stable_sort(runs, {}, &ChunkSlice::step_number);
-  RowOrder previous_order;
+  OrderRunExpander expander;
   for (auto run = runs.begin(); run != runs.end();) {
     std::vector<ChunkSlice> batch_runs;
     for (size_t free_row_count = batch_row_count; run != runs.end() && free_row_count != 0;) {
@@ -50,8 +38,7 @@ void AssembleRuns(std::vector<ChunkSlice> runs, size_t batch_row_count, absl::Fu
       free_row_count -= row_count;
       if (run->begin == run->end) run++->chunk.reset();
     }
-    const Batch rows = ConcatenateRuns(std::exchange(batch_runs, {}), previous_order);
-    previous_order = rows.order;
+    const Batch rows = ConcatenateRuns(std::exchange(batch_runs, {}), expander);
     consume(rows);
   }
 }
