@@ -9,9 +9,11 @@
 
 #include <deque>
 #include <future>
+#include <optional>
 #include <thread>
 #include <vector>
 
+#include "runtime/block_pool.h"
 #include "runtime/spinning_mutex.h"
 
 namespace lockstep {
@@ -23,8 +25,8 @@ constexpr size_t kMaxBlockingThreadCount = 2048;
 // Runs tasks in order of posting. It starts a thread whenever a task would otherwise wait.
 class ThreadPool {
  public:
-  ThreadPool(const char* thread_name, size_t max_thread_count)
-      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+  ThreadPool(const char* thread_name, size_t max_thread_count, bool caches_blocks)
+      : thread_name_(thread_name), max_thread_count_(max_thread_count), caches_blocks_(caches_blocks) {}
 
   void Post(Task task) ABSL_LOCKS_EXCLUDED(mutex_) {
     mutex_.Lock();
@@ -59,6 +61,8 @@ class ThreadPool {
 
   [[noreturn]] void RunTasks() {
     pthread_setname_np(pthread_self(), thread_name_);
+    std::optional<BlockPool::ThreadCache> block_cache;
+    if (caches_blocks_) block_cache.emplace();
     sem_t semaphore;
     sem_init(&semaphore, 0, 0);
     mutex_.Lock();
@@ -85,6 +89,7 @@ class ThreadPool {
 
   const char* const thread_name_;
   const size_t max_thread_count_;
+  const bool caches_blocks_;
   SpinningMutex mutex_;
   std::deque<Task> tasks_ ABSL_GUARDED_BY(mutex_);
   std::vector<sem_t*> idle_threads_ ABSL_GUARDED_BY(mutex_);
@@ -111,11 +116,11 @@ double MeasureThreadSpeed(Duration duration) {
 }  // namespace
 
 struct ThreadEnvironment::State {
-  explicit State(int compute_thread_count) : compute_pool("compute", compute_thread_count) {}
+  explicit State(int compute_thread_count) : compute_pool("compute", compute_thread_count, /*caches_blocks=*/true) {}
 
   asio::io_context io_context;
   ThreadPool compute_pool;
-  ThreadPool blocking_pool{"blocking", kMaxBlockingThreadCount};
+  ThreadPool blocking_pool{"blocking", kMaxBlockingThreadCount, /*caches_blocks=*/false};
   Task after_blocking_task;
 };
 

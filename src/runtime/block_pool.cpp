@@ -2,29 +2,85 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <utility>
 
 namespace lockstep {
+namespace {
+
+// A thread's cache has at most this part of the pool's capacity, in addition to it.
+constexpr size_t kThreadCacheDivisor = 24;
+
+constinit thread_local BlockPool::ThreadCache* thread_cache = nullptr;
+
+}  // namespace
+
+BlockPool::ThreadCache::ThreadCache() { thread_cache = this; }
+
+BlockPool::ThreadCache::~ThreadCache() {
+  thread_cache = nullptr;
+  for (size_t class_index = 0; class_index < kClassCount; ++class_index) {
+    while (block_counts_[class_index] != 0) EvictOlderHalf(class_index);
+  }
+}
+
+void* BlockPool::ThreadCache::TakeBlock(size_t class_index) {
+  if (block_counts_[class_index] == 0) return nullptr;
+  byte_count_ -= GetClassSize(class_index);
+  return blocks_[class_index][--block_counts_[class_index]];
+}
+
+void BlockPool::ThreadCache::ReleaseBlock(BlockPool& pool, void* block, size_t class_index) {
+  pool_ = &pool;
+  if (block_counts_[class_index] == blocks_[class_index].size()) EvictOlderHalf(class_index);
+  blocks_[class_index][block_counts_[class_index]++] = block;
+  byte_count_ += GetClassSize(class_index);
+  if (byte_count_ <= pool.max_bytes_.load(std::memory_order_relaxed) / kThreadCacheDivisor) return;
+  for (size_t index = 0; index < kClassCount; ++index) EvictOlderHalf(index);
+}
+
+void BlockPool::ThreadCache::EvictOlderHalf(size_t class_index) {
+  const std::span blocks(blocks_[class_index].data(), block_counts_[class_index]);
+  const size_t evicted_count = (blocks.size() + 1) / 2;
+  for (void* block : blocks.first(evicted_count)) pool_->ReleaseSharedBlock(block, class_index);
+  std::shift_left(blocks.begin(), blocks.end(), static_cast<ptrdiff_t>(evicted_count));
+  block_counts_[class_index] -= evicted_count;
+  byte_count_ -= evicted_count * GetClassSize(class_index);
+}
 
 void* BlockPool::TakeBlock(size_t size) {
-  SizeClass& size_class = classes_[GetClassIndex(size)];
-  const std::scoped_lock lock(size_class.mutex);
-  if (size_class.block_count == 0) return nullptr;
-  size_class.min_block_count = std::min(size_class.min_block_count, --size_class.block_count);
-  pooled_bytes_ -= GetBlockSize(size);
-  return size_class.blocks[size_class.block_count];
+  const bool uses_cache = thread_cache != nullptr && size <= ThreadCache::kMaxBlockSize;
+  void* block = uses_cache ? thread_cache->TakeBlock(GetClassIndex(size)) : nullptr;
+  return block != nullptr ? block : TakeSharedBlock(GetClassIndex(size));
 }
 
 void BlockPool::ReleaseBlock(void* block, size_t size) {
-  SizeClass& size_class = classes_[GetClassIndex(size)];
-  std::unique_lock lock(size_class.mutex);
-  // Classes that pass this at once may exceed the limit by a block each.
-  if (size_class.block_count == size_class.blocks.size() || pooled_bytes_ + GetBlockSize(size) > max_bytes_) {
-    lock.unlock();
-    return free_block_(block);
+  const bool uses_cache = thread_cache != nullptr && size <= ThreadCache::kMaxBlockSize;
+  uses_cache ? thread_cache->ReleaseBlock(*this, block, GetClassIndex(size))
+             : ReleaseSharedBlock(block, GetClassIndex(size));
+}
+
+void* BlockPool::TakeSharedBlock(size_t class_index) {
+  SizeClass& size_class = classes_[class_index];
+  const SpinningMutexLock lock(size_class.mutex);
+  if (size_class.block_count == 0) return nullptr;
+  size_class.min_block_count = std::min(size_class.min_block_count, --size_class.block_count);
+  pooled_bytes_ -= GetClassSize(class_index);
+  return size_class.blocks[size_class.block_count];
+}
+
+void BlockPool::ReleaseSharedBlock(void* block, size_t class_index) {
+  SizeClass& size_class = classes_[class_index];
+  {
+    const SpinningMutexLock lock(size_class.mutex);
+    // Classes that pass this at once may exceed the limit by a block each.
+    if (size_class.block_count < size_class.blocks.size() && pooled_bytes_ + GetClassSize(class_index) <= max_bytes_) {
+      pooled_bytes_ += GetClassSize(class_index);
+      size_class.blocks[size_class.block_count++] = block;
+      return;
+    }
   }
-  pooled_bytes_ += GetBlockSize(size);
-  size_class.blocks[size_class.block_count++] = block;
+  free_block_(block);
 }
 
 void BlockPool::ResetCapacity(size_t max_bytes) {
@@ -36,16 +92,16 @@ void BlockPool::ResetCapacity(size_t max_bytes) {
 void BlockPool::FreeUnusedBlocks() {
   for (size_t index = 0; index < classes_.size(); ++index) {
     SizeClass& size_class = classes_[index];
-    std::unique_lock lock(size_class.mutex);
+    size_class.mutex.Lock();
     const size_t unused_count = std::exchange(size_class.min_block_count, size_class.block_count);
-    lock.unlock();
+    size_class.mutex.Unlock();
     FreeBlocks(index, unused_count);
   }
 }
 
 void BlockPool::FreeBlocks(size_t class_index, size_t max_count) {
   for (size_t count = 0; count < max_count; ++count) {
-    void* block = TakeBlock(GetClassSize(class_index));
+    void* block = TakeSharedBlock(class_index);
     if (block == nullptr) return;
     free_block_(block);
   }

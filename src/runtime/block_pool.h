@@ -4,7 +4,9 @@
 #include <atomic>
 #include <bit>
 #include <cstddef>
-#include <mutex>
+#include <cstdint>
+
+#include "runtime/spinning_mutex.h"
 
 namespace lockstep {
 
@@ -13,6 +15,8 @@ namespace lockstep {
 // an extent for nearly each one (journal/data-path.md). Thread-safe. It never allocates.
 class BlockPool {
  public:
+  class ThreadCache;
+
   static constexpr bool IsPooledSize(size_t size) { return size > kMinSize && size <= kMaxSize; }
 
   // A block for `size` bytes must have this many. Like jemalloc, it has four classes for each doubling.
@@ -38,10 +42,11 @@ class BlockPool {
   static constexpr int kMinShift = std::countr_zero(kMinSize) - 2;
 
   struct alignas(64) SizeClass {
-    std::mutex mutex;  // Guards the rest.
-    size_t block_count = 0;
-    size_t min_block_count = 0;        // Since the last FreeUnusedBlocks.
-    std::array<void*, 4096> blocks{};  // A list through the blocks themselves would miss the cache for each.
+    SpinningMutex mutex;
+    size_t block_count ABSL_GUARDED_BY(mutex) = 0;
+    size_t min_block_count ABSL_GUARDED_BY(mutex) = 0;  // Since the last FreeUnusedBlocks.
+    // A list through the blocks themselves would miss the cache for each.
+    std::array<void*, 4096> blocks ABSL_GUARDED_BY(mutex) = {};
   };
 
   static constexpr size_t GetClassIndex(size_t size) {
@@ -50,12 +55,39 @@ class BlockPool {
   }
   static constexpr size_t GetClassSize(size_t index) { return (5 + index % 4) << (kMinShift + index / 4); }
 
+  void* TakeSharedBlock(size_t class_index);
+  void ReleaseSharedBlock(void* block, size_t class_index);
   void FreeBlocks(size_t class_index, size_t max_count);
 
   void (*const free_block_)(void*);
   std::atomic<size_t> max_bytes_ = 0;
-  std::atomic<size_t> pooled_bytes_ = 0;
+  alignas(64) std::atomic<size_t> pooled_bytes_ = 0;
   std::array<SizeClass, 4 * std::countr_zero(kMaxSize / kMinSize)> classes_;
+};
+
+// While it exists, its thread keeps the blocks that it released last. A task's temporary columns then stay in its
+// core's cache, and take no lock.
+class BlockPool::ThreadCache {
+ public:
+  ThreadCache();
+  ThreadCache(const ThreadCache&) = delete;
+  ThreadCache& operator=(const ThreadCache&) = delete;
+  ~ThreadCache();
+
+ private:
+  friend class BlockPool;
+
+  static constexpr size_t kMaxBlockSize = size_t{256} << 10;
+  static constexpr size_t kClassCount = GetClassIndex(kMaxBlockSize) + 1;
+
+  void* TakeBlock(size_t class_index);
+  void ReleaseBlock(BlockPool& pool, void* block, size_t class_index);
+  void EvictOlderHalf(size_t class_index);
+
+  BlockPool* pool_ = nullptr;  // The owner of the blocks. A thread uses only one pool.
+  size_t byte_count_ = 0;
+  std::array<uint8_t, kClassCount> block_counts_{};
+  std::array<std::array<void*, 16>, kClassCount> blocks_;
 };
 
 }  // namespace lockstep

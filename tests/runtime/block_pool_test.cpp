@@ -60,6 +60,23 @@ TEST_F(BlockPoolTest, FreesOnlyBlocksThatAWholeIntervalHasNotUsed) {
   EXPECT_EQ(live_block_count, 1);
 }
 
+TEST_F(BlockPoolTest, AThreadKeepsItsLastBlocksUntilItsCacheEnds) {
+  pool_.ResetCapacity(1 << 20);
+  void* block = AllocateBlock(4096);
+  {
+    BlockPool::ThreadCache cache;
+    pool_.ReleaseBlock(block, 4096);
+    std::jthread([this] { EXPECT_EQ(pool_.TakeBlock(4096), nullptr); }).join();
+    EXPECT_EQ(pool_.TakeBlock(4096), block);
+    for (int count = 0; count < 1000; ++count) pool_.ReleaseBlock(AllocateBlock(2560), 2560);
+    EXPECT_LE(live_block_count * 2560, 1100 << 10);
+    pool_.ResetCapacity(1 << 20);
+    pool_.ReleaseBlock(block, 4096);
+  }
+  EXPECT_EQ(pool_.TakeBlock(4096), block);
+  FreeBlock(block);
+}
+
 TEST_F(BlockPoolTest, GivesABlockToOneThreadAtATime) {
   pool_.ResetCapacity(3 * 4096);
   std::vector<std::jthread> threads(4);
