@@ -11,7 +11,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxRecentOutlierCount = 16;
-constexpr uint64_t kBalanceEpochCount = 4;
+constexpr uint64_t kBalanceEpochCount = 2;
 
 }  // namespace
 
@@ -134,14 +134,17 @@ void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table
     return epoch.progress.FinishProducer(source_index, watermark);
   }
   epoch.source_row_count += row_count;
-  source_load_.AddQueuedRows(row_count);
+  queued_source_row_count_ += row_count;
+  node_load_.AddRows(row_count);
   auto route = [=, this, &epoch, table = std::move(table)](Router& router) mutable -> Task {
     const Duration start_time = scheduler_.GetTime();
     RouteSourceRows(source_index, std::move(table), router);
     return [=, this, &epoch, row_bytes = router.max_row_bytes(), busy_time = scheduler_.GetTime() - start_time]()
                LOCKSTEP_IN_EVENT {
                  source_width_.Record(row_bytes);
-                 source_load_.RecordTask(row_count, busy_time);
+                 queued_source_row_count_ -= row_count;
+                 source_load_.AddRows(row_count);
+                 source_load_.AddTime(busy_time);
                  epoch.progress.FinishProducer(source_index, watermark);
                };
   };
@@ -235,13 +238,10 @@ void EpochExecutor::BalanceLoad() {
   // A limit of 0 needs no measurement.
   if (busy_time < context_.sizes.balance_interval * options_.parallelism && max_share != 0) return;
   balanced_busy_time_ += busy_time;
-  node_load_.RecordTask(0, busy_time);
-  const Duration max_busy_time = options_.parallelism == 1
-                                     ? Duration::max()
-                                     : std::chrono::duration_cast<Duration>(node_load_.busy_time() * max_share);
-  for (const auto& [index, executor] : operators_) executor->BalanceLoad(max_busy_time);
-  node_load_.ScaleHistory(LoadMeter::kDecayFactor);
-  source_load_.ScaleHistory(LoadMeter::kDecayFactor);
+  node_load_.AddTime(busy_time);
+  for (const auto& [index, executor] : operators_) executor->BalanceLoad(node_load_.GetNanosPerRow() * max_share);
+  node_load_.DecayHistory();
+  source_load_.DecayHistory();
 }
 
 size_t EpochExecutor::CountInFlightBytes() const {
@@ -255,7 +255,7 @@ bool EpochExecutor::HasCredit() const {
   if (epoch_count >= FlowLimits::kMaxEpochCount || !exchange_.HasCredit(started_epoch_count_)) return false;
   if (epoch_count < FlowLimits::kMinEpochCount) return true;
   if (CountInFlightBytes() / epoch_count * (epoch_count + 1) > context_.limits.in_flight_bytes) return false;
-  QueueTimes times{.total = source_load_.EstimateQueueTime()};
+  QueueTimes times{.total = source_load_.EstimateTime(queued_source_row_count_)};
   for (const auto& [index, executor] : operators_) executor->AddQueueTimes(times);
   return std::max(times.longest, times.total / options_.parallelism) <= context_.limits.queue_time;
 }

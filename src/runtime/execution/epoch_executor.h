@@ -80,6 +80,7 @@ class EpochExecutor {
   bool is_output_blocked_ LOCKSTEP_CONTROL_STATE = false;
 
   RowWidth source_width_ LOCKSTEP_CONTROL_STATE{4096};  // The first epochs are small: nothing has been measured.
+  size_t queued_source_row_count_ LOCKSTEP_CONTROL_STATE = 0;
   LoadMeter source_load_ LOCKSTEP_CONTROL_STATE;
   LoadMeter node_load_ LOCKSTEP_CONTROL_STATE;
   Duration balanced_busy_time_ LOCKSTEP_CONTROL_STATE{};  // The scheduler's, at the last BalanceLoad.

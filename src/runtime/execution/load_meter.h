@@ -6,42 +6,29 @@
 
 namespace lockstep {
 
-// The recent task time of a shard or of the sources, and the rows that wait for them.
+// The recent task time per row of some part of a node's work.
 class LoadMeter {
  public:
   // The weight that earlier tasks keep each time that the node's load is evaluated.
   static constexpr double kDecayFactor = 0.875;
 
-  void AddQueuedRows(size_t row_count) { queued_row_count_ += row_count; }
+  void AddRows(size_t row_count) { row_count_ += static_cast<double>(row_count); }
+  void AddTime(Duration busy_time) { busy_ns_ += static_cast<double>(busy_time.count()); }
+  void ScaleTime(double factor) { busy_ns_ *= factor; }
 
-  // The task has taken `row_count` of the queued rows.
-  void RecordTask(size_t row_count, Duration busy_time) {
-    queued_row_count_ -= row_count;
-    row_count_ += static_cast<double>(row_count);
-    busy_time_ += busy_time;
+  void DecayHistory() {
+    row_count_ *= kDecayFactor;
+    busy_ns_ *= kDecayFactor;
   }
 
-  void ScaleHistory(double factor) {
-    row_count_ *= factor;
-    busy_time_ = std::chrono::duration_cast<Duration>(busy_time_ * factor);
-  }
-
-  LoadMeter CopyHistory() const {
-    LoadMeter copy = *this;
-    copy.queued_row_count_ = 0;
-    return copy;
-  }
-
-  Duration busy_time() const { return busy_time_; }
-  Duration EstimateQueueTime() const {
-    return std::chrono::duration_cast<Duration>(busy_time_ *
-                                                (static_cast<double>(queued_row_count_) / (row_count_ + 1)));
+  double GetNanosPerRow() const { return busy_ns_ / (row_count_ + 1); }
+  Duration EstimateTime(size_t row_count) const {
+    return Duration(static_cast<int64_t>(GetNanosPerRow() * static_cast<double>(row_count)));
   }
 
  private:
-  size_t queued_row_count_ = 0;
   double row_count_ = 0;
-  Duration busy_time_{};
+  double busy_ns_ = 0;
 };
 
 }  // namespace lockstep

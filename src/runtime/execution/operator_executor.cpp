@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxEagerSplitBytes = size_t{32} << 20;
 // One busy key cannot be divided, and would otherwise cause a split for each bit of its key group.
 constexpr size_t kMaxShardsPerThread = 2;
+// The load that the parts of a split are to have, relative to the load that causes one.
+constexpr double kPartLoadFactor = 0.6;
 // More shards than this rarely fire in the same epoch.
 constexpr size_t kMaxFiringShardCount = 16;
 
@@ -36,14 +38,16 @@ ShardRunner OperatorExecutor::CreateRunner(KeyGroupRange range) const {
 
 void OperatorExecutor::AddRestoreTasks(const std::shared_ptr<const RestoredState>& state, std::vector<Task>& tasks) {
   for (ShardSlot& slot : slots_) {
-    tasks.emplace_back([this, state, &shard = slot.runner.shard()] {
-      std::vector<const ShardState<BlockLoader>*> stored_shards;
-      for (const ShardState<BlockLoader>& stored : state->shards) {
-        if (stored.state_id == step_.state_id) stored_shards.push_back(&stored);
-      }
-      shard.Restore(std::move(stored_shards), context_.scheduler.GetTime());
-    });
+    tasks.emplace_back([this, state, &shard = slot.runner.shard()] { RestoreShard(shard, *state); });
   }
+}
+
+void OperatorExecutor::RestoreShard(Shard& shard, const RestoredState& state) const {
+  std::vector<const ShardState<BlockLoader>*> stored_shards;
+  for (const ShardState<BlockLoader>& stored : state.shards) {
+    if (stored.state_id == step_.state_id) stored_shards.push_back(&stored);
+  }
+  shard.Restore(std::move(stored_shards), context_.scheduler.GetTime());
 }
 
 void OperatorExecutor::Start() {
@@ -67,7 +71,7 @@ void OperatorExecutor::EnqueueInputs(Epoch& epoch) {
   open_epochs_[epoch.number].unfinished_shard_count = slots_.size();
   for (ShardSlot& slot : slots_) slot.queue.push_back({&epoch});
   const auto enqueue = [](ShardSlot& slot, RoutedBatch batch) {
-    slot.load.AddQueuedRows(batch.row_count());
+    slot.queued_row_count += batch.row_count();
     slot.queue.back().row_count += batch.row_count();
     slot.queue.back().batches.push_back(std::move(batch));
   };
@@ -126,15 +130,20 @@ RowExchange::RouteFunction OperatorExecutor::PrepareStep(ShardSlot& slot) {
             busy_time = context_.scheduler.GetTime() - start_time]() LOCKSTEP_IN_EVENT mutable {
       std::ranges::move(states, std::back_inserter(epoch.snapshot.shards));
       epoch.result_bytes += result_bytes;
-      busy_time_ += busy_time;
-      slot.is_running = false;
-      slot.load.RecordTask(std::exchange(slot.queue.front().row_count, 0), busy_time);
+      RecordTask(slot, busy_time);
       RecordMetrics(slot, slot.runner.shard().metrics_before_firing());
       RecordMetrics(slot, slot.runner.shard().metrics());
       FinishStep(slot);
       ResumeShard(slot);
     };
   };
+}
+
+void OperatorExecutor::RecordTask(ShardSlot& slot, Duration busy_time) {
+  slot.is_running = false;
+  slot.input_load.AddTime(busy_time);
+  slot.source_load.AddTime(busy_time);
+  busy_time_ += busy_time;
 }
 
 void OperatorExecutor::FinishStep(ShardSlot& slot) {
@@ -172,6 +181,9 @@ void OperatorExecutor::FinishInput(ShardSlot& slot, int64_t output_watermark) {
   Epoch& epoch = *slot.queue.front().epoch;
   LOCKSTEP_CHECK(slot.queue.front().batches.empty(), "operator {} leaves rows of epoch {} unprocessed", operator_index_,
                  epoch.number);
+  slot.queued_row_count -= slot.queue.front().row_count;
+  slot.input_load.AddRows(slot.queue.front().row_count);
+  slot.source_load.AddRows(epoch.source_row_count);
   slot.queue.pop_front();
   OpenEpoch& open_epoch = open_epochs_.at(epoch.number);
   open_epoch.output_watermark = std::min(open_epoch.output_watermark, output_watermark);
@@ -189,27 +201,29 @@ void OperatorExecutor::RecordMetrics(ShardSlot& slot, const OperatorMetrics& met
   total.peak_state_bytes = std::max(total.peak_state_bytes, total.state_bytes);
 }
 
-void OperatorExecutor::BalanceLoad(Duration max_busy_time) {
-  const auto is_busy = [&](const ShardSlot& slot) { return slot.load.busy_time() >= max_busy_time; };
-  if (step_.distribution == Distribution::kLocal && std::ssize(slots_) < context_.memory->parallelism &&
+void OperatorExecutor::BalanceLoad(double max_nanos_per_row) {
+  const auto is_busy = [&](const ShardSlot& slot) { return slot.source_load.GetNanosPerRow() >= max_nanos_per_row; };
+  const int parallelism = context_.memory->parallelism;
+  if (step_.distribution == Distribution::kLocal && std::ssize(slots_) < parallelism &&
       std::ranges::all_of(slots_, is_busy)) {
     AddCombiner();
   }
   for (ShardSlot& slot : slots_) {
-    if (step_.distribution == Distribution::kHash) {
-      // The parts get about two thirds of the limit.
-      slot.part_count =
-          is_busy(slot) ? std::max<size_t>(slot.load.busy_time() * 3 / (max_busy_time * 2 + Duration(1)), 1) + 1 : 1;
+    slot.part_count = 1;
+    if (step_.distribution == Distribution::kHash && parallelism > 1 && is_busy(slot)) {
+      const double count = std::ceil(slot.source_load.GetNanosPerRow() / (kPartLoadFactor * max_nanos_per_row + 1));
+      slot.part_count = static_cast<size_t>(std::clamp<double>(count, 2, parallelism));
     }
-    slot.load.ScaleHistory(LoadMeter::kDecayFactor);
+    slot.input_load.DecayHistory();
+    slot.source_load.DecayHistory();
   }
 }
 
 // Each instance creates and forwards nearly every group, so they are added only one at a time.
 void OperatorExecutor::AddCombiner() {
   const auto old_count = static_cast<double>(slots_.size());
-  for (ShardSlot& slot : slots_) slot.load.ScaleHistory(old_count / (old_count + 1));
-  slots_.push_back({.runner = CreateRunner({}), .load = slots_.front().load.CopyHistory()});
+  for (ShardSlot& slot : slots_) slot.source_load.ScaleTime(old_count / (old_count + 1));
+  slots_.push_back({.runner = CreateRunner({}), .source_load = slots_.front().source_load});
   slots_.back().runner.shard().Restore({}, context_.scheduler.GetTime());
   ++context_.memory->shard_count;
   spdlog::debug("operator {} now has {} instances", operator_index_, slots_.size());
@@ -232,23 +246,39 @@ void OperatorExecutor::StartSplit(ShardSlot& slot) {
       DivideKeyGroups(slot.runner.key_groups(), std::min(slot.part_count, free_count + 1));
   added_shard_count_ += ranges.size() - 1;
   context_.scheduler.ScheduleBlocking([this, &slot, ranges]() -> Task {
-    const auto parts = std::make_shared<std::vector<ShardRunner>>();
-    for (const KeyGroupRange range : ranges) parts->push_back(CreateRunner(range));
-    slot.runner.MoveStateTo(*parts, context_.scheduler.GetTime());
-    return [this, &slot, parts]() LOCKSTEP_IN_EVENT { FinishSplit(slot, *parts); };
+    const auto state = std::make_shared<const RestoredState>(slot.runner.ReleaseState(context_.scheduler.GetTime()));
+    return [this, &slot, ranges, state]() LOCKSTEP_IN_EVENT { RestoreParts(slot, ranges, state); };
   });
 }
 
-void OperatorExecutor::FinishSplit(ShardSlot& slot, std::vector<ShardRunner>& parts) {
+void OperatorExecutor::RestoreParts(ShardSlot& slot, std::span<const KeyGroupRange> ranges,
+                                    const std::shared_ptr<const RestoredState>& state) {
+  for (const KeyGroupRange range : ranges) slot.parts.push_back(CreateRunner(range));
+  for (ShardRunner& part : slot.parts) {
+    context_.scheduler.ScheduleBlocking([this, &slot, &part, state]() -> Task {
+      RestoreShard(part.shard(), *state);
+      return [this, &slot]() LOCKSTEP_IN_EVENT {
+        if (++slot.restored_part_count == slot.parts.size()) FinishSplit(slot);
+      };
+    });
+  }
+}
+
+void OperatorExecutor::FinishSplit(ShardSlot& slot) {
+  std::vector<ShardRunner> parts = std::move(slot.parts);
   const size_t added_count = parts.size() - 1;
   added_shard_count_ -= added_count;
   context_.memory->shard_count += static_cast<int>(added_count);
   for (const ShardInput& input : slot.queue) open_epochs_.at(input.epoch->number).unfinished_shard_count += added_count;
   RecordMetrics(slot, {});
-  slot.load.ScaleHistory(1.0 / static_cast<double>(parts.size()));
+  slot.source_load.ScaleTime(1.0 / static_cast<double>(parts.size()));
   const auto old_slot = std::ranges::find(slots_, &slot, [](const ShardSlot& entry) { return &entry; });
   for (ShardRunner& part : parts) {
-    ShardSlot& new_slot = *slots_.insert(old_slot, {.runner = std::move(part), .queue = slot.queue, .load = slot.load});
+    ShardSlot& new_slot = *slots_.insert(old_slot, {.runner = std::move(part),
+                                                    .queue = slot.queue,
+                                                    .input_load = slot.input_load,
+                                                    .source_load = slot.source_load,
+                                                    .queued_row_count = slot.queued_row_count});
     RecordMetrics(new_slot, new_slot.runner.shard().metrics());
   }
   slots_.erase(old_slot);
@@ -265,8 +295,9 @@ void OperatorExecutor::AnnounceShards() {
 
 void OperatorExecutor::AddQueueTimes(QueueTimes& times) const {
   for (const ShardSlot& slot : slots_) {
-    times.longest = std::max(times.longest, slot.load.EstimateQueueTime());
-    times.total += slot.load.EstimateQueueTime();
+    const Duration time = slot.input_load.EstimateTime(slot.queued_row_count);
+    times.longest = std::max(times.longest, time);
+    times.total += time;
   }
 }
 

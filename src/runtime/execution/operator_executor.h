@@ -52,8 +52,8 @@ class OperatorExecutor {
   // Takes the operator's complete input from `epoch`, in any order of epochs, and later finishes it in its progress.
   void AddEpoch(Epoch& epoch) LOCKSTEP_IN_EVENT;
 
-  // Divides each shard whose recent task time is at least `max_busy_time`, and lets that time decay.
-  void BalanceLoad(Duration max_busy_time) LOCKSTEP_IN_EVENT;
+  // Divides each shard whose recent task time per source row is at least `max_nanos_per_row`.
+  void BalanceLoad(double max_nanos_per_row) LOCKSTEP_IN_EVENT;
 
   virtual void AddQueueTimes(QueueTimes& times) const LOCKSTEP_IN_EVENT;
   void AddQueryMetrics(std::vector<QueryMetrics>& queries) const LOCKSTEP_IN_EVENT;
@@ -70,9 +70,13 @@ class OperatorExecutor {
     ShardRunner runner;  // Belongs to a task while `is_running`.
     std::deque<ShardInput> queue;
     bool is_running = false;
-    size_t part_count = 1;  // If greater, the shard is to be divided into this many.
+    size_t part_count = 1;           // If greater, the shard is to be divided into this many.
+    std::vector<ShardRunner> parts;  // During a split.
+    size_t restored_part_count = 0;
     OperatorMetrics metrics;
-    LoadMeter load;
+    LoadMeter input_load;
+    LoadMeter source_load;  // Per source row of this node, which makes it comparable between operators.
+    size_t queued_row_count = 0;
   };
 
   // Starts a task for the first input of the idle `slot`, or finishes that input. Returns false if it has to wait.
@@ -80,6 +84,7 @@ class OperatorExecutor {
 
   // Returns the task for one step of the first input. Its event finishes that input unless firing continues.
   RowExchange::RouteFunction PrepareStep(ShardSlot& slot) LOCKSTEP_IN_EVENT;
+  void RecordTask(ShardSlot& slot, Duration busy_time) LOCKSTEP_IN_EVENT;
   void FinishInput(ShardSlot& slot, int64_t output_watermark) LOCKSTEP_IN_EVENT;
   void ResumeShard(ShardSlot& slot) LOCKSTEP_IN_EVENT;
 
@@ -96,13 +101,16 @@ class OperatorExecutor {
   };
 
   ShardRunner CreateRunner(KeyGroupRange range) const;
+  void RestoreShard(Shard& shard, const RestoredState& state) const;
   void EnqueueInputs(Epoch& epoch) LOCKSTEP_IN_EVENT;
   void FinishStep(ShardSlot& slot) LOCKSTEP_IN_EVENT;
   std::optional<uint64_t> GetNextStepPriority(const ShardSlot& slot) const LOCKSTEP_IN_EVENT;
   void RecordMetrics(ShardSlot& slot, const OperatorMetrics& metrics) LOCKSTEP_IN_EVENT;
   bool CanSplit(const ShardSlot& slot) const LOCKSTEP_IN_EVENT;
   void StartSplit(ShardSlot& slot) LOCKSTEP_IN_EVENT;
-  void FinishSplit(ShardSlot& slot, std::vector<ShardRunner>& parts) LOCKSTEP_IN_EVENT;
+  void RestoreParts(ShardSlot& slot, std::span<const KeyGroupRange> ranges,
+                    const std::shared_ptr<const RestoredState>& state) LOCKSTEP_IN_EVENT;
+  void FinishSplit(ShardSlot& slot) LOCKSTEP_IN_EVENT;
   void AddCombiner() LOCKSTEP_IN_EVENT;
   void AnnounceShards() LOCKSTEP_IN_EVENT;
 

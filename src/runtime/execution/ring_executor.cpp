@@ -62,8 +62,7 @@ RowExchange::RouteFunction RingExecutor::PrepareFold(ShardSlot& slot) {
     const Duration start_time = context_.scheduler.GetTime();
     slot.runner.RunStep({.fires_windows = false}, start_time, std::move(batches), 0, router);
     return [this, &slot, busy_time = context_.scheduler.GetTime() - start_time]() LOCKSTEP_IN_EVENT {
-      slot.is_running = false;
-      slot.load.RecordTask(slot.queue.front().row_count, busy_time);
+      RecordTask(slot, busy_time);
       FinishInput(slot, kMaxWatermark);
       ResumeShard(slot);
     };

@@ -1,7 +1,6 @@
 #include "runtime/execution/shard_runner.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/input_merger.h"
@@ -62,19 +61,16 @@ void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches) const {
   std::erase_if(batches, [](const RoutedBatch& batch) { return batch.row_count() == 0; });
 }
 
-void ShardRunner::MoveStateTo(std::span<ShardRunner> parts, Duration now) {
-  std::deque<ShardState<BlockLoader>> states;
-  std::vector<const ShardState<BlockLoader>*> state_pointers;
+RestoredState ShardRunner::ReleaseState(Duration now) {
+  RestoredState state;
   for (const ShardState<SnapshotBlock>& snapshot : shard_->Snapshot(true)) {
-    states.push_back(
-        {.key_groups = snapshot.key_groups, .watermark = snapshot.watermark, .has_due_work = snapshot.has_due_work});
-    state_pointers.push_back(&states.back());
+    state.shards.push_back({snapshot.state_id, snapshot.key_groups, snapshot.watermark, snapshot.has_due_work});
     for (const SnapshotBlock& block : snapshot.blocks) {
-      states.back().blocks.emplace_back([bytes = block.serialize()] { return bytes; });
+      state.shards.back().blocks.emplace_back([bytes = block.serialize()] { return bytes; });
     }
   }
   shard_->Restore({}, now);
-  for (ShardRunner& part : parts) part.shard_->Restore(state_pointers, now);
+  return state;
 }
 
 }  // namespace lockstep

@@ -30,8 +30,8 @@ class ShardRunner {
   std::vector<ShardState<SnapshotBlock>> RunStep(const EpochPlan& plan, Duration now, std::vector<RoutedBatch> batches,
                                                  size_t result_byte_budget, Router& router);
 
-  // Restores the new `parts`, which divide this shard's key groups, from its state, and empties it. Blocks.
-  void MoveStateTo(std::span<ShardRunner> parts, Duration now);
+  // Empties the shard, and returns a snapshot from which others can be restored. Blocks.
+  RestoredState ReleaseState(Duration now);
 
  private:
   void RemoveForeignRows(std::vector<RoutedBatch>& batches) const;
