@@ -27,6 +27,7 @@ struct Epoch {
   std::map<std::pair<int, size_t>, int> forwarded_counts LOCKSTEP_CONTROL_STATE;
 
   std::shared_ptr<OutputCollector> collector LOCKSTEP_CONTROL_STATE;
+  bool has_audit_task LOCKSTEP_CONTROL_STATE = false;
   size_t source_row_count LOCKSTEP_CONTROL_STATE = 0;
   size_t result_bytes LOCKSTEP_CONTROL_STATE = 0;
   uint8_t report_flags LOCKSTEP_CONTROL_STATE = 0;

@@ -113,9 +113,23 @@ void EpochExecutor::StartEpoch(const EpochPlan& plan, EpochInput input) {
   epoch.snapshot.partitions = std::move(input.partition_states);
   for (const int index : graph_.source_indexes()) spans_[index].Advance(input.watermarks[index]);
   epoch.spans = spans_;
+  StartAuditTask(epoch);
   for (const int index : graph_.source_indexes()) {
     StartSource(epoch, index, std::move(input.tables[index]), input.watermarks[index]);
   }
+}
+
+void EpochExecutor::StartAuditTask(Epoch& epoch) {
+  OutputCollector::LateRecords records = epoch.collector->TakeLateRecords();
+  if (records.empty()) return;
+  epoch.has_audit_task = true;
+  auto format = [&epoch, &collector = *epoch.collector, records = std::move(records)](int /*worker_index*/) mutable {
+    return [&epoch, lines = collector.FormatLateRecords(std::move(records))]() LOCKSTEP_IN_EVENT mutable {
+      epoch.collector->AddAuditLines(std::move(lines));
+      epoch.has_audit_task = false;
+    };
+  };
+  scheduler_.Schedule(GetTaskPriority(epoch.number, 0), std::move(format));
 }
 
 void EpochExecutor::StartSource(Epoch& epoch, int source_index, TableEpoch table, int64_t watermark) {
@@ -180,7 +194,7 @@ void EpochExecutor::ReceiveFrame(int sender_node, std::string frame) {
 void EpochExecutor::MakeProgress() {
   // Progress in one epoch can only enable progress in later ones.
   for (size_t index = 0; index < CountUnfinishedEpochs(); ++index) AdvanceEpoch(epochs_[index]);
-  while (CountUnfinishedEpochs() != 0 && epochs_.front().progress.IsFinished()) {
+  while (CountUnfinishedEpochs() != 0 && epochs_.front().progress.IsFinished() && !epochs_.front().has_audit_task) {
     FinishEpoch(epochs_.front());
     epochs_.pop_front();
     if (++finished_epoch_count_ % kBalanceEpochCount == 0) BalanceLoad();

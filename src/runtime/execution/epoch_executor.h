@@ -52,6 +52,7 @@ class EpochExecutor {
  private:
   std::vector<KeyGroupRange> ChooseInitialShards(int operator_index, const RestoredState& state) const;
   Epoch& GetEpoch(uint64_t number) LOCKSTEP_IN_EVENT;
+  void StartAuditTask(Epoch& epoch) LOCKSTEP_IN_EVENT;
   void StartSource(Epoch& epoch, int source_index, TableEpoch table, int64_t watermark) LOCKSTEP_IN_EVENT;
   void RouteSourceRows(int source_index, TableEpoch table, Router& router) const;
   void AdvanceEpoch(Epoch& epoch) LOCKSTEP_IN_EVENT;

@@ -10,7 +10,8 @@ namespace {
 
 // Larger output goes to the host without a copy.
 constexpr size_t kMinSegmentSize = 128 << 10;
-constexpr size_t kMaxPendingLateRecordCount = 8192;
+constexpr size_t kMinTakenLateRecordCount = 8192;
+constexpr size_t kMaxPendingLateRecordCount = 8 * kMinTakenLateRecordCount;
 constexpr size_t kMaxAuditPayloadSize = 4096;
 
 std::string QuoteJson(std::string_view text) {
@@ -70,18 +71,23 @@ void OutputCollector::AddLateRows(const LateRows& rows) {
   if (late_records_.size() >= kMaxPendingLateRecordCount) FlushLateRecords();
 }
 
+OutputCollector::LateRecords OutputCollector::TakeLateRecords() {
+  return late_records_.size() < kMinTakenLateRecordCount ? LateRecords() : std::exchange(late_records_, {});
+}
+
 // A row that several operators drop gets one line if they report it at about the same time, on one node.
-void OutputCollector::FlushLateRecords() {
-  std::ranges::sort(late_records_, {}, [](const auto& entry) { return entry.first; });
-  for (auto entry = late_records_.begin(); entry != late_records_.end();) {
+std::string OutputCollector::FormatLateRecords(LateRecords records) const {
+  std::string lines;
+  std::ranges::sort(records, {}, [](const auto& entry) { return entry.first; });
+  for (auto entry = records.begin(); entry != records.end();) {
     const auto record = entry->first;
     std::vector<int> query_indexes;
-    for (; entry != late_records_.end() && entry->first == record; ++entry) {
+    for (; entry != records.end() && entry->first == record; ++entry) {
       query_indexes.insert(query_indexes.end(), entry->second->begin(), entry->second->end());
     }
-    AppendAuditLine("late", record.first, record.second, FormatDrops(std::move(query_indexes)));
+    lines += FormatAuditLine("late", record.first, record.second, FormatDrops(std::move(query_indexes)));
   }
-  late_records_.clear();
+  return lines;
 }
 
 // `query_indexes` has an element for each drop, and is not empty.
@@ -98,13 +104,15 @@ void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_o
   for (const auto& [partition_id, record] : table.malformed_records) {
     static constexpr std::string_view kKindNames[] = {"malformed", "skipped", "partial"};
     const std::string count = record.record_count == 1 ? "" : fmt::format(R"("count":{},)", record.record_count);
-    AppendAuditLine(kKindNames[static_cast<int>(record.kind)], partition_id, MakePosition(record.offset),
-                    fmt::format(R"({}"reason":{},"payload":{})", count, QuoteJson(record.reason),
-                                QuoteJson(std::string_view(record.payload).substr(0, kMaxAuditPayloadSize))));
+    AddAuditLines(
+        FormatAuditLine(kKindNames[static_cast<int>(record.kind)], partition_id, MakePosition(record.offset),
+                        fmt::format(R"({}"reason":{},"payload":{})", count, QuoteJson(record.reason),
+                                    QuoteJson(std::string_view(record.payload).substr(0, kMaxAuditPayloadSize)))));
   }
   for (const WatermarkOverride& added : table.overrides) {
     if (added.kind == WatermarkOverride::Kind::kOutlier) {
-      AppendAuditLine("outlier", added.partition_id, added.position, fmt::format(R"("watermark":{})", added.watermark));
+      AddAuditLines(FormatAuditLine("outlier", added.partition_id, added.position,
+                                    fmt::format(R"("watermark":{})", added.watermark)));
       if (table.is_append_order ||
           plan_.connectors.sources.at(GetTableIndex(added.partition_id))->HasDeterministicOutliers())
         continue;
@@ -125,14 +133,14 @@ void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_o
   }
 }
 
-void OutputCollector::AppendAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
-                                      std::string_view details) {
+std::string OutputCollector::FormatAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
+                                             std::string_view details) const {
   const std::string& table_name = plan_.logical_plan.tables.at(GetTableIndex(partition_id))->name;
   const int64_t offset = GetOffset(position);
-  Append(OutputSegment::kAuditIndex, fmt::format(R"({{"kind":"{}","table":{},"partition":{},"offset":{},"row":{},{}}})"
-                                                 "\n",
-                                                 kind, QuoteJson(table_name), GetPartitionIndex(partition_id), offset,
-                                                 position - MakePosition(offset), details));
+  return fmt::format(R"({{"kind":"{}","table":{},"partition":{},"offset":{},"row":{},{}}})"
+                     "\n",
+                     kind, QuoteJson(table_name), GetPartitionIndex(partition_id), offset,
+                     position - MakePosition(offset), details);
 }
 
 void OutputCollector::Finish(NodeSnapshot& snapshot) {

@@ -13,10 +13,19 @@ namespace lockstep {
 // segments. Not thread-safe.
 class OutputCollector {
  public:
+  // The partition id and position of each dropped record, with the queries that lose it.
+  using LateRecords = std::vector<std::pair<std::pair<int64_t, int64_t>, const std::vector<int>*>>;
+
   OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes, EngineHost& host);
 
   void AddRows(EncodedRows rows);
   void AddLateRows(const LateRows& rows);
+
+  // With these a task can write the audit lines of late records. The first returns none unless there are many, and the
+  // second is thread-safe. The third must precede Finish.
+  LateRecords TakeLateRecords();
+  std::string FormatLateRecords(LateRecords records) const;
+  void AddAuditLines(std::string lines) { Append(OutputSegment::kAuditIndex, std::move(lines)); }
 
   // `keeps_every_override` is needed if an operator sees the whole watermark sequence. Otherwise only the last of the
   // advances at one position is kept.
@@ -27,8 +36,9 @@ class OutputCollector {
 
  private:
   void Append(int query_index, std::string bytes);
-  void AppendAuditLine(std::string_view kind, int64_t partition_id, int64_t position, std::string_view details);
-  void FlushLateRecords();
+  std::string FormatAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
+                              std::string_view details) const;
+  void FlushLateRecords() { AddAuditLines(FormatLateRecords(std::exchange(late_records_, {}))); }
   std::string FormatDrops(std::vector<int> query_indexes) const;
   void FlushBuffers();
 
@@ -39,7 +49,7 @@ class OutputCollector {
   std::vector<std::string> quoted_sink_names_;  // By query index.
   std::map<int, std::string> buffers_;          // By query index.
   size_t buffered_bytes_ = 0;
-  std::vector<std::pair<std::pair<int64_t, int64_t>, const std::vector<int>*>> late_records_;
+  LateRecords late_records_;
   std::vector<WatermarkOverride> overrides_;
   std::map<int64_t, size_t> last_override_indexes_;  // By partition id.
   std::vector<uint64_t> output_row_counts_;
