@@ -1,5 +1,6 @@
 #include "cluster/thread_environment.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
@@ -119,6 +120,7 @@ struct ThreadEnvironment::State {
   explicit State(int compute_thread_count) : compute_pool("compute", compute_thread_count, /*caches_blocks=*/true) {}
 
   asio::io_context io_context;
+  asio::io_context network_context;
   ThreadPool compute_pool;
   ThreadPool blocking_pool{"blocking", kMaxBlockingThreadCount, /*caches_blocks=*/false};
   Task after_blocking_task;
@@ -137,9 +139,23 @@ ThreadEnvironment& ThreadEnvironment::Create(int compute_thread_count, Task afte
 
 asio::io_context& ThreadEnvironment::io_context() { return state_->io_context; }
 
+asio::io_context& ThreadEnvironment::network_context() { return state_->network_context; }
+
 void ThreadEnvironment::RunEventLoop() {
-  const auto work_guard = asio::make_work_guard(state_->io_context);
-  state_->io_context.run();
+  const auto run_context = [](asio::io_context& context) {
+    const auto work_guard = asio::make_work_guard(context);
+    context.run();
+  };
+  std::thread network_thread([&] {
+    pthread_setname_np(pthread_self(), "network");
+    run_context(state_->network_context);
+  });
+  // The last messages were posted earlier, and so reach their sockets.
+  const absl::Cleanup stop_network_thread = [&] {
+    asio::post(state_->network_context, [this] { state_->network_context.stop(); });
+    network_thread.join();
+  };
+  run_context(state_->io_context);
 }
 
 void ThreadEnvironment::StopEventLoop() { state_->io_context.stop(); }

@@ -9,16 +9,18 @@
 namespace lockstep {
 
 // The real clock and threads of a process: `compute_thread_count` workers, a pool for blocking tasks that grows on
-// demand, and the event thread, which runs timers and sockets. Threads start on first use and run until the process
-// exits, because a task may be blocked in a broker's or store's client; so the object is never destroyed.
+// demand, the event thread, which runs timers, and the network thread, which runs the sockets between nodes. Threads
+// start on first use and run until the process exits, because a task may be blocked in a broker's or store's client; so
+// the object is never destroyed.
 class ThreadEnvironment final : public Environment {
  public:
   // `after_blocking_task` runs after each blocking task, on its thread.
   static ThreadEnvironment& Create(int compute_thread_count, Task after_blocking_task);
 
   asio::io_context& io_context();
+  asio::io_context& network_context();
 
-  // Makes the calling thread the event thread, until StopEventLoop.
+  // Makes the calling thread the event thread, and runs the network thread, until StopEventLoop.
   void RunEventLoop();
   void StopEventLoop();
 

@@ -15,7 +15,7 @@
 #include "cluster/transport/transport.h"
 
 // A connection carries messages in one direction, as chunks. Control chunks go before waiting frame chunks, so a large
-// frame does not delay a heartbeat. The first message is a proto::Hello. Use these classes on the event thread.
+// frame does not delay a heartbeat. The first message is a proto::Hello. Use these classes on the network thread.
 namespace lockstep {
 
 inline constexpr uint32_t kProtocolVersion = 2;

@@ -27,7 +27,7 @@ class TcpTransport final : public Transport {
   TcpTransport(ThreadEnvironment& environment, TcpTransportOptions options)
       : environment_(environment),
         options_(std::move(options)),
-        acceptor_(BindAcceptor(environment.io_context(), options_.listen_address)) {
+        acceptor_(BindAcceptor(environment.network_context(), options_.listen_address)) {
     const std::string& host =
         options_.advertised_host.empty() ? options_.listen_address.host : options_.advertised_host;
     endpoint_ = {options_.node_id, FormatSocketAddress({host, acceptor_.local_endpoint().port()})};
@@ -41,20 +41,20 @@ class TcpTransport final : public Transport {
   Endpoint GetLocalEndpoint() const override { return endpoint_; }
 
   void Start(TransportListener& listener) override {
-    asio::dispatch(environment_.io_context(), [this, &listener] {
+    asio::dispatch(environment_.network_context(), [this, &listener] {
       listener_ = &listener;
       AcceptConnection();
     });
   }
 
   void Send(const Endpoint& destination, uint64_t channel, std::string bytes) override {
-    asio::dispatch(environment_.io_context(), [this, destination, channel, bytes = std::move(bytes)]() mutable {
+    asio::dispatch(environment_.network_context(), [this, destination, channel, bytes = std::move(bytes)]() mutable {
       FindOrConnect(destination).Send(channel, std::move(bytes));
     });
   }
 
   void Disconnect(uint64_t node_id) override {
-    asio::dispatch(environment_.io_context(), [this, node_id] {
+    asio::dispatch(environment_.network_context(), [this, node_id] {
       if (const auto entry = connections_.extract(node_id)) entry.mapped()->Close();
     });
   }
@@ -62,7 +62,8 @@ class TcpTransport final : public Transport {
  private:
   void AcceptConnection() {
     acceptor_.async_accept([this](const std::error_code& error, asio::ip::tcp::socket socket) {
-      if (error) return environment_.PostDelayed(kAcceptRetryDelay, [this] { AcceptConnection(); });
+      if (error)
+        return environment_.PostDelayed(kAcceptRetryDelay, [this, &listener = *listener_] { Start(listener); });
       std::make_shared<IncomingConnection>(std::move(socket), tls_context_.get(), endpoint_.node_id, *listener_)
           ->Start();
       AcceptConnection();
@@ -74,7 +75,7 @@ class TcpTransport final : public Transport {
     std::shared_ptr<OutgoingConnection>& connection = connections_[destination.node_id];
     if (connection != nullptr) return *connection;
     const Task on_failure = [this, node_id = destination.node_id] { listener_->OnLinkFailure(node_id); };
-    connection = std::make_shared<OutgoingConnection>(environment_.io_context(), tls_context_.get(), on_failure);
+    connection = std::make_shared<OutgoingConnection>(environment_.network_context(), tls_context_.get(), on_failure);
     proto::Hello hello;
     hello.set_protocol_version(kProtocolVersion);
     hello.set_source_node_id(endpoint_.node_id);

@@ -17,7 +17,7 @@ struct TcpTransportOptions {
   std::shared_ptr<const ClusterToken> token;  // If set, every connection uses mutual TLS.
 };
 
-// Binds the port at once, and throws JobError if it cannot. The transport runs on the environment's event thread, and
+// Binds the port at once, and throws JobError if it cannot. The transport runs on the environment's network thread, and
 // must outlive its loop.
 std::unique_ptr<Transport> CreateTcpTransport(ThreadEnvironment& environment, TcpTransportOptions options);
 
