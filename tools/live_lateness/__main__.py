@@ -41,9 +41,7 @@ def print_results(results: dict[Run, RunResult]) -> None:
     for name in punctual_results[0].costs:
         costs = [result.costs[name] for result in punctual_results]
         cpu_seconds, peak_rss_bytes, delay_seconds = map(statistics.median, zip(*costs, strict=True))
-        print(
-            f"{name}: {cpu_seconds:.1f} CPU-s, peak RSS {peak_rss_bytes / 1e6:.0f} MB, median delay {delay_seconds:.2f} s"
-        )
+        print(f"{name}: {cpu_seconds:.1f} CPU-s, peak RSS {peak_rss_bytes / 1e6:.0f} MB, delay {delay_seconds:.2f} s")
 
 
 def main() -> int:
