@@ -123,6 +123,21 @@ class RecordTile {
   size_t size_ = 0;
 };
 
+// Sets element rows[i] to `get_element(i)`.
+template <typename Element, typename GetElement>
+LOCKSTEP_INLINE inline void StoreElements(std::span<const uint32_t> rows, Element* elements,
+                                          const GetElement& get_element) {
+  uint32_t gaps = 0;
+  for (uint32_t index = 0; index < rows.size(); ++index) gaps |= rows[index] - rows.front() - index;
+  if (gaps == 0) {
+    elements += rows.front();
+    for (size_t index = 0; index < rows.size(); ++index) elements[index] = get_element(index);
+    return;
+  }
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (size_t index = 0; index < rows.size(); ++index) elements[rows[index]] = get_element(index);
+}
+
 // Starts to load the elements from `begin` up to `end`. A new column is in no cache, so stores to it would fill the
 // store queue and stall the decoder.
 inline void PrefetchRows(std::span<const Column> columns, size_t begin, size_t end) {

@@ -5,6 +5,19 @@
 
 namespace lockstep {
 
+void ValuePacker::StoreValues(Column& column) {
+  if (rows_.empty()) return;
+  char* copy = column.AllocateString(rows_.back().end);
+  std::copy_n(bytes_.data(), rows_.back().end, copy);
+  size_t begin = 0;
+  for (const auto [row, end] : rows_) {
+    column.mutable_data<StringRef>()[row] = StringRef::FromPaddedText({copy + begin, copy + end});
+    if (GetValueTag(copy + begin) == ValueTag::kNull) column.SetNull(row);
+    begin = end;
+  }
+  rows_.clear();
+}
+
 char* ValuePacker::Grow(const char* output, size_t size) {
   const size_t offset = GetOffset(output);
   bytes_.resize(std::max(offset + size + kSpareSize, 2 * bytes_.size()));
@@ -28,7 +41,6 @@ char* ValuePacker::SetLongLength(size_t head, size_t length, char* output) {
 
 bool ValuePacker::SortEntries(size_t first, JavaKeyClass key_class, size_t initial_capacity) {
   const std::span<Member> entries = std::span(members_).subspan(first);
-  if (entries.size() <= 1) return true;
   const auto get_key = [&](const Member& entry) {
     const char* position = GetAddress(entry.begin);
     return ConsumePackedString(position);
@@ -52,16 +64,14 @@ bool ValuePacker::SortEntries(size_t first, JavaKeyClass key_class, size_t initi
 
 char* ValuePacker::ReorderMembers(size_t first, char* output) {
   const std::span<const Member> members = std::span(members_).subspan(first);
-  if (members.size() > 1 || (members.size() == 1 && members[0].end == 0)) {
-    output = Reserve(output, members.size());
-    reordered_bytes_.Clear();
-    for (const Member& member : members) {
-      if (member.end == 0) reordered_bytes_.Append(static_cast<char>(ValueTag::kNull));
-      reordered_bytes_.AppendPadded({GetAddress(member.begin), GetAddress(member.end)});
-      output -= member.end - member.begin;
-    }
-    output = std::ranges::copy(reordered_bytes_.view(), output).out;
+  output = Reserve(output, members.size());
+  reordered_bytes_.Clear();
+  for (const Member& member : members) {
+    if (member.end == 0) reordered_bytes_.Append(static_cast<char>(ValueTag::kNull));
+    reordered_bytes_.AppendPadded({GetAddress(member.begin), GetAddress(member.end)});
+    output -= member.end - member.begin;
   }
+  output = std::ranges::copy(reordered_bytes_.view(), output).out;
   members_.resize(first);
   return output;
 }

@@ -9,12 +9,14 @@
 #include "expression/map_order.h"
 #include "formats/output_buffer.h"
 #include "plan/subfields.h"
+#include "types/column.h"
 #include "types/packed_value.h"
 
 namespace lockstep {
 
-// The buffer in which a decoder builds the packed form of one nested value, without a Value. The decoder keeps the end
-// of the content, `output`, in a register: each method that takes it returns its new value. Not thread-safe.
+// The buffer in which a decoder builds the packed form of the nested values of one column, without a Value. The decoder
+// keeps the end of the content, `output`, in a register: each method that takes it returns its new value. Not
+// thread-safe.
 class ValuePacker {
  public:
   // The bytes of a ROW's field, or of a MAP's key and value. They are empty for a missing field.
@@ -24,14 +26,15 @@ class ValuePacker {
     size_t rank = 0;
   };
 
+  // Starts a value. One that is not finished is discarded.
   char* Start() {
     members_.clear();
-    return bytes_.data();
+    return Reserve(GetAddress(rows_.empty() ? 0 : rows_.back().end));
   }
-  void Finish(const char* output) { size_ = GetOffset(output); }
+  void Finish(uint32_t row, const char* output) { rows_.push_back({row, GetOffset(output)}); }
 
-  // The last finished value. It has Record::kPadding.
-  std::string_view value() const { return {bytes_.data(), size_}; }
+  // Moves the finished values to their rows of `column`. Copying each one at once would wait for its stores.
+  void StoreValues(Column& column);
 
   size_t GetOffset(const char* output) const { return output - bytes_.data(); }
   char* GetAddress(size_t offset) { return bytes_.data() + offset; }
@@ -63,20 +66,36 @@ class ValuePacker {
   // the content without a gap.
   std::vector<Member>& members() { return members_; }
 
-  // Sorts the entries of a MAP as ApplyHashMapOrder does. Returns false if a key is repeated or a bucket is large.
-  bool SortEntries(size_t first, JavaKeyClass key_class = JavaKeyClass::kStringData, size_t initial_capacity = 16);
+  // Completes the MAP whose head is at the offset `head`, in the order of ApplyHashMapOrder, and pops its entries. With
+  // `is_avro`, they first pass through Avro's table. Returns nullptr if a key is repeated or a bucket is large.
+  LOCKSTEP_INLINE char* FinishMap(size_t head, size_t first, bool is_avro, char* output) {
+    const size_t entry_count = members_.size() - first;
+    if (entry_count == 1) members_.pop_back();
+    if (entry_count > 1) {
+      if (is_avro && !SortEntries(first, JavaKeyClass::kAvroUtf8, entry_count)) return nullptr;
+      if (!SortEntries(first)) return nullptr;
+      output = ReorderMembers(first, output);
+    }
+    return SetLength(head, 2 * entry_count, output);
+  }
 
   // Moves the bytes of the members into the order of the stack, with NULL for the missing ones, and pops them.
   char* ReorderMembers(size_t first, char* output);
 
  private:
+  struct FinishedRow {
+    uint32_t row;
+    size_t end;
+  };
+
   static constexpr size_t kSpareSize = 128;
 
   char* Grow(const char* output, size_t size);
   char* SetLongLength(size_t head, size_t length, char* output);
+  bool SortEntries(size_t first, JavaKeyClass key_class = JavaKeyClass::kStringData, size_t initial_capacity = 16);
 
   std::vector<char> bytes_ = std::vector<char>(2 * kSpareSize);
-  size_t size_ = 0;
+  std::vector<FinishedRow> rows_;
   std::vector<Member> members_;
   OutputBuffer reordered_bytes_;
   std::string value_bytes_;

@@ -58,6 +58,7 @@ class ValueUnpacker {
     if (nulls_ != nullptr) {
       VisitStorage(column_->storage(), [&, nulls = nulls_, row_count = column_->size()]<typename T>() {
         T* elements = static_cast<T*>(elements_);
+        if (std::memchr(nulls, 0, row_count) == nullptr) return std::fill(elements, elements + row_count, T{});
         T unused_element;
         for (size_t row = 0; row < row_count; ++row) *(nulls[row] != 0 ? elements + row : &unused_element) = T{};
       });
@@ -111,11 +112,19 @@ class EntryUnpacker {
   std::vector<ValueUnpacker> unpackers_;
 };
 
+// Starts to load a value a few rows after `row`. For an inline value it prefetches an arbitrary address.
+void PrefetchValue(const Column& containers, size_t row) {
+  constexpr size_t kDistance = 16;
+  if (row + kDistance < containers.size())
+    __builtin_prefetch(std::bit_cast<const char*>(containers.data<StringRef>()[row + kDistance].tail()));
+}
+
 // Calls `unpack(position, row)`, which returns the value's end, for each value of `containers` that is not NULL.
 template <typename Unpack>
 void UnpackValues(const Column& containers, const Unpack& unpack) {
   const std::span values(containers.data<StringRef>(), containers.size());
   for (size_t row = 0; row < values.size(); ++row) {
+    PrefetchValue(containers, row);
     const std::string_view bytes = values[row].view();
     const size_t size = bytes.empty() ? 0 : unpack(bytes.begin(), row) - bytes.begin();
     LOCKSTEP_CHECK(size == bytes.size(), "a {} of {} bytes ends after {}", containers.type().ToString(), bytes.size(),
@@ -128,6 +137,7 @@ std::vector<uint32_t> ComputeOffsets(const Column& collections) {
   std::vector<uint32_t> offsets(collections.size() + 1);
   uint64_t entry_count = 0;
   for (size_t row = 0; row < collections.size(); ++row) {
+    PrefetchValue(collections, row);
     // The zero bytes of a NULL row read as the length 0.
     const char* position = collections.data<StringRef>()[row].data();
     entry_count += ConsumePackedHead(position) >> entry_shift;

@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "common/simd.h"
@@ -14,6 +15,7 @@
 #include "formats/seed_count.h"
 #include "formats/text/number_writer.h"
 #include "types/decimal.h"
+#include "types/number_text.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -286,6 +288,13 @@ TEST(NumberWriterTest, EqualsTheGeneralConversions) {
     char text[kMaxNumberTextSize];
     ASSERT_EQ(std::string(text, WriteDecimal(value, scale, is_plain, text)), expected);
     ASSERT_EQ(std::string(text, WriteInteger(value, text)), std::to_string(value));
+    const double quotient =
+        static_cast<double>(value) / static_cast<double>(GetPowerOfTen(static_cast<int>(engine() % 12)));
+    for (const double number : {quotient, std::nextafter(quotient, 0.0)}) {
+      expected.clear();
+      AppendDouble(number, expected);
+      ASSERT_EQ(std::string(text, WriteFloatingPoint(number, /*is_float=*/false, text)), expected);
+    }
   }
 }
 

@@ -18,14 +18,18 @@ LOCKSTEP_INLINE inline size_t MeasureShortAvroLong(uint64_t word) {
   return std::countr_zero(~word & 0x8080808080808080) / 8 + 1;
 }
 
+// Concatenates the low 7 bits of each byte.
+LOCKSTEP_INLINE inline uint64_t CompactVarintBits(uint64_t bits) {
+  bits = (bits & 0x007f007f007f007f) | (bits & 0x7f007f007f007f00) >> 1;
+  bits = (bits & 0x00003fff00003fff) | (bits & 0x3fff00003fff0000) >> 2;
+  return (bits & 0x000000000fffffff) | (bits & 0x0fffffff00000000) >> 4;
+}
+
 // Reads a zigzag varint from 10 readable bytes at `input`. Returns its end, or nullptr if it is longer.
 LOCKSTEP_INLINE inline const char* ReadAvroLong(const char* input, int64_t& value) {
   const uint64_t word = LoadUnaligned<uint64_t>(input);
   const uint64_t final_bytes = ~word & 0x8080808080808080;
-  uint64_t bits = word & (final_bytes ^ (final_bytes - 1)) & 0x7f7f7f7f7f7f7f7f;
-  bits = (bits & 0x007f007f007f007f) | (bits & 0x7f007f007f007f00) >> 1;
-  bits = (bits & 0x00003fff00003fff) | (bits & 0x3fff00003fff0000) >> 2;
-  bits = (bits & 0x000000000fffffff) | (bits & 0x0fffffff00000000) >> 4;
+  uint64_t bits = CompactVarintBits(word & (final_bytes ^ (final_bytes - 1)));
   size_t size = MeasureShortAvroLong(word);
   if (final_bytes == 0) {
     const uint64_t ninth = static_cast<uint8_t>(input[8]);
@@ -59,7 +63,10 @@ bool IsUtf8(std::string_view text);
 
 // The same, but faster for short ASCII. `text` has Record::kPadding.
 LOCKSTEP_INLINE inline bool IsPaddedUtf8(std::string_view text) {
-  return std::cmp_less_equal(text.size(), std::countr_zero(ByteBlock<64>(text.begin()).FindNonAscii())) || IsUtf8(text);
+  // The second block is the first again for a short text, so that it reads no further cache line.
+  const size_t last_index = std::clamp<size_t>(text.size(), 32, 64) - 32;
+  const uint64_t non_ascii = (ByteBlock<32>(text.begin()) | ByteBlock<32>(text.begin() + last_index)).FindNonAscii();
+  return (text.size() <= 64 && (non_ascii & MakeLowMask(text.size() - last_index)) == 0) || IsUtf8(text);
 }
 
 // The data ends within a value.

@@ -101,11 +101,13 @@ class AvroFastPath final : public FastPath {
     pending_rows_.clear();
     const size_t prefix_size = resolutions_->prefix_size();
     const uint64_t first_word = LoadUnaligned<uint64_t>(first_payload.data());
-    tile_.Advance(pending_rows_, [&](const RecordCursor& cursor) {
-      const bool has_prefix =
-          ((LoadUnaligned<uint64_t>(cursor.position) ^ first_word) & MakeLowMask(prefix_size * 8)) == 0;
-      return has_prefix ? cursor.position + prefix_size : nullptr;
-    });
+    if (prefix_size > 0) {
+      tile_.Advance(pending_rows_, [&](const RecordCursor& cursor) {
+        const bool has_prefix =
+            ((LoadUnaligned<uint64_t>(cursor.position) ^ first_word) & MakeLowMask(prefix_size * 8)) == 0;
+        return has_prefix ? cursor.position + prefix_size : nullptr;
+      });
+    }
     tile_decoders_.try_emplace(resolution, *resolution, fields_, subfields_)
         .first->second.Decode(columns, tile_, failed_rows);
   }

@@ -7,9 +7,6 @@
 namespace lockstep {
 namespace {
 
-// Returns the index of the branch other than null, of a union of two.
-size_t GetValueBranch(const AvroType& union_type) { return union_type.children[0]->kind == AvroKind::kNull; }
-
 // As BigInteger.toByteArray: big-endian two's complement, of the least length.
 void AppendDecimal(Int128 value, OutputBuffer& output) {
   int size = 1;
@@ -27,80 +24,112 @@ class AvroEncoder final : public Encoder {
               std::vector<size_t>& row_ends) override {
     if (rows.row_count == 0) return;
     const std::string prefix = get_prefix_();
+    std::vector<BoundField> fields;
+    fields.reserve(schema_.size());
+    for (size_t index = 0; index < schema_.size(); ++index) {
+      fields.push_back(BindField(*rows.columns[index], schema_[index], *avro_->root().children[index]));
+    }
     EncodeRows(rows.row_count, terminator, buffer_, output, row_ends, [&](size_t row) {
       buffer_.Append(prefix);
-      for (size_t index = 0; index < schema_.size(); ++index) {
-        AppendElement(*rows.columns[index], row, schema_[index], *avro_->root().children[index]);
-      }
+      for (const BoundField& field : fields) AppendValue(field, row);
     });
   }
 
  private:
-  // Writes integers and strings without building a Value.
-  void AppendElement(const Column& column, size_t row, const Field& field, const AvroType& avro) {
-    const bool is_union = avro.kind == AvroKind::kUnion;
-    const AvroKind kind = is_union ? avro.children[GetValueBranch(avro)]->kind : avro.kind;
-    const bool is_integer = (kind == AvroKind::kInt || kind == AvroKind::kLong) && column.storage() == Storage::kInt64;
-    if (column.IsNull(row) || (!is_integer && kind != AvroKind::kString))
-      return AppendValue(column.GetValue(row), field, avro);
-    if (is_union) AppendAvroLong(static_cast<int64_t>(GetValueBranch(avro)), buffer_);
-    if (is_integer) return AppendAvroLong(column.data<int64_t>()[row], buffer_);
-    const std::string_view text = column.data<StringRef>()[row].view();
-    AppendAvroLong(std::ssize(text), buffer_);
-    buffer_.AppendPadded(text);
+  // A column, which may be a child of another, with the type in which it is written.
+  struct BoundField {
+    const Column* column;
+    const Field* field;
+    AvroKind kind;
+    std::optional<int> value_branch;  // If the type is a union with null.
+    const uint32_t* offsets = nullptr;
+    const Column* keys = nullptr;
+    std::vector<BoundField> children;  // Without the keys of a MAP.
+  };
+
+  static BoundField BindField(const Column& column, const Field& field, const AvroType& avro) {
+    const std::optional<int> value_branch = FindNullableBranch(avro);
+    const AvroType& value_type = value_branch ? *avro.children[*value_branch] : avro;
+    BoundField bound{&column, &field, value_type.kind, value_branch};
+    if (!column.type().IsNested()) return bound;
+    const ChildColumns& children = column.GetChildren();
+    bound.offsets = children.offsets.data();
+    const bool is_map = bound.kind == AvroKind::kMap;
+    if (is_map) bound.keys = children.columns[0].get();
+    for (size_t index = is_map; index < children.columns.size(); ++index) {
+      bound.children.push_back(
+          BindField(*children.columns[index], field.type.fields[index], *value_type.children[index - is_map]));
+    }
+    return bound;
   }
 
-  void AppendValue(const Value& value, const Field& field, const AvroType& avro) {
-    if (avro.kind == AvroKind::kUnion) {
-      const size_t branch = GetValueBranch(avro) ^ value.IsNull();
-      AppendAvroLong(static_cast<int64_t>(branch), buffer_);
-      return AppendValue(value, field, *avro.children[branch]);
+  LOCKSTEP_INLINE void AppendValue(const BoundField& bound, size_t row) {
+    const Column& column = *bound.column;
+    const bool is_null = column.IsNull(row);
+    if (bound.value_branch) {
+      buffer_.Append(static_cast<char>(2 * (*bound.value_branch ^ int{is_null})));
+    } else if (is_null) {
+      throw JobError("Avro cannot write NULL to the NOT NULL field '{}'", bound.field->name);
     }
-    if (avro.kind == AvroKind::kNull) return;
-    if (value.IsNull()) throw JobError("Avro cannot write NULL to the NOT NULL field '{}'", field.name);
-    switch (avro.kind) {
+    if (is_null) return;
+    switch (bound.kind) {
       case AvroKind::kBoolean:
-        return buffer_.Append(static_cast<char>(value.Get<bool>()));
+        return buffer_.Append(column.data<char>()[row]);
       case AvroKind::kInt:
       case AvroKind::kLong:
-        return AppendAvroLong(field.type.IsTimestamp() ? value.Get<Timestamp>().millis : value.Get<int64_t>(), buffer_);
+        return AppendAvroLong(
+            column.storage() == Storage::kInt64 ? column.data<int64_t>()[row] : column.data<Timestamp>()[row].millis,
+            buffer_);
       case AvroKind::kFloat:
-        return AppendRawBytes(static_cast<float>(value.Get<double>()), buffer_);
+        return AppendRawBytes(static_cast<float>(column.data<double>()[row]), buffer_);
       case AvroKind::kDouble:
-        return AppendRawBytes(value.Get<double>(), buffer_);
+        return AppendRawBytes(column.data<double>()[row], buffer_);
       case AvroKind::kBytes:
       case AvroKind::kString:
-        if (field.type.kind == TypeKind::kDecimal) return AppendDecimal(value.Get<Int128>(), buffer_);
-        return AppendAvroBytes(value.Get<std::string>(), buffer_);
+        if (column.storage() == Storage::kString) return AppendString(column.data<StringRef>()[row]);
+        return AppendDecimal(
+            column.storage() == Storage::kInt64 ? column.data<int64_t>()[row] : column.data<Int128>()[row], buffer_);
       case AvroKind::kRecord:
-        for (size_t index = 0; index < avro.children.size(); ++index) {
-          AppendValue(value.Get<Row>()[index], field.type.fields[index], *avro.children[index]);
-        }
-        return;
+        return AppendRecord(bound, row);
       case AvroKind::kArray:
-        return AppendCollection(value.Get<Row>(), field, avro);
+        return AppendArray(bound, row);
       case AvroKind::kMap:
-        return AppendMap(value.Get<Row>(), field, avro);
+        return AppendMap(bound, row);
       default:
-        throw JobError("as in Flink, field '{}' cannot be written as an Avro {}", field.name,
-                       GetAvroKindName(avro.kind));
+        throw JobError("as in Flink, field '{}' cannot be written as an Avro {}", bound.field->name,
+                       GetAvroKindName(bound.kind));
     }
   }
 
-  void AppendMap(Row entries, const Field& field, const AvroType& avro) {
-    ApplyHashMapOrder(entries, JavaKeyClass::kString, GetHashMapCapacity(entries.size() / 2));
-    AppendCollection(entries, field, avro);
+  void AppendString(const StringRef& text) {
+    AppendAvroLong(static_cast<int64_t>(text.size()), buffer_);
+    buffer_.AppendPadded(text.view());
   }
 
-  void AppendCollection(const Row& items, const Field& field, const AvroType& avro) {
-    const size_t stride = field.type.fields.size();
-    if (!items.empty()) AppendAvroLong(static_cast<int64_t>(items.size() / stride), buffer_);
-    for (size_t index = 0; index < items.size(); index += stride) {
-      if (avro.kind == AvroKind::kMap) {
-        if (items[index].IsNull()) throw JobError("Avro cannot write a NULL key in field '{}'", field.name);
-        AppendAvroBytes(items[index].Get<std::string>(), buffer_);
-      }
-      AppendValue(items[index + stride - 1], field.type.fields.back(), *avro.children[0]);
+  void AppendRecord(const BoundField& bound, size_t row) {
+    for (const BoundField& child : bound.children) AppendValue(child, row);
+  }
+
+  void AppendArray(const BoundField& bound, size_t row) {
+    if (const uint32_t count = bound.offsets[row + 1] - bound.offsets[row]) AppendAvroLong(count, buffer_);
+    for (uint32_t index = bound.offsets[row]; index < bound.offsets[row + 1]; ++index)
+      AppendValue(bound.children[0], index);
+    AppendAvroLong(0, buffer_);
+  }
+
+  void AppendMap(const BoundField& bound, size_t row) {
+    Row entries;  // Each key with the index of its entry.
+    entries.reserve(2 * (bound.offsets[row + 1] - bound.offsets[row]));
+    for (uint32_t index = bound.offsets[row]; index < bound.offsets[row + 1]; ++index) {
+      if (bound.keys->IsNull(index)) throw JobError("Avro cannot write a NULL key in field '{}'", bound.field->name);
+      entries.push_back(bound.keys->GetValue(index));
+      entries.push_back({int64_t{index}});
+    }
+    ApplyHashMapOrder(entries, JavaKeyClass::kString, GetHashMapCapacity(entries.size() / 2));
+    if (!entries.empty()) AppendAvroLong(std::ssize(entries) / 2, buffer_);
+    for (size_t index = 0; index < entries.size(); index += 2) {
+      AppendAvroBytes(entries[index].Get<std::string>(), buffer_);
+      AppendValue(bound.children[0], entries[index + 1].Get<int64_t>());
     }
     AppendAvroLong(0, buffer_);
   }
@@ -114,9 +143,9 @@ class AvroEncoder final : public Encoder {
 }  // namespace
 
 bool MatchesAvroType(const Field& field, const AvroType& avro) {
-  const bool is_nullable = avro.kind == AvroKind::kUnion && avro.children.size() == 2 &&
-                           avro.children[1 - GetValueBranch(avro)]->kind == AvroKind::kNull;
-  const AvroType& value = is_nullable ? *avro.children[GetValueBranch(avro)] : avro;
+  const std::optional<int> value_branch = FindNullableBranch(avro);
+  const bool is_nullable = value_branch.has_value();
+  const AvroType& value = is_nullable ? *avro.children[*value_branch] : avro;
   const AvroKind kind = value.kind == AvroKind::kEnum    ? AvroKind::kString
                         : value.kind == AvroKind::kFixed ? AvroKind::kBytes
                                                          : value.kind;

@@ -67,16 +67,10 @@ class FieldDecoder {
   void DecodeContainers(const AvroPacker& packer, ValuePacker& output) {
     tile_.Advance(failed_rows_, [&](const RecordCursor& cursor) {
       const char* end = column_ == nullptr ? packer.Skip(cursor.position, cursor.end)
-                                           : packer.Pack(cursor.position, cursor.end, output);
-      if (end == nullptr) return ReadAnyValue(cursor.position, cursor.end, cursor.row);
-      if (column_ == nullptr) return end;
-      if (const std::string_view value = output.value(); GetValueTag(value.begin()) == ValueTag::kNull) {
-        column_->SetNull(cursor.row);
-      } else {
-        StorePaddedString(value.begin(), value.size(), *column_, column_->mutable_data<StringRef>()[cursor.row]);
-      }
-      return end;
+                                           : packer.Pack(cursor.position, cursor.end, cursor.row, output);
+      return end != nullptr ? end : ReadAnyValue(cursor.position, cursor.end, cursor.row);
     });
+    if (column_ != nullptr) output.StoreValues(*column_);
   }
 
   void DecodeUnusual() {
@@ -84,9 +78,40 @@ class FieldDecoder {
                   [&](const RecordCursor& cursor) { return ReadAnyValue(cursor.position, cursor.end, cursor.row); });
   }
 
+  // Decodes the whole tile with vector arithmetic if no value is null, and each ends within the word at its cursor.
+  template <typename Element>
+  LOCKSTEP_INLINE bool TryDecodeShortIntegers(bool is_int) {
+    const std::span<const char* const> positions = tile_.positions();
+    const bool is_union = usual_index_ >= 0;
+    const uint64_t index_byte = is_union ? usual_index_ * 2 : 0;
+    const uint64_t index_mask = is_union ? 0xff : 0;
+    const uint64_t final_bit_mask = 0x8080808080808080 & ~index_mask;
+    if (positions.empty() || (~LoadUnaligned<uint64_t>(positions[0]) & final_bit_mask) == 0) return false;
+    std::array<uint64_t, RecordTile::kCapacity> words;
+#pragma clang loop vectorize(disable) unroll_count(4)
+    for (size_t index = 0; index < positions.size(); ++index) words[index] = LoadUnaligned<uint64_t>(positions[index]);
+    RecordTile::Positions ends;
+    uint64_t failures = 0;
+    for (size_t index = 0; index < positions.size(); ++index) {
+      const uint64_t final_bits = ~words[index] & final_bit_mask;
+      const uint64_t value_mask = final_bits ^ (final_bits - 1);
+      const uint64_t bits = CompactVarintBits((words[index] & value_mask) >> 8 * is_union);
+      failures |= ((words[index] & index_mask) ^ index_byte) | uint64_t{final_bits == 0} | (is_int ? bits >> 32 : 0);
+      ends[index] = positions[index] + std::popcount(value_mask) / 8;
+      words[index] = bits >> 1 ^ -(bits & 1);
+    }
+    if (failures != 0 || !tile_.TryAdvance(ends)) return false;
+    if (column_ != nullptr) {
+      StoreElements(tile_.rows(), column_->mutable_data<Element>(),
+                    [&](size_t index) { return Element{static_cast<int64_t>(words[index])}; });
+    }
+    return true;
+  }
+
   template <typename Element>
   void DecodeIntegers() {
     const bool is_int = usual_kind_ == AvroKind::kInt;
+    if (RunVectorized([&]() LOCKSTEP_INLINE { return TryDecodeShortIntegers<Element>(is_int); })) return;
     DecodeUsual<Element>([=](const char* position, const char*, Element* element) LOCKSTEP_INLINE {
       // A value that is only validated cannot overflow in so few bytes.
       const size_t size = MeasureShortAvroLong(LoadUnaligned<uint64_t>(position));
@@ -173,10 +198,12 @@ AvroTileDecoder::AvroTileDecoder(const AvroSchemaResolution& resolution, std::sp
 }
 
 void AvroTileDecoder::Decode(std::span<Column> columns, RecordTile& tile, std::vector<uint32_t>& failed_rows) {
-  tile.Advance(failed_rows, [&](const RecordCursor& cursor) -> const char* {
-    if (!is_readable_ || cursor.position == cursor.end || (is_nullable_ && *cursor.position != 2)) return nullptr;
-    return cursor.position + is_nullable_;
-  });
+  tile.Advance(failed_rows,
+               [is_readable = is_readable_, is_nullable = is_nullable_](const RecordCursor& cursor) -> const char* {
+                 if (!is_readable || cursor.position == cursor.end || (is_nullable && *cursor.position != 2))
+                   return nullptr;
+                 return cursor.position + is_nullable;
+               });
   if (tile.size() == 0) return;
   for (const Step& step : steps_) {
     Column* column = step.column_index < columns.size() ? &columns[step.column_index] : nullptr;

@@ -250,7 +250,7 @@ class AvroPacker::Reader {
     const size_t first_member = Writes ? output_->members().size() : 0;
     if constexpr (Writes) cursor.output = PackHead(ValueTag::kContainer, 0, cursor.output);
     size_t value_count = 0;
-    for (; cursor.input < end_ && *cursor.input != 0;) {
+    while (cursor.input < end_ && *cursor.input != 0) {
       int64_t count = 0;
       cursor.input = ReadAvroLong(cursor.input, count);
       if (int64_t byte_count = 0; count < 0) cursor.input = ReadAvroLong(cursor.input, byte_count);
@@ -262,14 +262,9 @@ class AvroPacker::Reader {
     }
     if (cursor.input++ == end_) return {};
     if constexpr (!Writes) return cursor;
-    if (is_map) {
-      if (!output_->SortEntries(first_member, JavaKeyClass::kAvroUtf8, value_count) ||
-          !output_->SortEntries(first_member))
-        return {};
-      value_count = 2 * (output_->members().size() - first_member);
-      cursor.output = output_->ReorderMembers(first_member, cursor.output);
-    }
-    return {cursor.input, output_->SetLength(head, value_count, cursor.output)};
+    if (!is_map) return {cursor.input, output_->SetLength(head, value_count, cursor.output)};
+    char* output = output_->FinishMap(head, first_member, /*is_avro=*/true, cursor.output);
+    return {output == nullptr ? nullptr : cursor.input, output};
   }
 
   PackCursor ReadOther(const Node& node, PackCursor cursor) const {
@@ -299,10 +294,10 @@ AvroPacker::AvroPacker(const AvroSchemaResolution& resolution, const Subfields& 
 
 AvroPacker::AvroPacker(const AvroType& type) : root_(Compiler().Compile(type, nullptr, nullptr, 0)) {}
 
-const char* AvroPacker::Pack(const char* position, const char* end, ValuePacker& output) const {
+const char* AvroPacker::Pack(const char* position, const char* end, uint32_t row, ValuePacker& output) const {
   return RunVectorized([&]() LOCKSTEP_INLINE {
     const PackCursor cursor = Reader<true>(end, &output).ReadValue<2>(root_, {position, output.Start()});
-    if (cursor.input != nullptr) output.Finish(cursor.output);
+    if (cursor.input != nullptr) output.Finish(row, cursor.output);
     return cursor.input;
   });
 }

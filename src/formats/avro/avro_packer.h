@@ -18,7 +18,7 @@ class AvroPacker {
 
   // Both return the end of the value at `position`, or nullptr if it is malformed or unusual. `end` has
   // Record::kPadding.
-  const char* Pack(const char* position, const char* end, ValuePacker& output) const;
+  const char* Pack(const char* position, const char* end, uint32_t row, ValuePacker& output) const;
   const char* Skip(const char* position, const char* end) const;
 
  private:

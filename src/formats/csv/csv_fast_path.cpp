@@ -42,6 +42,39 @@ LOCKSTEP_INLINE inline const char* ReadUsualField(ScalarReader& reader, CsvChara
   return text_end < cursor.end && *text_end == characters.quote ? text_end + 1 : nullptr;
 }
 
+// ReadUsualField for the short strings of a tile, without a branch on which of them are quoted.
+LOCKSTEP_INLINE inline void ReadShortStrings(ScalarReader& reader, CsvCharacters characters, const RecordTile& tile,
+                                             RecordTile::Positions& value_ends) {
+  constexpr uint32_t kWidth = 32;
+  const std::span<const char* const> positions = tile.positions();
+  const char* const* ends = tile.ends().data();
+  std::array<uint32_t, RecordTile::kCapacity> quotes;
+  std::array<uint32_t, RecordTile::kCapacity> delimiters;
+  std::array<uint32_t, RecordTile::kCapacity> other_stops;
+  for (size_t index = 0; index < positions.size(); ++index) {
+    const ByteBlock<kWidth> block(positions[index]);
+    quotes[index] = block.FindEqual(characters.quote);
+    delimiters[index] = block.FindEqual(characters.delimiter);
+    other_stops[index] = block.FindBelowOrAnyOf('\r' + 1, characters.escape);
+  }
+  RecordTile::Positions texts;
+  RecordTile::Positions string_ends;
+  std::array<uint32_t, RecordTile::kCapacity> sizes;
+  for (size_t index = 0; index < positions.size(); ++index) {
+    const auto record_size = static_cast<uint32_t>(std::min<size_t>(ends[index] - positions[index], kWidth));
+    const uint32_t is_quoted = quotes[index] & 1;
+    const uint32_t stops = other_stops[index] | (is_quoted != 0 ? quotes[index] - 1 : delimiters[index]);
+    const uint32_t stop = std::min<uint32_t>(std::countr_zero(stops), record_size);
+    const bool is_closed = (stops & -stops & quotes[index] & ~other_stops[index]) != 0 && stop < record_size;
+    const bool is_valid = is_quoted != 0 ? is_closed : stop < kWidth;
+    sizes[index] = is_valid ? stop - is_quoted : 0;
+    texts[index] = positions[index] + (is_valid ? is_quoted : 0);
+    string_ends[index] = is_valid ? positions[index] + stop + is_quoted : nullptr;
+  }
+  value_ends = string_ends;
+  reader.StoreStrings(tile.rows(), texts.data(), sizes.data());
+}
+
 class CsvFastPath final : public FastPath {
  public:
   CsvFastPath(Schema schema, std::vector<FieldPath> fields, const CsvOptions& options)
@@ -75,13 +108,18 @@ class CsvFastPath final : public FastPath {
 
   template <ScalarKind Kind>
   void DecodeColumn(size_t index, std::vector<uint32_t>& failed_rows) {
-    RunVectorized([&]() LOCKSTEP_INLINE {
+    RunVectorized([&]<InstructionSet Set>() LOCKSTEP_INLINE {
+      // Only AVX-512 counts the bits of vector elements quickly.
+      constexpr bool kReadsShortStrings = Kind == ScalarKind::kString && Set == InstructionSet::kAvx512;
       ScalarReader reader = readers_[index];
       RecordTile::Positions value_ends;
-      const bool has_value_ends = reader.ReadTile(tile_, /*has_quoted_timestamps=*/false, value_ends);
       const CsvCharacters characters = characters_;
+      if constexpr (kReadsShortStrings) ReadShortStrings(reader, characters, tile_, value_ends);
+      const bool has_value_ends =
+          kReadsShortStrings || reader.ReadTile(tile_, /*has_quoted_timestamps=*/false, value_ends);
       const bool is_last = index + 1 == schema_.size();
       const bool has_null_literal = options_.null_literal.has_value();
+      if (has_value_ends && !has_null_literal && TryFinishFields(value_ends, is_last)) return;
       tile_.Advance(failed_rows, [&](const RecordCursor& cursor) LOCKSTEP_INLINE {
         const char* end = has_value_ends ? value_ends[cursor.index] : nullptr;
         if (end == nullptr) end = ReadUsualField<Kind>(reader, characters, cursor);
@@ -94,6 +132,22 @@ class CsvFastPath final : public FastPath {
       });
       readers_[index] = reader;
     });
+  }
+
+  // Moves all cursors past the delimiters at `value_ends`, or none if any value does not end its field.
+  LOCKSTEP_INLINE bool TryFinishFields(const RecordTile::Positions& value_ends, bool is_last) {
+    const std::span<const char* const> ends = tile_.ends();
+    if (is_last) return std::ranges::equal(ends, std::span(value_ends).first(ends.size()));
+    RecordTile::Positions next_positions;
+    uint64_t failures = 0;
+    for (size_t index = 0; index < ends.size(); ++index)
+      failures |= uint64_t{value_ends[index] == nullptr} | uint64_t{value_ends[index] >= ends[index]};
+    if (failures != 0) return false;
+    for (size_t index = 0; index < ends.size(); ++index) next_positions[index] = value_ends[index] + 1;
+    char differences = 0;
+#pragma clang loop vectorize(disable) unroll_count(4)
+    for (size_t index = 0; index < ends.size(); ++index) differences |= *value_ends[index] ^ characters_.delimiter;
+    return differences == 0 && tile_.TryAdvance(next_positions);
   }
 
   bool MayBeNullLiteral(const char* begin, const char* end) const {

@@ -1,6 +1,7 @@
 #include "formats/json/json_encoder.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/escaping.h>
 
 #include <cmath>
@@ -20,12 +21,15 @@ char* WriteBoolean(bool value, char* output) {
   return output + 5 - value;
 }
 
+// Puts quotes at `begin` and at `end`, around the text between them.
+char* AddQuotes(char* begin, char* end) {
+  *begin = *end = '"';
+  return end + 1;
+}
+
 char* WriteJsonFloatingPoint(double value, bool is_float, char* output) {
   if (std::isfinite(value)) return WriteFloatingPoint(value, is_float, output);
-  *output = '"';
-  output = WriteFloatingPoint(value, is_float, output + 1);
-  *output = '"';
-  return output + 1;
+  return AddQuotes(output, WriteFloatingPoint(value, is_float, output + 1));
 }
 
 // `text` is padded. Returns nullptr unless it is ASCII that needs no escape.
@@ -43,31 +47,19 @@ char* WritePlainString(std::string_view text, char* output) {
 
 class JsonEncoder final : public Encoder {
  public:
-  JsonEncoder(const Schema& schema, JsonOptions options) : options_(std::move(options)) {
-    for (const Field& field : schema) {
-      buffer_.Clear();
-      buffer_.Append(',');
-      AppendJsonString(field.name, true, buffer_);
-      buffer_.Append(':');
-      fields_.push_back({.type = field.type,
-                         .prefix = std::string(buffer_.view()) + std::string(kCopyBlockSize, '\0'),
-                         .prefix_size = buffer_.size(),
-                         .timestamp_writer = CreateTimestampWriter(field.type)});
-      max_fixed_size_ += buffer_.size() + kMaxNumberTextSize;
-    }
-  }
+  JsonEncoder(const Schema& schema, JsonOptions options)
+      : options_(std::move(options)), fields_(CreateWriters(schema)) {}
 
   void Encode(const Batch& rows, std::string_view terminator, std::string& output,
               std::vector<size_t>& row_ends) override {
     if (rows.row_count == 0) return;
-    for (size_t index = 0; index < fields_.size(); ++index) {
-      fields_[index].column = rows.columns[index].get();
-      fields_[index].nulls = rows.columns[index]->nulls();
-    }
-    EncodeRows(rows.row_count, terminator, buffer_, output, row_ends, [&](size_t row) { AppendRow(row); });
+    BindColumns(rows.columns, fields_);
+    EncodeRows(rows.row_count, terminator, buffer_, output, row_ends,
+               [&](size_t row) { buffer_.Commit(WriteObject(fields_, row, buffer_.Reserve(max_fixed_size_))); });
   }
 
  private:
+  // Writes the values of one column, which may be a child of another.
   struct FieldWriter {
     DataType type;
     std::string prefix;  // A comma, the name and a colon, padded.
@@ -79,52 +71,139 @@ class JsonEncoder final : public Encoder {
     Timestamp last_timestamp{.nanos = -1};
     char last_text[2 * kCopyBlockSize] = {};
     size_t last_text_size = 0;
+    std::vector<FieldWriter> children;
+    const uint32_t* offsets = nullptr;
+
+    bool IsNull(size_t row) const { return nulls != nullptr && nulls[row] != 0; }
   };
 
-  TimestampWriter CreateTimestampWriter(const DataType& type) const {
-    return TimestampWriter({options_.uses_iso_8601, type.kind == TypeKind::kTimestampLtz});
+  std::vector<FieldWriter> CreateWriters(const Schema& fields) {
+    std::vector<FieldWriter> writers;
+    for (const Field& field : fields) {
+      OutputBuffer prefix;
+      prefix.Append(',');
+      AppendJsonString(field.name, true, prefix);
+      prefix.Append(':');
+      writers.push_back(
+          {.type = field.type,
+           .prefix = std::string(prefix.view()) + std::string(kCopyBlockSize, '\0'),
+           .prefix_size = prefix.size(),
+           .timestamp_writer = TimestampWriter({options_.uses_iso_8601, field.type.kind == TypeKind::kTimestampLtz}),
+           .children = CreateWriters(field.type.fields)});
+      max_fixed_size_ += prefix.size() + kMaxNumberTextSize;
+    }
+    return writers;
   }
 
-  static char* WriteTimestamp(TimestampWriter& writer, const Timestamp& timestamp, char* output) {
-    *output = '"';
-    output = writer.Write(timestamp, output + 1);
-    *output = '"';
+  static void BindColumns(std::span<const ColumnPtr> columns, std::span<FieldWriter> writers) {
+    for (size_t index = 0; index < writers.size(); ++index) {
+      FieldWriter& writer = writers[index];
+      writer.column = columns[index].get();
+      writer.nulls = writer.column->nulls();
+      if (!writer.column->type().IsNested()) continue;
+      const ChildColumns& children = writer.column->GetChildren();
+      writer.offsets = children.offsets.data();
+      BindColumns(children.columns, writer.children);
+    }
+  }
+
+  // The methods below take and return the end of the text, with room for the fixed-size part of the rest of the row.
+
+  char* ReserveFixedSize(char* output) {
+    buffer_.Commit(output);
+    return buffer_.Reserve(max_fixed_size_);
+  }
+
+  // Calls `write_members(output)`, which begins each member with a comma. The first becomes the opening bracket.
+  template <typename WriteMembers>
+  LOCKSTEP_INLINE char* WriteBrackets(char opener, char closer, char* output, const WriteMembers& write_members) {
+    const ptrdiff_t start = output - buffer_.view().begin();
+    output = write_members(output);
+    const ptrdiff_t size = output - buffer_.view().begin() - start;
+    *(output - size) = opener;
+    output += size == 0;
+    *output = closer;
     return output + 1;
   }
 
-  void AppendRow(size_t row) {
-    const size_t start = buffer_.size();
-    char* output = buffer_.Reserve(max_fixed_size_);
-    for (FieldWriter& field : fields_) {
-      const bool is_null = field.nulls != nullptr && field.nulls[row] != 0;
-      if (is_null && options_.omits_null_fields) continue;
-      output = CopyBlocks(field.prefix.data(), field.prefix_size, output);
-      output = is_null ? std::copy_n("null", 4, output) : WriteElement(field, row, output);
+  char* WriteObject(std::span<FieldWriter> fields, size_t row, char* start) {
+    return WriteBrackets('{', '}', start, [&](char* output) LOCKSTEP_INLINE {
+      for (FieldWriter& field : fields) {
+        if (field.IsNull(row) && options_.omits_null_fields) continue;
+        output = WriteValue(field, row, CopyBlocks(field.prefix.data(), field.prefix_size, output));
+      }
+      return output;
+    });
+  }
+
+  [[gnu::noinline]] char* WriteArray(FieldWriter& field, size_t row, char* start) {
+    return WriteBrackets('[', ']', start, [&](char* output) {
+      for (uint32_t index = field.offsets[row]; index < field.offsets[row + 1]; ++index) {
+        *output = ',';
+        output = ReserveFixedSize(WriteValue(field.children[0], index, output + 1));
+      }
+      return output;
+    });
+  }
+
+  // A repeated name keeps its first position and its last value.
+  [[gnu::noinline]] char* WriteMap(FieldWriter& field, size_t row, char* start) {
+    constexpr size_t kMaxSearchedCount = 16;
+    using Entry = std::pair<std::string_view, uint32_t>;
+    const FieldWriter& keys = field.children[0];
+    const bool is_large = field.offsets[row + 1] - field.offsets[row] > kMaxSearchedCount;
+    absl::InlinedVector<Entry, kMaxSearchedCount> entries;
+    absl::flat_hash_map<std::string_view, size_t> positions;
+    for (uint32_t index = field.offsets[row]; index < field.offsets[row + 1]; ++index) {
+      if (keys.IsNull(index) && options_.null_key_mode == JsonOptions::NullKeyMode::kDrop) continue;
+      if (keys.IsNull(index) && options_.null_key_mode == JsonOptions::NullKeyMode::kFail) {
+        throw JobError("JSON cannot hold a MAP with a NULL key; set 'json.map-null-key.mode' to DROP or LITERAL");
+      }
+      const std::string_view name =
+          keys.IsNull(index) ? options_.null_key_literal : keys.column->data<StringRef>()[index].view();
+      const size_t position = is_large ? positions.try_emplace(name, entries.size()).first->second
+                                       : std::ranges::find(entries, name, &Entry::first) - entries.begin();
+      (position == entries.size() ? entries.emplace_back() : entries[position]) = {name, index};
     }
+    return WriteBrackets('{', '}', start, [&](char* output) {
+      for (const auto& [name, index] : entries) {
+        *output = ',';
+        output = WriteString(name, /*is_padded=*/name.data() != options_.null_key_literal.data(), output + 1);
+        *output = ':';
+        output = ReserveFixedSize(WriteValue(field.children[1], index, output + 1));
+      }
+      return output;
+    });
+  }
+
+  LOCKSTEP_INLINE char* WriteString(std::string_view text, bool is_padded, char* output) {
     buffer_.Commit(output);
-    CloseBrackets(start, '{', '}');
+    if (char* end = is_padded ? WritePlainString(text, buffer_.Reserve(text.size() + max_fixed_size_)) : nullptr)
+      return end;
+    AppendJsonString(text, true, buffer_);
+    return buffer_.Reserve(max_fixed_size_);
   }
 
-  // Every member since `start` begins with a comma; the first becomes the opening bracket.
-  void CloseBrackets(size_t start, char opener, char closer) {
-    if (buffer_.size() == start) buffer_.Append(opener);
-    char* end = buffer_.Reserve(1);
-    *(end - (buffer_.size() - start)) = opener;
-    *end = closer;
-    buffer_.Commit(end + 1);
+  static char* WriteTimestamp(FieldWriter& field, const Timestamp& timestamp, char* output) {
+    if (timestamp != field.last_timestamp) {
+      // Copying new text would wait for its stores, so only a repeated value is kept.
+      field.last_timestamp = timestamp;
+      field.last_text_size = 0;
+      return AddQuotes(output, field.timestamp_writer.Write(timestamp, output + 1));
+    }
+    if (field.last_text_size == 0) {
+      field.last_text_size =
+          AddQuotes(field.last_text, field.timestamp_writer.Write(timestamp, field.last_text + 1)) - field.last_text;
+    }
+    return CopyBlocks(field.last_text, field.last_text_size, output);
   }
 
-  // The result, like `output`, has room for the fixed-size part of a row.
-  LOCKSTEP_INLINE char* WriteElement(FieldWriter& field, size_t row, char* output) {
+  LOCKSTEP_INLINE char* WriteValue(FieldWriter& field, size_t row, char* output) {
+    if (field.IsNull(row)) return std::copy_n("null", 4, output);
     const Column& column = *field.column;
     switch (field.type.kind) {
       case TypeKind::kBoolean:
         return WriteBoolean(column.data<uint8_t>()[row] != 0, output);
-      case TypeKind::kTinyInt:
-      case TypeKind::kSmallInt:
-      case TypeKind::kInt:
-      case TypeKind::kBigInt:
-        return WriteInteger(column.data<int64_t>()[row], output);
       case TypeKind::kFloat:
       case TypeKind::kDouble:
         return WriteJsonFloatingPoint(column.data<double>()[row], field.type.kind == TypeKind::kFloat, output);
@@ -134,109 +213,34 @@ class JsonEncoder final : public Encoder {
             field.type.scale, options_.encodes_plain_decimals, output);
       case TypeKind::kTimestamp:
       case TypeKind::kTimestampLtz:
-        if (const Timestamp& timestamp = column.data<Timestamp>()[row]; timestamp != field.last_timestamp) {
-          field.last_timestamp = timestamp;
-          field.last_text_size = WriteTimestamp(field.timestamp_writer, timestamp, field.last_text) - field.last_text;
-        }
-        return CopyBlocks(field.last_text, field.last_text_size, output);
-      case TypeKind::kString: {
-        const std::string_view text = column.data<StringRef>()[row].view();
-        buffer_.Commit(output);
-        if (char* end = WritePlainString(text, buffer_.Reserve(text.size() + max_fixed_size_))) return end;
-        AppendJsonString(text, true, buffer_);
-        return buffer_.Reserve(max_fixed_size_);
-      }
-      default:
-        buffer_.Commit(output);
-        AppendValue(column.GetValue(row), field.type);
-        return buffer_.Reserve(max_fixed_size_);
-    }
-  }
-
-  void AppendValue(const Value& value, const DataType& type) {
-    if (value.IsNull()) return buffer_.Append("null");
-    switch (type.kind) {
+        return WriteTimestamp(field, column.data<Timestamp>()[row], output);
+      case TypeKind::kDate:
+        return AddQuotes(output, WriteIsoDate(column.data<int64_t>()[row], output + 1));
+      case TypeKind::kTime:
+        return AddQuotes(output,
+                         WriteTimeOfDay(column.data<int64_t>()[row] / kMillisPerSecond * 1'000'000'000, output + 1));
       case TypeKind::kString:
-        return AppendJsonString(value.Get<std::string>(), true, buffer_);
+        return WriteString(column.data<StringRef>()[row].view(), /*is_padded=*/true, output);
       case TypeKind::kBytes:
-        return AppendJsonString(absl::Base64Escape(value.Get<std::string>()), true, buffer_);
+        return WriteBytes(column.data<StringRef>()[row].view(), output);
       case TypeKind::kRow:
-        return AppendNestedRow(value.Get<Row>(), type);
+        return WriteObject(field.children, row, output);
       case TypeKind::kArray:
-        return AppendArray(value.Get<Row>(), type.fields[0].type);
+        return WriteArray(field, row, output);
       case TypeKind::kMap:
-        return AppendMap(value.Get<Row>(), type.fields[1].type);
+        return WriteMap(field, row, output);
       default:
-        return buffer_.Commit(WriteFixedSizeValue(value, type, buffer_.Reserve(kMaxNumberTextSize)));
+        return WriteInteger(column.data<int64_t>()[row], output);
     }
   }
 
-  char* WriteFixedSizeValue(const Value& value, const DataType& type, char* output) const {
-    if (type.kind == TypeKind::kBoolean) return WriteBoolean(value.Get<bool>(), output);
-    if (type.IsFloatingPoint())
-      return WriteJsonFloatingPoint(value.Get<double>(), type.kind == TypeKind::kFloat, output);
-    if (type.kind == TypeKind::kDecimal) {
-      return WriteDecimal(value.Get<Int128>(), type.scale, options_.encodes_plain_decimals, output);
-    }
-    if (type.IsTimestamp()) {
-      TimestampWriter writer = CreateTimestampWriter(type);
-      return WriteTimestamp(writer, value.Get<Timestamp>(), output);
-    }
-    const int64_t number = value.Get<int64_t>();
-    if (type.kind != TypeKind::kDate && type.kind != TypeKind::kTime) return WriteInteger(number, output);
-    *output++ = '"';
-    output = type.kind == TypeKind::kDate ? WriteIsoDate(number, output)
-                                          : WriteTimeOfDay(number / kMillisPerSecond * 1'000'000'000, output);
-    *output = '"';
-    return output + 1;
-  }
-
-  void AppendMember(std::string_view name, const Value& value, const DataType& type) {
-    buffer_.Append(',');
-    AppendJsonString(name, true, buffer_);
-    buffer_.Append(':');
-    AppendValue(value, type);
-  }
-
-  void AppendNestedRow(const Row& row, const DataType& type) {
-    const size_t start = buffer_.size();
-    for (size_t index = 0; index < row.size(); ++index) {
-      if (row[index].IsNull() && options_.omits_null_fields) continue;
-      AppendMember(type.fields[index].name, row[index], type.fields[index].type);
-    }
-    CloseBrackets(start, '{', '}');
-  }
-
-  void AppendArray(const Row& elements, const DataType& element_type) {
-    const size_t start = buffer_.size();
-    for (const Value& element : elements) {
-      buffer_.Append(',');
-      AppendValue(element, element_type);
-    }
-    CloseBrackets(start, '[', ']');
-  }
-
-  // A repeated name keeps its first position and its last value.
-  void AppendMap(const Row& entries, const DataType& value_type) {
-    std::vector<std::string_view> names;
-    absl::flat_hash_map<std::string_view, const Value*> values;
-    for (size_t index = 0; index < entries.size(); index += 2) {
-      const Value& key = entries[index];
-      if (key.IsNull() && options_.null_key_mode == JsonOptions::NullKeyMode::kDrop) continue;
-      if (key.IsNull() && options_.null_key_mode == JsonOptions::NullKeyMode::kFail) {
-        throw JobError("JSON cannot hold a MAP with a NULL key; set 'json.map-null-key.mode' to DROP or LITERAL");
-      }
-      const std::string_view name = key.IsNull() ? options_.null_key_literal : key.Get<std::string>();
-      if (values.insert_or_assign(name, &entries[index + 1]).second) names.push_back(name);
-    }
-    const size_t start = buffer_.size();
-    for (const std::string_view name : names) AppendMember(name, *values[name], value_type);
-    CloseBrackets(start, '{', '}');
+  [[gnu::noinline]] char* WriteBytes(std::string_view bytes, char* output) {
+    return WriteString(absl::Base64Escape({bytes.data(), bytes.size()}), /*is_padded=*/false, output);
   }
 
   const JsonOptions options_;
+  size_t max_fixed_size_ = 2 * kCopyBlockSize;  // Of a row with one element in each ARRAY and MAP.
   std::vector<FieldWriter> fields_;
-  size_t max_fixed_size_ = 2 * kCopyBlockSize;
   OutputBuffer buffer_;
 };
 

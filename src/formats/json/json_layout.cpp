@@ -17,7 +17,11 @@ ScalarReader CreateValidator(char first_character) {
 LOCKSTEP_INLINE inline void ReadValues(JsonField* field, ScalarReader& scalar_reader, RecordTile& tile,
                                        JsonValueReader& reader, std::vector<uint32_t>& failed_rows) {
   RecordTile::Positions value_ends;
-  ReadUsualJsonValues(scalar_reader, tile, value_ends);
+  if (scalar_reader.column() != nullptr && field->type->IsNested()) {
+    reader.packer().PackTile(*field, tile, value_ends);
+  } else {
+    ReadUsualJsonValues(scalar_reader, tile, value_ends);
+  }
   if (tile.TryAdvance(value_ends)) return;
   std::array<uint32_t, RecordTile::kCapacity> null_rows;
   size_t null_count = 0;

@@ -8,6 +8,16 @@ namespace {
 
 using MemberPrefix = JsonField::MemberPrefix;
 
+// FindPlainStringEnd with less latency: the result for a short string depends on only one comparison.
+LOCKSTEP_INLINE inline const char* FindStringStop(const char* text, const char* end) {
+  const ByteBlock<64> block(text);
+  const uint64_t quotes = block.FindEqual('"');
+  if (quotes != 0 && (block.FindBelowOrAnyOf(0, '\\') & (quotes ^ (quotes - 1))) == 0) [[likely]] {
+    return text + std::countr_zero(quotes);
+  }
+  return FindPlainStringEnd<64>(text, end);
+}
+
 // Packs the value that the field's reader has stored.
 template <ScalarKind Kind>
 LOCKSTEP_INLINE inline char* PackStoredScalar(const JsonField& field, char* output) {
@@ -33,7 +43,7 @@ LOCKSTEP_INLINE inline PackCursor JsonPacker::PackValue(JsonField& field, PackCu
       }
       if (field.type->IsNested() && *text != 'n') return PackContainer(field, cursor, end);
     } else if constexpr (Kind == ScalarKind::kString) {
-      const char* quote = *text == '"' && text < end ? FindPlainStringEnd<64>(text + 1, end) : end;
+      const char* quote = *text == '"' && text < end ? FindStringStop(text + 1, end) : end;
       if (quote < end && *quote == '"') [[likely]] {
         return {quote + 1,
                 field.is_packed ? output_.PackString({text + 1, quote}, cursor.output) : PackNull(cursor.output)};
@@ -129,9 +139,8 @@ LOCKSTEP_INLINE inline PackCursor JsonPacker::PackMap(JsonField& field, PackCurs
     }
     return cursor.input;
   });
-  if (map_end == nullptr || !output_.SortEntries(first_member)) return {};
-  const size_t value_count = 2 * (output_.members().size() - first_member);
-  return {map_end, output_.SetLength(head, value_count, output_.ReorderMembers(first_member, cursor.output))};
+  char* output = map_end == nullptr ? nullptr : output_.FinishMap(head, first_member, /*is_avro=*/false, cursor.output);
+  return {output == nullptr ? nullptr : map_end, output};
 }
 
 PackCursor JsonPacker::PackContainer(JsonField& field, PackCursor cursor, const char* end) {
@@ -142,10 +151,27 @@ PackCursor JsonPacker::PackContainer(JsonField& field, PackCursor cursor, const 
   return RunVectorized([&]() LOCKSTEP_INLINE { return PackArray(field.children.back(), cursor, end); });
 }
 
-const char* JsonPacker::Pack(JsonField& field, const char* text, const char* end) {
+const char* JsonPacker::PackWithoutStoring(JsonField& field, const char* text, const char* end, uint32_t row) {
   const PackCursor cursor = PackContainer(field, {text, output_.Start()}, end);
-  if (cursor.input != nullptr) output_.Finish(cursor.output);
+  if (cursor.input != nullptr) output_.Finish(row, cursor.output);
   return cursor.input;
+}
+
+const char* JsonPacker::Pack(JsonField& field, const char* text, const char* end, uint32_t row) {
+  const char* value_end = PackWithoutStoring(field, text, end, row);
+  output_.StoreValues(*field.reader.column());
+  return value_end;
+}
+
+const char* JsonPacker::Validate(JsonField& field, const char* text, const char* end) {
+  return PackContainer(field, {text, output_.Start()}, end).input;
+}
+
+void JsonPacker::PackTile(JsonField& field, const RecordTile& tile, RecordTile::Positions& value_ends) {
+  for (size_t index = 0; index < tile.size(); ++index) {
+    value_ends[index] = PackWithoutStoring(field, tile.positions()[index], tile.ends()[index], tile.rows()[index]);
+  }
+  output_.StoreValues(*field.reader.column());
 }
 
 PackCursor JsonPacker::PackUnusualValue(JsonField& field, PackCursor cursor, const char* end) {

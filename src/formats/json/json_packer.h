@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string_view>
-
 #include "formats/json/json_field.h"
 #include "formats/json/json_parser.h"
 #include "formats/value_packer.h"
@@ -17,13 +15,16 @@ class JsonPacker {
   JsonPacker(JsonParser& parser, bool fails_on_missing_field)
       : parser_(parser), fails_on_missing_field_(fails_on_missing_field) {}
 
-  // Returns the end of the value at `text`, or nullptr if any part is malformed or a name is repeated.
-  const char* Pack(JsonField& field, const char* text, const char* end);
+  // Each returns the end of the value at `text`, or nullptr unless it is a valid container without a repeated name.
+  // Pack stores it in `row` of the field's column.
+  const char* Pack(JsonField& field, const char* text, const char* end, uint32_t row);
+  const char* Validate(JsonField& field, const char* text, const char* end);
 
-  // The result of the last call, if `field.is_packed`. It has Record::kPadding.
-  std::string_view value() const { return output_.value(); }
+  // Pack for each cursor of `tile`.
+  void PackTile(JsonField& field, const RecordTile& tile, RecordTile::Positions& value_ends);
 
  private:
+  const char* PackWithoutStoring(JsonField& field, const char* text, const char* end, uint32_t row);
   template <bool InlinesRow>
   PackCursor PackValue(JsonField& field, PackCursor cursor, const char* end);
   PackCursor PackContainer(JsonField& field, PackCursor cursor, const char* end);

@@ -91,10 +91,7 @@ const char* JsonValueReader::ReadValue(JsonField* field, const char* text, const
       return ReadCollection(*field, text, end, row);
     }
   } else if (field->type->IsNested()) {
-    if (const char* value_end = packer_.Pack(*field, text, end)) {
-      field->reader.StoreString(packer_.value().begin(), packer_.value().size(), row);
-      return value_end;
-    }
+    if (const char* value_end = packer_.Pack(*field, text, end, row)) return value_end;
   }
   return ReadWithParser(*field, text, end, row);
 }
@@ -135,7 +132,7 @@ const char* JsonValueReader::ReadCollection(JsonField& field, const char* text, 
     if (position == nullptr) return nullptr;
     JsonField& element = field.children[field.FindElement(element_count++)];
     if (element.column_count == 0 && element.type->IsNested()) {
-      if (const char* element_end = packer_.Pack(element, position, end)) return element_end;
+      if (const char* element_end = packer_.Validate(element, position, end)) return element_end;
     }
     return ReadMember(&element, position, end, row);
   });

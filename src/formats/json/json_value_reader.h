@@ -27,6 +27,7 @@ class JsonValueReader {
                   const JsonOptions& options);
 
   JsonField& root() { return root_; }
+  JsonPacker& packer() { return packer_; }
 
   void Bind(std::span<Column> columns);
 

@@ -1,6 +1,7 @@
 #include "formats/text/number_writer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "types/decimal.h"
 #include "types/number_text.h"
@@ -32,6 +33,22 @@ char* WriteSmallDecimal(int64_t value, int scale, bool is_plain, char* output) {
   return output + fraction_size + (fraction_size != 0);
 }
 
+// Returns nullptr unless `value` needs no exponent and at most 8 fractional digits. Such text has at most 15 digits,
+// and no two of those read as one double, so it is the shortest.
+char* WriteShortDouble(double value, char* output) {
+  constexpr int64_t kUnit = 100'000'000;
+  const double magnitude = std::abs(value);
+  if (!(magnitude >= 1e-3 && magnitude < 1e7)) return nullptr;
+  const double rounded = std::nearbyint(magnitude * kUnit);
+  if (rounded / kUnit != magnitude) return nullptr;
+  const auto unit_count = static_cast<int64_t>(rounded);
+  const uint64_t fraction_digits = SplitEightDigits(unit_count % kUnit);
+  *output = '-';
+  output = WriteUnsigned(unit_count / kUnit, output + (value < 0));
+  *output = '.';
+  return WriteLastDigits(fraction_digits, 8, output + 1) - std::countl_zero(fraction_digits | 1) / 8;
+}
+
 }  // namespace
 
 char* WriteDecimal(Int128 value, int scale, bool is_plain, char* output) {
@@ -45,6 +62,7 @@ char* WriteDecimal(Int128 value, int scale, bool is_plain, char* output) {
 }
 
 char* WriteFloatingPoint(double value, bool is_float, char* output) {
+  if (char* end = is_float ? nullptr : WriteShortDouble(value, output)) return end;
   return WriteAppended(output, [&](std::string& text) {
     is_float ? AppendFloat(static_cast<float>(value), text) : AppendDouble(value, text);
   });

@@ -38,12 +38,14 @@ class ScalarReader::LaneParser {
     }
     if (reader_.elements_ == nullptr) return;
     if constexpr (Kind == ScalarKind::kTimestamp) {
-      StoreElements<Timestamp>(tile.rows(), [&](size_t index) { return Timestamp{values[index], nanos[index]}; });
+      StoreElements(tile.rows(), static_cast<Timestamp*>(reader_.elements_),
+                    [&](size_t index) { return Timestamp{values[index], nanos[index]}; });
     } else if (reader_.is_wide_) {
-      StoreElements<Int128>(tile.rows(), [&](size_t index) { return values[index]; });
+      StoreElements(tile.rows(), static_cast<Int128*>(reader_.elements_), [&](size_t index) { return values[index]; });
     } else {
       using Element = std::conditional_t<Kind == ScalarKind::kDouble, double, int64_t>;
-      StoreElements<Element>(tile.rows(), [&](size_t index) { return std::bit_cast<Element>(values[index]); });
+      StoreElements(tile.rows(), static_cast<Element*>(reader_.elements_),
+                    [&](size_t index) { return std::bit_cast<Element>(values[index]); });
     }
   }
 
@@ -54,20 +56,6 @@ class ScalarReader::LaneParser {
     Lanes values;
     Lanes nanos;
   };
-
-  template <typename Element, typename GetElement>
-  LOCKSTEP_INLINE void StoreElements(std::span<const uint32_t> rows, const GetElement& get_element) const {
-    auto* elements = static_cast<Element*>(reader_.elements_);
-    uint32_t gaps = 0;
-    for (uint32_t index = 0; index < rows.size(); ++index) gaps |= rows[index] - rows.front() - index;
-    if (gaps == 0) {
-      elements += rows.front();
-      for (size_t index = 0; index < rows.size(); ++index) elements[index] = get_element(index);
-      return;
-    }
-#pragma clang loop vectorize(disable) unroll_count(4)
-    for (size_t index = 0; index < rows.size(); ++index) elements[rows[index]] = get_element(index);
-  }
 
   template <ScalarKind Kind>
   LOCKSTEP_LANES Result Parse(const Text& signed_text) const {
