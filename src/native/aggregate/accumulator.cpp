@@ -248,10 +248,7 @@ class FixedSizeAccumulator final : public ColumnAccumulator {
   // Returns a function that adds a row of `column` to a state.
   template <typename T>
   static auto BindColumn(const Column& column) {
-    return [elements = column.data<T>()](char* state, size_t row) {
-      PrefetchAhead(elements[row], kChunkRowCount);
-      AddToState<Rule>(state, elements[row]);
-    };
+    return [elements = column.data<T>()](char* state, size_t row) { AddToState<Rule>(state, elements[row]); };
   }
 
   DataType partial_type_;

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 
+#include "native/aggregate/input_prefetch.h"
 #include "native/aggregate/row_chunk.h"
 #include "types/column.h"
 
@@ -54,6 +55,7 @@ struct AccumulatorInput {
   std::span<const size_t> count_offsets;
   // All rows of `selection` have one record, so Update may keep the state in registers. There is no count offset.
   bool has_single_record = false;
+  const InputPrefetch* prefetch = nullptr;  // Used if there is no `selection`.
 
   // Calls `function(state, row)` in row order.
   template <typename Function>
@@ -63,6 +65,8 @@ struct AccumulatorInput {
     };
     if (selection != nullptr) {
       for (const uint16_t index : selection->rows()) visit(index);
+    } else if (prefetch != nullptr) {
+      prefetch->ForEachIndex(visit);
     } else {
 #pragma clang loop unroll_count(4)
       for (size_t index = 0, count = records.size(); index < count; ++index) visit(index);

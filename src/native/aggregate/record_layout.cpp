@@ -7,6 +7,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kRecordAlignment = 4;
+constexpr size_t kMinPrefetchRowCount = 256;
 
 const uint8_t* AdvanceFlags(const uint8_t* flags, size_t first_row) {
   return flags == nullptr ? nullptr : flags + first_row;
@@ -71,6 +72,11 @@ void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, 
   RowFlags selected_flags;
   std::array<size_t, kMaxFusedCountCount> count_offsets;
   size_t fused_count = 0;
+  std::optional<InputPrefetch> prefetch;
+  if (records.size() >= kMinPrefetchRowCount && !columns.empty() &&
+      first_row + 2 * records.size() <= columns.back()->size()) {
+    prefetch.emplace(columns, first_row + records.size(), records.size());
+  }
   for (auto next = update_order_.begin(); next != update_order_.end();) {
     const int index = *next++;
     const RowFlags flags = GetRowFlags(specs_[index], columns);
@@ -84,7 +90,8 @@ void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, 
                            .first_row = first_row,
                            .records = records,
                            .offset = fields_[index].offset,
-                           .count_offsets = {count_offsets.data(), std::exchange(fused_count, 0)}};
+                           .count_offsets = {count_offsets.data(), std::exchange(fused_count, 0)},
+                           .prefetch = prefetch ? &*prefetch : nullptr};
     if (flags != RowFlags{}) {
       if (flags != selected_flags) {
         selection.Select(AdvanceFlags(flags.filter, first_row), AdvanceFlags(flags.nulls, first_row), records.size());

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "native/aggregate/slice_tables.h"
-#include "state/prefetch.h"
 
 namespace lockstep {
 namespace {
@@ -41,7 +40,6 @@ void SessionKeys::ForEachChunk(const Batch& input, const std::function<void(cons
   std::array<char*, kSessionChunkRowCount> records;
   for (size_t begin = 0; begin < input.row_count; begin += kSessionChunkRowCount) {
     const size_t count = std::min(kSessionChunkRowCount, input.row_count - begin);
-    PrefetchRangeAhead(std::span(times + begin, count), 2 * count);
     ComputeMinOpenEnds(input, begin, {min_open_ends.data(), count});
     table_.FindOrInsert(keys, {begin, count}, slots.data(), records.data());
     change_log_.MarkChanged({slots.data(), count});
@@ -55,7 +53,6 @@ void SessionKeys::ComputeMinOpenEnds(const Batch& input, size_t first_row, std::
     return;
   }
   const std::span watermarks(input.order.watermarks->data<int64_t>() + first_row, min_open_ends.size());
-  PrefetchRangeAhead(watermarks, 2 * watermarks.size());
   for (auto run = watermarks.begin(); run != watermarks.end();) {
     if (*run != last_watermark_) {
       last_watermark_ = *run;

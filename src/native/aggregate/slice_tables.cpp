@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "common/simd.h"
-#include "state/prefetch.h"
 #include "types/record_error.h"
 
 namespace lockstep {
@@ -89,10 +88,8 @@ class SliceSplitter {
   void Split(const Column* filter, size_t first_row, size_t row_count, Consume consume) {
     constexpr size_t kMaxVectorPassCount = 8;
     const size_t max_list_size = row_count / 4;
-    PrefetchRangeAhead(std::span(times_ + first_row, row_count), kChunkRowCount);
     if (watermarks_ != nullptr) {
       const std::span watermarks = std::span(watermarks_ + first_row, row_count).last(is_ordered_ ? 1 : row_count);
-      PrefetchRangeAhead(watermarks, kChunkRowCount);
       max_watermark_ = FindMaxWatermark(watermarks);
     }
     std::array<uint8_t, kChunkRowCount> all_flags;
