@@ -48,7 +48,7 @@ class KeyCodec {
   // Returns the keys of `slots`, whose words are at `addresses`, as columns that do not depend on this object.
   std::vector<ColumnPtr> Decode(RowList slots, std::span<char* const> addresses) const;
 
-  // Keeps only the remainders of the ascending `kept_slots`, of which kept_slots[i] becomes slot i.
+  // Keeps only the remainders of `kept_slots`, of which kept_slots[i] becomes slot i.
   void Compact(std::span<const uint32_t> kept_slots);
 
   // Returns a codec for Decode alone, which other threads may use while this one changes.

@@ -321,7 +321,6 @@ std::shared_ptr<const KeyTable> KeyTable::ShareRecords() const {
 }
 
 void KeyTable::Compact(std::span<const uint32_t> kept_slots) {
-  LOCKSTEP_CHECK(std::ranges::is_sorted(kept_slots), "the {} kept slots do not ascend", kept_slots.size());
   if (kept_slots.empty()) {
     *this = KeyTable(initial_record_, prefetched_size_);
     return;

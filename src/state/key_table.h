@@ -72,7 +72,8 @@ class KeyTable {
   // meanwhile.
   std::shared_ptr<const KeyTable> ShareRecords() const;
 
-  // Keeps only the ascending `kept_slots`, of which kept_slots[i] becomes slot i, and frees the memory of other keys.
+  // Keeps only the distinct `kept_slots`, of which kept_slots[i] is at least i and becomes slot i, and frees the memory
+  // of other keys.
   void Compact(std::span<const uint32_t> kept_slots);
 
   // Makes the index large enough for `key_count` keys.

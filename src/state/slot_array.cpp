@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/error.h"
+
 namespace lockstep {
 
 std::shared_ptr<char[]> SlotArray::CreatePage(size_t slot_count) const {
@@ -30,6 +32,8 @@ void SlotArray::AddCapacity(size_t size) {
 
 void SlotArray::Compact(std::span<const uint32_t> kept_slots) {
   for (size_t slot = 0; slot < kept_slots.size(); ++slot) {
+    LOCKSTEP_CHECK(kept_slots[slot] >= slot && kept_slots[slot] < size_, "slot {} of {} cannot become slot {}",
+                   kept_slots[slot], size_, slot);
     if (kept_slots[slot] != slot) std::copy_n(GetRecord(kept_slots[slot]), initial_record_.size(), GetRecord(slot));
   }
   size_ = kept_slots.size();

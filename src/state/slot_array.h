@@ -38,7 +38,7 @@ class SlotArray {
     size_ = size;
   }
 
-  // Keeps only the ascending `kept_slots`, of which kept_slots[i] becomes slot i.
+  // Keeps only the distinct `kept_slots`, of which kept_slots[i] is at least i and becomes slot i.
   void Compact(std::span<const uint32_t> kept_slots);
 
   size_t size() const { return size_; }

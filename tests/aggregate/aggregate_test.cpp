@@ -226,6 +226,38 @@ AggregateRequest MakeSumRequest(WindowSpec window, int argument_column, int quer
                      -1, query_index);
 }
 
+TEST(AggregateTest, OrderedHopOfThousandsOfSlicesEqualsReference) {
+  for (const bool is_legacy : {false, true}) {
+    std::mt19937_64 random(is_legacy ? 8 : 9);
+    const Stream stream = DrawStream({.row_count = 500, .key_count = 2, .time_unit = 100, .unit_count = 40}, random);
+    WindowSpec window{WindowKind::kHop, 2200, 1};
+    window.is_legacy = is_legacy;
+    NativeRun run({MakeSumRequest(window, kDoubleColumn, 0)}, 0);
+    RunRandomSchedule(stream, run, random);
+    run.FinishAndCompare(stream);
+  }
+}
+
+// Chunks have hundreds of rows for each slice, with filters, NULL arguments and late rows.
+TEST(AggregateTest, LongRunsWithoutKeysEqualReference) {
+  for (uint64_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const WorkloadShape shape{.row_count = 8000, .key_count = 16, .time_unit = 1000, .unit_count = 12};
+    const Stream stream = DrawStream(shape, random);
+    std::vector<AggregateRequest> requests;
+    while (requests.size() < 10) {
+      AggregateRequest request = DrawRequest(shape, static_cast<int>(requests.size()), random);
+      if (std::get<WindowAggregateNode>(request.node->operation).key_columns.empty())
+        requests.push_back(std::move(request));
+    }
+    NativeRun run(requests, 0);
+    for (size_t begin = 0; begin < stream.rows.size(); begin += 4000) {
+      run.RunEpoch(stream.MakeRowBatch(begin, begin + 4000), stream.watermarks[begin + 4000], kUnlimitedBudget);
+    }
+    run.FinishAndCompare(stream);
+  }
+}
+
 TEST(AggregateTest, EqualsReferenceWhenKeysDoNotRepeat) {
   std::mt19937_64 random(1);
   const Stream stream =

@@ -10,7 +10,7 @@ namespace lockstep {
 namespace {
 
 // Exporting a slice has a fixed cost of about 50 groups. So consecutive small slices are exported once, as one run, and
-// a window merges the runs that it contains instead of their slices.
+// a window merges the runs that it contains instead of their slices: long runs, and short ones at its edges.
 class DirectHopMerger final : public HopMerger {
  public:
   DirectHopMerger(const SliceTables& slices, const WindowAssigner& assigner, const GroupContext& context)
@@ -27,48 +27,64 @@ class DirectHopMerger final : public HopMerger {
 
   void NoteLateRows(const Batch& partials) override {
     for (const int64_t time : std::span(GetLocalTimes(partials), partials.row_count)) {
-      if (const auto run = runs_.find(GetRunStart(time)); run != runs_.end()) EraseRun(run);
+      for (const int64_t slice_count : kRunSliceCounts) {
+        if (const auto run = runs_.find(GetRunBounds(time, slice_count)); run != runs_.end()) EraseRun(run);
+      }
     }
   }
 
  private:
-  static constexpr int64_t kRunSliceCount = 32;
-  static constexpr size_t kMaxRunRowCount = 2048;
+  static constexpr std::array<int64_t, 3> kRunSliceCounts = {1024, 64, 8};
+  static constexpr size_t kMaxRunRowsPerSlice = 64;
 
-  using RunMap = std::map<int64_t, Batch>;
+  using RunBounds = std::pair<int64_t, int64_t>;
+  using RunMap = std::map<RunBounds, Batch>;
 
-  int64_t GetRunLength() const { return kRunSliceCount * assigner_.slice_length(); }
-  int64_t GetRunStart(int64_t time) const { return time - FloorModulo(time - assigner_.spec().offset, GetRunLength()); }
+  RunBounds GetRunBounds(int64_t time, int64_t slice_count) const {
+    const int64_t length = slice_count * assigner_.slice_length();
+    const int64_t start = time - FloorModulo(time - assigner_.spec().offset, length);
+    return {start, start + length};
+  }
 
   void StartWindow(int64_t window_start, int64_t window_end) {
-    while (!runs_.empty() && runs_.begin()->first < window_start) EraseRun(runs_.begin());
+    while (!runs_.empty() && runs_.begin()->first.first < window_start) EraseRun(runs_.begin());
     const SliceTables::TableMap& tables = slices_.tables();
-    for (auto slice = tables.upper_bound(window_start); slice != tables.end() && slice->first <= window_end;) {
-      const int64_t start = GetRunStart(slice->first - 1);
-      const int64_t end = start + GetRunLength();
-      if (const Batch* run = start >= window_start && end <= window_end ? FindOrCreateRun(start, end) : nullptr) {
-        queue_.PushGroups(*run);
-      } else {
-        queue_.PushSlices(slices_, std::max(start, window_start), std::min(end, window_end));
-      }
-      slice = tables.upper_bound(end);
+    int64_t pushed_end = window_start;
+    for (auto slice = tables.upper_bound(pushed_end); slice != tables.end() && slice->first <= window_end;
+         slice = tables.upper_bound(pushed_end)) {
+      pushed_end = PushLongestRun(slice->first - 1, pushed_end, window_end);
     }
     if (!assigner_.spec().is_legacy) queue_.Reverse();
   }
 
+  // Pushes slices from the one that has `time` on, none of which ends at or before `pushed_end`. Returns the end of the
+  // last.
+  int64_t PushLongestRun(int64_t time, int64_t pushed_end, int64_t window_end) {
+    for (const int64_t slice_count : kRunSliceCounts) {
+      const auto [start, end] = GetRunBounds(time, slice_count);
+      if (const Batch* run = start >= pushed_end && end <= window_end ? FindOrCreateRun(start, end) : nullptr) {
+        queue_.PushGroups(*run);
+        return end;
+      }
+    }
+    const int64_t end = std::min(GetRunBounds(time, kRunSliceCounts.back()).second, window_end);
+    queue_.PushSlices(slices_, pushed_end, end);
+    return end;
+  }
+
   // Returns nullptr if the slices are large.
   const Batch* FindOrCreateRun(int64_t start, int64_t end) {
-    if (const auto run = runs_.find(start); run != runs_.end()) return &run->second;
+    if (const auto run = runs_.find({start, end}); run != runs_.end()) return &run->second;
     const auto first = slices_.tables().upper_bound(start);
     const auto last = slices_.tables().upper_bound(end);
     size_t row_count = 0;
     for (auto slice = first; slice != last; ++slice) row_count += slice->second->size();
-    if (row_count > kMaxRunRowCount) return nullptr;
+    if (row_count > kMaxRunRowsPerSlice * std::distance(first, last)) return nullptr;
     std::vector<Batch> groups;
     for (auto slice = first; slice != last; ++slice)
       groups.push_back(slice->second->Export({0, slice->second->size()}));
     if (!assigner_.spec().is_legacy) std::ranges::reverse(groups);
-    const Batch& run = runs_[start] = ConcatenateBatches(groups);
+    const Batch& run = runs_[{start, end}] = ConcatenateBatches(groups);
     context_.metrics.state_bytes += run.ComputeByteSize();
     return &run;
   }
@@ -81,7 +97,7 @@ class DirectHopMerger final : public HopMerger {
   const SliceTables& slices_;
   const WindowAssigner& assigner_;
   GroupContext context_;
-  RunMap runs_;  // By start, each in merge order.
+  RunMap runs_;  // Each in merge order.
   MergeQueue queue_;
 };
 

@@ -1,8 +1,14 @@
 #include "native/aggregate/row_chunk.h"
 
 #include <bit>
+#include <numeric>
 
 #include "common/bytes.h"
+#include "common/simd.h"
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
 
 namespace lockstep {
 namespace {
@@ -25,9 +31,34 @@ constexpr auto kBitIndexes = [] {
   return table;
 }();
 
+#if defined(__x86_64__)
+// Writes up to 32 elements after the selected ones, and returns the number of those.
+LOCKSTEP_AVX512 size_t CompressRows(const uint8_t* filter, const uint8_t* nulls, size_t row_count, uint16_t* rows) {
+  std::array<uint16_t, 32> first_indexes;
+  std::iota(first_indexes.begin(), first_indexes.end(), 0);
+  __m512i indexes = _mm512_loadu_si512(first_indexes.data());
+  size_t size = 0;
+  for (size_t row = 0; row < row_count; row += first_indexes.size()) {
+    auto bits = static_cast<uint32_t>(MakeLowMask(row_count - row));
+    if (filter != nullptr) bits = _mm256_cmpneq_epi8_mask(_mm256_maskz_loadu_epi8(bits, filter + row), __m256i{});
+    if (nulls != nullptr) bits &= _mm256_cmpeq_epi8_mask(_mm256_maskz_loadu_epi8(bits, nulls + row), __m256i{});
+    _mm512_storeu_si512(rows + size, _mm512_maskz_compress_epi16(bits, indexes));
+    indexes = _mm512_add_epi16(indexes, _mm512_set1_epi16(first_indexes.size()));
+    size += std::popcount(bits);
+  }
+  return size;
+}
+#endif
+
 }  // namespace
 
 void ChunkSelection::Select(const uint8_t* filter, const uint8_t* nulls, size_t row_count) {
+#if defined(__x86_64__)
+  if (GetInstructionSet() == InstructionSet::kAvx512) {
+    size_ = CompressRows(filter, nulls, row_count, rows_.data());
+    return;
+  }
+#endif
   size_t size = 0;
   size_t row = 0;
   EightIndexes first_indexes = 0;  // Each element is `row`.

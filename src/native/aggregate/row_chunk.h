@@ -18,7 +18,7 @@ class ChunkSelection {
   std::span<const uint16_t> rows() const { return {rows_.data(), size_}; }
 
  private:
-  std::array<uint16_t, kChunkRowCount + 8> rows_;
+  std::array<uint16_t, kChunkRowCount + 32> rows_;
   size_t size_ = 0;
 };
 

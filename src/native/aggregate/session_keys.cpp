@@ -12,14 +12,10 @@ namespace {
 constexpr size_t kSessionChunkRowCount = 512;
 static_assert(kSessionChunkRowCount <= kChunkRowCount);
 
-bool IsLive(const char* record) { return LoadUnaligned<uint32_t>(record) != 0; }
-
 }  // namespace
 
 SessionKeys::SessionKeys(size_t key_count, const TimeZone& time_zone)
-    : key_count_(key_count),
-      ends_({.kind = WindowKind::kSession, .size = 1, .step = 1, .time_zone = time_zone}),
-      initial_record_(sizeof(uint32_t), '\0') {}
+    : key_count_(key_count), ends_({.kind = WindowKind::kSession, .size = 1, .step = 1, .time_zone = time_zone}) {}
 
 size_t SessionKeys::AddToRecord(const std::string& initial_session, size_t prefetched_size) {
   const size_t offset = initial_record_.size();
@@ -74,7 +70,7 @@ void SessionKeys::FindLiveKeys(const Batch& batch, RowList rows, std::span<uint8
   std::vector<uint32_t> slots(rows.size());
   table_.Find(GetKeyColumns(batch), rows, slots.data());
   std::ranges::transform(slots, is_live.begin(),
-                         [&](uint32_t slot) { return slot != KeyTable::kNoSlot && IsLive(table_.GetRecord(slot)); });
+                         [&](uint32_t slot) { return slot != KeyTable::kNoSlot && IsLive(slot); });
 }
 
 void SessionKeys::UnpinKeys(std::span<const TimerWheel::Timer> timers) const {
@@ -84,11 +80,13 @@ void SessionKeys::UnpinKeys(std::span<const TimerWheel::Timer> timers) const {
 }
 
 void SessionKeys::CountSession(uint32_t slot, int change) {
-  char* record = table_.GetRecord(slot);
-  const auto old_count = LoadUnaligned<uint32_t>(record);
-  const uint32_t count = old_count + change;
-  std::memcpy(record, &count, sizeof(count));
-  if (old_count == 0 || count == 0) live_key_count_ += change;
+  if (slot >= session_counts_.size()) {
+    if (table_.size() > session_counts_.capacity()) session_counts_.reserve(GetGrownCapacity(table_.size()));
+    session_counts_.resize(table_.size());
+  }
+  const uint32_t old_count = session_counts_[slot];
+  session_counts_[slot] += change;
+  if (old_count == 0 || session_counts_[slot] == 0) live_key_count_ += change;
 }
 
 void SessionKeys::Snapshot(const std::string& header, const std::vector<SessionExporter>& exporters,
@@ -107,14 +105,19 @@ void SessionKeys::Snapshot(const std::string& header, const std::vector<SessionE
 std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
   // Compacting during a snapshot would export the rest of that on the data path.
   if (table_.size() - live_key_count_ <= live_key_count_ / (change_log_.HasPinnedSlots() ? 2 : 8)) return std::nullopt;
-  std::vector<uint32_t> kept_slots;
-  kept_slots.reserve(live_key_count_);
+  // The last live keys fill the gaps, so that all others stay where they are.
+  std::vector<uint32_t> kept_slots(live_key_count_);
   std::vector<uint32_t> new_slots(table_.size(), KeyTable::kNoSlot);
-  for (uint32_t slot = 0; slot < new_slots.size(); ++slot) {
-    if (!IsLive(table_.GetRecord(slot))) continue;
-    new_slots[slot] = kept_slots.size();
-    kept_slots.push_back(slot);
+  size_t last_slot = table_.size();
+  for (uint32_t slot = 0; slot < kept_slots.size(); ++slot) {
+    uint32_t old_slot = slot;
+    while (!IsLive(old_slot)) old_slot = --last_slot;
+    kept_slots[slot] = old_slot;
+    new_slots[old_slot] = slot;
+    session_counts_[slot] = session_counts_[old_slot];
   }
+  session_counts_.resize(live_key_count_);
+  session_counts_.shrink_to_fit();
   change_log_.Clear();
   table_.Compact(kept_slots);
   return new_slots;
