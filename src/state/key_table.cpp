@@ -26,8 +26,7 @@ constexpr size_t kProbeChunkSize = KeyCodec::kMaxRowCount;
 // Longer keys use loops that are not unrolled, and a buffer on the heap.
 constexpr size_t kMaxUnrolledWordCount = 6;
 
-// The rows between the prefetch of an entry and its comparison. More would evict the first entries from the L1 cache.
-constexpr size_t kEntryPrefetchDistance = 64;
+constexpr size_t kRebuildPrefetchDistance = 64;
 
 uint64_t LoadWord(const void* words, size_t index) {
   return LoadUnaligned<uint64_t>(static_cast<const char*>(words) + index * sizeof(uint64_t));
@@ -91,16 +90,16 @@ LOCKSTEP_INLINE inline void KeyTable::FindCandidates(Chunk& chunk, size_t word_c
   uint32_t* hashes = chunk.hashes.data();
   uint32_t* slots = chunk.slots;
   uint8_t* is_miss = chunk.is_miss.data();
+  const auto hash_key = [=](size_t index) LOCKSTEP_INLINE {
+    return hashes[index] = HashWords(words + index * word_count, word_count);
+  };
   if (word_count <= 2) {
-    for (size_t index = 0; index < row_count; ++index)
-      hashes[index] = HashWords(words + index * word_count, word_count);
+    for (size_t index = 0; index < row_count; ++index) hash_key(index);
+    if (size() > kMaxTinyKeyCount) {
+      for (size_t index = 0; index < row_count; ++index) __builtin_prefetch(&key_index.GetHomeEntry(hashes[index]));
+    }
   } else {
-#pragma clang loop vectorize(disable)
-    for (size_t index = 0; index < row_count; ++index)
-      hashes[index] = HashWords(words + index * word_count, word_count);
-  }
-  if (size() > kMaxTinyKeyCount) {
-    for (size_t index = 0; index < row_count; ++index) __builtin_prefetch(&key_index.GetHomeEntry(hashes[index]));
+    for (size_t index = 0; index < row_count; ++index) __builtin_prefetch(&key_index.GetHomeEntry(hash_key(index)));
   }
 #pragma clang loop vectorize(disable) unroll_count(4)
   for (size_t index = 0; index < row_count; ++index) slots[index] = key_index.GetHomeEntry(hashes[index]);
@@ -120,22 +119,15 @@ LOCKSTEP_INLINE inline void KeyTable::CompareCandidates(Chunk& chunk, size_t wor
   const size_t row_count = chunk.rows.size();
   const uint32_t* slots = chunk.slots;
   char** records = chunk.records;
-  const auto compare_key = [=, words = chunk.encoded.words,
-                            is_miss = chunk.is_miss.data()](size_t index) LOCKSTEP_INLINE {
-    is_miss[index] = !HasEqualWords(records[index] - key_size, words + index * word_count, word_count);
-  };
-  size_t compared_count = 0;
   if (size() <= kMaxTinyKeyCount) {
     static_assert(kMaxTinyKeyCount <= SlotArray::kPageSlotCount);
     char* first_record = entries_.GetRecord(0) + key_size;
     const size_t entry_size = entries_.record_size();
     for (size_t index = 0; index < row_count; ++index) records[index] = first_record + slots[index] * entry_size;
   } else {
-    const size_t lead_count = std::min(row_count, kEntryPrefetchDistance);
-    compared_count = row_count - lead_count;
     const size_t last_offset = std::min(key_size + prefetched_size_, entries_.record_size()) - 1;
     const auto locate_entries = [&]<bool kHasMiddleLines>() LOCKSTEP_INLINE {
-      const auto locate_entry = [=](size_t index, char* entry) LOCKSTEP_INLINE {
+      entries_.VisitRecords(RowList({slots, row_count}), [=](size_t index, char* entry) LOCKSTEP_INLINE {
         records[index] = entry + key_size;
         __builtin_prefetch(entry);
         if constexpr (kHasMiddleLines) {
@@ -143,18 +135,16 @@ LOCKSTEP_INLINE inline void KeyTable::CompareCandidates(Chunk& chunk, size_t wor
           if (last_offset > 2 * kCacheLineSize) __builtin_prefetch(entry + 2 * kCacheLineSize);
         }
         __builtin_prefetch(entry + last_offset);
-      };
-      entries_.VisitRecords(RowList({slots, lead_count}), locate_entry);
-      entries_.VisitRecords(RowList({slots + lead_count, compared_count}),
-                            [=](size_t index, char* entry) LOCKSTEP_INLINE {
-                              locate_entry(index + kEntryPrefetchDistance, entry);
-                              compare_key(index);
-                            });
+      });
     };
     last_offset > kCacheLineSize ? locate_entries.operator()<true>() : locate_entries.operator()<false>();
   }
+  const uint64_t* words = chunk.encoded.words;
+  uint8_t* is_miss = chunk.is_miss.data();
 #pragma clang loop vectorize(disable) unroll_count(4)
-  for (size_t index = compared_count; index < row_count; ++index) compare_key(index);
+  for (size_t index = 0; index < row_count; ++index) {
+    is_miss[index] = !HasEqualWords(records[index] - key_size, words + index * word_count, word_count);
+  }
 }
 
 template <typename ResolveMiss>
@@ -287,7 +277,7 @@ void KeyTable::RebuildIndex(size_t key_count) {
     for (size_t begin = 0; begin < size(); begin += kProbeChunkSize) {
       const RowList slots(begin, std::min(kProbeChunkSize, size() - begin));
       entries_.VisitRecords(slots, [&](size_t index, const char* entry) LOCKSTEP_INLINE {
-        PrefetchAhead(*entry, kEntryPrefetchDistance * entries_.record_size());
+        PrefetchAhead(*entry, kRebuildPrefetchDistance * entries_.record_size());
         hashes[index] = HashWords(entry, kWordCount != 0 ? kWordCount : codec_.word_count());
         __builtin_prefetch(&key_index.GetHomeEntry(hashes[index]), 1);
       });

@@ -21,19 +21,14 @@ std::vector<TimerWheel::Timer> TimerWheel::PopBefore(int64_t end_time, size_t ma
   while (!buckets_.empty() && timers.size() < max_count && *GetNextTime() < end_time) {
     auto& [start_time, bucket] = *buckets_.begin();
     std::vector<Entry>& entries = bucket.entries;
-    uint32_t min_time_offset = kBucketLength;
-    size_t index = entries.size();
-    for (; index > 0 && timers.size() < max_count; --index) {
-      Entry& entry = entries[index - 1];
-      if (start_time + entry.time_offset < end_time) {
-        timers.push_back({start_time + entry.time_offset, entry.slot});
-        entry = entries.back();
-        entries.pop_back();
-      } else {
-        min_time_offset = std::min(min_time_offset, entry.time_offset);
-      }
+    const auto is_pending = [&](const Entry& entry) { return start_time + entry.time_offset >= end_time; };
+    // The due entries gather at the end, so that successive calls do not scan the others again.
+    if (is_pending(entries.back()) && std::ranges::partition(entries, is_pending).empty()) {
+      bucket.min_time_offset = std::ranges::min(entries, {}, &Entry::time_offset).time_offset;
     }
-    if (index == 0) bucket.min_time_offset = min_time_offset;  // Otherwise the old value remains a lower bound.
+    for (; !entries.empty() && timers.size() < max_count && !is_pending(entries.back()); entries.pop_back()) {
+      timers.push_back({start_time + entries.back().time_offset, entries.back().slot});
+    }
     if (entries.empty()) {
       capacity_ -= entries.capacity();
       buckets_.erase(buckets_.begin());

@@ -15,7 +15,9 @@ static_assert(kSessionChunkRowCount <= kChunkRowCount);
 }  // namespace
 
 SessionKeys::SessionKeys(size_t key_count, const TimeZone& time_zone)
-    : key_count_(key_count), ends_({.kind = WindowKind::kSession, .size = 1, .step = 1, .time_zone = time_zone}) {}
+    : key_count_(key_count),
+      ends_({.kind = WindowKind::kSession, .size = 1, .step = 1, .time_zone = time_zone}),
+      initial_record_(sizeof(uint32_t), '\0') {}
 
 size_t SessionKeys::AddToRecord(const std::string& initial_session, size_t prefetched_size) {
   const size_t offset = initial_record_.size();
@@ -80,13 +82,14 @@ void SessionKeys::UnpinKeys(std::span<const TimerWheel::Timer> timers) const {
 }
 
 void SessionKeys::CountSession(uint32_t slot, int change) {
-  if (slot >= session_counts_.size()) {
-    if (table_.size() > session_counts_.capacity()) session_counts_.reserve(GetGrownCapacity(table_.size()));
-    session_counts_.resize(table_.size());
-  }
-  const uint32_t old_count = session_counts_[slot];
-  session_counts_[slot] += change;
-  if (old_count == 0 || session_counts_[slot] == 0) live_key_count_ += change;
+  char* record = table_.GetRecord(slot);
+  const auto old_count = LoadUnaligned<uint32_t>(record);
+  const uint32_t count = old_count + change;
+  std::memcpy(record, &count, sizeof(count));
+  if (old_count != 0 && count != 0) return;
+  live_key_count_ += change;
+  if (slot >= is_live_.size()) is_live_.resize(table_.size());
+  is_live_[slot] = count != 0;
 }
 
 void SessionKeys::Snapshot(const std::string& header, const std::vector<SessionExporter>& exporters,
@@ -114,10 +117,8 @@ std::optional<std::vector<uint32_t>> SessionKeys::CompactIfSparse() {
     while (!IsLive(old_slot)) old_slot = --last_slot;
     kept_slots[slot] = old_slot;
     new_slots[old_slot] = slot;
-    session_counts_[slot] = session_counts_[old_slot];
   }
-  session_counts_.resize(live_key_count_);
-  session_counts_.shrink_to_fit();
+  is_live_ = std::vector(live_key_count_, true);
   change_log_.Clear();
   table_.Compact(kept_slots);
   return new_slots;

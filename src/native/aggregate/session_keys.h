@@ -86,22 +86,20 @@ class SessionKeys {
   // new slot, which is KeyTable::kNoSlot for those.
   std::optional<std::vector<uint32_t>> CompactIfSparse();
 
-  size_t GetByteSize() const {
-    return table_.GetByteSize() + change_log_.GetByteSize() + session_counts_.capacity() * sizeof(uint32_t);
-  }
+  size_t GetByteSize() const { return table_.GetByteSize() + change_log_.GetByteSize() + is_live_.capacity() / 8; }
 
  private:
-  bool IsLive(uint32_t slot) const { return slot < session_counts_.size() && session_counts_[slot] != 0; }
+  bool IsLive(uint32_t slot) const { return slot < is_live_.size() && is_live_[slot]; }
   KeyColumns GetKeyColumns(const Batch& batch) const;
   void ComputeMinOpenEnds(const Batch& input, size_t first_row, std::span<int64_t> min_open_ends);
 
   size_t key_count_;
   WindowAssigner ends_;
-  std::string initial_record_;
+  std::string initial_record_;  // Starts with the uint32_t that CountSession changes.
   size_t prefetched_size_ = 0;
   KeyTable table_;
   ChangeLog change_log_;
-  std::vector<uint32_t> session_counts_;  // By slot. Later slots have no session.
+  std::vector<bool> is_live_;  // By slot, so that compaction need not read the records. Later slots are not live.
   size_t live_key_count_ = 0;
   int64_t last_watermark_ = kMinWatermark;
   int64_t last_min_open_end_ = WindowAssigner::kBeforeAllWindows;
