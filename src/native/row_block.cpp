@@ -51,22 +51,24 @@ Batch RowBlock::GetRows() const {
   return {row_count_, {columns_.begin(), columns_.end()}};
 }
 
-// For each column, a page has the NULL flags, the elements, and the bytes of the strings that are not inline.
+// For each column, a page has the NULL flags if there are any, the elements, and the bytes of the strings that are not
+// inline. Such a string has the position of its bytes instead of their address.
 std::shared_ptr<RowBlock> RowBlock::CopyToPage(PageAllocator& pages) const {
   auto copy = std::make_shared<RowBlock>(*this);
   std::string bytes;
-  bytes.reserve(row_count_ * (row_byte_size_ + columns_.size()) + string_byte_size_ + 2 * columns_.size() +
-                Page::kPadding);
+  bytes.reserve(row_count_ * (row_byte_size_ + columns_.size()) + string_byte_size_ + Page::kPadding);
   for (std::shared_ptr<Column>& column : copy->columns_) {
-    ByteWriter(bytes).WriteString({reinterpret_cast<const char*>(column->nulls()), column->nulls() ? row_count_ : 0});
-    VisitStorage(column->storage(), [&]<typename T>() {
-      bytes.append(column->data<char>(), row_count_ * sizeof(T));
-      if constexpr (std::is_same_v<T, StringRef>) {
-        for (const StringRef& text : std::span(column->data<T>(), row_count_)) {
-          if (!text.IsInline()) bytes.append(text.view());
-        }
-      }
-    });
+    if (column->nulls() != nullptr) bytes.append(reinterpret_cast<const char*>(column->nulls()), row_count_);
+    const size_t position = bytes.size();
+    copy->paged_columns_.push_back({position, column->nulls() != nullptr});
+    VisitStorage(column->storage(), [&]<typename T>() { bytes.append(column->data<char>(), row_count_ * sizeof(T)); });
+    for (size_t row = 0; row < row_count_ && column->storage() == Storage::kString; ++row) {
+      const StringRef& text = column->data<StringRef>()[row];
+      if (text.IsInline()) continue;
+      const std::array<uint64_t, 2> element = {text.head(), bytes.size()};
+      std::memcpy(&bytes[position + row * sizeof(element)], element.data(), sizeof(element));
+      bytes.append(text.view());
+    }
     column = std::make_shared<Column>(column->type());
   }
   copy->page_ = pages.CreatePage(std::move(bytes));
@@ -78,22 +80,48 @@ std::shared_ptr<const RowBlock> RowBlock::Load(std::shared_ptr<const RowBlock> b
   if (!block->IsPaged()) return block;
   auto copy = std::make_shared<RowBlock>(*block);
   const Page::PinnedBytes pinned = std::exchange(copy->page_, nullptr)->Pin();
-  ByteReader reader(pinned.bytes);
-  for (std::shared_ptr<Column>& column : copy->columns_) {
-    column = std::make_shared<Column>(column->type(), copy->row_count_);
-    if (const std::string_view nulls = reader.ReadString(); !nulls.empty())
-      std::ranges::copy(nulls, column->GetMutableNulls());
-    VisitStorage(column->storage(), [&]<typename T>() {
-      std::ranges::copy(reader.ReadBytes(column->size() * sizeof(T)), column->mutable_data<char>());
-      if constexpr (std::is_same_v<T, StringRef>) {
-        column->RetainBuffer(pinned.owner);
-        for (StringRef& text : std::span(column->mutable_data<T>(), column->size())) {
-          if (!text.IsInline()) text = StringRef(reader.ReadBytes(text.size()));
-        }
-      }
-    });
+  const size_t row_count = block->row_count_;
+  for (size_t index = 0; index < copy->columns_.size(); ++index) {
+    Column& column = *(copy->columns_[index] = std::make_shared<Column>(block->columns_[index]->type(), row_count));
+    const char* elements = pinned.bytes.data() + block->paged_columns_[index].position;
+    if (block->paged_columns_[index].has_nulls) std::copy_n(elements - row_count, row_count, column.GetMutableNulls());
+    VisitStorage(column.storage(),
+                 [&]<typename T>() { std::copy_n(elements, row_count * sizeof(T), column.mutable_data<char>()); });
+    if (column.storage() != Storage::kString) continue;
+    column.RetainBuffer(pinned.owner);
+    for (StringRef& text : std::span(column.mutable_data<StringRef>(), row_count)) {
+      if (!text.IsInline())
+        text =
+            std::bit_cast<StringRef>(std::array{text.head(), reinterpret_cast<uint64_t>(&pinned.bytes[text.tail()])});
+    }
   }
   return copy;
+}
+
+void RowBlock::AppendPagedRows(const std::shared_ptr<const RowBlock>& source, std::span<const uint32_t> rows) {
+  const Page& page = *source->page_;
+  if (rows.size() * (columns_.size() + 1) * kPartialReadByteSize >= page.size())
+    return Append(Load(source)->GetRows().columns, RowList(rows), /*shares_strings=*/false);
+  std::vector<ColumnPtr> columns;
+  for (const PagedColumn& paged : source->paged_columns_) {
+    auto column = std::make_shared<Column>(columns_[columns.size()]->type(), rows.size());
+    for (size_t index = 0; index < rows.size(); ++index) {
+      VisitStorage(column->storage(), [&]<typename T>() {
+        page.ReadPart(paged.position + rows[index] * sizeof(T),
+                      {column->mutable_data<char>() + index * sizeof(T), sizeof(T)});
+      });
+      if (paged.has_nulls)
+        page.ReadPart(paged.position - source->row_count_ + rows[index],
+                      {reinterpret_cast<char*>(column->GetMutableNulls()) + index, 1});
+      if (column->storage() != Storage::kString || column->data<StringRef>()[index].IsInline()) continue;
+      StringRef& text = column->mutable_data<StringRef>()[index];
+      const std::span bytes(column->AllocateString(text.size()), text.size());
+      page.ReadPart(text.tail(), bytes);
+      text = StringRef({bytes.data(), bytes.size()});
+    }
+    columns.push_back(std::move(column));
+  }
+  Append(columns, RowList(0, rows.size()), /*shares_strings=*/false);
 }
 
 ColumnPtr TakeBlockRows(std::span<const RowBlock* const> blocks, const DataType& type, size_t column_index,
@@ -133,9 +161,8 @@ void AddBlockToSnapshot(const RowBlock& rows, uint64_t block_id, const std::func
   rows.IsFull() ? writer.AddDeferred(block_id, create_block) : writer.Add(block_id, create_block());
 }
 
-bool ShouldMoveToPages(const PageAllocator& pages, const OperatorMetrics& metrics) {
+bool ShouldMoveToPages(const PageAllocator& pages, size_t table_bytes) {
   const BufferManager& manager = *pages.manager();
-  const size_t table_bytes = metrics.state_bytes - metrics.page_bytes;
   const bool is_memory_short = manager.GetPageLimit() <= manager.capacity() / 2;
   return table_bytes > manager.capacity() / (is_memory_short ? 64 : 2);
 }

@@ -34,15 +34,26 @@ class RowBlock {
   std::shared_ptr<RowBlock> CopyToPage(PageAllocator& pages) const;
   static std::shared_ptr<const RowBlock> Load(std::shared_ptr<const RowBlock> block);
 
+  // Appends `rows` of the paged block `source`; they must fit. If they are few, it reads only parts of the page.
+  void AppendPagedRows(const std::shared_ptr<const RowBlock>& source, std::span<const uint32_t> rows);
+
   // The block must not be paged. Append changes the columns; rows taken from them stay valid and unchanged.
   const Column& GetColumn(size_t index) const { return *columns_[index]; }
   Batch GetRows() const;
 
  private:
   static constexpr size_t kMaxStringByteSize = 256 << 10;
+  // Reading one value of a spilled page costs as much as reading this many more bytes of it.
+  static constexpr size_t kPartialReadByteSize = 8 << 10;
+
+  struct PagedColumn {
+    size_t position = 0;  // Of the elements.
+    bool has_nulls = false;
+  };
 
   std::vector<std::shared_ptr<Column>> columns_;  // Without rows if the block is paged.
   PagePtr page_;
+  std::vector<PagedColumn> paged_columns_;
   uint32_t row_count_ = 0;
   size_t capacity_ = 0;
   size_t row_byte_size_ = 0;
@@ -65,7 +76,7 @@ inline OperatorMetrics& operator-=(OperatorMetrics& metrics, const OperatorMetri
 void AddBlockToSnapshot(const RowBlock& rows, uint64_t block_id, const std::function<StateBlock()>& create_block,
                         StateWriter& writer);
 
-// Whether an operator with `metrics` should move blocks to pages. That is so well before the runtime would spill it.
-bool ShouldMoveToPages(const PageAllocator& pages, const OperatorMetrics& metrics);
+// Whether an operator should move its `table_bytes` to pages. That is so well before the runtime would spill it.
+bool ShouldMoveToPages(const PageAllocator& pages, size_t table_bytes);
 
 }  // namespace lockstep

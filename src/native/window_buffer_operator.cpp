@@ -99,7 +99,8 @@ class WindowBufferOperator final : public Operator {
   void MoveToPagesIfNeeded() {
     const auto get_table_bytes = [&] { return metrics_.state_bytes - metrics_.page_bytes; };
     unmovable_bytes_ = std::min(unmovable_bytes_, get_table_bytes());
-    if (!pages_ || get_table_bytes() <= unmovable_bytes_ * 5 / 4 || !ShouldMoveToPages(*pages_, metrics_)) return;
+    if (!pages_ || get_table_bytes() <= unmovable_bytes_ * 5 / 4 || !ShouldMoveToPages(*pages_, get_table_bytes()))
+      return;
     for (auto& [bounds, window] : windows_) {
       metrics_ -= window.buffer->GetMetrics();
       window.buffer->MoveToPages();

@@ -58,12 +58,13 @@ void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams
     step.inputs[index].is_ordered = false;
   }
   step.distribution = Distribution::kSingle;
+  step.spills_itself = node.mode == ExecutionMode::kNative && HasOperation<IntervalJoinNode>(*node.logical);
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
                           row_input_count, streams, timer_input_indexes](const OperatorContext& context) {
-    return CreateSerialOperator(
-        is_native ? CreateSerialJoin(*logical, keeps_timer_order) : CreateSerialSubtree(logical, has_native_stages),
-        row_input_count, CountPartitions(streams, context), timer_input_indexes);
+    return CreateSerialOperator(is_native ? CreateSerialJoin(*logical, keeps_timer_order, context.pages)
+                                          : CreateSerialSubtree(logical, has_native_stages, context.pages),
+                                row_input_count, CountPartitions(streams, context), timer_input_indexes);
   };
 }
 
@@ -103,11 +104,12 @@ void AddShardedIntervalJoin(const ReplacedNode& node, const OperatorStreams& str
     shards.inputs[side].is_ordered = true;
   }
   shards.output_count = 2;
+  shards.spills_itself = true;
   shards.query_indexes.resize(2);
   shards.state_names = {name, name};
   shards.state_id = ComputeStateId("shards " + name.state_id);
-  shards.create_operator = [program, needs_watermarks = node.feeds_state](const OperatorContext& /*context*/) {
-    return CreateIntervalJoinShard(program, needs_watermarks);
+  shards.create_operator = [program, needs_watermarks = node.feeds_state](const OperatorContext& context) {
+    return CreateIntervalJoinShard(program, needs_watermarks, context.pages);
   };
   shards.former_state = {name.state_id,
                          [=](const StateBlock& block) { return ConvertBlockForShards(*program, block); }};

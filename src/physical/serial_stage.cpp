@@ -105,7 +105,8 @@ class UnionStage final : public SerialStage {
 
 class JoinStage final : public SerialStage, private OperatorOutput {
  public:
-  explicit JoinStage(const LogicalNode& node) : join_(CreateSerialJoin(node, /*keeps_timer_order=*/true)) {}
+  JoinStage(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages)
+      : join_(CreateSerialJoin(node, /*keeps_timer_order=*/true, pages)) {}
 
   StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& /*report_late_row*/) override {
     for (StepTrace& input : inputs) {
@@ -221,16 +222,18 @@ class ReferenceStage final : public SerialStage, private RowCollector {
 
 }  // namespace
 
-std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order) {
+std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order,
+                                                    const std::shared_ptr<PageAllocator>& pages) {
   return HasOperation<TemporalJoinNode>(node) ? CreateTemporalJoin(node, keeps_timer_order)
-                                              : CreateIntervalJoin(node, keeps_timer_order);
+                                              : CreateIntervalJoin(node, keeps_timer_order, pages);
 }
 
 bool HasNativeStage(const LogicalNode& node) { return !IsStateful(node) || IsSerialJoin(node); }
 
-std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native) {
+std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native,
+                                               const std::shared_ptr<PageAllocator>& pages) {
   if (!prefers_native || !HasNativeStage(*node)) return std::make_unique<ReferenceStage>(node);
-  if (IsSerialJoin(*node)) return std::make_unique<JoinStage>(*node);
+  if (IsSerialJoin(*node)) return std::make_unique<JoinStage>(*node, pages);
   if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
   if (HasOperation<UnnestNode>(*node)) return std::make_unique<TransformStage>(CreateUnnestTransform(*node));
   const auto* calc = std::get_if<CalcNode>(&node->operation);

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "common/buffer_manager.h"
 #include "native/serial_operator.h"
 #include "plan/logical_plan.h"
 
@@ -58,9 +59,11 @@ class SerialStage {
 bool HasNativeStage(const LogicalNode& node);
 
 // `node` is not a scan.
-std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native);
+std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native,
+                                               const std::shared_ptr<PageAllocator>& pages);
 
 // Requires IsSerialJoin(node).
-std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order);
+std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order,
+                                                    const std::shared_ptr<PageAllocator>& pages);
 
 }  // namespace lockstep

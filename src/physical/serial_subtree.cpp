@@ -12,9 +12,9 @@ constexpr size_t kMaxPendingStepCount = 2048;
 
 class SerialSubtree final : public SerialComputation {
  public:
-  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages)
+  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages)
       : step_cost_(has_native_stages && HasOnlyNativeStages(*root) ? 0 : 1) {
-    AddNode(root, has_native_stages);
+    AddNode(root, has_native_stages, pages);
   }
 
   size_t ProcessRow(size_t input_index, const Batch& input, uint32_t row, OperatorOutput& output) override {
@@ -89,13 +89,14 @@ class SerialSubtree final : public SerialComputation {
     std::vector<int64_t> row_steps;
   };
 
-  size_t AddNode(const LogicalNodePtr& logical, bool has_native_stages) {
+  size_t AddNode(const LogicalNodePtr& logical, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages) {
     Node node{.scan_index = scans_.size()};
-    for (const LogicalNodePtr& input : logical->inputs) node.input_indexes.push_back(AddNode(input, has_native_stages));
+    for (const LogicalNodePtr& input : logical->inputs)
+      node.input_indexes.push_back(AddNode(input, has_native_stages, pages));
     if (const auto* scan = std::get_if<ScanNode>(&logical->operation)) {
       scans_.push_back({scan->table->table_index});
     } else {
-      node.stage = CreateSerialStage(logical, has_native_stages);
+      node.stage = CreateSerialStage(logical, has_native_stages, pages);
     }
     nodes_.push_back(std::move(node));
     return nodes_.size() - 1;
@@ -177,8 +178,9 @@ class SerialSubtree final : public SerialComputation {
 
 }  // namespace
 
-std::unique_ptr<SerialComputation> CreateSerialSubtree(const LogicalNodePtr& root, bool has_native_stages) {
-  return std::make_unique<SerialSubtree>(root, has_native_stages);
+std::unique_ptr<SerialComputation> CreateSerialSubtree(const LogicalNodePtr& root, bool has_native_stages,
+                                                       const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<SerialSubtree>(root, has_native_stages, pages);
 }
 
 bool HasOnlyNativeStages(const LogicalNode& root) {

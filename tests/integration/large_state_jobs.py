@@ -47,6 +47,12 @@ QUERIES = {
 INDIVISIBLE_QUERIES = {
     "interval_join": "SELECT a.bid_id, b.fraud_score FROM bid a JOIN (SELECT * FROM bid WHERE is_win) b "
     f"ON a.id = b.id AND {WITHIN_HOUR}",
+    "interval_join_without_key": "SELECT a.bid_id + CHAR_LENGTH(a.id), b.fraud_score FROM bid a "
+    "LEFT JOIN (SELECT * FROM bid WHERE MOD(bid_id, 100) = 7) b ON a.id <> b.id AND "
+    "b.event_time BETWEEN a.event_time + INTERVAL '90' SECOND AND a.event_time + INTERVAL '90.01' SECOND",
+    "hot_interval_join_key": "SELECT a.bid_id + CHAR_LENGTH(a.id), b.fraud_score FROM bid a "
+    "JOIN (SELECT * FROM bid WHERE MOD(bid_id, {event_count} / 2) = 7) b "
+    f"ON MOD(a.bid_id, 10) / 9 * a.bid_id = MOD(b.bid_id, 1) AND a.id <> b.id AND {WITHIN_HOUR}",
     "hot_join_key": "SELECT a.bid_id + CHAR_LENGTH(a.id), b.fraud_score FROM hourly a "
     "JOIN (SELECT * FROM hourly WHERE MOD(bid_id, {event_count} / 2) = 7) b "
     f"ON MOD(a.bid_id, 10) / 9 * a.bid_id = MOD(b.bid_id, 1) AND a.id <> b.id AND {SAME_WINDOW}",

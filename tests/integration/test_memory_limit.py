@@ -17,6 +17,8 @@ KEY_SIZE = 250
 REFERENCE_QUERIES = ["tumble", "hop", "session", "distinct_by_key", "top_n", "deduplication", "window_join"]
 INDIVISIBLE_JOBS = [
     ("interval_join", "native", 450000),
+    ("interval_join_without_key", "native", 600000),
+    ("hot_interval_join_key", "native", 450000),
     ("hot_join_key", "native", 800000),
     ("hot_join_key", "reference", 150000),
     ("hot_session", "native", 800000),

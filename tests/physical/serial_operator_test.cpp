@@ -121,8 +121,8 @@ std::vector<std::string> FormatStampedRows(const Batch& output) {
 std::vector<std::string> RunSerialOperator(const LogicalNodePtr& node, bool is_native,
                                            std::span<const SourceEvent> events, int64_t max_epoch_size,
                                            RandomSource& random) {
-  const auto create_operator = [&] {
-    return CreateSerialOperator(is_native ? CreateSerialJoin(*node, true) : CreateSerialSubtree(node, false), 2,
+  const auto create_operator = [&, pages = DrawPageAllocator(random)] {
+    return CreateSerialOperator(is_native ? CreateSerialJoin(*node, true, pages) : CreateSerialSubtree(node, false), 2,
                                 {{0, kPartitionCount}});
   };
   ShardGroup shards(create_operator, {{}, {}, {}}, random);
@@ -137,7 +137,8 @@ size_t ExpectShardedJoinEqualsReference(const LogicalNodePtr& node, const std::v
                                         int64_t max_epoch_size, RandomSource& random) {
   const auto program = std::make_shared<const IntervalJoinProgram>(*node);
   const JoinCondition& condition = std::get<IntervalJoinNode>(node->operation).condition;
-  ShardGroup shards([&] { return CreateIntervalJoinShard(program, /*needs_watermarks=*/true); },
+  ShardGroup shards([&, pages = DrawPageAllocator(
+                            random)] { return CreateIntervalJoinShard(program, /*needs_watermarks=*/true, pages); },
                     {GetJoinKeyColumns(condition, kLeftSide), GetJoinKeyColumns(condition, kRightSide)}, random);
   ShardGroup resolver([&] { return CreateExpirationResolver(program, {{0, kPartitionCount}}); }, {{}, {}}, random);
   ForEachEpoch(events, max_epoch_size, random, [&](std::span<const Batch> inputs, int64_t watermark) {

@@ -1,9 +1,8 @@
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <deque>
 #include <set>
 
+#include "native/join/evicting_row_queue.h"
 #include "native/join/expiration_messages.h"
 #include "native/join/sharded_interval_join.h"
 #include "native/join/version1_join_state.h"
@@ -23,12 +22,6 @@ using MessageKind = ExpirationMessage::Kind;
 // A message and the one-row batch that carried it.
 struct ReceivedMessage : ExpirationMessage {
   Batch row;
-};
-
-// What the shards have reported for the rows that meet one watermark.
-struct WatermarkEvents {
-  std::array<std::optional<OrderKey>, 2> first_evicting_rows;  // By the side of the row.
-  std::vector<ReceivedMessage> messages;
 };
 
 // The expired rows of one key and side that a shard has deferred.
@@ -65,9 +58,9 @@ class ExpirationResolver final : public SerialComputation {
       if (message.kind == MessageKind::kPadding) {
         padded_rows.push_back(row);
       } else if (message.kind == MessageKind::kEvictions) {
-        AddEvictions(message);
+        AddEvictions(std::move(message));
       } else {
-        events_[GetWatermark(rows, row)].messages.push_back({std::move(message), CopyRows(rows.columns, {&row, 1})});
+        messages_[GetWatermark(rows, row)].push_back({std::move(message), CopyRows(rows.columns, {&row, 1})});
       }
     }
     if (!padded_rows.empty()) paddings_.push_back(CopyRows(rows.columns, padded_rows));
@@ -85,6 +78,7 @@ class ExpirationResolver final : public SerialComputation {
       passed_watermarks.push_back(watermark_);
       RaiseWatermark(next_watermarks_.front(), output);
     }
+    ApplyEvictingRows({watermark_, OrderKey{}});
     for (const Batch& rows : std::exchange(paddings_, {})) EmitDuePaddings(rows, passed_watermarks, output);
     while (!matched_row_ids_.empty() && matched_row_ids_.begin()->first <= watermark_)
       matched_row_ids_.erase(matched_row_ids_.begin());
@@ -96,12 +90,13 @@ class ExpirationResolver final : public SerialComputation {
     ByteWriter(header).Write(expirations_);
     writer.Add(block_ids.GenerateId(), {header});
     writer.Add(block_ids.GenerateId(), {header_prefix + kResolverTag + EncodeState()});
-    // A restored deferred padding is among the earliest events, and so is deferred again before anything else happens.
+    // A restored deferred padding is among the earliest messages, and so is deferred again before anything else
+    // happens.
     std::vector<Batch> batches = paddings_;
     for (const auto& [key, deferred] : deferred_rows_)
       std::ranges::transform(deferred.paddings, std::back_inserter(batches), &ReceivedMessage::row);
-    for (const auto& [watermark, events] : events_)
-      std::ranges::transform(events.messages, std::back_inserter(batches), &ReceivedMessage::row);
+    for (const auto& [watermark, messages] : messages_)
+      std::ranges::transform(messages, std::back_inserter(batches), &ReceivedMessage::row);
     const Batch rows = ConcatenateBatches(batches);
     WriteBlocks(header_prefix + kMessagesTag, rows, MakeRowRange(0, rows.row_count), block_ids, writer);
   }
@@ -115,7 +110,7 @@ class ExpirationResolver final : public SerialComputation {
   }
 
   OperatorMetrics GetMetrics() const override {
-    return {.state_bytes = events_.size() * sizeof(WatermarkEvents) + next_watermarks_.size() * sizeof(int64_t)};
+    return {.state_bytes = messages_.size() * sizeof(ReceivedMessage) + next_watermarks_.size() * sizeof(int64_t)};
   }
 
  private:
@@ -127,11 +122,8 @@ class ExpirationResolver final : public SerialComputation {
     return rows.columns.back()->data<StringRef>()[row].view();
   }
 
-  void AddEvictions(const ExpirationMessage& message) {
-    for (const auto& [watermark, side, order_key] : message.evicting_rows) {
-      std::optional<OrderKey>& first = events_[watermark].first_evicting_rows.at(side);
-      first = std::min(order_key, first.value_or(order_key));
-    }
+  void AddEvictions(ExpirationMessage message) {
+    evicting_rows_.AddRows(std::move(message.evicting_rows));
     for (const size_t side : {kLeftSide, kRightSide}) {
       for (const TimeWord times : message.fired_timers[side]) {
         LOCKSTEP_CHECK(times.GetFirstTime() > watermark_, "a timer at {} was reported after the watermark {}",
@@ -142,28 +134,35 @@ class ExpirationResolver final : public SerialComputation {
   }
 
   void RaiseWatermark(int64_t next_watermark, OperatorOutput& output) {
-    for (; !events_.empty() && events_.begin()->first < next_watermark; events_.erase(events_.begin()))
-      ApplyEvents(events_.begin()->second, output);
+    while (!messages_.empty() && messages_.begin()->first < next_watermark)
+      ApplyMessages(std::move(messages_.extract(messages_.begin()).mapped()), output);
     while (!deferred_rows_.empty() && std::get<0>(deferred_rows_.begin()->first) <= next_watermark)
       EmitDeferredPaddings(deferred_rows_.extract(deferred_rows_.begin()).mapped(), output);
     watermark_ = next_watermark;
     for (const size_t side : {kLeftSide, kRightSide})
-      timer_times_[side].RemoveTimes(watermark_, [&](TimeWord /*times*/) { UpdateExpiration(side); });
+      timer_times_[side].RemoveTimes(watermark_, [&](TimeWord /*times*/) { RecordEviction(side, watermark_); });
   }
 
-  void UpdateExpiration(size_t side) { expirations_[side] = program_.sides[side].GetExpiration(watermark_); }
+  // The evictions since the last message may be recorded in any order.
+  void RecordEviction(size_t side, int64_t watermark) {
+    eviction_watermarks_[side] = std::max(eviction_watermarks_[side], watermark);
+    expirations_[side] = program_.sides[side].GetExpiration(eviction_watermarks_[side]);
+  }
 
-  void ApplyEvents(WatermarkEvents& events, OperatorOutput& output) {
-    std::ranges::sort(events.messages, {}, [](const ReceivedMessage& message) {
+  void ApplyEvictingRows(const EvictingRowQueue::Rank& end) {
+    const std::array<std::optional<int64_t>, 2> watermarks = evicting_rows_.RemoveRows(end);
+    for (const size_t side : {kLeftSide, kRightSide}) {
+      if (watermarks[side]) RecordEviction(1 - side, *watermarks[side]);
+    }
+  }
+
+  void ApplyMessages(std::vector<ReceivedMessage> messages, OperatorOutput& output) {
+    std::ranges::sort(messages, {}, [](const ReceivedMessage& message) {
       return std::tuple(message.order_key, message.side, message.kind);
     });
-    for (ReceivedMessage& message : events.messages) {
-      const std::optional<OrderKey>& first_evicting_row = events.first_evicting_rows.at(message.side);
-      if (first_evicting_row && *first_evicting_row < message.order_key) UpdateExpiration(1 - message.side);
+    for (ReceivedMessage& message : messages) {
+      ApplyEvictingRows({watermark_, message.order_key});
       ApplyMessage(std::move(message), output);
-    }
-    for (const size_t side : {kLeftSide, kRightSide}) {
-      if (events.first_evicting_rows[side]) UpdateExpiration(1 - side);
     }
   }
 
@@ -173,7 +172,7 @@ class ExpirationResolver final : public SerialComputation {
       return deferred_rows_[key].paddings.push_back(std::move(message));
     if (expirations_[1 - message.side] >= message.last_match_time) return;
     if (message.kind == MessageKind::kProbe) {
-      UpdateExpiration(1 - message.side);
+      RecordEviction(1 - message.side, watermark_);
       if (message.key.empty()) return;
       deferred_rows_[key].evicted_until = watermark_;
       return EmitDeferredPaddings(deferred_rows_[key], output);
@@ -238,11 +237,8 @@ class ExpirationResolver final : public SerialComputation {
     ExpirationMessage evictions{MessageKind::kEvictions};
     for (const size_t side : {kLeftSide, kRightSide}) {
       timer_times_[side].VisitWords([&](TimeWord times) { evictions.fired_timers[side].push_back(times); });
-      for (const auto& [watermark, events] : events_) {
-        if (const auto& first = events.first_evicting_rows[side])
-          evictions.evicting_rows.push_back({watermark, side, *first});
-      }
     }
+    evictions.evicting_rows = evicting_rows_.ListRows();
     std::string bytes;
     ByteWriter writer(bytes);
     writer.WriteString(EncodeExpirationMessage(evictions));
@@ -276,12 +272,14 @@ class ExpirationResolver final : public SerialComputation {
   const IntervalJoinProgram& program_;
   int64_t watermark_ = kMinWatermark;
   std::array<int64_t, 2> expirations_ = {};
+  std::array<int64_t, 2> eviction_watermarks_ = {kMinWatermark, kMinWatermark};  // The greatest since the restore.
   std::map<DeferredKey, DeferredRows> deferred_rows_;
   std::set<std::pair<int64_t, std::string>> matched_row_ids_;  // With their eviction times.
 
   // What has not taken effect.
   std::deque<int64_t> next_watermarks_;
-  absl::btree_map<int64_t, WatermarkEvents> events_;
+  std::map<int64_t, std::vector<ReceivedMessage>> messages_;  // By watermark.
+  EvictingRowQueue evicting_rows_;
   std::array<TimeSet, 2> timer_times_;
   std::vector<Batch> paddings_;
 };

@@ -10,9 +10,9 @@ namespace {
 // Sees every row and watermark, and so knows `expiration` exactly.
 class IntervalJoin final : public SerialComputation {
  public:
-  IntervalJoin(const LogicalNode& node, bool keeps_timer_order)
+  IntervalJoin(const LogicalNode& node, bool keeps_timer_order, const std::shared_ptr<PageAllocator>& pages)
       : program_(node),
-        core_(program_, {.keeps_order = keeps_timer_order, .shares_strings = true},
+        core_(program_, {.keeps_order = keeps_timer_order, .shares_strings = true, .pages = pages},
               [this](const JoinResults& results) { EmitResults(results); }) {}
 
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
@@ -89,8 +89,9 @@ class IntervalJoin final : public SerialComputation {
 
 }  // namespace
 
-std::unique_ptr<SerialComputation> CreateIntervalJoin(const LogicalNode& node, bool keeps_timer_order) {
-  return std::make_unique<IntervalJoin>(node, keeps_timer_order);
+std::unique_ptr<SerialComputation> CreateIntervalJoin(const LogicalNode& node, bool keeps_timer_order,
+                                                      const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<IntervalJoin>(node, keeps_timer_order, pages);
 }
 
 }  // namespace lockstep

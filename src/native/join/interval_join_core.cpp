@@ -11,16 +11,20 @@ constexpr char kWatermarkTag = 'W';
 constexpr char kRowsTag = 'R';  // The side follows.
 
 constexpr uint32_t kLookupRowCount = 1024;
+// Spilled rows are searched for so many input rows at once.
+constexpr size_t kMaxSearchRowCount = 65536;
+// A search is valid until the watermark has advanced this many times as far as since the previous one.
+constexpr int64_t kHorizonFactor = 8;
 constexpr int64_t kMinCleanupRowCount = 16384;
 
 }  // namespace
 
 IntervalJoinCore::IntervalJoinCore(const IntervalJoinProgram& program, Options options, ResultConsumer consume_results)
     : program_(program),
-      options_(options),
+      options_(std::move(options)),
       consume_results_(std::move(consume_results)),
-      caches_{RowCache(program.sides[kLeftSide], options.keeps_order),
-              RowCache(program.sides[kRightSide], options.keeps_order)},
+      caches_{RowCache(program.sides[kLeftSide], *options_.pages, options_.keeps_order),
+              RowCache(program.sides[kRightSide], *options_.pages, options_.keeps_order)},
       rows_until_cleanup_(kMinCleanupRowCount) {
   RaiseWatermark(kMinWatermark);
 }
@@ -42,6 +46,8 @@ inline RowTimeList& IntervalJoinCore::GetCurrentRows(size_t side, uint32_t slot)
 IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch& input, uint32_t row) {
   PreparedRows& prepared = prepared_rows_[side];
   if (row == 0 || row - prepared.begin >= prepared.slots.size()) PrepareRows(side, input, row);
+  if (expired_times_[side] > prepared.horizon) [[unlikely]]
+    LoadSpilledRows(side, input, row);
   const uint32_t index = row - prepared.begin;
   PrefetchKeys(prepared.slots, index);
   const IntervalJoinSide& definition = program_.sides[side];
@@ -64,12 +70,41 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
   return arriving;
 }
 
+template <typename Visit>
+void IntervalJoinCore::VisitPartners(const ArrivingRow& row, int64_t min_time, int64_t max_time, const Visit& visit) {
+  const RowCache& cache = caches_[1 - row.side];
+  const RowTimeList& list = GetPartners(row);
+  if (!cache.HasSpilledRows()) [[likely]] {
+    list.VisitRows(min_time, max_time, [&](int64_t /*time*/, uint32_t partner) { visit(partner); });
+  } else if (!options_.keeps_order) {
+    // In order of time, a hot key would read each page many times.
+    std::vector<uint32_t> partners;
+    list.VisitRows(min_time, max_time, [&](int64_t /*time*/, uint32_t partner) { partners.push_back(partner); });
+    std::ranges::sort(partners, {}, [](uint32_t partner) { return partner / RowBlock::kMaxRowCount; });
+    std::ranges::for_each(partners, visit);
+  } else {
+    // A spilled row returns to its list after later rows of the same time.
+    std::vector<std::pair<uint64_t, uint32_t>> tied_partners;
+    const auto visit_tied_partners = [&] {
+      std::ranges::sort(tied_partners);
+      for (const auto& [sequence_number, partner] : tied_partners) visit(partner);
+      tied_partners.clear();
+    };
+    int64_t tied_time = 0;
+    list.VisitRows(min_time, max_time, [&](int64_t time, uint32_t partner) {
+      if (std::exchange(tied_time, time) != time) visit_tied_partners();
+      tied_partners.emplace_back(cache.GetSequenceNumber(partner), partner);
+    });
+    visit_tied_partners();
+  }
+}
+
 void IntervalJoinCore::MatchRow(const ArrivingRow& row) {
   const RowTimeList& partners = GetPartners(row);
   if (partners.IsEmpty()) return;
   if (row.can_match) {
-    partners.VisitRows(row.first_match_time, row.last_match_time,
-                       [&](int64_t /*time*/, uint32_t partner) { AddPair(row.side, row.row, partner, watermark_); });
+    VisitPartners(row, row.first_match_time, row.last_match_time,
+                  [&](uint32_t partner) { AddPair(row.side, row.row, partner, watermark_); });
   }
   const int64_t expired_time = expired_times_[1 - row.side];
   if (partners.GetFirstTime() <= expired_time) EvictPartners(row, expired_time);
@@ -77,18 +112,17 @@ void IntervalJoinCore::MatchRow(const ArrivingRow& row) {
 
 void IntervalJoinCore::EvictPartners(const ArrivingRow& row, int64_t max_time) {
   const size_t side = 1 - row.side;
-  RowTimeList& partners = key_rows_[row.slot][side];
-  partners.VisitRows(kMinWatermark, max_time, [&](int64_t /*time*/, uint32_t partner) {
+  VisitPartners(row, kMinWatermark, max_time, [&](uint32_t partner) {
     caches_[side].SetFlag(partner, RowCache::kEvicted);
     if (program_.sides[side].is_outer) AddPair(side, partner, kNoRow, watermark_);
   });
-  partners.RemoveRows(max_time, list_byte_size_);
+  key_rows_[row.slot][side].RemoveRows(max_time, list_byte_size_);
 }
 
 std::vector<uint32_t> IntervalJoinCore::FindOrInsertKeys(const std::vector<ColumnPtr>& stored_columns, RowList rows) {
   const auto key_columns = std::span(stored_columns).first(program_.sides[kLeftSide].key_column_count);
   std::vector<uint32_t> slots(rows.size());
-  keys_.FindOrInsert({{key_columns.begin(), key_columns.end()}, stored_columns.front()->size()}, rows, slots.data());
+  keys_.FindOrInsert({{key_columns.begin(), key_columns.end()}, rows[rows.size() - 1] + 1}, rows, slots.data());
   key_rows_.resize(keys_.size());
   return slots;
 }
@@ -101,9 +135,11 @@ void IntervalJoinCore::PrepareRows(size_t side, const Batch& input, uint32_t beg
   prepared.begin = begin;
   prepared.columns = SelectElements(input.columns, program_.sides[side].stored_columns);
   prepared.times = prepared.columns[program_.sides[side].time_index]->data<Timestamp>();
+  if (begin == 0 || begin + row_count > prepared.loaded_end) LoadSpilledRows(side, input, begin);
   prepared.first_stored_row = cache.Append(prepared.columns, begin, row_count, options_.shares_strings);
   prepared.slots = FindOrInsertKeys(prepared.columns, RowList(begin, row_count));
   rows_until_cleanup_ -= row_count;
+  rows_until_spill_ -= row_count;
 }
 
 // A loop over `slots` calls this at each `index`. It loads the lists ahead of it, and their arrays at half the
@@ -118,14 +154,12 @@ inline void IntervalJoinCore::PrefetchKeys(std::span<const uint32_t> slots, size
   for (const RowTimeList& list : key_rows_[slots[index + kDistance / 2]]) list.Prefetch();
 }
 
-ColumnPtr IntervalJoinCore::EncodeKeys(size_t side, std::span<const uint32_t> rows) const {
-  std::vector<ColumnPtr> keys(program_.sides[side].key_column_count);
-  for (size_t index = 0; index < keys.size(); ++index) keys[index] = caches_[side].TakeRows(index, rows);
+ColumnPtr IntervalJoinCore::EncodeKeys(size_t side, std::span<const uint32_t> rows) {
   const std::vector<int64_t> zeros(rows.size());
-  return EncodeSortKeys({zeros, zeros, zeros, keys});
+  return EncodeSortKeys({zeros, zeros, zeros, caches_[side].TakeKeys(rows)});
 }
 
-std::string IntervalJoinCore::EncodeKey(const ArrivingRow& row) const {
+std::string IntervalJoinCore::EncodeKey(const ArrivingRow& row) {
   return std::string(EncodeKeys(row.side, {&row.row, 1})->data<StringRef>()->view());
 }
 
@@ -227,7 +261,7 @@ void IntervalJoinCore::FlushPairs() {
   resize_pairs(0);
 }
 
-Batch IntervalJoinCore::LoadRows(const RowPairs& pairs) const {
+Batch IntervalJoinCore::LoadRows(const RowPairs& pairs) {
   Batch batch{.row_count = pairs[kLeftSide].size()};
   for (const size_t side : {kLeftSide, kRightSide}) {
     for (const int index : program_.sides[side].stored_indexes)
@@ -242,6 +276,63 @@ void IntervalJoinCore::FinishSteps() {
   version1_state_.Clear();
   for (RowCache& cache : caches_) cache.FreeExpiredBlocks(watermark_);
   if (rows_until_cleanup_ <= 0 || (watermark_ == kMaxWatermark && keys_.size() != 0)) RemoveUnusedKeys();
+  MoveToPagesIfNeeded();
+}
+
+void IntervalJoinCore::ClearLists() {
+  keys_ = {};
+  key_rows_ = std::vector<KeyRows>();
+  list_byte_size_ = 0;
+}
+
+size_t IntervalJoinCore::GetListByteSize() const {
+  return keys_.GetByteSize() + key_rows_.capacity() * sizeof(KeyRows) + list_byte_size_;
+}
+
+void IntervalJoinCore::MoveToPagesIfNeeded() {
+  const size_t byte_size =
+      GetListByteSize() + caches_[kLeftSide].movable_byte_size() + caches_[kRightSide].movable_byte_size();
+  if (!ShouldMoveToPages(*options_.pages, byte_size)) return;
+  if (rows_until_spill_ > 0 && byte_size < options_.pages->manager()->capacity() / 4) return;
+  rows_until_spill_ = 0;
+  ClearLists();
+  for (RowCache& cache : caches_) cache.MoveToPages();
+}
+
+void IntervalJoinCore::LoadSpilledRows(size_t side, const Batch& input, uint32_t begin) {
+  if (std::ranges::none_of(caches_, &RowCache::HasSpilledRows) || watermark_ == kMaxWatermark) return;
+  PreparedRows& prepared = prepared_rows_[side];
+  prepared.loaded_end = std::min(input.row_count, begin + kMaxSearchRowCount);
+  const int64_t expired_time = expired_times_[side];
+  const int64_t previous_time = std::min(expired_time, std::exchange(searched_expired_times_[side], expired_time));
+  prepared.horizon = expired_time + kHorizonFactor * (expired_time - previous_time + 1);
+  const Batch stored_rows = TakeRows({input.row_count, prepared.columns}, MakeRowRange(begin, prepared.loaded_end));
+  const IntervalJoinSide& definition = program_.sides[side];
+  const std::vector<uint32_t> key_hashes = HashJoinKeys(definition, stored_rows.columns, stored_rows.row_count);
+  const std::vector<uint32_t> slots = FindOrInsertKeys(stored_rows.columns, RowList(0, stored_rows.row_count));
+  const auto* times = stored_rows.columns[definition.time_index]->data<Timestamp>();
+  RowDemand demand(stored_rows.row_count, prepared.horizon);
+  for (size_t row = 0; row < stored_rows.row_count; ++row)
+    demand.AddInputRow(key_hashes[row], slots[row], times[row].millis);
+  LoadSpilledRows(side, demand);
+  demand.SelectPartners(program_.sides[1 - side].reach, definition.reach);
+  LoadSpilledRows(1 - side, demand);
+}
+
+void IntervalJoinCore::LoadSpilledRows(size_t side, RowDemand& demand) {
+  RowCache& cache = caches_[side];
+  cache.FindSpilledRows(demand, watermark_, [&](uint32_t first_row, std::span<const SpilledRow> found_rows) {
+    std::vector<uint32_t> rows(found_rows.size());
+    for (size_t index = 0; index < rows.size(); ++index) rows[index] = first_row + found_rows[index].offset;
+    const std::vector<uint32_t> slots = FindOrInsertKeys(cache.TakeKeys(rows), RowList(0, rows.size()));
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const SpilledRow& found = found_rows[index];
+      demand.RecordFoundRow(found, slots[index]);
+      if (!cache.MarkFound(rows[index])) continue;
+      ++rows_until_spill_;
+      GetCurrentRows(side, slots[index]).InsertRow(found.time, rows[index], found.timer_time, list_byte_size_);
+    }
+  });
 }
 
 // Runs after as many rows as it has kept, so its cost per row is constant.
@@ -259,11 +350,10 @@ void IntervalJoinCore::RemoveUnusedKeys() {
     if (has_rows) kept_slots.push_back(slot);
   }
   rows_until_cleanup_ = row_counts[kLeftSide] + row_counts[kRightSide] + kMinCleanupRowCount;
-  if (!HasDuePadding(watermark_) && (caches_[kLeftSide].IsFragmented(row_counts[kLeftSide]) ||
-                                     caches_[kRightSide].IsFragmented(row_counts[kRightSide]))) {
-    keys_ = {};
-    key_rows_.clear();
-    list_byte_size_ = 0;
+  if (!HasDuePadding(watermark_) && std::ranges::none_of(caches_, &RowCache::HasSpilledRows) &&
+      (caches_[kLeftSide].IsFragmented(row_counts[kLeftSide]) ||
+       caches_[kRightSide].IsFragmented(row_counts[kRightSide]))) {
+    ClearLists();
     for (const size_t side : {kLeftSide, kRightSide})
       caches_[side].Compact(watermark_, [&](const auto& imported) { IndexRows(side, imported, watermark_); });
   } else if (kept_slots.size() < keys_.size() * 3 / 4) {
@@ -305,11 +395,11 @@ void IntervalJoinCore::Restore(char tag, ByteReader& header, const Batch& rows) 
   caches_.at(side).ImportRows(tag == kRowsTag ? rows : version1_state_.ConvertRows(side, program_.sides[side], rows),
                               restored_watermark_,
                               [&](const auto& imported) { IndexRows(side, imported, restored_watermark_); });
+  MoveToPagesIfNeeded();
 }
 
 OperatorMetrics IntervalJoinCore::GetMetrics() const {
-  OperatorMetrics metrics{.state_bytes =
-                              keys_.GetByteSize() + key_rows_.capacity() * sizeof(KeyRows) + list_byte_size_};
+  OperatorMetrics metrics{.state_bytes = GetListByteSize()};
   for (const size_t side : {kLeftSide, kRightSide}) {
     metrics += caches_[side].GetMetrics();
     metrics.state_bytes += timer_times_[side].GetByteSize();

@@ -29,6 +29,9 @@ struct JoinResults {
 // that timer and its own expiry time. Neither depends on the watermarks between the key's rows. So timers need not
 // fire: a key's list drops its evicted rows when it is next used.
 //
+// When memory is short, all rows move to pages and the lists are dropped. Before each batch of input, the lists of its
+// keys get back those spilled rows that the batch can observe.
+//
 // Which rows are cached does not depend on the residual condition either, so pairs are only listed, and FlushPairs
 // tests them together. A listed row without a partner is emitted with padding if it has not matched by then.
 class IntervalJoinCore {
@@ -36,6 +39,7 @@ class IntervalJoinCore {
   struct Options {
     bool keeps_order = false;     // Otherwise the padded rows of one watermark, and rows of equal times, are unordered.
     bool shares_strings = false;  // See RowBlock::Append.
+    std::shared_ptr<PageAllocator> pages;
   };
 
   // An input row that is taking effect. It is valid until the next AddRow or FinishSteps.
@@ -80,7 +84,7 @@ class IntervalJoinCore {
   void EvictPartners(const ArrivingRow& row, int64_t max_time);
 
   // Returns bytes that are equal for equal keys.
-  std::string EncodeKey(const ArrivingRow& row) const;
+  std::string EncodeKey(const ArrivingRow& row);
 
   // The times of a side's timers. The caller removes those that it has noticed.
   TimeSet& timer_times(size_t side) { return timer_times_[side]; }
@@ -98,7 +102,7 @@ class IntervalJoinCore {
   void FlushPairs();
 
   // Returns the output columns. Row numbers are valid until FinishSteps.
-  Batch LoadRows(const RowPairs& pairs) const;
+  Batch LoadRows(const RowPairs& pairs);
   RowCache& cache(size_t side) { return caches_[side]; }
 
   // Frees expired state. All pairs must be flushed.
@@ -123,6 +127,8 @@ class IntervalJoinCore {
     std::vector<ColumnPtr> columns;  // The stored ones of the whole batch.
     const Timestamp* times = nullptr;
     std::vector<uint32_t> slots;
+    uint32_t loaded_end = 0;          // The spilled rows for the batch's rows below this are in the lists,
+    int64_t horizon = kMaxWatermark;  // until the side's expired time exceeds this.
   };
 
   void AddPair(size_t side, uint32_t row, uint32_t other_row, int64_t watermark) {
@@ -137,11 +143,18 @@ class IntervalJoinCore {
   void PrepareRows(size_t side, const Batch& input, uint32_t begin);
   void PrefetchKeys(std::span<const uint32_t> slots, size_t index) const;
   RowTimeList& GetCurrentRows(size_t side, uint32_t slot);
-  ColumnPtr EncodeKeys(size_t side, std::span<const uint32_t> rows) const;
+  template <typename Visit>
+  void VisitPartners(const ArrivingRow& row, int64_t min_time, int64_t max_time, const Visit& visit);
+  ColumnPtr EncodeKeys(size_t side, std::span<const uint32_t> rows);
   void PadEvictedRowsInOrder(int64_t result_watermark);
   bool IsResult(uint32_t left_row, uint32_t right_row, bool is_match);
   void IndexRows(size_t side, const RowCache::ImportedRows& imported, int64_t watermark);
   void RemoveUnusedKeys();
+  void ClearLists();
+  size_t GetListByteSize() const;
+  void MoveToPagesIfNeeded();
+  void LoadSpilledRows(size_t side, const Batch& input, uint32_t begin);
+  void LoadSpilledRows(size_t side, RowDemand& demand);
 
   const IntervalJoinProgram& program_;
   Options options_;
@@ -156,6 +169,8 @@ class IntervalJoinCore {
   std::vector<KeyRows> key_rows_;  // By slot.
   size_t list_byte_size_ = 0;
   int64_t rows_until_cleanup_;
+  int64_t rows_until_spill_ = 0;  // Amortizes the loading of spilled rows.
+  std::array<int64_t, 2> searched_expired_times_ = {kMaxWatermark, kMaxWatermark};  // At the last LoadSpilledRows.
 
   std::array<PreparedRows, 2> prepared_rows_;
   JoinResults pairs_;

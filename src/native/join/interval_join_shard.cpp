@@ -51,11 +51,12 @@ class ExpirationBounds {
 
 class IntervalJoinShard final : public Operator {
  public:
-  IntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, bool needs_watermarks)
+  IntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, bool needs_watermarks,
+                    const std::shared_ptr<PageAllocator>& pages)
       : program_(std::move(program)),
         sides_(program_->sides),
         needs_watermarks_(needs_watermarks),
-        core_(*program_, {}, [this](const JoinResults& results) { EmitResults(results); }),
+        core_(*program_, {.pages = pages}, [this](const JoinResults& results) { EmitResults(results); }),
         inputs_{PendingJoinRows(sides_[kLeftSide]), PendingJoinRows(sides_[kRightSide])},
         bounds_{ExpirationBounds(sides_[kLeftSide]), ExpirationBounds(sides_[kRightSide])} {}
 
@@ -300,8 +301,8 @@ class IntervalJoinShard final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
-                                                  bool needs_watermarks) {
-  return std::make_unique<IntervalJoinShard>(std::move(program), needs_watermarks);
+                                                  bool needs_watermarks, const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<IntervalJoinShard>(std::move(program), needs_watermarks, pages);
 }
 
 std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, const StateBlock& block) {

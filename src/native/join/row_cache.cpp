@@ -8,6 +8,9 @@ namespace {
 // A block whose rows are due within this span is queued at once. A longer span is queued by halves.
 constexpr int64_t kMinQueuedSpanMs = 4096;
 
+// The share of the buffer manager's capacity for copies of spilled rows.
+constexpr size_t kCopyDivisor = 16;
+
 bool IsRowNeeded(int64_t eviction_time, int64_t flags, bool is_outer, int64_t watermark) {
   if (eviction_time == kMinWatermark || (flags & RowCache::kEvicted) != 0) return false;
   return eviction_time > watermark || (is_outer && (flags & RowCache::kMatched) == 0);
@@ -15,8 +18,26 @@ bool IsRowNeeded(int64_t eviction_time, int64_t flags, bool is_outer, int64_t wa
 
 }  // namespace
 
+RowCache::RowCache(const IntervalJoinSide& side, PageAllocator& pages, bool lists_matched_rows)
+    : side_(&side),
+      pages_(&pages),
+      lists_matched_rows_(lists_matched_rows),
+      reader_(side.stored_types, pages.manager()->capacity() / kCopyDivisor) {}
+
+std::shared_ptr<const RowCache::EvictionTimes> RowCache::Contents::LoadEvictionTimes(int64_t reach) const {
+  if (eviction_times) return eviction_times;
+  auto times = std::make_shared_for_overwrite<EvictionTimes>();
+  std::fill_n(times->begin(), rows->row_count(), kMinWatermark);
+  for (const SpilledRow& row : index->LoadRows()) (*times)[row.offset] = row.timer_time + reach + 1;
+  return times;
+}
+
+int64_t RowCache::GetEvictionTime(uint32_t row) const {
+  return (*GetBlock(row).contents.LoadEvictionTimes(side_->reach))[row % kBlockRowCount];
+}
+
 uint32_t RowCache::GetFreeRowCount() const {
-  return kBlockRowCount - (HasOpenBlock() ? blocks_[block_order_.back()]->rows->row_count() : 0);
+  return kBlockRowCount - (HasOpenBlock() ? blocks_[block_order_.back()]->contents.rows->row_count() : 0);
 }
 
 void RowCache::AddBlock() {
@@ -24,25 +45,25 @@ void RowCache::AddBlock() {
     if (blocks_.size() == kNoRow / kBlockRowCount) throw JobError("an interval join cannot hold {} rows", kNoRow);
     free_block_indexes_.push_back(blocks_.size());
     blocks_.emplace_back();
-    row_blocks_.emplace_back();
   }
   const uint32_t block_index = block_order_.emplace_back(free_block_indexes_.back());
   free_block_indexes_.pop_back();
   Block& block = *(blocks_[block_index] = std::make_unique<Block>());
-  block.rows = std::make_shared<RowBlock>(side_->stored_types);
-  block.eviction_times = std::make_shared_for_overwrite<EvictionTimes>();
+  block.contents.rows = std::make_shared<RowBlock>(side_->stored_types);
+  block.contents.eviction_times = std::make_shared_for_overwrite<EvictionTimes>();
   block.first_sequence_number = std::exchange(next_sequence_number_, next_sequence_number_ + kBlockRowCount);
-  row_blocks_[block_index] = block.rows.get();
+  reader_.SetBlock(block_index, block.contents.rows);
+  movable_byte_size_ += sizeof(EvictionTimes);
 }
 
 uint32_t RowCache::Append(std::span<const ColumnPtr> columns, size_t begin, uint32_t row_count, bool shares_strings) {
   if (!HasOpenBlock()) AddBlock();
   Block& block = *blocks_[block_order_.back()];
-  const uint32_t offset = block.rows->row_count();
-  byte_size_ -= block.rows->GetByteSize();
-  block.rows->Append(columns, RowList(begin, row_count), shares_strings);
-  byte_size_ += block.rows->GetByteSize();
-  std::fill_n(block.eviction_times->begin() + offset, row_count, kMinWatermark);
+  const uint32_t offset = block.contents.rows->row_count();
+  movable_byte_size_ -= block.contents.rows->GetByteSize();
+  block.contents.rows->Append(columns, RowList(begin, row_count), shares_strings);
+  movable_byte_size_ += block.contents.rows->GetByteSize();
+  std::fill_n(block.contents.eviction_times->begin() + offset, row_count, kMinWatermark);
   block.is_changed = true;
   return block_order_.back() * kBlockRowCount + offset;
 }
@@ -58,8 +79,52 @@ void RowCache::SetRowId(uint32_t row, std::string id) {
   GetBlock(row).is_changed = true;
 }
 
-ColumnPtr RowCache::TakeRows(size_t stored_index, std::span<const uint32_t> rows) const {
-  return TakeBlockRows(row_blocks_, side_->stored_types[stored_index], stored_index, rows);
+std::vector<ColumnPtr> RowCache::TakeKeys(std::span<const uint32_t> rows) {
+  std::vector<ColumnPtr> keys(side_->key_column_count);
+  for (size_t index = 0; index < keys.size(); ++index) keys[index] = TakeRows(index, rows);
+  return keys;
+}
+
+void RowCache::MoveToPages() {
+  for (const uint32_t block_index : block_order_) {
+    Contents& contents = blocks_[block_index]->contents;
+    blocks_[block_index]->is_found = std::vector<bool>();
+    if (contents.index) continue;
+    const Batch rows = contents.rows->GetRows();
+    const std::vector<uint32_t> key_hashes = HashJoinKeys(*side_, rows.columns, rows.row_count);
+    const auto* times = rows.columns[side_->time_index]->data<Timestamp>();
+    std::vector<SpilledRow> spilled_rows;
+    spilled_rows.reserve(rows.row_count);
+    for (uint32_t offset = 0; offset < rows.row_count; ++offset) {
+      const int64_t eviction_time = (*contents.eviction_times)[offset];
+      if (eviction_time == kMinWatermark) continue;
+      spilled_rows.push_back(
+          {times[offset].millis, eviction_time - side_->GetExpiryTime(0), key_hashes[offset], offset});
+    }
+    contents = {contents.rows->CopyToPage(*pages_), nullptr, std::make_shared<SpilledRowIndex>(spilled_rows, *pages_)};
+    reader_.SetBlock(block_index, contents.rows);
+  }
+  UpdateSizes();
+}
+
+// The oldest blocks come first, because their timers make later ones unnecessary.
+void RowCache::FindSpilledRows(const RowDemand& demand, int64_t watermark,
+                               const std::function<void(uint32_t first_row, std::span<const SpilledRow> rows)>& visit) {
+  for (const uint32_t block_index : block_order_) {
+    const Block& block = *blocks_[block_index];
+    if (!block.contents.index) continue;
+    std::vector<SpilledRow> rows = block.contents.index->FindRows(demand, side_->GetExpiration(watermark));
+    std::erase_if(rows, [&](const SpilledRow& row) { return (block.marks.GetFlags(row.offset) & kEvicted) != 0; });
+    if (!rows.empty()) visit(block_index * kBlockRowCount, rows);
+  }
+}
+
+bool RowCache::MarkFound(uint32_t row) {
+  Block& block = GetBlock(row);
+  block.is_found.resize(block.contents.rows->row_count());
+  const bool is_new = !block.is_found[row % kBlockRowCount];
+  block.is_found[row % kBlockRowCount] = true;
+  return is_new;
 }
 
 void RowCache::PopDueRows(size_t max_count, std::vector<uint32_t>& rows) {
@@ -76,9 +141,10 @@ void RowCache::QueueNextRows() {
     if (block.min_unqueued_time == time) {
       block.queued_until = time + std::max((block.max_eviction_time - time) / 2, kMinQueuedSpanMs);
       block.min_unqueued_time = kMaxWatermark;
-      for (uint32_t offset = 0; offset < block.rows->row_count(); ++offset) {
-        const int64_t eviction_time = (*block.eviction_times)[offset];
-        if (eviction_time < time || (block.marks.flags[offset] & skipped_flags) != 0) continue;
+      const std::shared_ptr<const EvictionTimes> eviction_times = block.contents.LoadEvictionTimes(side_->reach);
+      for (uint32_t offset = 0; offset < block.contents.rows->row_count(); ++offset) {
+        const int64_t eviction_time = (*eviction_times)[offset];
+        if (eviction_time < time || (block.marks.GetFlags(offset) & skipped_flags) != 0) continue;
         ScheduleRow(block, block_index * kBlockRowCount + offset, eviction_time);
       }
     }
@@ -88,35 +154,53 @@ void RowCache::QueueNextRows() {
 
 void RowCache::FreeExpiredBlocks(int64_t watermark) {
   const int64_t max_time = std::min(watermark, GetNextDueTime() - 1);
-  stored_row_count_ = cached_row_count_ = byte_size_ = 0;
+  reader_.DiscardCopies();
   std::erase_if(block_order_, [&](uint32_t block_index) {
     std::unique_ptr<Block>& block = blocks_[block_index];
-    const bool is_expired = block->max_eviction_time <= max_time;
-    if (is_expired && (block->rows->IsFull() || watermark == kMaxWatermark)) {
-      block.reset();
-      row_blocks_[block_index] = nullptr;
-      free_block_indexes_.push_back(block_index);
-      return true;
-    }
-    if (is_expired) block->cached_row_count = 0;
-    stored_row_count_ += block->rows->row_count();
-    cached_row_count_ += block->cached_row_count;
-    byte_size_ += block->rows->GetByteSize() + sizeof(Block) + sizeof(EvictionTimes);
-    return false;
+    if (block->max_eviction_time > max_time) return false;
+    block->cached_row_count = 0;
+    if (!block->contents.rows->IsFull() && watermark != kMaxWatermark) return false;
+    block.reset();
+    reader_.SetBlock(block_index, nullptr);
+    free_block_indexes_.push_back(block_index);
+    return true;
   });
+  UpdateSizes();
+}
+
+void RowCache::UpdateSizes() {
+  stored_row_count_ = cached_row_count_ = movable_byte_size_ = page_byte_size_ = fixed_byte_size_ = 0;
+  for (const uint32_t block_index : block_order_) {
+    const Block& block = *blocks_[block_index];
+    const Contents& contents = block.contents;
+    stored_row_count_ += contents.rows->row_count();
+    cached_row_count_ += block.cached_row_count;
+    fixed_byte_size_ += sizeof(Block) + block.marks.flags.size();
+    if (contents.index) {
+      page_byte_size_ += contents.rows->GetByteSize() + contents.index->GetByteSize();
+    } else {
+      movable_byte_size_ += contents.rows->GetByteSize() + sizeof(EvictionTimes);
+    }
+  }
+}
+
+OperatorMetrics RowCache::GetMetrics() const {
+  return {cached_row_count_, movable_byte_size_ + page_byte_size_ + fixed_byte_size_ + due_rows_.GetByteSize(),
+          page_byte_size_};
 }
 
 std::function<Batch()> RowCache::PrepareExport(const Block& block, int64_t watermark) const {
-  return [rows = block.rows, eviction_times = block.eviction_times, marks = block.marks, is_outer = side_->is_outer,
-          watermark] {
+  return [contents = block.contents, marks = block.marks, is_outer = side_->is_outer, reach = side_->reach, watermark] {
+    const std::shared_ptr<const RowBlock> rows = RowBlock::Load(contents.rows);
+    const std::shared_ptr<const EvictionTimes> eviction_times = contents.LoadEvictionTimes(reach);
     std::vector<uint32_t> offsets;
     std::vector<int64_t> times;
     std::vector<int64_t> flags;
     for (uint32_t offset = 0; offset < rows->row_count(); ++offset) {
-      if (!IsRowNeeded((*eviction_times)[offset], marks.flags[offset], is_outer, watermark)) continue;
+      if (!IsRowNeeded((*eviction_times)[offset], marks.GetFlags(offset), is_outer, watermark)) continue;
       offsets.push_back(offset);
       times.push_back((*eviction_times)[offset]);
-      flags.push_back(marks.flags[offset]);
+      flags.push_back(marks.GetFlags(offset));
     }
     auto ids = std::make_shared<Column>(DataType{TypeKind::kBytes}, offsets.size());
     for (size_t index = 0; index < offsets.size(); ++index) {
@@ -137,7 +221,7 @@ void RowCache::Snapshot(const std::string& header, int64_t watermark, BlockIdSeq
     const auto create_block = [header, export_rows = PrepareExport(block, watermark)] {
       return StateBlock{header, export_rows()};
     };
-    AddBlockToSnapshot(*block.rows, block.block_id, create_block, writer);
+    AddBlockToSnapshot(*block.contents.rows, block.block_id, create_block, writer);
   }
 }
 
@@ -157,7 +241,7 @@ void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCall
     const uint32_t first_row = Append(part.columns, 0, part.row_count, /*shares_strings=*/false);
     for (uint32_t row = first_row; const uint32_t source_row : source_rows) {
       CacheRow(row, get_integer(0, source_row));
-      GetBlock(row).marks.flags[row % kBlockRowCount] = get_integer(1, source_row);
+      if (const int64_t flags = get_integer(1, source_row); flags != 0) SetFlag(row, flags);
       const std::string_view id = rows.columns.back()->data<StringRef>()[source_row].view();
       if (!id.empty()) SetRowId(row, std::string(id));
       ++row;
@@ -168,7 +252,7 @@ void RowCache::ImportRows(const Batch& rows, int64_t watermark, const ImportCall
 }
 
 void RowCache::Compact(int64_t watermark, const ImportCallback& on_import) {
-  RowCache old_cache = std::exchange(*this, RowCache(*side_, lists_matched_rows_));
+  RowCache old_cache = std::exchange(*this, RowCache(*side_, *pages_, lists_matched_rows_));
   for (const uint32_t block_index : old_cache.block_order_) {
     const std::unique_ptr<Block> block = std::move(old_cache.blocks_[block_index]);
     ImportRows(PrepareExport(*block, watermark)(), watermark, on_import);

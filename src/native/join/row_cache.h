@@ -9,7 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "native/join/block_reader.h"
 #include "native/join/interval_join_program.h"
+#include "native/join/spilled_row_index.h"
 #include "native/operator.h"
 #include "native/row_block.h"
 #include "native/row_store.h"
@@ -18,7 +20,7 @@
 namespace lockstep {
 
 // The rows of one side of an interval join, each with its eviction time: that of the timer which will remove it. Rows
-// expire roughly in order of arrival, so they are stored in blocks that are freed whole. Not thread-safe.
+// expire roughly in order of arrival, so they are stored in blocks that are spilled and freed whole. Not thread-safe.
 class RowCache {
  public:
   enum Flag : uint8_t {
@@ -34,9 +36,9 @@ class RowCache {
   };
   using ImportCallback = std::function<void(const ImportedRows& imported)>;
 
-  // `side` must outlive the cache. With `lists_matched_rows`, PopDueRows also returns rows that have matched.
-  RowCache(const IntervalJoinSide& side, bool lists_matched_rows)
-      : side_(&side), lists_matched_rows_(lists_matched_rows) {}
+  // `side` and `pages` must outlive the cache. With `lists_matched_rows`, PopDueRows also returns rows that have
+  // matched.
+  RowCache(const IntervalJoinSide& side, PageAllocator& pages, bool lists_matched_rows);
 
   // How many rows the next Append can take.
   uint32_t GetFreeRowCount() const;
@@ -46,17 +48,21 @@ class RowCache {
 
   void CacheRow(uint32_t row, int64_t eviction_time) {
     Block& block = GetBlock(row);
-    (*block.eviction_times)[row % kBlockRowCount] = eviction_time;
+    (*block.contents.eviction_times)[row % kBlockRowCount] = eviction_time;
     block.max_eviction_time = std::max(block.max_eviction_time, eviction_time);
     ++block.cached_row_count;
     if (side_->is_outer) ScheduleRow(block, row, eviction_time);
   }
 
-  int64_t GetEvictionTime(uint32_t row) const { return (*GetBlock(row).eviction_times)[row % kBlockRowCount]; }
+  int64_t GetEvictionTime(uint32_t row) const;
 
-  bool HasFlag(uint32_t row, Flag flag) const { return (GetBlock(row).marks.flags[row % kBlockRowCount] & flag) != 0; }
-  void SetFlag(uint32_t row, Flag flag) {
+  bool HasFlag(uint32_t row, Flag flag) const {
+    return (GetBlock(row).marks.GetFlags(row % kBlockRowCount) & flag) != 0;
+  }
+  void SetFlag(uint32_t row, uint8_t flag) {
     Block& block = GetBlock(row);
+    if (block.marks.flags.empty())
+      block.marks.flags.resize(block.contents.rows->IsFull() ? block.contents.rows->row_count() : kBlockRowCount);
     uint8_t& flags = block.marks.flags[row % kBlockRowCount];
     block.is_changed |= (flags & flag) == 0;
     flags |= flag;
@@ -70,7 +76,22 @@ class RowCache {
   uint64_t GetSequenceNumber(uint32_t row) const { return GetBlock(row).first_sequence_number + row % kBlockRowCount; }
 
   // Returns a stored column with its own strings. kNoRow gives NULL.
-  ColumnPtr TakeRows(size_t stored_index, std::span<const uint32_t> rows) const;
+  ColumnPtr TakeRows(size_t stored_index, std::span<const uint32_t> rows) {
+    return reader_.TakeRows(stored_index, rows);
+  }
+  std::vector<ColumnPtr> TakeKeys(std::span<const uint32_t> rows);
+
+  // Moves all blocks to pages. The caller forgets their rows, and FindSpilledRows gives it those that it needs again.
+  void MoveToPages();
+  bool HasSpilledRows() const { return reader_.HasPagedBlocks(); }
+  size_t movable_byte_size() const { return movable_byte_size_; }
+
+  // Calls `visit(first_row, rows)` for each block with rows that `demand` needs and that are cached at `watermark`.
+  void FindSpilledRows(const RowDemand& demand, int64_t watermark,
+                       const std::function<void(uint32_t first_row, std::span<const SpilledRow> rows)>& visit);
+
+  // Returns false if it has been called for the spilled `row` since MoveToPages.
+  bool MarkFound(uint32_t row);
 
   // A lower bound of the eviction times of the rows that PopDueRows will return, or kMaxWatermark.
   int64_t GetNextDueTime() const { return std::min(due_rows_.GetNextTime(), min_unqueued_time_); }
@@ -97,21 +118,32 @@ class RowCache {
   void ImportRows(const Batch& rows, int64_t watermark, const ImportCallback& on_import);
 
   // The count includes the expired rows of blocks that have cached ones.
-  OperatorMetrics GetMetrics() const { return {cached_row_count_, byte_size_ + due_rows_.GetByteSize()}; }
+  OperatorMetrics GetMetrics() const;
 
  private:
   static constexpr uint32_t kBlockRowCount = RowBlock::kMaxRowCount;
 
   using EvictionTimes = std::array<int64_t, kBlockRowCount>;  // kMinWatermark for a row that was never cached.
 
+  // It does not change once `rows` is full and a call of the operator has ended. One of the last two is null.
+  struct Contents {
+    std::shared_ptr<RowBlock> rows;
+    std::shared_ptr<EvictionTimes> eviction_times;
+    std::shared_ptr<const SpilledRowIndex> index;
+
+    std::shared_ptr<const EvictionTimes> LoadEvictionTimes(int64_t reach) const;
+  };
+
   struct Marks {
-    std::array<uint8_t, kBlockRowCount> flags = {};
+    std::vector<uint8_t> flags;  // Empty if none is set.
     std::map<uint32_t, std::string> ids;
+
+    uint8_t GetFlags(uint32_t offset) const { return flags.empty() ? 0 : flags[offset]; }
   };
 
   struct Block {
-    std::shared_ptr<RowBlock> rows;
-    std::shared_ptr<EvictionTimes> eviction_times;
+    Contents contents;
+    std::vector<bool> is_found;  // See MarkFound.
     int64_t max_eviction_time = kMinWatermark;
     int64_t queued_until = kMinWatermark;  // Rows up to this eviction time are, or were, in `due_rows_`.
     int64_t min_unqueued_time = kMaxWatermark;
@@ -123,7 +155,7 @@ class RowCache {
   };
 
   Block& GetBlock(uint32_t row) const { return *blocks_[row / kBlockRowCount]; }
-  bool HasOpenBlock() const { return !block_order_.empty() && !blocks_[block_order_.back()]->rows->IsFull(); }
+  bool HasOpenBlock() const { return !block_order_.empty() && !blocks_[block_order_.back()]->contents.rows->IsFull(); }
 
   void ScheduleRow(Block& block, uint32_t row, int64_t eviction_time) {
     if (eviction_time <= block.queued_until) return due_rows_.AddTimer(eviction_time, row);
@@ -133,14 +165,16 @@ class RowCache {
 
   void AddBlock();
   void QueueNextRows();
+  void UpdateSizes();
   // The result may be called on any thread, at any time if the block is full.
   std::function<Batch()> PrepareExport(const Block& block, int64_t watermark) const;
 
   const IntervalJoinSide* side_;
+  PageAllocator* pages_;
   bool lists_matched_rows_;
   std::vector<std::unique_ptr<Block>> blocks_;
-  std::vector<const RowBlock*> row_blocks_;  // Those of `blocks_`.
-  std::vector<uint32_t> block_order_;        // The indexes of the blocks that are not null, from the oldest.
+  BlockReader reader_;
+  std::vector<uint32_t> block_order_;  // The indexes of the blocks that are not null, from the oldest.
   std::vector<uint32_t> free_block_indexes_;
   uint64_t next_sequence_number_ = 0;
   // Rows enter the queue shortly before they are due, when most have matched and need no timer.
@@ -148,7 +182,9 @@ class RowCache {
   int64_t min_unqueued_time_ = kMaxWatermark;
   size_t stored_row_count_ = 0;
   size_t cached_row_count_ = 0;
-  size_t byte_size_ = 0;
+  size_t movable_byte_size_ = 0;
+  size_t page_byte_size_ = 0;
+  size_t fixed_byte_size_ = 0;
 };
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/buffer_manager.h"
 #include "native/join/interval_join_program.h"
 #include "native/operator.h"
 
@@ -21,7 +22,7 @@ inline constexpr int kJoinMessageOutput = 1;
 
 // Its two inputs are ordered. Without `needs_watermarks`, the results have no order columns.
 std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
-                                                  bool needs_watermarks);
+                                                  bool needs_watermarks, const std::shared_ptr<PageAllocator>& pages);
 
 // Its inputs are the shards' kJoinMessageOutput, and the changes of watermarks as for CreateSerialOperator.
 std::unique_ptr<Operator> CreateExpirationResolver(std::shared_ptr<const IntervalJoinProgram> program,

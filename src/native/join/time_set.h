@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <map>
 
 #include "types/order_key.h"
 
@@ -20,15 +19,19 @@ struct TimeWord {
   int64_t GetLastTime() const { return index * 64 + 63 - std::countl_zero(bits); }
 };
 
-// A set of finite times, as a sparse bitmap. A removed time must not be added again. Not thread-safe.
+// A set of finite times, as a sparse bitmap. Not thread-safe.
 class TimeSet {
  public:
+  TimeSet() = default;
+  TimeSet(const TimeSet&) = delete;
+  TimeSet& operator=(const TimeSet&) = delete;
+
   void AddTime(int64_t time) { AddWord({time >> 6, uint64_t{1} << (time & 63)}); }
 
   void AddWord(TimeWord word) {
-    TimeWord& cached = cached_words_[word.index & (cached_words_.size() - 1)];
-    if (cached.index == word.index && (word.bits & ~cached.bits) == 0) return;
-    cached = {word.index, words_[word.index] |= word.bits};
+    CacheEntry& cached = GetCacheEntry(word.index);
+    if (cached.index != word.index) cached = {word.index, &words_[word.index]};
+    *cached.bits |= word.bits;
     first_time_ = std::min(first_time_, word.GetFirstTime());
   }
 
@@ -43,7 +46,10 @@ class TimeSet {
       auto& [index, bits] = *words_.begin();
       const TimeWord removed{index, index < max_time >> 6 ? bits : bits & ~uint64_t{0} >> (63 - (max_time & 63))};
       bits ^= removed.bits;
-      if (bits == 0) words_.erase(words_.begin());
+      if (bits == 0) {
+        GetCacheEntry(index) = {};
+        words_.erase(words_.begin());
+      }
       first_time_ =
           words_.empty() ? kMaxWatermark : TimeWord{words_.begin()->first, words_.begin()->second}.GetFirstTime();
       visit(removed);
@@ -55,11 +61,18 @@ class TimeSet {
     for (const auto& [index, bits] : words_) visit(TimeWord{index, bits});
   }
 
-  size_t GetByteSize() const { return words_.size() * sizeof(TimeWord) * 3 / 2; }
+  size_t GetByteSize() const { return words_.size() * 3 * sizeof(TimeWord); }
 
  private:
-  absl::btree_map<int64_t, uint64_t> words_;
-  std::array<TimeWord, 128> cached_words_;  // Direct-mapped. Most added times are already present.
+  struct CacheEntry {
+    int64_t index = kMaxWatermark;
+    uint64_t* bits = nullptr;
+  };
+
+  CacheEntry& GetCacheEntry(int64_t index) { return cache_[index & (cache_.size() - 1)]; }
+
+  std::map<int64_t, uint64_t> words_;
+  std::array<CacheEntry, 128> cache_;  // Direct-mapped.
   int64_t first_time_ = kMaxWatermark;
 };
 
