@@ -25,6 +25,61 @@ std::vector<int> GetSortIndexes(const Ranking& ranking) {
   return indexes;
 }
 
+// The best rows so far of each key of one window. The arguments must outlive it.
+class BestRows {
+ public:
+  BestRows(const RankComparator& comparator, std::span<const ColumnPtr> columns, std::span<const int64_t> prefixes,
+           size_t key_count, size_t limit)
+      : comparator_(comparator),
+        columns_(columns),
+        prefixes_(prefixes),
+        limit_(limit),
+        heaps_(key_count),
+        heap_rows_(key_count * limit) {}
+
+  void OfferRow(uint32_t slot, uint32_t row) {
+    if (prefixes_[row] <= heaps_[slot].max_prefix) [[unlikely]]
+      InsertRow(slot, row);
+  }
+
+  void AppendRows(std::vector<uint32_t>& rows) const {
+    for (size_t slot = 0; slot < heaps_.size(); ++slot) {
+      const uint32_t* const top = heap_rows_.data() + slot * limit_;
+      rows.insert(rows.end(), top, top + heaps_[slot].size);
+    }
+  }
+
+ private:
+  // Its top is the worst row.
+  struct RowHeap {
+    size_t size = 0;
+    int64_t max_prefix = std::numeric_limits<int64_t>::max();  // Of a full heap.
+  };
+
+  [[gnu::noinline]] void InsertRow(uint32_t slot, uint32_t row) {
+    const auto ranks_before = [&](uint32_t left, uint32_t right) {
+      if (prefixes_[left] != prefixes_[right]) return prefixes_[left] < prefixes_[right];
+      return comparator_.RanksBefore(columns_, left, right);
+    };
+    RowHeap& heap = heaps_[slot];
+    uint32_t* const top = heap_rows_.data() + slot * limit_;
+    if (heap.size == limit_) {
+      if (!ranks_before(row, *top)) return;
+      std::pop_heap(top, top + heap.size--, ranks_before);
+    }
+    top[heap.size++] = row;
+    std::push_heap(top, top + heap.size, ranks_before);
+    if (heap.size == limit_) heap.max_prefix = prefixes_[*top];
+  }
+
+  const RankComparator& comparator_;
+  std::span<const ColumnPtr> columns_;
+  std::span<const int64_t> prefixes_;
+  size_t limit_;
+  std::vector<RowHeap> heaps_;  // By slot.
+  std::vector<uint32_t> heap_rows_;
+};
+
 class RankFilter final : public Transform {
  public:
   explicit RankFilter(const Ranking& ranking) : ranking_(ranking), comparator_(ranking, GetSortIndexes(ranking)) {}
@@ -44,59 +99,58 @@ class RankFilter final : public Transform {
   }
 
  private:
-  // The best rows of one key so far, as a heap whose top is the worst of them.
-  struct RowHeap {
-    size_t size = 0;
-    int64_t max_prefix = std::numeric_limits<int64_t>::max();  // Of a full heap.
-  };
-
+  // Most rows of a batch are in one window. They need no list, and all keys are looked up in one pass.
   std::vector<uint32_t> SelectRows(const Batch& input) const {
-    RowsByWindow groups = GroupRowsByWindow(input, ranking_.window);
     std::vector<ColumnPtr> columns = input.columns;
     columns.push_back(input.order.sort_keys);
     const KeyColumns keys(SelectElements(input.columns, ranking_.key_columns), input.row_count);
     const std::vector<int64_t> prefixes = comparator_.ComputePrefixes(columns, input.row_count);
-    std::vector<uint32_t> kept_rows = std::move(groups.late_rows);
-    for (const WindowRows& window : groups.windows) SelectWindowRows(columns, keys, prefixes, window.rows, kept_rows);
+    std::vector<uint32_t> kept_rows;
+    const auto select_window_rows = [&](RowList rows, const auto& is_in_window) {
+      std::vector<uint32_t> slots(rows.size());
+      KeyTable key_table;
+      key_table.FindOrInsert(keys, rows, slots.data());
+      if (key_table.size() * ranking_.last_rank > rows.size() * kMaxHeapRowsPerRow) {
+        return rows.ForEach([&](size_t /*index*/, size_t row) {
+          if (is_in_window(row)) kept_rows.push_back(row);
+        });
+      }
+      BestRows best_rows(comparator_, columns, prefixes, key_table.size(), ranking_.last_rank);
+      rows.ForEach([&, slot_data = slots.data()](size_t index, size_t row) {
+        if (is_in_window(row)) [[likely]]
+          best_rows.OfferRow(slot_data[index], row);
+      });
+      best_rows.AppendRows(kept_rows);
+    };
+
+    const AttachedWindow& window = ranking_.window;
+    const auto* starts = input.columns[window.start_column]->data<Timestamp>();
+    const auto* ends = input.columns[window.end_column]->data<Timestamp>();
+    const int64_t* watermarks = input.order.watermarks ? input.order.watermarks->data<int64_t>() : nullptr;
+    const WindowBounds bounds{ends[input.row_count / 2].millis, starts[input.row_count / 2].millis};
+    std::vector<uint32_t> other_rows;
+    select_window_rows(RowList(0, input.row_count),
+                       [=, &other_rows, fire_time = window.spec.GetFireTime(bounds.end)](size_t row) {
+                         if (ends[row].millis == bounds.end && starts[row].millis == bounds.start &&
+                             (watermarks == nullptr || watermarks[row] < fire_time)) [[likely]] {
+                           return true;
+                         }
+                         other_rows.push_back(row);
+                         return false;
+                       });
+    if (!other_rows.empty()) {
+      const Batch windows{
+          input.row_count, {columns[window.start_column], columns[window.end_column]}, {input.order.watermarks}};
+      RowsByWindow groups =
+          GroupRowsByWindow(TakeRows(windows, other_rows), {.spec = window.spec, .start_column = 0, .end_column = 1});
+      for (const uint32_t index : groups.late_rows) kept_rows.push_back(other_rows[index]);
+      for (WindowRows& group : groups.windows) {
+        for (uint32_t& row : group.rows) row = other_rows[row];
+        select_window_rows(RowList(group.rows), [](size_t /*row*/) { return true; });
+      }
+    }
     std::ranges::sort(kept_rows);
     return kept_rows;
-  }
-
-  void SelectWindowRows(std::span<const ColumnPtr> columns, const KeyColumns& keys, std::span<const int64_t> prefixes,
-                        std::span<const uint32_t> rows, std::vector<uint32_t>& kept_rows) const {
-    std::vector<uint32_t> slots(rows.size());
-    KeyTable key_table;
-    key_table.FindOrInsert(keys, rows, slots.data());
-    const size_t limit = ranking_.last_rank;
-    if (key_table.size() * limit > rows.size() * kMaxHeapRowsPerRow) {
-      kept_rows.insert(kept_rows.end(), rows.begin(), rows.end());
-      return;
-    }
-    std::vector<RowHeap> heaps(key_table.size());
-    std::vector<uint32_t> heap_rows(heaps.size() * limit);
-    const auto ranks_before = [&](uint32_t left, uint32_t right) {
-      if (prefixes[left] != prefixes[right]) return prefixes[left] < prefixes[right];
-      return comparator_.RanksBefore(columns, left, right);
-    };
-    for (size_t index = 0; index < rows.size(); ++index) {
-      RowHeap& heap = heaps[slots[index]];
-      const uint32_t row = rows[index];
-      if (prefixes[row] > heap.max_prefix) [[likely]] {
-        continue;
-      }
-      uint32_t* const top = heap_rows.data() + slots[index] * limit;
-      if (heap.size == limit) {
-        if (!ranks_before(row, *top)) continue;
-        std::pop_heap(top, top + heap.size--, ranks_before);
-      }
-      top[heap.size++] = row;
-      std::push_heap(top, top + heap.size, ranks_before);
-      if (heap.size == limit) heap.max_prefix = prefixes[*top];
-    }
-    for (size_t slot = 0; slot < heaps.size(); ++slot) {
-      const uint32_t* const top = heap_rows.data() + slot * limit;
-      kept_rows.insert(kept_rows.end(), top, top + heaps[slot].size);
-    }
   }
 
   Ranking ranking_;
