@@ -10,12 +10,15 @@
 
 namespace lockstep {
 
-// Timers of keys, with ids that ascend in the order of their creation. Not thread-safe.
+// Timers of keys, with dense ids. Not thread-safe.
 class KeyTimers {
  public:
+  // A compaction is due at so many ids for each waiting timer.
+  static constexpr size_t kMaxIdsPerTimer = 3;
+
   struct Timer {
     int64_t time = 0;
-    uint32_t slot = 0;  // kNoRow once it has fired.
+    uint32_t slot = kNoRow;  // kNoRow unless it is waiting.
   };
 
   // The timers that have not fired, by ascending id.
@@ -25,27 +28,30 @@ class KeyTimers {
     std::vector<ColumnPtr> columns;  // The fire time and the time.
   };
 
-  void AddTimer(int64_t fire_time, Timer timer) {
-    queue_.AddTimer(fire_time, static_cast<uint32_t>(timers_.size()));
-    timers_.push_back(timer);
+  // `id` has had no timer since the last compaction.
+  void AddTimer(uint32_t id, int64_t fire_time, Timer timer) {
+    queue_.AddTimer(fire_time, id);
+    while (id >= timers_.size()) timers_.emplace_back();
+    timers_[id] = timer;
     ++waiting_count_;
   }
 
+  // Exceeds every id in use.
+  uint32_t GetNextId() const { return static_cast<uint32_t>(timers_.size()); }
+
   const TimerQueue& queue() const { return queue_; }
 
-  // Appends to `ids` the timers with `fire_time`, which is at most the next, by (time, id). Returns those timers, which
-  // are valid until the next call.
-  std::span<const Timer> PopTimers(int64_t fire_time, std::vector<uint32_t>& ids) {
-    if (!queue_.HasDueTimer(fire_time)) return {};
+  // Appends the timers with the next fire time to `timers`, by (time, id), and their ids to `ids`.
+  void PopTimers(std::vector<uint32_t>& ids, std::vector<Timer>& timers) {
     const size_t begin = ids.size();
+    const int64_t fire_time = queue_.GetNextTime();
     queue_.PopTimers(SIZE_MAX, ids);
+    for (const uint32_t id : queue_.PeekTimers(fire_time + (fire_time < INT64_MAX))) __builtin_prefetch(&timers_[id]);
     const std::span new_ids = std::span(ids).subspan(begin);
     const auto get_rank = [&](uint32_t id) { return std::pair(timers_[id].time, id); };
     if (!std::ranges::is_sorted(new_ids, {}, get_rank)) std::ranges::sort(new_ids, {}, get_rank);
-    popped_.clear();
-    for (const uint32_t id : new_ids) popped_.push_back({timers_[id].time, std::exchange(timers_[id].slot, kNoRow)});
+    for (const uint32_t id : new_ids) timers.push_back(std::exchange(timers_[id], {}));
     waiting_count_ -= new_ids.size();
-    return popped_;
   }
 
   Listing ListTimers() const {
@@ -62,14 +68,15 @@ class KeyTimers {
     return listing;
   }
 
-  // Adds the timers of a Listing, whose columns are the first of `columns`. Returns the others.
-  std::span<const ColumnPtr> ImportTimers(std::span<const uint32_t> slots, std::span<const ColumnPtr> columns) {
+  // Adds the timers of a Listing with consecutive ids. Its columns are the first of `columns`. Returns the others.
+  std::span<const ColumnPtr> ImportTimers(uint32_t first_id, std::span<const uint32_t> slots,
+                                          std::span<const ColumnPtr> columns) {
     for (size_t row = 0; row < slots.size(); ++row)
-      AddTimer(columns[0]->data<int64_t>()[row], {columns[1]->data<int64_t>()[row], slots[row]});
+      AddTimer(first_id + row, columns[0]->data<int64_t>()[row], {columns[1]->data<int64_t>()[row], slots[row]});
     return columns.subspan(2);
   }
 
-  bool NeedsCompaction() const { return timers_.size() >= 2 * waiting_count_ + kMinObsoleteTimerCount; }
+  bool NeedsCompaction() const { return timers_.size() >= kMaxIdsPerTimer * waiting_count_ + kMinObsoleteTimerCount; }
 
   // Returns the former ids of the timers that remain.
   std::vector<uint32_t> Compact() {

@@ -126,9 +126,9 @@ void RowStore::Reserve(size_t row_count) {
   std::ranges::copy(columns_, rows_.columns.begin());
 }
 
-void RowStore::Compact(std::span<const uint32_t> kept_rows) {
+void RowStore::Compact(std::span<const uint32_t> kept_rows, size_t growth_factor) {
   RowStore compacted(GetColumnTypes(rows_.columns));
-  compacted.Reserve(std::min(size(), GetGrownCapacity(kept_rows.size())));
+  compacted.Reserve(growth_factor * std::min(size(), GetGrownCapacity(kept_rows.size())));
   compacted.Append(rows_.columns, kept_rows);
   *this = std::move(compacted);
 }

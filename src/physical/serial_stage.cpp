@@ -224,7 +224,7 @@ class ReferenceStage final : public SerialStage, private RowCollector {
 
 std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order,
                                                     const std::shared_ptr<PageAllocator>& pages) {
-  return HasOperation<TemporalJoinNode>(node) ? CreateTemporalJoin(node, keeps_timer_order)
+  return HasOperation<TemporalJoinNode>(node) ? CreateTemporalJoin(node, keeps_timer_order, pages)
                                               : CreateIntervalJoin(node, keeps_timer_order, pages);
 }
 

@@ -11,6 +11,8 @@ SELECT *, REPEAT(CAST(MOD(bid_id, {key_count}) + 1000000000 AS STRING), {key_siz
 CREATE VIEW first_bid AS SELECT bid_id, id, fraud_score, event_time FROM (
   SELECT *, ROW_NUMBER() OVER (PARTITION BY bid_id ORDER BY event_time) AS position_number FROM bid
 ) WHERE position_number = 1;
+CREATE VIEW last_loss AS SELECT id, fraud_score, event_time FROM bid WHERE NOT is_win
+QUALIFY ROW_NUMBER() OVER (PARTITION BY id ORDER BY event_time DESC) = 1;
 CREATE VIEW hourly AS SELECT * FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(event_time), INTERVAL '1' HOUR));
 """
 BY_ID = "GROUP BY window_start, window_end, id"
@@ -40,6 +42,10 @@ QUERIES = {
     "WHERE position_number = 1",
     "deduplication": "SELECT bid_id, fraud_score FROM (SELECT *, ROW_NUMBER() OVER "
     "(PARTITION BY id ORDER BY event_time) AS position_number FROM bid) WHERE position_number = 1",
+    "over": "SELECT COUNT(DISTINCT channel) OVER w, SUM(fraud_score) OVER w FROM bid "
+    "WINDOW w AS (PARTITION BY id ORDER BY event_time RANGE INTERVAL '1' HOUR PRECEDING)",
+    "temporal_join": "SELECT a.bid_id, b.fraud_score FROM bid a LEFT JOIN last_loss "
+    "FOR SYSTEM_TIME AS OF a.event_time b ON a.id = b.id",
     "window_join": "SELECT a.bid_id, b.fraud_score FROM hourly a JOIN (SELECT * FROM hourly WHERE is_win) b "
     f"ON a.id = b.id AND {SAME_WINDOW}",
 }

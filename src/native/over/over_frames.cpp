@@ -8,6 +8,10 @@ namespace {
 
 constexpr size_t kMinObsoleteRowCount = 256;
 
+size_t ComputeCompactionThreshold(size_t needed_row_count, size_t slot_count) {
+  return 2 * needed_row_count + slot_count / 2 + kMinObsoleteRowCount;
+}
+
 std::vector<int> ListArgumentColumns(const OverAggregateNode& over) {
   std::set<int> columns;
   for (const AggregateCall& call : over.aggregates) columns.insert(call.argument_column);
@@ -34,6 +38,12 @@ void OverFrames::SetSlotCount(size_t slot_count) {
   if (is_bounded_) frames_.resize(slot_count);
 }
 
+void OverFrames::ReserveRows(size_t row_count) {
+  const size_t capacity = ComputeCompactionThreshold(row_count, slot_count_) * 9 / 8;
+  rows_.reserve(capacity);
+  arguments_.Reserve(capacity);
+}
+
 void OverFrames::OrderRetractions(std::span<FrameStep> retractions, JavaLongSet& times) {
   const auto get_time = [&](size_t index) { return rows_[retractions[index].row].time; };
   if (get_time(0) != get_time(retractions.size() - 1)) {
@@ -54,6 +64,11 @@ std::vector<ColumnPtr> OverFrames::ComputeOutputs(const Batch& input, std::span<
 
 std::vector<ColumnPtr> OverFrames::ApplySteps(size_t output_count) {
   LOCKSTEP_CHECK(arguments_.size() == rows_.size(), "{} of {} rows have arguments", arguments_.size(), rows_.size());
+  for (const ColumnPtr& column : arguments_.rows().columns) {
+    VisitStorage(column->storage(), [&]<typename T>() {
+      for (const FrameStep& step : steps_) __builtin_prefetch(column->data<T>() + step.row);
+    });
+  }
   std::vector<ColumnPtr> outputs;
   outputs.reserve(calls_.size());
   for (const auto& [accumulator, index] : calls_) {
@@ -109,7 +124,7 @@ void OverFrames::ImportRows(std::span<const uint32_t> slots, std::span<const Col
 }
 
 bool OverFrames::NeedsCompaction() const {
-  return rows_.size() >= 2 * needed_row_count_ + slot_count_ / 2 + kMinObsoleteRowCount;
+  return rows_.size() >= ComputeCompactionThreshold(needed_row_count_, slot_count_);
 }
 
 size_t OverFrames::GetByteSize() const {

@@ -24,8 +24,15 @@ class OverFrames {
 
   void SetSlotCount(size_t slot_count);
 
-  void PrefetchFrame(uint32_t slot) const {
-    if (is_bounded_) __builtin_prefetch(&frames_[slot]);
+  // Makes room for the rows up to the next compaction, after an import of `row_count`.
+  void ReserveRows(size_t row_count);
+
+  // Both are for bounded frames.
+  void PrefetchFrame(uint32_t slot) const { __builtin_prefetch(&frames_[slot]); }
+  void PrefetchEndRows(uint32_t slot) const {
+    if (frames_[slot].size == 0) return;
+    __builtin_prefetch(&rows_[frames_[slot].first_row]);
+    __builtin_prefetch(&rows_[frames_[slot].last_row]);
   }
 
   void AddRow(uint32_t slot, int64_t time, bool has_output) {

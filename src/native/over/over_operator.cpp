@@ -19,6 +19,7 @@ constexpr const char* kWaitingHeader = "waiting";  // The fire time, the time an
 constexpr const char* kCleanupHeader = "cleanup";  // The fire time and the time.
 
 constexpr size_t kMaxEmittedRowCount = 2048;
+constexpr size_t kMaxFiredTimerCount = 256;  // Their keys stay in the cache between the passes over them.
 constexpr size_t kPrefetchDistance = 16;
 
 class OverOperator final : public Operator {
@@ -50,9 +51,8 @@ class OverOperator final : public Operator {
       const int64_t watermark = watermarks != nullptr ? watermarks[row] : kMinWatermark;
       if (is_bounded) {
         if (row + kPrefetchDistance < input.row_count) PrefetchKey(slots[row + kPrefetchDistance]);
-        // The row's effect depends on which timers of its key have fired.
-        while (HasDueWork(watermark)) {
-          FireNextTimers();
+        while (HasDueWork(watermark) && DependsOnDueTimers(slots[row], times[row].millis, watermark)) {
+          FireDueTimers(watermark, kMaxFiredTimerCount);
           if (fired_rows_.size() >= kMaxEmittedRowCount) emit_fired_rows();
         }
       }
@@ -70,7 +70,7 @@ class OverOperator final : public Operator {
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
     for (size_t work_count = 0; work_count < std::max<size_t>(row_budget, 1) && HasDueWork(watermark);) {
-      work_count += FireNextTimers();
+      work_count += FireDueTimers(watermark, std::min(row_budget, kMaxFiredTimerCount));
       if (fired_rows_.size() >= kMaxEmittedRowCount) EmitFiredRows(output);
     }
     EmitFiredRows(output);
@@ -116,8 +116,9 @@ class OverOperator final : public Operator {
     if (block.header == kKeysHeader) return ImportKeyStates(slots, columns);
     if (block.header == kFramesHeader) return frames_.ImportRows(slots, columns);
     if (block.header == kWaitingHeader)
-      return waiting_rows_.Append(row_timers_.ImportTimers(slots, columns), MakeRowRange(0, rows.row_count));
-    cleanup_timers_.ImportTimers(slots, columns);
+      return waiting_rows_.Append(row_timers_.ImportTimers(row_timers_.GetNextId(), slots, columns),
+                                  MakeRowRange(0, rows.row_count));
+    cleanup_timers_.ImportTimers(cleanup_timers_.GetNextId(), slots, columns);
   }
 
   OperatorMetrics GetMetrics() const override {
@@ -161,23 +162,39 @@ class OverOperator final : public Operator {
 
   // The caller appends the row to `waiting_rows_`.
   void AcceptRow(uint32_t slot, int64_t time, int64_t watermark) {
-    row_timers_.AddTimer(std::max(time, watermark + 1), {time, slot});
+    row_timers_.AddTimer(row_timers_.GetNextId(), std::max(time, watermark + 1), {time, slot});
     if (!over_.frame.IsBoundedRange()) return;
     UpdateHashOrder(slot, [&](JavaLongSet& times) { times.Insert(time); });
     int64_t& cleanup = key_times_[slot].cleanup;
     if (cleanup > time + *over_.frame.preceding) return;
     cleanup = time + *over_.frame.preceding * 3 / 2 + 1;
-    cleanup_timers_.AddTimer(std::max(cleanup, watermark + 1), {cleanup, slot});
+    cleanup_timers_.AddTimer(cleanup_timers_.GetNextId(), std::max(cleanup, watermark + 1), {cleanup, slot});
   }
 
-  // Fires the timers with the least fire time, and returns their number. A key's rows all precede its cleanup.
-  size_t FireNextTimers() {
-    const int64_t fire_time = GetNextFireTime();
-    const std::span<const KeyTimers::Timer> rows = row_timers_.PopTimers(fire_time, fired_rows_);
-    fire_times_.resize(fired_rows_.size(), fire_time);
-    over_.frame.preceding ? FireRows<true>(rows) : FireRows<false>(rows);
+  // Whether a row of a bounded frame may have another effect once the due timers have fired.
+  bool DependsOnDueTimers(uint32_t slot, int64_t time, int64_t watermark) const {
+    const int64_t cleanup = key_times_[slot].cleanup;
+    return time <= watermark || (cleanup != 0 && cleanup <= watermark) || over_.retracts_in_hash_order;
+  }
+
+  // Fires the timers of whole fire times until there are `min_count`, and returns their number. At least one is due. A
+  // key's rows all precede its cleanup.
+  size_t FireDueTimers(int64_t watermark, size_t min_count) {
+    due_rows_.clear();
+    due_cleanups_.clear();
     cleanup_ids_.clear();
-    for (const auto [time, slot] : cleanup_timers_.PopTimers(fire_time, cleanup_ids_)) {
+    do {
+      const int64_t fire_time = GetNextFireTime();
+      if (row_timers_.queue().HasDueTimer(fire_time)) row_timers_.PopTimers(fired_rows_, due_rows_);
+      if (cleanup_timers_.queue().HasDueTimer(fire_time)) cleanup_timers_.PopTimers(cleanup_ids_, due_cleanups_);
+      fire_times_.resize(fired_rows_.size(), fire_time);
+    } while (due_rows_.size() + due_cleanups_.size() < min_count && HasDueWork(watermark));
+    if (over_.frame.preceding) {
+      PrefetchFrames(due_rows_);
+      PrefetchFrames(due_cleanups_);
+    }
+    FireRows(due_rows_);
+    for (const auto [time, slot] : due_cleanups_) {
       KeyTimes& key = key_times_[slot];
       key.last = std::max(key.last, time);
       if (time != key.cleanup) continue;
@@ -185,20 +202,23 @@ class OverOperator final : public Operator {
       frames_.ResetFrame(slot);
       UpdateHashOrder(slot, [](JavaLongSet& times) { times = {}; });
     }
-    return rows.size() + cleanup_ids_.size();
+    return due_rows_.size() + due_cleanups_.size();
   }
 
-  template <bool kIsBounded>
+  void PrefetchFrames(std::span<const KeyTimers::Timer> timers) const {
+    for (const KeyTimers::Timer& timer : timers) {
+      PrefetchKey(timer.slot);
+      frames_.PrefetchFrame(timer.slot);
+    }
+    for (const KeyTimers::Timer& timer : timers) frames_.PrefetchEndRows(timer.slot);
+  }
+
   void FireRows(std::span<const KeyTimers::Timer> rows) {
     const int64_t preceding = over_.frame.preceding.value_or(0);
     size_t first_peer = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
       const auto [time, slot] = rows[index];
-      if constexpr (kIsBounded) {
-        if (index + kPrefetchDistance < rows.size()) {
-          PrefetchKey(rows[index + kPrefetchDistance].slot);
-          frames_.PrefetchFrame(rows[index + kPrefetchDistance].slot);
-        }
+      if (over_.frame.preceding) {
         key_times_[slot].last = time;
         if (over_.frame.is_rows) {
           frames_.RetractRowsBeyond(slot, preceding);
@@ -247,7 +267,7 @@ class OverOperator final : public Operator {
   }
 
   void RemoveObsoleteState() {
-    if (row_timers_.NeedsCompaction()) waiting_rows_.Compact(row_timers_.Compact());
+    if (row_timers_.NeedsCompaction()) waiting_rows_.Compact(row_timers_.Compact(), KeyTimers::kMaxIdsPerTimer);
     if (cleanup_timers_.NeedsCompaction()) cleanup_timers_.Compact();
     if (!frames_.NeedsCompaction()) return;
     std::vector<uint32_t> slots = ListLiveSlots();
@@ -266,6 +286,7 @@ class OverOperator final : public Operator {
     }
     frames_ = OverFrames(over_, input_types_);
     frames_.SetSlotCount(slots.size());
+    frames_.ReserveRows(frame_rows.slots.size());
     frames_.ImportTotals(MakeRowRange(0, slots.size()), totals);
     frames_.ImportRows(frame_rows.slots, frame_rows.rows.columns);
   }
@@ -317,6 +338,10 @@ class OverOperator final : public Operator {
   // Empty between calls.
   std::vector<uint32_t> fired_rows_;
   std::vector<int64_t> fire_times_;
+
+  // Reused by FireDueTimers.
+  std::vector<KeyTimers::Timer> due_rows_;
+  std::vector<KeyTimers::Timer> due_cleanups_;
   std::vector<uint32_t> cleanup_ids_;
 };
 

@@ -8,7 +8,7 @@
 namespace lockstep {
 
 // Computes an OverAggregateNode from ordered input. Over a bounded frame its rows have watermarks, like those of
-// CreateKeepFirstOperator, and Process emits the results that precede its rows.
+// CreateKeepFirstOperator, and Process may emit results that precede its rows.
 std::unique_ptr<Operator> CreateOverOperator(const LogicalNode& node, bool emits_sort_keys);
 
 }  // namespace lockstep

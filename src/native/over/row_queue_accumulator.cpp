@@ -7,6 +7,8 @@
 namespace lockstep {
 namespace {
 
+constexpr size_t kPrefetchDistance = 16;
+
 // One queue of rows for each slot. The links are by row, so a key allocates nothing.
 class RowQueues {
  public:
@@ -22,6 +24,14 @@ class RowQueues {
   }
 
   Queue& GetQueue(uint32_t slot) { return queues_[slot]; }
+
+  void PrefetchEnds(uint32_t slot, const char* values, size_t value_size) const {
+    const Queue& queue = queues_[slot];
+    const uint32_t mask = queue.size == 0 ? 0 : kNoRow;
+    __builtin_prefetch(links_.data() + (queue.first_row & mask));
+    __builtin_prefetch(links_.data() + (queue.last_row & mask));
+    __builtin_prefetch(values + (queue.last_row & mask) * value_size);
+  }
 
   void PushBack(Queue& queue, uint32_t row) {
     links_[row] = {queue.last_row, kNoRow};
@@ -76,7 +86,13 @@ class RowQueueAccumulator : public OverAccumulator {
   template <typename Output>
   void RunSteps(const FrameSteps& input, Output output) {
     queues_.Resize(input.slot_count, input.arguments->size());
-    for (const FrameStep step : input.steps) {
+    const size_t value_size = VisitStorage(input.arguments->storage(), []<typename T>() { return sizeof(T); });
+    for (size_t index = 0; index < input.steps.size(); ++index) {
+      if (index + 2 * kPrefetchDistance < input.steps.size()) {
+        __builtin_prefetch(&queues_.GetQueue(input.steps[index + 2 * kPrefetchDistance].slot));
+        queues_.PrefetchEnds(input.steps[index + kPrefetchDistance].slot, input.arguments->data<char>(), value_size);
+      }
+      const FrameStep step = input.steps[index];
       Queue& queue = queues_.GetQueue(step.slot);
       if (step.AppendsRow()) {
         add_(queues_, queue, *input.arguments, step.row);

@@ -1,38 +1,49 @@
 #include "native/temporal_join/temporal_join.h"
 
-#include <absl/container/btree_set.h>
-
 #include <algorithm>
 
 #include "native/join/join_predicate.h"
 #include "native/key_timers.h"
 #include "native/keyed_blocks.h"
-#include "native/temporal_join/version_table.h"
+#include "native/temporal_join/spilled_join_state.h"
 
 namespace lockstep {
 namespace {
 
 // The first byte of a block's header, with the columns that follow the key.
-constexpr char kWatermarkTag = 'w';  // No rows. The header has the watermark.
+constexpr char kWatermarkTag = 'w';  // No rows. The header has the watermark and the next arrival number.
 constexpr char kVersionsTag = 'v';   // Those of VersionTable::ExportVersions.
-constexpr char kLeftRowsTag = 'l';   // The fire time, the time and the left columns.
-constexpr char kTimersTag = 't';     // The time of the version timer.
+constexpr char kLeftRowsTag = 'l';   // The fire time, the time, the left columns and the arrival number.
+constexpr char kSpilledTag = 's';    // See SpilledJoinState::Snapshot.
 
 constexpr size_t kPreparedRowCount = 1024;
 constexpr size_t kMaxEmittedRowCount = 4096;
 constexpr size_t kMinObsoleteCount = 256;
+constexpr size_t kTableLimitDivisor = 8;  // Spilling takes several times the memory of the state that it frees.
 
-// Flink has one timer for each key (section 16 of docs/flink-semantics.md). Here each left row has a timer, and each
-// key a version timer at the least time of its right rows since it last fired. Flink's timer is the least of these.
+// Returns the types of one input between so many BIGINT columns.
+std::vector<DataType> ListTypes(const LogicalNode& node, size_t side, size_t leading_count, size_t trailing_count) {
+  std::vector<DataType> types = GetColumnTypes(node.inputs[side]->schema);
+  types.insert(types.begin(), leading_count, {TypeKind::kBigInt});
+  types.insert(types.end(), trailing_count, {TypeKind::kBigInt});
+  return types;
+}
+
+// Flink has one timer for each key (section 16 of docs/flink-semantics.md). That is the least of the key's timer in the
+// VersionTable and of one timer for each of its left rows.
 class TemporalJoinComputation final : public SerialComputation {
  public:
-  TemporalJoinComputation(const LogicalNode& node, bool keeps_timer_order)
+  TemporalJoinComputation(const LogicalNode& node, bool keeps_timer_order, const std::shared_ptr<PageAllocator>& pages)
       : join_(std::get<TemporalJoinNode>(node.operation)),
         predicate_(node, join_.condition),
+        left_types_(ListTypes(node, kLeftSide, 0, 1)),
         right_types_(GetColumnTypes(node.inputs[kRightSide]->schema)),
         keeps_timer_order_(keeps_timer_order),
-        left_rows_(GetColumnTypes(node.inputs[kLeftSide]->schema)),
-        versions_(join_, right_types_) {}
+        buffer_manager_(pages->manager()),
+        left_rows_(left_types_),
+        versions_(join_, right_types_),
+        spilled_(pages, SelectElements(left_types_, GetJoinKeyColumns(join_.condition, kLeftSide)),
+                 ListTypes(node, kLeftSide, 2, 1), ListTypes(node, kRightSide, 2, 0)) {}
 
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& /*output*/) override {
     ++call_count_;
@@ -42,9 +53,9 @@ class TemporalJoinComputation final : public SerialComputation {
     const auto stored_row = static_cast<uint32_t>(prepared.first_stored_row + prepared.next_index++);
     if (side == kLeftSide) {
       const int64_t time = input.columns[join_.left_time_column]->data<Timestamp>()[row].millis;
-      left_timers_.AddTimer(std::max(time, watermark_), {time, slot});
-    } else if (const std::optional<int64_t> time = versions_.ApplyRow(slot, stored_row)) {
-      LowerVersionTimer(slot, *time);
+      left_timers_.AddTimer(stored_row, std::max(time, watermark_), {time, slot});
+    } else {
+      versions_.ApplyRow(slot, stored_row);
     }
     return 1;
   }
@@ -55,29 +66,28 @@ class TemporalJoinComputation final : public SerialComputation {
     if (min_watermark <= watermark_) return 1;
     const int64_t previous_watermark = std::exchange(watermark_, min_watermark);
     const size_t first_pair = pairs_[kLeftSide].size();
-    due_groups_.clear();
-    while (left_timers_.queue().HasDueTimer(watermark_)) {
-      for (const auto [time, slot] : left_timers_.PopTimers(left_timers_.queue().GetNextTime(), pairs_[kLeftSide])) {
-        CountDueRow(slot, time, pairs_[kLeftSide][pairs_[kRightSide].size()]);
-        pairs_[kRightSide].push_back(versions_.FindRow(slot, time));
-      }
-    }
-    if (keeps_timer_order_ && due_groups_.size() > 1) OrderPairs(first_pair);
-    FinishFiring();
+    while (spilled_.HasDuePage(watermark_)) LoadDuePage();
+    due_rows_.clear();
+    while (left_timers_.queue().HasDueTimer(watermark_)) left_timers_.PopTimers(pairs_[kLeftSide], due_rows_);
+    if (keeps_timer_order_ && due_rows_.size() > 1) OrderDueRows(std::span(pairs_[kLeftSide]).subspan(first_pair));
+    for (const auto [time, slot] : due_rows_) pairs_[kRightSide].push_back(versions_.FindRow(slot, time));
+    for (const auto [time, slot] : due_rows_) versions_.FireKey(slot, watermark_);
+    versions_.FireDueKeys(watermark_);
     pair_watermarks_.resize(pairs_[kLeftSide].size(), previous_watermark);
     pair_call_indexes_.resize(pairs_[kLeftSide].size(), call_index);
     if (pair_watermarks_.size() >= kMaxEmittedRowCount) EmitPairs(output);
-    return 1 + due_groups_.size();
+    return 1 + due_rows_.size();
   }
 
   void FinishSteps(OperatorOutput& output) override {
     EmitPairs(output);
     call_count_ = 0;
     if (left_timers_.NeedsCompaction()) RemoveEmittedRows();
-    // The export of a normalized key has one more row than it has versions.
-    const size_t needed_count = versions_.version_count() + kept_key_count_;
-    if (versions_.rows().row_count + keys_.size() >= 3 * needed_count + left_rows_.size() + kMinObsoleteCount)
+    if (versions_.rows().row_count + keys_.size() >=
+        3 * versions_.CountEntries() + 2 * left_rows_.size() + kMinObsoleteCount) {
       RemoveObsoleteKeysAndVersions();
+    }
+    if (GetResidentByteSize() > buffer_manager_->GetTableLimit() / kTableLimitDivisor) SpillState();
   }
 
   int64_t GetOutputWatermark() const override { return watermark_; }
@@ -85,146 +95,127 @@ class TemporalJoinComputation final : public SerialComputation {
   void Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) override {
     std::string header = header_prefix + kWatermarkTag;
     ByteWriter(header).Write(watermark_);
+    ByteWriter(header).Write(next_arrival_);
     writer.Add(block_ids.GenerateId(), {header});
-    const auto write_blocks = [&](char tag, std::span<const uint32_t> slots, const std::vector<ColumnPtr>& columns) {
-      WriteKeyedBlocks(header_prefix + tag, keys_, slots, columns, block_ids, writer);
-    };
     const VersionTable::Listing versions = versions_.ExportVersions();
-    write_blocks(kVersionsTag, versions.slots, versions.columns);
-    KeyTimers::Listing waiting = left_timers_.ListTimers();
-    std::ranges::copy(TakeRows(left_rows_.rows(), waiting.ids).columns, std::back_inserter(waiting.columns));
-    write_blocks(kLeftRowsTag, waiting.slots, waiting.columns);
-    std::vector<uint32_t> slots;
-    std::vector<int64_t> times;
-    for (const auto& [time, slot] : version_timers_) {
-      slots.push_back(slot);
-      times.push_back(time);
-    }
-    write_blocks(kTimersTag, slots, {MakeBigIntColumn(times)});
+    WriteKeyedBlocks(header_prefix + kVersionsTag, keys_, versions.slots, versions.columns, block_ids, writer);
+    const KeyTimers::Listing waiting = ExportLeftRows();
+    WriteKeyedBlocks(header_prefix + kLeftRowsTag, keys_, waiting.slots, waiting.columns, block_ids, writer);
+    spilled_.Snapshot(header_prefix + kSpilledTag, block_ids, writer);
   }
 
   void Restore(ByteReader& header, const Batch& rows) override {
     const char tag = header.Read<char>();
-    if (tag == kWatermarkTag) watermark_ = header.Read<int64_t>();
+    if (tag == kWatermarkTag) {
+      watermark_ = header.Read<int64_t>();
+      next_arrival_ = header.Read<int64_t>();
+    }
+    if (tag == kSpilledTag) spilled_.Restore(header);
     if (rows.row_count == 0) return;
     const auto key_end = rows.columns.begin() + std::ssize(join_.condition.keys);
-    std::vector<uint32_t> slots(rows.row_count);
-    keys_.FindOrInsert({{rows.columns.begin(), key_end}, rows.row_count}, slots.data());
-    AddNewSlots();
+    const std::vector<uint32_t> slots =
+        FindOrLoadKeys({{rows.columns.begin(), key_end}, rows.row_count}, MakeRowRange(0, rows.row_count));
     const std::span<const ColumnPtr> columns(key_end, rows.columns.end());
-    if (tag == kVersionsTag) {
-      versions_.ImportVersions(slots, columns);
-    } else if (tag == kLeftRowsTag) {
-      left_rows_.Append(left_timers_.ImportTimers(slots, columns), MakeRowRange(0, rows.row_count));
-    } else {
-      for (size_t row = 0; row < rows.row_count; ++row) LowerVersionTimer(slots[row], columns[0]->data<int64_t>()[row]);
-    }
+    tag == kVersionsTag ? versions_.ImportVersions(slots, columns) : ImportLeftRows(slots, columns);
   }
 
   OperatorMetrics GetMetrics() const override {
-    return {keys_.size(), keys_.GetByteSize() + key_states_.capacity() * sizeof(KeyState) + left_rows_.GetByteSize() +
-                              left_timers_.GetByteSize() + versions_.GetByteSize() +
-                              version_timers_.size() * sizeof(VersionTimer) * 2};
+    OperatorMetrics metrics = spilled_.GetMetrics();
+    return metrics += {keys_.size(), GetResidentByteSize()};
   }
 
  private:
-  using VersionTimer = std::pair<int64_t, uint32_t>;  // The time and the slot.
-
-  struct KeyState {
-    int64_t version_timer = kMaxWatermark;  // kMaxWatermark if there is none.
-    uint32_t firing_index = kNoRow;         // In `firings_`.
-  };
-
   // A key with due left rows.
   struct KeyFiring {
     int64_t time = 0;
-    uint32_t first_row = 0;
+    int64_t first_arrival = INT64_MAX;
     uint32_t slot = 0;
     uint32_t row_count = 0;
   };
 
-  // Input rows that have a slot and are the last stored ones. Those from `next_index` on have not taken effect.
+  struct DueRow {
+    int64_t arrival = 0;
+    int64_t time = 0;
+    uint32_t slot = 0;
+    uint32_t row = 0;
+  };
+
+  // Input rows that have a slot and are stored. Those from `next_index` on have not taken effect; a compaction drops
+  // them, and they are prepared again.
   struct PreparedRows {
     std::vector<uint32_t> slots;
     size_t first_stored_row = 0;
     size_t next_index = 0;
-
-    // Forgets the rows that have taken effect. Returns the stored rows of the others, which move to `new_first_row`.
-    std::vector<uint32_t> MoveRemainingRows(size_t new_first_row) {
-      std::vector<uint32_t> rows = MakeRowRange(first_stored_row + next_index, first_stored_row + slots.size());
-      slots.erase(slots.begin(), slots.begin() + static_cast<ptrdiff_t>(std::exchange(next_index, 0)));
-      first_stored_row = new_first_row;
-      return rows;
-    }
   };
 
-  void AddNewSlots() {
-    key_states_.resize(keys_.size());
+  size_t GetResidentByteSize() const {
+    return keys_.GetByteSize() + key_positions_.capacity() * sizeof(uint32_t) + left_rows_.GetByteSize() +
+           left_timers_.GetByteSize() + versions_.GetByteSize();
+  }
+
+  KeyColumns SelectKeys(size_t side, const Batch& rows) const {
+    return {SelectElements(rows.columns, GetJoinKeyColumns(join_.condition, side)), rows.row_count};
+  }
+
+  std::vector<uint32_t> FindOrLoadKeys(const KeyColumns& keys, std::span<const uint32_t> rows) {
+    std::vector<uint32_t> slots(rows.size());
+    const size_t old_count = keys_.size();
+    keys_.FindOrInsert(keys, rows, slots.data());
     versions_.SetSlotCount(keys_.size());
+    if (spilled_.HasVersions() && keys_.size() > old_count) {
+      const VersionTable::Listing listing =
+          spilled_.LoadVersions({keys_.size() - old_count, keys_.ExportKeyRange(old_count, keys_.size())}, old_count);
+      if (!listing.slots.empty()) versions_.ImportVersions(listing.slots, listing.columns);
+    }
+    return slots;
   }
 
   void PrepareRows(size_t side, const Batch& input, uint32_t first_row) {
     const std::vector<uint32_t> rows =
         MakeRowRange(first_row, std::min(first_row + kPreparedRowCount, input.row_count));
-    PreparedRows& prepared = prepared_rows_[side];
-    prepared = {std::vector<uint32_t>(rows.size()), side == kLeftSide ? left_rows_.size() : versions_.rows().row_count};
-    keys_.FindOrInsert({SelectElements(input.columns, GetJoinKeyColumns(join_.condition, side)), input.row_count}, rows,
-                       prepared.slots.data());
-    AddNewSlots();
-    side == kLeftSide ? left_rows_.Append(input.columns, rows) : versions_.StoreRows(input, rows);
+    std::vector<uint32_t> slots = FindOrLoadKeys(SelectKeys(side, input), rows);
+    prepared_rows_[side] = {std::move(slots), GetStoredRows(side).row_count};
+    if (side == kRightSide) return versions_.StoreRows(input, rows);
+    auto arrivals = std::make_shared<Column>(DataType{TypeKind::kBigInt}, first_row + rows.size());
+    for (const uint32_t row : rows) arrivals->mutable_data<int64_t>()[row] = next_arrival_++;
+    std::vector<ColumnPtr> columns = input.columns;
+    columns.push_back(std::move(arrivals));
+    left_rows_.Append(columns, rows);
   }
 
-  void LowerVersionTimer(uint32_t slot, int64_t time) {
-    int64_t& timer = key_states_[slot].version_timer;
-    if (timer <= time) return;
-    version_timers_.erase({std::exchange(timer, time), slot});
-    version_timers_.emplace(time, slot);
-  }
-
-  void CountDueRow(uint32_t slot, int64_t time, uint32_t row) {
-    KeyState& key = key_states_[slot];
-    if (key.firing_index == kNoRow) {
-      key.firing_index = static_cast<uint32_t>(firings_.size());
-      firings_.push_back({key.version_timer, row, slot});
+  // Sorts `due_rows_` and their `rows` by the timer of their key, and for one key by arrival.
+  void OrderDueRows(std::span<uint32_t> rows) {
+    const auto* arrivals = left_rows_.rows().columns.back()->data<int64_t>();
+    key_positions_.resize(keys_.size(), kNoRow);
+    firings_.clear();
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const auto [time, slot] = due_rows_[index];
+      if (key_positions_[slot] == kNoRow) {
+        key_positions_[slot] = static_cast<uint32_t>(firings_.size());
+        firings_.push_back({.time = versions_.GetTimer(slot), .slot = slot});
+      }
+      KeyFiring& firing = firings_[key_positions_[slot]];
+      firing = {std::min(firing.time, time), std::min(firing.first_arrival, arrivals[rows[index]]), slot,
+                firing.row_count + 1};
     }
-    KeyFiring& firing = firings_[key.firing_index];
-    firing = {std::min(firing.time, time), std::min(firing.first_row, row), slot, firing.row_count + 1};
-    due_groups_.push_back(key.firing_index);
-  }
-
-  // Sorts the pairs of one watermark by the timer of their key, and for one key by arrival.
-  void OrderPairs(size_t first_pair) {
-    std::ranges::sort(firings_, {}, [](const KeyFiring& firing) { return std::pair(firing.time, firing.first_row); });
-    group_ends_.resize(firings_.size());
+    std::ranges::sort(firings_, {},
+                      [](const KeyFiring& firing) { return std::pair(firing.time, firing.first_arrival); });
     uint32_t begin = 0;
     for (const KeyFiring& firing : firings_)
-      group_ends_[key_states_[firing.slot].firing_index] = std::exchange(begin, begin + firing.row_count);
-    const std::span left_rows = std::span(pairs_[kLeftSide]).subspan(first_pair);
-    const std::span right_rows = std::span(pairs_[kRightSide]).subspan(first_pair);
-    packed_pairs_.resize(left_rows.size());
-    for (size_t index = 0; index < left_rows.size(); ++index) {
-      packed_pairs_[group_ends_[due_groups_[index]]++] = uint64_t{left_rows[index]} << 32 | right_rows[index];
+      key_positions_[firing.slot] = std::exchange(begin, begin + firing.row_count);
+    ordered_rows_.resize(rows.size());
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const auto [time, slot] = due_rows_[index];
+      ordered_rows_[key_positions_[slot]++] = {arrivals[rows[index]], time, slot, rows[index]};
     }
-    begin = 0;
-    for (const KeyFiring& firing : firings_)
-      std::ranges::sort(
-          std::span(packed_pairs_).subspan(std::exchange(begin, begin + firing.row_count), firing.row_count));
-    for (size_t index = 0; index < left_rows.size(); ++index) {
-      left_rows[index] = packed_pairs_[index] >> 32;
-      right_rows[index] = static_cast<uint32_t>(packed_pairs_[index]);
+    for (const KeyFiring& firing : firings_) {
+      const uint32_t end = std::exchange(key_positions_[firing.slot], kNoRow);
+      std::ranges::sort(std::span(ordered_rows_).first(end).last(firing.row_count), {}, &DueRow::arrival);
     }
-  }
-
-  void FinishFiring() {
-    const auto finish_key = [&](uint32_t slot) {
-      const KeyState key = std::exchange(key_states_[slot], {});
-      if (key.version_timer != kMaxWatermark) version_timers_.erase({key.version_timer, slot});
-      versions_.RemoveExpiredVersions(slot, watermark_);
-    };
-    for (const KeyFiring& firing : firings_) finish_key(firing.slot);
-    firings_.clear();
-    while (!version_timers_.empty() && version_timers_.begin()->first <= watermark_)
-      finish_key(version_timers_.begin()->second);
+    for (size_t index = 0; index < rows.size(); ++index) {
+      due_rows_[index] = {ordered_rows_[index].time, ordered_rows_[index].slot};
+      rows[index] = ordered_rows_[index].row;
+    }
   }
 
   const Batch& GetStoredRows(size_t side) const { return side == kLeftSide ? left_rows_.rows() : versions_.rows(); }
@@ -264,61 +255,83 @@ class TemporalJoinComputation final : public SerialComputation {
     Batch batch{.row_count = watermarks.size(),
                 .order = {.watermarks = MakeBigIntColumn(watermarks), .positions = MakeBigIntColumn(call_indexes)}};
     for (const size_t side : {kLeftSide, kRightSide}) {
-      for (const ColumnPtr& column : GetStoredRows(side).columns)
+      const std::vector<ColumnPtr>& columns = GetStoredRows(side).columns;
+      for (const ColumnPtr& column : std::span(columns).first(columns.size() - (side == kLeftSide ? 1 : 0)))
         batch.columns.push_back(TakeRowsOrNulls(*column, pairs[side]));
     }
     output.Emit(0, std::move(batch));
   }
 
+  KeyTimers::Listing ExportLeftRows() const {
+    KeyTimers::Listing listing = left_timers_.ListTimers();
+    std::ranges::copy(TakeRows(left_rows_.rows(), listing.ids).columns, std::back_inserter(listing.columns));
+    return listing;
+  }
+
+  void ImportLeftRows(std::span<const uint32_t> slots, std::span<const ColumnPtr> columns) {
+    left_rows_.Append(left_timers_.ImportTimers(left_rows_.size(), slots, columns), MakeRowRange(0, slots.size()));
+  }
+
   void RemoveEmittedRows() {
-    std::vector<uint32_t> rows = left_timers_.Compact();
-    std::ranges::copy(prepared_rows_[kLeftSide].MoveRemainingRows(rows.size()), std::back_inserter(rows));
-    left_rows_.Compact(rows);
+    prepared_rows_[kLeftSide] = {};
+    left_rows_.Compact(left_timers_.Compact(), KeyTimers::kMaxIdsPerTimer);
   }
 
   void RemoveObsoleteKeysAndVersions() {
     RemoveEmittedRows();
+    prepared_rows_[kRightSide] = {};
     VersionTable::Listing listing = versions_.ExportVersions();
-    const std::vector<uint32_t> prepared_rows = prepared_rows_[kRightSide].MoveRemainingRows(listing.slots.size());
-    const std::array slot_lists = {&listing.slots, &prepared_rows_[kLeftSide].slots, &prepared_rows_[kRightSide].slots};
     std::vector<uint8_t> is_used(keys_.size());
     left_timers_.MarkSlots(is_used);
-    for (const std::vector<uint32_t>* slots : slot_lists) {
-      for (const uint32_t slot : *slots) is_used[slot] = 1;
-    }
+    for (const uint32_t slot : listing.slots) is_used[slot] = 1;
     std::vector<uint32_t> kept_slots = MakeRowRange(0, keys_.size());
     std::erase_if(kept_slots, [&](uint32_t slot) { return is_used[slot] == 0; });
-    kept_key_count_ = kept_slots.size();
-    if (kept_key_count_ < keys_.size()) {
-      const std::vector<uint32_t> new_slots = InvertSelection(kept_slots, keys_.size());
-      left_timers_.RenumberSlots(new_slots);
-      for (std::vector<uint32_t>* slots : slot_lists) {
-        for (uint32_t& slot : *slots) slot = new_slots[slot];
-      }
-      for (const auto& [time, slot] : std::exchange(version_timers_, {}))
-        version_timers_.emplace(time, new_slots[slot]);
-      keys_.Compact(kept_slots);
-      KeepElements(kept_slots, key_states_);
-    }
-    const VersionTable old_versions = std::exchange(versions_, VersionTable(join_, right_types_));
-    AddNewSlots();
+    const std::vector<uint32_t> new_slots = InvertSelection(kept_slots, keys_.size());
+    left_timers_.RenumberSlots(new_slots);
+    for (uint32_t& slot : listing.slots) slot = new_slots[slot];
+    keys_.Compact(kept_slots);
+    versions_ = VersionTable(join_, right_types_);
+    versions_.SetSlotCount(keys_.size());
     versions_.ImportVersions(listing.slots, listing.columns);
-    versions_.StoreRows(old_versions.rows(), prepared_rows);
+  }
+
+  void SpillState() {
+    const KeyTimers::Listing waiting = ExportLeftRows();
+    spilled_.StoreLeftRows({waiting.slots.size(), waiting.columns});
+    const VersionTable::Listing listing = versions_.ExportVersions();
+    if (!listing.slots.empty())
+      spilled_.StoreVersions({listing.slots.size(), keys_.ExportKeys(listing.slots)}, listing);
+    keys_ = {};
+    key_positions_ = std::vector<uint32_t>();
+    left_rows_ = RowStore(left_types_);
+    left_timers_ = {};
+    versions_ = VersionTable(join_, right_types_);
+    prepared_rows_ = {};
+  }
+
+  void LoadDuePage() {
+    const auto [has_left_rows, page] = spilled_.PopDuePage();
+    const KeyColumns keys =
+        has_left_rows ? SelectKeys(kLeftSide, {page.row_count, {page.columns.begin() + 2, page.columns.end()}})
+                      : KeyColumns(page.columns, page.row_count);
+    const std::vector<uint32_t> slots = FindOrLoadKeys(keys, MakeRowRange(0, page.row_count));
+    if (has_left_rows) ImportLeftRows(slots, page.columns);
   }
 
   TemporalJoinNode join_;
   JoinPredicate predicate_;
+  std::vector<DataType> left_types_;  // With the arrival number.
   std::vector<DataType> right_types_;
   bool keeps_timer_order_;
+  std::shared_ptr<BufferManager> buffer_manager_;
 
   int64_t watermark_ = kMinWatermark;
+  int64_t next_arrival_ = 0;
   KeyTable keys_;
-  std::vector<KeyState> key_states_;  // By slot.
-  size_t kept_key_count_ = 0;         // By the last compaction.
   RowStore left_rows_;
   KeyTimers left_timers_;  // Their ids are the rows of `left_rows_`.
   VersionTable versions_;
-  absl::btree_set<VersionTimer> version_timers_;
+  SpilledJoinState spilled_;
   std::array<PreparedRows, 2> prepared_rows_;
 
   // Since the last FinishSteps.
@@ -328,16 +341,18 @@ class TemporalJoinComputation final : public SerialComputation {
   std::vector<int64_t> pair_call_indexes_;
 
   // Reused for each watermark.
+  std::vector<KeyTimers::Timer> due_rows_;
   std::vector<KeyFiring> firings_;
-  std::vector<uint32_t> due_groups_;  // For each due row: the `firing_index` of its key.
-  std::vector<uint32_t> group_ends_;
-  std::vector<uint64_t> packed_pairs_;
+  std::vector<DueRow> ordered_rows_;
+  std::vector<uint32_t>
+      key_positions_;  // By slot: an index in `firings_`, then in `ordered_rows_`, and otherwise kNoRow.
 };
 
 }  // namespace
 
-std::unique_ptr<SerialComputation> CreateTemporalJoin(const LogicalNode& node, bool keeps_timer_order) {
-  return std::make_unique<TemporalJoinComputation>(node, keeps_timer_order);
+std::unique_ptr<SerialComputation> CreateTemporalJoin(const LogicalNode& node, bool keeps_timer_order,
+                                                      const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<TemporalJoinComputation>(node, keeps_timer_order, pages);
 }
 
 }  // namespace lockstep

@@ -6,7 +6,7 @@ namespace lockstep {
 namespace {
 
 // The values of the second exported column.
-enum EntryKind : int64_t { kVersionEntry, kDeletionEntry, kPreviousRowEntry };
+enum EntryKind : int64_t { kVersionEntry, kDeletionEntry, kPreviousRowEntry, kTimerEntry };
 
 }  // namespace
 
@@ -16,16 +16,14 @@ VersionTable::VersionTable(const TemporalJoinNode& join, std::span<const DataTyp
       rule_(join.version_rule),
       store_(types) {}
 
-std::optional<int64_t> VersionTable::ApplyRow(uint32_t slot, uint32_t row) {
+void VersionTable::ApplyRow(uint32_t slot, uint32_t row) {
   KeyVersions& key = keys_[slot];
   const bool is_tombstone = tombstone_column_ >= 0 && rows().columns[tombstone_column_]->data<uint8_t>()[row] != 0;
   Version version{GetTime(row), is_tombstone ? kNoRow : row};
-  if (rule_ == VersionRule::kKeepLast && !key.versions.empty() && version.time < key.versions.back().time)
-    return std::nullopt;
+  if (rule_ == VersionRule::kKeepLast && !key.versions.empty() && version.time < key.versions.back().time) return;
   if (rule_ == VersionRule::kNormalized) {
     const bool has_previous = key.previous_row != kNoRow;
-    if (has_previous ? CompareKeys(rows().GetRow(row), rows().GetRow(key.previous_row)) == 0 : is_tombstone)
-      return std::nullopt;
+    if (has_previous ? CompareKeys(rows().GetRow(row), rows().GetRow(key.previous_row)) == 0 : is_tombstone) return;
     if (is_tombstone) version.time = GetTime(key.previous_row);
     key.previous_row = version.row;
   }
@@ -37,7 +35,23 @@ std::optional<int64_t> VersionTable::ApplyRow(uint32_t slot, uint32_t row) {
     key.versions.insert(next, version);
     ++version_count_;
   }
-  return version.time;
+  if (version.time < key.timer) SetTimer(slot, version.time);
+}
+
+void VersionTable::SetTimer(uint32_t slot, int64_t time) {
+  timers_.erase({std::exchange(keys_[slot].timer, time), slot});
+  if (time != INT64_MAX) timers_.emplace(time, slot);
+}
+
+void VersionTable::FireKey(uint32_t slot, int64_t watermark) {
+  KeyVersions& key = keys_[slot];
+  if (key.timer != INT64_MAX) SetTimer(slot, INT64_MAX);
+  for (; key.GetVersions().size() > 1 && key.GetVersions()[1].time <= watermark; ++key.expired_count) --version_count_;
+}
+
+std::optional<int64_t> VersionTable::FindTimerTime(const Batch& entries, size_t row) {
+  if (entries.columns[1]->data<int64_t>()[row] != kTimerEntry) return std::nullopt;
+  return entries.columns[0]->data<int64_t>()[row];
 }
 
 VersionTable::Listing VersionTable::ExportVersions() const {
@@ -55,6 +69,7 @@ VersionTable::Listing VersionTable::ExportVersions() const {
     for (const Version& version : keys_[slot].GetVersions())
       add_entry(version, version.row == kNoRow ? kDeletionEntry : kVersionEntry);
     if (keys_[slot].previous_row != kNoRow) add_entry({.row = keys_[slot].previous_row}, kPreviousRowEntry);
+    if (keys_[slot].timer != INT64_MAX) add_entry({keys_[slot].timer}, kTimerEntry);
   }
   listing.columns = {MakeBigIntColumn(times), MakeBigIntColumn(kinds)};
   for (const ColumnPtr& column : rows().columns) listing.columns.push_back(TakeRowsOrNulls(*column, stored_rows));
@@ -69,6 +84,8 @@ void VersionTable::ImportVersions(std::span<const uint32_t> slots, std::span<con
     KeyVersions& key = keys_[slots[index]];
     if (kinds[index] == kPreviousRowEntry) {
       key.previous_row = row;
+    } else if (kinds[index] == kTimerEntry) {
+      SetTimer(slots[index], times[index]);
     } else {
       key.versions.push_back({times[index], kinds[index] == kDeletionEntry ? kNoRow : row});
       ++version_count_;

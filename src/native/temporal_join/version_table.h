@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -11,7 +12,8 @@
 
 namespace lockstep {
 
-// The right side of a temporal join: the versions of each key, by slot. Not thread-safe.
+// The right side of a temporal join: the versions of each key, by slot. A key also has a timer at the least time of the
+// versions that it has received since it last fired. Not thread-safe.
 class VersionTable {
  public:
   // The columns are the time, the kind of entry and those of the right input.
@@ -28,8 +30,7 @@ class VersionTable {
   void StoreRows(const Batch& input, std::span<const uint32_t> rows) { store_.Append(input.columns, rows); }
   const Batch& rows() const { return store_.rows(); }
 
-  // Returns the time of the version that the stored `row` sets, or std::nullopt if the VersionRule ignores it.
-  std::optional<int64_t> ApplyRow(uint32_t slot, uint32_t row);
+  void ApplyRow(uint32_t slot, uint32_t row);
 
   // Returns the stored row that is valid at `time`, or kNoRow.
   uint32_t FindRow(uint32_t slot, int64_t time) const {
@@ -38,22 +39,28 @@ class VersionTable {
     return next == versions.begin() ? kNoRow : std::prev(next)->row;
   }
 
-  // Removes the versions before the one that is valid at `watermark`.
-  void RemoveExpiredVersions(uint32_t slot, int64_t watermark) {
-    KeyVersions& key = keys_[slot];
-    for (; key.expired_count + 1 < key.versions.size() && key.versions[key.expired_count + 1].time <= watermark;
-         ++key.expired_count)
-      --version_count_;
+  // INT64_MAX if the key has none.
+  int64_t GetTimer(uint32_t slot) const { return keys_[slot].timer; }
+
+  // Removes the key's timer, and its versions before the one that is valid at `watermark`.
+  void FireKey(uint32_t slot, int64_t watermark);
+  void FireDueKeys(int64_t watermark) {
+    while (!timers_.empty() && timers_.begin()->first <= watermark) FireKey(timers_.begin()->second, watermark);
   }
 
   // A new instance that imports the export has the same state, without obsolete rows.
   Listing ExportVersions() const;
   void ImportVersions(std::span<const uint32_t> slots, std::span<const ColumnPtr> columns);
 
-  size_t version_count() const { return version_count_; }
+  // Returns the time of the exported entry in `row` if that is a timer.
+  static std::optional<int64_t> FindTimerTime(const Batch& entries, size_t row);
+
+  // An upper bound of the size of the export.
+  size_t CountEntries() const { return version_count_ * (rule_ == VersionRule::kNormalized ? 2 : 1) + timers_.size(); }
 
   size_t GetByteSize() const {
-    return store_.GetByteSize() + keys_.capacity() * sizeof(KeyVersions) + store_.size() * sizeof(Version);
+    return store_.GetByteSize() + keys_.capacity() * sizeof(KeyVersions) +
+           (store_.size() + 2 * timers_.size()) * sizeof(Version);
   }
 
  private:
@@ -64,6 +71,7 @@ class VersionTable {
 
   struct KeyVersions {
     absl::InlinedVector<Version, 1> versions;  // By time, after the expired ones.
+    int64_t timer = INT64_MAX;
     uint32_t expired_count = 0;
     uint32_t previous_row = kNoRow;  // VersionRule::kNormalized only.
 
@@ -72,11 +80,14 @@ class VersionTable {
 
   int64_t GetTime(uint32_t row) const { return rows().columns[time_column_]->data<Timestamp>()[row].millis; }
 
+  void SetTimer(uint32_t slot, int64_t time);
+
   int time_column_;
   int tombstone_column_;
   VersionRule rule_;
   RowStore store_;
   std::vector<KeyVersions> keys_;
+  absl::btree_set<std::pair<int64_t, uint32_t>> timers_;  // Times and slots.
   size_t version_count_ = 0;
 };
 

@@ -1,6 +1,9 @@
 #include "sql/planner/aggregate_lowering.h"
 
+#include <numeric>
+
 #include "expression/function_call.h"
+#include "types/nested_column.h"
 #include "types/packed_value.h"
 #include "types/timestamp_precision.h"
 
@@ -14,30 +17,32 @@ class ElementEncodingKernel final : public Kernel {
       : Kernel({TypeKind::kBytes}, /*can_fail=*/false), type_(std::move(type)), keeps_null_(keeps_null) {}
 
   Value EvaluateRow(std::span<const Value> arguments) const override {
+    if (arguments[0].IsNull() && !keeps_null_) return {};
+    Value value = arguments[0];
+    TruncateTimestampValue(type_, value);
     std::string bytes;
-    return EncodeElement(arguments[0], bytes) ? Value{std::move(bytes)} : Value{};
+    ByteWriter writer(bytes);
+    WriteValue(value, writer);
+    return {std::move(bytes)};
   }
 
   ColumnPtr EvaluateColumns(std::span<const ColumnPtr> arguments, size_t row_count) const override {
-    const Column& values = *arguments[0];
+    if (HasTruncatedTimestamp(type_)) return Kernel::EvaluateColumns(arguments, row_count);
+    // An element is an array of one without its head.
+    std::vector<uint32_t> offsets(row_count + 1);
+    std::iota(offsets.begin(), offsets.end(), 0);
+    const ColumnPtr arrays = PackColumns(MakeArrayType(type_), arguments.first(1), offsets, nullptr);
     auto result = std::make_shared<Column>(result_type(), row_count);
-    std::string bytes;
+    result->ShareStrings(*arrays);
     for (size_t row = 0; row < row_count; ++row) {
-      EncodeElement(values.GetValue(row & GetRowMask(values)), bytes) ? result->SetString(row, bytes)
-                                                                      : result->SetNull(row);
+      const std::string_view element = arrays->data<StringRef>()[row].view().substr(GetPackedHeadSize(1));
+      result->mutable_data<StringRef>()[row] = StringRef::FromPaddedText(element);
+      if (!keeps_null_ && GetValueTag(element.data()) == ValueTag::kNull) result->SetNull(row);
     }
     return result;
   }
 
  private:
-  bool EncodeElement(Value value, std::string& bytes) const {
-    TruncateTimestampValue(type_, value);
-    bytes.clear();
-    ByteWriter writer(bytes);
-    WriteValue(value, writer);
-    return keeps_null_ || !value.IsNull();
-  }
-
   DataType type_;
   bool keeps_null_;
 };
