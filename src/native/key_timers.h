@@ -13,9 +13,6 @@ namespace lockstep {
 // Timers of keys, with dense ids. Not thread-safe.
 class KeyTimers {
  public:
-  // A compaction is due at so many ids for each waiting timer.
-  static constexpr size_t kMaxIdsPerTimer = 3;
-
   struct Timer {
     int64_t time = 0;
     uint32_t slot = kNoRow;  // kNoRow unless it is waiting.
@@ -76,7 +73,7 @@ class KeyTimers {
     return columns.subspan(2);
   }
 
-  bool NeedsCompaction() const { return timers_.size() >= kMaxIdsPerTimer * waiting_count_ + kMinObsoleteTimerCount; }
+  bool NeedsCompaction() const { return timers_.size() >= 2 * waiting_count_ + kMinObsoleteTimerCount; }
 
   // Returns the former ids of the timers that remain.
   std::vector<uint32_t> Compact() {

@@ -16,6 +16,16 @@ std::vector<DataType> GetColumnTypes(std::span<const ColumnPtr> columns) {
   return types;
 }
 
+// The copy has room for `capacity` rows, and does not keep the string bytes alive.
+Column CopyElements(const Column& source, size_t capacity) {
+  Column copy(source.type(), capacity);
+  copy.Resize(source.size());
+  VisitStorage(copy.storage(),
+               [&]<typename T>() { std::copy_n(source.data<T>(), source.size(), copy.mutable_data<T>()); });
+  if (source.nulls() != nullptr) std::copy_n(source.nulls(), source.size(), copy.GetMutableNulls());
+  return copy;
+}
+
 }  // namespace
 
 std::vector<uint32_t> MakeRowRange(size_t begin, size_t end) {
@@ -115,22 +125,38 @@ void RowStore::Reserve(size_t row_count) {
   capacity_ = row_count;
   // Column::Resize would double the capacity, and free elements that PinRows has shared.
   for (std::shared_ptr<Column>& column : columns_) {
-    Column grown(column->type(), capacity_);
-    grown.Resize(size());
-    VisitStorage(grown.storage(),
-                 [&]<typename T>() { std::copy_n(column->data<T>(), size(), grown.mutable_data<T>()); });
-    if (column->nulls() != nullptr) std::copy_n(column->nulls(), size(), grown.GetMutableNulls());
+    Column grown = CopyElements(*column, capacity_);
     grown.ShareStrings(*column);
     column = std::make_shared<Column>(std::move(grown));
   }
   std::ranges::copy(columns_, rows_.columns.begin());
 }
 
-void RowStore::Compact(std::span<const uint32_t> kept_rows, size_t growth_factor) {
+void RowStore::Compact(std::span<const uint32_t> kept_rows) {
   RowStore compacted(GetColumnTypes(rows_.columns));
-  compacted.Reserve(growth_factor * std::min(size(), GetGrownCapacity(kept_rows.size())));
+  compacted.Reserve(std::min(size(), GetGrownCapacity(kept_rows.size())));
   compacted.Append(rows_.columns, kept_rows);
   *this = std::move(compacted);
+}
+
+void RowStore::CompactInPlace(std::span<const uint32_t> kept_rows) {
+  if (kept_rows.size() < capacity_ / 4) return Compact(kept_rows);
+  const bool owns_strings = std::exchange(string_byte_size_, 0) != 0;
+  for (const std::shared_ptr<Column>& column : columns_) {
+    const auto move_elements = [&](auto* elements) {
+      for (size_t index = 0; index < kept_rows.size(); ++index) elements[index] = elements[kept_rows[index]];
+    };
+    VisitStorage(column->storage(), [&]<typename T>() { move_elements(column->mutable_data<T>()); });
+    if (column->nulls() != nullptr) move_elements(column->GetMutableNulls());
+    column->Resize(kept_rows.size());
+    if (!owns_strings || column->storage() != Storage::kString) continue;
+    // Only a new column releases the bytes of the removed strings.
+    Column copy = CopyElements(*column, capacity_);
+    string_byte_size_ += CopyStrings(copy, 0);
+    *column = std::move(copy);
+  }
+  rows_.row_count = kept_rows.size();
+  written_blocks_.clear();
 }
 
 RowReader RowStore::PinRows() const {

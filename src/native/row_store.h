@@ -72,9 +72,11 @@ class RowStore {
   // Makes room for `row_count` rows in all.
   void Reserve(size_t row_count);
 
-  // Keeps only `kept_rows`, of which kept_rows[i] becomes row i, and frees the memory of the others. The store can then
-  // grow by `growth_factor` without a copy.
-  void Compact(std::span<const uint32_t> kept_rows, size_t growth_factor = 1);
+  // Keeps only `kept_rows`, of which kept_rows[i] becomes row i, and frees the memory of the others.
+  void Compact(std::span<const uint32_t> kept_rows);
+
+  // The same for ascending `kept_rows`, in a store that will grow again: it keeps the capacity unless few rows remain.
+  void CompactInPlace(std::span<const uint32_t> kept_rows);
 
   // Append changes these columns, so they must not leave the operator. Rows taken from them stay valid and unchanged.
   const Batch& rows() const { return rows_; }

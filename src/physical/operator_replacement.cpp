@@ -185,6 +185,12 @@ void ReplaceStatefulNode(ReplacedNode& node) {
   if (node.needs_ordered_input) {
     for (ReplacedNode& input : node.inputs) RequireOrderedOutput(input);
   }
+  if (HasOperation<OverAggregateNode>(*node.logical) && !FindSerialReason(node).empty() && CanMergeTimerRows(node)) {
+    node.needs_exact_watermarks = true;
+    node.output = {RowOrigin::kTimers, EmitsLateTimerRows(*node.logical), /*has_serial_input=*/true};
+    node.depth = node.inputs.front().depth + 2;
+    return;
+  }
   if (std::string reason = FindSerialReason(node); !reason.empty()) {
     node.has_native_stages = node.mode == ExecutionMode::kNative;
     node.mode = ExecutionMode::kReferenceSubtree;

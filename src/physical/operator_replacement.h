@@ -47,6 +47,8 @@ struct ReplacedNode {
   bool feeds_state = false;  // A stateful node is above it.
   // The rows of an input come from timers, and must wait in CreateReorderingOperator.
   bool needs_reordering = false;
+  // The rows of its input come from timers, and pass through CreateWatermarkStamper.
+  bool needs_exact_watermarks = false;
   // Its rows can be late, and other inputs of their consumer can be behind (native/consumer_watermark.h).
   bool needs_consumer_watermark = false;
   // For kReferenceSubtree: its stateless nodes and interval joins are native (physical/serial_subtree.h).

@@ -11,6 +11,7 @@
 #include "native/reordering_operator.h"
 #include "native/session_assign_operator.h"
 #include "native/timestamp_truncation.h"
+#include "native/watermark_stamper.h"
 #include "native/windowed_input.h"
 #include "physical/node_properties.h"
 #include "physical/row_operator_adapter.h"
@@ -117,6 +118,22 @@ void AddShardedIntervalJoin(const ReplacedNode& node, const OperatorStreams& str
   nodes.push_back({"Resolve the late rows of the interval join", std::move(resolver)});
 }
 
+// Inserts it before the only input of `consumer`.
+void AddWatermarkStamper(const OperatorStreams& streams, OperatorStep& consumer, std::vector<PhysicalNode>& nodes) {
+  OperatorStep step{.inputs = {consumer.inputs.front(), CreateWatermarkInput(streams)},
+                    .distribution = Distribution::kSingle,
+                    .state_id = ComputeStateId("stamper " + consumer.state_id),
+                    .query_indexes = consumer.query_indexes,
+                    .create_operator =
+                        [streams](const OperatorContext& context) {
+                          return CreateSerialOperator(CreateWatermarkStamper(), 1, CountPartitions(streams, context),
+                                                      {0});
+                        },
+                    .state_names = consumer.state_names};
+  consumer.inputs.front().streams = {{static_cast<int>(nodes.size())}};
+  nodes.push_back({"Assign exact watermarks", std::move(step)});
+}
+
 OperatorFactory PlanRankOperator(const ReplacedNode& node, OperatorStep& step, StreamBuilder& builder) {
   const Ranking ranking =
       CreateRanking(*node.logical, node.needs_ordered_input && !node.inputs.front().output.HasOrderKeys());
@@ -162,7 +179,8 @@ void PlanShardedOperator(const ReplacedNode& node, OperatorStep& step, StreamBui
     if (const AttachedWindow* window = FindAttachedWindow(*node.logical, index); is_native && window != nullptr) {
       input.key_columns = GetDistributionKey(input.key_columns, *window);
     }
-    input.is_ordered = node.inputs[index].output.HasOrderKeys() && (node.needs_ordered_input || !is_native);
+    input.is_ordered = (node.needs_exact_watermarks || node.inputs[index].output.HasOrderKeys()) &&
+                       (node.needs_ordered_input || !is_native);
     key_columns.push_back(input.key_columns);
   }
   if (key_columns.front().empty()) step.distribution = Distribution::kSingle;
@@ -185,7 +203,9 @@ std::string GetOperatorIdentity(const ReplacedNode& node) {
                      node.mode == ExecutionMode::kReferenceSubtree ? node.subtree_signature : node.signature);
 }
 
-bool IsSerialOperator(const ReplacedNode& node) { return node.output.origin == RowOrigin::kSerial; }
+bool IsSerialOperator(const ReplacedNode& node) {
+  return node.output.origin == RowOrigin::kSerial || node.needs_exact_watermarks;
+}
 
 std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorStreams& streams,
                                        std::vector<int> query_indexes, const StateNames& state_names,
@@ -202,7 +222,8 @@ std::vector<StreamId> AddOperatorNodes(const ReplacedNode& node, const OperatorS
                            std::move(step), nodes);
     return {{get_last_index() - 1, kJoinResultOutput}, {get_last_index()}};
   }
-  if (IsSerialOperator(node)) {
+  if (node.needs_exact_watermarks) AddWatermarkStamper(streams, step, nodes);
+  if (node.output.origin == RowOrigin::kSerial) {
     PlanSerialOperator(node, streams, step);
   } else {
     PlanShardedOperator(node, step, builder);

@@ -58,6 +58,11 @@ def format_interval_join(left, right="b"):
     )
 
 
+def format_over(table, call):
+    window = "PARTITION BY k ORDER BY ts RANGE INTERVAL '2' SECOND PRECEDING"
+    return f"SELECT k, {call} OVER ({window}) AS x, ts FROM {table}"
+
+
 VIEWS = {
     "sums": f"SELECT {WINDOW}, window_time, k, SUM(x) AS x, COUNT(*) AS c FROM {format_window('a', seconds=(2,))} "
     f"GROUP BY {WINDOW}, window_time, k",
@@ -71,6 +76,9 @@ VIEWS = {
     "paired_twice": format_interval_join(
         "paired", "(SELECT * FROM a WHERE id < 500 UNION ALL SELECT * FROM b WHERE id < 99)"
     ),
+    "moving_max": format_over("first_rows", "MAX(x)"),
+    "moving_sum": format_over("first_rows", "SUM(x)"),
+    "moving_window_sum": format_over("derived", "SUM(x)"),
     "mixed": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM b",
     "timers": "SELECT k, x, ts FROM derived UNION ALL SELECT k, x, ts FROM derived WHERE k < 5",
 }
@@ -93,6 +101,9 @@ NATIVE_QUERIES = {
     "interval_of_two_timers": format_sum(format_window("paired_timers")),
     "interval_chain": format_sum(format_window("paired_twice")),
     "outer_interval_of_chain": format_outer_interval_join("b", "paired_twice"),
+    "over_first_rows": format_sum(format_window("moving_max")),
+    "inexact_over_first_rows": format_sum(format_window("moving_sum")),
+    "inexact_over_windows": format_sum(format_window("moving_window_sum")),
     "union_of_timers": format_count(format_window("timers")),
     "mixed_union_tumble": format_count(format_window("mixed")),
     "mixed_union_join": format_count(format_join(format_window("mixed"), format_window("a"))),

@@ -267,7 +267,7 @@ class OverOperator final : public Operator {
   }
 
   void RemoveObsoleteState() {
-    if (row_timers_.NeedsCompaction()) waiting_rows_.Compact(row_timers_.Compact(), KeyTimers::kMaxIdsPerTimer);
+    if (row_timers_.NeedsCompaction()) waiting_rows_.CompactInPlace(row_timers_.Compact());
     if (cleanup_timers_.NeedsCompaction()) cleanup_timers_.Compact();
     if (!frames_.NeedsCompaction()) return;
     std::vector<uint32_t> slots = ListLiveSlots();

@@ -274,7 +274,7 @@ class TemporalJoinComputation final : public SerialComputation {
 
   void RemoveEmittedRows() {
     prepared_rows_[kLeftSide] = {};
-    left_rows_.Compact(left_timers_.Compact(), KeyTimers::kMaxIdsPerTimer);
+    left_rows_.CompactInPlace(left_timers_.Compact());
   }
 
   void RemoveObsoleteKeysAndVersions() {
