@@ -1,5 +1,5 @@
-// Replaces operator new and delete, so that every C++ allocation can be pooled or paged (runtime/spill/heap_paging.h).
-// The nothrow forms stay the allocator's. Sanitizers need their own operators.
+// Replaces operator new and delete, so that columns and frames are pooled (runtime/block_pool.h). The nothrow and the
+// aligned forms stay the allocator's. Sanitizers need their own operators.
 #ifdef LOCKSTEP_USES_JEMALLOC
 
 #include <jemalloc/jemalloc.h>
@@ -8,7 +8,6 @@
 #include <new>
 
 #include "cli/resident_memory.h"
-#include "runtime/spill/heap_paging.h"
 
 namespace {
 
@@ -26,52 +25,36 @@ bool HasSmallCaches() { return lockstep::has_small_thread_caches.load(std::memor
 bool BypassesCache(size_t size) { return HasSmallCaches() && size > kMaxSmallCacheObjectSize; }
 
 void FreeBlock(void* pointer, size_t size) {
-  if (BypassesCache(size)) return dallocx(pointer, MALLOCX_TCACHE_NONE);
   if (BlockPool::IsPooledSize(size)) return lockstep::global_block_pool.ReleaseBlock(pointer, size);
+  if (BypassesCache(size)) return dallocx(pointer, MALLOCX_TCACHE_NONE);
   sdallocx(pointer, size, 0);
 }
 
 }  // namespace
 
 void* operator new(size_t size) {
-  void* pointer = lockstep::AllocateIfPaged(size, __STDCPP_DEFAULT_NEW_ALIGNMENT__);
-  if (pointer != nullptr) return pointer;
   if (BlockPool::IsPooledSize(size)) {
-    pointer = lockstep::global_block_pool.TakeBlock(size);
+    void* pointer = lockstep::global_block_pool.TakeBlock(size);
     if (pointer != nullptr) return pointer;
     size = BlockPool::GetBlockSize(size);
   }
   return ThrowIfNull(BypassesCache(size) ? mallocx(size, MALLOCX_TCACHE_NONE) : malloc(size));
 }
 
-void* operator new(size_t size, std::align_val_t alignment) {
-  void* pointer = lockstep::AllocateIfPaged(size, static_cast<size_t>(alignment));
-  return pointer != nullptr ? pointer : ThrowIfNull(aligned_alloc(static_cast<size_t>(alignment), size));
-}
-
 void* operator new[](size_t size) { return operator new(size); }
-void* operator new[](size_t size, std::align_val_t alignment) { return operator new(size, alignment); }
 
 void operator delete(void* pointer) noexcept {
-  if (pointer == nullptr || lockstep::FreeIfPaged(pointer)) return;
+  if (pointer == nullptr) return;
   FreeBlock(pointer, sallocx(pointer, 0));
 }
 
 // The size saves the allocator a lookup.
 void operator delete(void* pointer, size_t size) noexcept {
-  if (pointer == nullptr || lockstep::FreeIfPaged(pointer)) return;
+  if (pointer == nullptr) return;
   FreeBlock(pointer, size);
 }
 
-void operator delete(void* pointer, std::align_val_t /*alignment*/) noexcept { operator delete(pointer); }
-void operator delete(void* pointer, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
-  operator delete(pointer);
-}
 void operator delete[](void* pointer) noexcept { operator delete(pointer); }
 void operator delete[](void* pointer, size_t size) noexcept { operator delete(pointer, size); }
-void operator delete[](void* pointer, std::align_val_t /*alignment*/) noexcept { operator delete(pointer); }
-void operator delete[](void* pointer, size_t /*size*/, std::align_val_t /*alignment*/) noexcept {
-  operator delete(pointer);
-}
 
 #endif

@@ -142,10 +142,10 @@ NodeConfiguration ConfigureNode(const NodeArguments& arguments, int local_node_c
 void RunNode(NodeConfiguration configuration) {
   RaiseOpenFileLimit();
   const size_t memory_limit = configuration.node.engine.memory_limit;
-  SetProcessBufferManager(std::make_shared<BufferManager>(MemoryBudget(memory_limit).buffers,
+  SetProcessBufferManager(std::make_shared<BufferManager>(MemoryBudget(memory_limit).state,
                                                           CreateFileSpillDevice(configuration.spill_directory)));
   configuration.node.engine.buffer_manager = GetProcessBufferManager();
-  StartResidentMemoryControl(memory_limit, configuration.spill_directory);
+  StartResidentMemoryControl(memory_limit);
   DecompressorCache::GetProcessCache().SetMaxByteSize(memory_limit / kDecompressorShareDivisor);
   static auto* const process = new NodeProcess(std::move(configuration));
   const std::optional<proto::Failure> failure = process->Run();

@@ -8,8 +8,9 @@
 #include <chrono>
 #include <fstream>
 #include <string>
+#include <thread>
 
-#include "runtime/spill/heap_paging.h"
+#include "common/resident_bytes.h"
 
 #ifdef LOCKSTEP_USES_JEMALLOC
 // One arena lets any thread reuse what another has freed, which keeps a third less resident than a heap for each
@@ -42,40 +43,57 @@ constexpr size_t kBlockPoolDivisor = 32;
 constexpr size_t kMaxBlockPoolBytes = size_t{48} << 20;
 constexpr std::chrono::seconds kBlockPoolTrimInterval{1};  // Several epochs of live input.
 
+// The program alone takes a quarter of this, so a lower limit only makes state spill sooner.
+constexpr size_t kMinResidentLimit = size_t{128} << 20;
+
+// Faster than a node's threads fault pages in, so that no sample comes too late.
+constexpr size_t kMaxGrowthBytesPerMs = size_t{8} << 20;
+constexpr size_t kMinSampleIntervalMs = 4;
+constexpr size_t kMaxSampleIntervalMs = 500;
+
 void SetHugePages(bool is_enabled) { prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0); }
 
 // Returning each freed page at once while near the limit would double the CPU time (journal/spilling.md).
 void ReleaseFreePages() {
   has_small_thread_caches = true;
-  global_block_pool.ResetCapacity(0);
   FlushThreadCache();
   mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+}
+
+[[noreturn]] void ControlResidentMemory(size_t memory_limit) {
+  for (auto trim_time = std::chrono::steady_clock::now();;) {
+    if (const auto now = std::chrono::steady_clock::now(); now - trim_time >= kBlockPoolTrimInterval) {
+      trim_time = now;
+      global_block_pool.FreeUnusedBlocks();
+      FlushThreadCache();
+      mallctl("arena.0.decay", nullptr, nullptr, nullptr, 0);
+    }
+    const size_t resident_bytes = ReadResidentBytes();
+    if (memory_limit >= kMinHugePageLimit) SetHugePages(resident_bytes <= memory_limit / 2);
+    if (resident_bytes > memory_limit + memory_limit / 16) ReleaseFreePages();
+    const size_t free_bytes = memory_limit - std::min(memory_limit, resident_bytes);
+    std::this_thread::sleep_for(std::chrono::milliseconds(
+        std::clamp(free_bytes / kMaxGrowthBytesPerMs, kMinSampleIntervalMs, kMaxSampleIntervalMs)));
+  }
 }
 
 }  // namespace
 
 void FlushThreadCache() { mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0); }
 
+void FreePooledBlock(void* block) { dallocx(block, has_small_thread_caches ? MALLOCX_TCACHE_NONE : 0); }
+
 void ConfigureAllocator(size_t memory_limit) { SetHugePages(memory_limit >= kMinHugePageLimit); }
 
-void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path& spill_directory) {
+void StartResidentMemoryControl(size_t memory_limit) {
   global_block_pool.ResetCapacity(std::min(memory_limit / kBlockPoolDivisor, kMaxBlockPoolBytes));
-  const auto observe_resident_bytes = [memory_limit,
-                                       trim_time = std::chrono::steady_clock::now()](size_t resident_bytes) mutable {
-    if (const auto now = std::chrono::steady_clock::now(); now - trim_time >= kBlockPoolTrimInterval) {
-      trim_time = now;
-      global_block_pool.FreeUnusedBlocks();
-      FlushThreadCache();
-    }
-    mallctl("arena.0.decay", nullptr, nullptr, nullptr, 0);
-    if (memory_limit >= kMinHugePageLimit) SetHugePages(resident_bytes <= memory_limit / 2);
-  };
-  StartHeapPaging(memory_limit, spill_directory, {observe_resident_bytes, ReleaseFreePages});
+  std::thread(ControlResidentMemory, std::max(memory_limit, kMinResidentLimit)).detach();
 }
 #else
 void FlushThreadCache() {}
+void FreePooledBlock(void* block) { std::free(block); }
 void ConfigureAllocator(size_t /*memory_limit*/) {}
-void StartResidentMemoryControl(size_t /*memory_limit*/, const std::filesystem::path& /*spill_directory*/) {}
+void StartResidentMemoryControl(size_t /*memory_limit*/) {}
 #endif
 
 }  // namespace lockstep

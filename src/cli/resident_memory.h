@@ -3,7 +3,6 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdlib>
-#include <filesystem>
 
 #include "runtime/block_pool.h"
 
@@ -16,8 +15,11 @@ size_t ReadPeakResidentBytes();
 // Set once the process has reached its limit. Large objects then bypass the threads' caches, which hold 7 MiB each.
 inline std::atomic<bool> has_small_thread_caches = false;
 
+// Returns a block that the pool does not keep to the allocator.
+void FreePooledBlock(void* block);
+
 // Serves operator new once StartResidentMemoryControl has given it a share of the memory limit.
-inline constinit BlockPool global_block_pool(std::free);
+inline constinit BlockPool global_block_pool(FreePooledBlock);
 
 // Returns the calling thread's cache of freed objects to the allocator. Nothing else can while the thread is idle, and
 // a node may have a hundred idle threads.
@@ -26,8 +28,8 @@ void FlushThreadCache();
 // Call it before a node allocates its state.
 void ConfigureAllocator(size_t memory_limit);
 
-// Starts a thread that keeps the process near `memory_limit`, by returning freed pages and then by paging.
+// Starts a thread that returns freed pages to the kernel when the process reaches `memory_limit`.
 // It runs until the process exits, so the process must not fork afterwards.
-void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path& spill_directory);
+void StartResidentMemoryControl(size_t memory_limit);
 
 }  // namespace lockstep

@@ -74,6 +74,10 @@ class Operator {
   // calls this before each checkpoint and under memory pressure.
   virtual void Flush(OperatorOutput& /*output*/) {}
 
+  // Moves values of single groups that have at least about `min_bytes` into pages, if it can. The runtime calls this
+  // under memory pressure if a few groups have most of the state. It may take as long as a Snapshot and a Restore.
+  virtual void SpillLargeValues(size_t /*min_bytes*/) {}
+
   // Writes all state, including results that are due and not emitted. It may be called between any two other calls.
   virtual void Snapshot(StateWriter& writer) = 0;
 
@@ -85,6 +89,18 @@ class Operator {
   // Called often; it must be cheap.
   virtual OperatorMetrics GetMetrics() const = 0;
 };
+
+// Calls `consume` with each block of a full snapshot. The next snapshot of `instance` cannot reuse blocks.
+inline void VisitStateBlocks(Operator& instance, const std::function<void(StateBlock block)>& consume) {
+  struct Visitor final : StateWriter {
+    bool Reuse(uint64_t /*block_id*/) override { return false; }
+    void Add(uint64_t /*block_id*/, StateBlock block) override { consume(std::move(block)); }
+
+    std::function<void(StateBlock block)> consume;
+  } visitor;
+  visitor.consume = consume;
+  instance.Snapshot(visitor);
+}
 
 // Creates instances that share one compiled program. Thread-safe.
 using OperatorFactory = std::function<std::unique_ptr<Operator>()>;

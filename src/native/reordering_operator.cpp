@@ -108,6 +108,8 @@ class ReorderingOperator final : public Operator {
     return inner_operator_->GetOutputWatermark(GetInnerWatermark(watermark));
   }
 
+  void SpillLargeValues(size_t min_bytes) override { inner_operator_->SpillLargeValues(min_bytes); }
+
   void Snapshot(StateWriter& writer) override {
     InnerStateWriter inner_writer(writer);
     inner_operator_->Snapshot(inner_writer);

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "native/aggregate/distinct_counter.h"
+#include "native/aggregate/distinct_spill_operator.h"
 #include "native/aggregate/session_operator.h"
 #include "native/aggregate/shared_slice_operator.h"
 #include "native/aggregate/slice_operator.h"
@@ -113,8 +114,9 @@ class AggregatePlanner {
     OperatorStep step = CreateKeyedStep({aggregate}, {partials});
     step.state_id = name.state_id;
     step.state_names = {name};
-    step.create_operator = [member](const OperatorContext&) {
-      return CreateSliceOperator(member, InputForm::kPartials);
+    step.create_operator = [member](const OperatorContext& context) {
+      const auto create_instance = [member] { return CreateSliceOperator(member, InputForm::kPartials); };
+      return CreateDistinctSpillOperator(create_instance, {member}, context.pages);
     };
     GetOutput(aggregate) = {AddOperator(DescribeNode(*aggregate->request->node), std::move(step))};
   }
@@ -151,8 +153,8 @@ class AggregatePlanner {
     const OperatorFactory create_instance = has_sessions ? CompileSessionOperator(members, input_.settings) : [=] {
       return CreateSharedSliceOperator(members, !needs_reordering);
     };
-    step.create_operator = [=, key_columns = step.inputs[0].key_columns](const OperatorContext&) {
-      auto instance = create_instance();
+    step.create_operator = [=, key_columns = step.inputs[0].key_columns](const OperatorContext& context) {
+      auto instance = CreateDistinctSpillOperator(create_instance, members, context.pages);
       return needs_reordering ? CreateReorderingOperator(std::move(instance), {key_columns}) : std::move(instance);
     };
     const int node_index = AddOperator(fmt::format("{}", fmt::join(descriptions, "; ")), std::move(step));

@@ -9,6 +9,7 @@
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
 #include "physical/node_properties.h"
+#include "physical/spilling_row_operator.h"
 #include "physical/state_estimate.h"
 #include "physical/value_block.h"
 #include "reference/operator_tree.h"
@@ -158,8 +159,11 @@ class JoinStage final : public SerialStage, private OperatorOutput {
 
 class ReferenceStage final : public SerialStage, private RowCollector {
  public:
-  explicit ReferenceStage(const LogicalNodePtr& node)
-      : tree_(node, [&](const LogicalNode& other) { return &other != node.get(); }),
+  ReferenceStage(const LogicalNodePtr& node, std::shared_ptr<PageAllocator> pages)
+      : pages_(std::move(pages)),
+        tree_(
+            node, [&](const LogicalNode& other) { return &other != node.get(); },
+            std::bind_front(&ReferenceStage::CreateOperator, this)),
         output_types_(GetColumnTypes(node->schema)),
         is_stateful_(IsStateful(*node)) {}
 
@@ -184,8 +188,11 @@ class ReferenceStage final : public SerialStage, private RowCollector {
       label_rows(step, StepTrace::kResultId);
       output.RaiseWatermark(step, tree_.GetOutputWatermark());
     });
-    state_estimate_.RecordRows(input_row_count, rows_.size(),
-                               [&](const auto& count_entry) { tree_.ExportState(count_entry); });
+    state_estimate_.RecordRows(input_row_count, rows_.size(), [&](const auto& count_entry) {
+      if (spilling_operator_ == nullptr) return tree_.ExportState(count_entry);
+      spilling_operator_->ExportResidentState([&](const Row& key, const Value& value) { count_entry(value, key); });
+    });
+    SpillIfLarge();
     output.rows = MakeBatch(output_types_, std::exchange(rows_, {}));
     output.rows.order = {.partition_ids = MakeBigIntColumn(partition_ids), .positions = MakeBigIntColumn(row_steps)};
     return output;
@@ -204,20 +211,47 @@ class ReferenceStage final : public SerialStage, private RowCollector {
       tree_.ImportState(entry);
       state_estimate_.AddEntry(entry);
     });
+    SpillIfLarge();
   }
 
-  OperatorMetrics GetMetrics() const override { return state_estimate_.metrics(); }
+  OperatorMetrics GetMetrics() const override {
+    OperatorMetrics metrics = state_estimate_.metrics();
+    return spilling_operator_ != nullptr ? metrics += spilling_operator_->GetSpilledMetrics() : metrics;
+  }
 
  private:
+  // Of the node's memory for tables. A job can have several such stages, and spilling copies the state.
+  static constexpr size_t kResidentShareDivisor = 4;
+
+  std::unique_ptr<RowOperator> CreateOperator(const LogicalNodePtr& node) {
+    if (!IsStateful(*node) || IsSerialJoin(*node)) return CreateRowOperator(node);
+    auto row_operator = std::make_unique<SpillingRowOperator>(node, pages_);
+    spilling_operator_ = row_operator.get();
+    return row_operator;
+  }
+
+  void SpillIfLarge() {
+    const size_t max_bytes = pages_->manager()->GetTableLimit() / kResidentShareDivisor + 2 * unspilled_bytes_;
+    if (spilling_operator_ == nullptr || state_estimate_.metrics().state_bytes <= max_bytes) return;
+    spilling_operator_->SpillResidentKeys();
+    state_estimate_ = {};
+    spilling_operator_->ExportResidentState(
+        [&](const Row& key, const Value& value) { state_estimate_.AddEntry(value, key); });
+    unspilled_bytes_ = state_estimate_.metrics().state_bytes;
+  }
+
   void Emit(Row row, const Firing* /*firing*/) override { rows_.push_back(std::move(row)); }
   void ReportLateRow() override { ++late_row_count_; }
 
+  std::shared_ptr<PageAllocator> pages_;
+  SpillingRowOperator* spilling_operator_ = nullptr;  // The operator of `tree_`, unless it cannot spill.
   OperatorTree tree_;
   std::vector<DataType> output_types_;
   bool is_stateful_;
   std::vector<Row> rows_;
   size_t late_row_count_ = 0;
-  StateEstimate state_estimate_;
+  StateEstimate state_estimate_;  // Of the resident state.
+  size_t unspilled_bytes_ = 0;    // What the last spill left.
 };
 
 }  // namespace
@@ -232,7 +266,7 @@ bool HasNativeStage(const LogicalNode& node) { return !IsStateful(node) || IsSer
 
 std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool prefers_native,
                                                const std::shared_ptr<PageAllocator>& pages) {
-  if (!prefers_native || !HasNativeStage(*node)) return std::make_unique<ReferenceStage>(node);
+  if (!prefers_native || !HasNativeStage(*node)) return std::make_unique<ReferenceStage>(node, pages);
   if (IsSerialJoin(*node)) return std::make_unique<JoinStage>(*node, pages);
   if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
   if (HasOperation<UnnestNode>(*node)) return std::make_unique<TransformStage>(CreateUnnestTransform(*node));

@@ -49,7 +49,10 @@ class OperatorTree::NodeCollector final : public RowCollector {
   const Schema* input_schema_;
 };
 
-OperatorTree::OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf) { AddNode(root, -1, 0, is_leaf); }
+OperatorTree::OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf, RowOperatorFactory create_operator)
+    : create_operator_(std::move(create_operator)) {
+  AddNode(root, -1, 0, is_leaf);
+}
 
 int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, int input_index,
                           const LeafPredicate& is_leaf) {
@@ -60,7 +63,7 @@ int OperatorTree::AddNode(const LogicalNodePtr& logical_node, int parent_index, 
     leaf_node_indexes_.push_back(node_index);
     return node_index;
   }
-  nodes_[node_index].row_operator = CreateRowOperator(logical_node);
+  nodes_[node_index].row_operator = create_operator_(logical_node);
   nodes_[node_index].is_stateful = dynamic_cast<StatefulOperator*>(nodes_[node_index].row_operator.get()) != nullptr;
   for (size_t index = 0; index < logical_node->inputs.size(); ++index) {
     const int child_index = AddNode(logical_node->inputs[index], node_index, static_cast<int>(index), is_leaf);

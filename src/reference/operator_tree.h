@@ -17,9 +17,11 @@ namespace lockstep {
 class OperatorTree {
  public:
   using LeafPredicate = std::function<bool(const LogicalNode& node)>;
+  using RowOperatorFactory = std::function<std::unique_ptr<RowOperator>(const LogicalNodePtr& node)>;
 
   // Scans are leaves, and so is every node for which `is_leaf`, if given, is true.
-  explicit OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf = nullptr);
+  explicit OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf = nullptr,
+                        RowOperatorFactory create_operator = CreateRowOperator);
 
   // From left to right.
   const std::vector<LogicalNodePtr>& leaves() const { return leaves_; }
@@ -58,6 +60,7 @@ class OperatorTree {
   void EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output);
   void EmitWatermark(int node_index, int64_t watermark, RowCollector& output);
 
+  RowOperatorFactory create_operator_;
   std::vector<Node> nodes_;  // In pre-order, so the root is first.
   std::vector<LogicalNodePtr> leaves_;
   std::vector<int> leaf_node_indexes_;

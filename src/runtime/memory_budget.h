@@ -18,18 +18,16 @@ struct MemoryBudget {
   void SetLimit(size_t limit_bytes) {
     limit = limit_bytes;
     divided = limit_bytes - std::min(limit_bytes / 2, kFixedBytes);
-    buffers = divided / 2;
-    state = divided / 20 * 7;
+    state = divided / 5 * 2;
     snapshots = std::min(divided / 10, size_t{64} << 20);
     prefetch = std::min(divided / 16, size_t{256} << 20);
-    read_ahead = std::min(divided / 12, size_t{512} << 20);
-    epochs = divided / 10;
+    read_ahead = std::min(divided / 7, size_t{512} << 20);
+    epochs = divided / 5;
   }
 
   std::atomic<size_t> limit;
-  std::atomic<size_t> divided;     // What the following are shares of.
-  std::atomic<size_t> buffers;     // The capacity of the BufferManager.
-  std::atomic<size_t> state;       // Resident operator state. The rest is spilled.
+  std::atomic<size_t> divided;  // What the following are shares of.
+  std::atomic<size_t> state;    // The capacity of the BufferManager: operator state, decompressors and fetched records.
   std::atomic<size_t> snapshots;   // Copies of state that wait for the store. The rest goes through the spill file.
   std::atomic<size_t> prefetch;    // Records that connectors have fetched.
   std::atomic<size_t> read_ahead;  // Decoded rows above the cut.

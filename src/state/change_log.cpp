@@ -47,13 +47,6 @@ void SuffixLog::Write(size_t begin_slot, size_t end_slot, const BlockFactory& cr
   }
 }
 
-std::shared_ptr<PinnedSlots> ChangeLog::FindPinnedSlots() const {
-  std::shared_ptr<PinnedSlots> pinned = pinned_.lock();
-  // A failed lock() is a relaxed load, which does not order the caller's writes after the blocks' reads.
-  if (!pinned && taken_block_count_) static_cast<void>(taken_block_count_->load(std::memory_order_acquire));
-  return pinned;
-}
-
 size_t ChangeLog::CountChangedSlots(size_t slot_count) const {
   size_t count = slot_count - written_slot_count_;
   if (!has_changes_) return count;
@@ -78,14 +71,10 @@ void ChangeLog::Write(size_t slot_count, const std::function<BlockFactory()>& sh
   }
   UnpinAll();
   SetBits(written_slot_count_, slot_count, changed_bits_);
-  const auto pinned = std::make_shared<PinnedSlots>(std::move(changed_bits_), share_table(), kPieceSlotCount);
-  pinned_ = pinned;
-  taken_block_count_ = std::make_shared<std::atomic<size_t>>(0);
-  const auto take_block = [pinned, taken_block_count = taken_block_count_] {
-    StateBlock block = pinned->TakeBlock(kBlockRowCount);
-    taken_block_count->fetch_add(1, std::memory_order_release);
-    return block;
-  };
+  pinned_ = std::make_shared<PinnedSlots>(std::move(changed_bits_), share_table(), kPieceSlotCount);
+  // The snapshot is complete once each of its blocks has been stored or abandoned.
+  const std::shared_ptr<PinnedSlots> reader(pinned_.get(), [owner = pinned_](PinnedSlots*) { owner->Complete(); });
+  const auto take_block = [reader] { return reader->TakeBlock(kBlockRowCount); };
   for (size_t count = 0; count < changed_count; count += kBlockRowCount) {
     writer.AddDeferred(block_ids_.emplace_back(next_block_id++), take_block);
   }

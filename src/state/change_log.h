@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -25,13 +24,13 @@ class ChangeLog {
   // Must precede every write to the records of `slots` or to the memory that they own, because the last snapshot may
   // still be reading them. UnpinAll must precede moving records, and freeing the memory that they own.
   void Unpin(std::span<const uint32_t> slots) const {
-    if (const std::shared_ptr<PinnedSlots> pinned = FindPinnedSlots()) pinned->Unpin(slots);
+    if (pinned_) pinned_->Unpin(slots);
   }
   void UnpinAll() const {
-    if (const std::shared_ptr<PinnedSlots> pinned = FindPinnedSlots()) pinned->UnpinAll();
+    if (pinned_) pinned_->UnpinAll();
   }
 
-  bool HasPinnedSlots() const { return FindPinnedSlots() != nullptr; }
+  bool HasPinnedSlots() const { return pinned_ && !pinned_->is_complete(); }
 
   // Includes Unpin. Slots that were added since the last snapshot count as changed without this call.
   void MarkChanged(std::span<const uint32_t> slots) {
@@ -60,11 +59,9 @@ class ChangeLog {
   size_t GetByteSize() const { return changed_bits_.size() * sizeof(uint64_t); }
 
  private:
-  std::shared_ptr<PinnedSlots> FindPinnedSlots() const;
   size_t CountChangedSlots(size_t slot_count) const;
 
-  std::weak_ptr<PinnedSlots> pinned_;  // Owned by the deferred blocks of the last snapshot that had changes.
-  std::shared_ptr<std::atomic<size_t>> taken_block_count_;
+  std::shared_ptr<PinnedSlots> pinned_;  // Of the last snapshot that had changes.
   std::vector<uint64_t> block_ids_;
   std::vector<uint64_t> changed_bits_;  // Bit `written_slot_count_` stands for all new slots.
   size_t written_slot_count_ = 0;

@@ -40,6 +40,7 @@ void PinnedSlots::WaitForPiece(std::unique_lock<std::mutex>& lock) {
 }
 
 void PinnedSlots::Unpin(std::span<const uint32_t> slots) {
+  if (is_complete_) return;
   std::unique_lock lock(mutex_);
   std::vector<uint32_t> claimed_slots;
   bool overlaps_piece = false;
@@ -58,6 +59,7 @@ void PinnedSlots::Unpin(std::span<const uint32_t> slots) {
 }
 
 void PinnedSlots::UnpinAll() {
+  if (is_complete_) return;
   for (std::vector<uint32_t> slots;; slots.clear()) {
     std::unique_lock lock(mutex_);
     ClaimNextSlots(piece_size_, slots);
@@ -95,6 +97,15 @@ StateBlock PinnedSlots::TakeBlock(size_t row_count) {
   std::string header = header_;
   lock.unlock();
   return {std::move(header), ConcatenateBatches(batches)};
+}
+
+void PinnedSlots::Complete() {
+  BlockFactory create_block;  // It may free a whole table, which happens after the lock is released.
+  const std::lock_guard lock(mutex_);
+  create_block.swap(create_block_);
+  slot_bits_ = std::vector<uint64_t>();
+  exported_rows_.clear();
+  is_complete_ = true;
 }
 
 }  // namespace lockstep

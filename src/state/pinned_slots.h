@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -30,13 +31,18 @@ class PinnedSlots {
   // Returns at least `row_count` rows that no earlier call returned, or all that remain, in any order.
   StateBlock TakeBlock(size_t row_count);
 
+  // Unpins all slots without exporting them, and releases the table. It must follow the last TakeBlock.
+  void Complete();
+  bool is_complete() const { return is_complete_; }
+
  private:
   // These require `mutex_`.
   void ClaimNextSlots(size_t total_count, std::vector<uint32_t>& slots);
   void AddExportedRows(StateBlock block);
   void WaitForPiece(std::unique_lock<std::mutex>& lock);
 
-  const BlockFactory create_block_;
+  BlockFactory create_block_;              // Until Complete.
+  std::atomic<bool> is_complete_ = false;  // Reading true orders the owner's writes after the snapshot's reads.
   const size_t piece_size_;
   std::mutex reader_mutex_;  // Serializes TakeBlock, and precedes `mutex_`.
 

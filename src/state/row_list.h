@@ -19,6 +19,8 @@ class RowList {
   bool IsRange() const { return rows_ == nullptr; }
   size_t operator[](size_t index) const { return IsRange() ? first_row_ + index : rows_[index]; }
 
+  std::span<const uint32_t> array() const { return {rows_, size_}; }  // Unless IsRange.
+
   RowList GetPart(size_t begin, size_t size) const {
     return IsRange() ? RowList(first_row_ + begin, size) : RowList({rows_ + begin, size});
   }

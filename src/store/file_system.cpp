@@ -58,7 +58,11 @@ class PosixFileSystem final : public FileSystem {
     struct stat status{};
     if (!file.is_open() || ::fstat(file.get(), &status) != 0) ThrowFileError("open", path);
     const auto file_size = static_cast<uint64_t>(status.st_size);
-    std::string bytes(std::min(size, file_size - std::min(offset, file_size)), '\0');
+    size = std::min(size, file_size - std::min(offset, file_size));
+    constexpr size_t kSpareCapacity = 64;  // Lets a decoder append padding without a copy.
+    std::string bytes;
+    bytes.reserve(size + kSpareCapacity);
+    bytes.resize(size);
     for (size_t position = 0; position < bytes.size();) {
       const ssize_t read_size = ::pread(file.get(), &bytes[position], bytes.size() - position, offset + position);
       if (read_size < 0 && errno != EINTR) ThrowFileError("read", path);

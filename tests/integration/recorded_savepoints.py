@@ -132,12 +132,12 @@ def get_kafka_table(topic):
     return {"connector": "kafka", "topic": topic, "properties.bootstrap.servers": servers, "format": "json"}
 
 
-def format_job(query_names, source=FILE_SOURCE, get_sink=get_file_sink):
+def format_job(query_names, source=FILE_SOURCE, get_sink=get_file_sink, queries=QUERIES):
     lines = [f"CREATE TABLE events ({EVENT_COLUMNS}) WITH ({format_options(source)});", VIEWS]
     lines += [
         f"CREATE TABLE {name} ({RESULT_COLUMNS}) WITH ({format_options(get_sink(name))});" for name in query_names
     ]
-    inserts = [f"INSERT INTO {name} {QUERIES[name]};" for name in query_names]
+    inserts = [f"INSERT INTO {name} {queries[name]};" for name in query_names]
     return "\n".join(["SET 'table.local-time-zone' = 'UTC';", *lines, "BEGIN STATEMENT SET;", *inserts, "END;\n"])
 
 

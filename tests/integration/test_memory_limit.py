@@ -6,10 +6,11 @@ import os
 import subprocess
 
 import pytest
+import recorded_savepoints as recorded
 from event_jobs import ObservedJob, count_committed_events, format_event, verify_job, write_event_job
 from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, write_job
 from large_state_jobs import QUERIES, SOURCE, format_large_state_job
-from lockstep_command import BINARY, FAILED_STATUS
+from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
 
 MEMORY_LIMIT = 128 << 20
 MAX_RESIDENT_BYTES = MEMORY_LIMIT * 5 // 4
@@ -20,11 +21,8 @@ INDIVISIBLE_JOBS = [
     ("interval_join_without_key", "native", 600000),
     ("hot_interval_join_key", "native", 450000),
     ("hot_join_key", "native", 800000),
-    ("hot_join_key", "reference", 150000),
     ("hot_session", "native", 800000),
-    ("distinct_list", "native", 800000),
-    ("distinct_without_key", "reference", 400000),
-    ("list_aggregate", "native", 800000),
+    ("distinct_sum", "native", 800000),
     ("reference_subtree", "native", 80000),
 ]
 
@@ -80,6 +78,37 @@ def test_wide_computed_keys_stay_within_the_limit(name, tmp_path):
     verify_job(tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("name", "operators", "event_count"),
+    [("list_aggregate", "native", 400000), ("distinct_without_key", "reference", 500000)],
+)
+def test_state_that_cannot_spill_is_reported(name, operators, event_count, tmp_path):
+    (tmp_path / "job.sql").write_text(format_large_state_job(name, event_count, KEY_SIZE))
+    result = run_with_resource_limit(tmp_path, f"--data={16 << 30}", "--operators", operators)
+    assert result.returncode == 0 and "that cannot spill" in result.stderr
+    verify_job(tmp_path)
+
+
+def test_spilled_distinct_sets_are_merged_and_restored(tmp_path):
+    """Each set spills in many runs with common values. The DOUBLE sum and the list depend on their order."""
+    calls = "SUM(DISTINCT id / 50), SUM(score), CAST(COUNT(DISTINCT MOD(id, 300)) AS STRING)"
+    hop_calls = "COUNT(DISTINCT id / 2), SUM(score), MAX(name)"
+    ordered_calls = "SUM(DISTINCT id / 50), SUM(DISTINCT score * MOD(id, 13)), LISTAGG(DISTINCT name)"
+    session = recorded.SESSION.replace("'4'", "'12'")
+    queries = {
+        "hop_sets": recorded.format_aggregate(recorded.HOP.replace("events", "total"), hop_calls, None),
+        "cumulate_sets": recorded.format_aggregate(recorded.CUMULATE.replace("'1' HOUR", "'5' MINUTE"), calls, None),
+        "combined_sets": recorded.format_aggregate(recorded.TUMBLE, "SUM(DISTINCT id / 2), COUNT(*), MAX(name)", None),
+        "session_sets": recorded.format_aggregate(session, calls),
+        "ordered_sets": recorded.format_aggregate(recorded.TUMBLE, ordered_calls, None),
+    }
+    recorded.write_input(tmp_path)
+    (tmp_path / "job.sql").write_text(recorded.format_job(queries, queries=queries))
+    recorded.run_until_event(tmp_path, 3000, "--memory-limit", "16KiB")
+    run_lockstep(tmp_path, "run", "job.sql", "--memory-limit=16KiB", "--batch-size=50", "--nodes=2", "--parallelism=2")
+    verify_job(tmp_path)
+
+
 def compress_zstd(content):
     """A frame of raw blocks with a window of 2 MiB, the size that the zstd program uses by default."""
     blocks = [content[start : start + (128 << 10)] for start in range(0, len(content), 128 << 10)]
@@ -89,7 +118,7 @@ def compress_zstd(content):
 
 @pytest.mark.parametrize(
     ("extension", "compress", "file_count", "padding_size"),
-    [("zst", compress_zstd, 300, 10000), ("gz", gzip.compress, 3000, 1000)],
+    [("zst", compress_zstd, 300, 10000), ("gz", gzip.compress, 10000, 300)],
 )
 def test_compressed_files_stay_within_the_limit(extension, compress, file_count, padding_size, tmp_path):
     """All files span the same times, so they are read in turn."""
@@ -103,12 +132,12 @@ def test_compressed_files_stay_within_the_limit(extension, compress, file_count,
     assert count_committed_events(tmp_path) == file_count * line_count
 
 
-def test_paged_heap_that_cannot_grow_fails_the_job(tmp_path):
+def test_full_disk_fails_the_job(tmp_path):
     """The job inherits that Python ignores SIGXFSZ, so RLIMIT_FSIZE acts like a full disk."""
-    (tmp_path / "job.sql").write_text(format_large_state_job("interval_join", 450000, KEY_SIZE))
-    result = run_with_resource_limit(tmp_path, f"--fsize={100 << 20}", "--checkpoint-interval=1h")
+    (tmp_path / "job.sql").write_text(format_large_state_job("top_n", 450000, KEY_SIZE))
+    result = run_with_resource_limit(tmp_path, f"--fsize={50 << 20}", "--checkpoint-interval=1h")
     assert result.returncode == FAILED_STATUS
-    assert "cannot extend the spill file" in result.stderr
+    assert "cannot write the spill file" in result.stderr
 
 
 def test_blocked_sink_stops_the_input(tmp_path):
@@ -125,8 +154,8 @@ def test_blocked_sink_stops_the_input(tmp_path):
     assert report["peak_rss_bytes"] <= MAX_RESIDENT_BYTES
 
 
-@pytest.mark.parametrize("name", ["interval_join", "hot_session"])
-def test_paged_state_is_restored_within_the_limit(name, tmp_path):
+@pytest.mark.parametrize("name", ["interval_join", "hot_session", "top_n"])
+def test_large_state_is_restored_within_the_limit(name, tmp_path):
     (tmp_path / "job.sql").write_text(format_large_state_job(name, 600000, KEY_SIZE))
     with ObservedJob(tmp_path, "--memory-limit", "16GiB", "--batch-size", 2, "--checkpoint-interval", "500ms") as job:
         job.wait_for_input(350000)

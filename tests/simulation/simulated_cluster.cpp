@@ -47,7 +47,7 @@ NodeOptions SimulatedCluster::DrawNodeOptions(int machine_index) {
   options.engine.memory_limit =
       scheduler_.DrawChoice<size_t>({size_t{1} << 30, size_t{1} << 30, 1 << 20, 16 << 10, 1 << 10});
   options.engine.buffer_manager = std::make_shared<BufferManager>(
-      MemoryBudget(options.engine.memory_limit).buffers, CreateSimulatedSpillDevice(scheduler_, spill_faults_));
+      MemoryBudget(options.engine.memory_limit).state, CreateSimulatedSpillDevice(scheduler_, spill_faults_));
   options.engine.grid_min_node_count = grid_min_node_count_;
   if (scheduler_.DrawChance(0.4)) options.engine.max_shard_utilization = 0;
   if (scheduler_.DrawChance(0.5)) options.tree_min_node_count = 3;

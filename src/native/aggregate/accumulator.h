@@ -28,6 +28,9 @@ enum class AccumulatorKind {
 
 inline constexpr Int128 kDecimalOverflow = static_cast<Int128>(UInt128{1} << 127);
 
+// Of kDistinctValues partials. The precision tells them from the BYTES values of other accumulators.
+inline DataType GetValueSetType() { return {.kind = TypeKind::kBytes, .precision = 1}; }
+
 // The sum of fewer than 2^62 values with this many digits cannot overflow.
 inline constexpr int kMaxExactSumPrecision = 19;
 

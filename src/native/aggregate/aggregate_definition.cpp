@@ -51,6 +51,10 @@ AggregateDefinition::AggregateDefinition(LogicalNodePtr node, bool needs_sort_ke
   }
 }
 
+DataType AggregateDefinition::GetArgumentType(const AggregateCall& call) const {
+  return GetCallArgumentType(*node_, call);
+}
+
 Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns windows) const {
   DistinctReducers reducers;
   return ComputeResults(groups, windows, reducers, 0);
@@ -62,6 +66,8 @@ Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns win
   const auto keys_end = groups.columns.begin() + std::ssize(aggregate().key_columns);
   if (has_attached_windows()) windows.starts = {(*keys_end)->data<int64_t>(), row_count};
   Batch results{.row_count = row_count, .columns = {groups.columns.begin(), keys_end}};
+  std::vector<ColumnPtr> distinct_sets;
+  bool is_complete = true;
   for (size_t index = 0; index < accumulators_by_call_.size(); ++index) {
     const AggregateCall& call = aggregate().aggregates[index];
     std::vector<ColumnPtr> partials;
@@ -70,7 +76,9 @@ Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns win
     }
     if (NeedsDistinctValues(call)) {
       DistinctReducer& reducer = reducers.try_emplace(index, call, GetCallArgumentType(*node_, call)).first->second;
-      results.columns.push_back(reducer.ComputeResults(*partials[0], first_slot));
+      DistinctReducer::Results reduced = reducer.ComputeResults(*distinct_sets.emplace_back(partials[0]), first_slot);
+      results.columns.push_back(std::move(reduced.values));
+      is_complete &= reduced.is_complete;
     } else {
       results.columns.push_back(ComputeCallResults(call, partials));
     }
@@ -81,6 +89,7 @@ Batch AggregateDefinition::ComputeResults(const Batch& groups, WindowColumns win
   results.columns.push_back(MakeTimestampColumn(get_next_type(), row_count, windows.ends,
                                                 [&](int64_t end) { return window_.GetWindowTime(end); }));
   if (needs_sort_keys_) results.order.sort_keys = ComputeSortKeys(results, windows);
+  if (!is_complete) std::ranges::move(distinct_sets, std::back_inserter(results.columns));
   return results;
 }
 

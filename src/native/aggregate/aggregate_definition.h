@@ -28,6 +28,8 @@ class AggregateDefinition {
   const WindowAggregateNode& aggregate() const { return std::get<WindowAggregateNode>(node_->operation); }
   bool has_attached_windows() const { return aggregate().time_column < 0; }
   size_t key_count() const { return aggregate().key_columns.size() + (has_attached_windows() ? 1 : 0); }
+  size_t result_column_count() const { return node_->schema.size(); }
+  DataType GetArgumentType(const AggregateCall& call) const;
 
   // Without duplicates. Their column numbers refer to the node's input.
   const std::vector<AccumulatorSpec>& accumulators() const { return accumulators_; }
@@ -36,6 +38,7 @@ class AggregateDefinition {
   const WindowSpec& window() const { return window_; }
 
   // Returns the node's output for `groups`, which has keys and partials. Attached windows ignore `windows.starts`.
+  // If a DISTINCT set has spilled, the sets of each DISTINCT call follow, for distinct_spill_operator.h to reduce.
   Batch ComputeResults(const Batch& groups, WindowColumns windows) const;
 
   // The same for the groups from `first_slot` on of a table whose groups only grow between the calls with `reducers`.

@@ -1,6 +1,7 @@
 #include "native/aggregate/distinct_reducer.h"
 
 #include "native/aggregate/aggregate_call.h"
+#include "native/aggregate/distinct_run.h"
 #include "native/row_store.h"
 #include "state/value_set.h"
 
@@ -18,31 +19,43 @@ DistinctReducer::~DistinctReducer() {
   }
 }
 
-ColumnPtr DistinctReducer::ComputeResults(const Column& sets, size_t first_slot) {
+void DistinctReducer::FoldValues(size_t slot, std::string_view serialized_set) {
+  groups_.Grow(std::max(groups_.size(), slot + 1));
+  const ColumnPtr values = DecodeDistinctValues(serialized_set, argument_type_);
+  std::array<char*, kChunkRowCount> all_records;
+  for (size_t begin = 0; begin < values->size(); begin += kChunkRowCount) {
+    const std::span records(all_records.data(), std::min(kChunkRowCount, values->size() - begin));
+    std::ranges::fill(records, groups_.GetRecord(slot));
+    layout_.Update({&values, 1}, begin, records, heap_bytes_);
+  }
+}
+
+DistinctReducer::Results DistinctReducer::ComputeResults(const Column& sets, size_t first_slot) {
   groups_.Grow(std::max(groups_.size(), first_slot + sets.size()));
   folded_sizes_.resize(groups_.size());
   const bool is_count = plain_call_.function == AggregateFunction::kCount;
   std::vector<int64_t> counts(sets.size());
   std::vector<char*> group_records(sets.size());
-  std::vector<char*> value_records;
+  bool is_complete = true;
   for (size_t row = 0; row < sets.size(); ++row) {
     group_records[row] = groups_.GetRecord(first_slot + row);
     const std::string_view set = sets.data<StringRef>()[row].view();
-    const std::string_view new_values = set.substr(std::exchange(folded_sizes_[first_slot + row], set.size()));
+    const std::string_view new_values = set.substr(folded_sizes_[first_slot + row]);
+    if (MayHaveRunReference(new_values)) {
+      is_complete = false;
+      continue;
+    }
+    folded_sizes_[first_slot + row] = set.size();
     if (is_count) {
       ForEachValue(new_values, [&](std::string_view) { ++counts[row]; });
     } else if (!new_values.empty()) {
-      const ColumnPtr values = DecodeDistinctValues(new_values, argument_type_);
-      for (size_t begin = 0; begin < values->size(); begin += kChunkRowCount) {
-        value_records.assign(std::min(kChunkRowCount, values->size() - begin), group_records[row]);
-        layout_.Update({&values, 1}, begin, value_records, heap_bytes_);
-      }
+      FoldValues(first_slot + row, new_values);
     }
   }
   if (is_count) layout_.MergeAllRows(std::array{MakeBigIntColumn(counts)}, group_records, heap_bytes_);
   std::vector<ColumnPtr> partials;
   layout_.Export(group_records, partials);
-  return ComputeCallResults(plain_call_, partials);
+  return {ComputeCallResults(plain_call_, partials), is_complete};
 }
 
 }  // namespace lockstep

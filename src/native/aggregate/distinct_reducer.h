@@ -18,8 +18,16 @@ class DistinctReducer {
   DistinctReducer& operator=(const DistinctReducer&) = delete;
   ~DistinctReducer();
 
+  struct Results {
+    ColumnPtr values;
+    bool is_complete = true;  // Otherwise the values of the sets with MayHaveRunReference are missing.
+  };
+
+  // Folds values that the group in `slot` has not had yet. Not for COUNT.
+  void FoldValues(size_t slot, std::string_view serialized_set);
+
   // `sets` has the kDistinctValues partials of the groups from `first_slot` on.
-  ColumnPtr ComputeResults(const Column& sets, size_t first_slot);
+  Results ComputeResults(const Column& sets, size_t first_slot);
 
   size_t GetByteSize() const {
     return groups_.GetByteSize() + folded_sizes_.capacity() * sizeof(uint32_t) + heap_bytes_;

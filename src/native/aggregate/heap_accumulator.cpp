@@ -106,7 +106,7 @@ class StringAccumulator final : public HeapAccumulator<std::string> {
 
 class DistinctAccumulator final : public HeapAccumulator<ValueSet> {
  public:
-  DataType GetPartialType() const override { return {TypeKind::kBytes}; }
+  DataType GetPartialType() const override { return GetValueSetType(); }
 
   void Update(const AccumulatorInput& arguments, uint64_t& heap_bytes) const override {
     VisitStorage(arguments.column->storage(), [&]<typename T>() {

@@ -205,7 +205,7 @@ void OperatorExecutor::BalanceLoad(double max_nanos_per_row) {
   const auto is_busy = [&](const ShardSlot& slot) { return slot.source_load.GetNanosPerRow() >= max_nanos_per_row; };
   const int parallelism = context_.memory->parallelism;
   if (step_.distribution == Distribution::kLocal && std::ssize(slots_) < parallelism &&
-      std::ranges::all_of(slots_, is_busy)) {
+      context_.memory->CanDoubleTables() && std::ranges::all_of(slots_, is_busy)) {
     AddCombiner();
   }
   for (ShardSlot& slot : slots_) {

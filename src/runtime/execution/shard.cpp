@@ -1,16 +1,25 @@
 #include "runtime/execution/shard.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <numeric>
 
 #include "runtime/exchange/key_group_splitter.h"
-#include "runtime/spill/heap_paging.h"
 
 namespace lockstep {
 namespace {
 
-// A combiner's flush copies all its state into rows, which no budget covers, so each gets only this part of the budget.
-constexpr size_t kLocalShareDivisor = 8;
+// A shard that exceeds its memory for the first time is expected to grow this much further.
+constexpr size_t kFirstSpillGrowthFactor = 8;
+// Due results are about to free their memory, and spilling would delay them.
+constexpr double kFiringLimitFactor = 1.25;
+// A value takes three times its size while it doubles, so a few of them get only this part of the budget.
+constexpr size_t kLargeValueDivisor = 6;
+// Loading a fragment costs as much as emitting a row for each of these bytes.
+constexpr size_t kLoadedBytesPerRow = 256;
 
 FragmentContext MakeContext(const OperatorStep& step, OperatorContext operator_context,
                             std::shared_ptr<StateMemory> memory) {
@@ -20,46 +29,86 @@ FragmentContext MakeContext(const OperatorStep& step, OperatorContext operator_c
   return {step, std::move(operator_context), std::move(key_columns), std::move(memory)};
 }
 
+class CountingOutput final : public OperatorOutput {
+ public:
+  CountingOutput(OperatorOutput& output, size_t& row_count) : output_(output), row_count_(row_count) {}
+
+  void Emit(int output_index, Batch rows) override {
+    row_count_ += rows.row_count;
+    output_.Emit(output_index, std::move(rows));
+  }
+
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
+    output_.ReportLateRows(output_index, input, rows);
+  }
+
+ private:
+  OperatorOutput& output_;
+  size_t& row_count_;
+};
+
 }  // namespace
 
 Shard::Shard(const OperatorStep& step, OperatorContext operator_context, KeyGroupRange key_groups,
              std::shared_ptr<StateMemory> memory)
-    : context_(MakeContext(step, std::move(operator_context), std::move(memory))), key_groups_(key_groups) {}
+    : context_(MakeContext(step, std::move(operator_context), std::move(memory))),
+      key_groups_(key_groups),
+      memory_(*context_.memory),
+      usage_(memory_.AddShard()) {}
 
-void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now) {
+Shard::~Shard() {
+  RemoveFragments();
+  memory_.RemoveShard(usage_);
+}
+
+void Shard::RemoveFragments() {
+  if (std::exchange(loaded_key_group_, std::nullopt)) memory_.ReleaseLoadSlot();
   fragments_.clear();
+  UpdateMetrics();
+}
+
+void Shard::Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration /*now*/) {
+  RemoveFragments();
   std::erase_if(stored, [&](const auto* state) {
     return state->key_groups.end <= key_groups_.begin || state->key_groups.begin >= key_groups_.end;
   });
   std::ranges::sort(stored, {}, [](const auto* state) { return state->key_groups.begin; });
-  uint32_t begin = key_groups_.begin;
-  bool is_mergeable = false;
+  uint32_t end = key_groups_.begin;
   for (const ShardState<BlockLoader>* state : stored) {
-    if (state->key_groups.begin > begin) break;
-    const uint32_t end = std::min(state->key_groups.end, key_groups_.end);
-    // Instances that are part-way through firing have different cursors, so they stay apart.
-    if (is_mergeable && !state->has_due_work && fragments_.back().IsResident() &&
-        resident_bytes_ < context_.memory->budget.state / 2) {
-      fragments_.back().ExtendKeyGroups(end);
-    } else {
-      fragments_.emplace_back(context_, KeyGroupRange{begin, end}, true);
-    }
-    for (const BlockLoader& load_block : state->blocks) fragments_.back().RestoreBlock(load_block(), state->key_groups);
-    is_mergeable = !state->has_due_work;
-    begin = end;
-    SetWatermark(state->watermark);
-    UpdateMetrics();
-    if (context_.step.spills_itself) continue;
-    if (context_.step.distribution == Distribution::kHash ? context_.memory->IsOverBudget() : NeedsMemoryReleased()) {
-      SpillFragment(fragments_.size() - 1, now);
-    }
+    if (state->key_groups.begin <= end) end = state->key_groups.end;
+    watermark_ = std::max(watermark_, state->watermark);
   }
   if (stored.empty()) {
     fragments_.emplace_back(context_, key_groups_, true);
-  } else if (begin != key_groups_.end) {
-    throw JobError("the checkpoint lacks key group {} of state {}", begin, context_.step.state_id);
+  } else if (end < key_groups_.end) {
+    throw JobError("the checkpoint lacks key group {} of state {}", end, context_.step.state_id);
+  }
+  for (auto first = stored.begin(); first != stored.end();) {
+    // Instances that are part-way through firing have different cursors, so they stay apart.
+    const auto has_due_work = [](const auto* state) { return state->has_due_work; };
+    const std::span states(first, has_due_work(*first) ? first + 1 : std::find_if(first, stored.end(), has_due_work));
+    if (!RestoreFragment(states, /*is_resident=*/true)) RestoreFragment(states, /*is_resident=*/false);
+    first += std::ssize(states);
   }
   UpdateMetrics();
+}
+
+// Adds nothing and returns false if a resident fragment does not fit.
+bool Shard::RestoreFragment(std::span<const ShardState<BlockLoader>* const> states, bool is_resident) {
+  const uint32_t begin = std::max(states.front()->key_groups.begin, key_groups_.begin);
+  Fragment& fragment = fragments_.emplace_back(
+      context_, KeyGroupRange{begin, std::min(states.back()->key_groups.end, key_groups_.end)}, is_resident);
+  for (const ShardState<BlockLoader>* state : states) {
+    for (const BlockLoader& load_block : state->blocks) {
+      fragment.RestoreBlock(load_block(), state->key_groups);
+      if (!is_resident || !context_.SpillsByKey()) continue;
+      UpdateMetrics();
+      if (!memory_.IsOverLimit(usage_)) continue;
+      fragments_.pop_back();
+      return false;
+    }
+  }
+  return true;
 }
 
 void Shard::SetWatermark(int64_t watermark) {
@@ -73,138 +122,202 @@ bool Shard::HasDueWork(Duration now) const {
   });
 }
 
-// Shards that are at least as large as the average of their kind release memory; there is always one. Combiners keep up
-// to half of the budget, because a flush sends every group to each of their spilled consumers.
 bool Shard::NeedsMemoryReleased() const {
-  const StateMemory& memory = *context_.memory;
-  if (context_.step.spills_itself || resident_bytes_ <= released_resident_bytes_) return false;
-  const size_t total_bytes_if_average = resident_bytes_ * memory.shard_count;
-  if (context_.step.distribution != Distribution::kLocal) {
-    return memory.IsOverBudget() && total_bytes_if_average + memory.combiner_bytes >= memory.resident_bytes;
-  }
-  return resident_bytes_ > memory.budget.state / kLocalShareDivisor ||
-         (memory.combiner_bytes > memory.budget.state / 2 && total_bytes_if_average >= memory.combiner_bytes);
+  return usage_->resident_bytes > released_resident_bytes_ && memory_.IsOverLimit(usage_);
 }
 
 void Shard::Run(const EpochPlan& plan, size_t row_budget, Duration now, OperatorOutput& output) {
-  const EvictionScope eviction_scope;
   UpdateMetrics();
   metrics_before_firing_ = metrics_;
-  if (plan.fires_windows) Advance(row_budget, now, output);
-  if (plan.is_checkpoint && context_.step.distribution == Distribution::kLocal) {
-    fragments_.front().Flush(output);
+  if (plan.fires_windows) {
+    AdvanceResidentFragments(row_budget, output);
+    AdvanceLoggingFragments(row_budget, now, output);
+    MergeSmallFragments();
   }
+  if (plan.is_checkpoint && IsCombiner()) fragments_.front().Flush(output);
+  for (Fragment& fragment : fragments_) fragment.SpillLargeValues(memory_.budget.state / kLargeValueDivisor);
   UpdateMetrics();
   if (NeedsMemoryReleased()) ReleaseMemory(now, output);
-  ThrowIfPagingFailed();
+  memory_.pages->manager()->EvictExcessPages();
 
   if (!HasDueWork(now)) {
     overdue_row_count_ = 0;
     // State can then at most double while a burst is emitted, and other queries need not wait for it.
-    const bool is_short_of_memory = context_.memory->spilled_bytes != 0;
-    max_overdue_row_count_ = (is_short_of_memory ? 0 : metrics_.open_group_count) + 16 * row_budget;
+    max_overdue_row_count_ = metrics_.open_group_count + 16 * row_budget;
   }
 }
 
 void Shard::AddInput(std::span<const Batch> inputs, OperatorOutput& output) {
-  const EvictionScope eviction_scope;
-  for (const Batch& input : inputs) overdue_row_count_ += input.row_count;  // Run resets it unless results are due.
-  if (fragments_.size() == 1) return fragments_.front().Process(inputs, output);
+  for (const Batch& input : inputs) {
+    overdue_row_count_ += input.row_count;  // Run resets it unless results are due.
+    input_value_count_ += input.row_count * input.columns.size();
+  }
+  if (fragments_.size() == 1 && !fragments_.front().IsLogging()) return fragments_.front().Process(inputs, output);
+
+  if (!empty_instance_) empty_instance_ = context_.step.create_operator(context_.operator_context);
   std::vector<KeyGroupRange> ranges(fragments_.size());
   std::ranges::transform(fragments_, ranges.begin(), &Fragment::key_groups);
-  std::vector<std::vector<Batch>> parts;
-  parts.reserve(inputs.size());
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    parts.push_back(SplitByKeyGroup(inputs[index], context_.step.inputs[index].key_columns, ranges));
+  std::map<size_t, std::vector<Batch>> resident_inputs;  // By fragment index.
+  for (int input_index = 0; input_index < std::ssize(inputs); ++input_index) {
+    const Batch& input = inputs[input_index];
+    if (input.row_count == 0) continue;
+    const int64_t due_time = empty_instance_->ComputeEarliestDueTime(input_index, input);
+    if (fragments_.size() == 1) {
+      fragments_.front().LogRows(input_index, input, RowList(0, input.row_count), due_time);
+      continue;
+    }
+    const auto add_rows = [&](size_t index, std::span<const uint32_t> rows) {
+      if (fragments_[index].IsLogging()) return fragments_[index].LogRows(input_index, input, RowList(rows), due_time);
+      resident_inputs.try_emplace(index, inputs.size()).first->second[input_index] =
+          rows.size() == input.row_count ? input : TakeRows(input, rows);
+    };
+    PartitionRows(input, context_.GetKeyColumns(input_index), ranges, input.row_count, add_rows);
   }
-  std::vector<Batch> fragment_inputs(inputs.size());
-  for (size_t fragment_index = 0; fragment_index < fragments_.size(); ++fragment_index) {
-    for (size_t index = 0; index < inputs.size(); ++index)
-      fragment_inputs[index] = std::move(parts[index][fragment_index]);
-    fragments_[fragment_index].Process(fragment_inputs, output);
+  for (const auto& [index, fragment_inputs] : resident_inputs) fragments_[index].Process(fragment_inputs, output);
+}
+
+void Shard::AdvanceResidentFragments(size_t row_budget, OperatorOutput& output) {
+  const auto is_selected = [&](const Fragment& fragment) { return !fragment.IsLogging() && !IsLoaded(fragment); };
+  const size_t due_count = std::ranges::count_if(
+      fragments_, [&](const Fragment& fragment) { return is_selected(fragment) && fragment.HasDueWork(watermark_); });
+  for (Fragment& fragment : fragments_) {
+    if (is_selected(fragment)) fragment.Advance(watermark_, row_budget / std::max<size_t>(due_count, 1) + 1, output);
   }
 }
 
-void Shard::Advance(size_t row_budget, Duration now, OperatorOutput& output) {
-  StateMemory& memory = *context_.memory;
-  // One spilled fragment at a time is loaded, and they take turns.
-  for (size_t count = 0; count < fragments_.size() && !loaded_key_group_; ++count) {
-    Fragment& fragment = fragments_[next_fragment_index_++ % fragments_.size()];
-    if (fragment.IsResident() || !fragment.NeedsLoad(watermark_, now)) continue;
-    if (memory.loaded_count >= memory.max_loaded_count) {
-      --next_fragment_index_;
-      break;
+// One fragment at a time is loaded, and stays until it has no due work.
+void Shard::AdvanceLoggingFragments(size_t row_budget, Duration now, OperatorOutput& output) {
+  size_t work_count = 0;
+  CountingOutput counting_output(output, work_count);
+  while (work_count < row_budget && (loaded_key_group_ || SelectFragmentToLoad(now))) {
+    const auto fragment = std::ranges::find_if(fragments_, std::bind_front(&Shard::IsLoaded, this));
+    LOCKSTEP_CHECK(fragment != fragments_.end(), "no fragment starts at key group {}", *loaded_key_group_);
+    const size_t remaining_budget = row_budget - work_count;
+    const std::optional<size_t> expected_bytes = fragment->Load(GetMaxFragmentBytes(), counting_output);
+    work_count += fragment->GetTableBytes() / kLoadedBytesPerRow + 1;
+    if (!expected_bytes) {
+      fragment->Advance(watermark_, remaining_budget, counting_output);
+      if (fragment->HasDueWork(watermark_)) return;
     }
-    ++memory.loaded_count;
-    loaded_key_group_ = fragment.key_groups().begin;
-    fragment.Load();
-  }
-
-  const auto is_due = [&](const Fragment& fragment) {
-    return fragment.IsResident() && fragment.HasDueWork(watermark_);
-  };
-  const size_t fragment_budget = row_budget / std::max<size_t>(std::ranges::count_if(fragments_, is_due), 1) + 1;
-  for (size_t index = 0; index < fragments_.size(); ++index) {
-    Fragment& fragment = fragments_[index];
-    if (fragment.IsResident()) fragment.Advance(watermark_, fragment_budget, output);
-    if (fragment.key_groups().begin != loaded_key_group_ || is_due(fragment)) continue;
-    --memory.loaded_count;
     loaded_key_group_.reset();
     UpdateMetrics();
-    if (memory.IsOverBudget() && fragment.GetChargedBytes() != 0) SpillFragment(index, now);
+    if (expected_bytes) {
+      SpillFragment(fragment, *expected_bytes, now);
+    } else if (memory_.IsOverLimit(usage_) && IsSpillable(*fragment)) {
+      SpillFragment(fragment, fragment->GetTableBytes(), now);
+    }
+    memory_.ReleaseLoadSlot();
   }
+}
+
+// The fragments take turns.
+bool Shard::SelectFragmentToLoad(Duration now) {
+  for (size_t count = 0; count < fragments_.size(); ++count, ++next_fragment_index_) {
+    const Fragment& fragment = fragments_[next_fragment_index_ % fragments_.size()];
+    if (fragment.IsResident() ? !fragment.IsLogging() : !fragment.NeedsLoad(watermark_, now)) continue;
+    if (!memory_.TryAcquireLoadSlot()) return false;
+    loaded_key_group_ = fragment.key_groups().begin;
+    ++next_fragment_index_;
+    return true;
+  }
+  return false;
+}
+
+// Without this, a shard would partition its input for good after one burst of keys.
+void Shard::MergeSmallFragments() {
+  const auto is_idle = [&](const Fragment& fragment) {
+    return !fragment.IsLogging() && !IsLoaded(fragment) && !fragment.HasDueWork(watermark_);
+  };
+  const auto first = std::ranges::adjacent_find(fragments_, [&](const Fragment& left, const Fragment& right) {
+    return is_idle(left) && is_idle(right) &&
+           left.GetMetrics().state_bytes + right.GetMetrics().state_bytes < GetMaxFragmentBytes() / 4;
+  });
+  if (first == fragments_.end()) return;
+  *first = std::move(*first).Merge(std::move(first[1]));
+  fragments_.erase(first + 1);
 }
 
 void Shard::ReleaseMemory(Duration now, OperatorOutput& output) {
-  const StateMemory& memory = *context_.memory;
-  if (context_.step.distribution == Distribution::kLocal) {
+  if (IsCombiner()) {
     fragments_.front().Flush(output);
     fragments_.front() = Fragment(context_, key_groups_, true);
-    UpdateMetrics();
   }
-  const auto get_releasable_bytes = [&](const Fragment& fragment) -> size_t {
-    if (!fragment.IsResident() || fragment.key_groups().begin == loaded_key_group_) return 0;
-    // Due results are about to free their memory, and spilling would delay them.
-    const size_t bytes = fragment.GetChargedBytes();
-    return fragment.HasDueWork(watermark_) && memory.resident_bytes < memory.budget.state * 5 / 4 ? 0 : bytes;
-  };
-  while (context_.step.distribution != Distribution::kLocal && memory.IsOverBudget()) {
+  for (Fragment& fragment : fragments_) fragment.SpillLargeValues(GetMaxFragmentBytes());
+  UpdateMetrics();
+  while (memory_.IsOverLimit(usage_)) {
+    const bool spills_due_work = memory_.IsOverLimit(usage_, kFiringLimitFactor);
+    const auto get_releasable_bytes = [&](const Fragment& fragment) -> size_t {
+      const bool is_releasable = IsSpillable(fragment) && (spills_due_work || !fragment.HasDueWork(watermark_));
+      return is_releasable ? fragment.GetTableBytes() : 0;
+    };
     const auto largest = std::ranges::max_element(fragments_, {}, get_releasable_bytes);
-    if (get_releasable_bytes(*largest) == 0) break;
-    SpillFragment(largest - fragments_.begin(), now);
+    const size_t table_bytes = get_releasable_bytes(*largest);
+    if (table_bytes == 0) break;
+    const bool is_first_split = fragments_.size() == 1 && table_bytes > GetMaxFragmentBytes();
+    SpillFragment(largest, table_bytes * (is_first_split ? kFirstSpillGrowthFactor : 1), now);
   }
-  released_resident_bytes_ = resident_bytes_;
+  released_resident_bytes_ = usage_->resident_bytes;
+  if (released_resident_bytes_ > std::max<size_t>(memory_.budget.state, MemoryBudget::kFixedBytes) &&
+      !std::exchange(has_reported_excess_, true)) {
+    spdlog::warn("state {} has {} MiB that cannot spill, so the node may exceed --memory-limit; see docs/memory.md",
+                 context_.step.state_id, released_resident_bytes_ >> 20);
+  }
 }
 
-void Shard::SpillFragment(size_t index, Duration now) {
-  const EvictionScope eviction_scope;
-  std::vector<Fragment> parts = std::move(fragments_[index]).Spill(watermark_, now);
-  const auto next = fragments_.erase(fragments_.begin() + static_cast<ptrdiff_t>(index));
-  fragments_.insert(next, std::make_move_iterator(parts.begin()), std::make_move_iterator(parts.end()));
-  // The only instance of an operator needs every row at once, so it only moves into the paged heap.
-  if (context_.step.distribution == Distribution::kSingle) fragments_[index].Load();
+// A fragment that neither fits into a load slot nor can be divided would need its memory again at every load.
+bool Shard::IsSpillable(const Fragment& fragment) const {
+  const size_t table_bytes = fragment.GetTableBytes();
+  if (!context_.SpillsByKey() || IsLoaded(fragment) || table_bytes == 0) return false;
+  const bool fits_slot = table_bytes <= GetMaxFragmentBytes();
+  // Spilling also copies the operator's own pages.
+  return fits_slot ? fragment.GetMetrics().page_bytes <= GetMaxFragmentBytes() : fragment.IsDivisible();
+}
+
+// Each spilled fragment has a log buffer, so beyond some number, more of them save no memory.
+size_t Shard::GetMaxFragmentBytes() const {
+  return std::max(memory_.GetMaxFragmentBytes(), fragments_.size() * StateMemory::kMinLogBufferSize);
+}
+
+// The parts get half of a load slot each, if the tables grow to `expected_bytes`.
+void Shard::SpillFragment(std::vector<Fragment>::iterator fragment, size_t expected_bytes, Duration now) {
+  const size_t max_bytes = GetMaxFragmentBytes();
+  const auto max_part_count =
+      static_cast<size_t>(std::sqrt(static_cast<double>(expected_bytes) / StateMemory::kMinLogBufferSize)) + 1;
+  const size_t part_count = expected_bytes <= max_bytes ? 1 : std::min(2 * expected_bytes / max_bytes, max_part_count);
+  std::vector<Fragment> parts = std::move(*fragment).Spill(part_count, watermark_, now);
+  fragments_.insert(fragments_.erase(fragment), std::make_move_iterator(parts.begin()),
+                    std::make_move_iterator(parts.end()));
   UpdateMetrics();
 }
 
 void Shard::UpdateMetrics() {
   metrics_ = {};
-  size_t resident_bytes = 0;
+  StateMemory::ShardUsage usage{.is_combiner = IsCombiner()};
   for (const Fragment& fragment : fragments_) {
     const OperatorMetrics metrics = fragment.GetMetrics();
-    metrics_.open_group_count += metrics.open_group_count;
-    metrics_.state_bytes += metrics.state_bytes;
-    resident_bytes += fragment.GetChargedBytes();
+    metrics_ += metrics;
+    if (fragment.IsResident()) {
+      (IsLoaded(fragment) ? usage.loaded_bytes : usage.resident_bytes) += metrics.state_bytes - metrics.page_bytes;
+    } else {
+      usage.spilled_bytes += metrics.state_bytes;
+      ++usage.spilled_fragment_count;
+    }
   }
-  const size_t added_bytes = resident_bytes - std::exchange(resident_bytes_, resident_bytes);
-  context_.memory->resident_bytes += added_bytes;
-  if (context_.step.distribution == Distribution::kLocal) context_.memory->combiner_bytes += added_bytes;
-  released_resident_bytes_ = std::min(released_resident_bytes_, resident_bytes);
+  // A combiner sends each group that it flushes to all its consumers.
+  const size_t spill_cost = IsCombiner() ? context_.step.output_count : input_value_count_;
+  usage.priority = static_cast<double>(spill_cost) / static_cast<double>(metrics_.state_bytes + 1);
+  for (const Fragment& fragment : fragments_) metrics_.state_bytes += fragment.GetLogBytes();
+  released_resident_bytes_ = std::min(released_resident_bytes_, usage.resident_bytes);
+  // The other shards must make room for what this one cannot release.
+  if (!IsCombiner() && std::ranges::none_of(fragments_, std::bind_front(&Shard::IsSpillable, this))) {
+    usage.priority = std::numeric_limits<double>::infinity();
+  }
+  memory_.UpdateShard(usage_, usage);
 }
 
 std::vector<ShardState<SnapshotBlock>> Shard::Snapshot(bool rewrites_all_blocks) {
   std::vector<ShardState<SnapshotBlock>> states;
-  if (context_.step.distribution == Distribution::kLocal) return states;
-  const EvictionScope eviction_scope;
+  if (IsCombiner()) return states;
   for (Fragment& fragment : fragments_) states.push_back(fragment.Snapshot(watermark_, rewrites_all_blocks));
   return states;
 }

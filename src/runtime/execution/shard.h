@@ -16,6 +16,7 @@ class Shard {
         std::shared_ptr<StateMemory> memory);
   Shard(const Shard&) = delete;
   Shard& operator=(const Shard&) = delete;
+  ~Shard();
 
   // Creates the fragments from the `stored` states of this operator. Call it first; a later call replaces them. Blocks.
   void Restore(std::vector<const ShardState<BlockLoader>*> stored, Duration now);
@@ -43,23 +44,37 @@ class Shard {
   bool IsOverloaded() const { return overdue_row_count_ > max_overdue_row_count_; }
 
  private:
-  void Advance(size_t row_budget, Duration now, OperatorOutput& output);
+  bool IsCombiner() const { return context_.step.distribution == Distribution::kLocal; }
+  bool IsLoaded(const Fragment& fragment) const { return fragment.key_groups().begin == loaded_key_group_; }
+  bool IsSpillable(const Fragment& fragment) const;
+  size_t GetMaxFragmentBytes() const;
+
+  void RemoveFragments();
+  bool RestoreFragment(std::span<const ShardState<BlockLoader>* const> states, bool is_resident);
+  void AdvanceResidentFragments(size_t row_budget, OperatorOutput& output);
+  void AdvanceLoggingFragments(size_t row_budget, Duration now, OperatorOutput& output);
+  bool SelectFragmentToLoad(Duration now);
+  void MergeSmallFragments();
   void ReleaseMemory(Duration now, OperatorOutput& output);
-  void SpillFragment(size_t index, Duration now);
+  void SpillFragment(std::vector<Fragment>::iterator fragment, size_t expected_bytes, Duration now);
   void UpdateMetrics();
 
   const FragmentContext context_;
   const KeyGroupRange key_groups_;
-  std::vector<Fragment> fragments_;  // By key group.
+  StateMemory& memory_;
+  const StateMemory::ShardHandle usage_;
+  std::unique_ptr<const Operator> empty_instance_;  // Computes the due times of logged rows.
+  std::vector<Fragment> fragments_;                 // By key group.
   int64_t watermark_ = kMinWatermark;
   std::optional<uint32_t> loaded_key_group_;  // The first of the fragment that was loaded and has due work.
   size_t next_fragment_index_ = 0;
   OperatorMetrics metrics_;
   OperatorMetrics metrics_before_firing_;
-  size_t resident_bytes_ = 0;
+  uint64_t input_value_count_ = 0;
   size_t released_resident_bytes_ = 0;  // What remained after the last release.
   size_t overdue_row_count_ = 0;
   size_t max_overdue_row_count_ = 0;
+  bool has_reported_excess_ = false;
 };
 
 }  // namespace lockstep

@@ -4,11 +4,14 @@
 
 namespace lockstep {
 
-void WriteEntry(int input_index, const StateBlock& block, std::string& output) {
+void WriteEntry(int input_index, std::string_view header, const Batch& batch, RowList rows, std::string& output) {
   ByteWriter writer(output);
   writer.WriteVarint(input_index - kStateEntry);
-  writer.WriteString(block.header);
-  WriteBatch(block.rows, output);
+  writer.WriteString(header);
+  if (rows.size() == 0) return WriteBatch({}, output);
+  if (!rows.IsRange()) return WriteBatch(batch, rows.array(), output);
+  LOCKSTEP_CHECK(rows.size() == batch.row_count, "a range has {} of {} rows", rows.size(), batch.row_count);
+  WriteBatch(batch, output);
 }
 
 void ReadEntries(std::string bytes, const std::function<void(int input_index, StateBlock block)>& consume) {

@@ -1,52 +1,58 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <vector>
 
 #include "physical/physical_plan.h"
-#include "runtime/snapshot.h"
-#include "runtime/spill/state_memory.h"
+#include "runtime/spill/entry_log.h"
+#include "runtime/spill/operator_snapshot.h"
 
 namespace lockstep {
 
 // What all fragments of one shard share. It outlives them.
 struct FragmentContext {
+  bool SpillsByKey() const { return step.distribution == Distribution::kHash && !step.spills_itself; }
+
+  // `input_index` may be kStateEntry.
+  std::span<const int> GetKeyColumns(int input_index) const {
+    return input_index == kStateEntry ? state_key_columns : step.inputs.at(input_index).key_columns;
+  }
+
   const OperatorStep& step;
   OperatorContext operator_context;
   std::vector<int> state_key_columns;  // The leading columns of a state block; empty unless the operator is kHash.
   std::shared_ptr<StateMemory> memory;
-  mutable std::unique_ptr<const Operator> empty_instance;  // Computes the due times of logged rows.
 };
 
-// The state of one operator for a range of key groups: a resident instance, or its snapshot in the spill file.
+// The state of one operator for a range of key groups: a radix partition by the top bits of the key's hash. It is a
+// resident instance or that instance's snapshot in spilled pages, followed by a log of input that is not processed yet.
 //
-// A spilled fragment appends its input to a log and processes it when it is loaded. Every row carries its own
-// watermark, so the delay changes no result, not even a DOUBLE's bits. It knows the earliest watermark at which its
-// state or log can be due, and holds back its output watermark only from there on.
-//
-// A fragment that is too large to load, such as one with a hot key, is paged: its instance allocates from the paged
-// heap (heap_paging.h), and is not charged to the budget. Not thread-safe.
+// Every row carries its own watermark, so the delay changes no result, not even a DOUBLE's bits. The fragment knows the
+// earliest watermark at which its snapshot or log can be due, and holds back its output watermark only from there on.
+// Not thread-safe.
 class Fragment {
  public:
   Fragment(const FragmentContext& context, KeyGroupRange key_groups, bool is_resident);
 
   KeyGroupRange key_groups() const { return key_groups_; }
   bool IsResident() const { return operator_ != nullptr; }
+  bool IsLogging() const { return !operator_ || !log_.empty(); }
   OperatorMetrics GetMetrics() const;  // While spilled, those at the time of spilling.
-  size_t GetChargedBytes() const;      // What Spill would release of the budget for state.
+  size_t GetTableBytes() const;        // What Spill would release.
+  size_t GetLogBytes() const { return log_.byte_size(); }
+  bool IsDivisible() const;
 
-  // Restores the entries of a stored block that belong to this fragment, which must be resident.
+  // Restores the entries of a stored block that belong to this fragment.
   void RestoreBlock(std::string bytes, KeyGroupRange stored_key_groups);
-  void ExtendKeyGroups(uint32_t end) { key_groups_.end = end; }
 
+  // Input goes to LogRows if IsLogging, and otherwise to Process. The `rows` cause no due work below `due_time`.
   void Process(std::span<const Batch> inputs, OperatorOutput& output);
+  void LogRows(int input_index, const Batch& input, RowList rows, int64_t due_time);
 
-  // These require a resident fragment.
+  // These require a resident fragment. Advance does nothing until the log is replayed.
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output);
   void Flush(OperatorOutput& output) { operator_->Flush(output); }
-  bool HasDueWork(int64_t watermark) const { return HasLog() || operator_->HasDueWork(watermark); }
+  bool HasDueWork(int64_t watermark) const { return !log_.empty() || operator_->HasDueWork(watermark); }
 
   int64_t GetOutputWatermark(int64_t watermark) const;
 
@@ -55,46 +61,44 @@ class Fragment {
 
   // Whether a spilled fragment should be loaded.
   bool NeedsLoad(int64_t watermark, Duration now) const;
-  void Load();
 
-  // Returns spilled fragments that replace this resident one.
-  std::vector<Fragment> Spill(int64_t watermark, Duration now) &&;
+  // Makes the fragment resident, and replays a bounded part of its log. If the tables exceed `max_bytes` and can be
+  // divided, it returns their expected final size, and the caller must call Spill.
+  std::optional<size_t> Load(size_t max_bytes, OperatorOutput& output);
+
+  // Lets a resident operator with a few large groups move their values into pages, if its tables exceed `max_bytes`.
+  void SpillLargeValues(size_t max_bytes);
+
+  // Returns up to `part_count` spilled fragments that replace this one.
+  std::vector<Fragment> Spill(size_t part_count, int64_t watermark, Duration now) &&;
+
+  // Returns the union with the adjacent fragment `next`. Both are resident, and have no due work at one watermark.
+  Fragment Merge(Fragment next) &&;
 
   ShardState<SnapshotBlock> Snapshot(int64_t watermark, bool rewrites_all_blocks);
 
  private:
-  struct SpilledBlock {
-    PagePtr page;
-    uint64_t stored_id = 0;  // In the last snapshot, or 0.
-  };
-
-  bool IsPaged() const { return paged_load_bytes_ != 0; }
-  bool HasLog() const { return !log_blocks_.empty() || !log_buffer_.empty(); }
-  size_t GetSplitCount() const;
-  void ProcessRows(std::span<const Batch> inputs, OperatorOutput& output);
-  void AppendToLog(int input_index, Batch rows);
-  void FlushLog();
-  void ReplayLog(OperatorOutput& output);
-  void AddSpilledBlocks(std::vector<SpilledBlock>& blocks, bool rewrites_all_blocks,
-                        std::vector<SnapshotBlock>& snapshot) const;
+  bool IsSpilledStateDue(int64_t watermark) const { return watermark > spill_watermark_ && watermark >= due_time_; }
+  std::optional<size_t> RestoreSpilledState(size_t max_bytes);
+  size_t ReplayFirstPage(OperatorOutput& output);
+  void RecordDueTime(int64_t watermark, Duration now);
 
   const FragmentContext* context_;
   KeyGroupRange key_groups_;
   std::unique_ptr<Operator> operator_;
-  absl::flat_hash_map<uint64_t, uint64_t> stored_ids_;  // Of the operator's blocks in the last snapshot.
-  size_t paged_load_bytes_ = 0;                         // If the fragment is paged, its size when it was loaded.
+  StoredBlockIds stored_ids_;
+  size_t unspillable_bytes_ = 0;  // What SpillLargeValues left of the tables.
 
-  std::vector<SpilledBlock> state_blocks_;
-  std::vector<SpilledBlock> log_blocks_;
-  std::string log_buffer_;
-  size_t log_size_ = 0;
-  size_t log_row_count_ = 0;
-  size_t growth_bytes_per_row_ = 0;  // Of the state, in recent replays; 0 before the first spill.
+  EntryLog spilled_state_;
+  EntryLog log_;
+  size_t restored_table_bytes_ = 0;  // Before the current replay.
+  size_t replayed_log_bytes_ = 0;
   OperatorMetrics spilled_metrics_;
+  // These apply while IsLogging.
   int64_t spill_watermark_ = kMinWatermark;  // Nothing was due at it.
   int64_t due_time_ = kMinWatermark;         // Nothing is due below it.
   int64_t held_watermark_ = kMinWatermark;
-  Duration spill_time_{};
+  std::optional<Duration> spill_time_;
 };
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <memory>
 
 #include "common/buffer_manager.h"
@@ -8,46 +9,71 @@
 
 namespace lockstep {
 
-// What the shards of one node share to keep their state within its budget. Thread-safe.
-struct StateMemory {
-  // More fragments at once would each be so small that their log entries have only a few rows.
-  static constexpr size_t kMinLoadBytes = size_t{8} << 20;
+// Divides one job's part of the BufferManager among its shards on a node. Thread-safe.
+//
+// Once state has spilled, a part is set aside for log buffers and for the fragments that are loaded. Of the rest,
+// combiners get the larger part: they keep the hot keys of spilled aggregates resident. The other shards stay resident
+// in the order of the rows that they would otherwise log for each byte.
+class StateMemory {
+ public:
+  static constexpr size_t kMinLogBufferSize = 4096;
+
+  struct ShardUsage {
+    size_t resident_bytes = 0;  // Without a loaded fragment.
+    size_t loaded_bytes = 0;
+    size_t spilled_bytes = 0;  // As it was when resident.
+    size_t spilled_fragment_count = 0;
+    bool is_combiner = false;
+    double priority = 0;  // Shards of one kind with lower values release memory first.
+  };
+  using ShardHandle = std::list<ShardUsage>::iterator;
 
   StateMemory(const MemoryBudget& budget, int parallelism, int shard_count,
-              const std::shared_ptr<BufferManager>& buffer_manager)
-      : budget(budget),
-        parallelism(parallelism),
-        shard_count(shard_count),
-        pages(std::make_shared<PageAllocator>(buffer_manager)),
-        snapshot_pages(std::make_shared<PageAllocator>(buffer_manager)) {
-    SetLimit(budget.limit);
-  }
+              const std::shared_ptr<BufferManager>& buffer_manager);
 
   // Shards that are over a lower limit spill in their next epoch.
-  void SetLimit(size_t limit_bytes) {
-    budget.SetLimit(limit_bytes);
-    max_loaded_count = std::max(2, static_cast<int>(std::min<size_t>(parallelism, budget.state / kMinLoadBytes)));
-    fragment_bytes = budget.state / (4 * max_loaded_count) + 1;
-    max_unpaged_bytes = budget.state / 2;
-  }
+  void SetLimit(size_t limit_bytes) { budget.SetLimit(limit_bytes); }
 
-  bool IsOverBudget() const { return resident_bytes > budget.state; }
+  ShardHandle AddShard() ABSL_LOCKS_EXCLUDED(mutex_);
+  void UpdateShard(ShardHandle shard, const ShardUsage& usage) ABSL_LOCKS_EXCLUDED(mutex_);
+  void RemoveShard(ShardHandle shard) ABSL_LOCKS_EXCLUDED(mutex_);
+
+  // Whether `shard` must release memory for the job to use at most `limit_factor` times its limit.
+  bool IsOverLimit(ShardHandle shard, double limit_factor = 1) const ABSL_LOCKS_EXCLUDED(mutex_);
+
+  // Whether nothing has spilled, and a copy of all tables would fit too.
+  bool CanDoubleTables() const { return spilled_fragment_count == 0 && resident_bytes <= GetTableLimit() / 2; }
+
+  // Each fragment that is loaded takes a slot until it has no more due work.
+  bool TryAcquireLoadSlot();
+  void ReleaseLoadSlot() { --loaded_count_; }
+
+  // A fragment that exceeds this size while it is loaded is divided.
+  size_t GetMaxFragmentBytes() const;
+  size_t GetLogBufferSize() const;
 
   MemoryBudget budget;
   const int parallelism;
-  std::atomic<int> max_loaded_count;
-  std::atomic<size_t> fragment_bytes;     // Spilled state is divided into fragments of about this size.
-  std::atomic<size_t> max_unpaged_bytes;  // A larger fragment is loaded into the paged heap.
   std::atomic<int> shard_count;
   const std::shared_ptr<PageAllocator> pages;
   const std::shared_ptr<PageAllocator> snapshot_pages;  // These do not count as spilled state.
 
+  // The sums over all ShardUsage.
   std::atomic<size_t> resident_bytes = 0;
-  std::atomic<size_t> combiner_bytes = 0;  // Part of `resident_bytes`.
-  std::atomic<size_t> spilled_bytes = 0;   // As it was when resident.
-  std::atomic<int> loaded_count = 0;       // Fragments that were loaded and still have due work.
+  std::atomic<size_t> spilled_bytes = 0;
+  std::atomic<size_t> spilled_fragment_count = 0;
+
   std::atomic<size_t> snapshot_bytes = 0;
   std::atomic<uint64_t> next_block_id = 1;
+
+ private:
+  size_t GetTableLimit() const;
+  size_t GetLoadSlotCount() const;
+
+  std::atomic<size_t> loaded_count_ = 0;
+  mutable Mutex mutex_;
+  std::list<ShardUsage> shards_ ABSL_GUARDED_BY(mutex_);
+  MemoryReservation reservation_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep

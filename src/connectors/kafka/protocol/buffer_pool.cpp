@@ -16,6 +16,8 @@ PooledBuffer BufferPool::Allocate(size_t size) {
       block = std::move(blocks.back());
       blocks.pop_back();
       free_bytes_ -= capacity;
+    } else {
+      reservation_.Resize(reservation_.size() + capacity);
     }
   }
   if (!block) block = std::make_unique_for_overwrite<char[]>(capacity + Record::kPadding);
@@ -27,12 +29,13 @@ PooledBuffer BufferPool::Allocate(size_t size) {
 
 void BufferPool::Release(std::unique_ptr<char[]> block, size_t capacity) {
   const std::scoped_lock lock(mutex_);
-  if (capacity > max_free_bytes_) return;
+  if (capacity > max_free_bytes_) return reservation_.Resize(reservation_.size() - capacity);
   // The sizes in use change with the load, so blocks of other sizes make room.
   for (size_t index = free_blocks_.size(); index-- > 0 && free_bytes_ + capacity > max_free_bytes_;) {
     for (auto& blocks = free_blocks_[index]; !blocks.empty() && free_bytes_ + capacity > max_free_bytes_;) {
       blocks.pop_back();
       free_bytes_ -= size_t{1} << index;
+      reservation_.Resize(reservation_.size() - (size_t{1} << index));
     }
   }
   free_bytes_ += capacity;

@@ -6,6 +6,8 @@
 #include <mutex>
 #include <vector>
 
+#include "common/buffer_manager.h"
+
 namespace lockstep {
 
 struct PooledBuffer {
@@ -27,7 +29,8 @@ class BufferPool : public std::enable_shared_from_this<BufferPool> {
   void Release(std::unique_ptr<char[]> block, size_t capacity);
 
   const size_t max_free_bytes_;
-  std::mutex mutex_;
+  std::mutex mutex_;                                                             // Guards the rest.
+  MemoryReservation reservation_{GetProcessBufferManager(), MemoryUse::kInput};  // Of the used and the free blocks.
   size_t free_bytes_ = 0;
   std::array<std::vector<std::unique_ptr<char[]>>, 64> free_blocks_;  // By the logarithm of their capacity.
 };
