@@ -26,7 +26,7 @@ uint64_t GetMaxOpenFileCount() {
 
 class PlainContent final : public FileContent {
  public:
-  explicit PlainContent(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit PlainContent(std::string path) : path_(std::move(path)) {}
   PlainContent(const PlainContent&) = delete;
   PlainContent& operator=(const PlainContent&) = delete;
   ~PlainContent() override { Close(); }
@@ -57,7 +57,7 @@ class PlainContent final : public FileContent {
     --open_file_count;
   }
 
-  std::filesystem::path path_;
+  std::string path_;
   FileDescriptor descriptor_;
   bool may_stay_open_ = false;
 };

@@ -79,7 +79,7 @@ class FileReader final : public PartitionReader {
       return {ReadStatus::kFinished, nullptr, 0, 0};
     } catch (const JobError& error) {
       throw JobError("table '{}', partition {}, offset {} (file {}): {}", table_name_, partition_index_,
-                     std::max(cursor_.offset, start_offset_), file_->path.string(), error.what());
+                     std::max(cursor_.offset, start_offset_), file_->path, error.what());
     }
   }
 

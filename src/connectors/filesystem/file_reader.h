@@ -12,7 +12,7 @@ namespace lockstep {
 // A file as the job first saw it.
 struct InputFile {
   std::string partition_name;
-  std::filesystem::path path;
+  std::string path;  // A std::filesystem::path takes about 500 bytes, and a table can have thousands of open files.
   int64_t size = 0;
   int64_t modification_time_ms = 0;
 };

@@ -70,15 +70,15 @@ class FileChunkDecoder final : public FormatChunkDecoder {
   std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const override {
     const auto& file_chunk = static_cast<const FileChunk&>(chunk);
     const int64_t line = file_chunk.FindLine(offset);
-    return "file " + file_chunk.file->path.string() + (line == 0 ? "" : fmt::format(", line {}", line));
+    return "file " + file_chunk.file->path + (line == 0 ? "" : fmt::format(", line {}", line));
   }
 
   void FillMetadata(const RecordChunk& chunk, const MetadataColumn& metadata,
                     std::span<const uint32_t> /*record_indexes*/, Column& column) const override {
     const InputFile& file = *static_cast<const FileChunk&>(chunk).file;
     Value value{Timestamp{file.modification_time_ms}};
-    if (metadata.key == "file.path") value = {file.path.string()};
-    if (metadata.key == "file.name") value = {file.path.filename().string()};
+    if (metadata.key == "file.path") value = {file.path};
+    if (metadata.key == "file.name") value = {std::filesystem::path(file.path).filename().string()};
     if (metadata.key == "file.size") value = {file.size};
     for (size_t row = 0; row < column.size(); ++row) column.SetValue(row, value);
   }

@@ -45,6 +45,7 @@ void Lookahead::ReadRows(int64_t row_count, int worker_index, Scan& scan) {
   while (std::ssize(scan.rows) < row_count) {
     const ReadResult result = reader_->Read(kReadSize);
     scan.status = result.status;
+    if (result.status == ReadStatus::kFinished) reader_.reset();
     if (result.status != ReadStatus::kData) return;
     const DecodedChunk chunk = table_.lookahead_decoder->Decode(*result.chunk, worker_index);
     if (chunk.error) {

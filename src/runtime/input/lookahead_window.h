@@ -3,7 +3,7 @@
 #include <array>
 #include <bitset>
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <span>
 
 namespace lockstep {
@@ -63,8 +63,9 @@ class LookaheadWindow {
   int64_t max_proposal_;
   std::bitset<kSpanLength> are_rows_behind_;             // For the last rows: whether they lie behind `max_proposal_`.
   std::array<int64_t, kSpanLength> last_event_times_{};  // NULL counts as kMaxWatermark, since it is behind nothing.
-  std::deque<Span> future_spans_;                        // Not yet within a candidate's lookahead.
-  std::deque<Span> lowest_spans_;                        // Within it, by ascending row number and time.
+  // These are mostly empty, and an empty deque takes 600 bytes.
+  std::list<Span> future_spans_;  // Not yet within a candidate's lookahead.
+  std::list<Span> lowest_spans_;  // Within it, by ascending row number and time.
   bool is_finished_ = false;
 };
 

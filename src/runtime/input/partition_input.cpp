@@ -50,12 +50,14 @@ PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const 
       last_read_time_(scheduler.GetTime()),
       last_advance_time_(scheduler.GetTime()) {
   if (state.append) {
-    buffer_ = &append_buffer_.emplace(state, table, replayed_overrides_);
+    append_buffer_ = std::make_unique<AppendOrderBuffer>(state, table, replayed_overrides_);
+    buffer_ = append_buffer_.get();
     return;
   }
   const WatermarkOrderBuffer::Options options{table.watermark_options.outlier_threshold_ms,
                                               table.reports_watermark_changes, table.is_bounded};
-  buffer_ = &watermark_buffer_.emplace(state, options, replayed_overrides_);
+  watermark_buffer_ = std::make_unique<WatermarkOrderBuffer>(state, options, replayed_overrides_);
+  buffer_ = watermark_buffer_.get();
   outlier_detector_.emplace(table, *watermark_buffer_, std::bind_front(&PartitionInput::OpenReader, this), scheduler,
                             [this] { NotifyChange(); });
 }

@@ -97,8 +97,8 @@ class PartitionInput {
   Environment& environment_;
   const Task on_change_;
 
-  std::optional<AppendOrderBuffer> append_buffer_;
-  std::optional<WatermarkOrderBuffer> watermark_buffer_;
+  std::unique_ptr<AppendOrderBuffer> append_buffer_;
+  std::unique_ptr<WatermarkOrderBuffer> watermark_buffer_;
   PartitionBuffer* buffer_ = nullptr;  // The one of them that exists.
   bool is_readable_ = true;
   bool is_deferred_ = false;
