@@ -163,8 +163,9 @@ void AddBlockToSnapshot(const RowBlock& rows, uint64_t block_id, const std::func
 
 bool ShouldMoveToPages(const PageAllocator& pages, size_t table_bytes) {
   const BufferManager& manager = *pages.manager();
-  const bool is_memory_short = manager.GetPageLimit() <= manager.capacity() / 2;
-  return table_bytes > manager.capacity() / (is_memory_short ? 64 : 2);
+  const size_t free_bytes = manager.GetPageLimit();  // It is at least a quarter of the capacity.
+  const size_t divisor = free_bytes > manager.capacity() / 2 ? 2 : free_bytes > manager.capacity() / 4 ? 8 : 64;
+  return table_bytes > manager.capacity() / divisor;
 }
 
 }  // namespace lockstep

@@ -18,7 +18,7 @@ class SerialComputation {
   virtual ~SerialComputation() = default;
 
   // Both return their share of the row budget, which is at least the number of rows that they produce. They may hold
-  // output back until FinishSteps. Between two calls of FinishSteps, the rows of one input are consecutive, and the
+  // output back until FinishSteps. The rows of one input are consecutive, and the
   // next batch begins at row 0.
   virtual size_t ProcessRow(size_t input_index, const Batch& input, uint32_t row, OperatorOutput& output) = 0;
   // `min_watermark` is the minimum over all the tables.

@@ -48,6 +48,7 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
   if (row == 0 || row - prepared.begin >= prepared.slots.size()) PrepareRows(side, input, row);
   if (expired_times_[side] > prepared.horizon) [[unlikely]]
     LoadSpilledRows(side, input, row);
+  prepared.has_next_row = row + 1 < input.row_count;
   const uint32_t index = row - prepared.begin;
   PrefetchKeys(prepared.slots, index);
   const IntervalJoinSide& definition = program_.sides[side];
@@ -272,14 +273,18 @@ Batch IntervalJoinCore::LoadRows(const RowPairs& pairs) {
 
 void IntervalJoinCore::FinishSteps() {
   LOCKSTEP_CHECK(pairs_.steps.empty(), "{} pairs are not flushed", pairs_.steps.size());
-  prepared_rows_ = {};
   version1_state_.Clear();
-  for (RowCache& cache : caches_) cache.FreeExpiredBlocks(watermark_);
+  for (const size_t side : {kLeftSide, kRightSide}) {
+    caches_[side].FreeExpiredBlocks(watermark_);
+    PreparedRows& prepared = prepared_rows_[side];
+    if (!prepared.has_next_row || !caches_[side].IsStored(prepared.first_stored_row)) prepared = {};
+  }
   if (rows_until_cleanup_ <= 0 || (watermark_ == kMaxWatermark && keys_.size() != 0)) RemoveUnusedKeys();
   MoveToPagesIfNeeded();
 }
 
 void IntervalJoinCore::ClearLists() {
+  prepared_rows_ = {};
   keys_ = {};
   key_rows_ = std::vector<KeyRows>();
   list_byte_size_ = 0;
@@ -358,6 +363,7 @@ void IntervalJoinCore::RemoveUnusedKeys() {
       caches_[side].Compact(watermark_, [&](const auto& imported) { IndexRows(side, imported, watermark_); });
   } else if (kept_slots.size() < keys_.size() * 3 / 4) {
     const size_t old_key_count = keys_.size();
+    prepared_rows_ = {};
     KeepElements(kept_slots, key_rows_);
     keys_.Compact(kept_slots);
     keys_.Reserve(std::min(old_key_count, 2 * kept_slots.size()));
@@ -379,6 +385,7 @@ void IntervalJoinCore::IndexRows(size_t side, const RowCache::ImportedRows& impo
 }
 
 void IntervalJoinCore::Snapshot(const std::string& header_prefix, BlockIdSequence& block_ids, StateWriter& writer) {
+  prepared_rows_ = {};  // Their block must not change while the writer reads it.
   std::string header = header_prefix + kWatermarkTag;
   ByteWriter(header).Write(watermark_);
   writer.Add(block_ids.GenerateId(), {header});

@@ -67,9 +67,8 @@ class IntervalJoinCore {
   // Labels the results of the following calls.
   void SetStep(int64_t step) { step_ = step; }
 
-  // Stores a row of `input` and caches it unless it is too late. Between two calls of FinishSteps, the rows of one side
-  // are consecutive, and the next batch begins at row 0. The caller then calls MatchRow if `expiration` allows it, and
-  // FinishRow.
+  // Stores a row of `input` and caches it unless it is too late. The rows of one side are consecutive, and the next
+  // batch begins at row 0. The caller then calls MatchRow if `expiration` allows it, and FinishRow.
   ArrivingRow AddRow(size_t side, const Batch& input, uint32_t row);
 
   // Pairs the row with the other side's, and evicts the expired ones of those.
@@ -120,9 +119,11 @@ class IntervalJoinCore {
   // By side. Both share a cache line.
   struct alignas(32) KeyRows : std::array<RowTimeList, 2> {};
 
-  // Consecutive rows of an input batch that have been stored and whose keys have been looked up.
+  // Consecutive rows of an input batch that have been stored and whose keys have been looked up. They outlast a call of
+  // the operator, which may end after a few rows with many partners.
   struct PreparedRows {
     uint32_t begin = 0;
+    bool has_next_row = false;  // In the batch.
     uint32_t first_stored_row = 0;
     std::vector<ColumnPtr> columns;  // The stored ones of the whole batch.
     const Timestamp* times = nullptr;

@@ -102,6 +102,7 @@ class RowCache {
 
   // Invalidates the rows that are not cached at `watermark` and not due.
   void FreeExpiredBlocks(int64_t watermark);
+  bool IsStored(uint32_t row) const { return blocks_[row / kBlockRowCount] != nullptr; }  // Until the next Append.
 
   // Whether a few long-lived rows keep most blocks from being freed.
   bool IsFragmented(size_t live_row_count) const {
