@@ -13,6 +13,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+from background_process import RunningJob
 from cluster_client import start_cluster, submit_job, wait_for_checkpoints, wait_for_nodes
 from event_jobs import FILE_SOURCE, ObservedJob, write_partitions
 from kafka_cluster import KafkaCluster
@@ -163,6 +164,19 @@ def record_added_queries(directory):
     run_until_event(directory, STOP_EVENT_COUNT, "--allow-changes")
 
 
+def record_pending_join_rows(directory):
+    """A row has more partners than the row budget allows, so the join's input is queued at the checkpoint."""
+    write_input(directory)
+    query = (
+        "SELECT CAST(a.t AS STRING), a.id, b.id, a.score, b.name FROM events a FULL JOIN events b "
+        "ON a.k = b.k AND MOD(a.id + b.id, 500) = 1 "
+        "AND b.t BETWEEN a.t - INTERVAL '2' MINUTE AND a.t + INTERVAL '2' MINUTE"
+    )
+    (directory / "job.sql").write_text(format_job(["interval_join"]).replace(QUERIES["interval_join"], query))
+    with RunningJob(directory, "--batch-size", 1000, "--checkpoint-interval", "10ms") as job:
+        job.wait_for_checkpoints(1)
+
+
 def record_submitted_job(directory):
     """Unlike `run`, `submit` stores the SQL."""
     write_input(directory)
@@ -226,6 +240,7 @@ RECORDERS = {
     "reference": lambda directory: record_file_job(directory, "--operators", "reference"),
     "spilled": lambda directory: record_file_job(directory, "--memory-limit", "256KiB"),
     "added-queries": record_added_queries,
+    "pending-join-rows": record_pending_join_rows,
     "submitted": record_submitted_job,
     "kafka": record_kafka_job,
 }
