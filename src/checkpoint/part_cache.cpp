@@ -1,9 +1,14 @@
 #include "checkpoint/part_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "checkpoint/store_layout.h"
@@ -12,6 +17,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kMaxEntryCount = 4096;
+constexpr int kReadAheadCount = 3;
 
 std::string Concatenate(std::span<const std::string_view> parts) {
   std::string bytes;
@@ -20,13 +26,19 @@ std::string Concatenate(std::span<const std::string_view> parts) {
   return bytes;
 }
 
-class PartCache final : public ObjectStore {
+std::string GetNextPartKey(const std::string& key) {
+  const size_t index_start = key.rfind('-') + 1;
+  return key.substr(0, index_start) + std::to_string(std::stoull(key.substr(index_start)) + 1);
+}
+
+class PartCache final : public ObjectStore, public std::enable_shared_from_this<PartCache> {
  public:
-  PartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes) : store_(std::move(store)), max_bytes_(max_bytes) {}
+  PartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes, PartReadAhead read_ahead)
+      : store_(std::move(store)), max_bytes_(max_bytes), read_ahead_(std::move(read_ahead)) {}
 
   bool Create(const std::string& key, std::span<const std::string_view> parts) override {
     if (!store_->Create(key, parts)) return false;
-    if (key.starts_with(kPartDirectory)) Insert(key, Concatenate(parts));
+    if (key.starts_with(kPartDirectory)) Insert({key, std::make_shared<const std::string>(Concatenate(parts))});
     return true;
   }
 
@@ -55,28 +67,64 @@ class PartCache final : public ObjectStore {
   struct Entry {
     std::string key;
     Content content;
+    bool is_fetched = false;
   };
 
   Content FindOrFetch(const std::string& key) {
-    {
-      const std::scoped_lock lock(mutex_);
-      const auto entry = std::ranges::find(entries_, key, &Entry::key);
-      if (entry != entries_.end()) return entry->content;
-      entries_.push_back({key, nullptr});
+    std::unique_lock lock(mutex_);
+    if (BeginFetch(key)) {
+      lock.unlock();
+      Fetch(key);
+      lock.lock();
     }
-    std::optional<std::string> bytes = store_->Read(key);
-    return bytes ? Insert(key, std::move(*bytes)) : nullptr;
+    fetch_ended_.wait(lock, [&] { return !fetching_keys_.contains(key); });
+    const auto entry = std::ranges::find(entries_, key, &Entry::key);
+    if (entry == entries_.end() || entry->content == nullptr) return nullptr;
+    const size_t size = entry->content->size();
+    if (entry->is_fetched && size >= read_ahead_.full_object_bytes && 2 * kReadAheadCount * size <= max_bytes_) {
+      StartReadAhead(key);
+    }
+    return entry->content;
   }
 
-  Content Insert(const std::string& key, std::string bytes) {
-    auto content = std::make_shared<const std::string>(std::move(bytes));
+  // This method and the next require the mutex. Returns whether the caller must call Fetch.
+  bool BeginFetch(const std::string& key) {
+    const auto entry = std::ranges::find(entries_, key, &Entry::key);
+    if (entry != entries_.end() && (entry->content != nullptr || entry->is_fetched)) return false;
+    return fetching_keys_.insert(key).second;
+  }
+
+  void StartReadAhead(std::string key) {
+    for (int count = 0; count < kReadAheadCount; ++count) {
+      key = GetNextPartKey(key);
+      if (!BeginFetch(key)) continue;
+      read_ahead_.post_blocking_task([self = shared_from_this(), key] {
+        try {
+          self->Fetch(key);
+        } catch (const std::exception& error) {
+          spdlog::debug("reading ahead failed, and is repeated on demand: {}", error.what());
+        }
+      });
+    }
+  }
+
+  void Fetch(const std::string& key) {
+    const absl::Cleanup end_fetch = [&] {
+      const std::scoped_lock lock(mutex_);
+      fetching_keys_.erase(key);
+      fetch_ended_.notify_all();
+    };
+    std::optional<std::string> bytes = store_->Read(key);
+    Insert({key, bytes ? std::make_shared<const std::string>(*std::move(bytes)) : nullptr, /*is_fetched=*/true});
+  }
+
+  void Insert(Entry new_entry) {
     const std::scoped_lock lock(mutex_);
-    Erase(key);
-    entries_.push_back({key, content});
-    byte_count_ += content->size();
+    Erase(new_entry.key);
+    if (new_entry.content != nullptr) byte_count_ += new_entry.content->size();
+    entries_.push_back(std::move(new_entry));
     for (auto entry = entries_.begin(); byte_count_ > max_bytes_; ++entry) ReleaseContent(*entry);
     for (; entries_.size() > kMaxEntryCount; entries_.pop_front()) ReleaseContent(entries_.front());
-    return content;
   }
 
   void Erase(const std::string& key) {
@@ -92,15 +140,19 @@ class PartCache final : public ObjectStore {
 
   const std::shared_ptr<ObjectStore> store_;
   const size_t max_bytes_;
-  std::mutex mutex_;
+  const PartReadAhead read_ahead_;
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable fetch_ended_;
+  std::set<std::string> fetching_keys_;
   std::deque<Entry> entries_;  // The oldest first.
   size_t byte_count_ = 0;
 };
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> CreatePartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes) {
-  return std::make_shared<PartCache>(std::move(store), max_bytes);
+std::shared_ptr<ObjectStore> CreatePartCache(std::shared_ptr<ObjectStore> store, size_t max_bytes,
+                                             PartReadAhead read_ahead) {
+  return std::make_shared<PartCache>(std::move(store), max_bytes, std::move(read_ahead));
 }
 
 }  // namespace lockstep

@@ -18,12 +18,13 @@ constexpr size_t kMaxSegmentBytes = size_t{4} << 20;
 }  // namespace
 
 PartWriter::PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
-                       size_t max_object_bytes)
+                       size_t max_object_bytes, std::unique_ptr<UploadQueue> uploads)
     : store_(std::move(store)),
       job_id_(std::move(job_id)),
       shard_index_(shard_index),
       attempt_id_(attempt_id),
-      max_object_bytes_(max_object_bytes) {}
+      max_object_bytes_(max_object_bytes),
+      uploads_(std::move(uploads)) {}
 
 void PartWriter::WriteOutput(uint64_t checkpoint_id, OutputBuffers output) {
   AppendOutput(checkpoint_id, std::move(output));
@@ -43,7 +44,8 @@ SavedPart PartWriter::WriteSnapshot(NodeSnapshot& snapshot, OutputBuffers output
 
   std::string index_bytes = part.index.SerializeAsString();
   *part.reference.mutable_index() = AppendExtent(checkpoint_id, {&index_bytes, 1});
-  FlushObject();
+  FlushObject(/*is_last_of_part=*/true);
+  if (uploads_ != nullptr) uploads_->WaitForUploads();
 
   KeyGroupRange key_groups{kKeyGroupCount, 0};
   for (const proto::Shard& shard : part.index.shards()) {
@@ -117,10 +119,14 @@ proto::Extent PartWriter::AppendExtent(uint64_t checkpoint_id, std::span<std::st
   return extent;
 }
 
-void PartWriter::FlushObject() {
+void PartWriter::FlushObject(bool is_last_of_part) {
   if (open_size_ > 0) {
-    // The key is unique to this writer, so an existing object is the result of an earlier request of this call.
-    store_->Create(open_key_, std::vector<std::string_view>(open_pieces_.begin(), open_pieces_.end()));
+    if (uploads_ != nullptr && !is_last_of_part) {
+      uploads_->StartUpload(open_key_, std::move(open_pieces_));
+    } else {
+      // The key is unique to this writer, so an existing object is the result of an earlier request of this call.
+      store_->Create(open_key_, std::vector<std::string_view>(open_pieces_.begin(), open_pieces_.end()));
+    }
     objects_[open_key_].size = open_size_;
   }
   open_key_.clear();

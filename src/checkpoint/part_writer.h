@@ -13,6 +13,7 @@
 #include "checkpoint/checkpoint.pb.h"
 #include "runtime/snapshot.h"
 #include "store/object_store.h"
+#include "store/upload_queue.h"
 
 namespace lockstep {
 
@@ -34,10 +35,11 @@ struct SavedPart {
 // bounds the memory in use. Calls block. Not thread-safe, and unusable after an exception.
 class PartWriter {
  public:
+  // Without `uploads`, it writes one object at a time.
   PartWriter(std::shared_ptr<ObjectStore> store, std::string job_id, int shard_index, uint64_t attempt_id,
-             size_t max_object_bytes);
+             size_t max_object_bytes, std::unique_ptr<UploadQueue> uploads = nullptr);
 
-  // Makes output durable ahead of the snapshot of `checkpoint_id`.
+  // Starts to write output ahead of the snapshot of `checkpoint_id`.
   void WriteOutput(uint64_t checkpoint_id, OutputBuffers output);
 
   // Writes the snapshot's new blocks and overrides, the rest of its output, and the index. Releases the blocks.
@@ -52,7 +54,7 @@ class PartWriter {
   void AppendOutput(uint64_t checkpoint_id, OutputBuffers output);
   void AppendShards(NodeSnapshot& snapshot, proto::PartIndex& index);
   proto::Extent AppendExtent(uint64_t checkpoint_id, std::span<std::string> pieces);
-  void FlushObject();
+  void FlushObject(bool is_last_of_part = false);
   void MeasureRetention(uint64_t checkpoint_id, SavedPart& part);
 
   std::shared_ptr<ObjectStore> store_;
@@ -60,6 +62,7 @@ class PartWriter {
   int shard_index_;
   uint64_t attempt_id_;
   size_t max_object_bytes_;
+  std::unique_ptr<UploadQueue> uploads_;
 
   uint64_t object_count_ = 0;
   std::string open_key_;

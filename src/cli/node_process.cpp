@@ -39,10 +39,12 @@ SocketAddress ParseListenAddress(const std::string& text, const NodeArguments& a
 }
 
 // The page cache does for a directory what the part cache does for S3.
-std::shared_ptr<ObjectStore> OpenNodeStore(const NodeConfiguration& configuration) {
+std::shared_ptr<ObjectStore> OpenNodeStore(const NodeConfiguration& configuration, Environment& environment) {
   std::shared_ptr<ObjectStore> store = OpenObjectStore(configuration.store_location);
   if (!configuration.node.has_s3_store) return store;
-  return CreatePartCache(std::move(store), configuration.node.engine.memory_limit / kPartCacheShareDivisor);
+  return CreatePartCache(
+      std::move(store), configuration.node.engine.memory_limit / kPartCacheShareDivisor,
+      {configuration.node.max_part_object_bytes, std::bind_front(&Environment::PostBlocking, &environment)});
 }
 
 // The parts of a running node. Other threads use them until the process exits, so they are never destroyed.
@@ -57,7 +59,7 @@ class NodeProcess {
     if (configuration.api) configuration.node.api_url = api_server_.emplace(*configuration.api).url();
     spdlog::info("node {:016x} (process {}) listens on {}{}", configuration.transport.node_id, getpid(),
                  transport_->GetLocalEndpoint().address, api_server_ ? ", with its API at " + api_server_->url() : "");
-    node_.emplace(configuration.node, environment_, *transport_, OpenNodeStore(configuration),
+    node_.emplace(configuration.node, environment_, *transport_, OpenNodeStore(configuration, environment_),
                   configuration.plan_provider, CreateRandomSeed(),
                   [this](const std::optional<proto::Failure>& failure) {
                     failure_ = failure;

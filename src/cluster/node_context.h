@@ -48,7 +48,7 @@ struct NodeOptions {
   int initial_node_count = 0;
   bool has_s3_store = false;
   int tree_min_node_count = 17;  // From this size on, control messages pass through relays.
-  size_t max_part_object_bytes = size_t{16} << 20;
+  size_t max_part_object_bytes = size_t{8} << 20;
   size_t max_unpublished_bytes = size_t{1} << 30;  // Of earlier checkpoints, before the node blocks output.
 };
 

@@ -42,6 +42,21 @@ TEST_F(PartCacheTest, FetchesAnotherNodesPartOnce) {
   EXPECT_EQ(cache_->ReadRange("parts/a", 2, 2), "34");
 }
 
+TEST_F(PartCacheTest, ReadsAheadOnlyAfterAFullObject) {
+  std::vector<Task> tasks;
+  const auto cache = CreatePartCache(store_, 100, {4, [&](Task task) { tasks.push_back(std::move(task)); }});
+  for (const char* key : {"parts/a-8", "parts/a-9"}) CreateObject(*store_, key, "1234");
+  for (const char* key : {"parts/a-10", "parts/b-0"}) CreateObject(*store_, key, "56");
+  EXPECT_EQ(cache->ReadRange("parts/b-0", 0, 1), "5");
+  EXPECT_TRUE(tasks.empty());
+  EXPECT_EQ(cache->ReadRange("parts/a-8", 0, 1), "1");
+  for (const Task& task : tasks) task();
+  store_->Delete("parts/a-10");
+  EXPECT_EQ(cache->ReadRange("parts/a-10", 0, 2), "56");
+  CreateObject(*store_, "parts/a-11", "78");
+  EXPECT_EQ(cache->ReadRange("parts/a-11", 0, 2), "78") << "the object was missing when it was read ahead";
+}
+
 TEST_F(PartCacheTest, ReadsRangesOfAPartThatExceedsItsSize) {
   CreateObject(*store_, "parts/a", "0123456789abc");
   EXPECT_EQ(cache_->ReadRange("parts/a", 0, 2), "01");

@@ -19,8 +19,9 @@ namespace {
 // A restored attempt takes a checkpoint as soon as it has output, and frequent ones while it catches up. The first does
 // not start earlier, since it would have no rows and delay the one that has (journal/recovery-time.md).
 constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
-constexpr int kRecoveryPauseDivisor = 4;  // A pause is this part of the time since the restore.
+constexpr Duration kRecoveryPeriod = std::chrono::seconds(8);
+constexpr Duration kMinRecoveryPause = std::chrono::milliseconds(400);
+constexpr int kRecoveryPauseDivisor = 2;  // A pause is this part of the time since the first checkpoint.
 constexpr Duration kPositionInterval = std::chrono::minutes(1);
 constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
@@ -35,6 +36,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       job_(job),
       attempt_id_(GetRecord().attempt_id()),
       node_count_(node_count),
+      is_restored_(IsRestored(GetRecord(), *job.manifest)),
       send_command_(std::move(send_command)),
       callbacks_(std::move(callbacks)),
       commit_recorder_(
@@ -50,9 +52,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       timer_scope_(context.executor),
       scope_(context.executor) {
   if (is_draining_) offset_committer_.CommitCheckpoint(job.manifest);
-  const bool is_restored = IsRestored(GetRecord(), *job.manifest);
-  if (is_restored) restore_time_ = context.environment.GetMonotonicTime();
-  ScheduleCheckpoint(is_restored ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
+  ScheduleCheckpoint(is_restored_ ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
 }
 
 proto::JobRecord& AttemptCoordinator::GetRecord() const { return *FindJob(log_.entry(), job_.name); }
@@ -189,14 +189,18 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   // The waiters run first, since they may end the attempt.
   scope_.Post([this, duration] {
     is_checkpointing_ = false;
-    const Duration pause = std::max(GetInterval() - duration, Duration::zero());
-    const Duration recovery_duration = context_.environment.GetMonotonicTime() - restore_time_.value_or(Duration{});
-    const bool is_recovering = restore_time_ && recovery_duration < kRecoveryPeriod;
-    ScheduleCheckpoint(is_recovering ? std::min(pause, std::max(duration, recovery_duration / kRecoveryPauseDivisor))
-                                     : pause);
+    ScheduleCheckpoint(ChoosePause(duration));
     for (Task& waiter : std::exchange(next_waiters_, {})) RequestCheckpoint(std::move(waiter));
     CheckDrained();
   });
+}
+
+Duration AttemptCoordinator::ChoosePause(Duration checkpoint_duration) {
+  const Duration now = context_.environment.GetMonotonicTime();
+  first_checkpoint_time_ = std::min(first_checkpoint_time_, now);
+  const Duration pause = std::max(GetInterval() - checkpoint_duration, Duration::zero());
+  if (!is_restored_ || now - first_checkpoint_time_ >= kRecoveryPeriod) return pause;
+  return std::min(pause, std::max(kMinRecoveryPause, (now - first_checkpoint_time_) / kRecoveryPauseDivisor));
 }
 
 void AttemptCoordinator::SendReceipts(const proto::SinkCommits& receipts) {

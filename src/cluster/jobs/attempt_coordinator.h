@@ -60,6 +60,7 @@ class AttemptCoordinator {
   void ConfirmPartitions();
   void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
+  Duration ChoosePause(Duration checkpoint_duration);
   void SendReceipts(const proto::SinkCommits& receipts);
   void RecordPositions();
   void CheckDrained();
@@ -72,6 +73,7 @@ class AttemptCoordinator {
   LoadedJob& job_;
   uint64_t attempt_id_;
   int node_count_;
+  bool is_restored_;
   CommandSender send_command_;
   Callbacks callbacks_;
   CommitRecorder commit_recorder_;
@@ -88,7 +90,7 @@ class AttemptCoordinator {
   std::vector<Task> current_waiters_;
   std::vector<Task> next_waiters_;
   Duration checkpoint_start_time_{};
-  std::optional<Duration> restore_time_;  // Empty if the attempt is not restored.
+  Duration first_checkpoint_time_ = Duration::max();  // When it was saved.
   Duration next_position_time_ = Duration::min();
   Duration next_position_deletion_time_ = Duration::min();
   uint64_t written_bytes_ = 0;

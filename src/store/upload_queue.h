@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <exception>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/environment.h"
+#include "store/object_store.h"
+
+namespace lockstep {
+
+// Creates objects on other threads while the caller prepares the next ones, because one request at a time uses a small
+// part of a store's bandwidth. Calls block, and rethrow the error of an earlier upload. Not thread-safe.
+class UploadQueue {
+ public:
+  // `environment` must outlive the uploads, which continue after the queue's destruction.
+  UploadQueue(std::shared_ptr<ObjectStore> store, Environment& environment, size_t max_upload_count);
+
+  // `key` must be unique to the caller, so that an existing object is the result of a repeated request.
+  void StartUpload(std::string key, std::vector<std::string> pieces);
+
+  // Returns once all but the last `remaining_count` objects are durable.
+  void WaitForUploads(size_t remaining_count = 0);
+
+ private:
+  struct Upload {
+    std::exception_ptr error;
+    std::atomic<bool> has_ended = false;
+  };
+
+  std::shared_ptr<ObjectStore> store_;
+  Environment& environment_;
+  size_t max_upload_count_;
+  std::deque<std::shared_ptr<Upload>> uploads_;
+};
+
+}  // namespace lockstep
