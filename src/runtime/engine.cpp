@@ -99,7 +99,8 @@ class EpochProtocol {
     do {
       epoch_count = executor_.started_epoch_count();
       executor_.MakeProgress();
-      for (const auto& pipeline : pipelines_) pipeline->StartReads(GetTaskPriority(epoch_count, 0));
+      const uint64_t read_priority = GetTaskPriority(limits_.extra_batch_count == 0 ? epoch_count : 0, 0);
+      for (const auto& pipeline : pipelines_) pipeline->StartReads(read_priority);
       if (restoring_task_count_ == 0 && !has_reported_) Report();
     } while (epoch_count != executor_.started_epoch_count());
   }

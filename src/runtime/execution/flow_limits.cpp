@@ -19,6 +19,8 @@ constexpr size_t kFullEpochBytes = size_t{24} << 20;
 
 // On a grid an epoch waits for the slowest of many nodes in each hop, and their delays average out only over a queue.
 constexpr int kGridQueueFactor = 4;
+// That queue forms only if a node that is slow for a moment still has input for the next cuts.
+constexpr size_t kGridExtraBatchCount = 2;
 
 constexpr Duration kMinQueueTime = milliseconds(25);
 constexpr Duration kMinChannelLatency = milliseconds(250);
@@ -33,7 +35,8 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
       budget_bytes / (std::ranges::all_of(plan.query_reports, &QueryReport::is_native) ? 1 : kReferenceExpansion);
   const size_t full_epoch_count =
       kMinEpochCount + std::min<size_t>(options.parallelism / 2, 1 + options.memory_limit / kMemoryPerFullEpoch);
-  const int queue_factor = topology.hops.size() > 1 ? kGridQueueFactor : 1;
+  const bool is_grid = topology.hops.size() > 1;
+  const int queue_factor = is_grid ? kGridQueueFactor : 1;
   size_t sender_count = 1;
   for (const Topology::Hop& hop : topology.hops) sender_count += hop.sender_count;
   const size_t max_channel_bytes = budget_bytes / sender_count;
@@ -41,6 +44,7 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
           .result_bytes = budget_bytes / full_epoch_count,
           .in_flight_bytes = std::min(row_budget_bytes, queue_factor * full_epoch_count * kFullEpochBytes),
           .queue_time = queue_factor * std::max(epoch_interval, kMinQueueTime),
+          .extra_batch_count = is_grid ? kGridExtraBatchCount : 0,
           .min_channel_bytes = std::min(ExchangeSizes(options.batch_size).max_frame_bytes, max_channel_bytes),
           .max_channel_bytes = max_channel_bytes,
           .channel_latency = std::clamp(options.checkpoint_interval / 2, kMinChannelLatency, kMaxChannelLatency)};

@@ -23,6 +23,9 @@ struct FlowLimits {
   size_t in_flight_bytes = 0;  // Of the source rows and results of all unfinished epochs.
   Duration queue_time{};       // Of work that waits only for a thread or a shard. A checkpoint waits behind it.
 
+  // If positive, reads precede the node's other work and continue for this many batches beyond the next epoch.
+  size_t extra_batch_count = 0;
+
   // A channel's credit adapts between these, so that its receiver finishes an epoch within `channel_latency`.
   size_t min_channel_bytes = 0;
   size_t max_channel_bytes = 0;

@@ -149,8 +149,8 @@ size_t PipelineInput::GetBatchSize() const {
 }
 
 // Reads go to the least order key, so only about one chunk of each partition lies above the frontier.
-bool PipelineInput::IsBufferFull() const {
-  return row_count_ >= (has_cuts_ ? last_chunks_row_count_ : 0) + GetBatchSize() * 5 / 4 ||
+bool PipelineInput::IsBufferFull(size_t extra_batch_count) const {
+  return row_count_ >= (has_cuts_ ? last_chunks_row_count_ : 0) + GetBatchSize() * (5 + 4 * extra_batch_count) / 4 ||
          byte_size_ >= limits_.read_ahead_bytes;
 }
 
@@ -180,21 +180,30 @@ void PipelineInput::StartReads(uint64_t priority) {
     size_t index = read_queue_.begin()->second;
     if (IsFarAhead(entries_[index])) return;
     // A full buffer must not stop a partition that the next cut waits for, or one that may turn out to be idle.
-    if (IsBufferFull() && (!has_cuts_ || entries_[index].row_count + entries_[index].running_read_count != 0)) {
+    if (IsBufferFull(has_cuts_ ? limits_.extra_batch_count : 0) &&
+        (!has_cuts_ || entries_[index].row_count + entries_[index].running_read_count != 0)) {
       if (!has_cuts_) return;
       index = frontiers_.begin()->second;
       const Entry& entry = entries_[index];
       if (!entry.read_priority || entry.running_read_count != 0 || HasRowsForEpoch()) return;
     }
     ++read_count_;
-    entries_[index].input->StartRead(read_size_, priority);
+    // A partition has one read in the queue at a time. A busy one would fall behind if that waited for all others.
+    if (running_read_count_ == 0) max_read_priority_ = kMinWatermark;
+    const bool is_behind = has_cuts_ && *entries_[index].read_priority < max_read_priority_;
+    max_read_priority_ = std::max(max_read_priority_, *entries_[index].read_priority);
+    entries_[index].input->StartRead(read_size_, priority - is_behind);
     UpdateEntry(index);
   }
 }
 
-bool PipelineInput::HasBacklog() const { return IsBufferFull() && (!has_cuts_ || GetFrontier() > last_cut_); }
+bool PipelineInput::HasBacklog() {
+  if (!IsBufferFull() || !has_cuts_) return IsBufferFull();
+  const bool is_frontier_moving = !frontiers_.empty() && entries_[frontiers_.begin()->second].running_read_count != 0;
+  return GetFrontier() > last_cut_ && (!is_frontier_moving || HasRowsForEpoch());
+}
 
-bool PipelineInput::IsReady() const {
+bool PipelineInput::IsReady() {
   const OrderKey frontier = GetFrontier();
   if (frontier == kLastOrderKey || HasBacklog()) return true;
   // Other partitions may have more to read, but none of it can pass this one.

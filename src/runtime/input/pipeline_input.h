@@ -23,6 +23,7 @@ class PipelineInput {
     size_t read_ahead_bytes = 0;
     size_t prefetch_bytes = 0;  // For each table.
     int parallelism = 1;
+    size_t extra_batch_count = 0;  // Reading continues for this many batches after the buffer counts as full.
   };
 
   // Opens the connectors' sessions, which may block; it does not need the mutex.
@@ -33,16 +34,16 @@ class PipelineInput {
   // The open sessions keep their `prefetch_bytes`.
   void SetLimits(const Limits& limits) { limits_ = limits; }
 
-  void StartReads(uint64_t priority);
+  void StartReads(uint64_t priority);  // `priority` is positive.
 
   // Expressions can make rows far wider than they are decoded, so batches are sized by the wider form.
   void SetComputedRowBytes(size_t row_bytes) { computed_row_bytes_ = row_bytes; }
 
   // Whether waiting for reads would not make the next epoch larger.
-  bool IsReady() const;
+  bool IsReady();
 
-  // Whether the buffer is full and a cut can take rows from it.
-  bool HasBacklog() const;
+  // Whether the buffer is full and a cut can take half a batch from it, or all that it can get without waiting.
+  bool HasBacklog();
 
   // Adds this pipeline's entry and flags to `report`.
   void AddToReport(EpochReport& report);
@@ -77,7 +78,7 @@ class PipelineInput {
   void UpdateEntry(size_t index);
   OrderKey GetFrontier() const;
   size_t GetBatchSize() const;
-  bool IsBufferFull() const;
+  bool IsBufferFull(size_t extra_batch_count = 0) const;
   bool HasRowsForEpoch();
   bool IsFarAhead(const Entry& entry) const;          // It must be readable.
   const PartitionInput* FindWatermarkHolder() const;  // nullptr if all are idle.
@@ -105,6 +106,7 @@ class PipelineInput {
   size_t last_chunks_row_count_ = 0;
   size_t running_read_count_ = 0;
   int64_t read_count_ = 0;
+  int64_t max_read_priority_ = kMinWatermark;  // Of the reads since none was running.
   size_t computed_row_bytes_ = 0;
   size_t row_byte_size_ = 256;  // Of recent rows.
   KeySamples samples_;
