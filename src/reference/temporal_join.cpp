@@ -134,9 +134,10 @@ class TemporalJoin final : public StatefulOperator {
   }
 
   std::optional<Row> JoinRow(const Row& row, const KeyState& state) const {
-    auto version = state.versions.upper_bound(GetLeftTime(row));
-    if (version != state.versions.begin() && !(--version)->second.empty()) {
-      if (std::optional<Row> joined = matcher_.JoinRows(JoinMatcher::kLeft, row, version->second)) return joined;
+    const auto next = state.versions.upper_bound(GetLeftTime(row));
+    if (next != state.versions.begin() && !std::prev(next)->second.empty()) {
+      if (std::optional<Row> joined = matcher_.JoinRows(JoinMatcher::kLeft, row, std::prev(next)->second))
+        return joined;
     }
     if (!matcher_.IsOuterSide(JoinMatcher::kLeft)) return std::nullopt;
     return matcher_.PadRow(JoinMatcher::kLeft, row);

@@ -48,6 +48,13 @@ QUERIES = {
         {"qty": 100},
         "NOT NULL DECIMAL",
     ),
+    "lag_with_not_null_default": (
+        "SELECT LAG(qty, 0, 7) OVER (ORDER BY ts) FROM events",
+        {"qty": 3},
+        [3],
+        {"qty": None},
+        "placeholder",
+    ),
     "cut_pair": (
         "SELECT LPAD(word, 2, '*') FROM events",
         {"word": "😀a"},

@@ -202,6 +202,8 @@ TEST(Refusals, Statements) {
           {"SET 'table.exec.state.ttl' = '1 h'; INSERT INTO results SELECT qty, tag FROM bids QUALIFY ^ROW_NUMBER() "
            "OVER (ORDER BY ts) = 1",
            "forget keys"},
+          {"SET 'table.exec.state.ttl' = '1 h'; INSERT INTO results SELECT ^SUM(qty) OVER (ORDER BY ts), tag FROM bids",
+           "forget keys"},
       });
 }
 

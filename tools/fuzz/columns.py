@@ -103,6 +103,8 @@ def generate_value(random: Random, column: Column, is_extreme: bool) -> str:
             return json.dumps([small_integer, 7, 1][: random.randint(0, 3)])
         case Kind.MAP:
             return json.dumps(random.choice(({}, {"x": small_integer}, {"y": 2})))
+        case Kind.AGGREGATED_ARRAY:
+            raise ValueError(f"column {column.name} of kind {column.kind} cannot be stored")
 
 
 def generate_key_values(random: Random, column: Column, count: int) -> list[str]:

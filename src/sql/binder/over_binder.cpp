@@ -59,7 +59,7 @@ ExpressionPtr OverBinder::BindCall(const SyntaxExpression& call) {
   if (call.filter) {
     throw PlanError(call.location, "as in Flink, {} with OVER takes no FILTER; write a CASE in its argument", name);
   }
-  const OverClause& window = ResolveWindow(*call.over);
+  const OverClause& window = ResolveWindow(call);
   BindWindow(window, call.location);
   if (name == "LAG") {
     if (window.frame) throw PlanError(call.location, "the window of LAG takes no ROWS or RANGE");
@@ -70,7 +70,8 @@ ExpressionPtr OverBinder::BindCall(const SyntaxExpression& call) {
   return AttachLocation(call.location, [&] { return ExpandAggregate(term); });
 }
 
-const OverClause& OverBinder::ResolveWindow(const OverClause& clause) const {
+const OverClause& OverBinder::ResolveWindow(const SyntaxExpression& call) const {
+  const OverClause& clause = *call.over;
   if (!clause.name) return clause;
   const auto window = select_.windows.find(clause.name->text);
   if (window == select_.windows.end()) {
@@ -143,7 +144,11 @@ ExpressionPtr OverBinder::ExpandSum(const AggregateTerm& term, const ExpressionP
 }
 
 ExpressionPtr OverBinder::ExpandVariance(const AggregateTerm& term) {
-  if (term.variance->is_sample && term.argument->is_not_null && !relation_->frame.preceding) {
+  const bool is_unbounded_sample = term.variance->is_sample && !relation_->frame.preceding;
+  if (is_unbounded_sample && !select_.grouping_sets.empty()) {
+    throw PlanError("a sample variance over an unbounded frame is not supported beside GROUP BY; group in a subquery");
+  }
+  if (is_unbounded_sample && term.argument->is_not_null) {
     throw PlanError(
         "Flink computes wrong values from the sample variance of a NOT NULL argument for a frame of one row; "
         "use a nullable argument, such as NULLIF(argument, -1)");

@@ -17,8 +17,8 @@ class OverBinder {
 
   OverBinder(const SelectClause& select, const ExpressionBinder& binder) : select_(select), binder_(binder) {}
 
-  // Returns the definition that `clause` is or names.
-  const OverClause& ResolveWindow(const OverClause& clause) const;
+  // Returns the definition that the OVER of `call` is or names.
+  const OverClause& ResolveWindow(const SyntaxExpression& call) const;
 
   // Returns the value of `call` over the columns of the terms.
   ExpressionPtr BindCall(const SyntaxExpression& call);

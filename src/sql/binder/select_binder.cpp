@@ -113,7 +113,7 @@ class SelectBinder {
   ExpressionPtr BindRank(const SyntaxExpression& call) {
     if (!call.arguments.empty() || call.filter)
       throw PlanError(call.location, "ROW_NUMBER takes no argument and no FILTER");
-    const OverClause& window = over_.ResolveWindow(*call.over);
+    const OverClause& window = over_.ResolveWindow(call);
     if (window.frame) throw PlanError(call.location, "ROW_NUMBER takes no frame");
     if (window.sort_keys.empty()) throw PlanError(call.location, "ROW_NUMBER needs ORDER BY");
     RankRelation rank{.keys = group_binder_.BindAll(window.partition_keys)};

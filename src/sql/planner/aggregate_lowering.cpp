@@ -37,7 +37,7 @@ class ElementEncodingKernel final : public Kernel {
     for (size_t row = 0; row < row_count; ++row) {
       const std::string_view element = arrays->data<StringRef>()[row].view().substr(GetPackedHeadSize(1));
       result->mutable_data<StringRef>()[row] = StringRef::FromPaddedText(element);
-      if (!keeps_null_ && GetValueTag(element.data()) == ValueTag::kNull) result->SetNull(row);
+      if (!keeps_null_ && GetValueTag(element.begin()) == ValueTag::kNull) result->SetNull(row);
     }
     return result;
   }
