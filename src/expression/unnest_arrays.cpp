@@ -2,7 +2,8 @@
 
 #include <numeric>
 
-#include "expression/nested_kernel.h"
+#include "expression/column_loop.h"
+#include "types/nested_column.h"
 
 namespace lockstep {
 namespace {
@@ -41,7 +42,7 @@ ExpressionPtr MakeOrdinalArray(const ExpressionPtr& array) {
     while (ordinals.size() < elements.size()) ordinals.push_back({std::ssize(ordinals) + 1});
     return ordinals;
   };
-  return BindNestedFunction({"$ORDINALS", {array}}, MakeArrayType({TypeKind::kInt}), number_elements, NumberElements);
+  return BindWithColumnLoop({"$ORDINALS", {array}}, MakeArrayType({TypeKind::kInt}), number_elements, NumberElements);
 }
 
 ExpressionPtr SkipNullRows(const ExpressionPtr& array, const ExpressionPtr& row_array) {
@@ -52,7 +53,7 @@ ExpressionPtr SkipNullRows(const ExpressionPtr& array, const ExpressionPtr& row_
     }
     return kept_elements;
   };
-  return BindNestedFunction({"$SKIP_NULL_ROWS", {array, row_array}}, array->type, remove_elements,
+  return BindWithColumnLoop({"$SKIP_NULL_ROWS", {array, row_array}}, array->type, remove_elements,
                             RemoveElementsOfNullRows);
 }
 

@@ -1,9 +1,9 @@
 #include "types/column.h"
 
 #include <algorithm>
-#include <mutex>
 #include <optional>
 
+#include "common/mutex.h"
 #include "types/nested_column.h"
 
 namespace lockstep {
@@ -28,8 +28,8 @@ Storage GetStorage(const DataType& type) {
 }
 
 struct Column::ChildCache {
-  std::mutex mutex;
-  std::optional<ChildColumns> children;  // Guarded by `mutex` until it is set, and then immutable.
+  Mutex mutex;
+  std::optional<ChildColumns> children ABSL_GUARDED_BY(mutex);  // Immutable once it is set.
 };
 
 Column::Column(DataType type, size_t size) : type_(std::move(type)), storage_(GetStorage(type_)) {
@@ -39,7 +39,7 @@ Column::Column(DataType type, size_t size) : type_(std::move(type)), storage_(Ge
 
 const ChildColumns& Column::GetChildren() const {
   LOCKSTEP_CHECK(child_cache_, "a column of {} has no children", type_.ToString());
-  const std::scoped_lock lock(child_cache_->mutex);
+  const MutexLock lock(child_cache_->mutex);
   if (!child_cache_->children) child_cache_->children = UnpackColumn(*this);
   return *child_cache_->children;
 }
@@ -47,6 +47,7 @@ const ChildColumns& Column::GetChildren() const {
 void Column::SetChildren(ChildColumns children) {
   LOCKSTEP_CHECK(child_cache_ && children.columns.size() == type_.fields.size(),
                  "a column of {} cannot have {} children", type_.ToString(), children.columns.size());
+  const MutexLock lock(child_cache_->mutex);
   child_cache_->children = std::move(children);
 }
 

@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <set>
 
+#include "expression/column_loop.h"
 #include "expression/function_registry.h"
-#include "expression/nested_kernel.h"
 #include "expression/utf8.h"
 
 // Functions that search or build an ARRAY.
@@ -57,7 +57,7 @@ ExpressionPtr ResolveSearch(FunctionCall& call) {
   RequireArrayAndElement(call);
   RequireComparableElements(call);
   if (call.name == "ARRAY_CONTAINS") {
-    return BindNestedFunction(
+    return BindWithColumnLoop(
         call, {TypeKind::kBoolean},
         [](const Row& elements, const Value& needle) { return FindPosition(elements, needle) != 0; }, SearchArrays);
   }

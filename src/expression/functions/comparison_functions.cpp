@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/simd.h"
+#include "expression/column_loop.h"
 #include "expression/function_registry.h"
 #include "expression/functions/temporal_arithmetic.h"
 #include "expression/numeric_conversion.h"
@@ -34,6 +36,51 @@ bool IsEqual(int64_t left, int64_t right) { return left == right; }
 // Branches only on `right`, which is usually a constant, unless that is a long string.
 bool IsEqual(const StringRef& left, const StringRef& right) {
   return right.IsInline() ? ((left.head() ^ right.head()) | (left.tail() ^ right.tail())) == 0 : left == right;
+}
+
+// Returns the arguments after the first if they are a few inline string constants, and otherwise none.
+std::vector<StringRef> ListInlineConstants(const FunctionCall& call) {
+  constexpr size_t kMaxCount = 16;
+  std::vector<StringRef> constants;
+  for (size_t index = 1; index < call.size(); ++index) {
+    const Value* constant = call.FindConstant(index);
+    if (index > kMaxCount || constant == nullptr || !constants.emplace_back(constant->Get<std::string>()).IsInline())
+      return {};
+  }
+  return constants;
+}
+
+// Tests whether each of `strings` is among `constants`, which are inline, with one vectorized pass for each of those.
+ColumnPtr MatchInlineStrings(const Column& strings, std::span<const StringRef> constants, bool is_negated) {
+  const size_t row_count = strings.size();
+  auto result = std::make_shared<Column>(DataType{TypeKind::kBoolean}, row_count);
+  PropagateNulls(strings, *result);
+  RunVectorized([&, row_count]() LOCKSTEP_INLINE {
+    uint8_t* __restrict matches = result->mutable_data<uint8_t>();
+    const auto* elements = strings.data<StringRef>();
+    std::fill_n(matches, row_count, 0);
+    for (const StringRef constant : constants) {
+      for (size_t row = 0; row < row_count; ++row) {
+        matches[row] |= ((elements[row].head() ^ constant.head()) | (elements[row].tail() ^ constant.tail())) == 0;
+      }
+    }
+    for (size_t row = 0, end = is_negated ? row_count : 0; row < end; ++row) matches[row] ^= 1;
+    if (const uint8_t* nulls = result->nulls()) {
+      for (size_t row = 0; row < row_count; ++row) matches[row] &= ~nulls[row];
+    }
+  });
+  return result;
+}
+
+// Binds `definition`, which tests whether the first argument equals any other.
+ExpressionPtr BindStringMatch(const FunctionCall& call, KernelPtr definition, bool is_negated) {
+  std::vector<StringRef> constants = ListInlineConstants(call);
+  if (constants.empty()) return call.BindKernel(std::move(definition));
+  return call.BindKernel(AddColumnLoop(
+      std::move(definition),
+      [constants = std::move(constants), is_negated](std::span<const ColumnPtr> arguments, const DataType& /*type*/) {
+        return MatchInlineStrings(*arguments[0], constants, is_negated);
+      }));
 }
 
 void SwapOperands(FunctionCall& call) {
@@ -132,9 +179,9 @@ void SelectStringOrder(FunctionCall& call) {
 
 ExpressionPtr ResolveStringComparison(FunctionCall& call) {
   if (IsEquality(call)) {
-    return call.Bind(TypeKind::kBoolean, [is_negated = call.name == "<>"](StringRef left, StringRef right) {
-      return IsEqual(left, right) != is_negated;
-    });
+    const bool is_negated = call.name == "<>";
+    const auto compare = [is_negated](StringRef left, StringRef right) { return IsEqual(left, right) != is_negated; };
+    return BindStringMatch(call, CreateTypedKernel({TypeKind::kBoolean}, false, compare), is_negated);
   }
   SelectStringOrder(call);
   if (call.GetType(0).kind == TypeKind::kBytes) return BindPlainComparison<std::string_view>(call);
@@ -250,9 +297,14 @@ class ConstantSet {
 template <typename T>
 ExpressionPtr BindSetMembership(const FunctionCall& call) {
   ConstantSet<T> candidates({call.arguments.begin() + 1, call.arguments.end()});
-  return call.BindKernel(CreateTypedKernel({TypeKind::kBoolean}, false, [candidates = std::move(candidates)](T value) {
+  KernelPtr kernel = CreateTypedKernel({TypeKind::kBoolean}, false, [candidates = std::move(candidates)](T value) {
     return candidates.Contains(value);
-  }));
+  });
+  if constexpr (std::is_same_v<T, StringRef>) {
+    return BindStringMatch(call, std::move(kernel), /*is_negated=*/false);
+  } else {
+    return call.BindKernel(std::move(kernel));
+  }
 }
 
 ExpressionPtr ResolveIn(FunctionCall& call) {

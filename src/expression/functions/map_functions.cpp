@@ -1,8 +1,9 @@
 #include <absl/strings/str_split.h>
 
+#include "expression/column_loop.h"
 #include "expression/function_registry.h"
 #include "expression/map_order.h"
-#include "expression/nested_kernel.h"
+#include "types/nested_column.h"
 
 // Functions that build or take apart a MAP.
 namespace lockstep {
@@ -22,7 +23,7 @@ ExpressionPtr ResolveKeysOrValues(FunctionCall& call) {
     const ChildColumns& entries = arguments[0]->GetChildren();
     return PackCollections(type, {entries.offsets, {entries.columns[first_index]}}, arguments[0]->nulls());
   };
-  return BindNestedFunction(call, MakeArrayType(call.GetType(0).fields[first_index].type), select_elements,
+  return BindWithColumnLoop(call, MakeArrayType(call.GetType(0).fields[first_index].type), select_elements,
                             select_child);
 }
 

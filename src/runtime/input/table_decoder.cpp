@@ -11,6 +11,10 @@ namespace {
 // With the run that the buffer keeps for it.
 constexpr size_t kBytesPerSegment = 160;
 
+int64_t ClampToClock(int64_t timestamp) {
+  return std::min(std::max(timestamp, int64_t{kMinClock}), int64_t{kMaxClock});
+}
+
 // Decoded rows have no partition ids yet, so they get them only to locate an error.
 ColumnPtr EvaluateTimestamps(const ColumnEvaluator& evaluate, const Batch& rows, int64_t partition_id) {
   try {
@@ -105,27 +109,35 @@ void TableDecoder::FindSegments(const RecordChunk& chunk, DecodedChunk& decoded)
   const int64_t* proposals = decoded.watermarks->data<int64_t>();
   decoded.offsets.resize(record_count);
   decoded.timestamps.resize(record_count);
-  RecordSegment segment;
-  int64_t tick_end = kMinClock;
-  int64_t watermark = kMinWatermark;  // Of the earlier segments.
-  for (size_t record = 0; record < record_count; segment.record_end = ++record) {
-    const int64_t timestamp =
-        std::clamp(has_timestamps ? chunk.append_timestamps[record] : std::max(watermark, segment.max_watermark),
-                   kMinClock, kMaxClock);
-    if (timestamp >= tick_end) {
-      if (record != 0) decoded.segments.push_back(segment);
-      watermark = std::max(watermark, segment.max_watermark);
-      segment = {record, record, segment.row_end};
-      tick_end = (FloorDivide(timestamp, options.tick_interval_ms) + 1) * options.tick_interval_ms;
-    }
-    const int64_t offset = decoded.offsets[record] = chunk.records[record].offset;
-    decoded.timestamps[record] = timestamp;
-    segment.max_timestamp = std::max(segment.max_timestamp, timestamp);
-    for (size_t& row = segment.row_end; row < positions.size() && GetOffset(positions[row]) <= offset; ++row) {
-      segment.max_watermark = std::max(segment.max_watermark, proposals[row]);
+  std::ranges::transform(chunk.records, decoded.offsets.begin(), &Record::offset);
+  int64_t* timestamps = decoded.timestamps.data();
+  if (has_timestamps) {
+    std::ranges::copy(chunk.append_timestamps, timestamps);
+  } else {
+    int64_t watermark = kMinWatermark;
+    for (size_t record = 0, row = 0; record < record_count; ++record) {
+      timestamps[record] = watermark;
+      for (; row < positions.size() && GetOffset(positions[row]) <= decoded.offsets[record]; ++row) {
+        watermark = std::max(watermark, proposals[row]);
+      }
     }
   }
-  if (record_count != 0) decoded.segments.push_back(segment);
+  for (size_t record = 0, row = 0; record < record_count;) {
+    const size_t record_begin = record;
+    int64_t max_timestamp = ClampToClock(timestamps[record]);
+    const int64_t tick_end = (FloorDivide(max_timestamp, options.tick_interval_ms) + 1) * options.tick_interval_ms;
+    for (; record < record_count; ++record) {
+      const int64_t timestamp = timestamps[record] = ClampToClock(timestamps[record]);
+      if (timestamp >= tick_end) break;
+      max_timestamp = std::max(max_timestamp, timestamp);
+    }
+    const size_t row_end =
+        std::ranges::upper_bound(positions.subspan(row), decoded.offsets[record - 1], {}, GetOffset) -
+        positions.begin();
+    int64_t max_watermark = kMinWatermark;
+    for (; row < row_end; ++row) max_watermark = std::max(max_watermark, proposals[row]);
+    decoded.segments.push_back({record_begin, record, row_end, max_timestamp, max_watermark});
+  }
   decoded.byte_size +=
       (2 * record_count + positions.size()) * sizeof(int64_t) + decoded.segments.size() * kBytesPerSegment;
 }

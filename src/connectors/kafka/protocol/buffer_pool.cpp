@@ -10,7 +10,7 @@ PooledBuffer BufferPool::Allocate(size_t size) {
   const size_t capacity = std::bit_ceil(size);
   std::unique_ptr<char[]> block;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     auto& blocks = free_blocks_[std::countr_zero(capacity)];
     if (!blocks.empty()) {
       block = std::move(blocks.back());
@@ -28,7 +28,7 @@ PooledBuffer BufferPool::Allocate(size_t size) {
 }
 
 void BufferPool::Release(std::unique_ptr<char[]> block, size_t capacity) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (capacity > max_free_bytes_) return reservation_.Resize(reservation_.size() - capacity);
   // The sizes in use change with the load, so blocks of other sizes make room.
   for (size_t index = free_blocks_.size(); index-- > 0 && free_bytes_ + capacity > max_free_bytes_;) {

@@ -3,10 +3,10 @@
 #include <array>
 #include <cstddef>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "common/buffer_manager.h"
+#include "common/mutex.h"
 
 namespace lockstep {
 
@@ -15,7 +15,7 @@ struct PooledBuffer {
   size_t capacity = 0;
 };
 
-// Recycles the buffers of fetched and decompressed records. The allocator returns large blocks to the kernel, and
+// Recycles the buffers of fetched records. The allocator returns large blocks to the kernel, and
 // faulting them in again costs more than the read itself. Thread-safe. Create it with std::make_shared; buffers keep
 // it alive.
 class BufferPool : public std::enable_shared_from_this<BufferPool> {
@@ -29,10 +29,11 @@ class BufferPool : public std::enable_shared_from_this<BufferPool> {
   void Release(std::unique_ptr<char[]> block, size_t capacity);
 
   const size_t max_free_bytes_;
-  std::mutex mutex_;                                                             // Guards the rest.
+  Mutex mutex_;                                                                  // Guards the rest.
   MemoryReservation reservation_{GetProcessBufferManager(), MemoryUse::kInput};  // Of the used and the free blocks.
-  size_t free_bytes_ = 0;
-  std::array<std::vector<std::unique_ptr<char[]>>, 64> free_blocks_;  // By the logarithm of their capacity.
+  size_t free_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // By the logarithm of their capacity.
+  std::array<std::vector<std::unique_ptr<char[]>>, 64> free_blocks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep
