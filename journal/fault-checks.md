@@ -192,3 +192,11 @@ two causes were not separated. During the 41 s without commits in run 6, the nod
 
 These are all the runs on b2fa343, with the seeds 69191144 and 60354797. For lack of time the reference computed only 4 sinks, none with a session; the other 36
 were compared with a run on one node without faults. Run 8 had no rows for its first 59 s: partition 127 had no record until 32 s, and partition 255 none from 26 to 58 s.
+
+## Review of three changes to the tests
+
+| Change | Finding |
+|---|---|
+| 648b631, a cause for every override | Stricter in every branch. It does not check the step of an `idle` override, only its offset. |
+| 2fe5e08, sampled high watermarks | Stricter than the receive times that it replaced, but weaker than the first rule, and it excused a real loss. See [broker-failures.md](broker-failures.md). |
+| e25e109, the S3 proxy relays a reply to a partly sent request | As strict. Every injected fault is decided before or after that call, and a missing reply still closes the connection. |

@@ -81,3 +81,34 @@ The machine was saturated, and the one Java consumer probably could not follow t
 
 The checked run with `--recovery replay` showed a healthy node being excluded together with a killed one. It had earlier reported a paused node, and that node's
 return 9 s later made the report look false. A report now counts against its sender only if the suspect asks to join during its exclusion.
+
+### A stale publisher aborted its successor's transactions
+
+A later log from separate machines showed new publishers being fenced three times, 500 ms apart, just after a rescale. The publisher of the old
+attempt was still retrying `InitProducerId`. Kafka checks that request's epoch only if no transaction is open; otherwise it aborts the transaction and
+answers `CONCURRENT_TRANSACTIONS`, which is retried for 10 s. So a transaction that takes longer than 500 ms could not commit until then. That
+would explain the 19.6 s above, which was not reproduced. A test with a proxy shows the aborts. Publishers now stop with their attempt.
+
+## The leader's clock an hour ahead
+
+That fault once took 11.3 s: 3.4 s until the new attempt, 3.3 s until the checkpoint with the due rows, and 4.6 s to publish 188,000 rows to
+brokers that were also delaying the producer by up to 8 s.
+
+| Cause | Change |
+|---|---|
+| S3's rejection of the request's time was retried until the leader's timeout. | It counts as the loss of the store at once. Correcting the signature's time was rejected, because the node would keep writing wrong Kafka timestamps and expiring audit records. |
+| After every restart the cut stood still for 1.2 s, because quiet partitions were raised only past clocks that had been read 1 s earlier. | Records that precede the attempt count as readable at their timestamps. |
+| Checkpoints were 1 s apart. | The pause starts at 0.4 s and grows. |
+
+## Large state
+
+Vireo at 2 million events per second, with about 17 million groups, on nodes of 2 cores and one MinIO server that was 12% busy. A node wrote and read its part
+with one request at a time. It now has up to four uploads of 8 MiB in flight, and reads three objects ahead. One event of each kind; the second binary
+also had a faster exchange and decoder.
+
+| Seconds | Before | After |
+|---|---|---|
+| A checkpoint of about 450 MB | 3.9 | 2.7 |
+| From a rescale to the first checkpoint | 13.8 (3 to 4 nodes) | 6.4 (4 to 5) |
+
+A node still reads every part that overlaps its key groups in full, which doubles the bytes of a rescale.

@@ -21,7 +21,8 @@ A check at the start is not enough: both copies pass it while the sink is quiet.
 | The last claim owns the sink | Rejected on paper. A paused leader of the same store can claim last, and then fails the healthy job. |
 | Fence the other copy's Kafka producers | Rejected on paper. It takes its shard over again, and copies with other node counts or table names have other transactional ids. |
 | The leader extends each sink's log before it announces a commit | One request per sink, but one slow sink would delay all. |
-| Each publisher checks as it publishes | Chosen. Files: a listing and a read per unit, and one conditional create per checkpoint. Kafka: one fetch of the marker topic's tail per transaction. Its cost on hundreds of nodes is not measured. |
+| Each publisher checks as it publishes | Chosen for Kafka: one fetch of the marker topic's tail per transaction, by at most 32 shards. First chosen for files too, at about 6 requests per node, sink and checkpoint. On 90 nodes they saturated the server of the cluster's log at 900 requests a second: 7 leaders resigned within a minute. |
+| Publishers ask the leader, which extends each log once and sends receipts | Chosen for files. The same 90 nodes kept one leader. A node whose store is on S3 need not read a sink's id either, because it has found the leader through the same servers. |
 
 Completeness markers do not extend the log, so a savepoint of a running job can still be restored until that job publishes a
 row. They follow the watermark instead of the checkpoint number. On Kafka, reading before a plain write would still let a

@@ -37,6 +37,30 @@ The simulator's cases never keep a worker busy. Its first slow-node schedule the
 accepted a job that had ended. A simulated process now has a stated load, and the schedule fails unless the node leaves.
 It takes 25 to 27 s there, because the hot key just before has used up the suspicion.
 
+## A slow network
+
+One of 5 machines at 20 Mbit/s stopped commits for 37 s. Its pings waited behind its frames, so either end of a link timed out first, and
+a healthy node was excluded. Once excluded, the slow node was idle, answered at once, and was readmitted.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which end of a delayed link is at fault | The one with more failed links; the one whose other links are delayed too | The latter. Pongs carry the peer's own delay, so a uniform overload blames nobody. It replaces the leader's rule for silent followers. |
+| How to tell a slow network from a hot key | Throughput under load; a fixed payload | A round trip of 1 MiB, against one between two other members. Throughput would have to include Kafka's and the store's bytes. After a slow first round, the node pauses the input. |
+| Who decides | The leader, as for a slow processor; the node | The node. It must also decide after its exclusion, before it asks to rejoin. |
+
+The simulator failed 6 of the first 60 schedules. A leader that had resigned rejoined before its successor had a view, without a measurement.
+And a follower of a stateless job has one link, whose delay it did not attribute to either end.
+
+On separate machines at 200,000 events per second, once each:
+
+| Node at 20 Mbit/s | Seconds until it had left | Until new rows | Back after the fault |
+|---|---|---|---|
+| Follower | 2.7 | 5.6 | 38 s |
+| Leader | 2.7 | 7.5 | 18 s |
+
+No other node was excluded. The payload took 22 to 81 ms between healthy nodes. The follower first went into standby because a broker seemed
+unreachable; that ended after 20 s, and the measurement before its rejoin kept it out.
+
 ## Not covered
 
-A slow network or disk. A node between 30% and full speed. A cluster in which half of the nodes are slow.
+A slow disk. A network above 170 Mbit/s, or in a cluster of two nodes. A node between 30% and full speed. A cluster in which half of the nodes are slow.
