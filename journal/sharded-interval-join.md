@@ -46,7 +46,7 @@ These joins remain one instance:
 |---|---|
 | Without a key | Nothing divides it. |
 | Below an operator that depends on order, HOP or CUMULATE | Its output needs one total order. |
-| Over derived rows, as in Nexmark q7 | Such a row does not carry the watermark that it meets. |
+| Over most derived rows | Such a row does not carry the watermark that it meets. An inner join with a window's rows, as in Nexmark q7, is divided: they are never late, so the fire time minus 1 is as good. |
 | With UNNEST, or one table twice, on one side | Two very late rows of one record would need an order across shards. |
 
 ## Checks

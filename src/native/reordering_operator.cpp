@@ -238,4 +238,19 @@ std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inn
   return std::make_unique<ReorderingOperator>(std::move(inner_operator), std::move(key_columns), keeps_sort_keys);
 }
 
+std::optional<StateBlock> ConvertReorderingBlock(StateBlock block, const std::vector<std::vector<int>>& key_columns,
+                                                 const BlockConverter& convert_inner_block) {
+  if (block.header.back() == kInnerBlockTag) {
+    block.header.pop_back();
+    std::optional<StateBlock> converted = convert_inner_block(block);
+    if (converted && !key_columns.empty()) converted->header.push_back(kInnerBlockTag);
+    return converted;
+  }
+  if (key_columns.empty() || block.rows.row_count == 0) return std::nullopt;
+  std::vector<ColumnPtr>& columns = block.rows.columns;
+  const std::vector<ColumnPtr> keys = SelectElements(columns, key_columns.at(ByteReader(block.header).ReadVarint()));
+  columns.insert(columns.begin(), keys.begin(), keys.end());
+  return block;
+}
+
 }  // namespace lockstep

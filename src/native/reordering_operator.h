@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "native/operator.h"
@@ -13,5 +15,12 @@ namespace lockstep {
 std::unique_ptr<Operator> CreateReorderingOperator(std::unique_ptr<Operator> inner_operator,
                                                    std::vector<std::vector<int>> key_columns,
                                                    bool keeps_sort_keys = false);
+
+using BlockConverter = std::function<std::optional<StateBlock>(const StateBlock& block)>;
+
+// Converts a block of such an operator without keys for one with `key_columns`, and with another inner operator. If
+// `key_columns` is empty, the block is for that other operator alone.
+std::optional<StateBlock> ConvertReorderingBlock(StateBlock block, const std::vector<std::vector<int>>& key_columns,
+                                                 const BlockConverter& convert_inner_block);
 
 }  // namespace lockstep

@@ -166,6 +166,9 @@ bool ReadsTimerTime(const LogicalNode& node, size_t input_index) {
   return std::visit(
       [&](const auto& operation) {
         if constexpr (requires { operation.time_column; }) return TracksTimer(input, operation.time_column, false);
+        if constexpr (requires { operation.lower_bound; })
+          return TracksTimer(input, input_index == kLeftSide ? operation.left_time_column : operation.right_time_column,
+                             false);
         return false;
       },
       node.operation);

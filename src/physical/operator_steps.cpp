@@ -78,13 +78,24 @@ bool HasDistinctOrderKeys(const LogicalNode& node, std::set<int>& table_indexes)
                              [&](const auto& input) { return HasDistinctOrderKeys(*input, table_indexes); });
 }
 
+// The conditions are those of sharded_interval_join.h.
 bool CanShardIntervalJoin(const ReplacedNode& node) {
-  return HasOperation<IntervalJoinNode>(*node.logical) && node.mode == ExecutionMode::kNative &&
-         !node.needs_ordered_output && !GetKeyColumns(*node.logical, 0).empty() &&
-         std::ranges::all_of(node.logical->inputs, [](const LogicalNodePtr& input) {
-           std::set<int> table_indexes;
-           return HasDistinctOrderKeys(*input, table_indexes);
-         });
+  const auto* join = std::get_if<IntervalJoinNode>(&node.logical->operation);
+  if (join == nullptr || node.mode != ExecutionMode::kNative || node.needs_ordered_output ||
+      join->condition.keys.empty())
+    return false;
+  const auto has_table_rows = [&](size_t side) {
+    std::set<int> table_indexes;
+    return HasDistinctOrderKeys(*node.logical->inputs[side], table_indexes);
+  };
+  const auto has_timer_rows = [&](size_t side) {
+    const StreamProperties& input = node.inputs[side].output;
+    return join->condition.type == JoinType::kInner && input.origin == RowOrigin::kTimers && !input.can_be_late &&
+           ReadsTimerTime(*node.logical, side) && !HasLocalWindow(*node.logical) &&
+           IntervalJoinSide(*node.logical, side).reach >= 0;
+  };
+  return has_table_rows(kLeftSide) ? has_table_rows(kRightSide) || has_timer_rows(kRightSide)
+                                   : has_table_rows(kRightSide) && has_timer_rows(kLeftSide);
 }
 
 // Adds the shards, and the resolver after them. `name` is that of the single instance which they replace.
@@ -100,20 +111,35 @@ void AddShardedIntervalJoin(const ReplacedNode& node, const OperatorStreams& str
           [=](const auto& context) { return CreateExpirationResolver(program, CountPartitions(streams, context)); },
       .state_names = {name},
       .former_state = FormerState{name.state_id, &ConvertBlockForResolver}};
+  JoinShardOptions options{.needs_watermarks = node.feeds_state};
+  std::vector<std::vector<int>> key_columns;
   for (size_t side = 0; side < shards.inputs.size(); ++side) {
-    shards.inputs[side].key_columns = GetKeyColumns(*node.logical, side);
-    shards.inputs[side].is_ordered = true;
+    shards.inputs[side].key_columns = key_columns.emplace_back(GetKeyColumns(*node.logical, side));
+    shards.inputs[side].is_ordered = node.inputs[side].output.HasOrderKeys();
+    if (!shards.inputs[side].is_ordered) options.timer_side = side;
   }
   shards.output_count = 2;
   shards.spills_itself = true;
   shards.query_indexes.resize(2);
   shards.state_names = {name, name};
   shards.state_id = ComputeStateId("shards " + name.state_id);
-  shards.create_operator = [program, needs_watermarks = node.feeds_state](const OperatorContext& context) {
-    return CreateIntervalJoinShard(program, needs_watermarks, context.pages);
+  shards.create_operator = [=](const OperatorContext& context) {
+    std::unique_ptr<Operator> shard = CreateIntervalJoinShard(program, options, context.pages);
+    return options.timer_side ? CreateReorderingOperator(std::move(shard), key_columns, /*keeps_sort_keys=*/true)
+                              : std::move(shard);
   };
-  shards.former_state = {name.state_id,
-                         [=](const StateBlock& block) { return ConvertBlockForShards(*program, block); }};
+  shards.former_state = {name.state_id, [=](const StateBlock& block) {
+                           return ConvertBlockForShards(*program, options.timer_side, block);
+                         }};
+  if (options.timer_side) {
+    const auto unwrap_blocks = [](FormerState& state, const std::vector<std::vector<int>>& keys) {
+      state.convert_block = [keys, convert = state.convert_block](const StateBlock& block) {
+        return ConvertReorderingBlock(block, keys, convert);
+      };
+    };
+    unwrap_blocks(*shards.former_state, key_columns);
+    unwrap_blocks(*resolver.former_state, {});
+  }
   nodes.push_back({DescribeNode(*node.logical) + " [native]", std::move(shards)});
   nodes.push_back({"Resolve the late rows of the interval join", std::move(resolver)});
 }

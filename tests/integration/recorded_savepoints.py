@@ -164,11 +164,11 @@ def record_added_queries(directory):
     run_until_event(directory, STOP_EVENT_COUNT, "--allow-changes")
 
 
-def record_pending_join_rows(directory):
+def record_pending_join_rows(directory, join_clause):
     """A row has more partners than the row budget allows, so the join's input is queued at the checkpoint."""
     write_input(directory)
     query = (
-        "SELECT CAST(a.t AS STRING), a.id, b.id, a.score, b.name FROM events a FULL JOIN events b "
+        f"SELECT CAST(a.t AS STRING), a.id, b.id, a.score, b.name FROM events a {join_clause} b "
         "ON a.k = b.k AND MOD(a.id + b.id, 500) = 1 "
         "AND b.t BETWEEN a.t - INTERVAL '2' MINUTE AND a.t + INTERVAL '2' MINUTE"
     )
@@ -240,7 +240,8 @@ RECORDERS = {
     "reference": lambda directory: record_file_job(directory, "--operators", "reference"),
     "spilled": lambda directory: record_file_job(directory, "--memory-limit", "256KiB"),
     "added-queries": record_added_queries,
-    "pending-join-rows": record_pending_join_rows,
+    "pending-join-rows": lambda directory: record_pending_join_rows(directory, "FULL JOIN events"),
+    "pending-timer-rows": lambda directory: record_pending_join_rows(directory, "JOIN total"),
     "submitted": record_submitted_job,
     "kafka": record_kafka_job,
 }

@@ -39,6 +39,13 @@ def format_job(source_options):
         "SELECT COUNT(*), SUM(id) FROM TABLE(TUMBLE(TABLE padded, DESCRIPTOR(t), INTERVAL '0.002' SECOND)) "
         "GROUP BY window_start, window_end"
     )
+    queries["timers"] = (
+        "SELECT a.id, b.id FROM events a JOIN (SELECT k, window_time, MAX(id) AS id "
+        "FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '0.010' SECOND)) "
+        "GROUP BY k, window_start, window_end, window_time) b "
+        "ON a.k = b.k AND a.t BETWEEN b.window_time - INTERVAL '0.030' SECOND "
+        "AND b.window_time + INTERVAL '0.005' SECOND"
+    )
     sql = f"""SET 'pipeline.auto-watermark-interval' = '5 ms';
         CREATE TABLE events (id BIGINT, side INT, k INT, clock BIGINT, ms BIGINT, t AS TO_TIMESTAMP_LTZ(ms, 3),
           WATERMARK FOR t AS TO_TIMESTAMP_LTZ(clock, 3)) WITH ({format_options(FILE_SOURCE | source_options)});
@@ -57,7 +64,7 @@ def test_very_late_rows_match_as_in_the_reference(source_options, options, tmp_p
     events = list(generate_events(Random(1)))
     write_partitions(tmp_path / "input", [events[index::PARTITION_COUNT] for index in range(PARTITION_COUNT)])
     (tmp_path / "job.sql").write_text(format_job(source_options))
-    assert run_lockstep(tmp_path, "explain", "job.sql").stdout.count("Resolve the late rows") == 3
+    assert run_lockstep(tmp_path, "explain", "job.sql").stdout.count("Resolve the late rows") == 4
     run_lockstep(tmp_path, "run", "job.sql", "--batch-size=40", "--checkpoint-interval=20ms", *options)
     run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")

@@ -137,8 +137,7 @@ size_t ExpectShardedJoinEqualsReference(const LogicalNodePtr& node, const std::v
                                         int64_t max_epoch_size, RandomSource& random) {
   const auto program = std::make_shared<const IntervalJoinProgram>(*node);
   const JoinCondition& condition = std::get<IntervalJoinNode>(node->operation).condition;
-  ShardGroup shards([&, pages = DrawPageAllocator(
-                            random)] { return CreateIntervalJoinShard(program, /*needs_watermarks=*/true, pages); },
+  ShardGroup shards([&, pages = DrawPageAllocator(random)] { return CreateIntervalJoinShard(program, {}, pages); },
                     {GetJoinKeyColumns(condition, kLeftSide), GetJoinKeyColumns(condition, kRightSide)}, random);
   ShardGroup resolver([&] { return CreateExpirationResolver(program, {{0, kPartitionCount}}); }, {{}, {}}, random);
   ForEachEpoch(events, max_epoch_size, random, [&](std::span<const Batch> inputs, int64_t watermark) {

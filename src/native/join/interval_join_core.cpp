@@ -52,6 +52,7 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
   const uint32_t index = row - prepared.begin;
   PrefetchKeys(prepared.slots, index);
   const IntervalJoinSide& definition = program_.sides[side];
+  __builtin_prefetch(prepared.times + row + 32);
   const int64_t time = prepared.times[row].millis;
   const ArrivingRow arriving{.side = side,
                              .row = prepared.first_stored_row + index,

@@ -51,12 +51,13 @@ class ExpirationBounds {
 
 class IntervalJoinShard final : public Operator {
  public:
-  IntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, bool needs_watermarks,
+  IntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program, JoinShardOptions options,
                     const std::shared_ptr<PageAllocator>& pages)
       : program_(std::move(program)),
         sides_(program_->sides),
-        needs_watermarks_(needs_watermarks),
-        core_(*program_, {.pages = pages}, [this](const JoinResults& results) { EmitResults(results); }),
+        options_(options),
+        core_(*program_, {.shares_strings = options.timer_side.has_value(), .pages = pages},
+              [this](const JoinResults& results) { EmitResults(results); }),
         inputs_{PendingJoinRows(sides_[kLeftSide]), PendingJoinRows(sides_[kRightSide])},
         bounds_{ExpirationBounds(sides_[kLeftSide]), ExpirationBounds(sides_[kRightSide])} {}
 
@@ -64,9 +65,9 @@ class IntervalJoinShard final : public Operator {
     output_ = &output;
     const bool had_pending_rows = HasPendingRows();
     for (const size_t side : {kLeftSide, kRightSide}) inputs_[side].BorrowRows(inputs[side]);
-    if (!had_pending_rows) {
+    if (!had_pending_rows && !options_.timer_side) {
       const size_t row_count = inputs[kLeftSide].row_count + inputs[kRightSide].row_count;
-      ProcessPendingRows(core_.listed_pair_count() + kImmediatePairsPerRow * row_count);
+      ProcessPendingRows(core_.listed_pair_count() + kImmediatePairsPerRow * row_count, kMaxWatermark);
       FinishCall();
     }
     for (PendingJoinRows& input : inputs_) input.CopyBorrowedRows();
@@ -75,14 +76,15 @@ class IntervalJoinShard final : public Operator {
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
     output_ = &output;
     row_budget = std::max<size_t>(row_budget, 1);
-    ProcessPendingRows(core_.listed_pair_count() + row_budget);
+    ProcessPendingRows(core_.listed_pair_count() + row_budget, GetMaxRowWatermark(watermark));
     RaiseWatermark(std::min(watermark, GetPendingWatermark()));
     core_.PadEvictedRows(core_.listed_pair_count() + row_budget, std::nullopt);
     FinishCall();
   }
 
   bool HasDueWork(int64_t watermark) const override {
-    return HasPendingRows() || GetNextTimerTime() <= std::min(watermark, kMaxWatermark - 1);
+    return (HasPendingRows() && GetPendingWatermark() <= GetMaxRowWatermark(watermark)) ||
+           GetNextTimerTime() <= std::min(watermark, kMaxWatermark - 1);
   }
 
   int64_t GetOutputWatermark(int64_t watermark) const override {
@@ -122,6 +124,9 @@ class IntervalJoinShard final : public Operator {
     return HasPendingRows() ? inputs_[GetNextSide()].rank().watermark : kMaxWatermark;
   }
 
+  // The rows of timers that fire up to a row's watermark precede that row.
+  int64_t GetMaxRowWatermark(int64_t watermark) const { return options_.timer_side ? watermark : kMaxWatermark; }
+
   int64_t GetNextTimerTime() const {
     const auto& [left_times, right_times] = core_.timer_times();
     return std::min({left_times.first_time(), right_times.first_time(), core_.GetNextPaddingTime()});
@@ -137,10 +142,11 @@ class IntervalJoinShard final : public Operator {
     }
   }
 
-  void ProcessPendingRows(size_t max_pair_count) {
+  void ProcessPendingRows(size_t max_pair_count, int64_t max_watermark) {
     while (HasPendingRows() && core_.listed_pair_count() < max_pair_count) {
       const size_t side = GetNextSide();
       PendingJoinRows& input = inputs_[side];
+      if (input.rank().watermark > max_watermark) break;
       if (input.rank().watermark > core_.watermark()) RaiseWatermark(input.rank().watermark);
       ProcessRow(core_.AddRow(side, input.batch(), input.row()), input.rank().order_key);
       input.RemoveRow();
@@ -243,7 +249,7 @@ class IntervalJoinShard final : public Operator {
     if (rows[kLeftSide] != kNoRow && rows[kRightSide] != kNoRow) return false;
     const size_t side = rows[kLeftSide] == kNoRow ? kRightSide : kLeftSide;
     const std::string_view row_id = core_.cache(side).GetRowId(rows[side]);
-    if (row_id.empty() && !needs_watermarks_) return false;
+    if (row_id.empty() && !options_.needs_watermarks) return false;
     ExpirationMessage message;
     message.row_ids[side] = row_id;
     AddMessage(rows, watermark, row_id.empty() ? "" : EncodeExpirationMessage(message));
@@ -264,7 +270,7 @@ class IntervalJoinShard final : public Operator {
 
   void EmitFinalResults(const JoinResults& results) {
     Batch batch = core_.LoadRows(results.rows);
-    if (needs_watermarks_) StampUnorderedResults(batch, program_->ToOutputWatermarks(results.watermarks));
+    if (options_.needs_watermarks) StampUnorderedResults(batch, program_->ToOutputWatermarks(results.watermarks));
     output_->Emit(kJoinResultOutput, std::move(batch));
   }
 
@@ -284,7 +290,7 @@ class IntervalJoinShard final : public Operator {
 
   std::shared_ptr<const IntervalJoinProgram> program_;
   const std::array<IntervalJoinSide, 2>& sides_;
-  bool needs_watermarks_;
+  JoinShardOptions options_;
   IntervalJoinCore core_;
   std::array<PendingJoinRows, 2> inputs_;
   std::array<ExpirationBounds, 2> bounds_;  // Not stored: without them the resolver decides more rows.
@@ -301,18 +307,27 @@ class IntervalJoinShard final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
-                                                  bool needs_watermarks, const std::shared_ptr<PageAllocator>& pages) {
-  return std::make_unique<IntervalJoinShard>(std::move(program), needs_watermarks, pages);
+                                                  JoinShardOptions options,
+                                                  const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<IntervalJoinShard>(std::move(program), options, pages);
 }
 
-std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, const StateBlock& block) {
+std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, std::optional<size_t> timer_side,
+                                                const StateBlock& block) {
   if (ConvertBlockForResolver(block) || block.rows.row_count == 0) return std::nullopt;
   const char side = block.header.back();
   const IntervalJoinSide& definition = program.sides.at(side);
   if (block.header.front() == kVersion1PendingRowsTag) {
-    // The order key has the watermark. The least rank puts the rows before later ones in either canonical order.
+    // The order key of a table's row has its watermark, and the least rank puts it before later rows in either
+    // canonical order. That of a timer's row has its fire time three times.
     Batch rows = block.rows;
-    rows.columns.insert(rows.columns.end() - 2, MakeBigIntColumn(std::vector(rows.row_count, kMinWatermark)));
+    const auto* ranks = rows.columns.end()[-3]->data<int64_t>();
+    const bool is_from_timer = timer_side == static_cast<size_t>(side);
+    std::vector<int64_t> watermarks(ranks, ranks + rows.row_count);
+    for (int64_t& watermark : watermarks) watermark -= is_from_timer;
+    rows.columns.end()[-3] =
+        MakeBigIntColumn(std::vector(rows.row_count, is_from_timer ? kMaxWatermark : kMinWatermark));
+    rows.columns.insert(rows.columns.end() - 3, MakeBigIntColumn(watermarks));
     return StateBlock{{kPendingRowsTag, side}, definition.PrependKeyColumns(rows)};
   }
   const char tag = block.header.at(1);

@@ -54,6 +54,8 @@ class PendingJoinRows {
   };
 
   void LoadRank() {
+    // Another core has written the columns, and a row takes too long for the hardware to see a stream.
+    __builtin_prefetch(rank_columns_[row_ % kRankColumnCount] + row_ + 48);
     rank_ = {rank_columns_[0][row_], {rank_columns_[1][row_], rank_columns_[2][row_], rank_columns_[3][row_]}};
   }
 

@@ -14,22 +14,31 @@
 // and they settle nearly every row. The results that depend on the other rows go to one resolver, which learns from
 // all shards when `expiration` changes. The join's output is the union of the shards' and the resolver's, in no order.
 //
-// The inputs must be rows of tables, and those of one side must have distinct order keys.
+// The inputs are rows of tables, and those of one side must have distinct order keys. One side of an inner join may
+// instead have rows from timers, if their event time is their fire time and their reach is not negative. Such a row is
+// never late, so any watermark below its fire time gives the same results as the one that it meets.
 namespace lockstep {
 
 inline constexpr int kJoinResultOutput = 0;
 inline constexpr int kJoinMessageOutput = 1;
 
-// Its two inputs are ordered. Without `needs_watermarks`, the results have no order columns.
+struct JoinShardOptions {
+  bool needs_watermarks = true;      // Otherwise the results have no order columns.
+  std::optional<size_t> timer_side;  // Its rows come from CreateReorderingOperator, with their sort keys.
+};
+
+// Its two inputs are ordered.
 std::unique_ptr<Operator> CreateIntervalJoinShard(std::shared_ptr<const IntervalJoinProgram> program,
-                                                  bool needs_watermarks, const std::shared_ptr<PageAllocator>& pages);
+                                                  JoinShardOptions options,
+                                                  const std::shared_ptr<PageAllocator>& pages);
 
 // Its inputs are the shards' kJoinMessageOutput, and the changes of watermarks as for CreateSerialOperator.
 std::unique_ptr<Operator> CreateExpirationResolver(std::shared_ptr<const IntervalJoinProgram> program,
                                                    const std::map<int, int>& partition_counts);
 
 // Both convert a block of the join's only instance in version 0.1.0, and return nothing if it is not needed.
-std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, const StateBlock& block);
+std::optional<StateBlock> ConvertBlockForShards(const IntervalJoinProgram& program, std::optional<size_t> timer_side,
+                                                const StateBlock& block);
 std::optional<StateBlock> ConvertBlockForResolver(const StateBlock& block);
 
 }  // namespace lockstep
