@@ -36,33 +36,38 @@ std::vector<WatermarkOverride> SelectReplayedOverrides(const TableScanState& tab
 
 }  // namespace
 
-PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state,
+PartitionInput::PartitionInput(TableScanState& table, PartitionInfo info, const PartitionStart& start,
                                TaskScheduler& scheduler, Environment& environment, Task on_change)
     : table_(table),
       info_(std::move(info)),
-      start_{state.resume_token, GetOffset(state.position)},
-      replayed_overrides_(SelectReplayedOverrides(table, state)),
+      start_{start.state.resume_token, GetOffset(start.state.position)},
+      replayed_overrides_(SelectReplayedOverrides(table, start.state)),
       scheduler_(scheduler),
       environment_(environment),
       on_change_(std::move(on_change)),
-      last_status_(state.is_finished ? ReadStatus::kFinished : ReadStatus::kPending),
-      silence_(std::chrono::milliseconds(state.silence_ms)),
+      last_status_(start.state.is_finished ? ReadStatus::kFinished : ReadStatus::kPending),
+      silence_(std::chrono::milliseconds(start.state.silence_ms)),
       last_read_time_(scheduler.GetTime()),
       last_advance_time_(scheduler.GetTime()) {
-  if (state.append) {
-    append_buffer_ = std::make_unique<AppendOrderBuffer>(state, table, replayed_overrides_);
+  if (!start.overrides.empty()) pending_start_ = std::make_unique<PartitionStart>(start);
+  if (start.state.append) {
+    append_buffer_ = std::make_unique<AppendOrderBuffer>(start.state, table, replayed_overrides_);
     buffer_ = append_buffer_.get();
     return;
   }
   const WatermarkOrderBuffer::Options options{table.watermark_options.outlier_threshold_ms,
                                               table.reports_watermark_changes, table.is_bounded};
-  watermark_buffer_ = std::make_unique<WatermarkOrderBuffer>(state, options, replayed_overrides_);
+  watermark_buffer_ = std::make_unique<WatermarkOrderBuffer>(start.state, options, replayed_overrides_);
   buffer_ = watermark_buffer_.get();
+  for (const WatermarkOverride& advance : start.overrides) {
+    if (advance.watermark > buffer_->watermark()) watermark_buffer_->AdvanceWatermark(advance.watermark);
+  }
   outlier_detector_.emplace(table, *watermark_buffer_, std::bind_front(&PartitionInput::OpenReader, this), scheduler,
                             [this] { NotifyChange(); });
 }
 
-PartitionState PartitionInput::GetState() const {
+std::optional<PartitionState> PartitionInput::GetState() const {
+  if (pending_start_) return pending_start_->restored_state;
   PartitionState state = buffer_->GetState();
   state.silence_ms = std::min<int64_t>(GetSilence(scheduler_.GetTime()) / std::chrono::milliseconds(1),
                                        table_.watermark_options.idle_timeout_ms);
@@ -182,19 +187,18 @@ void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t un
 }
 
 void PartitionInput::ApplyCut(const OrderKey& cut, TableEpoch& epoch) {
+  // In watermark order the start is an advance in the buffer, which a cut must pass.
+  const size_t override_count = epoch.overrides.size();
+  if (pending_start_ && append_buffer_)
+    std::ranges::copy(pending_start_->overrides, std::back_inserter(epoch.overrides));
   buffer_->Consume(cut, epoch);
-  NotifyChange();
-}
-
-void PartitionInput::AdvanceWatermark(int64_t watermark) {
-  if (watermark <= buffer_->watermark()) return;
-  watermark_buffer_->AdvanceWatermark(watermark);
+  if (epoch.overrides.size() != override_count) pending_start_.reset();
   NotifyChange();
 }
 
 void PartitionInput::AdvanceWatermarkIfIdle(int64_t watermark) {
   if (!WasIdleAtLastRead() || running_read_count_ != 0 || is_readable_) return;
-  AdvanceWatermark(watermark);
+  if (watermark > buffer_->watermark()) watermark_buffer_->AdvanceWatermark(watermark);
   RefreshStatus();
 }
 

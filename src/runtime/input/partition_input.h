@@ -7,6 +7,7 @@
 #include "runtime/engine.h"
 #include "runtime/input/append_order_buffer.h"
 #include "runtime/input/outlier_detector.h"
+#include "runtime/input/partition_start.h"
 #include "runtime/task_scheduler.h"
 
 namespace lockstep {
@@ -16,8 +17,8 @@ namespace lockstep {
 class PartitionInput {
  public:
   // `on_change` runs after a task or the connector has changed what the methods return.
-  // The order is append order if `state` has `append`.
-  PartitionInput(TableScanState& table, PartitionInfo info, const PartitionState& state, TaskScheduler& scheduler,
+  // The order is append order if `start.state` has `append`.
+  PartitionInput(TableScanState& table, PartitionInfo info, const PartitionStart& start, TaskScheduler& scheduler,
                  Environment& environment, Task on_change);
 
   const TableScanState& table() const { return table_; }
@@ -29,7 +30,7 @@ class PartitionInput {
   int64_t unread_byte_count() const { return unread_byte_count_; }
   int64_t unread_record_count() const { return unread_record_count_; }
   Duration last_advance_time() const { return last_advance_time_; }
-  PartitionState GetState() const;
+  std::optional<PartitionState> GetState() const;  // Nothing while a new partition has not joined.
 
   // Whether the frontier can only move through records that do not exist yet, or through another cut.
   bool IsCaughtUp() const;
@@ -54,8 +55,7 @@ class PartitionInput {
   // Moves the rows below `cut` to `epoch`.
   void ApplyCut(const OrderKey& cut, TableEpoch& epoch);
 
-  // In watermark order: raise the watermark of a new partition, and that of an idle one.
-  void AdvanceWatermark(int64_t watermark);
+  // In watermark order: call it with each plan.
   void AdvanceWatermarkIfIdle(int64_t watermark);
 
   // In append order, on live input: call the first before each report, and the second with each plan.
@@ -93,6 +93,7 @@ class PartitionInput {
   const PartitionInfo info_;
   const ReadPosition start_;
   const std::vector<WatermarkOverride> replayed_overrides_;
+  std::unique_ptr<PartitionStart> pending_start_;  // Until its overrides have taken effect.
   TaskScheduler& scheduler_;
   Environment& environment_;
   const Task on_change_;

@@ -30,19 +30,20 @@ std::vector<PartitionStart> PlanPartitionStarts(const std::vector<PartitionState
   std::vector<PartitionStart> starts;
   for (int index = 0; index < partition_count; ++index) {
     const PartitionState* restored = restored_states[index];
-    auto& [state, overrides, min_watermark] = starts.emplace_back(PartitionStart{
+    auto& [state, overrides, restored_state] = starts.emplace_back(PartitionStart{
         restored != nullptr ? *restored : PartitionState{table.table_index, index, pipeline.is_ordered}});
+    if (restored != nullptr) restored_state = *restored;
     state.mode = pipeline.mode;
+    const int64_t partition_id = MakePartitionId(table.table_index, index);
     if (order != ScanOrder::kAppend) {
       state.append.reset();
       if (restored == nullptr && order && table.watermark && table_watermark != kMaxWatermark) {
-        min_watermark = GetWatermarkAbove(table_watermark);
+        overrides = {{Kind::kAdvance, partition_id, state.position, GetWatermarkAbove(table_watermark)}};
       }
       continue;
     }
     if (state.append) continue;
     state.append.emplace();
-    const int64_t partition_id = MakePartitionId(table.table_index, index);
     if (progress != nullptr) {
       overrides = {{.kind = Kind::kIdle, .partition_id = partition_id, .step = kMinWatermark},
                    {.kind = Kind::kActive, .partition_id = partition_id, .step = progress->cut.rank}};

@@ -11,10 +11,10 @@ namespace lockstep {
 // How a partition enters an attempt.
 struct PartitionStart {
   PartitionState state;
-  // In append order: they record that the partition is new, or that it comes from watermark order.
+  // They record that the partition joins a running job, or that it comes from watermark order.
   std::vector<WatermarkOverride> overrides;
-  // In watermark order: a partition that joins a running job must advance to this, which is above every cut so far.
-  std::optional<int64_t> min_watermark;
+  // What checkpoints keep until the overrides have taken effect, so that a restore makes them again.
+  std::optional<PartitionState> restored_state;
 };
 
 // Returns the start of each of the table's `partition_count` partitions. `order` is empty if the pipeline has no cuts.

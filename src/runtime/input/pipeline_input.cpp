@@ -95,18 +95,15 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
   }
 
   const ScanOrder order = is_append_order_ ? ScanOrder::kAppend : ScanOrder::kWatermark;
-  for (PartitionStart& start :
+  for (const PartitionStart& start :
        PlanPartitionStarts(restored_partitions, *step.table, static_cast<int>(partitions.size()), pipeline,
                            has_cuts_ ? std::optional(order) : std::nullopt)) {
     const AssignedPartition& partition = partitions[start.state.partition_index];
     if (partition.node_index != node_index) continue;
     const size_t index = entries_.size();
     Entry& entry = entries_.emplace_back();
-    entry.input = std::make_unique<PartitionInput>(table, partition.info, start.state, scheduler_, environment,
+    entry.input = std::make_unique<PartitionInput>(table, partition.info, start, scheduler_, environment,
                                                    [this, index] { UpdateEntry(index); });
-    std::ranges::copy(start.overrides, std::back_inserter(table.initial_overrides));
-    entry.has_joined_late = start.min_watermark.has_value();
-    if (start.min_watermark) entry.input->AdvanceWatermark(*start.min_watermark);
   }
 }
 
@@ -303,11 +300,6 @@ int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch
   has_applied_plan_ = true;
   for (TableScanState& table : tables_) {
     table.median_clock_offset = std::chrono::milliseconds(plan.median_wall_time_ms) - scheduler_.GetTime();
-    if (table.initial_overrides.empty()) continue;
-    // Even an epoch that consumes no input can be a checkpoint, which stores the state that these overrides explain.
-    TableEpoch& epoch = tables[table.source_index];
-    epoch.is_append_order = true;
-    epoch.overrides = std::exchange(table.initial_overrides, {});
   }
   const PipelinePlan& pipeline = plan.pipelines[pipeline_index_];
   const Duration now = scheduler_.GetTime();
@@ -348,10 +340,7 @@ void PipelineInput::ApplyCut(const PipelinePlan& pipeline, std::map<int, TableEp
 
 void PipelineInput::AddPartitionStates(std::vector<PartitionState>& states) const {
   for (const Entry& entry : entries_) {
-    PartitionState state = entry.input->GetState();
-    // Until its first override has taken effect, a restore must treat the partition as new again.
-    if (entry.has_joined_late && state.watermark == kMinWatermark) continue;
-    states.push_back(std::move(state));
+    if (std::optional<PartitionState> state = entry.input->GetState()) states.push_back(*std::move(state));
   }
 }
 

@@ -62,8 +62,7 @@ class PipelineInput {
     OrderKey frontier = kLastOrderKey;
     OrderKey head = kLastOrderKey;
     std::optional<int64_t> read_priority;
-    bool has_joined_late = false;  // Its first step is the override that raises its watermark above earlier cuts.
-    bool needs_cut = true;         // Even if it has no row below the cut.
+    bool needs_cut = true;  // Even if it has no row below the cut.
     bool was_caught_up = false;
     size_t next_sample_row = 0;  // Counted from the first row that is not consumed.
     size_t consumed_row_count = 0;

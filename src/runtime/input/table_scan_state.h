@@ -27,8 +27,7 @@ struct TableScanState {
 
   // Only in append order.
   OrderKey last_cut = kFirstOrderKey;
-  bool is_idle = false;                              // At the end of the last step before `last_cut`.
-  std::vector<WatermarkOverride> initial_overrides;  // Of new partitions, or of the change to this order.
+  bool is_idle = false;  // At the end of the last step before `last_cut`.
   ClockHistory clock_history;
   TableClocks clocks;  // Of the whole cluster, from the plan that arrived at `clocks_time`.
   Duration clocks_time{};

@@ -45,6 +45,7 @@ void WatermarkOrderBuffer::AdvanceWatermark(int64_t watermark) {
   LOCKSTEP_CHECK(!candidate_, "partition id {} advances to {} behind an outlier candidate", partition_id_, watermark);
   overrides_.push_back({{watermark_, partition_id_, next_position_},
                         {WatermarkOverride::Kind::kAdvance, partition_id_, next_position_, watermark}});
+  last_key_ = overrides_.back().first;
   watermark_ = watermark;
 }
 
@@ -63,7 +64,6 @@ void WatermarkOrderBuffer::ReplayAdvances(int64_t position) {
     if (!is_advance || (entry.watermark <= watermark_ && entry.position < state_.position)) continue;
     next_position_ = std::max(next_position_, entry.position);
     AdvanceWatermark(std::max(entry.watermark, watermark_));
-    last_row_key_ = overrides_.back().first;
   }
 }
 
@@ -105,7 +105,7 @@ void WatermarkOrderBuffer::AssignOrderKeysBefore(BufferedChunk& buffered, size_t
     row = end;
   }
   if (row != buffered.ordered_end) {
-    last_row_key_ = GetKey(buffered, row - 1);
+    last_key_ = GetKey(buffered, row - 1);
     ordered_row_count_ += row - std::exchange(buffered.ordered_end, row);
     buffered.watermark_after = watermark_ = watermark;
   }
@@ -124,10 +124,10 @@ void WatermarkOrderBuffer::ResolveCandidate(bool is_outlier) {
   const OutlierCandidate candidate = *std::exchange(candidate_, std::nullopt);
   BufferedChunk& buffered = chunks_[ordered_chunk_count_];
   buffered.chunk->row_watermarks[buffered.ordered_end] = watermark_;
-  last_row_key_ = GetKey(buffered, buffered.ordered_end++);
+  last_key_ = GetKey(buffered, buffered.ordered_end++);
   if (is_outlier) {
     overrides_.push_back(
-        {*last_row_key_,
+        {*last_key_,
          {WatermarkOverride::Kind::kOutlier, partition_id_, candidate.position, candidate.proposed_watermark}});
   } else {
     watermark_ = candidate.proposed_watermark;
@@ -143,7 +143,7 @@ OrderKey WatermarkOrderBuffer::GetFrontier() const {
   if (options_.reports_watermark_changes && options_.is_bounded && !candidate_) {
     // A partition's end is reported with its last row, or before any row if it is empty, so both wait for the next
     // read.
-    if (last_row_key_) return *last_row_key_;
+    if (last_key_) return *last_key_;
     if (state_.row_count == 0) return kFirstOrderKey;
   }
   return {watermark_, partition_id_, next_position_};
@@ -224,7 +224,7 @@ void WatermarkOrderBuffer::Consume(const OrderKey& cut, TableEpoch& epoch) {
   if (state_.is_finished || !IsFullyOrdered() || !IsEmpty()) return;
   state_.is_finished = true;
   if (options_.reports_watermark_changes) {
-    const OrderKey cause = last_row_key_.value_or(OrderKey{kMinWatermark, -1, partition_id_});
+    const OrderKey cause = last_key_.value_or(OrderKey{kMinWatermark, -1, partition_id_});
     epoch.watermark_changes.push_back({cause, partition_id_, kMaxWatermark});
   }
 }

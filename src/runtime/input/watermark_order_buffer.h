@@ -70,7 +70,7 @@ class WatermarkOrderBuffer final : public PartitionBuffer {
   std::span<const WatermarkOverride> replayed_overrides_;  // Those that are still ahead.
 
   int64_t next_position_;
-  std::optional<OrderKey> last_row_key_;
+  std::optional<OrderKey> last_key_;  // Of a row or an advance. The partition ends after it.
   std::optional<OutlierCandidate> candidate_;
   bool is_input_finished_;
 };
