@@ -1,20 +1,24 @@
 """Measures memory per group, bursts, spilling, skew and growth. Every run's output is checked. See docs/memory.md."""
 
 import argparse
+import contextlib
+import io
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
+import spill_benchmark
 import vireo_benchmarks
 from kafka_output import HOUR_BOUNDARY_MS
 from scale_inputs import PROJECT_DIRECTORY, Traffic, create_burst_job, write_aggregate_job, write_events
-from scale_runs import MEBIBYTE, JobRunner, Report, format_memory
+from scale_runs import JobRunner, Report, format_memory
 
 
-def format_figures(reports: list[Report], key: str, unit: float = 1) -> str:
-    return " ".join(f"{value / unit:.2f}" for value in sorted(report[key] for report in reports))
+def format_figures(reports: list[Report], key: str) -> str:
+    return " ".join(f"{value:.2f}" for value in sorted(report[key] for report in reports))
 
 
 def compute_ratio(reports: list[Report], baseline_reports: list[Report], key: str) -> float:
@@ -81,25 +85,6 @@ def sample_small_query_lag(runner: JobRunner, *options: str) -> list[tuple[int, 
     return samples
 
 
-def measure_spill(runner: JobRunner, arguments: argparse.Namespace) -> None:
-    write_events(runner.directory, "unique", arguments.events, arguments.seed)
-    write_aggregate_job(runner.directory, "CONCAT(REPEAT('user-', 12), CAST(k AS STRING))", "SUM(score)", "'1' HOUR")
-    runner.run_reference()
-    resident_reports: list[Report] = []
-    spilled_reports: list[Report] = []
-    for _ in range(arguments.repeats):
-        resident_reports.append(runner.run_checked_job("--parallelism=2"))
-        memory_limit = resident_reports[0]["peak_state_bytes"] // 5
-        spilled_reports.append(runner.run_checked_job("--parallelism=2", f"--memory-limit={memory_limit}"))
-    for name, reports in [("no limit", resident_reports), (f"{memory_limit // MEBIBYTE} MiB", spilled_reports)]:
-        print(
-            f"  {name}: CPU-s {format_figures(reports, 'cpu_seconds')}; "
-            f"RSS MiB {format_figures(reports, 'peak_rss_bytes', MEBIBYTE)}; "
-            f"spilled MiB {format_figures(reports, 'spilled_bytes', MEBIBYTE)}"
-        )
-    print(f"  state of 5 times the limit: {compute_ratio(spilled_reports, resident_reports, 'cpu_seconds'):.2f} x CPU")
-
-
 def measure_skew(runner: JobRunner, arguments: argparse.Namespace) -> None:
     traffics: list[Traffic] = ["uniform", "hot_key", "hot_partition"]
     runners = {traffic: JobRunner(runner.binary, runner.directory / traffic) for traffic in traffics}
@@ -121,7 +106,7 @@ def measure_skew(runner: JobRunner, arguments: argparse.Namespace) -> None:
 BENCHMARKS = {
     "groups": measure_groups,
     "burst": measure_burst,
-    "spill": measure_spill,
+    "spill": spill_benchmark.measure_spill,
     "skew": measure_skew,
     "vireo": vireo_benchmarks.measure_vireo,
     "hour": vireo_benchmarks.measure_hour,
@@ -133,24 +118,33 @@ BENCHMARKS = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--only", action="append", choices=BENCHMARKS, help="run only this benchmark; repeatable")
+    parser.add_argument("--spill-job", action="append", choices=spill_benchmark.JOB_NAMES, help="likewise, for spill")
     parser.add_argument("--binary", type=Path, default=PROJECT_DIRECTORY / "build/lockstep", help="what to measure")
-    parser.add_argument(
-        "--events", type=int, default=6_000_000, help="size of groups, burst, spill, skew and group-growth"
-    )
+    parser.add_argument("--events", type=int, default=6_000_000, help="size of groups, burst, skew and group-growth")
     parser.add_argument("--vireo-scale", type=float, default=1, help="scale of the 90 s run")
     parser.add_argument("--hour-scale", type=float, default=0.02, help="scale of the run from 10:58 to 12:03")
     parser.add_argument(
         "--hour-checkpoint-interval", default="2s", help="the resolution of the hourly flush's duration"
     )
     parser.add_argument("--query-scale", type=float, default=0.1, help="scale of query-growth")
-    parser.add_argument("--parallelism", type=int, default=4, help="threads of all but spill and skew")
+    parser.add_argument(
+        "--parallelism", type=int, default=4, help="threads of all but skew and the single queries of spill"
+    )
     parser.add_argument("--repeats", type=int, default=3, help="runs of each variant of groups, burst, spill and skew")
     parser.add_argument("--seed", type=int, default=23, help="of all input; with another, vireo runs the reference")
     arguments = parser.parse_args()
-    for name in arguments.only or BENCHMARKS:
-        print(name)
-        with tempfile.TemporaryDirectory(prefix="lockstep-scale-") as directory:
-            BENCHMARKS[name](JobRunner(arguments.binary.resolve(), Path(directory) / name), arguments)
+    figures = io.StringIO()
+    try:
+        for name in arguments.only or BENCHMARKS:
+            print(f"running {name}", file=sys.stderr)
+            with (
+                tempfile.TemporaryDirectory(prefix="lockstep-scale-") as directory,
+                contextlib.redirect_stdout(figures),
+            ):
+                print(name)
+                BENCHMARKS[name](JobRunner(arguments.binary.resolve(), Path(directory) / name), arguments)
+    finally:
+        print(figures.getvalue(), end="")
 
 
 if __name__ == "__main__":

@@ -68,14 +68,6 @@ FROM TABLE(TUMBLE(TABLE keyed, DESCRIPTOR(t), INTERVAL {window})) GROUP BY windo
 """)
 
 
-def write_vireo_job(directory: Path, options: dict[str, object]) -> None:
-    """Writes the 40 queries over the generator source with `options`."""
-    source = ", ".join(f"'{key}' = '{value}'" for key, value in {"connector": "vireo-generator", **options}.items())
-    sql = (PROJECT_DIRECTORY / "workloads/vireo/job.sql").read_text()
-    directory.mkdir(parents=True)
-    (directory / "job.sql").write_text(re.sub(r"'connector' = 'filesystem', 'path' = 'input/bid'[^)]*", source, sql))
-
-
 def create_burst_job(group_count: int, seed: int, is_real_time: bool) -> str:
     """Every bid of the first BURST_SECONDS is a group of one window. A small query has a window every 100 ms."""
     return f"""

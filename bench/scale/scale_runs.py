@@ -16,6 +16,7 @@ MEBIBYTE = 1 << 20
 
 # The report of `lockstep run`. Its CPU time excludes that of the generator source.
 Report = dict[str, Any]
+Observer = Callable[[subprocess.Popen[bytes]], None]
 
 
 def format_memory(report: Report, group_count: float) -> str:
@@ -40,7 +41,7 @@ class JobRunner:
         for name in ("output", ".lockstep"):
             shutil.rmtree(self.directory / name, ignore_errors=True)
 
-    def run_job(self, *options: str, observe: Callable[[subprocess.Popen[bytes]], None] | None = None) -> Report:
+    def run_job(self, *options: str, observe: Observer | None = None) -> Report:
         """Starts or resumes the job, and calls `observe` while it runs. The report is empty if that kills the job."""
         command = [str(self.binary), "run", "job.sql", "--report=report.json", "--log-level=debug", *options]
         log_path = self.directory / "run.log"
@@ -56,10 +57,10 @@ class JobRunner:
         report["cpu_seconds"] -= sum(map(float, re.findall(r"used ([\d.]+) CPU-seconds", log_path.read_text())))
         return report
 
-    def run_checked_job(self, *options: str) -> Report:
+    def run_checked_job(self, *options: str, observe: Observer | None = None) -> Report:
         """Runs the job from its start, and compares its rows with those in the directory `expected`."""
         self.remove_output()
-        report = self.run_job(*options)
+        report = self.run_job(*options, observe=observe)
         self.check_output()
         return report
 

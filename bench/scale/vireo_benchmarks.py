@@ -47,6 +47,10 @@ def format_cost(report: Report) -> str:
     return f"{event_count} events in {seconds:.0f} s, {compute_cost(report):.3f} CPU-s per million"
 
 
+def format_barrier_delay(report: Report) -> str:
+    return f"longest checkpoint delay {report['max_barrier_delay_ms']:.0f} ms"
+
+
 def compute_sink_digest(directory: Path, end_time: str | None) -> list[str]:
     paths = [path for path in directory.glob("*") if not path.name.startswith(("_", "."))]
     rows = subprocess.check_output(["sort", os.devnull, *paths], env=os.environ | {"LC_ALL": "C"}).splitlines(True)
@@ -58,7 +62,8 @@ def compute_sink_digest(directory: Path, end_time: str | None) -> list[str]:
 def check_vireo_rows(runner: JobRunner, stream: Stream, row_count: int) -> int:
     """Returns the number of compared rows. At scale 1 the reference takes 15 CPU-hours, so one seed is recorded."""
     if stream != RECORDED_STREAM:
-        runner.run_reference()
+        if not (runner.directory / "expected").exists():
+            runner.run_reference()
         runner.check_output()
         return row_count
     lines = [line.split(maxsplit=3) for line in RECORDED_DIGESTS_PATH.read_text().splitlines()]
@@ -92,11 +97,13 @@ def check_sampled_rows(runner: JobRunner, stream: Stream, output: Output, thread
 
 def measure_vireo(runner: JobRunner, arguments: argparse.Namespace) -> None:
     stream = create_stream(arguments.vireo_scale, arguments.seed)
-    runner.write_job(stream.build_generator_job())
-    report = runner.run_job(f"--parallelism={arguments.parallelism}")
-    print(f"  {format_cost(report)}\n  {format_memory(report, VIREO_GROUP_COUNT * arguments.vireo_scale)}")
-    row_count = check_vireo_rows(runner, stream, report["output_rows"])
-    print(f"  {row_count} of {report['output_rows']} rows were compared, and equal the reference's")
+    for node_count, thread_count in [(1, arguments.parallelism), (3, 2)]:
+        runner.write_job(stream.build_generator_job())
+        report = runner.run_job(f"--nodes={node_count}", f"--parallelism={thread_count}")
+        print(f"  {node_count} node(s): {format_cost(report)}, {format_barrier_delay(report)}")
+        print(f"  {format_memory(report, VIREO_GROUP_COUNT * arguments.vireo_scale)}")
+        row_count = check_vireo_rows(runner, stream, report["output_rows"])
+        print(f"  {row_count} of {report['output_rows']} rows were compared, and equal the reference's")
 
 
 def measure_hour(runner: JobRunner, arguments: argparse.Namespace) -> None:
@@ -117,7 +124,8 @@ def measure_hour(runner: JobRunner, arguments: argparse.Namespace) -> None:
 
     options = (f"--parallelism={arguments.parallelism}", f"--checkpoint-interval={arguments.hour_checkpoint_interval}")
     report, output = run_digested_job(runner, stream, *options, observe=observe_progress)
-    print(f"  {format_cost(report)}\n  {format_memory(report, VIREO_GROUP_COUNT * arguments.hour_scale)}")
+    print(f"  {format_cost(report)}, {format_barrier_delay(report)}")
+    print(f"  {format_memory(report, VIREO_GROUP_COUNT * arguments.hour_scale)}")
     print(f"  peak RSS in each 10 minutes, MiB: {' '.join(map(str, resident_mebibytes.values()))}")
     flush_seconds = max(noon_times.values()) - min(noon_times.values())
     print(f"  all {len(noon_times)} sinks are complete through noon {flush_seconds:.1f} s after the first")
