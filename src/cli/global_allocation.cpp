@@ -19,7 +19,7 @@ void* ThrowIfNull(void* pointer) {
 }
 
 // jemalloc's own tcache_max is fixed before the memory limit is known.
-constexpr size_t kMaxSmallCacheObjectSize = 1024;
+constexpr size_t kMaxSmallCacheObjectSize = 2048;
 
 bool HasSmallCaches() { return lockstep::has_small_thread_caches.load(std::memory_order_relaxed); }
 bool BypassesCache(size_t size) { return HasSmallCaches() && size > kMaxSmallCacheObjectSize; }

@@ -45,6 +45,7 @@ class FileSpillDevice final : public SpillDevice {
     file_ = FileDescriptor(mkostemp(path.data(), O_CLOEXEC));
     if (!file_.is_open()) ThrowFileError("create", errno);
     unlink(path.c_str());
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);  // Adjacent extents belong to different fragments.
   }
 
   [[noreturn]] void ThrowFileError(std::string_view operation, int error_number) const {

@@ -30,8 +30,8 @@ class SpilledShardTest : public testing::Test, private OperatorOutput {
 
   // Adds one row at `time` for each of `key_count` keys, and emits all that is due. Each step is an hour after the
   // last.
-  void RunEpoch(int64_t watermark, int64_t time = 0, size_t key_count = 0) {
-    const std::vector<uint32_t> keys = MakeRowRange(0, key_count);
+  void RunEpoch(int64_t watermark, int64_t time = 0, size_t key_count = 0, size_t first_key = 0) {
+    const std::vector<uint32_t> keys = MakeRowRange(first_key, first_key + key_count);
     const Batch rows{key_count,
                      {MakeBigIntColumn(std::vector<int64_t>(keys.begin(), keys.end())),
                       MakeBigIntColumn(std::vector(key_count, time))}};
@@ -81,6 +81,39 @@ TEST_F(SpilledShardTest, LoggedRowsOfAnEarlierWindowAreDueEarlier) {
   RunEpoch(3000);
   EXPECT_EQ(result_count_, 10);
   EXPECT_EQ(shard_.GetOutputWatermark(), 3000);
+}
+
+TEST_F(SpilledShardTest, GrowingStateIsDividedAndMergedAgainAfterFiring) {
+  for (size_t first_key = 0; first_key < 4 * kKeyCount; first_key += 1000) RunEpoch(0, 5000, 1000, first_key);
+  RunEpoch(5999);
+  EXPECT_EQ(result_count_, 4 * kKeyCount);
+  for (int step = 0; step < 1000; ++step) RunEpoch(5999);
+  const auto states = shard_.Snapshot(/*rewrites_all_blocks=*/false);
+  ASSERT_EQ(states.size(), 1);
+  EXPECT_FALSE(states.front().has_due_work);
+  EXPECT_EQ(memory_->spilled_fragment_count, 0);
+}
+
+TEST_F(SpilledShardTest, LogOfUpdatesStaysInProportionToTheState) {
+  RunEpoch(0, 5000, kKeyCount);
+  const uint64_t state_bytes = shard_.metrics().state_bytes;
+  for (int step = 0; step < 600; ++step) RunEpoch(0, 5000, kKeyCount);
+  EXPECT_GT(memory_->pages->written_bytes(), 16 * state_bytes);
+  EXPECT_LT(shard_.metrics().state_bytes, memory_->pages->written_bytes() / 2);
+  RunEpoch(5999);
+  EXPECT_EQ(result_count_, kKeyCount);
+}
+
+TEST(StateMemoryTest, ShardWithFewerRowsPerByteSpillsFirst) {
+  StateMemory memory(MemoryBudget(1 << 20), 1, 2, GetProcessBufferManager());
+  const StateMemory::ShardHandle hot_shard = memory.AddShard();
+  const StateMemory::ShardHandle cold_shard = memory.AddShard();
+  memory.UpdateShard(hot_shard, {.resident_bytes = memory.budget.state / 4 * 3, .priority = 10});
+  memory.UpdateShard(cold_shard, {.resident_bytes = memory.budget.state / 2, .priority = 1});
+  EXPECT_FALSE(memory.IsOverLimit(hot_shard));
+  EXPECT_TRUE(memory.IsOverLimit(cold_shard));
+  memory.RemoveShard(hot_shard);
+  EXPECT_FALSE(memory.IsOverLimit(cold_shard));
 }
 
 }  // namespace

@@ -46,5 +46,19 @@ TEST(PinnedSlotsTest, ExportsEachSlotOnceAsItWasWhileAnotherThreadOverwritesIt) 
   }
 }
 
+TEST(PinnedSlotsTest, CompletionReleasesTheTableAndExportsNothingMore) {
+  const auto export_count = std::make_shared<int>(0);
+  const auto create_block = [export_count](std::span<const uint32_t> /*slots*/) {
+    ++*export_count;
+    return StateBlock{};
+  };
+  const auto owner_count = export_count.use_count();
+  PinnedSlots pinned({~uint64_t{0}}, create_block, 8);
+  pinned.Complete();
+  pinned.UnpinAll();
+  EXPECT_EQ(*export_count, 0);
+  EXPECT_EQ(export_count.use_count(), owner_count);
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -127,13 +127,16 @@ void MergeRuns(std::span<RoutedBatch> batches, size_t call_row_count, ProcessFun
 void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batches, size_t call_row_count,
                          ProcessFunction process) {
   SortByConsumer(batches);
-  if (step.distribution == Distribution::kLocal) {
-    return ForEachRun(std::span(batches), std::mem_fn(&RoutedBatch::row_count), [&](std::span<RoutedBatch> run) {
+  const bool is_local = step.distribution == Distribution::kLocal;
+  if (is_local || (step.inputs.size() == 1 && !step.inputs.front().is_ordered)) {
+    const auto process_run = [&](std::span<RoutedBatch> run) {
       const Batch rows = MergeWholeInput(step.inputs.at(0), run);
       process({&rows, 1});
-    });
+    };
+    return ForEachRun(std::span(batches), std::mem_fn(&RoutedBatch::row_count), process_run,
+                      is_local ? kMinBatchRowCount : call_row_count);
   }
-  if (step.inputs.size() == 1 && step.inputs.front().is_ordered && !batches.empty()) {
+  if (step.inputs.size() == 1 && !batches.empty()) {
     const bool has_only_runs =
         std::ranges::none_of(batches, [](const RoutedBatch& batch) { return batch.runs().empty(); });
     if (has_only_runs && !MaySharePartitions(batches)) return MergeRuns(batches, call_row_count, process);
