@@ -252,7 +252,7 @@ void KeyCodec::DecodeStrings(const KeyField& field, RowList slots, std::span<cha
   auto* strings = column.mutable_data<StringRef>();
   const size_t field_size = capacity + 1;
   char* copies = nullptr;
-  slots.ForEach([&](size_t index, size_t slot) {
+  slots.ForEach([&](size_t index, size_t slot) LOCKSTEP_INLINE {
     const char* bytes = addresses[index] + field.first_word * kWordSize;
     const size_t size = static_cast<uint8_t>(bytes[capacity]);
     if (size == kLongStringTag) {

@@ -73,9 +73,9 @@ void RecordLayout::Update(std::span<const ColumnPtr> columns, size_t first_row, 
   std::array<size_t, kMaxFusedCountCount> count_offsets;
   size_t fused_count = 0;
   std::optional<InputPrefetch> prefetch;
-  if (records.size() >= kMinPrefetchRowCount && !columns.empty() &&
-      first_row + 2 * records.size() <= columns.back()->size()) {
-    prefetch.emplace(columns, first_row + records.size(), records.size());
+  const size_t next_row = first_row + records.size();
+  if (records.size() >= kMinPrefetchRowCount && !columns.empty() && next_row < columns.back()->size()) {
+    prefetch.emplace(columns, std::min(next_row, columns.back()->size() - records.size()), records.size());
   }
   for (auto next = update_order_.begin(); next != update_order_.end();) {
     const int index = *next++;
