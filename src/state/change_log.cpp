@@ -13,6 +13,9 @@ constexpr size_t kMaxExtraBlockCount = 32;
 // Takes about 30 microseconds to export.
 constexpr size_t kPieceSlotCount = 1024;
 
+// With more changed slots, a snapshot is a full one.
+size_t GetMaxChangedCount(size_t slot_count) { return slot_count / 4 * 3; }
+
 void SetBits(size_t begin, size_t end, std::vector<uint64_t>& words) {
   words.resize(end / 64 + 1);
   for (size_t index = begin / 64; index < words.size(); ++index) {
@@ -47,6 +50,12 @@ void SuffixLog::Write(size_t begin_slot, size_t end_slot, const BlockFactory& cr
   }
 }
 
+void ChangeLog::CheckChangedShare() {
+  unchecked_mark_count_ = 0;
+  is_mostly_changed_ = CountChangedSlots(written_slot_count_) > GetMaxChangedCount(written_slot_count_) + 1;
+  if (is_mostly_changed_) SetBits(0, written_slot_count_, changed_bits_);
+}
+
 size_t ChangeLog::CountChangedSlots(size_t slot_count) const {
   size_t count = slot_count - written_slot_count_;
   if (!has_changes_) return count;
@@ -60,7 +69,7 @@ void ChangeLog::Write(size_t slot_count, const std::function<BlockFactory()>& sh
   size_t changed_count = CountChangedSlots(slot_count);
   const bool is_log_short = written_row_count_ + changed_count <= 2 * slot_count &&
                             block_ids_.size() <= kMaxExtraBlockCount + 2 * slot_count / kBlockRowCount;
-  const bool is_log_useful = changed_count == 0 || (is_log_short && changed_count <= slot_count / 4 * 3);
+  const bool is_log_useful = changed_count == 0 || (is_log_short && changed_count <= GetMaxChangedCount(slot_count));
   // If only some blocks can be reused, they stay in this snapshot, and the full table replaces their rows.
   if (is_log_useful && std::ranges::all_of(block_ids_, [&](uint64_t block_id) { return writer.Reuse(block_id); })) {
     if (changed_count == 0) return;
@@ -81,7 +90,7 @@ void ChangeLog::Write(size_t slot_count, const std::function<BlockFactory()>& sh
   written_row_count_ += changed_count;
   written_slot_count_ = slot_count;
   changed_bits_.assign(slot_count / 64 + 1, 0);
-  has_changes_ = false;
+  has_changes_ = is_mostly_changed_ = false;
 }
 
 }  // namespace lockstep

@@ -37,12 +37,15 @@ class ChangeLog {
     if (block_ids_.empty()) return;
     Unpin(slots);
     has_changes_ = true;
+    if (is_mostly_changed_) return;
     uint64_t* words = changed_bits_.data();
     const uint32_t first_new_slot = written_slot_count_;
     for (const uint32_t slot : slots) {
       const uint32_t bit = std::min(slot, first_new_slot);
       words[bit / 64] |= uint64_t{1} << bit % 64;
     }
+    unchecked_mark_count_ += slots.size();
+    if (unchecked_mark_count_ > written_slot_count_) CheckChangedShare();
   }
 
   // Writes the slots below `slot_count` as deferred blocks, which take their ids from `next_block_id`. The result of
@@ -59,6 +62,7 @@ class ChangeLog {
   size_t GetByteSize() const { return changed_bits_.size() * sizeof(uint64_t); }
 
  private:
+  void CheckChangedShare();
   size_t CountChangedSlots(size_t slot_count) const;
 
   std::shared_ptr<PinnedSlots> pinned_;  // Of the last snapshot that had changes.
@@ -66,7 +70,9 @@ class ChangeLog {
   std::vector<uint64_t> changed_bits_;  // Bit `written_slot_count_` stands for all new slots.
   size_t written_slot_count_ = 0;
   size_t written_row_count_ = 0;
+  size_t unchecked_mark_count_ = 0;
   bool has_changes_ = false;
+  bool is_mostly_changed_ = false;  // The next snapshot is a full one whatever else changes, so marking has stopped.
 };
 
 // Writes incremental snapshots of a table that no longer changes and is consumed from its first slot. Only the block

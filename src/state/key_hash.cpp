@@ -8,6 +8,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "common/simd.h"
+
 namespace lockstep {
 namespace {
 
@@ -23,7 +25,7 @@ uint64_t MixWord(uint64_t hash, uint64_t word) {
 }
 
 template <typename T>
-uint64_t MixElement(uint64_t hash, const T& element) {
+LOCKSTEP_INLINE inline uint64_t MixElement(uint64_t hash, const T& element) {
   if constexpr (std::is_same_v<T, StringRef>) {
     if (element.IsInline()) return MixWord(MixWord(hash, element.head()), element.tail());
     return MixWord(hash, XXH3_64bits(element.data(), element.size()));
@@ -39,19 +41,29 @@ uint64_t MixElement(uint64_t hash, const T& element) {
   }
 }
 
+template <bool kIsFirstColumn, typename T>
+void MixColumn(const T* elements, std::span<uint64_t> hashes) {
+  RunVectorized([=]() LOCKSTEP_INLINE {
+  // Vectors have no wide multiplication.
+#pragma clang loop vectorize(disable)
+    for (size_t row = 0; row < hashes.size(); ++row) {
+      if constexpr (std::is_same_v<T, StringRef>) {
+        elements[std::min(row + kPrefetchDistance, hashes.size() - 1)].Prefetch();
+      }
+      hashes[row] = MixElement(kIsFirstColumn ? kSeed : hashes[row], elements[row]);
+    }
+  });
+}
+
 }  // namespace
 
 // NULL hashes like its zero element.
 void HashKeys(std::span<const ColumnPtr> key_columns, std::span<uint64_t> hashes) {
-  std::ranges::fill(hashes, kSeed);
+  if (key_columns.empty()) std::ranges::fill(hashes, kSeed);
   for (const ColumnPtr& column : key_columns) {
     VisitStorage(column->storage(), [&]<typename T>() {
       const T* elements = column->data<T>();
-      for (size_t row = 0; row < hashes.size(); ++row) {
-        if constexpr (std::is_same_v<T, StringRef>)
-          elements[std::min(row + kPrefetchDistance, hashes.size() - 1)].Prefetch();
-        hashes[row] = MixElement(hashes[row], elements[row]);
-      }
+      &column == key_columns.data() ? MixColumn<true>(elements, hashes) : MixColumn<false>(elements, hashes);
     });
   }
 }

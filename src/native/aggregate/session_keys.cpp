@@ -51,12 +51,16 @@ void SessionKeys::ComputeMinOpenEnds(const Batch& input, size_t first_row, std::
     return;
   }
   const std::span watermarks(input.order.watermarks->data<int64_t>() + first_row, min_open_ends.size());
+  // This comparison is one memcmp, and in append order it nearly always holds.
+  const bool is_constant = std::equal(watermarks.begin() + 1, watermarks.end(), watermarks.begin());
   for (auto run = watermarks.begin(); run != watermarks.end();) {
     if (*run != last_watermark_) {
       last_watermark_ = *run;
       last_min_open_end_ = ends_.GetFirstUnfiredEnd(last_watermark_);
     }
-    const auto run_end = std::find_if(run, watermarks.end(), [first = *run](int64_t other) { return other != first; });
+    const auto run_end =
+        is_constant ? watermarks.end()
+                    : std::find_if(run, watermarks.end(), [first = *run](int64_t other) { return other != first; });
     std::fill_n(min_open_ends.begin() + (run - watermarks.begin()), run_end - run, last_min_open_end_);
     run = run_end;
   }
