@@ -74,7 +74,7 @@ class Level {
       : plan_(plan),
         settings_(settings),
         form_(plan.parent_level < 0 ? InputForm::kRows : InputForm::kPartials),
-        context_{*plan.layout, plan.parent_keys.size(), metrics_, form_ == InputForm::kRows},
+        context_{*plan.layout, plan.parent_keys.size(), metrics_},
         slices_(plan.slices, context_, has_ordered_input) {}
 
   void AddChild(Level& child) { children_.push_back(&child); }

@@ -14,11 +14,6 @@ Batch ExportGroups(const KeyTable& keys, const RecordLayout& layout, RowList slo
 
 }  // namespace
 
-GroupTable::GroupTable(const GroupContext& context) : context_(context) {
-  const std::string& record = context.layout.initial_record();
-  keys_ = std::make_shared<KeyTable>(record, context.folds_rows ? context.layout.unfiltered_size() : record.size());
-}
-
 GroupTable::~GroupTable() {
   if (context_.layout.owns_heap_memory()) change_log_.UnpinAll();
   for (size_t slot = 0; context_.layout.owns_heap_memory() && slot < size(); ++slot) {

@@ -18,14 +18,14 @@ struct GroupContext {
   const RecordLayout& layout;
   size_t key_count = 0;
   OperatorMetrics& metrics;  // The tables add their groups and bytes to it while they exist.
-  bool folds_rows = false;   // Most input is rows, which skip the accumulators whose filters they fail.
 };
 
 // One record of accumulators for each key. Batches of groups have the keys, then the partials, then any other
 // columns. Not thread-safe.
 class GroupTable {
  public:
-  explicit GroupTable(const GroupContext& context);
+  explicit GroupTable(const GroupContext& context)
+      : context_(context), keys_(std::make_shared<KeyTable>(context.layout.initial_record())) {}
   GroupTable(const GroupTable&) = delete;
   GroupTable& operator=(const GroupTable&) = delete;
   ~GroupTable();
