@@ -119,7 +119,20 @@ These were timed once under `perf`, when the plain case took 0.33, and left as t
 | 2.0 | Output of ROW and ARRAY values, which are built as `Value`s |
 | 20.5 | `SESSION` as a table function without an aggregate, which has only a reference operator |
 
+## Types without a fast reader
+
+Records of four values of one type, in ns per record, one run each on a busy machine. Four BIGINT values take 15 to 20.
+
+| Values | JSON before | After | CSV before | After | Change |
+|---|---|---|---|---|---|
+| FLOAT | 289 | 28 | 261 | 26 | Round the nearest double, unless it lies halfway between two floats |
+| DATE | 341 | 39 | 283 | 53 | A reader for the years from 1600 |
+| TIMESTAMP on random dates | 153 | 80 | 160 | 105 | The same reader |
+| DECIMAL that needs rounding | 260 | 99 | 261 | 66 | Round in 64 bits |
+| Text outside ASCII | 258 | 99 | 338 | 143 | Validate it and copy it whole |
+| TIME; DOUBLE of 17 digits | 288; 133 | | 288; 148 | | Unchanged |
+
 ## Headroom
 
-AVX2 has no lane parser, and extracts delimiters one at a time. A MAP key is not a field path, so `m['k']` serializes the whole
-map. The lookahead decodes nested records as fully as the job does. Vireo's output encoding is under 2% of its profile and was not changed.
+AVX2 has no lane parser, and extracts delimiters one at a time.
+The lookahead decodes nested records as fully as the job does. `nested-values.md` and `lz4-decoding.md` have later changes.

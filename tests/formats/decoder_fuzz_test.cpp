@@ -8,6 +8,7 @@
 #include "common/simd.h"
 #include "formats/avro/avro_binary.h"
 #include "formats/avro/avro_block_splitter.h"
+#include "formats/avro/avro_container.h"
 #include "formats/csv/csv_scanner.h"
 #include "formats/json/json_fast_path.h"
 #include "formats/json/json_index_reader.h"
@@ -83,6 +84,7 @@ std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded, bool inc
         if constexpr (std::is_same_v<T, StringRef>) {
           const StringRef& element = column->data<T>()[row];
           EXPECT_TRUE(element == StringRef(element.view()));
+          EXPECT_TRUE(text.ends_with(element.view()));  // Keys compare nested values by their bytes.
         }
         EXPECT_TRUE(!column->IsNull(row) || column->data<T>()[row] == T{});
       });
@@ -207,6 +209,14 @@ TEST_F(DecoderFuzzTest, CsvFastPathEqualsParser) {
   }
 }
 
+// Returns no payloads if JSON's coercions have given a MAP a NULL key, which Avro cannot hold.
+std::vector<std::string> EncodeAvroPayloads(Encoder& encoder, const Batch& rows) try {
+  return EncodePayloads(encoder, rows);
+} catch (const JobError& error) {
+  EXPECT_TRUE(std::string_view(error.what()).starts_with("Avro cannot write a NULL key")) << error.what();
+  return {};
+}
+
 TEST_F(DecoderFuzzTest, AvroFastPathEqualsParser) {
   for (uint64_t seed = 0; seed < GetSeedCount() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -218,11 +228,75 @@ TEST_F(DecoderFuzzTest, AvroFastPathEqualsParser) {
     const auto encoder = writer_format->CreateEncoder();
     const auto draw_payload = [&] {
       const Batch rows = json_decoder->Decode(PaddedRecords({input.DrawJsonObject(schema)}).get()).rows;
-      return rows.row_count == 0 ? std::string(schema.size(), '\0') : EncodePayloads(*encoder, rows)[0];
+      const std::vector<std::string> payloads = EncodeAvroPayloads(*encoder, rows);
+      return payloads.empty() ? std::string(schema.size(), '\0') : payloads[0];
     };
     const Schema reader_schema = input.DrawChance(0.5) ? input.EvolveSchema(schema) : schema;
     CompareModes(input, *MakeFormat("avro", reader_schema, options), reader_schema, draw_payload,
                  writer_format->GetFileHeader());
+  }
+}
+
+// Appends a random value in any encoding that Avro allows.
+void AppendAvroValue(const AvroType& type, RandomInput& input, OutputBuffer& output) {
+  if (type.kind == AvroKind::kUnion || type.kind == AvroKind::kEnum) {
+    const size_t index = input.DrawIndex(std::max(type.children.size(), type.names.size()));
+    AppendAvroLong(static_cast<int64_t>(index), output);
+    if (type.kind == AvroKind::kUnion) AppendAvroValue(*type.children[index], input, output);
+  } else if (type.kind == AvroKind::kRecord) {
+    for (const AvroType* field : type.children) AppendAvroValue(*field, input, output);
+  } else if (IsAvroContainer(type.kind)) {
+    while (const auto count = static_cast<int64_t>(input.DrawIndex(3))) {
+      OutputBuffer block;
+      for (int64_t index = 0; index < count; ++index) {
+        if (type.kind == AvroKind::kMap) AppendAvroBytes(std::to_string(input.DrawIndex(20)), block);
+        AppendAvroValue(*type.children[0], input, block);
+      }
+      const bool has_size = input.DrawChance(0.5);
+      AppendAvroLong(has_size ? -count : count, output);
+      has_size ? AppendAvroBytes(block.view(), output) : output.Append(block.view());
+    }
+    AppendAvroLong(0, output);
+  } else if (type.kind == AvroKind::kInt || type.kind == AvroKind::kLong) {
+    AppendAvroLong(static_cast<int64_t>(input.DrawIndex(1000)) - 500, output);
+  } else {
+    output.Append(std::string(type.fixed_size, input.DrawChance(0.5) ? '\xff' : 'a'));
+  }
+}
+
+TEST_F(DecoderFuzzTest, AvroFastPathEqualsParserOnTypesThatFlinkDoesNotWrite) {
+  const AvroSchema writer(R"({"type": "record", "name": "order", "fields": [
+      {"name": "color", "type": {"type": "enum", "name": "color", "symbols": ["RED", "A_SYMBOL_OF_MANY_BYTES"]}},
+      {"name": "items", "type": [{"type": "array", "items": {"type": "record", "name": "item", "fields": [
+          {"name": "color", "type": ["color", "null"]},
+          {"name": "amount", "type": ["int", "null", "long"]},
+          {"name": "ratio", "type": "float"},
+          {"name": "digest", "type": {"type": "fixed", "name": "digest", "size": 3}}]}}, "null"]},
+      {"name": "chain", "type": {"type": "record", "name": "link", "fields": [{"name": "next", "type": ["null", "link"]}]}},
+      {"name": "gaps", "type": {"type": "array", "items": "null"}},
+      {"name": "colors", "type": {"type": "map", "values": ["null", "color"]}}]})");
+  OutputBuffer header;
+  header.Append("Obj\x01\x02");
+  AppendAvroBytes("avro.schema", header);
+  AppendAvroBytes(writer.json(), header);
+  header.Append(std::string(1 + kAvroSyncSize, '\0'));
+  using enum TypeKind;
+  const DataType item{
+      .kind = kRow,
+      .fields = {{"color", {kString}}, {"amount", {kBigInt}}, {"ratio", {kDouble}}, {"digest", {kBytes}}}};
+  const Schema schema = {{"color", {kString}},
+                         {"items", {.kind = kArray, .fields = {{"", item}}}},
+                         {"gaps", {.kind = kArray, .fields = {{"", {kInt}}}}},
+                         {"colors", {.kind = kMap, .fields = {{"", {kString}}, {"", {kString}}}}}};
+  for (uint64_t seed = 0; seed < GetSeedCount() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomInput input = StartSeed(seed);
+    const auto draw_payload = [&] {
+      OutputBuffer payload;
+      AppendAvroValue(writer.root(), input, payload);
+      return std::string(payload.view());
+    };
+    CompareModes(input, *MakeFormat("avro", schema), schema, draw_payload, std::string(header.view()));
   }
 }
 
@@ -254,8 +328,10 @@ TEST(AvroBlockSplitterTest, EqualsSkippingEachRecord) {
     for (size_t index = input.DrawIndex(60); index > 0; --index) {
       const Batch rows = decoder->Decode(PaddedRecords({input.DrawJsonObject(schema)}).get()).rows;
       const size_t block_index = input.DrawIndex(blocks.size());
-      for (const std::string& payload : EncodePayloads(*encoder, rows)) contents[block_index] += payload;
-      blocks[block_index].record_count += static_cast<int64_t>(rows.row_count);
+      for (const std::string& payload : EncodeAvroPayloads(*encoder, rows)) {
+        contents[block_index] += payload;
+        ++blocks[block_index].record_count;
+      }
     }
     if (seed % 2 == 0) input.Mutate(contents.back());
     const PaddedRecords padded_contents(contents, input.Choose({"\x02", "\xFF"}));

@@ -103,6 +103,10 @@ std::string RandomInput::DrawScalarText(const DataType& type) {
                    ".5",
                    "1e2",
                    "1E-400",
+                   "1.00000005960464477539062501",
+                   "16777217",
+                   "99.995",
+                   "-0.005",
                    "1.5",
                    "-",
                    "127",
@@ -144,7 +148,9 @@ std::string RandomInput::DrawScalarText(const DataType& type) {
     case TypeKind::kBytes:
       return Choose({"", "QQ==", "QUI=", "QUJD"});
     case TypeKind::kDate:
-      return Choose({"2024-02-29", "1969-01-01"});
+      if (!DrawChance(unusual_value_rate * 5)) return Choose({"2024-02-29", "1969-01-01"});
+      return fmt::format("{}-{:02}-{:02}", Choose({"1500", "1582", "1600", "1900", "2023", "9999"}), DrawIndex(14),
+                         DrawIndex(33));
     case TypeKind::kTime:
       return Choose({"00:00:00", "23:59:59.999"});
     case TypeKind::kTimestamp:

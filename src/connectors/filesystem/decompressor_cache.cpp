@@ -10,12 +10,12 @@ DecompressorCache& DecompressorCache::GetProcessCache() {
 }
 
 void DecompressorCache::SetMaxByteSize(size_t max_byte_size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   max_byte_size_ = max_byte_size;
 }
 
 void DecompressorCache::Put(const void* owner, std::unique_ptr<StreamDecompressor> decompressor) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   LOCKSTEP_CHECK(!entries_by_owner_.contains(owner), "owner {} has two decompressors", owner);
   reservation_.Resize(reservation_.size() + decompressor->GetByteSize());
   while (reservation_.size() > max_byte_size_ && !entries_.empty()) RemoveEntry(entries_.begin());
@@ -23,7 +23,7 @@ void DecompressorCache::Put(const void* owner, std::unique_ptr<StreamDecompresso
 }
 
 std::unique_ptr<StreamDecompressor> DecompressorCache::Take(const void* owner) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = entries_by_owner_.find(owner);
   return found == entries_by_owner_.end() ? nullptr : RemoveEntry(found->second);
 }

@@ -4,9 +4,9 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 
 #include "common/buffer_manager.h"
+#include "common/mutex.h"
 #include "formats/compression.h"
 
 namespace lockstep {
@@ -31,14 +31,14 @@ class DecompressorCache {
     std::unique_ptr<StreamDecompressor> decompressor;
   };
 
-  // Requires `mutex_`.
-  std::unique_ptr<StreamDecompressor> RemoveEntry(std::list<Entry>::iterator entry);
+  std::unique_ptr<StreamDecompressor> RemoveEntry(std::list<Entry>::iterator entry)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;  // Guards all other members.
-  size_t max_byte_size_ = size_t{1} << 30;
-  MemoryReservation reservation_{GetProcessBufferManager(), MemoryUse::kInput};
-  std::list<Entry> entries_;  // The newest is last.
-  absl::flat_hash_map<const void*, std::list<Entry>::iterator> entries_by_owner_;
+  Mutex mutex_;
+  size_t max_byte_size_ ABSL_GUARDED_BY(mutex_) = size_t{1} << 30;
+  MemoryReservation reservation_ ABSL_GUARDED_BY(mutex_){GetProcessBufferManager(), MemoryUse::kInput};
+  std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);  // The newest is last.
+  absl::flat_hash_map<const void*, std::list<Entry>::iterator> entries_by_owner_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep

@@ -8,6 +8,7 @@
 #include "common/simd.h"
 #include "formats/output_buffer.h"
 #include "formats/record_decoder.h"
+#include "formats/utf8_validation.h"
 #include "types/decimal.h"
 
 // The primitives of Avro's binary encoding.
@@ -57,16 +58,6 @@ LOCKSTEP_INLINE inline const char* ReadShortAvroDecimal(const char* input, int p
   if ((*input & 1) != 0 || size - 1 >= 8) return nullptr;
   value = static_cast<int64_t>(__builtin_bswap64(LoadUnaligned<uint64_t>(input + 1))) >> (64 - 8 * size);
   return FitsPrecision(value, precision) ? input + 1 + size : nullptr;
-}
-
-bool IsUtf8(std::string_view text);
-
-// The same, but faster for short ASCII. `text` has Record::kPadding.
-LOCKSTEP_INLINE inline bool IsPaddedUtf8(std::string_view text) {
-  // The second block is the first again for a short text, so that it reads no further cache line.
-  const size_t last_index = std::clamp<size_t>(text.size(), 32, 64) - 32;
-  const uint64_t non_ascii = (ByteBlock<32>(text.begin()) | ByteBlock<32>(text.begin() + last_index)).FindNonAscii();
-  return (text.size() <= 64 && (non_ascii & MakeLowMask(text.size() - last_index)) == 0) || IsUtf8(text);
 }
 
 // The data ends within a value.

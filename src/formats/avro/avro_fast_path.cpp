@@ -37,6 +37,7 @@ class FieldDecoder {
       return GetStorage(resolution_.field->type) == Storage::kInt64 ? DecodeDecimals<int64_t>()
                                                                     : DecodeDecimals<Int128>();
     }
+    if (usual_kind_ == AvroKind::kEnum && target == TypeKind::kString) return DecodeSymbols();
     if (usual_kind_ == AvroKind::kDouble) return DecodeFixedSize<double, double>([](double value) { return value; });
     if (usual_kind_ == AvroKind::kFloat) return DecodeFixedSize<float, double>([](float value) { return value; });
     if (usual_kind_ == AvroKind::kBoolean)
@@ -141,6 +142,17 @@ class FieldDecoder {
                                  if (element != nullptr)
                                    StorePaddedString(text.begin(), text.size(), *column, *element);
                                  return text.end();
+                               });
+  }
+
+  void DecodeSymbols() {
+    DecodeUsual<StringRef>([this](const char* position, const char*, StringRef* element)
+                               LOCKSTEP_INLINE -> const char* {
+                                 const std::string_view symbol = usual_->FindSymbol(*position);
+                                 if (symbol.empty()) return nullptr;
+                                 if (element != nullptr)
+                                   column_->SetString(element - column_->data<StringRef>(), symbol);
+                                 return position + 1;
                                });
   }
 

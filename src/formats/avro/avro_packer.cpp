@@ -43,8 +43,9 @@ class AvroPacker::Compiler {
     switch (kind) {
       case AvroKind::kInt:
         if (target == TypeKind::kInt || target == TypeKind::kBigInt || target == TypeKind::kDate) return Encoding::kInt;
-        [[fallthrough]];
+        return resolution == nullptr ? Encoding::kLong : Encoding::kOther;
       case AvroKind::kEnum:
+        if (target == TypeKind::kString) return Encoding::kSymbol;
         return resolution == nullptr ? Encoding::kLong : Encoding::kOther;
       case AvroKind::kLong:
         if (target == TypeKind::kTimestamp || target == TypeKind::kTimestampLtz) return Encoding::kTimestamp;
@@ -131,6 +132,7 @@ class AvroPacker::Reader {
       cursor = node.encoding <= Encoding::kTimestamp ? ReadInteger(node, cursor) : ReadOtherNumber(node, cursor);
       return cursor.input > end_ ? PackCursor() : cursor;
     }
+    if (node.encoding == Encoding::kSymbol) return ReadSymbol(node, cursor);
     if constexpr (Depth == 0) {
       return ReadContainerOutOfLine(node, cursor);
     } else {
@@ -180,6 +182,16 @@ class AvroPacker::Reader {
       return {};
     return {bytes.end(), Writes && node.is_packed ? output_->PackString(bytes, cursor.output)
                                                   : PackPlaceholder(node, cursor.output)};
+  }
+
+  LOCKSTEP_INLINE PackCursor ReadSymbol(const Node& node, PackCursor cursor) const {
+    const AvroSchemaResolution& resolution =
+        node.is_union ? node.resolution->children[node.value_branch / 2] : *node.resolution;
+    const std::string_view symbol = resolution.FindSymbol(*cursor.input);
+    if (symbol.empty() || cursor.input >= end_) return {};
+    if (!Writes || !node.is_packed) return {cursor.input + 1, PackPlaceholder(node, cursor.output)};
+    char* text = PackHead(ValueTag::kString, symbol.size(), output_->Reserve(cursor.output, symbol.size()));
+    return {cursor.input + 1, std::ranges::copy(symbol, text).out};
   }
 
   LOCKSTEP_INLINE static PackCursor ReadInteger(const Node& node, PackCursor cursor) {

@@ -32,6 +32,7 @@ class AvroPacker {
     kFloat,
     kBoolean,
     kDecimal,
+    kSymbol,
     kRecord,
     kArray,
     kMap,

@@ -17,6 +17,12 @@ struct AvroSchemaResolution {
   // Throws MalformedError.
   Value Read(AvroInput& input) const;
 
+  // For an enum that is read as a STRING: returns the symbol for an index of one byte, or no text if there is none.
+  std::string_view FindSymbol(char encoded_index) const {
+    const size_t index = static_cast<uint8_t>(encoded_index) / 2;
+    return (encoded_index & 0x81) == 0 && index < symbols.size() ? symbols[index] : std::string_view();
+  }
+
   const AvroType* writer;
   const Field* field;                          // Null if the value is skipped.
   std::vector<AvroSchemaResolution> children;  // One for each of the writer's.

@@ -55,7 +55,7 @@ SchemaRegistry::SchemaRegistry(const std::string& option_prefix, OptionReader& o
 }
 
 const AvroSchema& SchemaRegistry::FetchSchema(int32_t schema_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return LoadSchema(fmt::format("/schemas/ids/{}", schema_id), fmt::format("id {}", schema_id), 0);
 }
 
@@ -86,7 +86,7 @@ const AvroSchema& SchemaRegistry::LoadSchema(const std::string& path, const std:
 }
 
 int32_t SchemaRegistry::RegisterSchema(const std::string& subject, const AvroSchema& schema) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = registered_ids_.find(subject); entry != registered_ids_.end()) return entry->second;
   const HttpResult response =
       Send("/subjects/" + EscapeUrlComponent(subject) + "/versions", nlohmann::json{{"schema", schema.json()}}.dump());

@@ -3,11 +3,11 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "common/mutex.h"
 #include "formats/avro/avro_schema.h"
 #include "formats/http_request.h"
 #include "plan/option_reader.h"
@@ -28,17 +28,18 @@ class SchemaRegistry {
   int32_t RegisterSchema(const std::string& subject, const AvroSchema& schema);
 
  private:
-  // Also loads the schemas that it refers to. Requires the mutex.
-  const AvroSchema& LoadSchema(const std::string& path, const std::string& description, int depth);
+  // Also loads the schemas that it refers to.
+  const AvroSchema& LoadSchema(const std::string& path, const std::string& description, int depth)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Tries each server, several times. An empty `body` makes it a GET request. Returns a success or the status 404.
   HttpResult Send(const std::string& path, const std::string& body) const;
 
   std::string table_name_;
   std::vector<std::string> urls_;  // They may hold secrets.
   HttpRequestOptions request_;     // What all requests share.
-  std::mutex mutex_;
-  std::map<std::string, AvroSchema> schemas_;      // By request path.
-  std::map<std::string, int32_t> registered_ids_;  // By subject.
+  Mutex mutex_;
+  std::map<std::string, AvroSchema> schemas_ ABSL_GUARDED_BY(mutex_);      // By request path.
+  std::map<std::string, int32_t> registered_ids_ ABSL_GUARDED_BY(mutex_);  // By subject.
 };
 
 // Returns the option `key`, or its older spelling after "schema-registry.".

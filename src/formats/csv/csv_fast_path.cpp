@@ -1,13 +1,13 @@
 #include "formats/csv/csv_fast_path.h"
 
 #include <absl/strings/ascii.h>
-#include <simdjson.h>
 
 #include "formats/csv/csv_parser.h"
 #include "formats/csv/csv_scanner.h"
 #include "formats/record_tile.h"
 #include "formats/text/prefix.h"
 #include "formats/text/scalar_reader.h"
+#include "formats/utf8_validation.h"
 
 namespace lockstep {
 namespace {
@@ -18,6 +18,17 @@ struct CsvCharacters {
   char quote;
   char escape;
 };
+
+// Returns the first special character from `text`, or `end`. Returns nullptr unless the text before it is UTF-8.
+LOCKSTEP_INLINE inline const char* SkipUtf8(const char* text, const char* end, char terminator, char escape) {
+  const char* stop = text;
+  for (int size = 32; size == 32 && stop < end; stop += size) {
+    const ByteBlock<32> block(stop);
+    size = std::countr_zero(static_cast<uint32_t>(block.FindInRange(0, '\r') | block.FindAnyOf(terminator, escape)));
+  }
+  stop = std::min(stop, end);
+  return IsUtf8({text, stop}) ? stop : nullptr;
+}
 
 // Reads the usual spelling of a field, with or without quotes, and returns its end or nullptr.
 template <ScalarKind Kind>
@@ -34,6 +45,10 @@ LOCKSTEP_INLINE inline const char* ReadUsualField(ScalarReader& reader, CsvChara
           static_cast<uint32_t>(ByteBlock<32>(text_end).FindBelowOrAnyOf('\r' + 1, terminator, characters.escape)));
     }
     text_end = std::min(text_end, cursor.end);
+    if (text_end != cursor.end && static_cast<int8_t>(*text_end) < 0) [[unlikely]] {
+      text_end = SkipUtf8(text_end, cursor.end, terminator, characters.escape);
+      if (text_end == nullptr) return nullptr;
+    }
     reader.StoreString(text, text_end - text, cursor.row);
   } else {
     text_end = reader.Read<Kind>(text, cursor.row);
@@ -160,7 +175,7 @@ class CsvFastPath final : public FastPath {
     const CsvFieldEnd field_end = ConsumeCsvField(options_, input, text_);
     const bool is_last = index + 1 == schema_.size();
     if (field_end != (is_last ? CsvFieldEnd::kRecordEnd : CsvFieldEnd::kDelimiter) || (is_last && !input.empty()) ||
-        !simdjson::validate_utf8(begin, input.data() - begin)) {
+        !IsUtf8({begin, input.data()})) {
       return nullptr;
     }
     try {

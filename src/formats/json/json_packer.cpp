@@ -21,7 +21,8 @@ LOCKSTEP_INLINE inline const char* FindStringStop(const char* text, const char* 
 // Packs the value that the field's reader has stored.
 template <ScalarKind Kind>
 LOCKSTEP_INLINE inline char* PackStoredScalar(const JsonField& field, char* output) {
-  if constexpr (Kind == ScalarKind::kInteger) return PackScalar(LoadUnaligned<int64_t>(&field.scalar), output);
+  if constexpr (Kind == ScalarKind::kInteger || Kind == ScalarKind::kDate)
+    return PackScalar(LoadUnaligned<int64_t>(&field.scalar), output);
   if constexpr (Kind == ScalarKind::kDouble) return PackScalar(LoadUnaligned<double>(&field.scalar), output);
   if constexpr (Kind == ScalarKind::kBoolean) return PackScalar(LoadUnaligned<bool>(&field.scalar), output);
   if constexpr (Kind == ScalarKind::kTimestamp) return PackScalar(LoadUnaligned<Timestamp>(&field.scalar), output);
@@ -178,9 +179,12 @@ PackCursor JsonPacker::PackUnusualValue(JsonField& field, PackCursor cursor, con
   const std::string_view text(cursor.input, end);
   if (text.starts_with("null")) return {cursor.input + 4, PackNull(cursor.output)};
   if (field.type->kind == TypeKind::kString && text.starts_with('"')) {
-    const char* string_end = DecodeJsonString(cursor.input + 1, end, text_, /*accepts_surrogates=*/false);
+    const char* quote = FindUnescapedStringEnd(cursor.input + 1, end);
+    const char* string_end =
+        quote != nullptr ? quote + 1 : DecodeJsonString(cursor.input + 1, end, text_, /*accepts_surrogates=*/false);
     text_.Reserve(Record::kPadding);
-    return {string_end, field.is_packed ? output_.PackString(text_.view(), cursor.output) : PackNull(cursor.output)};
+    const std::string_view content = quote != nullptr ? std::string_view(cursor.input + 1, quote) : text_.view();
+    return {string_end, field.is_packed ? output_.PackString(content, cursor.output) : PackNull(cursor.output)};
   }
   if (text.empty()) return {};
   Value value;

@@ -4,6 +4,7 @@
 #include "formats/json/json_string.h"
 #include "formats/json/json_tokenizer.h"
 #include "formats/text/scalar_reader.h"
+#include "formats/utf8_validation.h"
 
 // The parts of JSON's grammar that the fast paths share. Every position that is passed on is at most the record's end,
 // so that the padding covers each load. A result of nullptr leaves the decision to JsonParser.
@@ -21,12 +22,24 @@ LOCKSTEP_INLINE inline const char* FindPlainStringEnd(const char* text, const ch
   }
 }
 
+// Returns the closing quote of the string whose content starts at `text`, if that is valid UTF-8 without an escape.
+LOCKSTEP_INLINE inline const char* FindUnescapedStringEnd(const char* text, const char* end) {
+  constexpr int kWidth = 64;
+  for (const char* position = text; position < end; position += kWidth) {
+    const uint64_t stops = ByteBlock<kWidth>(position).FindAnyOf('"', '\\');
+    if (stops == 0) continue;
+    const char* stop = position + std::countr_zero(stops);
+    return stop < end && *stop == '"' && IsUtf8({text, stop}) ? stop : nullptr;
+  }
+  return nullptr;
+}
+
 // Reads the usual spelling of a JSON value of `Kind` at `text`, which is not past `end`. Returns its end, which the
 // caller checks against `end`, or nullptr.
 template <ScalarKind Kind>
 LOCKSTEP_INLINE inline const char* ReadUsualJsonValue(ScalarReader& reader, const char* text, const char* end,
                                                       uint32_t row) {
-  if constexpr (Kind == ScalarKind::kString || Kind == ScalarKind::kTimestamp) {
+  if constexpr (Kind == ScalarKind::kString || Kind == ScalarKind::kDate || Kind == ScalarKind::kTimestamp) {
     if (*text++ != '"') return nullptr;
     const char* quote = Kind == ScalarKind::kString ? FindPlainStringEnd(text, end) : reader.Read<Kind>(text, row);
     if (quote == nullptr || quote >= end || *quote != '"') return nullptr;

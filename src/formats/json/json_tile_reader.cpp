@@ -1,7 +1,5 @@
 #include "formats/json/json_tile_reader.h"
 
-#include <utility>
-
 #include "formats/json/json_syntax.h"
 
 namespace lockstep {
@@ -10,7 +8,7 @@ namespace {
 constexpr size_t kBlockSize = 64;
 
 // Accepts ASCII without escapes. It builds each StringRef from the vector in which it finds the closing quote. Returns
-// false as soon as a string is too long for that.
+// false as soon as a string is too long for that, or not ASCII.
 LOCKSTEP_INLINE inline bool ReadInlineStrings(Column& column, const RecordTile& tile,
                                               RecordTile::Positions& value_ends) {
   using Bytes __attribute__((vector_size(16))) = uint8_t;
@@ -32,7 +30,7 @@ LOCKSTEP_INLINE inline bool ReadInlineStrings(Column& column, const RecordTile& 
     const size_t size = std::countr_zero(ByteBlock<16>(text).FindBelowOrAnyOf(0, '"', '\\') | 1 << kLongSize);
     const char* end = text + size + 1;
     if (text[-1] != '"' || text[size] != '"' || size == kLongSize) [[unlikely]] {
-      if (text[-1] == '"' && size == kLongSize) return false;
+      if (text[-1] == '"' && (size == kLongSize || static_cast<int8_t>(text[size]) < 0)) return false;
       end = nullptr;
     }
     value_ends[index] = end;
@@ -43,7 +41,7 @@ LOCKSTEP_INLINE inline bool ReadInlineStrings(Column& column, const RecordTile& 
   return true;
 }
 
-// Accepts ASCII without escapes. It stores two masks for each string, so that the arithmetic on them is vectorized.
+// Accepts UTF-8 without escapes. It stores two masks for each string, so that the arithmetic on them is vectorized.
 LOCKSTEP_INLINE inline void ReadStrings(ScalarReader& reader, const RecordTile& tile,
                                         RecordTile::Positions& value_ends) {
   const size_t count = tile.size();
@@ -60,7 +58,7 @@ LOCKSTEP_INLINE inline void ReadStrings(ScalarReader& reader, const RecordTile& 
   RecordTile::Positions texts;
   RecordTile::Positions string_ends;
   std::array<uint32_t, RecordTile::kCapacity> sizes;
-  uint64_t long_strings = 0;
+  uint64_t other_strings = 0;
   for (size_t index = 0; index < count; ++index) {
     const uint64_t stops = (quotes[index] | other_stops[index]) >> 1;
     const int64_t size = std::countr_zero(stops);
@@ -69,13 +67,15 @@ LOCKSTEP_INLINE inline void ReadStrings(ScalarReader& reader, const RecordTile& 
     sizes[index] = is_plain ? size : 0;
     texts[index] = positions[index] + is_plain;
     string_ends[index] = is_plain ? positions[index] + size + 2 : nullptr;
-    long_strings |= (quotes[index] & uint64_t{stops == 0}) << index;
+    other_strings |= (quotes[index] & uint64_t{!is_plain}) << index;
   }
-  for (; long_strings != 0; long_strings &= long_strings - 1) {
-    const int index = std::countr_zero(long_strings);
-    if (std::cmp_less_equal(ends[index] - positions[index], kBlockSize)) continue;
-    const char* stop = FindPlainStringEnd<kBlockSize>(positions[index] + kBlockSize, ends[index]);
-    if (stop >= ends[index] || *stop != '"') continue;
+  for (; other_strings != 0; other_strings &= other_strings - 1) {
+    const int index = std::countr_zero(other_strings);
+    if (positions[index] >= ends[index]) continue;
+    const char* stop = FindPlainStringEnd<kBlockSize>(positions[index] + 1, ends[index]);
+    if (stop >= ends[index] || *stop == '\\') continue;
+    if (*stop != '"') stop = FindUnescapedStringEnd(stop, ends[index]);
+    if (stop == nullptr) continue;
     texts[index] = positions[index] + 1;
     sizes[index] = stop - texts[index];
     string_ends[index] = stop + 1;

@@ -20,8 +20,11 @@ ScalarReader::ScalarReader(const DataType& type, bool uses_iso_8601) {
     kind_ = ScalarKind::kTimestamp;
     syntax_ = {uses_iso_8601, type.kind == TypeKind::kTimestampLtz};
     date_ = *ParseDate(uses_iso_8601 ? "1970-01-01T" : "1970-01-01 ", syntax_);
-  } else if (type.kind == TypeKind::kDouble) {
+  } else if (type.kind == TypeKind::kDate) {
+    kind_ = ScalarKind::kDate;
+  } else if (type.IsFloatingPoint()) {
     kind_ = ScalarKind::kDouble;
+    is_float_ = type.kind == TypeKind::kFloat;
   } else if (type.kind == TypeKind::kBoolean) {
     kind_ = ScalarKind::kBoolean;
   } else if (type.kind == TypeKind::kString) {
@@ -31,8 +34,20 @@ ScalarReader::ScalarReader(const DataType& type, bool uses_iso_8601) {
 
 double ScalarReader::ConvertLongDouble(const char* begin, const char* end) { return *ParseDouble({begin, end}); }
 
+std::optional<int64_t> ScalarReader::ParseUsualDate(const char* text) {
+  constexpr uint64_t kDigitPositions = 0b11'0'11'0'1111;
+  constexpr int kFirstYear = 1600;
+  if ((ByteBlock<16>(text).FindDigits() & kDigitPositions) != kDigitPositions || text[4] != '-' || text[7] != '-')
+    return std::nullopt;
+  const auto read_pair = [&](int index) { return (text[index] - '0') * 10 + (text[index + 1] - '0'); };
+  const int year = read_pair(0) * 100 + read_pair(2);
+  const std::chrono::year_month_day date = std::chrono::year(year) / read_pair(5) / read_pair(8);
+  if (year < kFirstYear || !date.ok()) return std::nullopt;
+  return ToEpochDays(date);
+}
+
 std::optional<ScalarReader::CachedDate> ScalarReader::ParseDate(const char* text, TimestampSyntax syntax) {
-  const std::optional<int64_t> days = ParseIsoDate({text, kDateSize - 1});
+  const std::optional<int64_t> days = ParseUsualDate(text);
   if (!days || text[kDateSize - 1] != (syntax.is_iso_8601 ? 'T' : ' ')) return std::nullopt;
   return CachedDate{LoadUnaligned<uint64_t>(text), LoadUnaligned<uint32_t>(text + 7), *days * kMillisPerDay};
 }

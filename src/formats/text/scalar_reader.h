@@ -11,7 +11,7 @@
 
 namespace lockstep {
 
-enum class ScalarKind : uint8_t { kInteger, kDouble, kDecimal, kBoolean, kTimestamp, kString, kOther };
+enum class ScalarKind : uint8_t { kInteger, kDouble, kDecimal, kBoolean, kDate, kTimestamp, kString, kOther };
 
 // Calls `function.template operator()<kind>()`.
 template <typename Function>
@@ -25,6 +25,8 @@ LOCKSTEP_INLINE inline decltype(auto) VisitScalarKind(ScalarKind kind, const Fun
       return function.template operator()<ScalarKind::kDecimal>();
     case ScalarKind::kBoolean:
       return function.template operator()<ScalarKind::kBoolean>();
+    case ScalarKind::kDate:
+      return function.template operator()<ScalarKind::kDate>();
     case ScalarKind::kTimestamp:
       return function.template operator()<ScalarKind::kTimestamp>();
     case ScalarKind::kString:
@@ -62,6 +64,7 @@ class ScalarReader {
     if constexpr (Kind == ScalarKind::kInteger) return ReadInteger(text, row);
     if constexpr (Kind == ScalarKind::kDouble || Kind == ScalarKind::kDecimal) return ReadFraction<Kind>(text, row);
     if constexpr (Kind == ScalarKind::kBoolean) return ReadBoolean(text, row);
+    if constexpr (Kind == ScalarKind::kDate) return ReadDate(text, row);
     if constexpr (Kind == ScalarKind::kTimestamp) return ReadTimestamp(text, row);
     return nullptr;
   }
@@ -89,6 +92,9 @@ class ScalarReader {
   };
 
   static constexpr size_t kDateSize = 11;
+  // A FLOAT is rounded from the nearest double. That can be wrong only if the double lies halfway between two floats.
+  static constexpr uint64_t kBitsBelowFloat = (uint64_t{1} << 29) - 1;
+  static constexpr uint64_t kHalfwayBits = uint64_t{1} << 28;
 
   template <typename T>
   LOCKSTEP_INLINE void Store(uint32_t row, const T& value) {
@@ -134,20 +140,27 @@ class ScalarReader {
     if (elements_ == nullptr) return text + size;
     const bool is_short = whole_count + fraction_count < kMaxDigitRunSize;
     if constexpr (Kind == ScalarKind::kDouble) {
-      if (!is_short) {
-        Store(row, ConvertLongDouble(start, text + size));
-        return text + size;
-      }
       // Both operands are exact, so the quotient is correctly rounded.
-      const double value =
-          static_cast<double>(static_cast<int64_t>(ConvertDigitsAroundPoint(text, whole_count, fraction_count))) /
-          static_cast<double>(static_cast<int64_t>(kUint64PowersOfTen[fraction_count]));
+      double value =
+          is_short
+              ? static_cast<double>(static_cast<int64_t>(ConvertDigitsAroundPoint(text, whole_count, fraction_count))) /
+                    static_cast<double>(static_cast<int64_t>(kUint64PowersOfTen[fraction_count]))
+              : ConvertLongDouble(text, text + size);
+      if (is_float_) {
+        if ((std::bit_cast<uint64_t>(value) & kBitsBelowFloat) == kHalfwayBits) return nullptr;
+        value = static_cast<float>(value);
+      }
       Store(row, std::bit_cast<double>(std::bit_cast<uint64_t>(value) | uint64_t{is_negative} << 63));
     } else {
-      if (!is_short || fraction_count > scale_ || whole_count > safe_digit_count_) return nullptr;
-      const auto magnitude = static_cast<int64_t>(ConvertDigitsAroundPoint(text, whole_count, fraction_count));
-      const int64_t value = is_negative ? -magnitude : magnitude;
-      const auto factor = static_cast<int64_t>(kUint64PowersOfTen[scale_ - fraction_count]);
+      const bool needs_rounding = fraction_count > scale_;
+      if (!is_short || whole_count + needs_rounding > safe_digit_count_) return nullptr;
+      uint64_t magnitude = ConvertDigitsAroundPoint(text, whole_count, fraction_count);
+      if (needs_rounding) [[unlikely]] {
+        const uint64_t divisor = kUint64PowersOfTen[fraction_count - scale_];
+        magnitude = (magnitude + divisor / 2) / divisor;
+      }
+      const auto value = static_cast<int64_t>(is_negative ? -magnitude : magnitude);
+      const auto factor = static_cast<int64_t>(needs_rounding ? 1 : kUint64PowersOfTen[scale_ - fraction_count]);
       is_wide_ ? Store(row, Int128{value} * factor) : Store(row, value * factor);
     }
     return text + size;
@@ -160,6 +173,13 @@ class ScalarReader {
     if (is_true == is_false) return nullptr;
     if (elements_ != nullptr) Store(row, uint8_t{is_true});
     return text + 5 - is_true;
+  }
+
+  LOCKSTEP_INLINE const char* ReadDate(const char* text, uint32_t row) {
+    const std::optional<int64_t> epoch_days = ParseUsualDate(text);
+    if (!epoch_days) return nullptr;
+    if (elements_ != nullptr) Store(row, *epoch_days);
+    return text + kDateSize - 1;
   }
 
   LOCKSTEP_INLINE const char* ReadTimestamp(const char* text, uint32_t row) {
@@ -195,12 +215,15 @@ class ScalarReader {
   }
 
   static double ConvertLongDouble(const char* begin, const char* end);
+  // Accepts the valid dates from 1600 to 9999, on which the calendars of all formats agree.
+  static std::optional<int64_t> ParseUsualDate(const char* text);
   static std::optional<CachedDate> ParseDate(const char* text, TimestampSyntax syntax);
 
   Column* column_ = nullptr;
   void* elements_ = nullptr;
   ScalarKind kind_ = ScalarKind::kOther;
   bool is_wide_ = false;
+  bool is_float_ = false;
   TimestampSyntax syntax_;
   uint32_t scale_ = 0;
   uint32_t safe_digit_count_ = 0;  // So many digits before the point cannot overflow.

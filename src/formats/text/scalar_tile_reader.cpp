@@ -92,6 +92,10 @@ class ScalarReader::LaneParser {
       // Both operands are exact, so the quotient is correctly rounded.
       result.values = _mm512_castpd_si512(_mm512_cvtepi64_pd(unscaled) /
                                           _mm512_cvtepi64_pd(lanes::GetPowersOfTen(fraction_counts)));
+      if (reader_.is_float_) {
+        result.is_valid &= ~IsEqual(result.values & Broadcast(kBitsBelowFloat), kHalfwayBits);
+        result.values = _mm512_castpd_si512(_mm512_cvtps_pd(_mm512_cvtpd_ps(_mm512_castsi512_pd(result.values))));
+      }
     } else {
       const Lanes exponents = Broadcast(reader_.scale_) - fraction_counts;
       result.is_valid &=
@@ -143,8 +147,8 @@ bool ScalarReader::ReadTile([[maybe_unused]] const RecordTile& tile, [[maybe_unu
   constexpr size_t kMinSize = 4;
   if (GetInstructionSet() != InstructionSet::kAvx512 || tile.size() < kMinSize) return false;
   return VisitScalarKind(kind_, [&]<ScalarKind Kind>() {
-    constexpr bool kHasParser =
-        Kind != ScalarKind::kBoolean && Kind != ScalarKind::kString && Kind != ScalarKind::kOther;
+    constexpr bool kHasParser = Kind != ScalarKind::kBoolean && Kind != ScalarKind::kDate &&
+                                Kind != ScalarKind::kString && Kind != ScalarKind::kOther;
     if constexpr (kHasParser) LaneParser(*this, has_quoted_timestamps).ReadTile<Kind>(tile, value_ends);
     return kHasParser;
   });

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <utility>
 
 #include "common/environment.h"
+#include "common/mutex.h"
 
 namespace lockstep {
 
@@ -13,19 +13,19 @@ class ReadinessSignal {
   explicit ReadinessSignal(Task on_readable) : on_readable_(std::move(on_readable)) {}
 
   void Notify() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (on_readable_) on_readable_();
   }
 
   // Waits for a running call.
   void Disable() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     on_readable_ = nullptr;
   }
 
  private:
-  std::mutex mutex_;
-  Task on_readable_;
+  Mutex mutex_;
+  Task on_readable_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace lockstep

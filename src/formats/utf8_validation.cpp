@@ -1,4 +1,4 @@
-#include "formats/avro/avro_binary.h"
+#include "formats/utf8_validation.h"
 
 #include <simdjson.h>
 
