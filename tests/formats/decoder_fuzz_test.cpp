@@ -352,6 +352,18 @@ TEST(AvroBlockSplitterTest, EqualsSkippingEachRecord) {
   }
 }
 
+TEST(AvroPackerTest, DeclinesATruncatedValueWhateverFollowsIt) {
+  const AvroSchema schema(R"(["null", {"type": "array", "items": ["null", {"type": "map", "values":
+      ["null", {"type": "record", "name": "empty", "fields": []}]}]}])");
+  const AvroPacker packer(schema.root());
+  const std::string value("\2\2\2\2\2k\2\0\0", 9);
+  for (size_t size = 0; size <= value.size(); ++size) {
+    const PaddedRecords records({value.substr(0, size)}, "\2");
+    const std::string_view bytes = records.get()[0].payload;
+    EXPECT_TRUE(packer.Skip(bytes.begin(), bytes.end()) == (size == value.size() ? bytes.end() : nullptr)) << size;
+  }
+}
+
 TEST(NumberWriterTest, EqualsTheGeneralConversions) {
   std::mt19937_64 engine(1);
   for (int iteration = 0; iteration < 200'000; ++iteration) {

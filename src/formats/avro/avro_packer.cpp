@@ -132,6 +132,7 @@ class AvroPacker::Reader {
       cursor = node.encoding <= Encoding::kTimestamp ? ReadInteger(node, cursor) : ReadOtherNumber(node, cursor);
       return cursor.input > end_ ? PackCursor() : cursor;
     }
+    if (cursor.input > end_) return {};  // The union's index was in the padding.
     if (node.encoding == Encoding::kSymbol) return ReadSymbol(node, cursor);
     if constexpr (Depth == 0) {
       return ReadContainerOutOfLine(node, cursor);

@@ -175,7 +175,7 @@ class CsvFastPath final : public FastPath {
     const CsvFieldEnd field_end = ConsumeCsvField(options_, input, text_);
     const bool is_last = index + 1 == schema_.size();
     if (field_end != (is_last ? CsvFieldEnd::kRecordEnd : CsvFieldEnd::kDelimiter) || (is_last && !input.empty()) ||
-        !IsUtf8({begin, input.data()})) {
+        !IsUtf8({begin, input.begin()})) {
       return nullptr;
     }
     try {
