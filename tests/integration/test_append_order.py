@@ -252,7 +252,12 @@ def test_unreachable_table_does_not_delay_another_query(create_event_topic, tmp_
             job.wait_until(lambda: count_rows(tmp_path, "totals") == 4, "the union to pass the idle table")
             other_kafka.brokers[0].stop()
             time.sleep(3)  # The last confirmation expires.
-            events.produce_now([0, 1], range(22, 62))
+            events.produce_now([0, 1], range(22, 42))
+            job.wait_for_committed_events(80)
+            job.stop()
+        write_two_table_job(tmp_path, events.options, others.options | {"scan.watermark.idle-timeout": "1 h"}, queries)
+        with ObservedJob(tmp_path) as job:
+            events.produce_now([0, 1], range(42, 62))
             job.wait_for_committed_events(120)
             other_kafka.start_all()
             others.produce_now([0], range(22, 62))
@@ -354,6 +359,23 @@ def test_new_partition_loses_no_punctual_record(create_event_topic, tmp_path):
         job.stop()
     assert list_audit_records(tmp_path) == []
     verify_job(tmp_path)
+
+
+def test_new_partition_joins_before_its_first_record(create_event_topic, tmp_path):
+    topic = create_event_topic(1)
+    topic.produce_now([0], range(12))
+    with ObservedJob(write_event_job(tmp_path, topic.options)) as job:
+        job.wait_for_committed_events(10)
+        job.stop()
+    topic.driver.grow_topic(topic.name, 2)
+    with ObservedJob(tmp_path) as job:
+        topic.produce_now([0], range(12, 32))
+        job.wait_for_input(32)
+        job.stop()
+    assert [entry["kind"] for entry in read_audit(tmp_path, "--overrides") if entry["partition"] == 1] == [
+        "idle",
+        "active",
+    ]
 
 
 def test_job_in_watermark_order_continues_in_append_order(create_event_topic, tmp_path):

@@ -28,12 +28,17 @@ bool HasNewPartitions(const Source& source, const proto::Manifest& manifest, int
   return source.ListPartitions(known).size() > known.size();
 }
 
-// Returns kMinWatermark unless the table is in append order.
-int64_t GetAppendWatermark(const proto::Manifest& manifest, int table_index) {
+// Returns nullptr unless the table is in append order.
+const proto::TableProgress* FindAppendProgress(const proto::Manifest& manifest, int table_index) {
   const auto found = std::ranges::find_if(manifest.progress(), [&](const proto::PartitionProgress& progress) {
     return progress.table_index() == table_index && progress.append().has_table();
   });
-  return found == manifest.progress().end() ? kMinWatermark : found->append().table().watermark();
+  return found == manifest.progress().end() ? nullptr : &found->append().table();
+}
+
+int64_t GetAppendWatermark(const proto::Manifest& manifest, int table_index) {
+  const proto::TableProgress* progress = FindAppendProgress(manifest, table_index);
+  return progress == nullptr ? kMinWatermark : progress->watermark();
 }
 
 }  // namespace
@@ -43,7 +48,16 @@ void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
   for (const auto& [table_index, source] : plan.connectors.sources) {
     std::vector<PartitionInfo> known;
     if (manifest.checkpoint_id() > 0 || source->KeepsFirstListing()) known = GetPartitions(manifest, table_index);
-    std::vector<PartitionInfo> partitions = source->ListPartitions(known);
+    std::vector<PartitionInfo> partitions;
+    try {
+      partitions = source->ListPartitions(known);
+    } catch (const TransientError& error) {
+      // In append order, each checkpoint that raises the table's watermark lists its partitions again.
+      if (plan.connectors.sources.size() == 1 || FindAppendProgress(manifest, table_index) == nullptr) throw;
+      spdlog::warn("table '{}' is unreachable; resuming with its known partitions: {}",
+                   plan.logical_plan.tables[table_index]->name, error.what());
+      continue;
+    }
     if (!CanGrow(*source, manifest, table_index) && partitions.size() > known.size()) {
       spdlog::warn("table '{}': ignoring {} partitions that appeared after the job began, such as '{}'",
                    plan.logical_plan.tables[table_index]->name, partitions.size() - known.size(),

@@ -211,6 +211,8 @@ bool PartitionInput::IsUnreachable(Duration now) const {
 
 void PartitionInput::UpdateActivity(Duration now) {
   PartitionActivity activity = IsUnreachable(now) ? PartitionActivity::kUnreachable : PartitionActivity::kUnknown;
+  // Producers get a whole idle timeout to retry after an outage.
+  if (activity == PartitionActivity::kUnreachable) silence_ = {};
   if (WasIdleAtLastRead()) activity = PartitionActivity::kSilent;
   if (append_buffer_->UpdateActivity(activity, now)) NotifyChange();
 }

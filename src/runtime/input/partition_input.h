@@ -52,6 +52,8 @@ class PartitionInput {
   std::optional<int64_t> EstimateRank(int read_count) const;
   void StartRead(size_t max_bytes, uint64_t priority);
 
+  // Whether ApplyCut has something to do even if no row is below the cut.
+  bool NeedsCut() const { return pending_start_ || buffer_->NeedsCut(); }
   // Moves the rows below `cut` to `epoch`.
   void ApplyCut(const OrderKey& cut, TableEpoch& epoch);
 

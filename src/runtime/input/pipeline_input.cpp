@@ -124,7 +124,7 @@ void PipelineInput::UpdateEntry(size_t index) {
     entry.read_priority = priority;
   }
   entry.head = buffer.GetHead();
-  entry.needs_cut = buffer.NeedsCut();
+  entry.needs_cut = input.NeedsCut();
   entry.was_caught_up = input.WasCaughtUpAtLastRead();
   entry.next_sample_row -=
       buffer.consumed_row_count() - std::exchange(entry.consumed_row_count, buffer.consumed_row_count());
