@@ -1,5 +1,7 @@
 # Top-N, deduplication and joins without an allocation per row
 
+The joins have since been rebuilt: see [sharded-interval-join.md](sharded-interval-join.md) and [join-spilling.md](join-spilling.md).
+
 ## Problem
 
 These operators keep rows, not accumulators. Vireo's `top_bids_10s` sees every event, and a join with one output row per
@@ -91,5 +93,5 @@ step. Stateless nodes and interval joins are native stages, and other nodes wrap
 
 - Compaction, the grouping of one window's Top-N candidates, and one watermark's timers in the interval join are single steps
   that are linear in the shard's state.
-- The interval join's snapshot is not incremental, nor is that of a window that is partly emitted.
+- The snapshot of a window that is partly emitted is not incremental.
 - A Top-N over SESSION windows has one buffer per session, so it allocates per group.

@@ -59,6 +59,9 @@ INDIVISIBLE_QUERIES = {
     "hot_interval_join_key": "SELECT a.bid_id + CHAR_LENGTH(a.id), b.fraud_score FROM bid a "
     "JOIN (SELECT * FROM bid WHERE MOD(bid_id, {event_count} / 2) = 7) b "
     f"ON MOD(a.bid_id, 10) / 9 * a.bid_id = MOD(b.bid_id, 1) AND a.id <> b.id AND {WITHIN_HOUR}",
+    "single_interval_join": "SELECT a.bid_id, b.fraud_score "
+    "FROM (SELECT * FROM bid UNION ALL SELECT * FROM bid WHERE bid_id = 1) a "
+    f"JOIN (SELECT * FROM bid WHERE is_win) b ON a.id = b.id AND {WITHIN_HOUR}",
     "hot_join_key": "SELECT a.bid_id + CHAR_LENGTH(a.id), b.fraud_score FROM hourly a "
     "JOIN (SELECT * FROM hourly WHERE MOD(bid_id, {event_count} / 2) = 7) b "
     f"ON MOD(a.bid_id, 10) / 9 * a.bid_id = MOD(b.bid_id, 1) AND a.id <> b.id AND {SAME_WINDOW}",

@@ -20,6 +20,7 @@ INDIVISIBLE_JOBS = [
     ("interval_join", "native", 450000),
     ("interval_join_without_key", "native", 600000),
     ("hot_interval_join_key", "native", 450000),
+    ("single_interval_join", "native", 450000),
     ("hot_join_key", "native", 800000),
     ("hot_session", "native", 800000),
     ("distinct_sum", "native", 800000),

@@ -281,6 +281,22 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceWithHotKeyAndSparseBlocks) {
   ExpectShardedJoinEqualsReference(node, events, 40000, random);
 }
 
+// Few rows match many of a hot key, which fills most of each spilled block.
+TEST(ShardedIntervalJoinTest, EqualsReferenceWithASpilledHotKey) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    RandomSource random(seed);
+    std::vector<TestRow> rows(6000, GenerateRows(1, random).front());
+    for (int64_t id = 0; id < std::ssize(rows); ++id) {
+      rows[id].input_index = random.DrawBoolean(300);
+      rows[id].values[kInteger] = {random.DrawBoolean(5) ? random.DrawInteger(4) : 0};
+      rows[id].values[kId] = {id};
+      rows[id].values[kTime] = {Timestamp{id / 10 - random.DrawInteger(rows[id].input_index == 0 ? 60 : 200)}};
+    }
+    const LogicalNodePtr node = CreateJoinNode({JoinType::kFull, {{kInteger, kInteger}}}, -120, -20);
+    ExpectShardedJoinEqualsReference(node, CreateEvents(rows, random), 1000, random);
+  }
+}
+
 // The timer of key 2 raises `expiration` beyond a row of key 1 that is still cached, so the late row must not match it.
 TEST(SerialOperatorTest, IntervalJoinRestoresExpiration) {
   RandomSource random(1);

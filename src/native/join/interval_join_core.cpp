@@ -15,7 +15,14 @@ constexpr uint32_t kLookupRowCount = 1024;
 constexpr size_t kMaxSearchRowCount = 65536;
 // A search is valid until the watermark has advanced this many times as far as since the previous one.
 constexpr int64_t kHorizonFactor = 8;
+// A key is hot in a block if it has this share of the rows, and at least the given number.
+constexpr size_t kHotKeyDivisor = 2;
+constexpr size_t kMinHotKeyRowCount = 64;
+constexpr size_t kMinIndivisibleRowsPerKey = 8;
 constexpr int64_t kMinCleanupRowCount = 16384;
+
+// Other rows must be in their list, because an input row can evict them or leave its match to the resolver.
+bool CanBeStreamed(const SpilledRow& row) { return row.time == row.timer_time && row.time > 0; }
 
 }  // namespace
 
@@ -101,7 +108,30 @@ void IntervalJoinCore::VisitPartners(const ArrivingRow& row, int64_t min_time, i
   }
 }
 
+void IntervalJoinCore::MatchStreamedRows(const ArrivingRow& row) {
+  const auto& streamed_blocks = prepared_rows_[row.side].streamed_blocks;
+  const auto first_rows = streamed_blocks.find(row.slot);
+  if (first_rows == streamed_blocks.end() || !row.can_match) return;
+  RowCache& cache = caches_[1 - row.side];
+  for (const uint32_t first_row : first_rows->second) {
+    std::vector<uint32_t> partners;
+    for (const SpilledRow& partner : cache.LoadUnfoundRows(first_row)) {
+      if (CanBeStreamed(partner) && partner.time > expired_times_[1 - row.side] &&
+          partner.time >= row.first_match_time && partner.time <= row.last_match_time) {
+        partners.push_back(first_row + partner.offset);
+      }
+    }
+    std::vector<uint32_t> slots(partners.size());
+    if (!partners.empty()) keys_.Find({cache.TakeKeys(partners), partners.size()}, slots.data());
+    for (size_t index = 0; index < partners.size(); ++index) {
+      if (slots[index] == row.slot) AddPair(row.side, row.row, partners[index], watermark_);
+    }
+  }
+}
+
 void IntervalJoinCore::MatchRow(const ArrivingRow& row) {
+  if (!prepared_rows_[row.side].streamed_blocks.empty()) [[unlikely]]
+    MatchStreamedRows(row);
   const RowTimeList& partners = GetPartners(row);
   if (partners.IsEmpty()) return;
   if (row.can_match) {
@@ -299,7 +329,12 @@ void IntervalJoinCore::MoveToPagesIfNeeded() {
   const size_t byte_size =
       GetListByteSize() + caches_[kLeftSide].movable_byte_size() + caches_[kRightSide].movable_byte_size();
   if (!ShouldMoveToPages(*options_.pages, byte_size)) return;
-  if (rows_until_spill_ > 0 && byte_size < options_.pages->manager()->capacity() / 4) return;
+  const size_t capacity = options_.pages->manager()->capacity();
+  if (rows_until_spill_ > 0 && byte_size < capacity / 4) return;
+  const bool has_many_keys = keys_.size() * kMinIndivisibleRowsPerKey > GetMetrics().open_group_count;
+  if (options_.is_divisible && has_many_keys && byte_size <= capacity &&
+      std::ranges::none_of(caches_, &RowCache::HasSpilledRows))
+    return;
   rows_until_spill_ = 0;
   ClearLists();
   for (RowCache& cache : caches_) cache.MoveToPages();
@@ -308,6 +343,7 @@ void IntervalJoinCore::MoveToPagesIfNeeded() {
 void IntervalJoinCore::LoadSpilledRows(size_t side, const Batch& input, uint32_t begin) {
   if (std::ranges::none_of(caches_, &RowCache::HasSpilledRows) || watermark_ == kMaxWatermark) return;
   PreparedRows& prepared = prepared_rows_[side];
+  prepared.streamed_blocks.clear();
   prepared.loaded_end = std::min(input.row_count, begin + kMaxSearchRowCount);
   const int64_t expired_time = expired_times_[side];
   const int64_t previous_time = std::min(expired_time, std::exchange(searched_expired_times_[side], expired_time));
@@ -318,8 +354,18 @@ void IntervalJoinCore::LoadSpilledRows(size_t side, const Batch& input, uint32_t
   const std::vector<uint32_t> slots = FindOrInsertKeys(stored_rows.columns, RowList(0, stored_rows.row_count));
   const auto* times = stored_rows.columns[definition.time_index]->data<Timestamp>();
   RowDemand demand(stored_rows.row_count, prepared.horizon);
-  for (size_t row = 0; row < stored_rows.row_count; ++row)
-    demand.AddInputRow(key_hashes[row], slots[row], times[row].millis);
+  int64_t min_time = kMaxWatermark;
+  for (size_t row = 0; row < stored_rows.row_count; ++row) {
+    const RowTimeList& list = key_rows_[slots[row]][side];
+    bool has_later_row = false;
+    list.VisitRowsBackward(kMaxWatermark, [&](int64_t last_time, uint32_t /*row*/) {
+      has_later_row = std::max(last_time, list.GetTimerTime()) > times[row].millis;
+      return false;
+    });
+    demand.AddInputRow(key_hashes[row], slots[row], times[row].millis, has_later_row);
+    min_time = std::min(min_time, times[row].millis);
+  }
+  caches_[side].MarkLaterRows(demand, min_time);
   LoadSpilledRows(side, demand);
   demand.SelectPartners(program_.sides[1 - side].reach, definition.reach);
   LoadSpilledRows(1 - side, demand);
@@ -327,7 +373,18 @@ void IntervalJoinCore::LoadSpilledRows(size_t side, const Batch& input, uint32_t
 
 void IntervalJoinCore::LoadSpilledRows(size_t side, RowDemand& demand) {
   RowCache& cache = caches_[side];
-  cache.FindSpilledRows(demand, watermark_, [&](uint32_t first_row, std::span<const SpilledRow> found_rows) {
+  cache.FindSpilledRows(demand, watermark_, [&](uint32_t first_row, std::vector<SpilledRow> found_rows) {
+    // A key with half of the rows is likely to have one of three.
+    const size_t min_hot_count = std::max(cache.GetBlockRowCount(first_row) / kHotKeyDivisor, kMinHotKeyRowCount);
+    for (size_t attempt = 0; attempt < 3 && !options_.keeps_order && found_rows.size() >= min_hot_count; ++attempt) {
+      const uint32_t key_hash = found_rows[found_rows.size() * attempt / 3].key_hash;
+      const auto is_streamed = [&](const SpilledRow& row) { return row.key_hash == key_hash && CanBeStreamed(row); };
+      const std::optional<uint32_t> slot = demand.FindSlotWithSharedPartners(key_hash);
+      if (!slot || static_cast<size_t>(std::ranges::count_if(found_rows, is_streamed)) < min_hot_count) continue;
+      prepared_rows_[1 - side].streamed_blocks[*slot].push_back(first_row);
+      std::erase_if(found_rows, is_streamed);
+    }
+    if (found_rows.empty()) return;
     std::vector<uint32_t> rows(found_rows.size());
     for (size_t index = 0; index < rows.size(); ++index) rows[index] = first_row + found_rows[index].offset;
     const std::vector<uint32_t> slots = FindOrInsertKeys(cache.TakeKeys(rows), RowList(0, rows.size()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -39,6 +41,8 @@ class IntervalJoinCore {
   struct Options {
     bool keeps_order = false;     // Otherwise the padded rows of one watermark, and rows of equal times, are unordered.
     bool shares_strings = false;  // See RowBlock::Append.
+    // The runtime can spill the state by key group, which is cheaper unless a few keys have most rows.
+    bool is_divisible = false;
     std::shared_ptr<PageAllocator> pages;
   };
 
@@ -130,6 +134,8 @@ class IntervalJoinCore {
     std::vector<uint32_t> slots;
     uint32_t loaded_end = 0;          // The spilled rows for the batch's rows below this are in the lists,
     int64_t horizon = kMaxWatermark;  // until the side's expired time exceeds this.
+    // By slot: the first rows of the other side's blocks whose partners of a hot key are read by each row instead.
+    absl::flat_hash_map<uint32_t, std::vector<uint32_t>> streamed_blocks;
   };
 
   void AddPair(size_t side, uint32_t row, uint32_t other_row, int64_t watermark) {
@@ -152,6 +158,7 @@ class IntervalJoinCore {
   void IndexRows(size_t side, const RowCache::ImportedRows& imported, int64_t watermark);
   void RemoveUnusedKeys();
   void ClearLists();
+  void MatchStreamedRows(const ArrivingRow& row);
   size_t GetListByteSize() const;
   void MoveToPagesIfNeeded();
   void LoadSpilledRows(size_t side, const Batch& input, uint32_t begin);

@@ -56,9 +56,10 @@ class IntervalJoinShard final : public Operator {
       : program_(std::move(program)),
         sides_(program_->sides),
         options_(options),
-        core_(*program_, {.shares_strings = options.timer_side.has_value(), .pages = pages},
+        core_(*program_,
+              {.shares_strings = options.timer_side.has_value(), .is_divisible = options.is_divisible, .pages = pages},
               [this](const JoinResults& results) { EmitResults(results); }),
-        inputs_{PendingJoinRows(sides_[kLeftSide]), PendingJoinRows(sides_[kRightSide])},
+        inputs_{PendingJoinRows(sides_[kLeftSide], *pages), PendingJoinRows(sides_[kRightSide], *pages)},
         bounds_{ExpirationBounds(sides_[kLeftSide]), ExpirationBounds(sides_[kRightSide])} {}
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
@@ -108,7 +109,7 @@ class IntervalJoinShard final : public Operator {
 
   OperatorMetrics GetMetrics() const override {
     OperatorMetrics metrics = core_.GetMetrics();
-    for (const PendingJoinRows& input : inputs_) metrics.state_bytes += input.byte_size();
+    for (const PendingJoinRows& input : inputs_) metrics += input.metrics();
     return metrics;
   }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "native/join/block_rows.h"
 #include "native/join/interval_join_program.h"
 #include "native/row_store.h"
 
@@ -21,15 +22,15 @@ struct RowRank {
 // join's output can be far larger than its input. Not thread-safe.
 class PendingJoinRows {
  public:
-  // `side` must outlive this object.
-  explicit PendingJoinRows(const IntervalJoinSide& side) : side_(side) {}
+  // The arguments must outlive this object.
+  PendingJoinRows(const IntervalJoinSide& side, PageAllocator& pages) : side_(side), pages_(pages) {}
 
   // The rows share the columns of `input` until CopyBorrowedRows, which must precede the next call.
   void BorrowRows(const Batch& input);
   void CopyBorrowedRows();
 
   bool IsEmpty() const { return batches_.empty(); }
-  size_t byte_size() const { return byte_size_; }
+  const OperatorMetrics& metrics() const { return metrics_; }
 
   // The next row.
   const Batch& batch() const { return batches_.front().rows; }
@@ -42,15 +43,17 @@ class PendingJoinRows {
   }
 
   // A block has the key columns, the input columns and the four parts of the rank.
-  void Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer) const;
+  void Snapshot(const std::string& header, BlockIdSequence& block_ids, StateWriter& writer);
   void Restore(const Batch& rows);
 
  private:
   static constexpr size_t kRankColumnCount = 4;
 
   struct Entry {
-    Batch rows;            // The last columns are the rank.
-    size_t byte_size = 0;  // 0 while the rows are borrowed.
+    Batch rows;                           // The last columns are the rank.
+    std::optional<BlockRows> paged_rows;  // Instead, in the form of a snapshot. Never in the first entry.
+    OperatorMetrics metrics;              // Empty while the rows are borrowed.
+    RowRank last_rank;
   };
 
   void LoadRank() {
@@ -59,16 +62,21 @@ class PendingJoinRows {
     rank_ = {rank_columns_[0][row_], {rank_columns_[1][row_], rank_columns_[2][row_], rank_columns_[3][row_]}};
   }
 
+  static RowRank GetRank(const Batch& rows, size_t row);
   void AddBatch(Batch rows);
+  void LoadRows(Entry& entry);
+  void SetMetrics(Entry& entry, const OperatorMetrics& metrics);
   void OpenBatch();
   void RemoveBatch();
 
   const IntervalJoinSide& side_;
+  PageAllocator& pages_;
+  std::vector<DataType> paged_types_;
   std::deque<Entry> batches_;
   uint32_t row_ = 0;
   std::array<const int64_t*, kRankColumnCount> rank_columns_ = {};
   RowRank rank_;
-  size_t byte_size_ = 0;
+  OperatorMetrics metrics_;
 };
 
 }  // namespace lockstep

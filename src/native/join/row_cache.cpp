@@ -107,16 +107,30 @@ void RowCache::MoveToPages() {
   UpdateSizes();
 }
 
+void RowCache::MarkLaterRows(RowDemand& demand, int64_t min_input_time) const {
+  for (const uint32_t block_index : block_order_) {
+    if (const auto& index = blocks_[block_index]->contents.index) index->MarkLaterRows(demand, min_input_time);
+  }
+}
+
 // The oldest blocks come first, because their timers make later ones unnecessary.
 void RowCache::FindSpilledRows(const RowDemand& demand, int64_t watermark,
-                               const std::function<void(uint32_t first_row, std::span<const SpilledRow> rows)>& visit) {
+                               const std::function<void(uint32_t first_row, std::vector<SpilledRow> rows)>& visit) {
   for (const uint32_t block_index : block_order_) {
     const Block& block = *blocks_[block_index];
     if (!block.contents.index) continue;
     std::vector<SpilledRow> rows = block.contents.index->FindRows(demand, side_->GetExpiration(watermark));
     std::erase_if(rows, [&](const SpilledRow& row) { return (block.marks.GetFlags(row.offset) & kEvicted) != 0; });
-    if (!rows.empty()) visit(block_index * kBlockRowCount, rows);
+    if (!rows.empty()) visit(block_index * kBlockRowCount, std::move(rows));
   }
+}
+
+std::vector<SpilledRow> RowCache::LoadUnfoundRows(uint32_t first_row) const {
+  if (!IsStored(first_row) || !GetBlock(first_row).contents.index) return {};
+  const Block& block = GetBlock(first_row);
+  std::vector<SpilledRow> rows = block.contents.index->LoadRows();
+  if (!block.is_found.empty()) std::erase_if(rows, [&](const SpilledRow& row) { return block.is_found[row.offset]; });
+  return rows;
 }
 
 bool RowCache::MarkFound(uint32_t row) {

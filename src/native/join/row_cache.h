@@ -86,12 +86,19 @@ class RowCache {
   bool HasSpilledRows() const { return reader_.HasPagedBlocks(); }
   size_t movable_byte_size() const { return movable_byte_size_; }
 
+  // As in SpilledRowIndex, for all blocks.
+  void MarkLaterRows(RowDemand& demand, int64_t min_input_time) const;
+
   // Calls `visit(first_row, rows)` for each block with rows that `demand` needs and that are cached at `watermark`.
   void FindSpilledRows(const RowDemand& demand, int64_t watermark,
-                       const std::function<void(uint32_t first_row, std::span<const SpilledRow> rows)>& visit);
+                       const std::function<void(uint32_t first_row, std::vector<SpilledRow> rows)>& visit);
 
   // Returns false if it has been called for the spilled `row` since MoveToPages.
   bool MarkFound(uint32_t row);
+
+  // Returns the rows of the block with `first_row` that are not marked, or none if it is no longer spilled.
+  std::vector<SpilledRow> LoadUnfoundRows(uint32_t first_row) const;
+  uint32_t GetBlockRowCount(uint32_t first_row) const { return GetBlock(first_row).contents.rows->row_count(); }
 
   // A lower bound of the eviction times of the rows that PopDueRows will return, or kMaxWatermark.
   int64_t GetNextDueTime() const { return std::min(due_rows_.GetNextTime(), min_unqueued_time_); }

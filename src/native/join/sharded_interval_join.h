@@ -25,6 +25,7 @@ inline constexpr int kJoinMessageOutput = 1;
 struct JoinShardOptions {
   bool needs_watermarks = true;      // Otherwise the results have no order columns.
   std::optional<size_t> timer_side;  // Its rows come from CreateReorderingOperator, with their sort keys.
+  bool is_divisible = false;  // The runtime spills the shard by key group, so it need only spill hot keys itself.
 };
 
 // Its two inputs are ordered.

@@ -12,6 +12,13 @@ namespace {
 
 constexpr size_t kRecentHashCount = 2048;
 
+// Reading one row of a spilled page costs as much as reading this many more.
+constexpr size_t kRowsPerRead = 400;
+
+bool MayContain(std::span<const uint64_t> filter, uint32_t key_hash) {
+  return (filter[key_hash / 64 & (filter.size() - 1)] >> key_hash % 64 & 1) != 0;
+}
+
 }  // namespace
 
 std::vector<uint32_t> HashJoinKeys(const IntervalJoinSide& side, std::span<const ColumnPtr> stored_columns,
@@ -22,13 +29,14 @@ std::vector<uint32_t> HashJoinKeys(const IntervalJoinSide& side, std::span<const
 }
 
 RowDemand::RowDemand(size_t input_row_count, int64_t horizon)
-    : horizon_(horizon), filter_(std::bit_ceil(input_row_count + 512)) {
+    : horizon_(horizon), filter_(std::bit_ceil(2 * input_row_count + 512)) {
   ranges_.reserve(input_row_count);
 }
 
-void RowDemand::AddInputRow(uint32_t key_hash, uint32_t slot, int64_t time) {
+void RowDemand::AddInputRow(uint32_t key_hash, uint32_t slot, int64_t time, bool may_have_later_row) {
   filter_[key_hash / 64 & (filter_.size() - 1)] |= uint64_t{1} << key_hash % 64;
   Range& range = ranges_.try_emplace(key_hash, Range{.min_time = time, .max_time = time, .slot = slot}).first->second;
+  has_later_rows_ |= range.may_have_later_row |= may_have_later_row || time < range.max_time;
   range.min_time = std::min(range.min_time, time);
   range.max_time = std::max(range.max_time, time);
   if (range.slot != slot) range.slot = kNoRow;
@@ -44,13 +52,21 @@ void RowDemand::RecordFoundRow(const SpilledRow& row, uint32_t slot) {
     range.nearest_after = std::min(range.nearest_after, row.timer_time);
 }
 
+std::optional<uint32_t> RowDemand::FindSlotWithSharedPartners(uint32_t key_hash) const {
+  const Range& range = ranges_.at(key_hash);
+  if (!partner_distances_ || range.slot == kNoRow) return std::nullopt;
+  const auto [before, after] = *partner_distances_;
+  return range.max_time - range.min_time <= before + after ? std::optional(range.slot) : std::nullopt;
+}
+
 // The timer of a row that does not outlive its expiry time has the row's time.
 bool RowDemand::IsNeeded(uint32_t key_hash, int64_t min_timer_time, int64_t max_timer_time,
                          bool outlives_expiry) const {
   const auto entry = ranges_.find(key_hash);
   if (entry == ranges_.end()) return false;
   const Range& range = entry->second;
-  if (!partner_distances_) return max_timer_time > range.nearest_before && min_timer_time < range.nearest_after;
+  if (!partner_distances_)
+    return range.may_have_later_row && max_timer_time > range.nearest_before && min_timer_time < range.nearest_after;
   const auto [before, after] = *partner_distances_;
   return outlives_expiry || (max_timer_time >= range.min_time - before && min_timer_time <= range.max_time + after);
 }
@@ -66,6 +82,10 @@ SpilledRowIndex::SpilledRowIndex(std::span<const SpilledRow> rows, PageAllocator
     max_timer_time_ = std::max(max_timer_time_, row.timer_time);
     if (row.timer_time != row.time) max_outliving_timer_time_ = std::max(max_outliving_timer_time_, row.timer_time);
   }
+  if (hash_count > rows.size() / 2) {
+    hash_count = rows.size();
+    std::ranges::transform(rows, key_hashes.begin(), &SpilledRow::key_hash);
+  }
   key_hashes_ = pages.CreatePage({reinterpret_cast<const char*>(key_hashes.data()), hash_count * sizeof(uint32_t)});
   rows_ = pages.CreatePage({reinterpret_cast<const char*>(rows.data()), rows.size_bytes()});
 }
@@ -76,19 +96,48 @@ std::vector<SpilledRow> SpilledRowIndex::LoadRows() const {
   return rows;
 }
 
-std::vector<SpilledRow> SpilledRowIndex::FindRows(const RowDemand& demand, int64_t expired_time) const {
-  if (max_timer_time_ <= expired_time) return {};
+template <typename Visit>
+void SpilledRowIndex::VisitKeyHashes(const RowDemand& demand, const Visit& visit) const {
   const Page::PinnedBytes pinned = key_hashes_->Pin();
-  bool is_needed = false;
-  for (size_t position = 0; position < pinned.bytes.size() && !is_needed; position += sizeof(uint32_t)) {
-    const auto key_hash = LoadUnaligned<uint32_t>(pinned.bytes.data() + position);
-    if (demand.MayContain(key_hash)) [[unlikely]]
-      is_needed = demand.IsNeeded(key_hash, min_timer_time_, max_timer_time_, max_outliving_timer_time_ > expired_time);
+  const char* const key_hashes = pinned.bytes.data();
+  const std::span<const uint64_t> filter = demand.filter_;
+  for (size_t index = 0, count = pinned.bytes.size() / sizeof(uint32_t); index < count; ++index) {
+    const auto key_hash = LoadUnaligned<uint32_t>(key_hashes + index * sizeof(uint32_t));
+    if (MayContain(filter, key_hash)) [[unlikely]] {
+      if (!visit(index, key_hash)) return;
+    }
   }
-  if (!is_needed) return {};
-  std::vector<SpilledRow> rows = LoadRows();
+}
+
+void SpilledRowIndex::MarkLaterRows(RowDemand& demand, int64_t min_input_time) const {
+  if (max_timer_time_ <= min_input_time) return;
+  VisitKeyHashes(demand, [&](size_t /*index*/, uint32_t key_hash) {
+    const auto entry = demand.ranges_.find(key_hash);
+    if (entry != demand.ranges_.end() && entry->second.min_time < max_timer_time_)
+      demand.has_later_rows_ = entry->second.may_have_later_row = true;
+    return true;
+  });
+}
+
+std::vector<SpilledRow> SpilledRowIndex::FindRows(const RowDemand& demand, int64_t expired_time) const {
+  if (max_timer_time_ <= expired_time || !(demand.partner_distances_ || demand.has_later_rows_)) return {};
+  const size_t row_count = rows_->size() / sizeof(SpilledRow);
+  const size_t max_read_count = key_hashes_->size() / sizeof(uint32_t) == row_count ? row_count / kRowsPerRead + 1 : 0;
+  std::vector<size_t> indexes;
+  VisitKeyHashes(demand, [&](size_t index, uint32_t key_hash) {
+    if (demand.IsNeeded(key_hash, min_timer_time_, max_timer_time_, max_outliving_timer_time_ > expired_time))
+      indexes.push_back(index);
+    return indexes.size() <= max_read_count;
+  });
+  std::vector<SpilledRow> rows;
+  if (indexes.size() > max_read_count) {
+    rows = LoadRows();
+  } else {
+    for (const size_t index : indexes)
+      rows_->ReadPart(index * sizeof(SpilledRow), {reinterpret_cast<char*>(&rows.emplace_back()), sizeof(SpilledRow)});
+  }
   std::erase_if(rows, [&](const SpilledRow& row) {
-    return !demand.MayContain(row.key_hash) || row.timer_time <= expired_time ||
+    return !MayContain(demand.filter_, row.key_hash) || row.timer_time <= expired_time ||
            !demand.IsNeeded(row.key_hash, row.timer_time, row.timer_time, row.timer_time != row.time);
   });
   return rows;

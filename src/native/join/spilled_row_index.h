@@ -32,7 +32,9 @@ class RowDemand {
  public:
   RowDemand(size_t input_row_count, int64_t horizon);
 
-  void AddInputRow(uint32_t key_hash, uint32_t slot, int64_t time);
+  // A row with no later one of its key is evicted at its own expiry time, so its key needs no rows of that side.
+  // `may_have_later_row` covers the rows in memory, and SpilledRowIndex::MarkLaterRows the others.
+  void AddInputRow(uint32_t key_hash, uint32_t slot, int64_t time, bool may_have_later_row);
 
   // Switches to the rows of the other side: those that lie up to these distances before and after the key's range, and
   // those that outlive their expiry time and so can be evicted by a row.
@@ -43,6 +45,10 @@ class RowDemand {
   // A found row has the key with `slot`, so rows farther from that key's range are not needed.
   void RecordFoundRow(const SpilledRow& row, uint32_t slot);
 
+  // Returns the slot of the only key with `key_hash`, if partners are selected and each input row of the key matches at
+  // least half of the range that they all do.
+  std::optional<uint32_t> FindSlotWithSharedPartners(uint32_t key_hash) const;
+
  private:
   friend class SpilledRowIndex;
 
@@ -52,16 +58,14 @@ class RowDemand {
     int64_t nearest_before = kMinWatermark;
     int64_t nearest_after = kMaxWatermark;
     uint32_t slot = 0;  // kNoRow if several keys have the hash.
+    bool may_have_later_row = false;
   };
-
-  bool MayContain(uint32_t key_hash) const {
-    return (filter_[key_hash / 64 & (filter_.size() - 1)] >> key_hash % 64 & 1) != 0;
-  }
 
   // Whether one of some rows may be needed, given bounds of their timers.
   bool IsNeeded(uint32_t key_hash, int64_t min_timer_time, int64_t max_timer_time, bool outlives_expiry) const;
 
   int64_t horizon_;
+  bool has_later_rows_ = false;
   std::optional<std::pair<int64_t, int64_t>> partner_distances_;
   std::vector<uint64_t> filter_;
   absl::flat_hash_map<uint32_t, Range> ranges_;
@@ -75,11 +79,17 @@ class SpilledRowIndex {
   size_t GetByteSize() const { return key_hashes_->size() + rows_->size(); }
   std::vector<SpilledRow> LoadRows() const;
 
+  void MarkLaterRows(RowDemand& demand, int64_t min_input_time) const;
+
   // Returns the rows that `demand` needs and whose timers are after `expired_time`.
   std::vector<SpilledRow> FindRows(const RowDemand& demand, int64_t expired_time) const;
 
  private:
-  PagePtr key_hashes_;  // With few duplicates. Every search reads this page.
+  // Calls `visit(index, key_hash)` for the hashes that `demand` may contain, until it returns false.
+  template <typename Visit>
+  void VisitKeyHashes(const RowDemand& demand, const Visit& visit) const;
+
+  PagePtr key_hashes_;  // One for each row, or with few duplicates if that halves them. Every search reads this page.
   PagePtr rows_;
   int64_t min_timer_time_ = kMaxWatermark;
   int64_t max_timer_time_ = kMinWatermark;

@@ -143,7 +143,9 @@ void Shard::Run(const EpochPlan& plan, size_t row_budget, Duration now, Operator
   if (!HasDueWork(now)) {
     overdue_row_count_ = 0;
     // State can then at most double while a burst is emitted, and other queries need not wait for it.
-    max_overdue_row_count_ = metrics_.open_group_count + 16 * row_budget;
+    // The queued input of an operator that has spilled itself would stay in memory.
+    const bool has_spilled_itself = context_.step.spills_itself && metrics_.page_bytes != 0;
+    max_overdue_row_count_ = (has_spilled_itself ? 0 : metrics_.open_group_count) + 16 * row_budget;
   }
 }
 
