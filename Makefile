@@ -6,7 +6,7 @@ CTEST_OPTIONS ?=
 PYTEST_OPTIONS ?=
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
-CXX_FILES = $(call list_files,'*.cpp' '*.h')
+CXX_FILES = $(call list_files,'*.cpp' '*.h' '*.inc')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!tests')
 SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run 'deploy/debian/*')
 
@@ -100,7 +100,7 @@ lint: all
 	@.venv/bin/mypy $(TYPED_PYTHON_FILES)
 	@shellcheck $(SHELL_FILES)
 	@cmake $(BUILD_DIRECTORY) >/dev/null
-	@printf '%s\n' $(filter-out experiments/% %.h,$(CXX_FILES)) | xargs --max-args 1 --max-procs $(JOBS) \
+	@printf '%s\n' $(filter-out experiments/% %.h %.inc,$(CXX_FILES)) | xargs --max-args 1 --max-procs $(JOBS) \
 	  clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet --extra-arg=-fno-caret-diagnostics
 
 format:

@@ -132,7 +132,19 @@ Records of four values of one type, in ns per record, one run each on a busy mac
 | Text outside ASCII | 258 | 99 | 338 | 143 | Validate it and copy it whole |
 | TIME; DOUBLE of 17 digits | 288; 133 | | 288; 148 | | Unchanged |
 
+## The lane parser with AVX2
+
+Two builds ran at the same time on one core of a busy Zen 5, limited to each instruction set. No processor with only AVX2 was measured.
+
+| Change, ns per record | Vireo | `csv` | Decision |
+|---|---|---|---|
+| Four lanes with AVX2 | 69 to 64 | 80 to 70 | Kept. We had estimated 25 ns from instruction counts. |
+| The same source for eight lanes, instead of intrinsics with mask registers | 42.1 to 42.7 | 22.9 to 22.9 | Kept |
+| No shift for the sign if no lane has one | 43.0 to 41.1 | | Kept |
+| Compare literals of up to 16 bytes with 16-byte loads | 56.5 to 56.7 | | Rejected |
+
 ## Headroom
 
-AVX2 has no lane parser, and extracts delimiters one at a time.
+AVX2 extracts delimiters one at a time.
+The first record of a file is an outlier candidate, so its first 16,384 records are read twice.
 The lookahead decodes nested records as fully as the job does. `nested-values.md` and `lz4-decoding.md` have later changes.

@@ -38,7 +38,8 @@ Median ns per record, on blocks of 33 KB with Kafka's record framing. Rows of on
 
 The table was chosen: it needs no AVX-512, and no second batch. `lz4_benchmark` has it at 0.62 to 0.73 of the library's time on Vireo in
 frames of 32 KB, 0.72 to 1.0 on the other inputs, and 0.73 to 1.17 in frames of 2 KB. With SSE only it is slower than the library on
-most small frames. Prefetching the output, smaller tables and copies of 48 bytes gained nothing. No other library was tried.
+most small frames. Prefetching the output or the match, smaller tables, copies of 16 or 48 bytes, and blending the literals and the match
+into one store gained nothing reliably. Matches from a fixed cached area were only 10% faster. No other library was tried.
 
 The decoder is an exception to "compression is one library call". `lz4_decoder_test` compares it with liblz4, and was run under
 AddressSanitizer. Of 600,000 damaged frames it accepted 14 that the library refuses; those that we inspected end with fewer than 5

@@ -27,6 +27,8 @@ encoders one after the other.
 |---|---|---|---|
 | Copy a tile's packed values at once; find a string's end from the quotes alone | Decode `arrays-json` | 332 | 294 |
 | The first of those; UTF-8 checks of 32 bytes | Decode `arrays-avro` | 270 | 277 |
+| UTF-8 checks of 64 bytes again | | 234 | 219 |
+| A union's index without a branch on whether there is one | | 196 | 210, reverted |
 | Encode from child columns | Encode the baskets as JSON | 3,023 | 350 |
 | Doubles of up to 8 decimals without Dragonbox; no copy of a new timestamp | Encode Vireo's bids | 220 | 168 |
 | CSV strings and delimiters for a whole tile | Decode `csv`, AVX-512 | 53 | 34 |

@@ -82,7 +82,15 @@ class ScalarReader {
   bool ReadTile(const RecordTile& tile, bool has_quoted_timestamps, RecordTile::Positions& value_ends) const;
 
  private:
+  // lane_parser.inc defines both.
+  template <InstructionSet Set>
   class LaneParser;
+  template <InstructionSet Set>
+  void ReadLanes(const RecordTile& tile, bool has_quoted_timestamps, RecordTile::Positions& value_ends) const;
+
+  static constexpr bool HasLaneParser(ScalarKind kind) {
+    return kind <= ScalarKind::kDecimal || kind == ScalarKind::kTimestamp;
+  }
 
   // The text of the last date with the separator after it, as two overlapping words, and its midnight.
   struct CachedDate {
@@ -230,5 +238,12 @@ class ScalarReader {
   uint64_t max_integer_ = 0;
   CachedDate date_;
 };
+
+template <>
+void ScalarReader::ReadLanes<InstructionSet::kAvx2>(const RecordTile& tile, bool has_quoted_timestamps,
+                                                    RecordTile::Positions& value_ends) const;
+template <>
+void ScalarReader::ReadLanes<InstructionSet::kAvx512>(const RecordTile& tile, bool has_quoted_timestamps,
+                                                      RecordTile::Positions& value_ends) const;
 
 }  // namespace lockstep
