@@ -126,6 +126,12 @@ TEST_F(PrefetchStateTest, FetchesAnIncompleteBatchAgainWithRoomForIt) {
   EXPECT_EQ(state_.TakeFetches().at(0).batches, whole);
 }
 
+TEST_F(PrefetchStateTest, TakesTheBatchSizeOfAnotherPartitionAfterAnEmptyResponse) {
+  EXPECT_EQ(state_.MakeFetch(9, 1000, /*other_batch_size=*/8000).max_bytes, 500);
+  EXPECT_FALSE(state_.AcceptResponse({.high_watermark = 10, .last_stable_offset = 10}, now_));
+  EXPECT_GE(state_.MakeFetch(9, 1000, /*other_batch_size=*/8000).max_bytes, 8000);
+}
+
 TEST_F(PrefetchStateTest, PausesUntilTheReaderReleasesBytes) {
   const std::string batch = MakeBatch({0, {std::string(600, 'x')}});
   state_.AcceptResponse(MakeFetched(batch), now_);

@@ -82,10 +82,11 @@ void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, cons
 }
 
 std::vector<FetchedPartition> BrokerConnection::FetchPartitions(std::span<const PartitionFetch> partitions,
-                                                                bool reads_committed, BufferPool& pool) {
+                                                                bool reads_committed, BufferPool& pool,
+                                                                size_t max_response_bytes) {
   std::vector<FetchedPartition> response;
   CallNegotiated(kFetchApi, [&](const KafkaApi& api) {
-    Exchange(api, WriteFetchRequest(partitions, reads_committed, api.version),
+    Exchange(api, WriteFetchRequest(partitions, reads_committed, api.version, max_response_bytes),
              [&](WireReader& reader) { response = ReadFetchResponse(reader, pool, partitions, api.version); });
   });
   return response;

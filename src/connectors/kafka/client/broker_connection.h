@@ -63,7 +63,7 @@ class BrokerConnection {
 
   // As Call, for the request of WriteFetchRequest.
   std::vector<FetchedPartition> FetchPartitions(std::span<const PartitionFetch> partitions, bool reads_committed,
-                                                BufferPool& pool);
+                                                BufferPool& pool, size_t max_response_bytes = kMaxFetchResponseBytes);
 
   // Call does this on demand. Throws as Call does.
   void Connect();

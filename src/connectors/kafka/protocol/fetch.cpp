@@ -5,7 +5,6 @@
 namespace lockstep {
 namespace {
 
-constexpr int32_t kMaxResponseBytes = 16 << 20;
 // With a minimum of 0 bytes a broker waits only for tiered storage, for which Kafka before 3.8 uses this timeout.
 constexpr int32_t kMaxRemoteReadMs = 5000;
 constexpr uint32_t kDivergingEpochTag = 0;
@@ -45,7 +44,8 @@ TopicId FindTopicId(std::span<const PartitionFetch> partitions, std::string_view
 
 }  // namespace
 
-WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version) {
+WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version,
+                             size_t max_response_bytes) {
   // The order matters to the broker, so only neighbours share a topic entry.
   std::vector<std::span<const PartitionFetch>> topics;
   for (const PartitionFetch& partition : partitions) {
@@ -57,7 +57,8 @@ WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool re
   }
   WireWriter request;
   request.WriteInt32(/*replica id*/ -1).WriteInt32(kMaxRemoteReadMs).WriteInt32(/*min bytes*/ 0);
-  request.WriteInt32(kMaxResponseBytes).WriteInt8(reads_committed ? 1 : 0);
+  request.WriteInt32(static_cast<int32_t>(std::min(max_response_bytes, kMaxFetchResponseBytes)))
+      .WriteInt8(reads_committed ? 1 : 0);
   request.WriteInt32(/*session id*/ 0).WriteInt32(/*session epoch: no session*/ -1).WriteLength(topics.size());
   for (const std::span<const PartitionFetch> topic : topics) {
     if (version >= kFirstFetchVersionWithTopicIds) {

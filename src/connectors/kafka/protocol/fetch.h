@@ -55,9 +55,12 @@ struct FetchedPartition {
   }
 };
 
+inline constexpr size_t kMaxFetchResponseBytes = 16 << 20;
+
 // Returns a request that the broker answers at once. Each partition may appear once. The first one that has data gets
 // at least one batch, whatever its size.
-WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version);
+WireWriter WriteFetchRequest(std::span<const PartitionFetch> partitions, bool reads_committed, int16_t version,
+                             size_t max_response_bytes = kMaxFetchResponseBytes);
 
 // `partitions` and `version` are those of the request.
 std::vector<FetchedPartition> ReadFetchResponse(WireReader& reader, BufferPool& pool,

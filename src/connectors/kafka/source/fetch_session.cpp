@@ -320,12 +320,13 @@ class FetchSession final : public SourceSession {
     for (auto& [key, fetch] : fetches) {
       if (fetch.subscription->state.StartLogEndCheck(checks_log_ends)) fetch.log_end_offset = -1;
     }
+    const size_t max_response_bytes = budget_.GetMaxResponseBytes(brokers_.size());
     lock.unlock();
     std::vector<FetchedPartition> response;
     std::exception_ptr error;
     try {
       RequestLogEndOffsets(connection, request, fetches);
-      response = connection.FetchPartitions(request, options_.reads_committed, *pool_);
+      response = connection.FetchPartitions(request, options_.reads_committed, *pool_, max_response_bytes);
     } catch (...) {
       error = std::current_exception();
     }
@@ -350,7 +351,7 @@ class FetchSession final : public SourceSession {
     for (const SubscriptionPtr& subscription : broker.subscriptions) {
       if (!(polls_all ? CanFetch(subscription) : NeedsImmediateFetch(subscription))) continue;
       const size_t budget = budget_.GetReaderBudget(subscription->extra_quota_bytes);
-      const PartitionFetch fetch = subscription->state.MakeFetch(subscription->leader_epoch, budget);
+      const PartitionFetch fetch = subscription->state.MakeFetch(subscription->leader_epoch, budget, last_batch_size_);
       const InFlightFetch in_flight{subscription, subscription->assignment_count};
       if (fetches.try_emplace({fetch.topic_id, fetch.partition}, in_flight).second) {
         request.push_back(fetch);
@@ -378,6 +379,7 @@ class FetchSession final : public SourceSession {
         const bool has_batches = subscription->state.AcceptResponse(std::move(fetched), start_time);
         if (!subscription->state.HasBacklog()) budget_.Shrink(subscription->extra_quota_bytes, size);
         if (!has_batches) return;
+        last_batch_size_ = subscription->state.batch_size();
         subscription->state.SpillIfAbove(budget_.GetMaxResidentBytes(subscription->extra_quota_bytes));
         // A partition that got nothing, as when its next batch exceeds its limit, thus comes to be the first.
         broker.subscriptions.splice(broker.subscriptions.end(), broker.subscriptions, subscription->broker_entry);
@@ -461,6 +463,7 @@ class FetchSession final : public SourceSession {
 
   std::mutex mutex_;
   bool is_stopped_ = false;
+  size_t last_batch_size_ = 1;
   PrefetchBudget budget_;
   std::set<SubscriptionPtr> subscriptions_;
   std::map<BrokerAddress, Broker> brokers_;

@@ -29,6 +29,11 @@ class PrefetchBudget {
     return std::max(4 * half_size_, kMinResidentSize) / reader_count_ + 2 * extra_quota_bytes;
   }
 
+  // The responses of all brokers can be in memory at once, before any of their batches spill.
+  size_t GetMaxResponseBytes(size_t broker_count) const {
+    return std::max(4 * half_size_, kMinResidentSize) / broker_count;
+  }
+
   // Doubles the reader's budget, as far as there is memory to grant.
   void Grow(size_t& extra_quota_bytes) {
     const size_t budget = GetReaderBudget(extra_quota_bytes);

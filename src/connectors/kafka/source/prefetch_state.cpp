@@ -18,10 +18,12 @@ bool PrefetchState::CanFetch(size_t budget) const {
          buffered_byte_count_ <= budget / 2;
 }
 
-PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget) const {
+PartitionFetch PrefetchState::MakeFetch(int32_t leader_epoch, size_t budget, size_t other_batch_size) const {
+  // Only the first partition of a request gets a batch above its limit, so each would need a request to learn its size.
+  const size_t batch_size = is_starved_ ? std::max(batch_size_, other_batch_size) * 9 / 8 : batch_size_;
   // The broker cuts the last batch off at the limit, and sends it again next time. A multiple of the usual batch size
   // keeps that waste small.
-  const size_t max_bytes = std::max<size_t>(budget / 2 / batch_size_, 1) * batch_size_;
+  const size_t max_bytes = std::max<size_t>(budget / 2 / batch_size, 1) * batch_size;
   return {.topic_id = partition_->topic_id,
           .partition = partition_->partition,
           .leader_epoch = leader_epoch,
@@ -55,6 +57,7 @@ bool PrefetchState::AcceptResponse(FetchedPartition fetched, TimePoint send_time
   // proves nothing.
   if (position_.offset == high_watermark_ && position_.offset >= log_end_offset_.value_or(-1))
     confirmation_time_ = send_time;
+  is_starved_ = fetched.batches.empty() && HasBacklog();
   if (fetched.batches.empty()) return false;
   has_recent_batches_ = true;
   buffered_byte_count_ += fetched.batches.size();

@@ -26,7 +26,10 @@ class PrefetchState {
   // Whether a fetch would return records at once, as far as the last response tells.
   bool HasBacklog() const { return position_.offset < readable_end_offset_; }
   bool HasResponse() const { return high_watermark_ >= 0; }
-  PartitionFetch MakeFetch(int32_t leader_epoch, size_t budget) const;
+  size_t batch_size() const { return batch_size_; }
+
+  // `other_batch_size` is the batch_size() of the partition that last received batches.
+  PartitionFetch MakeFetch(int32_t leader_epoch, size_t budget, size_t other_batch_size = 1) const;
 
   // Takes the response to MakeFetch, which was sent at `send_time`. Returns whether it had new batches. Throws
   // TransientError if the leader must be looked up again, and JobError if records would be skipped or repeated.
@@ -83,7 +86,8 @@ class PrefetchState {
   std::optional<int64_t> probe_offset_;
   std::vector<FetchedPartition> fetches_;
   size_t buffered_byte_count_ = 0;
-  size_t batch_size_ = 1;  // The largest in the last response.
+  bool is_starved_ = false;  // The last response had no batch, although there is a backlog.
+  size_t batch_size_ = 1;    // The largest in the last response.
   int64_t high_watermark_ = -1;
   std::optional<int64_t> log_end_offset_;  // Empty until the current leader has been asked.
   bool has_recent_batches_ = false;
