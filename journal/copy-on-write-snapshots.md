@@ -23,3 +23,7 @@ I had expected the barrier delay to fall as far as the snapshot time. It also co
 flush of the combiners, which were not measured apart, so the target of 50 ms is still missed on a backlog.
 
 A pinned snapshot keeps memory alive that no budget covers, so it is used only while state is below half of its share.
+
+A table first held its pinned slots by a weak pointer. A failed `lock()` is a relaxed load, so a separate counter had to order
+the operator's writes after the snapshot's reads. `PinnedSlots` now has a completion state, which its last block sets when it is
+stored or abandoned.

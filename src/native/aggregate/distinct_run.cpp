@@ -77,11 +77,11 @@ std::string EncodeRun(std::string_view serialized_set) {
   std::string run(header.offsets.back(), '\0');
   std::memcpy(run.data(), &header, sizeof(header));
   for (uint32_t index = 0; index < header.value_count; ++index) {
-    const char* begin = serialized_set.data();
+    const std::string_view suffix = serialized_set;
     TakeFirstValue(serialized_set);
     uint32_t& offset = header.offsets[partitions[index]];
     std::memcpy(&run[offset], &index, sizeof(index));
-    offset = std::copy(begin, serialized_set.data(), &run[offset + sizeof(index)]) - run.data();
+    offset += sizeof(index) + suffix.copy(&run[offset + sizeof(index)], suffix.size() - serialized_set.size());
   }
   return run;
 }
