@@ -105,7 +105,7 @@ bool OperatorExecutor::StartInput(ShardSlot& slot) {
   Shard& shard = slot.runner.shard();
   shard.SetWatermark(epoch.progress.GetInputWatermark(operator_index_));
   if (!slot.queue.front().batches.empty() || epoch.plan.is_checkpoint ||
-      (epoch.plan.fires_windows && shard.HasDueWork(epoch.start_time)) || shard.NeedsMemoryReleased()) {
+      (epoch.plan.fires_windows && shard.HasRunnableWork(epoch.start_time)) || shard.NeedsMemoryReleased()) {
     context_.exchange.ScheduleRouting(*slot.queue.front().epoch, GetTaskPriority(epoch.number, layout_.depth),
                                       PrepareStep(slot));
   } else {
@@ -150,7 +150,8 @@ void OperatorExecutor::FinishStep(ShardSlot& slot) {
   Epoch& epoch = *slot.queue.front().epoch;
   const Shard& shard = slot.runner.shard();
   if (shard.HasDueWork(epoch.start_time)) {
-    if (const std::optional<uint64_t> priority = GetNextStepPriority(slot)) {
+    if (const std::optional<uint64_t> priority =
+            shard.HasRunnableWork(epoch.start_time) ? GetNextStepPriority(slot) : std::nullopt) {
       return context_.exchange.ScheduleRouting(epoch, *priority, PrepareStep(slot));
     }
     epoch.report_flags |= EpochReport::kHasDueWork | EpochReport::kIsUnfinished;

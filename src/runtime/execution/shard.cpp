@@ -122,6 +122,12 @@ bool Shard::HasDueWork(Duration now) const {
   });
 }
 
+bool Shard::HasRunnableWork(Duration now) const {
+  if (memory_.HasFreeLoadSlot()) return HasDueWork(now);
+  return std::ranges::any_of(
+      fragments_, [&](const Fragment& fragment) { return fragment.IsResident() && fragment.HasDueWork(watermark_); });
+}
+
 bool Shard::NeedsMemoryReleased() const {
   return usage_->resident_bytes > released_resident_bytes_ && memory_.IsOverLimit(usage_);
 }

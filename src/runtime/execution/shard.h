@@ -24,8 +24,11 @@ class Shard {
   // Starts an epoch. The following methods refer to it.
   void SetWatermark(int64_t watermark);
 
-  // Whether Run would do anything without input rows.
+  // Includes spilled state that waits for a load slot.
   bool HasDueWork(Duration now) const;
+
+  // Whether Run would do anything without input rows.
+  bool HasRunnableWork(Duration now) const;
   bool NeedsMemoryReleased() const;
 
   // Takes some of the epoch's rows, as one batch for each input.

@@ -45,6 +45,7 @@ class StateMemory {
   bool CanDoubleTables() const { return spilled_fragment_count == 0 && resident_bytes <= GetTableLimit() / 2; }
 
   // Each fragment that is loaded takes a slot until it has no more due work.
+  bool HasFreeLoadSlot() const { return loaded_count_ < GetLoadSlotCount(); }
   bool TryAcquireLoadSlot();
   void ReleaseLoadSlot() { --loaded_count_; }
 
