@@ -46,7 +46,7 @@ class SpilledShardTest : public testing::Test, private OperatorOutput {
 
   const OperatorStep step_ = CreateTumbleStep();
   const std::shared_ptr<StateMemory> memory_ =
-      std::make_shared<StateMemory>(MemoryBudget(256 << 10), 1, 1, GetProcessBufferManager());
+      std::make_shared<StateMemory>(MemoryBudget(256 << 10), 1, GetProcessBufferManager());
   Shard shard_{step_, {}, {0, kKeyGroupCount}, memory_};
   Duration now_{};
   size_t result_count_ = 0;

@@ -29,7 +29,7 @@ EpochExecutor::EpochExecutor(const DataflowGraph& graph, const Topology& topolog
                .limits = limits,
                .sizes = ExchangeSizes(options.batch_size),
                .operator_context = std::move(operator_context),
-               .memory = std::make_shared<StateMemory>(MemoryBudget(options.memory_limit), options.parallelism, 0,
+               .memory = std::make_shared<StateMemory>(MemoryBudget(options.memory_limit), options.parallelism,
                                                        options.buffer_manager),
                .scheduler = scheduler,
                .exchange = exchange_,
@@ -259,8 +259,9 @@ void EpochExecutor::BalanceLoad() {
 }
 
 size_t EpochExecutor::CountInFlightBytes() const {
+  const size_t row_bytes = source_width_.bytes() + sizeof(OrderKey);
   size_t byte_count = 0;
-  for (const Epoch& epoch : epochs_) byte_count += epoch.source_row_count * source_width_.bytes() + epoch.result_bytes;
+  for (const Epoch& epoch : epochs_) byte_count += epoch.source_row_count * row_bytes + epoch.result_bytes;
   return byte_count;
 }
 

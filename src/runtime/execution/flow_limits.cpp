@@ -22,7 +22,8 @@ constexpr int kGridQueueFactor = 4;
 // That queue forms only if a node that is slow for a moment still has input for the next cuts.
 constexpr size_t kGridExtraBatchCount = 2;
 
-constexpr Duration kMinQueueTime = milliseconds(25);
+// Enough to bridge the growth of a hash table, and within the delay that a checkpoint may have.
+constexpr Duration kQueueTime = milliseconds(40);
 constexpr Duration kMinChannelLatency = milliseconds(250);
 constexpr Duration kMaxChannelLatency = milliseconds(5000);
 
@@ -43,7 +44,7 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
   return {.epoch_bytes = row_budget_bytes / full_epoch_count,
           .result_bytes = budget_bytes / full_epoch_count,
           .in_flight_bytes = std::min(row_budget_bytes, queue_factor * full_epoch_count * kFullEpochBytes),
-          .queue_time = queue_factor * std::max(epoch_interval, kMinQueueTime),
+          .queue_time = is_grid ? queue_factor * std::max(epoch_interval, kQueueTime) : kQueueTime,
           .extra_batch_count = is_grid ? kGridExtraBatchCount : 0,
           .min_channel_bytes = std::min(ExchangeSizes(options.batch_size).max_frame_bytes, max_channel_bytes),
           .max_channel_bytes = max_channel_bytes,

@@ -27,7 +27,6 @@ OperatorExecutor::OperatorExecutor(const ExecutionContext& context, int operator
       step_(context.graph.GetStep<OperatorStep>(operator_index)),
       layout_(context.graph.GetLayout(operator_index)) {
   for (const KeyGroupRange range : ranges) slots_.push_back({CreateRunner(range)});
-  context_.memory->shard_count += static_cast<int>(ranges.size());
 }
 
 ShardRunner OperatorExecutor::CreateRunner(KeyGroupRange range) const {
@@ -226,7 +225,6 @@ void OperatorExecutor::AddCombiner() {
   for (ShardSlot& slot : slots_) slot.source_load.ScaleTime(old_count / (old_count + 1));
   slots_.push_back({.runner = CreateRunner({}), .source_load = slots_.front().source_load});
   slots_.back().runner.shard().Restore({}, context_.scheduler.GetTime());
-  ++context_.memory->shard_count;
   spdlog::debug("operator {} now has {} instances", operator_index_, slots_.size());
 }
 
@@ -269,7 +267,6 @@ void OperatorExecutor::FinishSplit(ShardSlot& slot) {
   std::vector<ShardRunner> parts = std::move(slot.parts);
   const size_t added_count = parts.size() - 1;
   added_shard_count_ -= added_count;
-  context_.memory->shard_count += static_cast<int>(added_count);
   for (const ShardInput& input : slot.queue) open_epochs_.at(input.epoch->number).unfinished_shard_count += added_count;
   RecordMetrics(slot, {});
   slot.source_load.ScaleTime(1.0 / static_cast<double>(parts.size()));

@@ -24,11 +24,10 @@ size_t ScaleBytes(size_t byte_count, double factor) {
 
 }  // namespace
 
-StateMemory::StateMemory(const MemoryBudget& budget, int parallelism, int shard_count,
+StateMemory::StateMemory(const MemoryBudget& budget, int parallelism,
                          const std::shared_ptr<BufferManager>& buffer_manager)
     : budget(budget),
       parallelism(parallelism),
-      shard_count(shard_count),
       pages(std::make_shared<PageAllocator>(buffer_manager)),
       snapshot_pages(std::make_shared<PageAllocator>(buffer_manager)),
       reservation_(buffer_manager, MemoryUse::kTables) {}

@@ -28,8 +28,7 @@ class StateMemory {
   };
   using ShardHandle = std::list<ShardUsage>::iterator;
 
-  StateMemory(const MemoryBudget& budget, int parallelism, int shard_count,
-              const std::shared_ptr<BufferManager>& buffer_manager);
+  StateMemory(const MemoryBudget& budget, int parallelism, const std::shared_ptr<BufferManager>& buffer_manager);
 
   // Shards that are over a lower limit spill in their next epoch.
   void SetLimit(size_t limit_bytes) { budget.SetLimit(limit_bytes); }
@@ -55,7 +54,6 @@ class StateMemory {
 
   MemoryBudget budget;
   const int parallelism;
-  std::atomic<int> shard_count;
   const std::shared_ptr<PageAllocator> pages;
   const std::shared_ptr<PageAllocator> snapshot_pages;  // These do not count as spilled state.
 
