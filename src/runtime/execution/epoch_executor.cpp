@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxRecentOutlierCount = 16;
 constexpr uint64_t kBalanceEpochCount = 2;
+constexpr double kMaxDecayFactor = 0.995;
 
 }  // namespace
 
@@ -253,9 +254,12 @@ void EpochExecutor::BalanceLoad() {
   if (busy_time < context_.sizes.balance_interval * options_.parallelism && max_share != 0) return;
   balanced_busy_time_ += busy_time;
   node_load_.AddTime(busy_time);
-  for (const auto& [index, executor] : operators_) executor->BalanceLoad(node_load_.GetNanosPerRow() * max_share);
-  node_load_.DecayHistory();
-  source_load_.DecayHistory();
+  // The history forgets the start-up quickly, and then grows until one burst of firing no longer looks like load.
+  const double decay_factor = std::min(1 - 3 / (4 + static_cast<double>(balance_count_++)), kMaxDecayFactor);
+  for (const auto& [index, executor] : operators_)
+    executor->BalanceLoad(node_load_.GetNanosPerRow() * max_share, decay_factor);
+  node_load_.DecayHistory(decay_factor);
+  source_load_.DecayHistory(decay_factor);
 }
 
 size_t EpochExecutor::CountInFlightBytes() const {

@@ -84,6 +84,7 @@ class EpochExecutor {
   size_t queued_source_row_count_ LOCKSTEP_CONTROL_STATE = 0;
   LoadMeter source_load_ LOCKSTEP_CONTROL_STATE;
   LoadMeter node_load_ LOCKSTEP_CONTROL_STATE;
+  uint64_t balance_count_ LOCKSTEP_CONTROL_STATE = 0;
   Duration balanced_busy_time_ LOCKSTEP_CONTROL_STATE{};  // The scheduler's, at the last BalanceLoad.
 };
 

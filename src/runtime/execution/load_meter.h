@@ -9,16 +9,13 @@ namespace lockstep {
 // The recent task time per row of some part of a node's work.
 class LoadMeter {
  public:
-  // The weight that earlier tasks keep each time that the node's load is evaluated.
-  static constexpr double kDecayFactor = 0.875;
-
   void AddRows(size_t row_count) { row_count_ += static_cast<double>(row_count); }
   void AddTime(Duration busy_time) { busy_ns_ += static_cast<double>(busy_time.count()); }
   void ScaleTime(double factor) { busy_ns_ *= factor; }
 
-  void DecayHistory() {
-    row_count_ *= kDecayFactor;
-    busy_ns_ *= kDecayFactor;
+  void DecayHistory(double factor) {
+    row_count_ *= factor;
+    busy_ns_ *= factor;
   }
 
   double GetNanosPerRow() const { return busy_ns_ / (row_count_ + 1); }

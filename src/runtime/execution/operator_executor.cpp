@@ -201,7 +201,7 @@ void OperatorExecutor::RecordMetrics(ShardSlot& slot, const OperatorMetrics& met
   total.peak_state_bytes = std::max(total.peak_state_bytes, total.state_bytes);
 }
 
-void OperatorExecutor::BalanceLoad(double max_nanos_per_row) {
+void OperatorExecutor::BalanceLoad(double max_nanos_per_row, double decay_factor) {
   const auto is_busy = [&](const ShardSlot& slot) { return slot.source_load.GetNanosPerRow() >= max_nanos_per_row; };
   const int parallelism = context_.memory->parallelism;
   if (step_.distribution == Distribution::kLocal && std::ssize(slots_) < parallelism &&
@@ -214,8 +214,8 @@ void OperatorExecutor::BalanceLoad(double max_nanos_per_row) {
       const double count = std::ceil(slot.source_load.GetNanosPerRow() / (kPartLoadFactor * max_nanos_per_row + 1));
       slot.part_count = static_cast<size_t>(std::clamp<double>(count, 2, parallelism));
     }
-    slot.input_load.DecayHistory();
-    slot.source_load.DecayHistory();
+    slot.input_load.DecayHistory(decay_factor);
+    slot.source_load.DecayHistory(decay_factor);
   }
 }
 

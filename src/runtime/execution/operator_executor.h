@@ -53,7 +53,7 @@ class OperatorExecutor {
   void AddEpoch(Epoch& epoch) LOCKSTEP_IN_EVENT;
 
   // Divides each shard whose recent task time per source row is at least `max_nanos_per_row`.
-  void BalanceLoad(double max_nanos_per_row) LOCKSTEP_IN_EVENT;
+  void BalanceLoad(double max_nanos_per_row, double decay_factor) LOCKSTEP_IN_EVENT;
 
   virtual void AddQueueTimes(QueueTimes& times) const LOCKSTEP_IN_EVENT;
   void AddQueryMetrics(std::vector<QueryMetrics>& queries) const LOCKSTEP_IN_EVENT;
