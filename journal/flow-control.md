@@ -30,3 +30,28 @@ A shard emitted at most 8,192 groups in an epoch, so closing one large slice too
 | | Bound the queue by its measured time | **Chosen.** Rows that wait for another node do not count, because they are the bandwidth-delay product. |
 | Firing | Between epochs | Not built: results would belong to an epoch that their receivers cannot know yet. |
 | | Further steps within an epoch, as tasks of their own | **Chosen** |
+| | The same for combiners and overloaded shards even if their next epoch waits | **Chosen**, after the trace. A combiner counts no open groups, so it was overloaded after 131,072 rows. |
+| The ring | Fewer members for small epochs | Not built: each would merge more rows in one task. |
+| | Turns and merges on threads of their own, which the kernel lets in at once | **Chosen.** Six waiting epochs withhold the report, because a lap costs 16 messages even without rows. |
+
+## Results
+
+The changes of one row were deployed together, so they have no figures of their own. There is one run of each, on 90 one-core machines.
+
+| Commit | Offered and committed events per second | What the last report of an epoch waited for |
+|---|---|---|
+| Before | 7 and 6.1 million | The three epochs in flight |
+| `c3dad35`: all of the above | 10 and 7.4 million, with the machines 54% busy and their hosts 74% | Of 72 s: reads 45 s, a channel's credit 4.5 s, and the epoch timer or the tree 22 s |
+
+I had expected credits to be enough. But reads had the lowest priority and a buffer of 1.25 batches, so a node that was slow for a moment
+had nothing to offer for the next cut, and the queue that the credits allowed never formed. Since `691622f`, reads come first on a grid and
+fill 3.25 batches.
+
+In a small cluster the limit for queued time was first the epoch interval, 150 ms. With 40 ms, and order keys counted in the bytes, peak RSS on
+16 threads fell from 869 and 888 to 792 and 816 MB, on a busy machine.
+
+## Still open
+
+- The relay waits for all senders of an operator's epoch, so that it sends one batch instead of one for each sender.
+- A shard that stays overloaded through a checkpoint still stops the input of the cluster.
+- Key groups are divided among nodes by their weight. Only the shards within a node follow measured load, and they are never merged.
