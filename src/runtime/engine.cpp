@@ -258,13 +258,12 @@ class EpochProtocol {
 // Gives the protocol its mutex and its lifetime.
 class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<ThreadSafeEngine> {
  public:
-  void Start(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment, RestoredState state,
+  void Start(const std::shared_ptr<const PhysicalPlan>& plan, Assignment assignment, RestoredState state,
              const EngineOptions& options, Environment& environment, EngineHost& host) {
     scheduler_ = std::make_shared<TaskScheduler>(
         environment, options.parallelism, [this]() LOCKSTEP_IN_EVENT { protocol_->MakeProgress(); },
         [&host](std::exception_ptr error) { host.ReportFailure(std::move(error)); });
-    protocol_ = std::make_unique<EpochProtocol>(std::move(plan), std::move(assignment), options, *scheduler_,
-                                                environment, host);
+    protocol_ = std::make_unique<EpochProtocol>(plan, std::move(assignment), options, *scheduler_, environment, host);
     scheduler_->PostEvent([this, state = std::move(state)]()
                               LOCKSTEP_IN_EVENT mutable { protocol_->Restore(std::move(state)); });
   }
@@ -317,11 +316,11 @@ class ThreadSafeEngine : public Engine, public std::enable_shared_from_this<Thre
 
 }  // namespace
 
-std::shared_ptr<Engine> StartEngine(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment,
+std::shared_ptr<Engine> StartEngine(const std::shared_ptr<const PhysicalPlan>& plan, Assignment assignment,
                                     RestoredState state, const EngineOptions& options, Environment& environment,
                                     EngineHost& host) {
   auto engine = std::make_shared<ThreadSafeEngine>();
-  engine->Start(std::move(plan), std::move(assignment), std::move(state), options, environment, host);
+  engine->Start(plan, std::move(assignment), std::move(state), options, environment, host);
   return engine;
 }
 

@@ -100,7 +100,7 @@ class Engine {
 };
 
 // Restores `state` and starts to run. `environment` must outlive the engine's tasks, and `host` its stop.
-std::shared_ptr<Engine> StartEngine(std::shared_ptr<const PhysicalPlan> plan, Assignment assignment,
+std::shared_ptr<Engine> StartEngine(const std::shared_ptr<const PhysicalPlan>& plan, Assignment assignment,
                                     RestoredState state, const EngineOptions& options, Environment& environment,
                                     EngineHost& host);
 

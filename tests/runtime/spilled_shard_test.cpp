@@ -105,7 +105,7 @@ TEST_F(SpilledShardTest, LogOfUpdatesStaysInProportionToTheState) {
 }
 
 TEST(StateMemoryTest, ShardWithFewerRowsPerByteSpillsFirst) {
-  StateMemory memory(MemoryBudget(1 << 20), 1, 2, GetProcessBufferManager());
+  StateMemory memory(MemoryBudget(1 << 20), 1, GetProcessBufferManager());
   const StateMemory::ShardHandle hot_shard = memory.AddShard();
   const StateMemory::ShardHandle cold_shard = memory.AddShard();
   memory.UpdateShard(hot_shard, {.resident_bytes = memory.budget.state / 4 * 3, .priority = 10});
