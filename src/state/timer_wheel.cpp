@@ -11,7 +11,7 @@ void TimerWheel::Push(Timer timer) {
   capacity_ -= bucket.entries.capacity();
   if (bucket.entries.size() == bucket.entries.capacity())
     bucket.entries.reserve(bucket.entries.size() + bucket.entries.size() / 4 + 8);
-  bucket.entries.push_back({timer.slot, time_offset});
+  bucket.entries.push_back({timer.slot, static_cast<uint8_t>(time_offset)});
   capacity_ += bucket.entries.capacity();
   bucket.min_time_offset = std::min(bucket.min_time_offset, time_offset);
 }

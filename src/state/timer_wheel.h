@@ -9,7 +9,7 @@
 
 namespace lockstep {
 
-// Timers in buckets by time, 8 bytes each. Timers cannot be cancelled: the owner checks each one when it is due, and
+// Timers in buckets by time, 5 bytes each. Timers cannot be cancelled: the owner checks each one when it is due, and
 // pushes it again if its deadline has moved. Not thread-safe.
 class TimerWheel {
  public:
@@ -33,9 +33,9 @@ class TimerWheel {
  private:
   static constexpr int64_t kBucketLength = 256;
 
-  struct Entry {
+  struct [[gnu::packed]] Entry {
     uint32_t slot;
-    uint32_t time_offset;
+    uint8_t time_offset;
   };
 
   struct Bucket {
