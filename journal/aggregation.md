@@ -197,3 +197,36 @@ Keeping the slice's blocks and logging the emitted keys was rejected on paper: i
    result, or of one with strings or distinct sets in its accumulators.
 4. Ordered aggregates of one key do not share lookups (about 5 ns on Vireo), and an aggregate without keys adds through memory (8 ns).
 5. An order-sensitive HOP merges every slice for each window, because Flink's order of additions requires it.
+
+## Shapes with many windows
+
+`bench/run_shape_grid.py` found three slow kinds. CPU-s on the loaded machine, one run each, for 40,000 events over 3 days with one key and a slide of 1 s:
+
+| Shape | Before | Small windows in one batch, two stacks for strings, unchanged hop windows reused (not separated) | Runs of 8, 64 and 1,024 slices instead of 32 |
+|---|---|---|---|
+| HOP of 1 day, MAX(STRING) | Over 12 s of wall time | 0.91 | 0.66 |
+| HOP of 1 day, SUM(DOUBLE) | Over 12 s of wall time | The same | 6.46 |
+| HOP of 1 hour, SUM(DOUBLE) | 7.43 | 2.01 | 0.98 |
+| HOP of 1 hour, COUNT(DISTINCT) | 4.19 | 1.91 | 1.73 |
+| CUMULATE of 1 day, COUNT(DISTINCT) | 3.22 | 1.13 | 1.19 |
+
+What remains of COUNT(DISTINCT) is about 5 µs of allocations for each window, spread over its three operators and their tables.
+
+## Checkpoints every second
+
+Live Vireo at scale 1 on 3 nodes cost 1,341 against 1,111 ns per event with checkpoints every 10 s, of which the generator is about 350. Another
+pair, at a load of 100, gave 1,202 against 894. The target is 15% more. By estimate from the profile, a third of the difference is the flush of the combiners into
+25 final operators, a third the snapshot of the sessions, and a quarter those of the final operators. The flush is also most of the checkpoint's delay.
+
+| Option | Result |
+|---|---|
+| Plan the combiners for the real interval | Kept. No difference at 1 s: 1,346 against 1,354 ns. |
+| Compact sessions by filling gaps, and not during a snapshot | Kept. The longest step was 80 ms on one node; afterwards 26 ms with a third of the keys, which proves no gain by itself. |
+| A keyed stage that merges all nodes' partials once, ahead of the final operators | Not built. By calculation it saves 75 ns at 1 s and nothing at 10 s. |
+| Snapshots of combiners instead of a flush | Not built. By calculation it saves 110 ns, and is the only option that could reach the target. |
+
+Both of the last two add state whose grouping depends on the job's other queries, so an edit could orphan partial sums. That needs a state
+identity for groups of queries first.
+
+Peak state at scale 1 is now 618 to 629 MB on one node (4 runs), or 64 to 65 B for each of 9.7 million groups. The sum of the peaks of three nodes is 776 MB,
+in part because each node has its own combiners.
