@@ -49,6 +49,17 @@ These joins remain one instance:
 | Over most derived rows | Such a row does not carry the watermark that it meets. An inner join with a window's rows, as in Nexmark q7, is divided: they are never late, so the fire time minus 1 is as good. |
 | With UNNEST, or one table twice, on one side | Two very late rows of one record would need an order across shards. |
 
+## Measurements
+
+A self-join of 20 million generated bids, one run each on a machine with a load of 38 on 32 cores, so that 16 threads had about 7 cores:
+
+| | 1 thread, s | 16 threads, s |
+|---|---|---|
+| Release | 15.8 | 7.6 |
+| Divided by key | 11.4 | 2.4 |
+
+The resolver and its watermarks are about 1% of that profile. They were 6% while it kept the shards' reports in a B-tree by watermark.
+
 ## Checks
 
 `ShardedIntervalJoinTest` compares rows and watermarks with the reference under random budgets, snapshots, splits and merges. Random

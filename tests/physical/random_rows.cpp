@@ -102,6 +102,12 @@ std::vector<TestRow> GenerateRows(size_t input_count, RandomSource& random) {
   return rows;
 }
 
+TestRow DrawRow(RandomSource& random) {
+  std::vector<TestRow> rows;
+  while (rows.empty()) rows = GenerateRows(1, random);
+  return rows.front();
+}
+
 std::shared_ptr<PageAllocator> DrawPageAllocator(RandomSource& random) {
   return CreatePageAllocator(random.DrawElement<size_t>({0, 100'000, size_t{1} << 40}));
 }

@@ -59,6 +59,8 @@ JoinCondition DrawJoinCondition(const std::vector<JoinType>& types, RandomSource
 // Returns rows by ascending watermark, with NULLs, NaN, signed zeros, ties and late rows.
 std::vector<TestRow> GenerateRows(size_t input_count, RandomSource& random);
 
+TestRow DrawRow(RandomSource& random);
+
 // Its capacity is unlimited, small, or too small for any page.
 std::shared_ptr<PageAllocator> DrawPageAllocator(RandomSource& random);
 std::shared_ptr<PageAllocator> CreatePageAllocator(size_t capacity);

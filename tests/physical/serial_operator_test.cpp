@@ -160,7 +160,7 @@ size_t ExpectShardedJoinEqualsReference(const LogicalNodePtr& node, const std::v
 // Early rows delay their keys' timers, so that expired rows stay cached. For long periods, all rows of one side
 // are too late to evict unless `expiration` is stale. Some seeds start before 1970.
 std::vector<TestRow> GenerateLateRows(RandomSource& random) {
-  std::vector<TestRow> rows(400, GenerateRows(1, random).front());
+  std::vector<TestRow> rows(400, DrawRow(random));
   const auto key_count = random.DrawElement<int64_t>({2, 3, 8});
   const auto disorder = random.DrawElement<int64_t>({5, 20, 60});
   auto time = random.DrawElement<int64_t>({-20, 20, 100000});
@@ -250,7 +250,7 @@ TEST(SerialOperatorTest, TemporalJoinWithTombstonesEqualsReference) {
 
 TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {
   RandomSource random(1);
-  std::vector<TestRow> rows(60000, GenerateRows(1, random).front());
+  std::vector<TestRow> rows(60000, DrawRow(random));
   for (int64_t id = 0; id < std::ssize(rows); ++id) {
     rows[id].input_index = random.DrawInteger(2);
     rows[id].values[kInteger] = {random.DrawInteger(100)};
@@ -267,7 +267,7 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceAcrossCompactions) {
 // blocks mostly empty.
 TEST(SerialOperatorTest, IntervalJoinEqualsReferenceWithHotKeyAndSparseBlocks) {
   RandomSource random(2);
-  std::vector<TestRow> rows(60000, GenerateRows(1, random).front());
+  std::vector<TestRow> rows(60000, DrawRow(random));
   for (int64_t id = 0; id < std::ssize(rows); ++id) {
     const bool is_hot = random.DrawInteger(12) == 0;
     rows[id].input_index = random.DrawInteger(50) == 0;
@@ -285,7 +285,7 @@ TEST(SerialOperatorTest, IntervalJoinEqualsReferenceWithHotKeyAndSparseBlocks) {
 TEST(ShardedIntervalJoinTest, EqualsReferenceWithASpilledHotKey) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     RandomSource random(seed);
-    std::vector<TestRow> rows(6000, GenerateRows(1, random).front());
+    std::vector<TestRow> rows(6000, DrawRow(random));
     for (int64_t id = 0; id < std::ssize(rows); ++id) {
       rows[id].input_index = random.DrawBoolean(300);
       rows[id].values[kInteger] = {random.DrawBoolean(5) ? random.DrawInteger(4) : 0};
@@ -300,8 +300,7 @@ TEST(ShardedIntervalJoinTest, EqualsReferenceWithASpilledHotKey) {
 // The timer of key 2 raises `expiration` beyond a row of key 1 that is still cached, so the late row must not match it.
 TEST(SerialOperatorTest, IntervalJoinRestoresExpiration) {
   RandomSource random(1);
-  const auto make_event = [row = GenerateRows(1, random).front().values](OrderKey order_key, size_t side, int64_t key,
-                                                                         int64_t time) {
+  const auto make_event = [row = DrawRow(random).values](OrderKey order_key, size_t side, int64_t key, int64_t time) {
     SourceEvent event{order_key, side, row};
     event.values[kInteger] = {key};
     event.values[kTime] = {Timestamp{time}};

@@ -187,7 +187,7 @@ TEST(ShardedOperatorTest, WindowJoinEqualsReference) {
 TEST(ShardedOperatorTest, LargeWindowJoinEqualsReference) {
   for (const JoinType type : {JoinType::kInner, JoinType::kRight, JoinType::kFull, JoinType::kAnti}) {
     RandomSource random(static_cast<uint64_t>(type));
-    std::vector<TestRow> rows(14000, GenerateRows(1, random).front());
+    std::vector<TestRow> rows(14000, DrawRow(random));
     for (int64_t id = 0; id < std::ssize(rows); ++id) {
       const bool is_hot = random.DrawBoolean(3);
       rows[id].input_index = random.DrawBoolean(is_hot ? 2000 : 2);
@@ -209,7 +209,7 @@ TEST(ShardedOperatorTest, LargeWindowJoinEqualsReference) {
 // Version 0.1.0 stored a position in the nested loops over one key's rows. Each position is tried.
 TEST(ShardedOperatorTest, WindowJoinContinuesAPartlyEmittedKeyOfVersion1) {
   RandomSource random(1);
-  std::vector<TestRow> rows(6, GenerateRows(1, random).front());
+  std::vector<TestRow> rows(6, DrawRow(random));
   for (int64_t id = 0; id < std::ssize(rows); ++id) {
     rows[id].input_index = id / 3;
     rows[id].values[kId] = {id};
@@ -256,7 +256,7 @@ TEST(ShardedOperatorTest, LargeStateEqualsReference) {
   for (const auto& operation : std::vector<decltype(LogicalNode::operation)>{
            DeduplicateNode{{kInteger}, kTime}, WindowDeduplicateNode{CreateTestWindow(), {kInteger}, kTime, true}}) {
     RandomSource random(1);
-    std::vector<TestRow> rows(40000, GenerateRows(1, random).front());
+    std::vector<TestRow> rows(40000, DrawRow(random));
     for (int64_t id = 0; id < std::ssize(rows); ++id) {
       rows[id].values[kInteger] = {random.DrawInteger(30000)};
       rows[id].values[kId] = {id};
@@ -272,7 +272,7 @@ TEST(ShardedOperatorTest, LargeStateEqualsReference) {
 
 TEST(RankFilterTest, KeepsOnlyTheBestRowsAndLateRows) {
   RandomSource random(1);
-  std::vector<TestRow> rows(100, GenerateRows(1, random).front());
+  std::vector<TestRow> rows(100, DrawRow(random));
   for (int64_t id = 0; id < std::ssize(rows); ++id) rows[id].values[kId] = {id};
   rows.back().watermark = kMaxWatermark - 1;
   const LogicalNodePtr node = CreateNode(WindowTopNNode{CreateTestWindow(), {kText}, {{kId, true}}, 1, 2}, 1, {});
