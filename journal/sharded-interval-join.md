@@ -60,6 +60,21 @@ A self-join of 20 million generated bids, one run each on a machine with a load 
 
 The resolver and its watermarks are about 1% of that profile. They were 6% while it kept the shards' reports in a B-tree by watermark.
 
+The benchmark's workloads on 4 threads, in CPU-seconds per million events, alternately with the release at a load of about 50. The inputs had 1.8 to 6
+million events, so up to a quarter of a run was the first touch of pages. All ranges overlap.
+
+| Workload | Now | Release | Largest costs now |
+|---|---|---|---|
+| `interval-join` | 0.63 to 0.80 | 0.69 to 0.79 | Writing the output twice 31%, the join 15% |
+| `window-join` | 0.53 to 0.74 | 0.63 to 0.78 | Writing the output twice 32%, copying rows 11%, the join 4% |
+| `nexmark-q5` | 0.23 to 0.27 | 0.26 to 0.28 | Reading files 25%, JSON 25% |
+| `nexmark-q7` | 0.51 to 0.61 | 0.48 to 0.58 | The join 25%, of which prefetching a list's first row later saved 1 point |
+| `nexmark-q8` | 0.22 to 0.25 | 0.22 to 0.26 | Reading files 28%, JSON 35% |
+| `nexmark-q11` | 0.25 to 0.26 | 0.24 to 0.25 | |
+| `unshared` | 1.14 to 1.61 | 1.20 to 1.78 | Copying filtered rows 13% |
+
+Not built: in q7 the table's rows need no list until a window's row has their key, since no late row can observe their timers.
+
 ## Checks
 
 `ShardedIntervalJoinTest` compares rows and watermarks with the reference under random budgets, snapshots, splits and merges. Random

@@ -177,7 +177,7 @@ void IntervalJoinCore::PrepareRows(size_t side, const Batch& input, uint32_t beg
 // A loop over `slots` calls this at each `index`. It loads the lists ahead of it, and their arrays at half the
 // distance.
 inline void IntervalJoinCore::PrefetchKeys(std::span<const uint32_t> slots, size_t index) const {
-  constexpr size_t kDistance = 16;
+  constexpr size_t kDistance = 32;
   if (index == 0) {
     for (const uint32_t slot : slots.first(std::min(kDistance, slots.size()))) __builtin_prefetch(&key_rows_[slot]);
   }

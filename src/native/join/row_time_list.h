@@ -31,11 +31,13 @@ class RowTimeList {
   int64_t GetFirstTime() const { return IsTree() ? GetTree()->entries.begin()->time : GetEntries().front().time; }
   int64_t GetTimerTime() const { return IsInline() ? state_.entry.time : state_.allocation.header->time; }
 
-  // Starts to load the timer and the last row.
+  // Starts to load the timer, and the first and the last row.
   void Prefetch() const {
     if (IsInline()) return;
     __builtin_prefetch(state_.allocation.header);
-    if (!IsTree()) __builtin_prefetch(state_.allocation.header + state_.allocation.begin + state_.count);
+    if (IsTree()) return;
+    __builtin_prefetch(state_.allocation.header + state_.allocation.begin);
+    __builtin_prefetch(state_.allocation.header + state_.allocation.begin + state_.count);
   }
 
   // The mutators add the change of the allocated bytes to `byte_size`.
