@@ -45,10 +45,14 @@ The changes of one row were deployed together, so they have no figures of their 
 
 I had expected credits to be enough. But reads had the lowest priority and a buffer of 1.25 batches, so a node that was slow for a moment
 had nothing to offer for the next cut, and the queue that the credits allowed never formed. Since `691622f`, reads come first on a grid and
-fill 3.25 batches.
+fill 3.25 batches. The same cluster then committed 7.7 of 8 million events per second, with its hosts about 66% busy. The target of keeping up at 70% is missed.
 
 In a small cluster the limit for queued time was first the epoch interval, 150 ms. With 40 ms, and order keys counted in the bytes, peak RSS on
 16 threads fell from 869 and 888 to 792 and 816 MB, on a busy machine.
+
+The delay of a checkpoint on a backlog did not fall. With a checkpoint every 500 ms on a machine at a load of 100, its maximum went from 62 to 82 ms on 2 threads,
+from 165 to 166 on 4, from 390 to 583 on 16, and from 616 to 562 on three nodes (one run each, side by side). On 16 threads the epochs are now full,
+which also raised peak RSS from 590 to 773 MB.
 
 ## Still open
 

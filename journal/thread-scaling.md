@@ -64,7 +64,7 @@ each is slower. The interval join writes a row for each event, and in a *busy* t
 sink was stored and published.
 
 Three nodes with 2 threads each, confined to six virtual cores together, processed a Kafka backlog of 20 million events with lz4 into file sinks
-in 3.40 to 4.29 s, which is 4.7 to 5.9 million per second.
+in 3.40 to 4.29 s, which is 4.7 to 5.9 million per second. Three separate small machines with TLS and tunnelled packets reached 1.5 million.
 
 ## Checkpoints every second
 
