@@ -68,6 +68,9 @@ headers) and decoding with the thread's clock. Two runs, in ns per event.
 Record headers went from 15 to 10 in profiles: an error message took a member of the parsed record by reference, which kept the record
 in memory and stalled on copying it. Sized deallocation of columns and the smaller first prefetch budget were not measured by themselves.
 
+All of it together, with the other commits between the two builds, took a backlog of 12 million events on 3 nodes from 13.1, 10.1 and
+10.5 CPU-s to 9.5, 9.5 and 9.4, alternating, in about the same wall time.
+
 ## Wrong guesses
 
 - **The JSON code was not slow.** Its samples lay on the loads of the text, so we prefetched the text. The cause was the stores to new

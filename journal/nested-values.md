@@ -36,6 +36,16 @@ encoders one after the other.
 | Avro integers for a whole tile | Decode `avro` | 43 | 30 |
 | Find an integer's digits before skipping its sign | Decode Vireo, AVX2 | 81 | 97, reverted |
 
+Whole jobs on 4 threads with seed 77, alternating, with every output equal to the reference's, in CPU-s per million events. Other parts of
+the engine changed between the builds too.
+
+| Workload | Million events | `095a643` | After |
+|---|---|---|---|
+| `arrays-json` | 2.2 | 5.75, 7.08, 6.40 | 0.89, 0.91, 0.89 |
+| `arrays-avro` | 2.2 | 10.60, 7.99, 7.64 | 0.79, 0.81, 0.77 |
+| `csv` | 5.4 | 0.131, 0.109, 0.118 | 0.125, 0.098, 0.099 |
+| `avro` | 5.4 | 0.112, 0.129, 0.141 | 0.085, 0.120, 0.109 |
+
 ## What is left
 
 The target of 30 times less than Flink is 0.45 and 0.42, and is missed. For JSON, `pread` and line splitting take 160 ns, decoding 290,
