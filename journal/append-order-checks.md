@@ -5,7 +5,7 @@ of its replacement. This entry compares the two orders, and records what the che
 
 ## Late records against live Flink
 
-`python3 -m tools.live_lateness --seed N`, about 118,000 compared records per scenario. **The machine was overloaded** (load average
+`python3 -m tools.live_lateness --seeds N`, about 118,000 compared records per scenario. **The machine was overloaded** (load average
 150 to 190 on 32 cores), and the broker acknowledged records up to 3.9 s after their timestamps. So these runs measure the cost of
 records that become readable late, and not the punctual case. Seeds from 501 on ran later, with less load.
 
@@ -41,8 +41,7 @@ Each cell is the records dropped that both Flink jobs keep / the records kept th
 - With 10 s transactions and correct producer clocks, the live, killed and backlog jobs had equal counts, but up to twice Flink's.
 - A backlog cannot know when a record of a fast producer arrived, takes it early, and keeps about 2,300 that Flink drops.
 - `lockstep verify` passed for each job on which it finished, with 5,000 to 8,400 overrides in append order.
-- CPU for 600,000 records: 6.9 to 7.1 s in append order, and 6.1 to 6.3 s in watermark order, which emits 5% fewer rows. Delay and
-  memory were not compared.
+- CPU for 600,000 records: 6.9 to 7.1 s in append order, and 6.1 to 6.3 s in watermark order, which emits 5% fewer rows.
 
 With seed 501 the broker acknowledged every record within 0.4 s, and all four scenarios met the target:
 
@@ -62,6 +61,22 @@ narrowly missed the target. The killed jobs had the same counts as the others.
 | Sparse partitions | 13; 2 | 0 / 1; 0 / 1 | 0 / 1; 0 / 1 | 417 / 0; 396 / 0 |
 | Wrong device clocks | 6; 9 | 8 / 1; 5 / 3 | 8 / 1; 5 / 3 | 13699 / 0; 13802 / 0 |
 | Wrong producer clocks | 29; 52 | **40** / 8; **58** / 24 | 25 / 2193; 10 / 2149 | 2494 / 0; 2460 / 0 |
+
+Seed 611 had about 69,000 compared records (`--seconds 100`), at a load average of 50 to 100. All its jobs passed `verify`.
+
+| Variant, greatest latency | Stragglers | Sparse partitions | Wrong device clocks | Wrong producer clocks |
+|---|---|---|---|---|
+| Punctual, 1.3 s: the Flink jobs disagree on | 4 | 3 | 6 | 79 |
+| Append order, also with kills | 3 / 2 | 0 / 2 | 3 / 3 | 8 / 4 |
+| As a backlog | 3 / 2 | 0 / 2 | 3 / 3 | 11 / 1727 |
+| Watermark order | 10 / 0 | 360 / 0 | 10587 / 0 | 1909 / 0 |
+| 10 s transactions, 4.8 s: append order | 188 / 0 | 68 / 20 | 168 / 0 | 901 / 0 |
+| Broker outage, 15.4 s: append order | 56 / 0 | 16 / 22 | 54 / 2 | 425 / 0 |
+
+| 400,000 records, a checkpoint each second | Median delay of a window | CPU-seconds | Peak RSS |
+|---|---|---|---|
+| Append order | 1.25 s | 7.1 | 68 MB |
+| Watermark order | 0.99 s | 6.6 | 72 MB |
 
 The producer was a fault of its own. librdkafka sends one partition per request, and a broker serves a connection's requests in
 turn. On this machine one idempotent connection caused a clock raise every few seconds in each partition. Removing idempotence, to

@@ -15,6 +15,7 @@ constexpr size_t kMinSamplesPerBatch = 64;
 // A chunk has a fixed cost, so the more live partitions a node has, the less often it reads each of them.
 constexpr Duration kReadIntervalPerPartition = std::chrono::microseconds(300);
 constexpr Duration kMaxReadInterval = std::chrono::milliseconds(500);
+constexpr Duration kMaxReportAge = std::chrono::milliseconds(20);
 // Queued reads keep the threads busy while one of them makes a cut.
 constexpr size_t kReadsPerThread = 3;
 constexpr size_t kMinReadSize = 2 << 10;
@@ -108,6 +109,7 @@ void PipelineInput::AddTable(const DataflowGraph& graph, int source_index, const
 }
 
 void PipelineInput::UpdateEntry(size_t index) {
+  last_report_.reset();
   Entry& entry = entries_[index];
   const PartitionInput& input = *entry.input;
   const PartitionBuffer& buffer = input.buffer();
@@ -207,8 +209,22 @@ bool PipelineInput::IsReady() {
   return entries_[frontiers_.begin()->second].input->IsCaughtUp() && running_read_count_ == 0;
 }
 
+// Node 0 reports after each event until an epoch is due, and a new report visits every partition.
 void PipelineInput::AddToReport(EpochReport& report) {
-  PipelineReport& pipeline = report.pipelines[pipeline_index_];
+  const Duration now = scheduler_.GetTime();
+  if (!last_report_ || last_report_->batch_size != GetBatchSize() || now - last_report_->time > kMaxReportAge) {
+    EpochReport own_report{std::vector<PipelineReport>(1)};
+    ComputeReport(own_report);
+    last_report_ = {std::move(own_report), GetBatchSize(), now};
+  }
+  report.flags |= last_report_->report.flags;
+  PipelineReport& pipeline = report.pipelines[pipeline_index_] = last_report_->report.pipelines.front();
+  Duration& age = pipeline.caught_up_age;
+  if (age != Duration::min() && age != Duration::max()) age += now - last_report_->time;
+}
+
+void PipelineInput::ComputeReport(EpochReport& report) {
+  PipelineReport& pipeline = report.pipelines.front();
   if (is_append_order_ && tables_.front().makes_timing_decisions) {
     const Duration now = scheduler_.GetTime();
     for (const Entry& entry : entries_) entry.input->UpdateActivity(now);
@@ -251,7 +267,7 @@ void PipelineInput::ReportSteps(PipelineReport& report) {
 }
 
 void PipelineInput::ReportIdleness(EpochReport& report) const {
-  PipelineReport& pipeline = report.pipelines[pipeline_index_];
+  PipelineReport& pipeline = report.pipelines.front();
   if (std::ranges::none_of(tables_,
                            [](const TableScanState& table) { return table.watermark_options.idle_timeout_ms; })) {
     pipeline.min_active_watermark = GetFrontier().rank;
@@ -298,6 +314,7 @@ size_t PipelineInput::ChooseSampleStride() const {
 
 int64_t PipelineInput::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& tables) {
   has_applied_plan_ = true;
+  last_report_.reset();
   for (TableScanState& table : tables_) {
     table.median_clock_offset = std::chrono::milliseconds(plan.median_wall_time_ms) - scheduler_.GetTime();
   }

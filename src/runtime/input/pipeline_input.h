@@ -72,6 +72,12 @@ class PipelineInput {
     size_t running_read_count = 0;
   };
 
+  struct CachedReport {
+    EpochReport report;  // With only this pipeline.
+    size_t batch_size = 0;
+    Duration time{};
+  };
+
   void AddTable(const DataflowGraph& graph, int source_index, const Assignment& assignment, int node_index,
                 const std::vector<PartitionState>& restored_partitions, Environment& environment);
   void UpdateEntry(size_t index);
@@ -81,6 +87,7 @@ class PipelineInput {
   bool HasRowsForEpoch();
   bool IsFarAhead(const Entry& entry) const;          // It must be readable.
   const PartitionInput* FindWatermarkHolder() const;  // nullptr if all are idle.
+  void ComputeReport(EpochReport& report);
   void ReportSteps(PipelineReport& report);
   void ReportIdleness(EpochReport& report) const;
   void SampleNewRows(Entry& entry);
@@ -107,7 +114,8 @@ class PipelineInput {
   int64_t read_count_ = 0;
   int64_t max_read_priority_ = kMinWatermark;  // Of the reads since none was running.
   size_t computed_row_bytes_ = 0;
-  size_t row_byte_size_ = 256;  // Of recent rows.
+  size_t row_byte_size_ = 256;               // Of recent rows.
+  std::optional<CachedReport> last_report_;  // Until a partition changes.
   KeySamples samples_;
   size_t sample_stride_ = 1;
   OrderKey last_cut_ = kFirstOrderKey;
