@@ -1,5 +1,6 @@
 """Checks the main job's output by digests per sink and window, and computes its commit delays."""
 
+import bisect
 import contextlib
 import json
 import math
@@ -136,6 +137,12 @@ class Output:
         self.row_count = sum(digest.row_count for digest in self.digests.values())
         self.sample_divisor, self.sampled_key_count = map(int, read_fields("sample.txt")[0])
         self.sparse_bids = [SparseBid(*map(int, row)) for row in read_fields("sparse-bids.txt")]
+        # By partition: its greatest timestamp or -1, and the wall time of that observation.
+        self.input_progress: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        for partition, timestamp, wall_time_ms in read_fields("input-progress.txt"):
+            progress = self.input_progress[int(partition)]
+            if not progress or int(timestamp) >= progress[-1][0]:  # Retention can empty a partition.
+                progress.append((int(timestamp), int(wall_time_ms)))
 
 
 @contextlib.contextmanager
@@ -237,19 +244,33 @@ def check_output(
 class ClosingTimes:
     """The wall time at which the input first lets a window close."""
 
-    def __init__(
-        self, stream: Stream, sparse_bids: list[SparseBid], clock_offset_ms: int, idle_timeout_ms: int
-    ) -> None:
+    def __init__(self, stream: Stream, output: Output, clock_offset_ms: int, idle_timeout_ms: int) -> None:
         self._start_ms = stream.start_ms
         self._clock_offset_ms = clock_offset_ms
         self._idle_timeout_ms = idle_timeout_ms
         self._partitions: dict[int, list[SparseBid]] = defaultdict(list)
-        for bid in sparse_bids:
-            self._partitions[bid.partition].append(bid)
+        self._input_progress = output.input_progress
+        for bid in output.sparse_bids:
+            append_time_ms = self._find_append_time_ms(bid.partition, bid.append_time_ms)
+            self._partitions[bid.partition].append(bid._replace(append_time_ms=append_time_ms))
+
+    def _find_append_time_ms(self, partition: int, timestamp: int) -> int:
+        """Returns a lower bound: `timestamp`, or the last time at which the partition had not reached it."""
+        progress = self._input_progress[partition]
+        index = bisect.bisect_left(progress, (timestamp,))
+        return max(timestamp, progress[index - 1][1]) if 0 < index < len(progress) else timestamp
+
+    def compute_producer_lag_ms(self, window_end_ms: int) -> int:
+        return self.get_busy_time_ms(window_end_ms) - self._get_scheduled_time_ms(window_end_ms)
+
+    def _get_scheduled_time_ms(self, window_end_ms: int) -> int:
+        return max(window_end_ms + WATERMARK_DELAY_MS, self._start_ms) + self._clock_offset_ms
 
     def get_busy_time_ms(self, window_end_ms: int) -> int:
         """No partition can get a bid that closes the window before this time, and the busy ones get one just after."""
-        return max(window_end_ms + WATERMARK_DELAY_MS, self._start_ms) + self._clock_offset_ms
+        time_ms = self._get_scheduled_time_ms(window_end_ms)
+        busy_partitions = (partition for partition in self._input_progress if partition % 64 != 63)
+        return max((self._find_append_time_ms(partition, time_ms) for partition in busy_partitions), default=time_ms)
 
     def compute_time_ms(self, window_end_ms: int) -> float:
         """Every sparse partition must also have passed the window's end, or have been idle since the busy ones did."""
@@ -270,6 +291,8 @@ class ClosingTimes:
 
 def print_commit_delays(output: Output, closing_times: ClosingTimes) -> None:
     """Prints the 99th percentile of the worst query and the maximum, over windows, to the last row's visibility."""
+    lags_ms = (closing_times.compute_producer_lag_ms(digest.max_window_end_ms) for digest in output.digests.values())
+    print(f"the producer was up to {max(lags_ms) / 1000:.2f} s late")
     origins = {
         "the input closes a window": closing_times.compute_time_ms,
         "the busy partitions do": closing_times.get_busy_time_ms,

@@ -71,7 +71,7 @@ def main() -> None:
         subprocess.run([binary, "stop", JOB_NAME, store], check=False)
     (directory / "watermarks.json").write_text(json.dumps(watermarks))
     output = Output(directory / "actual")
-    print_commit_delays(output, ClosingTimes(stream, output.sparse_bids, clock_offset_ms, arguments.idle_timeout_ms))
+    print_commit_delays(output, ClosingTimes(stream, output, clock_offset_ms, arguments.idle_timeout_ms))
     overrides = subprocess.check_output([binary, "audit", directory / "kafka.sql", "--overrides", store], text=True)
     (directory / "overrides.jsonl").write_text(overrides)
     if not arguments.no_check:

@@ -193,7 +193,7 @@ class MainJob:
             raise ValueError(f"the consumer saw {output.row_count} rows, but the job reports {report['output_rows']}")
         if not arguments.backlog:
             print_commit_delays(
-                output, ClosingTimes(self._stream, output.sparse_bids, self._clock_offset_ms, arguments.idle_timeout_ms)
+                output, ClosingTimes(self._stream, output, self._clock_offset_ms, arguments.idle_timeout_ms)
             )
 
     def check(self) -> None:

@@ -4,6 +4,8 @@ import java.io.*;
 import java.nio.file.*;
 import java.time.*;
 import java.util.*;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -22,6 +24,7 @@ public class OutputDigest {
   /** Sessions end at any millisecond, so the windows of one such interval share a digest. */
   private static final long BUCKET_MS = 100;
   private static final int MAX_SAMPLE_BITS = 16;
+  private static final int POLLED_BUSY_PARTITION_COUNT = 24;
 
   private record Key(String text, int trailingZeroCount) {}
 
@@ -34,6 +37,7 @@ public class OutputDigest {
   private final Map<String, Map<Long, Digest>> digests = new TreeMap<>();
   private final Set<Key> sampledKeys = new HashSet<>();
   private final List<String> sparseBids = new ArrayList<>();
+  private final Queue<String> inputProgress = new java.util.concurrent.ConcurrentLinkedQueue<>();
   private final long minKeyCount;
   private int sampleBits = 0;
   private long nextSampleKeyCount = 0;
@@ -99,6 +103,8 @@ public class OutputDigest {
       }
       consumer.assign(partitions);
       partitions.forEach(partition -> consumer.seek(partition, 0));
+      int partitionCount = consumer.partitionsFor(source).size();
+      Thread.ofPlatform().daemon().start(() -> pollInputProgress(servers, source, partitionCount));
       System.out.println("ready");
       Map<TopicPartition, Long> endOffsets = null;
       while (endOffsets == null || endOffsets.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
@@ -118,6 +124,22 @@ public class OutputDigest {
           }
         }
       }
+    }
+  }
+
+  /** A bid's timestamp is its scheduled send time, so only the broker shows when a late producer has appended it. */
+  private void pollInputProgress(String servers, String topic, int partitionCount) {
+    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+    for (int index = 0; index < partitionCount; index++) {
+      if (index < POLLED_BUSY_PARTITION_COUNT || index % 64 == 63) request.put(new TopicPartition(topic, index), OffsetSpec.maxTimestamp());
+    }
+    try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers))) {
+      for (; !isStopping; Thread.sleep(100)) {
+        long nowMs = System.currentTimeMillis();
+        admin.listOffsets(request).all().get().forEach((partition, last) -> inputProgress.add(partition.partition() + " " + last.timestamp() + " " + nowMs));
+      }
+    } catch (Exception error) {
+      error.printStackTrace();
     }
   }
 
@@ -193,5 +215,6 @@ public class OutputDigest {
     }
     Files.writeString(directory.resolve("sample.txt"), (1 << sampleBits) + " " + sampledKeys.size());
     Files.write(directory.resolve("sparse-bids.txt"), sparseBids);
+    Files.write(directory.resolve("input-progress.txt"), inputProgress);
   }
 }

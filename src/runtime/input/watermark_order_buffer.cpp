@@ -99,7 +99,8 @@ void WatermarkOrderBuffer::AssignOrderKeysBefore(BufferedChunk& buffered, size_t
   size_t row = buffered.ordered_end;
   while (row < end && !IsCandidate(watermark, proposals[row], options_.outlier_threshold_ms)) {
     chunk.row_watermarks[row] = std::exchange(watermark, std::max(watermark, proposals[row]));
-    if (++row == end || row < chunk.candidate_row_end || chunk.row_watermarks[row] != watermark) continue;
+    ++row;
+    if (row == end || row < chunk.candidate_row_end || chunk.row_watermarks[row] != watermark) continue;
     // The remaining rows have the watermarks that PrepareChunk gave them.
     watermark = std::max(chunk.row_watermarks[end - 1], proposals[end - 1]);
     row = end;
