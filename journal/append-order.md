@@ -93,6 +93,11 @@ a checkpoint takes 0.4 s and publishing it 0.6 s, or 1.7 s for the first one on 
 takes about 12.3 s. The hourly flush is one event per run, and its delay is mostly its distance from the next checkpoint. In a run of
 20 s it comes due at one, which would explain 3.0 s in watermark order and 12.7 s in append order.
 
+No run on this machine shows the target. At 2 million events per second with default options the p99 was 9.0 s in a run of 24 s, and
+17.7 and 17.1 s in runs of 45 s, in which the producer was 5 and 17 s late. The benchmark had counted from scheduled send times, and
+now asks the broker. At 400,000 per second and a load average of 100 the p99 was 16.4 and 17.5 s. In the second run, the first
+checkpoint with rows took 8.5 s to save and publish, and the later windows took at most 12.1 s.
+
 Starting checkpoints early would meet any target, but only by shortening the interval that the target is stated in.
 
 ## Many partitions
