@@ -11,7 +11,7 @@
 
 namespace lockstep {
 
-// A queue of entries (block_entry.h) in spilled pages, which are also the blocks of its snapshots.
+// A queue of entries (block_entry.h) in spilled pages. A block of its snapshots is a sequence of pages.
 //
 // The inputs of one Operator::Process call are appended by ascending index, so an index that does not ascend begins
 // another call. A page ends only between calls, unless Flush ends it. Not thread-safe.
@@ -40,11 +40,14 @@ class EntryLog {
 
  private:
   void SpillBufferIfAbove(size_t byte_size);
+  void MergeSmallPages();
+  void InvalidateBlock(uint64_t block_id);
 
   StateMemory* memory_;
   int input_count_;
   int last_input_index_ = kStateEntry;
   std::list<StoredPage> pages_;
+  size_t small_page_count_ = 0;  // At the end of `pages_`.
   std::string buffer_;
   size_t byte_size_ = 0;
 };

@@ -7,7 +7,7 @@ namespace {
 
 // Shares of MemoryBudget::state.
 constexpr double kLoadShare = 0.35;
-constexpr double kLogBufferShare = 0.1;
+constexpr double kLogBufferShare = 0.2;
 // A flush copies all the state of a combiner into rows.
 constexpr double kSingleCombinerShare = 0.2;
 constexpr double kCombinerShare = 0.6;
@@ -16,7 +16,7 @@ constexpr double kCombinerShare = 0.6;
 constexpr size_t kMinSlotBytes = size_t{10} << 20;
 // Loading a fragment delays a checkpoint by about 3 ms for each MiB.
 constexpr size_t kMaxSlotBytes = size_t{32} << 20;
-constexpr size_t kMaxLogBufferSize = size_t{256} << 10;
+constexpr size_t kMaxLogBufferSize = size_t{128} << 10;
 
 size_t ScaleBytes(size_t byte_count, double factor) {
   return static_cast<size_t>(static_cast<double>(byte_count) * factor);
