@@ -14,4 +14,4 @@ checkpoints of the release. It can refuse too much: due work may be only a timer
 
 A refusal alone would trap a job whose query fails on its input, since that job can neither stop nor change. So a failed job resumes with
 its input paused until the windows are complete. If it fails again before that, the change is accepted and says that they remain
-incomplete. Partitions are still read ahead during the pause, so an undecodable record can cause that second failure too.
+incomplete. The first version still read ahead during the pause, so an undecodable record could cause that second failure.

@@ -100,7 +100,9 @@ class EpochProtocol {
       epoch_count = executor_.started_epoch_count();
       executor_.MakeProgress();
       const uint64_t read_priority = GetTaskPriority(limits_.extra_batch_count == 0 ? epoch_count : 0, 0);
-      for (const auto& pipeline : pipelines_) pipeline->StartReads(read_priority);
+      if (!are_reads_deferred_) {
+        for (const auto& pipeline : pipelines_) pipeline->StartReads(read_priority);
+      }
       if (restoring_task_count_ == 0 && !has_reported_) Report();
     } while (epoch_count != executor_.started_epoch_count());
   }
@@ -209,6 +211,7 @@ class EpochProtocol {
 
   void StartEpoch(const EpochPlan& plan) LOCKSTEP_IN_EVENT {
     for (const int child_node : topology_.child_nodes) host_.SendFrame(child_node, plan.Serialize());
+    if (plan.consumes_input) are_reads_deferred_ = false;
     subtree_report_ = {};
     child_report_count_ = 0;
     has_reported_ = false;
@@ -249,7 +252,9 @@ class EpochProtocol {
   size_t child_report_count_ = 0;
   bool has_reported_ = false;
   bool has_ended_ = false;
-  bool is_input_paused_ = options_.is_input_paused;
+  bool is_input_paused_ = options_.is_input_paused && options_.node_index == 0;
+  // Unreadable input must not fail an attempt that starts paused before it has emitted its due results.
+  bool are_reads_deferred_ = options_.is_input_paused;
   Duration report_deadline_{};
   std::optional<Duration> block_time_;
   Duration blocked_time_{};

@@ -88,3 +88,18 @@ def test_a_repaired_job_completes_its_window_and_then_reads_on(directory):
     edit_job(directory, "id /", "id +")
     run_job(directory, "--allow-changes")
     assert sorted(count_rows_by_window(directory)) == [1, KEY_COUNT]
+
+
+def test_unreadable_input_does_not_keep_a_failed_job_from_completing_its_window(directory):
+    path = directory / "input/bids.csv"
+    window_text = path.read_text()
+    path.write_text(window_text + "0,2024-01-01 00:01:01\n" * 20 * KEY_COUNT)
+    edit_job(directory, "id + 0", f"id / (id - {KEY_COUNT // 4})")
+    run_job(directory, "--batch-size", 20_000, expected_status=FAILED_STATUS)
+    path.write_text(window_text + "x,2024-01-01 00:01:01\n" * 20 * KEY_COUNT)
+    edit_job(directory, "id /", "id +")
+    assert "truncated or replaced" in run_job(directory, "--allow-changes", "--nodes", 2, expected_status=FAILED_STATUS)
+    edit_job(directory, "COUNT(*)", "SUM(id)")
+    report = run_lockstep(directory, "run", "job.sql", "--dry-run").stdout
+    assert "is replaced" in report
+    assert "remain incomplete" not in report

@@ -157,7 +157,7 @@ void AttemptRunner::LaunchEngine(Restoration& restoration) {
   options.checkpoint_interval = std::chrono::milliseconds(restoration.manifest.spec().checkpoint_interval_ms());
   options.memory_limit = GetMemoryLimit();
   options.first_checkpoint_id = committed_checkpoint_id_ + 1;
-  options.is_input_paused = restoration.manifest.pauses_input() && options.node_index == 0;
+  options.is_input_paused = restoration.manifest.pauses_input();
   engine_ = StartEngine(compiled_plan_.plan, std::move(restoration.assignment), std::move(restoration.state), options,
                         context_.environment, *this);
   for (auto& [node_index, frame] : std::exchange(early_frames_, {}))
