@@ -44,9 +44,9 @@ Keys are random in these jobs, with 1.3 rows each, and 7% of the rows are also o
 | 250 bytes | 650 | 2.6 | 5.7 | 2.7 |
 | 10 bytes | 485 | 3.6 | 13.9 | 4.8 |
 | 250 bytes, one instance, final code | 696 | 3.9 | 3.4 | |
-| 10 bytes, one instance, final code | 495 | 3.5 and 5.3 | 10.8 and 10.1 | |
+| 10 bytes, one instance, final code | 495 | 4.5 | 8.9 and 10.0 | |
 
-So one instance with short random keys takes 2 to 3 times the CPU, and misses the target of twice. Its cost per row also grows
+So one instance with short random keys takes 2.0 to 2.2 times the CPU, just above the target. Its cost per row also grows
 with the spilled state, unlike that of the spill by key group.
 
 These changes were made one after another. Two jobs have 6 rows that each match all 2 million of the other side, without a key or on a hot
@@ -62,6 +62,8 @@ key, and take 8 to 10 s without a limit.
 | Stream the blocks in which one key is dense, instead of indexing their rows | No key; hot key | 23; 29 | 15; 15 |
 | Look for a key's timer only if the key may have a later row, and read single entries of a block's index (not measured apart) | Random keys of 10 bytes | 20.6 | 13.9 |
 | Move queued input to pages; as one instance, limit it (RSS 263 to 140 MiB; 231 to 144 MiB) | Hot key; no key | 15; 16 | 10.5; 11.4 |
+| Two bits per key in a batch's filter; not kept, because the hits were true ones | One instance, 10 bytes | 12.3 | 11.4 and 12.8 |
+| A second filter for the keys that may have a later row | The same | 12.3 | 8.9 to 10.0 |
 
 ## Snapshots
 

@@ -15,6 +15,10 @@ constexpr size_t kRecentHashCount = 2048;
 // Reading one row of a spilled page costs as much as reading this many more.
 constexpr size_t kRowsPerRead = 400;
 
+void AddToFilter(std::span<uint64_t> filter, uint32_t key_hash) {
+  filter[key_hash / 64 & (filter.size() - 1)] |= uint64_t{1} << key_hash % 64;
+}
+
 bool MayContain(std::span<const uint64_t> filter, uint32_t key_hash) {
   return (filter[key_hash / 64 & (filter.size() - 1)] >> key_hash % 64 & 1) != 0;
 }
@@ -34,12 +38,18 @@ RowDemand::RowDemand(size_t input_row_count, int64_t horizon)
 }
 
 void RowDemand::AddInputRow(uint32_t key_hash, uint32_t slot, int64_t time, bool may_have_later_row) {
-  filter_[key_hash / 64 & (filter_.size() - 1)] |= uint64_t{1} << key_hash % 64;
+  AddToFilter(filter_, key_hash);
   Range& range = ranges_.try_emplace(key_hash, Range{.min_time = time, .max_time = time, .slot = slot}).first->second;
-  has_later_rows_ |= range.may_have_later_row |= may_have_later_row || time < range.max_time;
+  if (may_have_later_row || time < range.max_time) MarkLaterRow(key_hash, range);
   range.min_time = std::min(range.min_time, time);
   range.max_time = std::max(range.max_time, time);
   if (range.slot != slot) range.slot = kNoRow;
+}
+
+void RowDemand::MarkLaterRow(uint32_t key_hash, Range& range) {
+  range.may_have_later_row = true;
+  later_filter_.resize(filter_.size() / 8);  // Few keys are marked.
+  AddToFilter(later_filter_, key_hash);
 }
 
 void RowDemand::RecordFoundRow(const SpilledRow& row, uint32_t slot) {
@@ -97,10 +107,9 @@ std::vector<SpilledRow> SpilledRowIndex::LoadRows() const {
 }
 
 template <typename Visit>
-void SpilledRowIndex::VisitKeyHashes(const RowDemand& demand, const Visit& visit) const {
+void SpilledRowIndex::VisitKeyHashes(std::span<const uint64_t> filter, const Visit& visit) const {
   const Page::PinnedBytes pinned = key_hashes_->Pin();
   const char* const key_hashes = pinned.bytes.data();
-  const std::span<const uint64_t> filter = demand.filter_;
   for (size_t index = 0, count = pinned.bytes.size() / sizeof(uint32_t); index < count; ++index) {
     const auto key_hash = LoadUnaligned<uint32_t>(key_hashes + index * sizeof(uint32_t));
     if (MayContain(filter, key_hash)) [[unlikely]] {
@@ -111,20 +120,21 @@ void SpilledRowIndex::VisitKeyHashes(const RowDemand& demand, const Visit& visit
 
 void SpilledRowIndex::MarkLaterRows(RowDemand& demand, int64_t min_input_time) const {
   if (max_timer_time_ <= min_input_time) return;
-  VisitKeyHashes(demand, [&](size_t /*index*/, uint32_t key_hash) {
+  VisitKeyHashes(demand.filter_, [&](size_t /*index*/, uint32_t key_hash) {
     const auto entry = demand.ranges_.find(key_hash);
     if (entry != demand.ranges_.end() && entry->second.min_time < max_timer_time_)
-      demand.has_later_rows_ = entry->second.may_have_later_row = true;
+      demand.MarkLaterRow(key_hash, entry->second);
     return true;
   });
 }
 
 std::vector<SpilledRow> SpilledRowIndex::FindRows(const RowDemand& demand, int64_t expired_time) const {
-  if (max_timer_time_ <= expired_time || !(demand.partner_distances_ || demand.has_later_rows_)) return {};
+  const std::span<const uint64_t> filter = demand.GetNeededFilter();
+  if (max_timer_time_ <= expired_time || filter.empty()) return {};
   const size_t row_count = rows_->size() / sizeof(SpilledRow);
   const size_t max_read_count = key_hashes_->size() / sizeof(uint32_t) == row_count ? row_count / kRowsPerRead + 1 : 0;
   std::vector<size_t> indexes;
-  VisitKeyHashes(demand, [&](size_t index, uint32_t key_hash) {
+  VisitKeyHashes(filter, [&](size_t index, uint32_t key_hash) {
     if (demand.IsNeeded(key_hash, min_timer_time_, max_timer_time_, max_outliving_timer_time_ > expired_time))
       indexes.push_back(index);
     return indexes.size() <= max_read_count;
@@ -137,7 +147,7 @@ std::vector<SpilledRow> SpilledRowIndex::FindRows(const RowDemand& demand, int64
       rows_->ReadPart(index * sizeof(SpilledRow), {reinterpret_cast<char*>(&rows.emplace_back()), sizeof(SpilledRow)});
   }
   std::erase_if(rows, [&](const SpilledRow& row) {
-    return !MayContain(demand.filter_, row.key_hash) || row.timer_time <= expired_time ||
+    return !MayContain(filter, row.key_hash) || row.timer_time <= expired_time ||
            !demand.IsNeeded(row.key_hash, row.timer_time, row.timer_time, row.timer_time != row.time);
   });
   return rows;

@@ -61,13 +61,16 @@ class RowDemand {
     bool may_have_later_row = false;
   };
 
+  void MarkLaterRow(uint32_t key_hash, Range& range);
+  std::span<const uint64_t> GetNeededFilter() const { return partner_distances_ ? filter_ : later_filter_; }
+
   // Whether one of some rows may be needed, given bounds of their timers.
   bool IsNeeded(uint32_t key_hash, int64_t min_timer_time, int64_t max_timer_time, bool outlives_expiry) const;
 
   int64_t horizon_;
-  bool has_later_rows_ = false;
   std::optional<std::pair<int64_t, int64_t>> partner_distances_;
-  std::vector<uint64_t> filter_;
+  std::vector<uint64_t> filter_;        // One bit for each key.
+  std::vector<uint64_t> later_filter_;  // The same for the keys that may have a later row. Empty if there are none.
   absl::flat_hash_map<uint32_t, Range> ranges_;
 };
 
@@ -85,9 +88,9 @@ class SpilledRowIndex {
   std::vector<SpilledRow> FindRows(const RowDemand& demand, int64_t expired_time) const;
 
  private:
-  // Calls `visit(index, key_hash)` for the hashes that `demand` may contain, until it returns false.
+  // Calls `visit(index, key_hash)` for the hashes that `filter` may contain, until it returns false.
   template <typename Visit>
-  void VisitKeyHashes(const RowDemand& demand, const Visit& visit) const;
+  void VisitKeyHashes(std::span<const uint64_t> filter, const Visit& visit) const;
 
   PagePtr key_hashes_;  // One for each row, or with few duplicates if that halves them. Every search reads this page.
   PagePtr rows_;
