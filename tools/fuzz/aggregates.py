@@ -101,7 +101,8 @@ def generate_call(
     argument = random.choice(arguments)
     is_distinct = random.random() < get_distinct_fraction(function, merged_window) and argument.kind in SCALAR_KINDS
     delimiter = ", '; '" if function == "LISTAGG" and not is_distinct and random.random() < 0.4 else ""
-    null_treatment = random.choice(("", "", " IGNORE NULLS", " RESPECT NULLS")) if function == "ARRAY_AGG" else ""
+    takes_null_treatment = function == "ARRAY_AGG" and not suffix  # Flink refuses it together with FILTER.
+    null_treatment = random.choice(("", "", " IGNORE NULLS", " RESPECT NULLS")) if takes_null_treatment else ""
     sql = f"{function}({'DISTINCT ' if is_distinct else ''}{argument.name}{delimiter}{null_treatment}){suffix}"
     if function == "COUNT":
         result = count_column

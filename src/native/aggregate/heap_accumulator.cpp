@@ -30,6 +30,10 @@ class HeapAccumulator : public ColumnAccumulator {
 
   void Merge(const AccumulatorInput& partials, uint64_t& heap_bytes) const final {
     const auto* elements = partials.column->data<StringRef>();
+    partials.ForEachRow([=](const char* state, size_t row) {
+      __builtin_prefetch(GetObject(state));
+      elements[row].Prefetch();
+    });
     partials.ForEachRow([&](char* state, size_t row) { MergePartial(elements[row].view(), state, heap_bytes); });
   }
 
