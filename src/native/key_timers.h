@@ -98,17 +98,16 @@ class KeyTimers {
   static constexpr size_t kMinObsoleteTimerCount = 256;
 
   std::vector<uint32_t> ListWaitingIds() const {
-    std::vector<uint32_t> ids;
-    ids.reserve(waiting_count_);
-    for (uint32_t id = 0; id < timers_.size(); ++id) {
-      if (timers_[id].slot != kNoRow) ids.push_back(id);
+    std::vector<uint32_t> ids(waiting_count_);
+    for (uint32_t id = 0, count = 0; count < ids.size(); ++id) {
+      ids[count] = id;
+      count += timers_[id].slot != kNoRow ? 1 : 0;
     }
     return ids;
   }
 
   TimerQueue queue_;
   std::vector<Timer> timers_;  // By id.
-  std::vector<Timer> popped_;
   size_t waiting_count_ = 0;
 };
 

@@ -159,6 +159,15 @@ void RowStore::CompactInPlace(std::span<const uint32_t> kept_rows) {
   written_blocks_.clear();
 }
 
+void RowStore::PrefetchRows(std::span<const uint32_t> rows) const {
+  for (const std::shared_ptr<Column>& column : columns_) {
+    VisitStorage(column->storage(), [&]<typename T>() {
+      const T* elements = column->data<T>();
+      for (const uint32_t row : rows) __builtin_prefetch(elements + row);
+    });
+  }
+}
+
 RowReader RowStore::PinRows() const {
   // Append changes the members of a column, but not its existing elements.
   struct PinnedColumn {

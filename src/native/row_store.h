@@ -78,6 +78,8 @@ class RowStore {
   // The same for ascending `kept_rows`, in a store that will grow again: it keeps the capacity unless few rows remain.
   void CompactInPlace(std::span<const uint32_t> kept_rows);
 
+  void PrefetchRows(std::span<const uint32_t> rows) const;
+
   // Append changes these columns, so they must not leave the operator. Rows taken from them stay valid and unchanged.
   const Batch& rows() const { return rows_; }
   size_t size() const { return rows_.row_count; }

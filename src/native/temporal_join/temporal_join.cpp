@@ -69,7 +69,9 @@ class TemporalJoinComputation final : public SerialComputation {
     while (spilled_.HasDuePage(watermark_)) LoadDuePage();
     due_rows_.clear();
     while (left_timers_.queue().HasDueTimer(watermark_)) left_timers_.PopTimers(pairs_[kLeftSide], due_rows_);
-    if (keeps_timer_order_ && due_rows_.size() > 1) OrderDueRows(std::span(pairs_[kLeftSide]).subspan(first_pair));
+    const std::span stored_rows = std::span(pairs_[kLeftSide]).subspan(first_pair);
+    if (!stored_rows.empty()) left_rows_.PrefetchRows(stored_rows);
+    if (keeps_timer_order_ && due_rows_.size() > 1) OrderDueRows(stored_rows);
     for (const auto [time, slot] : due_rows_) pairs_[kRightSide].push_back(versions_.FindRow(slot, time));
     for (const auto [time, slot] : due_rows_) versions_.FireKey(slot, watermark_);
     versions_.FireDueKeys(watermark_);

@@ -35,6 +35,8 @@ class VersionTable {
   // Returns the stored row that is valid at `time`, or kNoRow.
   uint32_t FindRow(uint32_t slot, int64_t time) const {
     const std::span<const Version> versions = keys_[slot].GetVersions();
+    // Earlier versions have expired, so a row that is not late usually meets the first.
+    if (versions.size() > 1 && versions[0].time <= time && time < versions[1].time) return versions[0].row;
     const auto next = std::ranges::upper_bound(versions, time, {}, &Version::time);
     return next == versions.begin() ? kNoRow : std::prev(next)->row;
   }
