@@ -32,6 +32,19 @@ A busy 32-core machine, `bench/run_benchmark.py --seconds 40 --seed 77`, 4.8 mil
 | Fire timers only when a row depends on them, 256 at a time, with prefetching | 0.81 | 0.56 | | |
 | Compact the waiting rows in place; pack elements by column | 0.69 | | 0.28 | 0.25 |
 
+With the default length, `--seed 78` and 10.8 million events, on the same busy machine, with unchecked output. Flink ran once. The two
+Lockstep rows are 13 minutes and other changes apart, so they show the spread, not the effect of prefetching. In seven alternating
+pairs, prefetching the due rows saved about 9% on `temporal-join`.
+
+| Engine | `over` | `lag` | `temporal-join` | `array-agg` |
+|---|---|---|---|---|
+| Tuned Flink | 32.9 | 13.5 | 5.9 | 3.5 |
+| Lockstep, median of 3 | 0.62 | 0.43 | 0.34 | 0.25 |
+| Lockstep with prefetching of due rows, median of 5 | 0.76 | 0.55 | 0.37 | 0.27 |
+
+So `temporal-join` (16 to 17 times) and `array-agg` (13 to 14 times) miss the target of 20 times. No function has over 9% of their
+profiles; copies of rows are the largest part.
+
 ## Wrong guesses
 
 - Compacting the waiting rows less often, into a larger store, saved copies and lost more in page faults (0.55 against 0.46).
