@@ -15,7 +15,18 @@ from .store_reader import (
 )
 
 JOB_STATES = ["running", "stopping", "stopped", "finished", "failed"]
-OVERRIDE_KINDS = ["advance", "outlier", "start_append_order", "raise_clock", "ignore_timestamps", "idle", "active"]
+OVERRIDE_KINDS = [
+    "advance",
+    "outlier",
+    "start_append_order",
+    "raise_clock",
+    "ignore_timestamps",
+    "idle",
+    "active",
+    "pass_table",
+    "shift_timestamps",
+    "end_partition",
+]
 STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.
 POLL_INTERVAL_SECONDS = 0.01
