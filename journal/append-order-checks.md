@@ -78,6 +78,33 @@ Seed 611 had about 69,000 compared records (`--seconds 100`), at a load average 
 | Append order | 1.25 s | 7.1 | 68 MB |
 | Watermark order | 0.99 s | 6.6 | 72 MB |
 
+On an idle 32-core AMD EPYC, with about 116,000 compared records, all 12 punctual results met the target:
+
+| Run | Scenario | Both Flink jobs drop | They disagree on | Append order | Killed | Backlog | Watermark order |
+|---|---|---|---|---|---|---|---|
+| 8101 | Stragglers | 1051 | 6 | 3 / 0 | 3 / 0 | 3 / 0 | 23 / 0 |
+|  | Sparse partitions | 430 | 14 | 0 / 2 | 0 / 2 | 0 / 2 | 570 / 0 |
+|  | Wrong device clocks | 957 | 11 | 2 / 1 | 2 / 1 | 2 / 1 | 17879 / 0 |
+|  | Wrong producer clocks | 3959 | 58 | 7 / 36 | 7 / 36 | 18 / 3009 | 3083 / 0 |
+| 8102 | Stragglers | 1050 | 15 | 0 / 4 | 0 / 4 | 0 / 4 | 9 / 0 |
+|  | Sparse partitions | 489 | 13 | 0 / 2 | 0 / 2 | 0 / 2 | 570 / 0 |
+|  | Wrong device clocks | 1053 | 14 | 1 / 0 | 1 / 0 | 1 / 0 | 17732 / 0 |
+|  | Wrong producer clocks | 4018 | 54 | 4 / 45 | 5 / 45 | 18 / 3052 | 3084 / 0 |
+| 8103 | Stragglers | 1031 | 11 | 1 / 5 | 1 / 5 | 1 / 5 | 16 / 0 |
+|  | Sparse partitions | 609 | 11 | 0 / 2 | 0 / 2 | 0 / 2 | 462 / 0 |
+|  | Wrong device clocks | 1015 | 9 | 1 / 2 | 1 / 2 | 1 / 2 | 18053 / 0 |
+|  | Wrong producer clocks | 3950 | 55 | 14 / 48 | 14 / 48 | 4 / 2913 | 3185 / 0 |
+| 8101, transactions | Stragglers | 747 | 36 | 267 / 2 | 267 / 2 | 267 / 2 | 293 / 0 |
+|  | Sparse partitions | 290 | 143 | 119 / 20 | 119 / 20 | 119 / 20 | 580 / 0 |
+|  | Wrong device clocks | 704 | 538 | 232 / 2 | 232 / 2 | 232 / 2 | 17701 / 0 |
+|  | Wrong producer clocks | 1834 | 176 | 1830 / 39 | 1830 / 39 | 259 / 1175 | 5041 / 0 |
+| 8101, outage | Stragglers | 961 | 7 | 7 / 3 | 7 / 3 | 80 / 3 | 114 / 0 |
+|  | Sparse partitions | 425 | 11 | 11 / 2 | 11 / 2 | 23 / 3 | 570 / 0 |
+|  | Wrong device clocks | 885 | 6 | 68 / 3 | 68 / 3 | 68 / 3 | 18028 / 0 |
+|  | Wrong producer clocks | 3538 | 63 | 458 / 35 | 458 / 35 | 84 / 2655 | 3482 / 0 |
+
+There append order took 13.4 CPU-seconds and 72 MB with a median delay of 1.01 s, and watermark order 11.7, 74 MB and 0.88 s.
+
 The producer was a fault of its own. librdkafka sends one partition per request, and a broker serves a connection's requests in
 turn. On this machine one idempotent connection caused a clock raise every few seconds in each partition. Removing idempotence, to
 allow more requests in flight, let the queue grow to 65 s. Each partition index now has its own connection.

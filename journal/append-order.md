@@ -93,8 +93,9 @@ a checkpoint takes 0.4 s and publishing it 0.6 s, or 1.7 s for the first one on 
 takes about 12.3 s. The hourly flush is one event per run, and its delay is mostly its distance from the next checkpoint. In a run of
 20 s it comes due at one, which would explain 3.0 s in watermark order and 12.7 s in append order.
 
-At 2 million events per second with default options, three runs of 45 s with a punctual producer had a p99 of 10.0, 12.4 and 11.6 s,
-against a target of 12 s. Two reached the hourly flush, in 8.2 and 6.4 s. Their output was not checked. The p99 was 9.0 s in a run of 24 s, and
+At 2 million events per second with default options, four runs of 45 s with a punctual producer had a p99 of 10.0, 12.4, 11.6 and 12.8 s,
+against a target of 12 s. Three reached the hourly flush, in 8.2, 6.4 and 12.2 s. Only the last was checked: 10,707 sampled keys equal the
+reference's, and 2.8 million rows a single node's. The p99 was 9.0 s in a run of 24 s, and
 17.7 and 17.1 s in runs of 45 s, in which the producer was 5 and 17 s late. The benchmark had counted from scheduled send times, and
 now asks the broker. At 400,000 per second and a load average of 100 the p99 was 16.4 and 17.5 s. In the second run, the first
 checkpoint with rows took 8.5 s to save and publish, and the later windows took at most 12.1 s.
