@@ -13,6 +13,8 @@ namespace {
 // Nodes that start together enter one view: the leader waits for a pause in the joins, but only up to a limit.
 constexpr int kJoinPauseTicks = CountTicks(750);
 constexpr int kMaxJoinWaitTicks = CountTicks(2000);
+// A join restarts the jobs, so it waits for at most this long while they recover from a failure.
+constexpr int kMaxRecoveryTicks = CountTicks(10'000);
 constexpr Duration kRescaleCheckpointTimeout = std::chrono::seconds(10);
 // A process that has ended usually returns. Waiting for it spares a large cluster a second restart.
 constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
@@ -158,7 +160,10 @@ void Leader::HandleTick() {
     spdlog::warn("giving up leadership: the store does not complete its writes");
     return host_.EndTerm(std::nullopt);
   }
-  if (view_ && !membership_.HasPlannedChanges()) return;
+  recovery_tick_count_ = std::max(recovery_tick_count_ - 1, 0);
+  const bool is_recovering = recovery_tick_count_ > 0 &&
+                             std::ranges::any_of(jobs_, [](const auto& item) { return item.second->IsRecovering(); });
+  if (view_ && (is_recovering || !membership_.HasPlannedChanges())) return;
   const bool expects_joins =
       ++tick_count_since_join_ < kJoinPauseTicks || (!view_ && context_.options.initial_node_count > 0);
   if (expects_joins && ++waiting_tick_count_ < kMaxJoinWaitTicks) return;
@@ -183,6 +188,7 @@ void Leader::Rescale(bool is_planned) { membership_.IsLeaderLeaving() ? Resign()
 void Leader::SuspendJobs(bool is_planned) {
   rescale_scope_.Reset();
   is_rescaling_ = false;
+  if (!is_planned) recovery_tick_count_ = kMaxRecoveryTicks;
   for (auto& [name, job] : jobs_) job->Suspend(is_planned);
 }
 

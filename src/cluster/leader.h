@@ -92,6 +92,7 @@ class Leader {
   bool awaits_replacement_ = false;
   bool is_rescaling_ = false;
   bool is_resigning_ = false;
+  int recovery_tick_count_ = 0;  // Counts down after a failure.
   int tick_count_since_join_ = 0;
   int waiting_tick_count_ = 0;  // For more nodes to join.
   TaskScope rescale_scope_;

@@ -131,6 +131,13 @@ class Schedule {
       throw PromiseViolation(
           fmt::format("commits resumed {} ms after the fault {}", result_.recovery_time / 1ms, kind->name));
     }
+    const uint64_t attempt_id = job.record().attempt_id();
+    const uint64_t recovery_count = job.record().recovery_count();
+    cluster_.AddMachine();
+    RunFor(kMaxRecoveryTime - result_.recovery_time - 1s);
+    if (!job.HasEnded() && job.record().attempt_id() != attempt_id && job.record().recovery_count() == recovery_count) {
+      throw PromiseViolation("a join has restarted the job during its recovery");
+    }
   }
 
   void RunSlowNode() {

@@ -19,7 +19,7 @@ namespace {
 // A restored attempt takes a checkpoint as soon as it has output, and frequent ones while it catches up. The first does
 // not start earlier, since it would have no rows and delay the one that has (journal/recovery-time.md).
 constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kRecoveryPeriod = std::chrono::seconds(8);
+constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
 constexpr Duration kMinRecoveryPause = std::chrono::milliseconds(400);
 constexpr int kRecoveryPauseDivisor = 2;  // A pause is this part of the time since the first checkpoint.
 constexpr Duration kPositionInterval = std::chrono::minutes(1);
@@ -59,6 +59,11 @@ proto::JobRecord& AttemptCoordinator::GetRecord() const { return *FindJob(log_.e
 
 Duration AttemptCoordinator::GetInterval() const {
   return std::chrono::milliseconds(job_.manifest->spec().checkpoint_interval_ms());
+}
+
+bool AttemptCoordinator::IsRecovering() const {
+  const Duration period = std::min(kRecoveryPeriod, GetInterval());
+  return is_restored_ && context_.environment.GetMonotonicTime() - period < first_checkpoint_time_;
 }
 
 void AttemptCoordinator::HandleReport(const proto::Report& report) {
@@ -199,7 +204,7 @@ Duration AttemptCoordinator::ChoosePause(Duration checkpoint_duration) {
   const Duration now = context_.environment.GetMonotonicTime();
   first_checkpoint_time_ = std::min(first_checkpoint_time_, now);
   const Duration pause = std::max(GetInterval() - checkpoint_duration, Duration::zero());
-  if (!is_restored_ || now - first_checkpoint_time_ >= kRecoveryPeriod) return pause;
+  if (!IsRecovering()) return pause;
   return std::min(pause, std::max(kMinRecoveryPause, (now - first_checkpoint_time_) / kRecoveryPauseDivisor));
 }
 

@@ -42,6 +42,9 @@ class AttemptCoordinator {
   uint64_t attempt_id() const { return attempt_id_; }
   uint64_t GetPublishedCheckpointId() const { return tracker_.GetReleasedCheckpointId(); }
 
+  // Whether the attempt is restored, and may not have saved the results that were due at the restore yet.
+  bool IsRecovering() const;
+
   void HandleReport(const proto::Report& report);
 
   // Calls `on_saved` after a checkpoint that begins after this call, or after the last one.

@@ -42,6 +42,8 @@ class JobCoordinator {
   void Stop();
 
   // Both ignore other attempts.
+  bool IsRecovering() const { return !is_ending_ && (attempt_ == nullptr || attempt_->IsRecovering()); }
+
   void HandleReport(const proto::Report& report);
   void HandleMetrics(const proto::SubtreeMetrics& metrics);
 

@@ -373,7 +373,7 @@ class FetchSession final : public SourceSession {
       const auto fetch = fetches.find({fetched.topic_id, fetched.partition});
       if (fetch == fetches.end() || fetch->second.subscription->broker != &broker) continue;
       const SubscriptionPtr& subscription = fetch->second.subscription;
-      if (fetch->second.log_end_offset) subscription->state.SetLogEndOffset(*fetch->second.log_end_offset);
+      if (fetch->second.log_end_offset) subscription->state.SetLogEndOffset(fetch->second.log_end_offset);
       UpdateSubscription(subscription, [&] {
         const size_t size = fetched.batches.size();
         const bool has_batches = subscription->state.AcceptResponse(std::move(fetched), start_time);
