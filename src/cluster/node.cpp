@@ -175,7 +175,8 @@ void Node::HandleTick() {
     // The followers are more likely alive than all dead or slow, and one of them can then lead the rest.
     spdlog::warn("giving up leadership: its links to most followers are delayed");
     CloseView();
-    last_view_.set_term(0);  // A later term of this node must not take over the members.
+    last_view_.set_term(0);                        // A later term of this node must not take over the members.
+    election_.DeferCandidacy(/*delay_factor=*/3);  // The congestion also delays the news of the resignation.
     leader_->Resign();
   }
   for (const uint64_t node_id : timed_out_ids) HandleUnreachablePeer(node_id, true);

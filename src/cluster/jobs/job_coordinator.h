@@ -41,9 +41,9 @@ class JobCoordinator {
   // Ends the job after a checkpoint, so that it can be resumed.
   void Stop();
 
-  // Both ignore other attempts.
   bool IsRecovering() const { return !is_ending_ && (attempt_ == nullptr || attempt_->IsRecovering()); }
 
+  // Both ignore other attempts.
   void HandleReport(const proto::Report& report);
   void HandleMetrics(const proto::SubtreeMetrics& metrics);
 

@@ -17,8 +17,8 @@ constexpr Duration kMaxPollDelayPerNode = std::chrono::milliseconds(20);
 
 // Of nodes that start at once, a few contact the leader first, and become the join contacts of the others. The share of
 // nodes that proceed grows by this factor with each poll, and also with the number of contacts.
-constexpr int kJoinGrowthFactor = 6;
-constexpr int kMaxJoinDelayPollCount = 2;
+constexpr int kJoinGrowthFactor = 2;
+constexpr int kMaxJoinDelayPollCount = 5;
 constexpr int kPollsPerContact = 16;  // A contact may be unreachable.
 
 }  // namespace
@@ -29,7 +29,9 @@ void Election::ObserveSequence(uint64_t log_sequence) {
   lease_tick_count_ = 0;
 }
 
-void Election::DeferCandidacy() { deferral_tick_count_ = kDeferralTicks; }
+void Election::DeferCandidacy(int delay_factor) {
+  deferral_tick_count_ = std::max(deferral_tick_count_, delay_factor * kDeferralTicks);
+}
 
 void Election::PausePolling() {
   pause_tick_count_ = kMinPauseTicks + static_cast<int>(context_.random() % kMinPauseTicks);

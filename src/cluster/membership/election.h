@@ -35,8 +35,8 @@ class Election {
   // This term's leader has closed its connection or given up, so its lease need not expire first.
   void PresumeLeaderDead(uint64_t term) { dead_term_ = term; }
 
-  // Gives other nodes time to start the next term.
-  void DeferCandidacy();
+  // Gives other nodes time to start the next term. `delay_factor` multiplies the usual delay.
+  void DeferCandidacy(int delay_factor = 1);
 
   // Neither polls nor lets the lease run out for about two seconds, since the leader is alive or other nodes are better
   // placed to replace it. Otherwise the nodes of a large cluster would flood the store with polls and candidacies.
