@@ -33,6 +33,10 @@ were not the cause. Why the brokers stalled is not known. In a repetition with t
 did not. Output then arrived 14.8 s after the kill, of which Kafka's own failover took about 11 s. The producer fell 20 s behind, and the same
 window dropped 22,425 of 30 million records, the share of a run without faults. That run does not separate the effect of the fixes from that of the brokers' settings.
 
+With all three fixes and the first run's seed, no override was flagged and all 743,449 rows were equal. The producer fell 39 s behind, and commits were 24.7 and 21.6 s
+apart around the kill and the return. The window dropped 123,727 of 20 million records. Since every idle partition had a gap of at least the timeout
+between its append times, the excess is attributed to the producer's stalls; the dropped records were not traced individually.
+
 ## Not covered
 
 A producer that stalls before it sends, or for longer than the timeout after an outage, still loses records.

@@ -184,7 +184,8 @@ leaves at once, and the faults took 8.1 and 7.4 s.
 
 ### Runs 1 to 6
 
-These are all the runs on 88af757; the figures are in [docs/promises.md](../docs/promises.md#results). Their seeds were 837067236, 361047979, 611205790, 563402839,
+These are all the runs on 88af757. No row was wrong. Run 3 failed `recovery_time` (11.3 s with the leader's clock an hour ahead) and `input_rate`.
+Run 6 killed a broker, and failed those two checks and `overrides`; see [broker failures](broker-failures.md). Their seeds were 837067236, 361047979, 611205790, 563402839,
 616218596 and 491527998. The median recovery rose from 5.9 to 7.0 s. That matches run C (6.9 s), whose faults were spaced alike, but steps also wait 1 s for quiet partitions; the
 two causes were not separated. During the 41 s without commits in run 6, the nodes logged `CONCURRENT_TRANSACTIONS` from `InitProducerId`. Whether their retries prolonged the stall is unknown.
 

@@ -112,3 +112,31 @@ Not tried, in the order in which I would:
 Two mistakes in the measurement. The summary first divided CPU time by the offered rate, which made a cluster that was
 behind look cheaper (5.9 instead of 7.6). And a run of 90 s that was meant for a full comparison with one node was lost, because
 that node's disk filled during the final flush.
+
+## Keeping 100 machines busy
+
+The limit on 1,000 machines should show on 100 at a higher rate. So 90 nodes were offered 7 to 10 million events per second, with a build that logged
+the steps of every epoch. Each row is one run, and includes the changes above it.
+
+| Version | Million events per second | Busy, median machine | What the trace showed |
+|---|---|---|---|
+| Stage barriers | No leader lasted; 6.3 until then | | Every node polled every sink's commit log ([sink-ancestry.md](sink-ancestry.md)). The ring added 0.4 to 2.1 s to a full epoch, and 9 of 38 epochs took no input because some shard was overloaded. |
+| Credits ([flow-control.md](flow-control.md)), and the leader extends the commit logs | 6.1 of 7 | 45% | |
+| The ring on its own thread; overloaded shards keep firing | 7.4 of 10 | 54% | The last report waited for reads for 45 of 72 s, and for credit for 4.5 s. Two full epochs alternated with three or four nearly empty ones. |
+| Reads come first, and go two batches further ahead | 7.7 of 8 | 52% | Not traced. Checkpoints took 7.7 s instead of 5.2. |
+
+The host measured 12 to 20 points more than the machines did themselves. In the third run it had one machine at 98%, whose reads the last report
+waited for most often. Every node gets the same share of the work, so weights from measured speed are the next step; they were not built.
+
+A wrong guess: after two restarts, the job stood still for 13 s each, which looked like a fault of the restore. The seed had gaps of 47 and 66 s in two sparse partitions.
+
+## Joining
+
+| Option | Outcome |
+|---|---|
+| Close the connection after the join | Rejected on paper. The leader still makes every handshake. |
+| Join through an object in the store | Rejected on paper. It does not show that the node reaches any member. |
+| Contacts in the log | Chosen. At a cold start there are none, so a new node proceeds with a probability of 1/32 at its first poll, which doubles with each poll. |
+
+The simulator's bound on links used to start 15 s after the joins. It now covers them: at most 35 links on 100 nodes and 55 on 200.
+A cold start of 400 nodes reaches 80 to 91, and so exceeds the bound of 80 in three of four seeds. With probabilities of 1/36 and 1/6 it reached 102.

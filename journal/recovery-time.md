@@ -100,6 +100,14 @@ brokers that were also delaying the producer by up to 8 s.
 | After every restart the cut stood still for 1.2 s, because quiet partitions were raised only past clocks that had been read 1 s earlier. | Records that precede the attempt count as readable at their timestamps. |
 | Checkpoints were 1 s apart. | The pause starts at 0.4 s and grows. |
 
+The fault then took 3.9 and 3.3 s.
+
+## A join during a recovery
+
+With seed 278579555, the due rows took 10.6 s after the leader had lost the store: a node that returned from the previous fault joined in the middle of
+the recovery, and restarted the job again. A join now waits while the jobs recover from a failure. The repeat took 6.6 s, but no join coincided with
+that fault. In a third run, whose recording was lost to a full disk, the logs show a join that waited until 10 s after the fault.
+
 ## Large state
 
 Vireo at 2 million events per second, with about 17 million groups, on nodes of 2 cores and one MinIO server that was 12% busy. A node wrote and read its part

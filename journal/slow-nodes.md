@@ -64,3 +64,8 @@ unreachable; that ended after 20 s, and the measurement before its rejoin kept i
 ## Not covered
 
 A slow disk. A network above 170 Mbit/s, or in a cluster of two nodes. A node between 30% and full speed. A cluster in which half of the nodes are slow.
+
+## A congested leader elected itself again
+
+In 5 of 1,200 `slow-network` schedules, a leader that had resigned for congestion started the next term, because its followers had not yet noticed the
+resignation. It then excluded a healthy node, or restarted the job again. It now defers its candidacy for 4.5 s instead of 1.5 s, and the same 1,200 seeds pass.
