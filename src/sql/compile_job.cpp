@@ -109,7 +109,7 @@ class JobCompiler {
     const bool has_sink_cast =
         std::ranges::any_of(std::get<ProjectRelation>(relation->operation).expressions,
                             [](const ExpressionPtr& output) { return !IsColumn(*output) && !IsLiteral(*output); });
-    relation = PushFilters(relation);
+    relation = ReduceConstants(PushFilters(relation));
     catalog_.ChargeSize(relation->size, insert.location);
     std::vector<int> columns(relation->columns.size());
     std::iota(columns.begin(), columns.end(), 0);

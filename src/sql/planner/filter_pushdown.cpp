@@ -182,14 +182,8 @@ RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, 
       };
       if (!project) project = MakeIdentityProjection(*relation);
       ExpressionPtr& output = project->expressions[column];
-      // Unlike a literal, it keeps the nullability of the column.
-      const ExpressionPtr zero = MakeCall("ABS", {output});
-      output = propagation == ZeroPropagation::kCertain && IsColumn(value) &&
-                       std::ranges::count_if(conjuncts, reads_column) == 1
-                   ? zero
-                   : MakeAgreementCheck({output, zero},
-                                        "Flink's optimizer may replace this -0.0, which passed a filter on 0, by 0.0; "
-                                        "select the constant 0 instead");
+      output = ReplaceByZero(output, propagation == ZeroPropagation::kCertain && IsColumn(value) &&
+                                         std::ranges::count_if(conjuncts, reads_column) == 1);
     }
   }
   return project ? ProjectBelowUnions(*project, relation, relation->location) : relation;

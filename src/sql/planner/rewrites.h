@@ -12,6 +12,12 @@ namespace lockstep {
 // up decides the kind of a join, whether an aggregate is sliced, and which rows an interval join caches.
 RelationPtr PushFilters(const RelationPtr& relation);
 
+// Turns -0.0 into 0.0 in each expression that Flink reduces to a literal.
+RelationPtr ReduceConstants(const RelationPtr& relation);
+
+// Returns 0.0 for an `expression` that is 0.0 or -0.0. Unless `is_certain`, -0.0 fails the job instead.
+ExpressionPtr ReplaceByZero(const ExpressionPtr& expression, bool is_certain);
+
 // Flink prunes the input of a ROW_NUMBER only after it has reduced the aggregates, and then removes no aggregate call.
 // Below most other operators, the order of its rules decides which comes first.
 enum class PruningPhase { kBeforeReduction, kUnknown, kAfterReduction };
