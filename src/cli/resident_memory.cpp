@@ -70,7 +70,7 @@ void ReleaseFreePages() {
     }
     const size_t resident_bytes = ReadResidentBytes();
     if (memory_limit >= kMinHugePageLimit) SetHugePages(resident_bytes <= memory_limit / 2);
-    if (resident_bytes > memory_limit + memory_limit / 32) ReleaseFreePages();
+    if (resident_bytes > memory_limit) ReleaseFreePages();
     const size_t free_bytes = memory_limit - std::min(memory_limit, resident_bytes);
     std::this_thread::sleep_for(std::chrono::milliseconds(
         std::clamp(free_bytes / kMaxGrowthBytesPerMs, kMinSampleIntervalMs, kMaxSampleIntervalMs)));

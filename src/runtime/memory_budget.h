@@ -19,10 +19,10 @@ struct MemoryBudget {
     limit = limit_bytes;
     divided = limit_bytes - std::min(limit_bytes / 2, kFixedBytes);
     state = divided / 5 * 2;
-    snapshots = std::min(divided / 10, size_t{64} << 20);
+    snapshots = std::min(divided / 20, size_t{64} << 20);
     prefetch = std::min(divided / 16, size_t{256} << 20);
     read_ahead = std::min(divided / 7, size_t{512} << 20);
-    epochs = divided / 5;
+    epochs = divided / 6;
   }
 
   std::atomic<size_t> limit;
