@@ -22,7 +22,7 @@ namespace {
 constexpr size_t kMemoryShareDivisor = 2;
 // Each thread has a task in progress and a cache of freed objects.
 constexpr size_t kMemoryPerThread = size_t{32} << 20;
-constexpr size_t kDecompressorShareDivisor = 12;
+constexpr size_t kDecompressorShareDivisor = 32;
 constexpr size_t kPartCacheShareDivisor = 32;
 constexpr int kSignalStatusBase = 128;
 
