@@ -11,6 +11,8 @@ namespace {
 // Large epochs let a busy key's state stay in the cache for many rows (journal/engine-performance.md).
 constexpr size_t kDefaultBatchSize = 131072;
 constexpr size_t kMinBatchRowsPerPartition = 64;
+// Each epoch takes a round trip through the cluster, so one node with a tiny memory limit would slow all to a row each.
+constexpr size_t kMinEpochBytes = 16 << 10;
 constexpr size_t kMinSamplesPerBatch = 64;
 // A chunk has a fixed cost, so the more live partitions a node has, the less often it reads each of them.
 constexpr Duration kReadIntervalPerPartition = std::chrono::microseconds(300);
@@ -143,7 +145,8 @@ OrderKey PipelineInput::GetFrontier() const { return frontiers_.empty() ? kLastO
 
 size_t PipelineInput::GetBatchSize() const {
   if (limits_.batch_size != 0) return limits_.batch_size;
-  return std::clamp<size_t>(limits_.epoch_bytes / std::max(row_byte_size_, computed_row_bytes_), 1,
+  const size_t epoch_bytes = std::max(limits_.epoch_bytes, kMinEpochBytes);
+  return std::clamp<size_t>(epoch_bytes / std::max(row_byte_size_, computed_row_bytes_), 1,
                             std::max(kDefaultBatchSize, kMinBatchRowsPerPartition * entries_.size()));
 }
 
