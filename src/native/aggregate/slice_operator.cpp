@@ -215,7 +215,7 @@ class SliceOperator final : public Operator {
       hop_merger_ = (uses_two_stacks ? CreateTwoStackHopMerger : CreateDirectHopMerger)(slices_, assigner_, context_);
     }
     std::shared_ptr<const GroupTable> table =
-        repeated_groups_ ? std::exchange(repeated_groups_, nullptr) : hop_merger_->MergeWindow(window_end, row_budget);
+        repeated_groups_ ? std::exchange(repeated_groups_, nullptr) : MergeSlices(window_end, row_budget);
     if (!table) return nullptr;
     const int64_t next_end = window_end + assigner_.step();
     const int64_t next_start = assigner_.GetWindowStart(next_end);
@@ -225,6 +225,18 @@ class SliceOperator final : public Operator {
     }
     slices_.EraseUntil(next_start);
     if (slices_.tables().empty()) hop_merger_.reset();
+    return table;
+  }
+
+  // A snapshot omits a partly merged window, and on a ring the state passes through a snapshot after every call. Such
+  // state has one small group in each slice, so its window is merged whole, even if that exceeds `row_budget`.
+  std::shared_ptr<const GroupTable> MergeSlices(int64_t window_end, size_t& row_budget) {
+    const bool has_small_state = context_.key_count == 0 && !context_.layout.owns_heap_memory();
+    std::shared_ptr<const GroupTable> table = hop_merger_->MergeWindow(window_end, row_budget);
+    while (!table && has_small_state) {
+      size_t extra_row_budget = slices_.tables().size() + 1;
+      table = hop_merger_->MergeWindow(window_end, extra_row_budget);
+    }
     return table;
   }
 
