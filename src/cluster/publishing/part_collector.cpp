@@ -10,6 +10,8 @@ namespace {
 
 // A full collection also finds what nodes of earlier attempts wrote after their shard was found empty.
 constexpr uint64_t kFullCollectionPeriod = 256;
+// A node with at most this many shards lists all of them every time. It has more only after the cluster has shrunk.
+constexpr size_t kMaxAlwaysListedShardCount = 4;
 
 }  // namespace
 
@@ -50,7 +52,8 @@ void PartCollector::Collect(const proto::CheckpointCommit& commit, std::set<std:
   nonempty_shards_.insert(node_index_);
   scope_.RunBlocking(
       [store = context_.store, job = job_, checkpoint_id = commit.checkpoint_id(), keys = std::move(state_keys),
-       is_full, shards = is_full ? owned_shards_ : nonempty_shards_,
+       is_full,
+       shards = is_full || owned_shards_.size() <= kMaxAlwaysListedShardCount ? owned_shards_ : nonempty_shards_,
        wall_time_ms = context_.environment.GetWallTimeMs()] {
         std::set<int> nonempty_shards;
         for (const int shard : shards) {
