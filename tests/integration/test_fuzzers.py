@@ -33,8 +33,8 @@ def test_simulated_cluster_matches_the_reference(tmp_path):
 
 @pytest.mark.usefixtures("require_micromamba")
 def test_reference_matches_flink(tmp_path):
-    counts = run_fuzzer("flink", 12, 1, tmp_path)
-    assert counts["jobs that emit rows"] >= 9
+    counts = run_fuzzer("flink", 60, 1, tmp_path)
+    assert counts["jobs that emit rows"] >= 45
 
 
 @pytest.mark.usefixtures("require_micromamba")
