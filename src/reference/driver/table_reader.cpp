@@ -16,6 +16,10 @@ std::optional<int64_t> EvaluateTime(const RowEvaluator& evaluate, const Row& row
 
 }  // namespace
 
+struct TableReader::ThreadPool : asio::thread_pool {
+  using thread_pool::thread_pool;
+};
+
 int FindOrAppendField(std::vector<FieldPath>& fields, const FieldPath& field) {
   const auto index = static_cast<int>(std::ranges::find(fields, field) - fields.begin());
   if (index == std::ssize(fields)) fields.push_back(field);
@@ -36,7 +40,7 @@ TableReader::TableReader(const TableDefinition& table, const Source& source, std
   if (table.watermark) watermark_ = compile_expression(table.watermark);
   if (table.event_time) event_time_ = compile_expression(table.event_time);
   std::ranges::transform(sample.filters, std::back_inserter(filters_), CompileRowEvaluator);
-  if (IsSampled()) threads_ = std::make_unique<asio::thread_pool>(sample.thread_count);
+  if (IsSampled()) threads_ = std::make_unique<ThreadPool>(sample.thread_count);
 }
 
 TableReader::~TableReader() = default;
@@ -57,6 +61,7 @@ SampledRows TableReader::DecodeChunk(const RecordChunk& chunk) {
     if (!entry.is_excluded) sampled_rows.push_back(std::move(row));
   }
   std::vector<DataType> types;
+  types.reserve(decoded.rows.columns.size());
   for (const auto& column : decoded.rows.columns) types.push_back(column->type());
   result.rows = IsSampled() ? MakeBatch(types, sampled_rows) : std::move(decoded.rows);
   return result;

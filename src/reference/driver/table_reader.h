@@ -9,10 +9,6 @@
 #include "connectors/source.h"
 #include "expression/row_evaluator.h"
 
-namespace asio {
-class thread_pool;
-}  // namespace asio
-
 namespace lockstep {
 
 inline constexpr size_t kReferenceSessionBytes = size_t{64} << 20;
@@ -59,6 +55,8 @@ class TableReader {
   SourceSession& session() { return *session_; }
 
  private:
+  struct ThreadPool;
+
   DecodedRows DecodeAllRows(const RecordChunk& chunk);
   RowEntry ClassifyRow(const Row& row, int64_t position) const;
 
@@ -71,7 +69,7 @@ class TableReader {
   std::unique_ptr<SourceSession> session_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<ChunkDecoder>> idle_decoders_;  // Guarded by `mutex_`.
-  std::unique_ptr<asio::thread_pool> threads_;
+  std::unique_ptr<ThreadPool> threads_;
 };
 
 // Returns the index of `field` in `fields`, to which it is appended if absent.
