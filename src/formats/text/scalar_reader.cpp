@@ -19,7 +19,8 @@ ScalarReader::ScalarReader(const DataType& type, bool uses_iso_8601) {
   } else if (type.IsTimestamp()) {
     kind_ = ScalarKind::kTimestamp;
     syntax_ = {uses_iso_8601, type.kind == TypeKind::kTimestampLtz};
-    date_ = *ParseDate(uses_iso_8601 ? "1970-01-01T" : "1970-01-01 ", syntax_);
+    // ParseDate loads 16 bytes.
+    date_ = *ParseDate(uses_iso_8601 ? "1970-01-01T00:00" : "1970-01-01 00:00", syntax_);
   } else if (type.kind == TypeKind::kDate) {
     kind_ = ScalarKind::kDate;
   } else if (type.IsFloatingPoint()) {
