@@ -59,3 +59,11 @@ which also raised peak RSS from 590 to 773 MB.
 - The relay waits for all senders of an operator's epoch, so that it sends one batch instead of one for each sender.
 - A shard that stays overloaded through a checkpoint still stops the input of the cluster.
 - Key groups are divided among nodes by their weight. Only the shards within a node follow measured load, and they are never merged.
+
+## A livelock of empty epochs
+
+Native fuzz seed 2340000590, with a memory limit of 1 KiB, hung once in 133 and once in 171 runs on a busy machine. One thread ran
+`MakeProgress` for ever. Without stage barriers an empty epoch finishes inside that call, which then started the next one. The tasks and
+events that would have changed the report wait until the call returns. Which flag kept asking for epochs was not traced.
+
+The call now returns after 16 epochs and continues after an empty task. The seed then finished in 6,086 of 6,086 runs.

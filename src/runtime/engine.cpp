@@ -95,16 +95,20 @@ class EpochProtocol {
     if (const auto limits = std::exchange(pending_input_limits_, std::nullopt)) {
       for (const auto& pipeline : pipelines_) pipeline->SetLimits(*limits);
     }
-    uint64_t epoch_count = 0;
-    do {
-      epoch_count = executor_.started_epoch_count();
+    constexpr int kMaxEpochsPerEvent = 16;
+    for (int iteration = 0; iteration < kMaxEpochsPerEvent; ++iteration) {
+      const uint64_t epoch_count = executor_.started_epoch_count();
       executor_.MakeProgress();
       const uint64_t read_priority = GetTaskPriority(limits_.extra_batch_count == 0 ? epoch_count : 0, 0);
       if (!are_reads_deferred_) {
         for (const auto& pipeline : pipelines_) pipeline->StartReads(read_priority);
       }
       if (restoring_task_count_ == 0 && !has_reported_) Report();
-    } while (epoch_count != executor_.started_epoch_count());
+      if (epoch_count == executor_.started_epoch_count()) return;
+    }
+    // An empty epoch finishes without a task, and the reason for the next one may last until a task or another event
+    // has run. So this returns, and continues after an empty task.
+    scheduler_.Schedule(std::numeric_limits<uint64_t>::max(), [](int /*worker_index*/) -> Task { return [] {}; });
   }
 
   EngineMetrics GetMetrics() const LOCKSTEP_IN_EVENT {
