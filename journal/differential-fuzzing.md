@@ -65,23 +65,35 @@ needs the exact sequence of watermarks, so it now runs serially.
 
 ## Planted faults
 
-Each fault was compiled in by itself, and `python3 -m tools.fuzz simulation --first-seed 0` ran until it reported a difference.
-Each failing seed passes without the fault. The seeds are those of the generator before its jobs for the optimizer.
+Each of 16 faults was compiled into `62438e1` by itself. The `native` and `simulation` fuzzers then ran seeds 0 to 299, which give
+295 jobs, until the first difference. A cell has the seed that failed, or **none** if all passed. Each failing seed and test passes
+without the fault. Other tests ran only for faults that both fuzzers missed.
 
-| Fault | Detected at seed |
-|---|---|
-| Native HOP merges slices from oldest to newest | 30 |
-| The two-stack HOP merger ignores late rows | 5 |
-| Native windows fire 1 ms late | 4 |
-| Keep-first deduplication drops a row at the watermark | 2 |
-| The interval join's restore loses the watermark | 218 |
-| The interval join's restore loses `expiration` | 127 |
-| An incremental snapshot misses changed sessions | 76 |
-| A partition's watermark is missing from the checkpoint | 2 |
-| IS NOT DISTINCT FROM does not match NULL | 5 |
-| The reference always merges into the earlier session | 108 |
-| The reference's CUMULATE folds a late row into its fired step | 1, as a crash |
-| The reference's snapshot omits some slices | 18 |
+| Fault | `native` | `simulation` | Otherwise caught by |
+|---|---|---|---|
+| The runs of one step merge by descending partition | 13, a crash | 6, no message | |
+| Keep-first deduplication drops a row at the watermark | 1, by late counts | 269 | |
+| A checkpoint inside a run omits the watermark of the run's consumed rows | **none** | 27 | |
+| A segment of records joins one step although it crosses the step's last offset | 1 | 1 | |
+| The sharded interval join's timers do not update `expiration` | **none** | **none** | `test_sharded_interval_join.py` and the case `outliers_interval_join`. Not by 266 native jobs with only interval joins. |
+| The sharded interval join's restore loses `expiration` | **none** | **none** | `simulate --count 1000` at seed 501, and `simulation --operator interval` at seed 323, after 85 jobs. Not by `test_sharded_interval_join.py` or `test_recorded_savepoints.py`. |
+| OVER retracts rows in time order instead of hash order | **none** | **none** | The case `over_retraction_order`, and `native --operator OVER` at seed 350, after 88 jobs |
+| A temporal join keeps the first of two versions with one time | 12 | 12 | |
+| A temporal join's restore loses the watermark | **none** | 129 | |
+| A row logged for a spilled fragment does not lower its due time | 50 | 91 | |
+| A radix partition without rows of a state block gets no header | 45 | 1 | |
+| A spilled DISTINCT set ignores its values that are still in memory | 16 | 3 | |
+| Spilling a DISTINCT set again frees its earlier runs | **none** | 139 | |
+| The first part of a split shard keeps the other parts' rows | 1 | 1 | |
+| The JSON fast path leaves the escapes in a nested string | **none** | **none** | `test_nested_values.py`, and the cases `nested_partial_access` and `unnest_forms` |
+| `DivideDecimals` gives a negative quotient for two negative operands | **none** | **none** | `DecimalTest`, the cases `expr_decimal_arithmetic` and `expr_numeric_operators`, and the `flink` fuzzer at seed 103, after 99 jobs |
+
+All 16 were caught, but 5 by neither short fuzzer run:
+
+- Both engines share `DivideDecimals`, so no comparison between them can find that fault.
+- The 295 jobs have only 60 interval joins that emit rows. Of the tests that were tried and that `make test` runs, only the
+  simulator's 1,000 schedules found the loss of `expiration` in a restore.
+- No job's rows depended on an escaped string inside a nested JSON value.
 
 ## What the runs of 100,000 jobs found after the planner work
 
