@@ -159,6 +159,7 @@ class JobChange {
                       "new one",
                       table.name());
     }
+    if (table.has_append_order() != saved.has_append_order()) CheckOrderCanChange(table, location);
     if (table.is_read_in_order() && !saved.is_read_in_order()) CheckStartIsRetained(table, location);
     if (saved.is_read_in_order() && !table.is_read_in_order()) spec.add_unordered_source_indexes(index);
     if (table.is_read_without_order() && !saved.is_read_without_order()) StartUnorderedReading(index);
@@ -166,6 +167,17 @@ class JobChange {
       return progress.table_index() == index &&
              !(progress.is_ordered() ? table.is_read_in_order() : table.is_read_without_order());
     });
+  }
+
+  // A query that changes its scan mode would continue at the positions of other queries that already have that mode.
+  void CheckOrderCanChange(const SavedTable& table, SqlLocation location) const {
+    for (const SavedTable& other : saved_.tables()) {
+      if (!HasSeveralScanModes(manifest_, other.table_index())) continue;
+      throw PlanError(location,
+                      "option 'scan.order' of table '{}' cannot change, because the job's queries have separate "
+                      "positions in table '{}'; resume with its earlier value",
+                      table.name(), other.name());
+    }
   }
 
   // The first stateful query of an unbounded table reads it from the start, and must not fail the other queries.

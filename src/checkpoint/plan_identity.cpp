@@ -129,6 +129,8 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
     if (!plan.connectors.sources.contains(index) && !plan.connectors.sinks.contains(index)) continue;
     auto& entry = *identity.add_tables();
     DescribeTable(*table, {plan.connectors.sources.contains(index), plan.connectors.sinks.contains(index)}, entry);
+    entry.set_has_append_order(plan.connectors.sources.contains(index) &&
+                               plan.connectors.sources.at(index)->GetWatermarkOptions().order == ScanOrder::kAppend);
     for (const PhysicalNode& node : plan.nodes) {
       const auto* source = std::get_if<SourceStep>(&node.step);
       if (source == nullptr || source->table->table_index != index) continue;
