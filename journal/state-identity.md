@@ -43,3 +43,9 @@ A changed query that reads a table from its startup position could be limited to
 is wrong if the new table starts at the latest offset or its topic has expired, because the first window would be partial, and
 it does nothing for results without a window. Comparing topics does not help either, since lists and patterns overlap. Such a
 change is refused. Its usual reason, a new WATERMARK, is now an edit in place.
+
+## A change of `scan.order` beside a table with two scan modes
+
+Each scan mode of a file table has its own positions. When another table's `scan.order` changed, a stateless union moved to the mode of
+a different query and took its positions: 397,159 rows instead of 200,001. Keeping stateless file scans in watermark mode fixed that job,
+but not one with a sink that needs watermarks. The change is refused instead, whenever the checkpoint has two modes for a table.

@@ -26,3 +26,8 @@ Ten minutes of the main job are 1.2 billion records. These runs are of 15 millio
 | Sampled queries get a pass of their own. A pool decodes ahead, evaluates each distinct sample filter once, and keeps only the position and WATERMARK value of an excluded row | Chosen: 45 CPU-s for the 33 keyed sinks. The merging thread took about 120 ns per record, and 1.7 µs per committed row while it also read the sinks, which the pool now does. |
 
 The seven sinks without a key still cost the reference's full time, so `--keyed-only` omits them.
+
+At full size the target of a few minutes is not shown. On an idle AMD EPYC with 32 cores, at `1c2ab97`, `run` took 67 s for 1.2 billion
+generated records and 63 million rows. `verify --sample 1000 --keyed-only --parallelism 32` had not finished when it was ended after 330 s
+and 3,317 CPU-s; the small run suggests 3,600 in all. So only 10 cores were busy. It was not profiled. The candidates are the one merging
+thread, which also runs the operators, and a busy partition, whose chunks are decoded one after another.
