@@ -98,9 +98,8 @@ class QueryChanges {
       RecordRemovedQuery(saved_index);
       removed_queries.push_back(&saved_.queries(saved_index));
     }
-    EraseIf(*spec_.mutable_output_gaps(), [&](const proto::OutputGap& gap) {
-      return !plan_.connectors.sinks.contains(gap.sink_index()) || IsNewSink(gap.sink_index());
-    });
+    EraseIf(*spec_.mutable_output_gaps(),
+            [&](const proto::OutputGap& gap) { return HasNewDestination(gap.sink_index()); });
 
     ChangeReport report;
     for (int index = 0; index < current_.queries_size(); ++index) {
@@ -124,6 +123,13 @@ class QueryChanges {
 
  private:
   bool IsNewSink(int table_index) const { return FindSameTable(saved_, GetTable(current_, table_index)) == nullptr; }
+
+  // False for a removed sink, and for one that is added again, whose marker must still list its earlier gaps.
+  bool HasNewDestination(int sink_index) const {
+    return plan_.connectors.sinks.contains(sink_index) && IsNewSink(sink_index) &&
+           std::ranges::none_of(spec_.removed_queries(),
+                                [&](const proto::RemovedQuery& query) { return HasDestinationOf(sink_index, query); });
+  }
 
   void MarkSinkChanged(int table_index) {
     if (std::ranges::count(spec_.changed_sink_indexes(), table_index) == 0) spec_.add_changed_sink_indexes(table_index);

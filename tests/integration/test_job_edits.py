@@ -328,6 +328,21 @@ def test_success_files_wait_for_the_acknowledgement_of_a_gap(job, trigger, delay
     assert list_committed_partitions() == ["mm=00", "mm=01", "mm=03"]
 
 
+def test_a_sink_that_is_added_again_keeps_its_earlier_gap(job):
+    job.run_first_minutes()
+    job.add_query(format_total_query())
+    job.produce_until(190)
+    job.run_until_minute(2, "--allow-changes")
+    job.replace_sql("INSERT INTO added", "-- INSERT INTO added")
+    job.run_until_minute(2, "--allow-changes")
+    job.replace_sql("-- INSERT INTO added", "INSERT INTO added")
+    job.produce_until(310)
+    job.run_until_minute(4, "--allow-changes", sink="added")
+    marker = json.loads(max(job.directory.glob("output/added/_lockstep/complete-*")).read_text())
+    assert job.read_totals("added") == list_whole_windows([4])
+    assert marker["watermark"] < START_TIME.timestamp() * 1000 < marker["output_watermark"]
+
+
 def test_the_client_of_a_cluster_is_told_what_is_discarded(job):
     job.produce_until(150)
     with start_cluster(job.directory, 2):
