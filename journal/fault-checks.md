@@ -201,3 +201,40 @@ were compared with a run on one node without faults. Run 8 had no rows for its f
 | 648b631, a cause for every override | Stricter in every branch. It does not check the step of an `idle` override, only its offset. |
 | 2fe5e08, sampled high watermarks | Stricter than the receive times that it replaced, but weaker than the first rule, and it excused a real loss. See [broker-failures.md](broker-failures.md). |
 | e25e109, the S3 proxy relays a reply to a partly sent request | As strict. Every injected fault is decided before or after that call, and a missing reply still closes the connection. |
+
+### Review of 1c57bc8, no idleness during a replication stall
+
+It is stricter: the pause now ends at the lesser of the former end and the append time, so it accepts nothing that was rejected before. Its test fails when the
+former condition is restored. Two gaps remain. The step of an `idle` override is unchecked, so a real pause that is followed by a replication stall excuses idleness
+during the stall. And `active` and `after_watermark` still use the sampled high watermarks, so a partition that is already idle may stay so while its next record awaits replication.
+
+## Runs 9 to 13
+
+These are all the runs on these revisions, on one cluster. Each had a new seed, 200,000 events per second and faults 26 to 30 s apart. Every check passed in each.
+The times are until all due rows, except in run 11, which was bounded and is timed until commits resumed.
+
+| Run | Revision | Seed | Nodes | Events | Rows | Faults, with seconds |
+|---|---|---|---|---|---|---|
+| 9 | 62438e1 | 858282667 | 6 | 30.0 million | 1,269,483 | Follower destroyed 7.2, leader paused 6.5, follower's power loss 3.8, follower cut off 6.7, leader's clock +1 h 3.6 |
+| 10 | 62438e1 | 447587489 | 5 | 30.0 million | 1,264,175 | Leader without the store 6.7, leader cannot send 6.1, follower cannot receive 5.3, leader killed 3.8, follower without brokers 5.5 |
+| 11 | c953f7d | 323954689 | 6 | 20.0 million | 1,337,711 | Leader's power loss 4.1, leader paused 3.4, link between two nodes cut 3.8 |
+| 12 | c953f7d | 445046156 | 6 | 30.0 million | 1,358,774 | Leader destroyed 5.9, leader paused 7.2, leader's power loss 3.3, follower cut off 6.1, leader's clock +1 h 4.0 |
+| 13 | f5682c1 | 386889929 | 6 | 30.0 million | 1,262,358 | Leader destroyed 5.1, leader paused 7.1, follower's power loss 3.3, follower cut off 6.2, leader's clock +1 h 4.0 |
+
+- Run 9 was meant to destroy the leader, but another node had won the first election.
+- The reference computed all sinks of run 11, and the seeded sample of 8 in runs 9, 10 and 12. For run 13, 8 sinks with short windows were named before the check, to bound its time.
+- The seeded sample can include hourly sinks, which rarely fire in an unbounded run of 150 s. Four of the 8 in run 9 were hourly.
+
+### The unexplained `store_size` failure
+
+An earlier run had 18 violations, among them parts of an old attempt that outlived four checkpoints. Its listings were not kept, and its report was not found. It was attributed to seed 278579555,
+but that seed's report has no such violation: it is the run that failed `recovery_time` with 10.6 s. In runs 9 to 13 no listed part had outlived more than 2 checkpoints. The code allows three causes,
+none of them confirmed:
+
+| Cause | State |
+|---|---|
+| A departed node writes a part after its shard was found empty. The shard was then listed only at every 256th collection. | Fixed by 384b9b0, for nodes with up to 4 shards. |
+| `PartCollector::Collect` skips a commit that arrives during a collection, so its garbage waits for the next commit. | Open |
+| The restored checkpoint's output is retained until every sink has published it, while the fourth checkpoint of a recovery can follow the first by 1.5 s (run 9). One slow takeover of a sink then retains every node's parts past the limit. | Open |
+
+Each delays a deletion, and none loses data.
