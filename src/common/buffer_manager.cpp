@@ -77,7 +77,8 @@ void BufferManager::EvictExcessPages() {
     {
       const MutexLock lock(mutex_);
       if (eviction_queue_.empty()) return;
-      page = eviction_queue_.front()->weak_from_this().lock();
+      // The const overload converts the weak_ptr through a temporary owner, which could destroy the page here.
+      page = const_cast<Page*>(eviction_queue_.front())->weak_from_this().lock();
       DequeuePage(*eviction_queue_.front());
       if (!page) continue;  // Its destructor is waiting for the lock.
       bytes = page->padded_bytes_;
