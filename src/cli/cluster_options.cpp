@@ -34,7 +34,7 @@ void JobArguments::AddTo(CLI::App& command) {
       .add_option("--from-savepoint", savepoint_location,
                   "Start from this savepoint if the job has saved no checkpoint in the store")
       ->type_name("LOCATION");
-  command.add_option("--batch-size", batch_size, "The most rows that a node reads from a table at once")
+  command.add_option("--batch-size", batch_size, "The average rows of a table per node and epoch")
       ->check(CLI::Range(1, INT32_MAX).description(""));
 }
 

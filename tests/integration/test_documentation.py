@@ -61,6 +61,18 @@ def test_relative_links_resolve(page):
     assert not [target for target in targets if not ((PROJECT_ROOT / page).parent / target).exists()]
 
 
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)$", path.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_linked_headings_exist(page):
+    path = PROJECT_ROOT / page
+    links = re.findall(r"\]\(((?:[\w./-]+\.md)?)#([\w-]+)\)", PAGES[page])
+    assert not [anchor for target, anchor in links if anchor not in list_anchors(path.parent / (target or path.name))]
+
+
 def test_every_command_and_option_is_documented():
     documented_options = set(re.findall(r"--[a-z0-9-]+", "".join(PAGES.values())))
     for command, help_text in read_help_texts().items():

@@ -86,7 +86,6 @@ def test_job_name_that_the_status_page_cannot_request_is_refused(tmp_path):
         assert send_request(url, "POST", "/api/v1/jobs", body, {"Content-Type": "application/json"})[0] == 400
 
 
-@mark_known_bug(108)
 def test_manual_has_every_field_of_a_submission():
     source = (PROJECT_ROOT / "src" / "server" / "job_submission.cpp").read_text()
     manual = (PROJECT_ROOT / "docs" / "http-api.md").read_text()
