@@ -23,13 +23,18 @@ committed for any later Flink output, and no option discards the log.
 A command without `--publish` writes nothing to the store. It could also have marked a cutover as reconciled, with a wrong
 directory or a wrong `--flink-until`. The cost is that Flink's rows may expire only after a command with `--publish`.
 
-A command with `--publish` still trusts its directory, as it trusts `--flink-until`. Binding the log to that directory was
-rejected: Flink may write elsewhere after a rollback, and its expired rows at the cutover would then be published again.
+A command with `--publish` had the same effect. Binding the log to one directory was rejected: Flink may write elsewhere after a
+rollback, and its expired rows at the cutover would then be published again. The two cases leave the same store and the same
+directories, so no default is right for both.
 
-## The test
+The log now records the path or topic of each row of Flink. A command is refused if another location had boundary rows that the
+present one has never had. `--keep-flink-output` and `--discard-flink-output` state which case it is; the second also reopens a
+cutover that only the discarded location had reconciled. A moved directory with the same rows needs neither.
 
-`test_a_comparison_with_another_directory_loses_no_session` in `tests/integration/test_reconcile_sink_rows.py`.
-It failed before the fix.
+The cost is one more option after Flink's output has moved, and a second copy of its boundary rows in the log. Wrong files that are
+replaced under the same path look like expired ones; `--discard-flink-output` accepts that path too.
 
-**Open case.** `test_publishing_with_another_directory_loses_no_session` is an expected failure.
-After `--publish` with the directory of a backfill, the command with the right directory publishes nothing and exits with 0.
+## The tests
+
+In `tests/integration/test_reconcile_sink_rows.py`, `test_a_comparison_with_another_directory_loses_no_session` failed before the
+first fix. `test_publishing_with_another_directory_loses_no_session` and the test after it fail with 6cdd2df.

@@ -46,6 +46,19 @@ bool FlinkOutput::SharesDestination(const TableDefinition& sink) const {
   return job_ && get_destination(GetSink(sink.name)) == get_destination(sink);
 }
 
+std::string FlinkOutput::GetLocation(const TableDefinition& sink) const {
+  std::string path = path_ / sink.name;
+  if (job_) {
+    OptionReader options(GetSink(sink.name));
+    if (const std::optional<std::string> topic = options.FindString("topic")) {
+      return fmt::format("kafka://{}/{}", options.FindString("properties.bootstrap.servers").value_or(""), *topic);
+    }
+    path = options.FindString("path").value_or(path);
+  }
+  if (path.find("://") != std::string::npos) return path;
+  return (weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
+}
+
 const TableDefinition& FlinkOutput::GetSink(const std::string& name) const {
   const std::vector<Query>& queries = job_->plan.queries;
   const auto query = std::ranges::find(queries, name, [](const Query& entry) { return entry.sink->name; });

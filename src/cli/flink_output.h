@@ -21,6 +21,9 @@ class FlinkOutput {
   // Whether Flink writes to the path or topic of `sink`.
   bool SharesDestination(const TableDefinition& sink) const;
 
+  // Returns the absolute path, the URL or the topic from which CreateScanner reads.
+  std::string GetLocation(const TableDefinition& sink) const;
+
  private:
   const TableDefinition& GetSink(const std::string& name) const;
 

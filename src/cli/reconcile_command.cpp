@@ -1,6 +1,7 @@
 #include <memory>
 #include <set>
 
+#include "audit/flink_row_origins.h"
 #include "audit/reconciliation_log.h"
 #include "checkpoint/history.h"
 #include "checkpoint/stored_message.h"
@@ -24,6 +25,7 @@ struct ReconcileArguments : StoredJobArguments {
   std::string flink_until;
   QuerySelection queries;
   bool publishes_rows = false;
+  FlinkOutputDecisions decisions;
 };
 
 // The rows are a shard of their own in the job's first checkpoint, so the job can keep running and can resume. The
@@ -104,20 +106,19 @@ class Reconciliation {
  private:
   const char* GetMissingLabel() const { return arguments_.publishes_rows ? "published" : "missing"; }
 
-  static void LogResult(const HandoverResult& result, const std::string& missing_bytes, ReconciliationLog& log) {
-    proto::Reconciliation entry = log.last_entry();
+  static void RecordResult(const HandoverResult& result, const std::string& missing_bytes,
+                           proto::Reconciliation& entry) {
     const RowScanner scan_found = [&](const auto& consume) {
       std::ranges::for_each(result.committed_payloads, consume);
     };
+    const RowScanner scan_committed = AddLoggedRows(scan_found, entry);
     entry.clear_committed_rows();
-    AddLoggedRows(scan_found,
-                  log.last_entry())([&](std::string_view row) { entry.add_committed_rows(std::string(row)); });
+    scan_committed([&](std::string_view row) { entry.add_committed_rows(std::string(row)); });
     std::ranges::sort(*entry.mutable_committed_rows());
     entry.set_staged_rows(missing_bytes);
     if (result.has_passed_cutover && result.cutover_skip_reason.empty() && result.pending_session_count == 0) {
       entry.set_is_cutover_reconciled(true);
     }
-    log.AppendEntry(entry);
   }
 
   void ReconcileSink(const TablePtr& table, const FlinkOutput& flink) {
@@ -127,19 +128,30 @@ class Reconciliation {
     const int64_t job_watermark = sink.ReadCompleteness(job_id).value_or(kMinWatermark);
     SessionHandover handover(plan_.logical_plan, plan_.connectors, table, *store_,
                              ReadStoredJob(*store_, arguments_.job_name), arguments_.queries.thread_count);
+    std::vector<std::string> flink_rows;  // Those at a boundary.
     const RowScanner scan_visible = [&, scan_flink = flink.CreateScanner(*table)](const auto& consume) {
       sink.ReadCommitted(consume);
-      if (!flink.SharesDestination(*table)) scan_flink(consume);
+      if (flink.SharesDestination(*table)) return;
+      scan_flink([&](std::string_view row) {
+        const int64_t earlier_row_count = handover.boundary_row_count();
+        consume(row);
+        if (handover.boundary_row_count() != earlier_row_count) flink_rows.emplace_back(row);
+      });
     };
     ReconciliationLog log(*store_, job_id, table->table_index);
     if (arguments_.publishes_rows) PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
-    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_visible, log.last_entry()), job_watermark,
-                                                     flink_end_, log.last_entry().is_cutover_reconciled());
+    const std::string flink_location = flink.GetLocation(*table);
+    proto::Reconciliation entry =
+        ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, arguments_.decisions);
+    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_,
+                                                     entry.is_cutover_reconciled());
 
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(*sink.CreateEncoder(), schema, result.missing_rows);
     if (arguments_.publishes_rows) {
-      LogResult(result, missing_bytes, log);
+      RecordResult(result, missing_bytes, entry);
+      RecordFlinkRows(flink_location, flink_rows, entry);
+      log.AppendEntry(entry);
       PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
       if (result.cutover_skip_reason.empty()) PruneCutoverRows(handover, log);
     }
@@ -194,6 +206,16 @@ void AddReconcileCommand(CLI::App& app) {
       ->required()
       ->type_name("TIME");
   command.add_flag("--publish", arguments->publishes_rows, "Write the missing rows to the job's sinks");
+  command
+      .add_option("--keep-flink-output", arguments->decisions.kept_locations,
+                  "Flink committed the rows that an earlier command read at this other location")
+      ->type_name("LOCATION")
+      ->allow_extra_args(false);
+  command
+      .add_option("--discard-flink-output", arguments->decisions.discarded_locations,
+                  "The rows that an earlier command read at this location were not Flink's")
+      ->type_name("LOCATION")
+      ->allow_extra_args(false);
   arguments->queries.AddTo(command);
   command.footer(
       "The job may be running. Exit status 1 if a row is missing or repeated, or a session is still pending.\n\n"

@@ -333,6 +333,7 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
     const Row* row_key = entry == keys_by_written_key_.end() ? nullptr : FindRowKey(entry->second, values, payload);
     if (row_key == nullptr) return;
     result.committed_payloads.emplace_back(payload);
+    ++boundary_row_count_;
     KeyState& key = keys_.at(*row_key);
     const auto own = std::ranges::find_if(key.own_sessions,
                                           [&](const TimeRange& session) { return IsWrittenAs(session, *written); });

@@ -46,6 +46,9 @@ class SessionHandover {
   // Whether a committed row can affect the result once the cutover is reconciled. Call it after Reconcile.
   bool IsNeededAfterCutover(std::string_view payload);
 
+  // Returns how many rows of `scan_committed` Reconcile has so far found within the spanning sessions.
+  int64_t boundary_row_count() const { return boundary_row_count_; }
+
  private:
   struct CommittedRow {
     TimeRange written;
@@ -101,6 +104,7 @@ class SessionHandover {
   int64_t job_watermark_ = kMinWatermark;
   int64_t flink_end_ = kMinWatermark;
   bool is_cutover_reconciled_ = false;
+  int64_t boundary_row_count_ = 0;
   std::map<Row, MaximalSessions, KeyLess> sessions_by_key_;
   // The keys of `sessions_by_key_` near a boundary, by the values that the sink's key columns have when they are read.
   std::map<Row, std::vector<const Row*>, KeyLess> keys_by_written_key_;

@@ -5,9 +5,8 @@ import json
 import pytest
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_partitions
 from kafka_jobs import run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS
-from test_handover import COLUMNS, SESSIONS, add_settings, make_row, reconcile, run_file_job
+from test_handover import COLUMNS, SESSIONS, add_settings, make_row, make_split_session, reconcile, run_file_job
 from test_reconcile_command import SINK_OPTIONS, read_event_counts, run_until_input, write_session_job
 from test_reconciled_sessions import list_event_counts, resume_edited_job, run_reconcile
 from tumble_jobs import EventTopic
@@ -111,9 +110,41 @@ def test_a_comparison_with_another_directory_loses_no_session(has_checked_backfi
     assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [1])
 
 
-@mark_known_bug(256, is_deterministic=False)
 def test_publishing_with_another_directory_loses_no_session(tmp_path):
     run_file_job(tmp_path, [(28, 1)], [], until=30)
     write_partitions(tmp_path / "backfill/results", [[json.dumps(make_row(28, 32, 1, 1))]])
     reconcile(tmp_path, 60, "--publish", flink="backfill")
-    assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) in [(0, [1]), (REFUSED_STATUS, [])]
+    assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (REFUSED_STATUS, [])
+    reconcile(tmp_path, 60, "--publish", "--discard-flink-output", (tmp_path / "backfill/results").resolve())
+    assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [1])
+
+
+def test_discarding_a_directory_checks_the_cutover_again_and_repeats_no_archived_row(tmp_path):
+    """Both keys have a session that neither engine emits. The backfill has only that of key 1."""
+    events = [(seconds, key) for seconds, _ in make_split_session(30) for key in (1, 2)]
+    run_file_job(tmp_path, events, [], after=30)
+    write_partitions(tmp_path / "backfill/results", [[json.dumps(make_row(20, 26, 1, 2))]])
+    assert reconcile(tmp_path, 30, "--publish", flink="backfill")[0] == [("published", make_row(20, 26, 2, 2))]
+    for path in tmp_path.glob("output/results/part-*"):
+        path.unlink()
+    assert run_reconcile(tmp_path, 30) == REFUSED_STATUS
+    options = ["--publish", "--discard-flink-output", (tmp_path / "backfill/results").resolve()]
+    assert reconcile(tmp_path, 30, *options)[0] == [("published", make_row(20, 26, 1, 2))]
+    assert reconcile(tmp_path, 30, *options)[0] == []
+
+
+def test_rows_of_a_kept_directory_are_not_published_again(tmp_path):
+    run_file_job(tmp_path, [(28, 1)], [], until=30)
+    write_partitions(tmp_path / "earlier/results", [[json.dumps(make_row(28, 32, 1, 1))]])
+    reconcile(tmp_path, 60, "--publish", flink="earlier")
+    reconcile(tmp_path, 60, "--publish", "--keep-flink-output", (tmp_path / "earlier/results").resolve())
+    assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [])
+
+
+def test_a_moved_directory_with_the_same_rows_is_accepted(tmp_path):
+    run_file_job(tmp_path, [(28, 1)], [make_row(28, 32, 1, 1)], until=30)
+    reconcile(tmp_path, 60, "--publish")
+    (tmp_path / "flink").rename(tmp_path / "moved")
+    assert reconcile(tmp_path, 60, "--publish", flink="moved")[0] == []
+    (tmp_path / "moved/results/part-0000").unlink()
+    assert reconcile(tmp_path, 60, "--publish", flink="./moved/")[0] == []
