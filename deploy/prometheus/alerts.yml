@@ -27,9 +27,10 @@ groups:
           summary: Job {{ $labels.job_name }} has failed.
           description: '"lockstep status" shows the cause. Remove it, and submit the job again to resume.'
       - alert: LockstepCheckpointsStalled
+        # The counter is absent while the leader cannot load the job.
         expr: >-
-          max by (job, job_name) (changes(lockstep_job_checkpoints_total[5m])) == 0
-          and max by (job, job_name) (lockstep_job_state{state="running"}) == 1
+          max by (job, job_name) (lockstep_job_state{state="running"}) == 1
+          unless max by (job, job_name) (changes(lockstep_job_checkpoints_total[5m])) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -47,6 +47,14 @@ tests:
         exp_samples: [{labels: '{job="c",job_name="bad"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'lockstep_job_state{job="c",instance="n1",job_name="bad",state="running"}', values: 1x60}
+      - {series: 'lockstep_job_state{job="c",instance="n1",job_name="good",state="running"}', values: 0x60}
+    promql_expr_test:
+      - expr: sum by (job, job_name) (ALERTS{alertname="LockstepCheckpointsStalled",alertstate="firing"})
+        eval_time: 50m
+        exp_samples: [{labels: '{job="c",job_name="bad"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'lockstep_job_recoveries_total{job="c",instance="n1",job_name="bad"}', values: 0+1x60}
       - {series: 'lockstep_job_recoveries_total{job="c",instance="n1",job_name="good"}', values: 0x45 1x15}
     promql_expr_test:

@@ -87,6 +87,8 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   fmt::print("{}", FormatChangeReport(changes));
   const Json accepted = WaitForStart(options, job_path, reply);
   if (waits || accepted["state"] != "running") return WaitForEnd(options, job_path, accepted, false);
+  if (!accepted["error"].is_null())
+    fmt::print(stderr, "warning: the job's last attempt failed: {}\n", accepted["error"].get<std::string>());
   fmt::print("Job '{}' is running.\n", client.job_name);
 }
 

@@ -27,7 +27,7 @@ class Node final : private TransportListener, private LeaderHost {
   // that keeps it from working.
   using ExitHandler = std::function<void(const std::optional<proto::Failure>& failure)>;
 
-  // `leader` is nullptr on a follower, and `leader_url` is then the API of the leader, or empty if none is known.
+  // `leader` is nullptr on a follower, and `leader_url` is then the API of the last known leader, or empty.
   using LeaderTask = std::function<void(Leader* leader, const std::string& leader_url)>;
 
   // `environment` and `transport` must outlive the node. `seed` must differ between nodes.
@@ -45,8 +45,9 @@ class Node final : private TransportListener, private LeaderHost {
 
   uint64_t node_id() const { return context_.member.node_id(); }
 
-  // Call it on the executor only, as in a LeaderTask.
+  // Call these on the executor only, as in a LeaderTask.
   bool HasView() const { return channel_ != nullptr; }
+  bool KnowsLiveLeader() const { return HasView() || election_.HasLiveLeader(); }
 
  private:
   void OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) override;

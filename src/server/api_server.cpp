@@ -259,10 +259,6 @@ void ApiServer::Start(Node& node) {
     const bool is_handled = refusal || ServeMonitoring(*monitoring, request, response);
     return is_handled ? httplib::Server::HandlerResponse::Handled : httplib::Server::HandlerResponse::Unhandled;
   });
-  server_->Get("/healthz", CreateHandler([&node](const Request&) {
-                 const Reply reply = AskLeader(node, [](Leader&, const ReplyHandler& send_reply) { send_reply({}); });
-                 return reply.status < 400 ? Reply{200, {{"is_leader", reply.status == 200}}} : reply;
-               }));
   server_->Get("/api/v1/status", CreateHandler([&node](const Request&) {
                  return QueryStatus(
                      node, [](const ClusterStatus& status) { return Reply{200, FormatClusterStatus(status)}; });

@@ -40,7 +40,6 @@ def test_second_run_with_the_same_api_port_leaves_one_running(tmp_path):
         first.wait_for_checkpoints(3)
 
 
-@mark_known_bug(99, is_deterministic=False)
 def test_healthz_fails_without_a_leader(s3_faults, tmp_path):
     options = ["--store", f"s3://{BUCKET}/healthz"]
     with start_node(tmp_path, *options) as leader:
@@ -49,7 +48,12 @@ def test_healthz_fails_without_a_leader(s3_faults, tmp_path):
             url = wait_for_nodes(tmp_path, 2, *options)[1]["api_url"]
             s3_faults.append(503)
             leader.process.send_signal(signal.SIGKILL)
-            wait_until(lambda: send_request(url, "GET", "/healthz")[0] == 503, "status 503", timeout_seconds=15)
+            wait_until(lambda: send_request(url, "GET", "/healthz")[0] == 503, "status 503")
+            assert json.loads(send_request(url, "GET", "/api/v1/node")[1])["leader_url"] == ""
+            assert send_request(url, "GET", "/livez")[0] == 200
+            s3_faults.clear()
+            for path in ("/healthz", "/readyz"):
+                wait_until(lambda path=path: send_request(url, "GET", path)[0] == 200, f"status 200 of {path}")
 
 
 @mark_known_bug(101)

@@ -3,11 +3,13 @@
 import json
 
 import pytest
+from api_requests import send_request
 from cluster_client import get_status, start_node, submit_job, wait_for_nodes
 from event_jobs import format_count_query, format_event, get_watermark, write_event_job
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options
 from lockstep_command import run_lockstep
+from test_source_outages import run_interruptible_proxy
 
 pytestmark = pytest.mark.xdist_group("stopped_job_status")
 
@@ -30,3 +32,26 @@ def test_a_stopped_job_is_complete_only_up_to_a_gap(kafka, driver, tmp_path):
         marker = json.loads(max(tmp_path.glob("output/results/_lockstep/complete-*")).read_text())
         assert marker["output_watermark"] == get_watermark(65)
         assert get_query()["complete_watermark"] == marker["watermark"] == get_watermark(15)
+
+
+def test_job_that_restarts_during_an_outage_has_a_warning_and_metrics(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, [Message(format_event(15))])
+    write_event_job(tmp_path, get_table_options(kafka, topic, "PROXY"))
+
+    def list_warnings():
+        return [(warning["kind"], warning["table"]) for warning in get_status(tmp_path, "job")["warnings"]]
+
+    with run_interruptible_proxy(kafka) as is_down:
+        with start_node(tmp_path) as node:
+            submit_job(tmp_path, "job.sql")
+            node.wait_until(lambda: get_status(tmp_path, "job").get("input_events") == 1, "a checkpoint")
+        is_down.set()
+        with start_node(tmp_path) as node:
+            url = wait_for_nodes(tmp_path, 1)[0]["api_url"]
+            node.wait_until(lambda: list_warnings() == [("source", "events")], "the warning")
+            metrics = send_request(url, "GET", "/metrics")[1]
+            assert 'lockstep_job_warnings{job_name="job",kind="source"} 1\n' in metrics
+            assert 'lockstep_job_checkpointed_events_total{job_name="job"} 1\n' in metrics
+            is_down.clear()
+            node.wait_until(lambda: not list_warnings(), "the end of the warning")

@@ -108,14 +108,16 @@ void JobCoordinator::PrepareAttempt() {
       CreateFailureHandler());
 }
 
-// The plan is kept although a later step fails, since its connectors tell which server does not respond.
+// The plan is kept although a later step fails, since its connectors tell which server does not respond. So is the
+// manifest, for the status.
 void JobCoordinator::CompilePlan() {
   attempt_scope_.RunBlocking(
       [store = context_.store, plan_provider = context_.plan_provider, key = GetRecord().manifest_key()] {
-        return plan_provider(ReadManifest(*store, key).spec());
+        auto manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, key));
+        return std::pair(plan_provider(manifest->spec()), manifest);
       },
-      [this](std::shared_ptr<const PhysicalPlan> plan) {
-        job_.plan = std::move(plan);
+      [this](auto compiled_job) {
+        std::tie(job_.plan, saved_manifest_) = std::move(compiled_job);
         PrepareAttempt();
       },
       CreateFailureHandler());
@@ -327,9 +329,9 @@ void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
 
 JobStatus JobCoordinator::GetStatus() const {
   JobStatus status{.record = GetRecord(), .manifest = job_.manifest, .last_failure = last_failure_};
-  if (job_.manifest != nullptr) status.plan = job_.plan;
   // A checkpoint and a state are reported once they are durable.
   if (saved_manifest_ != nullptr && !has_ended_) status.manifest = saved_manifest_;
+  if (status.manifest != nullptr) status.plan = job_.plan;
   if (is_ending_ && !has_ended_) status.record.set_state(proto::JobRecord::STOPPING);
   if (attempt_ != nullptr) attempt_->DescribeAttempt(status);
   return status;

@@ -54,7 +54,9 @@ void JobMonitor::PollOffsets(const JobStatus& status) {
   const Duration interval = IsJobActive(status.record) ? kActivePollInterval : kInactivePollInterval;
   for (const auto& [table_index, source] : status.plan->connectors.sources) {
     const std::shared_ptr<SourceOffsets> offsets = source->GetOffsets();
-    if (offsets == nullptr) continue;
+    const bool is_listed =
+        std::ranges::count(status.manifest->tables(), table_index, &proto::TablePartitions::table_index) != 0;
+    if (offsets == nullptr || !is_listed) continue;
     Table& table = tables_[table_index];
     if (!BeginPoll(table.poll)) continue;
     scope_.RunBlocking([offsets, manifest = status.manifest,

@@ -81,13 +81,16 @@ void Election::DelayNextPoll(Duration start_time) {
   if (max_delay > Duration::zero()) next_poll_time_ = now + Duration(context_.random() % max_delay.count());
 }
 
+bool Election::HasLiveLeader() const {
+  const bool is_own_term = latest_entry_.leader().node_id() == context_.member.node_id();
+  return latest_entry_.has_leader() && !is_own_term && latest_entry_.term() != dead_term_ &&
+         lease_tick_count_ < ScaleStoreTimeout(kLeaseTimeoutTicks, latest_entry_.node_count(), append_delay_ms_);
+}
+
 void Election::HandleEntry() {
   ObserveSequence(latest_entry_.sequence(), latest_entry_.append_delay_ms());
   if (!callbacks_.on_entry(latest_entry_)) return;
-  const bool is_own_term = latest_entry_.leader().node_id() == context_.member.node_id();
-  const bool is_vacant =
-      !latest_entry_.has_leader() || is_own_term || latest_entry_.term() == dead_term_ ||
-      lease_tick_count_ >= ScaleStoreTimeout(kLeaseTimeoutTicks, latest_entry_.node_count(), append_delay_ms_);
+  const bool is_vacant = !HasLiveLeader();
   if (!is_vacant && unjoined_group_.OutnumbersView(latest_entry_)) {
     spdlog::warn("replacing the leader of term {} at {}: more nodes cannot reach it than the {} that it leads",
                  latest_entry_.term(), latest_entry_.leader().address(), latest_entry_.node_count());

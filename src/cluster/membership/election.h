@@ -33,6 +33,9 @@ class Election {
   UnjoinedGroup& unjoined_group() { return unjoined_group_; }
   bool is_candidate() const { return is_candidate_; }  // The entry that starts its term is being written.
 
+  // Whether another node leads in the latest entry, and its lease has not expired.
+  bool HasLiveLeader() const;
+
   // The leader of the latest entry, or the node that forwards this one's request to join.
   const proto::Member& GetJoinContact() const;
 

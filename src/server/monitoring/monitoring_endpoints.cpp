@@ -16,6 +16,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kSampleInterval{1};
+constexpr const char* kNoLeaderMessage = "the node knows no live leader at the moment";
 
 int64_t GetWallTimeMs() { return absl::ToUnixMillis(absl::Now()); }
 
@@ -47,6 +48,11 @@ MonitoringResponse ReportReadiness(const NodeStatus& status) {
   return MakeJsonResponse(status.is_member ? 200 : 503, {{"is_member", status.is_member}});
 }
 
+MonitoringResponse ReportHealth(const NodeStatus& status) {
+  if (!status.cluster && status.leader_url.empty()) return MakeErrorResponse(503, kNoLeaderMessage);
+  return MakeJsonResponse(200, {{"is_leader", status.cluster.has_value()}});
+}
+
 MonitoringResponse ReportMetrics(const NodeStatus& status) {
   return MakeMetricsResponse(FormatNodeMetrics(status) +
                              (status.cluster ? FormatClusterMetrics(*status.cluster, GetWallTimeMs()) : ""));
@@ -60,7 +66,7 @@ MonitoringResponse ReportRole(const NodeStatus& status) {
 }
 
 MonitoringResponse RedirectToLeader(const NodeStatus& status) {
-  if (status.leader_url.empty()) return MakeErrorResponse(503, "the cluster has no leader at the moment");
+  if (status.leader_url.empty()) return MakeErrorResponse(503, kNoLeaderMessage);
   MonitoringResponse response = MakeJsonResponse(307, {{"leader_url", status.leader_url}});
   response.leader_url = status.leader_url;
   return response;
@@ -91,6 +97,7 @@ std::optional<MonitoringResponse> MonitoringEndpoints::HandleGet(const std::stri
   static const std::map<std::string, MonitoringResponse (*)(const NodeStatus&)> kHandlers = {
       {"/livez", ReportLiveness},
       {"/readyz", ReportReadiness},
+      {"/healthz", ReportHealth},
       {"/metrics", ReportMetrics},
       {"/metrics/cluster", ReportClusterMetrics},
       {"/api/v1/node", ReportRole}};

@@ -12,7 +12,7 @@ std::optional<NodeStatus> QueryNodeStatus(Node& node) {
   const auto promise = std::make_shared<std::promise<NodeStatus>>();
   std::future<NodeStatus> future = promise->get_future();
   node.CallLeader([&node, promise](Leader* leader, const std::string& leader_url) {
-    NodeStatus status{.is_member = node.HasView(), .leader_url = leader_url};
+    NodeStatus status{.is_member = node.HasView(), .leader_url = node.KnowsLiveLeader() ? leader_url : ""};
     if (leader != nullptr) status.cluster = leader->GetStatus();
     promise->set_value(std::move(status));
   });

@@ -11,7 +11,7 @@ class Node;
 
 struct NodeStatus {
   bool is_member = false;                // The node is in the cluster's current view.
-  std::string leader_url;                // Empty on the leader, and if no leader is known.
+  std::string leader_url;                // Empty on the leader, and if no live leader is known.
   std::optional<ClusterStatus> cluster;  // Only on the leader.
 };
 
