@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "cli/cluster_options.h"
@@ -53,14 +55,27 @@ Json SendSubmission(const ApiClientOptions& options, const std::string& endpoint
 }
 
 // Polls until the job has ended. With `repeats_stop`, asks again if a new leader has not learned of the request.
-void WaitForEnd(const ApiClientOptions& options, const std::string& job_path, Json job, bool repeats_stop) {
+Json WaitForEnd(const ApiClientOptions& options, const std::string& job_path, Json job, bool repeats_stop) {
   while (job["state"] == "running" || job["state"] == "stopping") {
     std::this_thread::sleep_for(kPollInterval);
     job = repeats_stop && job["state"] == "running" ? SendApiRequest(options, job_path + "/stop", Json::object())
                                                     : SendApiRequest(options, job_path);
   }
-  if (job["state"] == "failed" || job["is_drained"] == false) throw JobError("{}", job["error"].get<std::string>());
+  return job;
+}
+
+void ReportEnd(const Json& job) {
+  if (job["state"] == "failed" || !job.value("is_drained", true)) throw JobError("{}", job["error"].get<std::string>());
   fmt::print("Job '{}' has {}.\n", job["name"].get<std::string>(), job["state"].get<std::string>());
+}
+
+// Lets a `lockstep run` exit. It does so without an answer, and a cluster refuses the request.
+void AcknowledgeStop(const ApiClientOptions& options) {
+  try {
+    SendApiRequest(options, "/api/v1/acknowledge-stop", Json::object());
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("acknowledging the stop: {}", error.what());
+  }
 }
 
 // Polls until the job has claimed its sinks or failed, so that a mistake in its options ends the command with an error.
@@ -86,7 +101,7 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   if (reply.contains("warning")) fmt::print(stderr, "warning: {}\n", reply["warning"].get<std::string>());
   fmt::print("{}", FormatChangeReport(changes));
   const Json accepted = WaitForStart(options, job_path, reply);
-  if (waits || accepted["state"] != "running") return WaitForEnd(options, job_path, accepted, false);
+  if (waits || accepted["state"] != "running") return ReportEnd(WaitForEnd(options, job_path, accepted, false));
   if (!accepted["error"].is_null())
     fmt::print(stderr, "warning: the job's last attempt failed: {}\n", accepted["error"].get<std::string>());
   fmt::print("Job '{}' is running.\n", client.job_name);
@@ -136,7 +151,9 @@ void AddStopCommand(CLI::App& app) {
   command.callback([client] {
     const ApiClientOptions options = client->CreateOptions();
     const std::string job_path = client->GetJobPath();
-    WaitForEnd(options, job_path, SendApiRequest(options, job_path + "/stop", Json::object()), true);
+    const Json job = WaitForEnd(options, job_path, SendApiRequest(options, job_path + "/stop", Json::object()), true);
+    AcknowledgeStop(options);
+    ReportEnd(job);
   });
 }
 

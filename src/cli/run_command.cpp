@@ -121,6 +121,12 @@ void CheckApiCanStart(const ApiServerOptions& options) {
   CheckApiCertificate(options);
 }
 
+void PrintChanges(const ChangeReport& changes) {
+  std::string report = FormatChangeReport(changes);
+  if (report.ends_with('\n')) report.pop_back();
+  if (!report.empty()) PrintOutcome(spdlog::level::info, report);
+}
+
 void RunJob(const RunArguments& arguments) {
   const auto start_time = std::chrono::steady_clock::now();
   NodeConfiguration configuration = ConfigureNode(arguments.node, arguments.node_count);
@@ -156,9 +162,8 @@ void RunJob(const RunArguments& arguments) {
   if (arguments.node.store.starts_with("s3://")) RetryStoreCall([&] { VerifyAtomicCreate(*store); }, WaitForStore);
   if (configuration.api) CheckApiCanStart(*configuration.api);
   std::mt19937_64 random(CreateRandomSeed());
-  const auto print_changes = [](const ChangeReport& changes) { fmt::print(stderr, "{}", FormatChangeReport(changes)); };
   const proto::LogEntry entry =
-      TakeOverStore(*CreateRetryingStore(store, WaitForStore), spec, *plan, random, print_changes);
+      TakeOverStore(*CreateRetryingStore(store, WaitForStore), spec, *plan, random, PrintChanges);
 
   ResourceUsage child_usage;
   if (IsJobActive(entry.jobs(0))) {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kMetricsPeriodTicks = CountTicks(1000);
 constexpr Duration kLeaveTimeout = std::chrono::seconds(15);
+constexpr Duration kStopAcknowledgementTimeout = std::chrono::seconds(5);
 constexpr Duration kRepeatedSpillErrorPeriod = std::chrono::minutes(30);
 
 proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoint) {
@@ -68,6 +69,7 @@ void Node::Leave() {
 void Node::StopJobs() {
   scope_.Post([this] {
     is_stopping_jobs_ = true;
+    if (has_run_ended_) return Exit(std::nullopt);
     if (channel_ != nullptr) SendRequests();
   });
 }
@@ -254,7 +256,7 @@ bool Node::HandleLogEntry(const proto::LogEntry& entry) {
         run_id == 0 ? std::make_exception_ptr(PlanError("the store belongs to 'lockstep run'; choose another --store"))
                     : std::make_exception_ptr(JobError("another process has taken over the job's store"))));
   } else if (run_id != 0 && std::ranges::none_of(entry.jobs(), IsJobActive)) {
-    Exit(std::nullopt);
+    EndRun(entry.jobs(0));
   }
   return on_exit_ != nullptr && channel_ == nullptr;
 }
@@ -311,7 +313,7 @@ void Node::EndTerm(std::optional<proto::Failure> failure) {
 }
 
 void Node::HandleJobEnded(const proto::JobRecord& record) {
-  if (context_.options.run_id != 0) return scope_.Post([this] { Exit(std::nullopt); });
+  if (context_.options.run_id != 0) return scope_.Post([this, record] { EndRun(record); });
   if (record.state() == proto::JobRecord::FAILED)
     return spdlog::error("job '{}' failed: {}", record.name(), record.error());
   spdlog::info("job '{}' has {}", record.name(), record.state() == proto::JobRecord::FINISHED ? "finished" : "stopped");
@@ -400,6 +402,19 @@ void Node::AbandonView() {
   }
   CloseView();
   is_leaving_ ? Exit(std::nullopt) : election_.Poll();
+}
+
+void Node::EndRun(const proto::JobRecord& record) {
+  // Another node may have received the request.
+  const bool may_have_client = has_stop_client_ || (record.state() == proto::JobRecord::STOPPED && !is_stopping_jobs_);
+  if (!may_have_client || context_.options.api_url.empty()) return Exit(std::nullopt);
+  if (!std::exchange(has_run_ended_, true))
+    scope_.PostDelayed(kStopAcknowledgementTimeout, [this] { Exit(std::nullopt); });
+}
+
+bool Node::AcknowledgeStop() {
+  if (has_run_ended_) scope_.Post([this] { Exit(std::nullopt); });
+  return has_run_ended_;
 }
 
 void Node::Exit(const std::optional<proto::Failure>& failure) {

@@ -49,6 +49,11 @@ class Node final : private TransportListener, private LeaderHost {
   bool HasView() const { return channel_ != nullptr; }
   bool KnowsLiveLeader() const { return HasView() || election_.HasLiveLeader(); }
 
+  // A run that was stopped through the API serves the job's last state until the client acknowledges it, or for a few
+  // seconds. The second method returns false unless the node waits for that. Call both on the executor only.
+  void ExpectStopAcknowledgement() { has_stop_client_ = true; }
+  bool AcknowledgeStop();
+
  private:
   void OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) override;
   void OnLinkFailure(uint64_t node_id) override;
@@ -77,6 +82,7 @@ class Node final : private TransportListener, private LeaderHost {
   void HandleUnreachablePeer(uint64_t node_id, bool is_timeout);
   void CloseView();
   void AbandonView();
+  void EndRun(const proto::JobRecord& record);
   void Exit(const std::optional<proto::Failure>& failure);
 
   NodeContext context_;
@@ -99,6 +105,8 @@ class Node final : private TransportListener, private LeaderHost {
   bool has_read_log_ = false;
   bool is_leaving_ = false;
   bool is_stopping_jobs_ = false;
+  bool has_stop_client_ = false;
+  bool has_run_ended_ = false;
   TaskScope scope_;
 };
 

@@ -1,6 +1,7 @@
 #include "server/api_client.h"
 
 #include <httplib.h>
+#include <openssl/err.h>
 
 #include <thread>
 
@@ -47,6 +48,16 @@ httplib::Client CreateClient(const ApiClientOptions& options, const std::string&
   return client;
 }
 
+// Whether this thread's failed handshake had a wrong certificate or protocol, rather than a timeout or a disconnection.
+bool WasHandshakeRejected() {
+  while (const auto error = ERR_get_error()) {
+    const int reason = ERR_GET_REASON(error);
+    const bool is_interruption = reason == SSL_R_UNEXPECTED_EOF_WHILE_READING || reason == SSL_R_SHUTDOWN_WHILE_IN_INIT;
+    if (ERR_GET_LIB(error) == ERR_LIB_SSL && !is_interruption) return true;
+  }
+  return false;
+}
+
 // Throws TransientError if the request can safely be repeated. Sets `url` after a redirect.
 std::optional<Json> SendRequest(const ApiClientOptions& options, std::string& url, const std::string& path,
                                 const std::optional<Json>& body, const httplib::Headers& headers = {}) {
@@ -54,13 +65,16 @@ std::optional<Json> SendRequest(const ApiClientOptions& options, std::string& ur
   httplib::Client client = CreateClient(options, url);
   client.set_default_headers(headers);
   client.set_read_timeout(body ? kPostTimeout : kGetTimeout);
+  ERR_clear_error();
   const httplib::Result result = body ? client.Post(path, body->dump(), "application/json") : client.Get(path);
   if (!result) {
     const httplib::Error error = result.error();
-    if (error == httplib::Error::SSLConnection || error == httplib::Error::SSLServerVerification) {
+    const bool is_handshake_error = error == httplib::Error::SSLConnection;
+    if ((is_handshake_error && WasHandshakeRejected()) || error == httplib::Error::SSLServerVerification) {
       throw JobError("the TLS handshake with {} failed; check the token and --tls-ca", url);
     }
-    const bool is_unsent = error == httplib::Error::Connection || error == httplib::Error::ConnectionTimeout;
+    const bool is_unsent =
+        is_handshake_error || error == httplib::Error::Connection || error == httplib::Error::ConnectionTimeout;
     if (is_unsent || is_idempotent) throw TransientError("cannot reach {}", url);
     throw JobError("{} did not answer; the request may have taken effect", url);
   }

@@ -22,6 +22,7 @@ constexpr size_t kMaxRequestBytes = size_t{16} << 20;
 constexpr int kMaxRequestDepth = 4;
 constexpr std::chrono::seconds kLeaderTimeout{60};
 constexpr std::chrono::seconds kJobLoadTimeout{5};
+constexpr std::chrono::seconds kProcessExitTimeout{5};
 
 struct Reply {
   int status = 200;
@@ -138,10 +139,20 @@ Reply SubmitJob(Node& node, const proto::JobSpec& spec) {
 }
 
 Reply StopJob(Node& node, const std::string& name) {
-  const Reply reply = AskLeader(node, [name](Leader& leader, const ReplyHandler& send_reply) {
+  const Reply reply = AskLeader(node, [&node, name](Leader& leader, const ReplyHandler& send_reply) {
+    if (name == kRunJobName) node.ExpectStopAcknowledgement();
     leader.StopJob(name, [send_reply] { send_reply({}); });
   });
   return reply.status == 200 ? ReadJob(node, name) : reply;
+}
+
+// The exit of the process closes the connection, so the client returns when the run's port and store are free.
+Reply AcknowledgeStop(Node& node) {
+  const Reply reply = AskLeader(node, [&node](Leader&, const ReplyHandler& send_reply) {
+    send_reply(node.AcknowledgeStop() ? Reply{200, Json::object()} : MakeErrorReply(400, "no run has ended"));
+  });
+  if (reply.status == 200) std::this_thread::sleep_for(kProcessExitTimeout);
+  return reply;
 }
 
 bool HasLoopbackHost(const std::string& host_header) {
@@ -198,12 +209,25 @@ std::optional<Reply> FindRefusal(const httplib::Request& request, const ClusterT
 
 httplib::Server::Handler CreateHandler(std::function<Reply(const httplib::Request& request)> handle) {
   return [handle = std::move(handle)](const httplib::Request& request, httplib::Response& response) {
-    try {
-      WriteReply(handle(request), request, response);
-    } catch (const PlanError&) {
-      WriteReply(MakeFailureReply(DescribeFailure(std::current_exception())), request, response);
-    }
+    WriteReply(handle(request), request, response);
   };
+}
+
+void WriteException(const httplib::Request& request, httplib::Response& response, const std::exception_ptr& error) {
+  WriteReply(MakeFailureReply(DescribeFailure(error)), request, response);
+}
+
+// For the errors that the library raises. With the result Handled, it would apply the request's ranges to the body.
+httplib::Server::HandlerResponse AddErrorBody(const httplib::Request& request, httplib::Response& response) {
+  if (response.body.empty()) {
+    const std::string message = response.status == 404   ? "the API has no endpoint with this method and path"
+                                : response.status == 413 ? fmt::format("the body exceeds {} bytes", kMaxRequestBytes)
+                                : response.status == 414 ? "the request line is too long"
+                                                         : "the HTTP request is malformed or incomplete";
+    WriteReply(MakeErrorReply(response.status, message), request, response);
+    response.set_header("Content-Length", std::to_string(response.body.size()));
+  }
+  return httplib::Server::HandlerResponse::Unhandled;
 }
 
 std::unique_ptr<asio::ssl::context> CreateTlsContext(const ApiServerOptions& options) {
@@ -238,6 +262,8 @@ ApiServer::ApiServer(ApiServerOptions options)
       server_(std::make_unique<HttpServer>(options_.listen_address, CreateTlsContext(options_),
                                            std::bind_front(AuthenticateRequest, options_.token.get()))) {
   server_->set_payload_max_length(kMaxRequestBytes);
+  server_->set_exception_handler(WriteException);
+  server_->set_error_handler(httplib::Server::HandlerWithResponse(AddErrorBody));
   const std::string& host = options_.listen_address.host;
   const bool is_advertised = !options_.advertised_host.empty() && !IsLoopbackHost(host);
   url_ = fmt::format("{}://{}", options_.token ? "https" : "http",
@@ -267,6 +293,7 @@ void ApiServer::Start(Node& node) {
                CreateHandler([&node](const Request& request) { return ReadJob(node, request.matches[1]); }));
   server_->Post("/api/v1/jobs/([^/]{1,64})/stop",
                 CreateHandler([&node](const Request& request) { return StopJob(node, request.matches[1]); }));
+  server_->Post("/api/v1/acknowledge-stop", CreateHandler([&node](const Request&) { return AcknowledgeStop(node); }));
   server_->Post("/api/v1/jobs", CreateHandler([this, &node](const Request& request) {
                   if (!options_.accepts_jobs) throw PlanError("'lockstep run' runs one job and accepts no other");
                   return SubmitJob(node, ParseSubmission(request.body));

@@ -3,12 +3,15 @@
 import json
 import os
 import re
+import select
 import signal
+import socket
 import time
+from contextlib import ExitStack
 
 import pytest
-from api_requests import send_request
-from background_process import RunningJob
+from api_requests import send_request, write_token
+from background_process import BackgroundProcess, RunningJob
 from cluster_client import start_node, submit_job, wait_for_nodes
 from event_jobs import ObservedJob, write_event_job, write_partitions
 from fault_proxies import run_s3_proxy
@@ -56,19 +59,72 @@ def test_healthz_fails_without_a_leader(s3_faults, tmp_path):
                 wait_until(lambda path=path: send_request(url, "GET", path)[0] == 200, f"status 200 of {path}")
 
 
-@mark_known_bug(101)
 def test_every_api_error_has_a_body(tmp_path):
+    write_live_job(tmp_path / "job.sql")
+    job = {"name": "job", "sql": (tmp_path / "job.sql").read_text(), "from_savepoint": str(tmp_path / "savepoint")}
+    (tmp_path / "savepoint").mkdir()
+    (tmp_path / "savepoint" / "savepoint").write_text("corrupt")
+    json_type = {"Content-Type": "application/json"}
     with start_node(tmp_path):
-        status, body = send_request(wait_for_nodes(tmp_path, 1)[0]["api_url"], "GET", "/api/v1/unknown")
-    assert (status, "error" in body) == (404, True)
+        url = wait_for_nodes(tmp_path, 1)[0]["api_url"]
+        for request, expected_status, expected_text in [
+            (("GET", "/api/v1/unknown"), 404, "no endpoint"),
+            (("GET", "/api/v1/unknown", None, {"Range": "bytes=0-1"}), 404, "no endpoint"),
+            (("GET", "/" + "a" * 10_000), 414, "too long"),
+            (("UNKNOWN", "/"), 400, "malformed"),
+            (("POST", "/api/v1/jobs", " " * (17 << 20), json_type), 413, "exceeds 16777216 bytes"),
+            (("POST", "/api/v1/dry-run", json.dumps(job), json_type), 500, "savepoint"),
+        ]:
+            status, body = send_request(url, *request)
+            assert status == expected_status
+            assert expected_text in json.loads(body)["error"]
 
 
-@mark_known_bug(101, is_deterministic=False)
-def test_stop_of_a_run_exits_with_0(tmp_path):
+@pytest.mark.parametrize("node_count", [1, 3])
+@pytest.mark.parametrize("uses_url", [False, True])
+def test_stop_of_a_run_exits_with_0(tmp_path, node_count, uses_url):
+    write_live_job(tmp_path / "job.sql")
+    with ObservedJob(tmp_path, "--nodes", node_count) as job:
+        url = wait_for_nodes(tmp_path, node_count)[-1]["api_url"]
+        options = ["--url", url, "--store", "unused"] if uses_url else []
+        assert run_lockstep(tmp_path, "stop", "job", *options).stdout == "Job 'job' has stopped.\n"
+        job.wait_for_exit(0)
+
+
+def test_run_exits_without_an_acknowledgement_of_its_stop(tmp_path):
     write_live_job(tmp_path / "job.sql")
     with ObservedJob(tmp_path) as job:
-        run_lockstep(tmp_path, "stop", "job")
-        job.wait_for_exit(0)
+        url = wait_for_nodes(tmp_path, 1)[0]["api_url"]
+        for path, expected_status in (("/api/v1/acknowledge-stop", 400), ("/api/v1/jobs/job/stop", 200)):
+            assert send_request(url, "POST", path, "{}", {"Content-Type": "application/json"})[0] == expected_status
+        assert "Stopped at checkpoint" in job.wait_for_exit(0)
+
+
+@pytest.mark.parametrize("fault", ["timeout", "disconnection"])
+def test_client_repeats_an_interrupted_tls_handshake(tmp_path, fault):
+    options = write_token(tmp_path / "token")
+    write_live_job(tmp_path / "job.sql", seconds=1, is_real_time=False)
+    with ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", find_free_port())))
+        listener.settimeout(60)
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        arguments = ["submit", "job.sql", "--url", f"https://{address}", *options]
+        client = stack.enter_context(BackgroundProcess(tmp_path, *arguments))
+        with listener.accept()[0] as connection:
+            while connection.recv(1 << 16) and fault == "timeout":  # Until the client gives up.
+                pass
+        client.wait_until(lambda: select.select([listener], [], [], 0)[0], "a second connection")
+
+
+def test_json_log_has_the_report_of_a_change(tmp_path):
+    path = tmp_path / "job.sql"
+    write_live_job(path)
+    for _ in range(2):
+        with RunningJob(tmp_path, "--log-format", "json", "--allow-changes") as job:
+            job.wait_for_checkpoints(1)
+            messages = [json.loads(line)["message"] for line in job.stop().splitlines()]
+        path.write_text(path.read_text().replace("SUM(", "MAX("))
+    assert any("users" in message and "scores" in message for message in messages)
 
 
 @mark_known_bug(102)
