@@ -18,3 +18,9 @@ includes the round trips of the markers and the commit. If those alone take long
 With the default timeouts they would have to take 7.5 s.
 
 **Test.** `tests/integration/test_kafka_transaction_size.py`.
+It fails with commit 6cdd2df.
+
+**Fix.** The shortest commit since the last timeout estimates the round trips, up to half of the transaction timeout. The limit rises after a
+transaction that exceeded this estimate by less than an eighth of the timeout.
+
+**Cost.** The first commit after a timeout is its own estimate, so it raises the limit by a quarter even if it was throttled.

@@ -7,11 +7,9 @@ from background_process import BackgroundProcess
 from event_jobs import FILE_SOURCE, write_partitions
 from fault_proxies import END_TRANSACTION, PRODUCE, run_kafka_proxy
 from kafka_jobs import consume_ids, create_topic, get_table_options, make_messages, write_job
-from known_bugs import mark_known_bug
 from server_process import wait_until
 
 
-@mark_known_bug(265, is_deterministic=False)
 def test_transactions_grow_after_one_timeout_on_a_link_with_high_latency(kafka, driver, tmp_path):
     """Transactions that grow by a quarter from 16 KiB publish the output in 16 commits."""
     row_count, row_size, max_transaction_count = 2000, 1000, 25

@@ -32,9 +32,12 @@ class FlushSizeLimit {
   // A quota admits a burst and then throttles one response for long, so fast flushes do not predict a timeout.
   void RecordTransaction(bool is_committed, Seconds duration) {
     if (is_committed) {
-      transaction_size_ = std::max(transaction_size_, duration < target_duration_ ? sent_size_ + sent_size_ / 4 : 0);
+      min_commit_duration_ = std::min(min_commit_duration_, duration);
+      const bool is_fast = duration < min_commit_duration_ + target_duration_;
+      transaction_size_ = std::max(transaction_size_, is_fast ? sent_size_ + sent_size_ / 4 : 0);
     } else if (duration > target_duration_ && sent_size_ > kMinSize) {
       transaction_size_ = std::min(sent_size_ / 4, size_);
+      min_commit_duration_ = kMaxRoundTripFactor * target_duration_;  // The latency may have changed.
     }
     transaction_size_ = std::clamp(transaction_size_, kMinSize, kMaxTransactionSize);
     sent_size_ = 0;
@@ -45,8 +48,11 @@ class FlushSizeLimit {
   static constexpr size_t kMinSize = 16 << 10;
   static constexpr size_t kInitialSize = 256 << 10;
   static constexpr size_t kMaxSize = 4 << 20;
+  static constexpr int kMaxRoundTripFactor = 4;  // A transaction that is close to its timeout must not grow.
 
   const Seconds target_duration_;
+  // It estimates the round trips that a transaction of any size takes.
+  Seconds min_commit_duration_ = kMaxRoundTripFactor * target_duration_;
   size_t size_ = kInitialSize;
   size_t transaction_size_ = kMaxTransactionSize;
   bool has_slow_flush_ = false;  // The size no longer doubles, which would exceed the same quota again.
