@@ -102,5 +102,23 @@ whose keys were all overwritten. The takeover follows the marker there, since se
 
 **Tests.** `test_compacted_partial_commit.py`, and the truncation and slow-link tests in `test_kafka_sink_stalls.py`. They fail with 897b4eb.
 
-**Open case.** `test_partial_commit_is_completed_after_the_abort_marker_has_expired` is an expected failure.
-The job exits with 0, and all 600 rows are missing. The abort must raise the epoch: otherwise the cleaner keeps the ABORT of the still active producer.
+## After the ABORT has expired
+
+With that limit, the job exited with 0 and all 600 rows were missing. The two cases do differ, though not in the range's own offsets.
+Kafka's cleaner removes a committed value only if a later committed record has its key, and a committed tombstone only after the earlier records
+of its key. The checkpoint still has the range's keys. So `FindAbortedPartitions` reads the partition's committed records, and takes the range for
+aborted if one of its values has no later record, or one of its keys has an earlier one. Aborted records do not count, or an interrupted repair would hide the loss.
+
+**Cost.** The takeover reads such a partition whole and holds the keys of one transaction. That needs a range that is compacted away
+while its checkpoint is still unconfirmed, so it never happens after a clean stop.
+
+**What no reader can decide.** In each pair, both histories leave the same log:
+
+| One history | The other | Lockstep |
+|---|---|---|
+| Aborted, and every key was then overwritten | Committed, and overwritten | Follows the progress marker. If that is committed, the topic has the same content in both. |
+| Aborted, and retention has deleted the offsets | Committed, and deleted | Likewise. |
+| Aborted | Committed, and all keys of the range were overwritten, one of them by a tombstone that has expired | Sends the rows, since the job owns the topic. |
+
+**Tests.** `test_partial_commit_is_completed_after_the_abort_marker_has_expired` and `test_committed_rows_whose_keys_were_overwritten_are_not_published_again`
+fail with 6cdd2df. The abort must raise the epoch: otherwise the cleaner keeps the ABORT of the still active producer.

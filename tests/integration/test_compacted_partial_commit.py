@@ -7,12 +7,12 @@ import pytest
 from background_process import RunningJob
 from fault_proxies import send_kafka_request
 from kafka_driver import Message
-from known_bugs import mark_known_bug
 from server_process import wait_until
 from test_kafka_partial_commit import (
     MARKER,
     ROW_COUNT,
     commit_partitions,
+    finish_job,
     kill_job_at_commit,
     run_proxies,
     write_keyed_job,
@@ -72,20 +72,40 @@ def has_control_record(log_path):
     return False
 
 
-@mark_known_bug(174, is_deterministic=False)
+def expire_control_records(kafka, driver, topic):
+    driver.change_topic_settings(topic, COMPACTION_SETTINGS | {"delete.retention.ms": 0})
+
+    def has_abort_expired():
+        driver.produce(topic, [Message(None, index, "roll") for index in range(3)])
+        return not any(map(has_control_record, kafka.directory.glob(f"node-*/{topic}-*/*.log")))
+
+    wait_until(has_abort_expired, "the removal of the abort markers")
+
+
 def test_partial_commit_is_completed_after_the_abort_marker_has_expired(kafka, driver, tmp_path):
     output_topic = write_keyed_job(kafka, driver, tmp_path)
     _, frame = kill_job_at_commit(kafka, tmp_path)
     commit_partitions(kafka, frame, output_topic, [MARKER])
     fence_producer(kafka, frame)
-    driver.change_topic_settings(output_topic, COMPACTION_SETTINGS | {"delete.retention.ms": 0})
-
-    def has_abort_expired():
-        driver.produce(output_topic, [Message(None, index, "roll") for index in range(3)])
-        return not any(map(has_control_record, kafka.directory.glob(f"node-*/{output_topic}-*/*.log")))
-
-    wait_until(has_abort_expired, "the removal of the abort markers")
+    expire_control_records(kafka, driver, output_topic)
     with run_proxies(kafka, lambda _index, _api_key, _frame, forward: forward()), RunningJob(tmp_path) as job:
         status = job.process.wait(timeout=120)
     ids = sorted(json.loads(message.value)["id"] for message in driver.consume(output_topic) if message.value)
     assert (status, len(ids), ids) == (0, ROW_COUNT, list(range(ROW_COUNT)))
+
+
+def test_committed_rows_whose_keys_were_overwritten_are_not_published_again(kafka, driver, tmp_path):
+    """Only partition 0 is committed. Another producer overwrites all of its keys, and one key of partition 1."""
+    output_topic = write_keyed_job(kafka, driver, tmp_path)
+    _, frame = kill_job_at_commit(kafka, tmp_path)
+    commit_partitions(kafka, frame, output_topic, [MARKER, 0])
+    fence_producer(kafka, frame)
+    written = driver.consume(output_topic, "read_uncommitted")
+    overwritten = [message for message in written if message.partition == 0]
+    overwritten.append(next(message for message in written if message.partition == 1))
+    driver.produce(output_topic, [Message("newer", message.partition, message.key) for message in overwritten])
+    expire_control_records(kafka, driver, output_topic)
+    finish_job(kafka, tmp_path)
+    values = {message.key: message.value for message in driver.consume(output_topic) if message.value}
+    assert values == {message.key: message.value if message.partition else "newer" for message in written}
+    assert len(values) == ROW_COUNT

@@ -23,9 +23,10 @@ class KafkaPublisher final : public SinkPublisher {
   void Publish(const OutputUnit& unit) override {
     if (unit.segment_loaders.empty()) return;
     const PublishProgress target{unit.checkpoint_id, unit.segment_loaders.size()};
+    if (shard_.unconfirmed_checkpoint_id == unit.checkpoint_id) producer_.reset();
     try {
       while (true) {
-        if (!producer_) TakeOverShard();
+        if (!producer_) TakeOverShard(&unit);
         if (shard_.state.progress >= target) return;
         WriteTransaction(unit);
       }
@@ -40,11 +41,11 @@ class KafkaPublisher final : public SinkPublisher {
   }
 
   void Prepare() override {
-    if (!producer_) TakeOverShard();
+    if (!producer_) TakeOverShard(nullptr);
   }
 
  private:
-  void TakeOverShard() {
+  void TakeOverShard(const OutputUnit* unit) {
     if (!commit_log_) {
       commit_log_.emplace(sink_options_, options_.job_id);
       coordinator_.emplace(commit_log_->client(),
@@ -58,7 +59,7 @@ class KafkaPublisher final : public SinkPublisher {
       const ProducerIdentity producer = coordinator_->InitializeProducer();
       options_.confirm_ownership();
       const ShardMarkers markers = commit_log_->ReadProgress(options_);
-      shard_ = RecoverShard(*sink_options_, options_, *commit_log_, markers);
+      shard_ = RecoverShard(*sink_options_, options_, *commit_log_, markers, unit);
       if (!shard_.undecided_partitions.empty()) {
         // Their logs have lost the control batch, so the next commit would apply to the old records too.
         coordinator_->AddPartitions(producer, {{sink_options_->topic, shard_.undecided_partitions}});

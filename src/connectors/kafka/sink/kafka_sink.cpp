@@ -1,14 +1,13 @@
 #include <algorithm>
 #include <mutex>
-#include <thread>
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/kafka_connector.h"
 #include "connectors/kafka/message_layout.h"
+#include "connectors/kafka/sink/committed_reader.h"
 #include "connectors/kafka/sink/completeness_writer.h"
 #include "connectors/kafka/sink/kafka_publisher.h"
 #include "connectors/kafka/sink/staged_messages.h"
-#include "connectors/kafka/source/fetch_session.h"
 
 namespace lockstep {
 namespace {
@@ -17,7 +16,6 @@ using namespace std::chrono_literals;
 
 // Compression can enlarge a batch slightly, and a broker's default limit is a little over 1 MiB.
 constexpr int64_t kMaxBatchSize = 900'000;
-constexpr size_t kReadBufferSize = 16 << 20;
 
 int64_t GetPositiveInteger(OptionReader& options, const std::string& key, int64_t default_value) {
   const int64_t value = options.GetInteger(key, default_value);
@@ -51,24 +49,6 @@ KafkaSinkOptions ReadSinkOptions(const ConnectorContext& context) {
   options.GetChoice("sink.transaction-naming-strategy", {"INCREMENTING", "POOLING"});
   options.GetInteger("sink.parallelism", 1);
   return sink;
-}
-
-// Reads up to the stop offset. It waits for transactions that are open below it.
-void ConsumePartition(SourceSession& session, const KafkaPartition& partition, std::chrono::milliseconds timeout,
-                      const std::function<void(std::string_view payload)>& consume) {
-  const std::unique_ptr<PartitionReader> reader = session.OpenPartition(0, partition.ToInfo(), {}, [] {});
-  for (std::chrono::milliseconds waited{}; waited < timeout;) {
-    const ReadResult result = reader->Read(kReadBufferSize);
-    if (result.status == ReadStatus::kFinished) return;
-    if (result.chunk) {
-      for (const Record& record : result.chunk->records) consume(record.payload);
-      waited = {};
-    } else {
-      std::this_thread::sleep_for(1ms);
-      waited += 1ms;
-    }
-  }
-  throw TransientError("reading {} made no progress for {} ms", partition.GetName(), timeout.count());
 }
 
 class KafkaSink final : public Sink {
@@ -124,11 +104,13 @@ class KafkaSink final : public Sink {
     if (!topic) throw JobError("topic '{}' of sink `{}` does not exist", options_->topic, table_->name);
     const std::vector<int64_t> start_offsets = ListOffsets(client, *topic, kEarliestTimestamp);
     const std::vector<int64_t> stop_offsets = ListOffsets(client, *topic, kLatestTimestamp);
-    const std::unique_ptr<SourceSession> session = OpenFetchSession(options_->connection_context, {}, kReadBufferSize);
+    std::vector<KafkaPartition> partitions;
     for (int32_t index = 0; index < std::ssize(start_offsets); ++index) {
-      ConsumePartition(*session, {topic->name, topic->id, index, start_offsets[index], stop_offsets[index]},
-                       options_->transaction_timeout + client.options().request_timeout, consume);
+      partitions.push_back({topic->name, topic->id, index, start_offsets[index], stop_offsets[index]});
     }
+    ReadCommittedMessages(*options_, partitions, [&](const KafkaChunk& chunk) {
+      for (const Record& record : chunk.records) consume(record.payload);
+    });
   }
 
   void ReadStaged(std::string_view staged_bytes,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/sink/compacted_outcome.h"
 #include "connectors/kafka/sink/uncommitted_fetch.h"
 #include "connectors/sink_errors.h"
 
@@ -132,24 +133,38 @@ class TransactionReader {
 }  // namespace
 
 RecoveredShard RecoverShard(const KafkaSinkOptions& options, const PublisherOptions& publisher,
-                            SinkCommitLog& commit_log, const ShardMarkers& markers) {
+                            SinkCommitLog& commit_log, const ShardMarkers& markers, const OutputUnit* unit) {
   RecoveredShard shard{.state = {.progress = markers.progress}};
   if (!markers.last_transaction) return shard;
   const TransactionRecord& transaction = *markers.last_transaction;
   SinkShardState& state = shard.state = transaction.start;
   bool has_missing_range = false;
+  std::vector<WrittenRange> unknown_ranges;  // Of a transaction whose marker is committed.
   if (markers.outcome != MarkerOutcome::kCommitted) {
     TransactionReader reader(commit_log, transaction.producer);
     for (const WrittenRange& range : transaction.ranges) {
       const RangeOutcome outcome = reader.ReadOutcome(range);
       if (outcome == RangeOutcome::kUndecided) shard.undecided_partitions.push_back(range.partition);
       if (outcome == RangeOutcome::kMissing) shard.missing_range = range;
-      if (outcome == RangeOutcome::kCommitted ||
-          (outcome == RangeOutcome::kUnknown && markers.outcome == MarkerOutcome::kDisputed)) {
+      if (outcome == RangeOutcome::kCommitted) {
         state.partition_progress[range.partition] = transaction.end;
+      } else if (outcome == RangeOutcome::kUnknown && markers.outcome == MarkerOutcome::kDisputed) {
+        unknown_ranges.push_back(range);
       } else {
         has_missing_range = true;
       }
+    }
+  }
+  if (!unknown_ranges.empty()) {
+    std::set<int32_t> aborted_partitions;
+    if (unit != nullptr && unit->checkpoint_id == transaction.end.checkpoint_id) {
+      aborted_partitions = FindAbortedPartitions(options, commit_log, transaction, unknown_ranges, *unit);
+    } else {
+      shard.unconfirmed_checkpoint_id = transaction.end.checkpoint_id;
+    }
+    has_missing_range |= !aborted_partitions.empty();
+    for (const WrittenRange& range : unknown_ranges) {
+      if (!aborted_partitions.contains(range.partition)) state.partition_progress[range.partition] = transaction.end;
     }
   }
   if (markers.outcome != MarkerOutcome::kAborted && !has_missing_range) {

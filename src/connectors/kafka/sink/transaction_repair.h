@@ -13,11 +13,14 @@ struct RecoveredShard {
   std::optional<WrittenRange> missing_range;
   // They have records of the last transaction, but not its end. `state` is valid only if there are none.
   std::vector<int32_t> undecided_partitions;
+  // If set, `state` assumes a commit that only the unit of this checkpoint can confirm.
+  std::optional<uint64_t> unconfirmed_checkpoint_id;
 };
 
 // Returns which messages of the shard are committed. It reads the output topic if `markers` dispute the last
 // transaction. They must have been read in the caller's current producer epoch. Blocks, and writes nothing.
+// `unit` is the one that is to be published, or nullptr.
 RecoveredShard RecoverShard(const KafkaSinkOptions& options, const PublisherOptions& publisher,
-                            SinkCommitLog& commit_log, const ShardMarkers& markers);
+                            SinkCommitLog& commit_log, const ShardMarkers& markers, const OutputUnit* unit);
 
 }  // namespace lockstep
