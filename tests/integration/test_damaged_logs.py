@@ -1,5 +1,6 @@
 """A damaged or truncated Kafka log fails the job, and the option that the error names gets past it."""
 
+import itertools
 import os
 import re
 
@@ -8,14 +9,25 @@ from background_process import RunningJob
 from event_jobs import ObservedJob, verify_job, write_event_job
 from kafka_cluster import KafkaCluster
 from kafka_driver import KafkaDriver, Message
-from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
+from kafka_jobs import (
+    BOUNDED,
+    consume_ids,
+    create_topic,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    read_file_rows,
+    run_job,
+    write_job,
+)
 from lockstep_command import FAILED_STATUS
 from server_process import wait_until
+from test_compacted_partial_commit import COMPACTION_SETTINGS
 from test_idle_partitions import produce_events
 
 pytestmark = pytest.mark.xdist_group("damaged_logs")
 
+NEW_PRODUCER = {"client.id": "after-restart"}
 # The byte's index in the batch at offset 2, and the bits to flip.
 HEADER_FAULTS = {
     "base-offset-of-next-batch": (7, 1),
@@ -89,30 +101,36 @@ def test_corrupt_header_after_a_checkpoint_can_be_skipped(fault, kafka, driver, 
     run_until_ids(write_job(tmp_path, source | run_for_remedy(tmp_path)), [0, 1, 3, 4])
 
 
+def truncate_consumed_records(kafka, driver, source, directory):
+    """Replaces the last two of the four records that a job has read by three others. Returns the job's remedy."""
+    topic = source["topic"]
+    produce_events(driver, topic, [0], [0, 1])
+    flushed_size = get_log_path(kafka, topic).stat().st_size
+    produce_events(driver, topic, [0], [2, 3])
+    with ObservedJob(write_event_job(directory, source)) as job:
+        job.wait_for_input(4)
+        job.stop()
+    kafka.brokers[0].stop()
+    os.truncate(get_log_path(kafka, topic), flushed_size)
+    kafka.start_all()
+    produce_events(driver, topic, [0], [4, 5, 6], NEW_PRODUCER)
+    remedy = run_for_remedy(directory)
+    assert remedy == {"scan.skip.truncations": f"{topic}-0:2"}
+    return remedy
+
+
 @pytest.mark.parametrize("order", ["append", "watermark"])
 def test_job_keeps_its_windows_after_a_truncation(order, require_micromamba, tmp_path):
     """The first window has two records that the broker keeps, two that it loses, and three that replace those."""
     with KafkaCluster(tmp_path / "kafka") as kafka, KafkaDriver(kafka.get_bootstrap_servers()) as driver:
         topic = create_topic(driver)
-        produce_events(driver, topic, [0], [0, 1])
-        flushed_size = get_log_path(kafka, topic).stat().st_size
-        produce_events(driver, topic, [0], [2, 3])
         source = get_table_options(kafka, topic) | {"scan.order": order}
-        with ObservedJob(write_event_job(tmp_path, source)) as job:
-            job.wait_for_input(4)
-            job.stop()
-        kafka.brokers[0].stop()
-        os.truncate(get_log_path(kafka, topic), flushed_size)
-        kafka.start_all()
-        producer_settings = {"client.id": "after-restart"}
-        produce_events(driver, topic, [0], [4, 5, 6], producer_settings)
-        remedy = run_for_remedy(tmp_path)
-        assert remedy == {"scan.skip.truncations": f"{topic}-0:2"}
+        remedy = truncate_consumed_records(kafka, driver, source, tmp_path)
 
         run_job(write_event_job(tmp_path, source | {"scan.skip.truncations": f"{topic}-0:5"}), FAILED_STATUS)
         write_event_job(tmp_path, source | remedy)
         for seconds, event_count in [(15, 7), (25, 8)]:
-            produce_events(driver, topic, [0], [seconds], producer_settings)
+            produce_events(driver, topic, [0], [seconds], NEW_PRODUCER)
             with ObservedJob(tmp_path, "--nodes", 2) as job:
                 job.wait_for_committed_events(event_count)
                 job.stop()
@@ -163,11 +181,59 @@ def test_gaps_between_the_fetches_of_a_compacted_topic_are_no_damage(kafka, driv
     assert [id_ for id_ in read_file_ids(tmp_path) if id_ % 2] == list(range(1, 60, 2))
 
 
-@mark_known_bug(86)
 def test_corrupt_length_at_the_start_of_a_small_segment_fails_the_job(kafka, driver, tmp_path):
     """The first segment has no index entry, so the broker answers each of its offsets with the second."""
     topic = create_topic(driver, settings={"segment.bytes": 1 << 20})
     produce_damaged_batch(kafka, driver, topic, "length", [0, 1])
     for id_, padding_size in [(2, 3000), (3, (1 << 20) - 2000)]:
         driver.produce(topic, make_messages([id_], padding_size=padding_size), {"compression.type": "none"})
-    run_job(write_job(tmp_path, get_table_options(kafka, topic) | BOUNDED), FAILED_STATUS)
+    source = get_table_options(kafka, topic) | BOUNDED
+    remedy = run_for_remedy(write_job(tmp_path, source))
+    assert remedy == {"scan.skip.records": f"{topic}-0:0-2"}
+    run_job(write_job(tmp_path, source | remedy))
+    assert read_file_ids(tmp_path) == [3]
+    verify_job(tmp_path)
+
+
+def test_corrupt_length_at_the_start_of_a_small_last_segment_can_be_skipped(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    produce_damaged_batch(kafka, driver, topic, "length", [0, 1])
+    source = get_table_options(kafka, topic) | BOUNDED
+    remedy = run_for_remedy(write_job(tmp_path, source))
+    assert remedy == {"scan.skip.records": f"{topic}-0:0-1"}
+    run_job(write_job(tmp_path, source | remedy))
+
+
+def test_formerly_compacted_topic_is_read_with_the_option_that_the_error_names(kafka, driver, tmp_path):
+    topic = create_topic(driver, settings=COMPACTION_SETTINGS)
+    next_ids = itertools.count()
+
+    def is_start_compacted():
+        driver.produce(topic, [Message(message.value, key="key") for message in make_messages([next(next_ids)])])
+        return 0 not in consume_ids(driver, topic)
+
+    wait_until(is_start_compacted, "compaction")
+    driver.change_topic_settings(topic, {"cleanup.policy": "delete"})
+    last_id = next(next_ids)
+    driver.produce(topic, [Message(message.value, key="last") for message in make_messages([last_id])])
+    source = get_table_options(kafka, topic) | BOUNDED
+    assert "'scan.skip.offset-gaps' = 'true'" in run_job(write_job(tmp_path, source), FAILED_STATUS).stderr
+    run_job(write_job(tmp_path, source | {"scan.skip.offset-gaps": "true"}))
+    assert read_file_ids(tmp_path)[-2:] == [last_id - 1, last_id]
+
+
+@pytest.mark.parametrize("order", ["append", "watermark"])
+def test_bounded_job_ends_with_its_windows_after_a_truncation(order, require_micromamba, tmp_path):
+    with KafkaCluster(tmp_path / "kafka") as kafka, KafkaDriver(kafka.get_bootstrap_servers()) as driver:
+        topic = create_topic(driver)
+        source = get_table_options(kafka, topic) | {"scan.order": order, "scan.bounded.mode": "specific-offsets"}
+        source |= {"scan.bounded.specific-offsets": "partition:0,offset:5"}
+        remedy = truncate_consumed_records(kafka, driver, source, tmp_path)
+        run_job(write_event_job(tmp_path, source | remedy))
+        assert sum(row["event_count"] for row in read_file_rows(tmp_path)) == 4
+        # A new job with that entry reads the whole new log.
+        backfill_directory = tmp_path / "backfill"
+        backfill_directory.mkdir()
+        run_job(write_event_job(backfill_directory, source | remedy))
+        assert sum(row["event_count"] for row in read_file_rows(backfill_directory)) == 5
+        verify_job(backfill_directory)

@@ -105,6 +105,7 @@ class KafkaSink final : public Sink {
     const std::vector<int64_t> start_offsets = ListOffsets(client, *topic, kEarliestTimestamp);
     const std::vector<int64_t> stop_offsets = ListOffsets(client, *topic, kLatestTimestamp);
     std::vector<KafkaPartition> partitions;
+    partitions.reserve(start_offsets.size());
     for (int32_t index = 0; index < std::ssize(start_offsets); ++index) {
       partitions.push_back({topic->name, topic->id, index, start_offsets[index], stop_offsets[index]});
     }

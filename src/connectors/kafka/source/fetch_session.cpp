@@ -133,6 +133,7 @@ class FetchSession final : public SourceSession {
     const auto subscription = std::make_shared<Subscription>(
         PrefetchState(partition, position, options_.reads_committed), std::move(on_readable));
     subscription->leader_epoch = position.previous_epoch;
+    subscription->state.SetStopsAtMissingOffsets(!options_.skips.allows_offset_gaps());
     subscription->affects_idleness = read_position.affects_idleness;
     subscription->state.availability().SetPreviousLeaderEpoch(
         std::max({read_position.leader_epoch, position.previous_epoch, partition->start_leader_epoch}));
@@ -172,6 +173,8 @@ class FetchSession final : public SourceSession {
       if (cursor_.IsFinished() || is_topic_deleted_) return {.status = ReadStatus::kFinished, .unread_record_count = 0};
       try {
         ReadResult result = TakeFetches();
+        if (result.status == ReadStatus::kData && cursor_.buffered_byte_count() == 0 && ResumeIfGapIsExpected())
+          result = TakeFetches();
         if (result.status != ReadStatus::kData) return result;
         if (cursor_.buffered_byte_count() > 0) {
           ReadChunk(max_bytes, result);
@@ -226,6 +229,23 @@ class FetchSession final : public SourceSession {
         broker->wakeup.notify_one();
     }
 
+    // Returns whether fetching had stopped at missing offsets that the topic's settings explain.
+    bool ResumeIfGapIsExpected() {
+      PrefetchState& state = subscription_->state;
+      std::unique_lock lock(session_.mutex_);
+      if (state.gap() != PrefetchState::Gap::kMissingOffsets) return false;
+      if (!session_.topic_ids_with_gaps_.contains(state.partition().topic_id)) {
+        lock.unlock();
+        KafkaClient client(session_.context_, session_.cancellation_.get());
+        if (!MayOmitOffsets(client, state.partition().topic)) return false;
+        lock.lock();
+        session_.topic_ids_with_gaps_.insert(state.partition().topic_id);
+      }
+      state.SetStopsAtMissingOffsets(false);
+      if (subscription_->broker != nullptr) subscription_->broker->wakeup.notify_one();
+      return true;
+    }
+
     std::unique_ptr<KafkaChunk> SkipGap() {
       PrefetchState& state = subscription_->state;
       std::unique_lock lock(session_.mutex_);
@@ -238,7 +258,7 @@ class FetchSession final : public SourceSession {
         return chunk;
       }
       const int32_t leader_epoch = subscription_->fetch_leader_epoch;
-      const bool is_corrupt = state.gap() == PrefetchState::Gap::kCorruptBatch;
+      const bool is_corrupt = state.gap() != PrefetchState::Gap::kOffsetOutOfRange;
       const PrefetchState::Corruption corruption = state.corruption();
       lock.unlock();
       KafkaClient client(session_.context_, session_.cancellation_.get());
@@ -568,6 +588,7 @@ class FetchSession final : public SourceSession {
   size_t last_batch_size_ = 1;
   PrefetchBudget budget_;
   std::set<SubscriptionPtr> subscriptions_;
+  std::set<TopicId> topic_ids_with_gaps_;
   std::map<BrokerAddress, Broker> brokers_;
   ClusterMetadata metadata_;
   Clock::time_point lookup_time_;  // When the request for `metadata_` began.

@@ -9,25 +9,25 @@ constexpr std::chrono::seconds kEmptyResponseTimeout{5};
 
 }  // namespace
 
-bool HiddenBatchDetector::ValidateResponse(const FetchedPartition& fetched, int64_t offset, int64_t readable_end_offset,
-                                           TimePoint now) {
+HiddenBatchDetector::Verdict HiddenBatchDetector::ValidateResponse(const FetchedPartition& fetched, int64_t offset,
+                                                                   int64_t readable_end_offset, TimePoint now) {
   const std::optional<int64_t> base_offset = RecordBatch::ReadBaseOffset(fetched.batches);
   if (base_offset || offset >= readable_end_offset) {
     first_empty_time_.reset();
-    if (base_offset.value_or(offset) <= offset || base_offset == unread_base_offset_) return true;
+    if (base_offset.value_or(offset) <= offset || base_offset == unread_base_offset_) return Verdict::kComplete;
   } else {
-    if (fetched.may_lack_room) return true;
+    if (fetched.may_lack_room) return Verdict::kComplete;
     if (!first_empty_time_) first_empty_time_ = now;
-    if (now - *first_empty_time_ < kEmptyResponseTimeout) return true;
+    if (now - *first_empty_time_ < kEmptyResponseTimeout) return Verdict::kComplete;
   }
   const int64_t last_omitted_offset = base_offset.value_or(readable_end_offset) - 1;
   if (!probe_ || probe_->offset != offset || probe_->answered_base_offset != base_offset ||
       (!probe_->next_base_offset && probe_->last_omitted_offset != last_omitted_offset)) {
     probe_ = Probe{offset, base_offset, last_omitted_offset, offset > 0 ? offset - 1 : last_omitted_offset};
-    return false;
+    return Verdict::kNeedsProbe;
   }
   // The same answer came before and after the probe, so compaction has not removed the batch meanwhile.
-  if (probe_->next_base_offset.value_or(INT64_MAX) >= base_offset.value_or(INT64_MAX)) return true;
+  if (probe_->next_base_offset.value_or(INT64_MAX) >= base_offset.value_or(INT64_MAX)) return Verdict::kHasGap;
   throw JobError("corrupt record batch: the broker has its header, but omits it from a fetch of offset {}", offset);
 }
 

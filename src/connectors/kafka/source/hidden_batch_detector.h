@@ -17,9 +17,14 @@ class HiddenBatchDetector {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  // `fetched` answers a fetch of `offset`. Returns false if it needs a probe, after which it must be fetched again.
-  // Throws JobError if it omits a batch.
-  bool ValidateResponse(const FetchedPartition& fetched, int64_t offset, int64_t readable_end_offset, TimePoint now);
+  enum class Verdict {
+    kComplete,
+    kNeedsProbe,  // After the probe, the offset must be fetched again.
+    kHasGap,      // No probe finds the first offsets. They were compacted, or are in a segment without an index entry.
+  };
+
+  // `fetched` answers a fetch of `offset`. Throws JobError if it omits a batch.
+  Verdict ValidateResponse(const FetchedPartition& fetched, int64_t offset, int64_t readable_end_offset, TimePoint now);
 
   // `bytes` followed the last batch that was read. They can make a probe unnecessary.
   void RecordUnreadBytes(std::string_view bytes);

@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "connectors/kafka/client/offsets.h"
+#include "connectors/kafka/client/topic_settings.h"
 #include "connectors/kafka/protocol/record_batch.h"
 #include "connectors/kafka/source/kafka_partition.h"
 #include "connectors/lost_input_error.h"
@@ -15,6 +17,8 @@ namespace {
 
 constexpr char kDeletedTopicsKey[] = "scan.skip.deleted-topics";
 constexpr char kTruncationsKey[] = "scan.skip.truncations";
+constexpr char kCleanupPolicyKey[] = "cleanup.policy";
+constexpr char kRemoteStorageKey[] = "remote.storage.enable";
 
 TopicMetadata FetchTopic(KafkaClient& client, const KafkaPartition& partition) {
   std::optional<TopicMetadata> topic = client.FindTopic(partition.topic);
@@ -58,10 +62,8 @@ KafkaSkips::KafkaSkips(OptionReader& options)
   const std::optional<RecordSkips> truncations = RecordSkips::Parse(text);
   if (!truncations)
     options.RefuseOption(kTruncationsKey, "it must list partition names with an offset, as in 'bids-0:52'");
-  if (!text.empty() && options.FindString("scan.bounded.mode").value_or("unbounded") != "unbounded") {
-    options.RefuseOption(kTruncationsKey, "it adds a partition, which a table with 'scan.bounded.mode' cannot gain");
-  }
   truncations_ = *truncations;
+  allows_offset_gaps_ = options.GetBool(kOffsetGapsKey, false);
 }
 
 bool KafkaSkips::AllowsDeletion(const std::string& topic) const {
@@ -119,15 +121,25 @@ std::optional<int64_t> KafkaSkips::FindTruncationOffset(const KafkaPartition& pa
 }
 
 KafkaPartition KafkaSkips::EndAtTruncation(KafkaPartition partition) const {
-  partition.stop_offset = FindTruncationOffset(partition).value_or(partition.stop_offset);
+  partition.stop_offset = std::min(FindTruncationOffset(partition).value_or(INT64_MAX), partition.stop_offset);
   return partition;
 }
 
+bool MayOmitOffsets(KafkaClient& client, const std::string& topic) {
+  try {
+    auto settings = DescribeTopicSettings(client, topic, {kCleanupPolicyKey, kRemoteStorageKey});
+    return settings[kCleanupPolicyKey] != "delete" || settings[kRemoteStorageKey] == "true";
+  } catch (const JobError& error) {
+    spdlog::warn("assuming that compaction has removed the missing offsets of topic '{}': {}", topic, error.what());
+    return true;
+  }
+}
+
 std::string DescribeTruncationRemedy(const KafkaPartition& partition, std::optional<int64_t> offset) {
-  if (partition.stop_offset != KafkaPartition::kNoStopOffset) return "";
   return fmt::format(
-      ". To keep the job's state and read the records that were written since, add '{}:{}' to the option '{}', with "
+      ". To keep the job's state and {} the records that were written since, add '{}:{}' to the option '{}', with "
       "the offset of the first such record",
+      partition.stop_offset == KafkaPartition::kNoStopOffset ? "read" : "end the partition without",
       partition.GetName(), offset ? std::to_string(*offset) : "OFFSET", kTruncationsKey);
 }
 

@@ -14,12 +14,17 @@ struct KafkaPartition;
 // The losses of input that an operator has accepted for a Kafka table (docs/incidents.md). Immutable.
 class KafkaSkips {
  public:
+  static constexpr const char* kOffsetGapsKey = "scan.skip.offset-gaps";
+
   KafkaSkips() = default;
   // Throws PlanError.
   explicit KafkaSkips(OptionReader& options);
 
   const std::string& table_name() const { return table_name_; }
   const RecordSkips& records() const { return records_; }
+
+  // Whether offsets without a batch count as compacted, whatever the topic's cleanup policy.
+  bool allows_offset_gaps() const { return allows_offset_gaps_; }
 
   bool AllowsDeletion(const std::string& topic) const;
   // Throws LostInputError unless AllowsDeletion(topic).
@@ -47,9 +52,14 @@ class KafkaSkips {
   RecordSkips records_;
   RecordSkips truncations_;  // One offset for each partition.
   std::vector<std::string> deleted_topic_patterns_;
+  bool allows_offset_gaps_ = true;
 };
 
-// Returns the end of an error message: the option that accepts a truncation at `offset`. Empty for a bounded table.
+// Whether a fetch of an undamaged `topic` can lack offsets: it is compacted, or has remote storage, whose reads can
+// time out. Also true if its settings cannot be read. Blocks.
+bool MayOmitOffsets(KafkaClient& client, const std::string& topic);
+
+// Returns the end of an error message: the option that accepts a truncation at `offset`.
 std::string DescribeTruncationRemedy(const KafkaPartition& partition, std::optional<int64_t> offset);
 
 }  // namespace lockstep

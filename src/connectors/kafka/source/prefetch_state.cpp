@@ -149,11 +149,18 @@ size_t PrefetchState::ScanBatches(const FetchedPartition& fetched, TimePoint sen
   size_t size = 0;
   size_t max_batch_size = 0;
   try {
-    if (!detector_.ValidateResponse(fetched, position_.offset, readable_end_offset_, send_time)) return 0;
+    const auto verdict = detector_.ValidateResponse(fetched, position_.offset, readable_end_offset_, send_time);
+    if (verdict == HiddenBatchDetector::Verdict::kNeedsProbe) return 0;
+    const bool has_missing_offsets = verdict == HiddenBatchDetector::Verdict::kHasGap && stops_at_missing_offsets_;
+    if (has_missing_offsets && batches.empty()) MarkMissingOffsets(readable_end_offset_);
     while (const std::optional<RecordBatch> batch = RecordBatch::Parse(batches.substr(size))) {
       incomplete_response_count_ = 0;
       if (!validator_.ValidateBatch(*batch, batches.substr(size + batch->size()), position_, readable_end_offset_))
         break;
+      if (has_missing_offsets) {
+        MarkMissingOffsets(batch->base_offset());
+        return 0;
+      }
       position_ = {batch->next_offset(), batch->leader_epoch(), /*is_batch_end=*/true};
       start_epoch_bound_ = -1;
       size += batch->size();
@@ -178,6 +185,19 @@ void PrefetchState::MarkCorruptBatch(std::string cause, std::string_view bytes) 
   const int64_t end_offset =
       std::min(position_.offset + RecordBatch::ReadRecordCount(bytes).value_or(1), high_watermark_);
   corruption_ = {std::move(cause), std::max(end_offset, position_.offset + 1)};
+}
+
+void PrefetchState::MarkMissingOffsets(int64_t end_offset) {
+  gap_ = Gap::kMissingOffsets;
+  corruption_ = {fmt::format("the broker omits the offsets up to {}, although the topic is not compacted (if it once "
+                             "was, set '{}' = 'true')",
+                             end_offset - 1, KafkaSkips::kOffsetGapsKey),
+                 end_offset};
+}
+
+void PrefetchState::SetStopsAtMissingOffsets(bool stops) {
+  stops_at_missing_offsets_ = stops;
+  if (gap_ == Gap::kMissingOffsets) gap_ = Gap::kNone;
 }
 
 std::vector<FetchedPartition> PrefetchState::TakeFetches() {

@@ -73,13 +73,15 @@ class PrefetchState {
   void Fail(std::exception_ptr error) { error_ = error_ ? error_ : std::move(error); }
 
   // Why fetching has stopped. The reader resolves it once it has consumed every earlier batch.
-  enum class Gap { kNone, kOffsetOutOfRange, kTopicDeleted, kCorruptBatch };
+  enum class Gap { kNone, kOffsetOutOfRange, kTopicDeleted, kCorruptBatch, kMissingOffsets };
   Gap gap() const { return gap_; }
   struct Corruption {
     std::string cause;
     int64_t end_offset = 0;  // Of the batch, as estimated from its damaged header.
   };
-  const Corruption& corruption() const { return corruption_; }  // With Gap::kCorruptBatch.
+  const Corruption& corruption() const { return corruption_; }  // With Gap::kCorruptBatch or Gap::kMissingOffsets.
+  // By default, offsets that the broker omits count as compacted. A call resolves Gap::kMissingOffsets.
+  void SetStopsAtMissingOffsets(bool stops);
   void MarkTopicDeleted() { gap_ = Gap::kTopicDeleted; }
   void ResumeAt(int64_t offset);
 
@@ -113,6 +115,7 @@ class PrefetchState {
   size_t ScanBatches(const FetchedPartition& fetched, TimePoint send_time);
   // `bytes` start with the batch at `position_`, or are empty.
   void MarkCorruptBatch(std::string cause, std::string_view bytes);
+  void MarkMissingOffsets(int64_t end_offset);
 
   std::shared_ptr<const KafkaPartition> partition_;
   LogPosition position_;  // Of the next fetch.
@@ -124,6 +127,7 @@ class PrefetchState {
   OffsetValidator validator_;
   HiddenBatchDetector detector_;
   int incomplete_response_count_ = 0;  // Since the last whole batch.
+  bool stops_at_missing_offsets_ = false;
   Gap gap_ = Gap::kNone;
   Corruption corruption_;
   // Set while the leader does not know the epoch of `position_`. Either compaction has removed all its records, or
