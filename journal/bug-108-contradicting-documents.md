@@ -27,7 +27,11 @@ fields of the API.
 | Fields of a submission | Both are documented. |
 | A stop's timeout; skipped records; the version | Earlier fixes had already settled these. |
 
-**Independence of queries** is the one case in which the weaker statement won. A CSV file with the lines `x,1`, a blank one and `y,2` was
+In five pairs the narrower statement won, because the behaviour is intended. Success files and the decoding of files follow Flink. The
+maximum lead keeps rows that Flink loses, and the two overrides record a decision so that it can be replayed. At a first start, an
+outage cannot be told from a wrong address.
+
+**Independence of queries** was checked for this. A CSV file with the lines `x,1`, a blank one and `y,2` was
 run on Flink's own file connector. `SELECT a` alone gives three rows. In a statement set with `SELECT b`, Flink merges the two scans and
 fails with "2 fields expected but was 1". So Flink decodes a file once for all queries too, and decoding it for each query would break
 the equality with Flink. equality.md now names this exception.
