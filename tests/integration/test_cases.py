@@ -47,3 +47,8 @@ def test_run_matches_flink(case, options, tmp_path):
     report = check_case(case, tmp_path, "run", *options)
     if report is not None and "reference" in options:
         assert {query["mode"] for query in report["queries"]} == {"reference"}
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if "append_order" in case.name], ids=lambda case: case.name)
+def test_nodes_agree_on_the_steps_of_append_order(case, tmp_path):
+    check_case(case, tmp_path, "run", "--nodes", 3, "--parallelism", 1)

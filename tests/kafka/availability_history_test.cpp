@@ -56,6 +56,19 @@ TEST_F(AvailabilityHistoryTest, StalledReplicationIsAnOutage) {
   EXPECT_EQ(TakeObservation().outage_duration, 3s);
 }
 
+TEST_F(AvailabilityHistoryTest, LaggingHighWatermarkOfANewLeaderIsNoSilence) {
+  const auto fetch_from_leader = [this](Duration time, int64_t log_end_offset) {
+    if (state_.StartLogEndCheck(/*is_periodic_check=*/false)) state_.SetLogEndOffset(log_end_offset);
+    AcceptResponse(time);
+  };
+  for (const Duration time : {0ms, 200ms}) fetch_from_leader(time, 0);
+  EXPECT_EQ(TakeObservation().silence, 200ms);
+  state_.ForgetConfirmation();
+  state_.SetLogEndOffset(std::nullopt);
+  for (const Duration time : {400ms, 600ms}) fetch_from_leader(time, 1);
+  EXPECT_EQ(TakeObservation().silence, 0s);
+}
+
 TEST_F(AvailabilityHistoryTest, LeaderChangeIsReportedTogetherWithItsOutage) {
   AcceptResponse(0s);
   state_.availability().RecordLeaderChange();

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/error.h"
+#include "hang_watchdog.h"
 
 namespace lockstep {
 namespace {
@@ -120,6 +121,27 @@ TEST_F(BufferManagerTest, ThreadsReadWhileOthersEvict) {
       }
     });
   }
+}
+
+// The evicting thread must not become a page's last owner while it holds the manager's lock.
+TEST(PageEvictionTest, ThreadsDestroyPagesWhileOthersEvictThem) {
+  struct DiscardingSpillDevice final : SpillDevice {
+    void Write(uint64_t /*offset*/, std::string_view /*bytes*/) override {}
+    void Read(uint64_t /*offset*/, std::span<char> /*output*/) override { ADD_FAILURE() << "no page is read"; }
+  };
+  const HangWatchdog watchdog;
+  const auto manager = std::make_shared<BufferManager>(2 * Page::kPadding, std::make_unique<DiscardingSpillDevice>());
+  const auto allocator = std::make_shared<PageAllocator>(manager);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  std::vector<std::jthread> threads(8);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (PagePtr page; !page || std::chrono::steady_clock::now() < deadline;) page = allocator->CreatePage("a");
+    });
+  }
+  threads.clear();
+  EXPECT_GT(allocator->written_bytes(), 0);
+  EXPECT_EQ(manager->resident_page_bytes(), 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 
 #include "runtime/engine.h"
@@ -10,10 +11,10 @@
 
 namespace lockstep {
 
-// Only delays take time.
+// By default, only delays take time.
 class VirtualTimeEnvironment final : public Environment {
  public:
-  Duration GetMonotonicTime() const override { return now_; }
+  Duration GetMonotonicTime() const override { return now_ += clock_read_duration_; }
   int64_t GetWallTimeMs() const override { return 0; }
   void PostCompute(Task task) override { PostDelayed({}, std::move(task)); }
   void PostBlocking(Task task) override { PostDelayed({}, std::move(task)); }
@@ -22,17 +23,20 @@ class VirtualTimeEnvironment final : public Environment {
   Duration GetComputeTime() const override { return {}; }
   double MeasureSpeed(Duration /*duration*/) override { return 1; }
 
+  void SetClockReadDuration(Duration duration) { clock_read_duration_ = duration; }
+
   // Returns false if there is none.
   bool RunNextTask() {
     if (tasks_.empty()) return false;
     const auto entry = tasks_.extract(tasks_.begin());
-    now_ = entry.key();
+    now_ = std::max(now_, entry.key());
     entry.mapped()();
     return true;
   }
 
  private:
-  Duration now_{};
+  mutable Duration now_{};
+  Duration clock_read_duration_{};
   std::multimap<Duration, Task> tasks_;
 };
 
@@ -68,6 +72,8 @@ class EngineCluster {
   Engine& GetEngine(int node_index) const { return *engines_[node_index]; }
   bool has_ended() const { return has_ended_; }
   const std::vector<size_t>& snapshot_shard_counts() const { return snapshot_shard_counts_; }
+
+  void SetClockReadDuration(Duration duration) { environment_.SetClockReadDuration(duration); }
 
   // It also returns if no task is left.
   void RunUntil(const std::function<bool()>& condition) {

@@ -18,5 +18,11 @@ TEST(KeySamplesTest, LimitsTheCutByCountAndByFrontier) {
   EXPECT_EQ(samples.CountBelow(kLastOrderKey, 100), 4);
 }
 
+TEST(KeySamplesTest, FindsACutAmongRanksWhoseDifferenceExceedsInt64) {
+  KeySamples samples;
+  for (const int64_t rank : {kMinWatermark + 1, kMaxWatermark - 2, kMaxWatermark - 1}) samples.AddKey({rank, 0, 0});
+  EXPECT_EQ(samples.FindCut(kLastOrderKey, 2), (OrderKey{kMaxWatermark - 1, 0, 0}));
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -1,0 +1,10 @@
+-- An empty partition does not end a table whose other partition is idle.
+CREATE TABLE events (ts TIMESTAMP(3), append_time BIGINT, WATERMARK FOR ts AS ts)
+WITH ('connector'='filesystem', 'path'='input/events', 'format'='json', 'scan.order'='append', 'scan.order.timestamp-column'='append_time');
+
+CREATE TABLE results (window_start TIMESTAMP(3), row_count BIGINT)
+WITH ('connector'='filesystem', 'path'='output/results', 'format'='json');
+
+INSERT INTO results
+SELECT window_start, COUNT(*) FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+GROUP BY window_start, window_end;
