@@ -124,7 +124,7 @@ TEST_F(BufferManagerTest, ThreadsReadWhileOthersEvict) {
 }
 
 // The evicting thread must not become a page's last owner while it holds the manager's lock.
-TEST(PageEvictionTest, ThreadsDestroyPagesWhileOthersEvictThem) {
+TEST(PageEvictionTest, OwnerDestroysAPageDuringItsEviction) {
   struct DiscardingSpillDevice final : SpillDevice {
     void Write(uint64_t /*offset*/, std::string_view /*bytes*/) override {}
     void Read(uint64_t /*offset*/, std::span<char> /*output*/) override { ADD_FAILURE() << "no page is read"; }
@@ -132,15 +132,18 @@ TEST(PageEvictionTest, ThreadsDestroyPagesWhileOthersEvictThem) {
   const HangWatchdog watchdog;
   const auto manager = std::make_shared<BufferManager>(2 * Page::kPadding, std::make_unique<DiscardingSpillDevice>());
   const auto allocator = std::make_shared<PageAllocator>(manager);
+  std::jthread evicting_thread([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) manager->EvictExcessPages();
+  });
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(3);
-  std::vector<std::jthread> threads(8);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (PagePtr page; !page || std::chrono::steady_clock::now() < deadline;) page = allocator->CreatePage("a");
-    });
+  for (size_t round = 0; allocator->written_bytes() == 0 || std::chrono::steady_clock::now() < deadline; ++round) {
+    MemoryReservation reservation(manager, MemoryUse::kTables);
+    const PagePtr page = allocator->CreatePage("a");
+    reservation.Resize(manager->capacity());
+    // The varying delay moves the page's destruction across the steps of its eviction.
+    for (std::atomic<size_t> spin_count = 0; spin_count++ < round % 128;) continue;
   }
-  threads.clear();
-  EXPECT_GT(allocator->written_bytes(), 0);
+  evicting_thread = {};
   EXPECT_EQ(manager->resident_page_bytes(), 0);
 }
 

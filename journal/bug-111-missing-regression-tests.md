@@ -1,0 +1,30 @@
+# Bug 111: earlier fixes have no regression test
+
+**Found by** the tester who read the project's records: the commits of these fixes changed no test.
+
+**Method.** Each fix was reverted alone in a build of today's code, behind an environment variable. The test named here fails on that
+build and passes without the variable.
+
+| Fix | Test | With the fix reverted |
+|---|---|---|
+| Deadlock in page eviction (256570b) | `PageEvictionTest.OwnerDestroysAPageDuringItsEviction` | Hung in 5 of 5 runs |
+| Livelock of empty epochs (c953f7d) | `EmptyEpochsTest.ReadsRunBetweenEpochsThatAreAlwaysDue` | Hangs; it is deterministic |
+| A change stored before it was printed (b2fa343) | `test_change_is_printed_before_it_is_stored` | Nothing is printed |
+| A new leader's lagging high watermark (1c6d165) | `LaggingHighWatermarkOfANewLeaderIsNoSilence` | Counts silence. Only the part in `PrefetchState` was reverted; the session's call is not covered. |
+| Step numbers that differed between nodes (15fcd53) | `test_nodes_agree_on_the_steps_of_append_order[append_order_temporal_join_steps]` | Failed in 3 of 3 runs |
+| An empty partition that ended a table (0376290) | The case `append_order_empty_beside_idle` | Loses both rows |
+| A checkpoint past an unconfirmed partition list (a223a8a) | `test_checkpoint_does_not_pass_a_new_partition`, which a later fix had added | Both variants fail |
+
+The endless search for a cut (095a643) cannot be reverted: `KeySamples` replaced the search, and computes no spans.
+`FindsACutAmongRanksWhoseDifferenceExceedsInt64` gives it the same input.
+
+**Failed attempts.**
+
+- Eight threads that create and drop pages for 3 s did not deadlock in 5 runs, since a page is rarely dropped within the few
+  nanoseconds that matter. The test now makes one page evictable and drops it after a delay that varies from round to round.
+- 24 combinations of query, order, memory limit and threads gave no livelock in virtual time. A clock that advances at every reading
+  does: each empty epoch then outlasts the epoch interval, and the next one is due at once.
+- None of the earlier cases in append order shows the step numbers on three nodes. It takes an operator that orders rows
+  against watermarks, here a temporal join, which the native fuzzer found at seed 45.
+
+**Cost.** About 3 s of `runtime_test`, and one run on three nodes for each case in append order.
