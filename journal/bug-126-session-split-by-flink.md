@@ -23,3 +23,20 @@ and keeps reporting it after Flink's row has expired.
 
 **Tests.** `test_records_of_a_session_that_only_flink_split_are_counted_once` in `test_reconciled_sessions.py` is expected to fail.
 `test_the_row_that_consumers_must_discard_is_printed` covers the output.
+
+## The attempt to withhold the sessions
+
+The first of the two designs was then built. The job omitted every session with a record at least one gap before the cutover, and `reconcile`
+published those, less the records of Flink's rows. The marked test passed. The change was removed for what it did to cutovers without any disagreement:
+
+- In `test_cutover_divides_every_sink_without_a_gap_or_a_duplicate`, the first Vireo session sink that it compares lacked 108 sessions.
+- A job whose only session spans the cutover finished with an empty sink and the final completeness marker. A consumer that bills at the marker loses that session.
+
+No narrower condition exists, since Flink's idle timeout can end a session between any two records. Holding the marker instead would stall every session sink
+until an operator acts, also where the other side is a Lockstep job or a backfill and no `reconcile` follows.
+
+## Rows that `reconcile` itself repeats
+
+The same report names too late a `--flink-until`, and a wrong directory has the same effect: the command publishes records that Flink has committed or
+commits later. Every later command printed `reconciled`, because only the job's own rows were compared with Flink's. The rows in the log's `published_rows` now are too.
+Two identical rows must both be visible for that. `test_a_published_row_that_flink_commits_later_is_repeated` fails with 6cdd2df.

@@ -143,8 +143,8 @@ class Reconciliation {
     const std::string flink_location = flink.GetLocation(*table);
     proto::Reconciliation entry =
         ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, arguments_.decisions);
-    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_,
-                                                     entry.is_cutover_reconciled());
+    const HandoverResult result =
+        handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_, entry);
 
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(*sink.CreateEncoder(), schema, result.missing_rows);
@@ -162,6 +162,9 @@ class Reconciliation {
     };
     print_rows(GetMissingLabel(), missing_bytes);
     print_rows("repeated", EncodeRows(*sink.CreateEncoder(), schema, result.repeated_rows));
+    for (const std::string& row : result.repeated_published_payloads) {
+      fmt::print("repeated {} {}\n", table->name, MakePrintable(row));
+    }
     for (const std::string& row : result.superseded_payloads) {
       fmt::print("{}: consumers must discard Flink's row {}\n", table->name, MakePrintable(row));
     }
@@ -171,12 +174,13 @@ class Reconciliation {
                  has_rollback ? "only the rollback was checked" : "the cutover was not checked again",
                  result.cutover_skip_reason);
     }
+    const int64_t repeated_count = std::ssize(result.repeated_rows) + std::ssize(result.repeated_published_payloads);
     summary_.push_back({table->name, std::to_string(result.spanning_session_count),
                         std::to_string(result.pending_session_count), std::to_string(result.missing_rows.size()),
-                        std::to_string(result.repeated_rows.size())});
+                        std::to_string(repeated_count)});
     pending_count_ += result.pending_session_count;
     missing_count_ += std::ssize(result.missing_rows);
-    repeated_count_ += std::ssize(result.repeated_rows);
+    repeated_count_ += repeated_count;
   }
 
   const ReconcileArguments& arguments_;

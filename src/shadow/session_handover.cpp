@@ -40,6 +40,8 @@ std::string FormatLocalTime(int64_t local_time) {
   return text;
 }
 
+bool AreRowsEquivalent(const Row& left, const Row& right) { return !KeyLess()(left, right) && !KeyLess()(right, left); }
+
 LogicalPlan RemoveWindowFilters(LogicalPlan plan) {
   for (Query& query : plan.queries) query.root = query.unfiltered_root;
   return plan;
@@ -69,8 +71,9 @@ SessionHandover::SessionHandover(const LogicalPlan& plan, const JobConnectors& c
 }
 
 HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
-                                          bool is_cutover_reconciled) {
-  is_cutover_reconciled_ = is_cutover_reconciled;
+                                          const proto::Reconciliation& log_entry) {
+  is_cutover_reconciled_ = log_entry.is_cutover_reconciled();
+  unmatched_published_payloads_.insert(log_entry.published_rows().begin(), log_entry.published_rows().end());
   job_watermark_ = job_watermark;
   flink_end_ = flink_end;
   HandoverResult result;
@@ -90,6 +93,7 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
   for (Row& row : own_rows) ClassifyRow(std::move(row), result);
   bool has_partial_session = false;
   for (const auto& [values, key] : keys_) {
+    FindRepeatedPublications(key, result);
     has_partial_session |= !key.partial_sessions.empty();
     for (const TimeRange& session : key.spanning_sessions) {
       ++result.spanning_session_count;
@@ -287,8 +291,7 @@ const Row* SessionHandover::FindRowKey(const std::vector<const Row*>& keys, cons
   if (keys.size() == 1) return keys.front();
   for (const Row* key : keys | std::views::filter(is_spanning)) {
     std::vector<Row>& rows = keys_.at(*key).unmatched_rows;
-    const auto same =
-        std::ranges::find_if(rows, [&](const Row& row) { return !KeyLess()(row, values) && !KeyLess()(values, row); });
+    const auto same = std::ranges::find_if(rows, [&](const Row& row) { return AreRowsEquivalent(row, values); });
     if (same == rows.end()) continue;
     rows.erase(same);
     return key;
@@ -337,6 +340,16 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
     KeyState& key = keys_.at(*row_key);
     const auto own = std::ranges::find_if(key.own_sessions,
                                           [&](const TimeRange& session) { return IsWrittenAs(session, *written); });
+    const TimeRange session = own != key.own_sessions.end() ? *own : widest;
+    if (const auto published = unmatched_published_payloads_.find(payload);
+        published != unmatched_published_payloads_.end()) {
+      unmatched_published_payloads_.erase(published);
+      const bool is_whole =
+          std::ranges::any_of(key.unmatched_rows, [&](const Row& row) { return AreRowsEquivalent(row, values); });
+      key.published_sessions.push_back({session, std::string(payload), is_whole});
+    } else if (!IsWithinBounds(*written) && !IsWithinBounds(session)) {
+      key.flink_rows.emplace_back(session, payload);
+    }
     if (own != key.own_sessions.end()) return key.committed_sessions.push_back(*own);
     key.foreign_sessions.push_back(GetWidestSession(*written));
     key.foreign_payloads.emplace_back(payload);
@@ -411,6 +424,20 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
     key.partial_sessions.push_back(session);
   } else {
     result.missing_rows.push_back(std::move(row));
+  }
+}
+
+// A command with a wrong location of Flink's rows, or with too late a `flink_end`, publishes records of Flink.
+void SessionHandover::FindRepeatedPublications(const KeyState& key, HandoverResult& result) const {
+  for (const auto& [session, payload, is_whole] : key.published_sessions) {
+    bool is_repeated = false;
+    for (const auto& [flink_session, flink_payload] : key.flink_rows) {
+      const bool is_enclosed = session.start < flink_session.start && flink_session.end < session.end;
+      if (!SharesRecords({flink_session}, session) || (is_enclosed && !is_whole)) continue;
+      is_repeated = true;
+      result.superseded_payloads.insert(flink_payload);
+    }
+    if (is_repeated) result.repeated_published_payloads.push_back(payload);
   }
 }
 

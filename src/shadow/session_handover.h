@@ -22,9 +22,11 @@ struct HandoverResult {
   std::vector<Row> missing_rows;                // The results of the records that are in no row of either engine.
   std::vector<Row> repeated_rows;               // The job's results that share records with a row of the other engine.
   std::vector<std::string> committed_payloads;  // Of the rows within the spanning sessions.
-  std::set<std::string> superseded_payloads;    // Of the other engine's rows with which `repeated_rows` share records.
-  std::string cutover_skip_reason;              // Why the earlier boundary was not checked, or empty.
-  bool has_passed_cutover = false;              // Both engines have committed the windows that end by then.
+  std::set<std::string> superseded_payloads;  // Of the other engine's rows with which the repeated ones share records.
+  std::vector<std::string>
+      repeated_published_payloads;  // Of earlier commands, with records that Flink has committed too.
+  std::string cutover_skip_reason;  // Why the earlier boundary was not checked, or empty.
+  bool has_passed_cutover = false;  // Both engines have committed the windows that end by then.
 };
 
 // Compares the sessions of one sink around the job's WindowEndBounds with those that were committed. The engines can
@@ -41,7 +43,7 @@ class SessionHandover {
   // input up to four times. Throws JobError if the input may lack records of a session at a boundary, and
   // PlanError if the query is younger than a boundary or a row's key is ambiguous or unknown.
   HandoverResult Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
-                           bool is_cutover_reconciled);
+                           const proto::Reconciliation& log_entry);
 
   // Whether a committed row can affect the result once the cutover is reconciled. Call it after Reconcile.
   bool IsNeededAfterCutover(std::string_view payload);
@@ -56,6 +58,12 @@ class SessionHandover {
     bool has_matching_record = false;
   };
 
+  struct PublishedSession {
+    TimeRange session;
+    std::string payload;
+    bool is_whole = false;  // Otherwise it may lack the records of a row of Flink that it encloses.
+  };
+
   struct KeyState {
     std::vector<TimeRange> spanning_sessions;
     std::vector<TimeRange> own_sessions;  // Lockstep's, within the spanning ones.
@@ -64,6 +72,8 @@ class SessionHandover {
     std::vector<TimeRange> foreign_sessions;    // The other committed ones.
     std::vector<std::string> foreign_payloads;  // One for each of those.
     std::vector<TimeRange> partial_sessions;    // Own, uncommitted sessions that share records with a foreign one.
+    std::vector<PublishedSession> published_sessions;  // The committed rows that earlier commands have published.
+    std::vector<std::pair<TimeRange, std::string>> flink_rows;  // The others that the job does not emit, with payloads.
   };
 
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
@@ -87,6 +97,7 @@ class SessionHandover {
   bool IsWrittenAs(const TimeRange& session, const TimeRange& written) const;
   TimeRange GetWidestSession(const TimeRange& written) const;
   void ClassifyRow(Row row, HandoverResult& result);
+  void FindRepeatedPublications(const KeyState& key, HandoverResult& result) const;
   bool IsComplete(const TimeRange& spanning_session, int64_t bound) const;
   bool IsWithinBounds(const TimeRange& session) const;
   bool SharesRecords(const std::vector<TimeRange>& sessions, const TimeRange& session) const;
@@ -105,6 +116,7 @@ class SessionHandover {
   int64_t flink_end_ = kMinWatermark;
   bool is_cutover_reconciled_ = false;
   int64_t boundary_row_count_ = 0;
+  std::multiset<std::string, std::less<>> unmatched_published_payloads_;
   std::map<Row, MaximalSessions, KeyLess> sessions_by_key_;
   // The keys of `sessions_by_key_` near a boundary, by the values that the sink's key columns have when they are read.
   std::map<Row, std::vector<const Row*>, KeyLess> keys_by_written_key_;

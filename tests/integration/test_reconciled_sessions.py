@@ -1,5 +1,6 @@
 """After `reconcile`, each record is in one session of one engine, and the verdict is true."""
 
+import json
 import shutil
 
 import pytest
@@ -162,6 +163,29 @@ def test_the_row_that_consumers_must_discard_is_printed(tmp_path):
     arguments = ["reconcile", "job.sql", "flink", "--flink-until", format_time(30)]
     output = run_lockstep(tmp_path, *arguments, expected_status=DIFFERENT_STATUS).stdout
     assert "discard Flink's row " + (tmp_path / "flink/results/part-0000").read_text() in output
+
+
+@pytest.mark.parametrize(
+    ("events", "bound", "published_row", "flink_row"),
+    [
+        (make_split_session(30), "after", make_row(20, 26, 1, 2), make_row(20, 26, 1, 2)),
+        ([(28, 1), (31, 1)], "until", make_row(28, 35, 1, 2), make_row(31, 35, 1, 1)),
+        ([(29, 1), (31, 1), (32, 1)], "until", make_row(29, 36, 1, 3), make_row(31, 35, 1, 1)),
+    ],
+    ids=["cutover", "rollback", "enclosed"],
+)
+def test_a_published_row_that_flink_commits_later_is_repeated(events, bound, published_row, flink_row, tmp_path):
+    """The first command has too late a --flink-until."""
+    run_file_job(tmp_path, events, [], **{bound: 30})
+    assert reconcile(tmp_path, 60, "--publish")[0] == [("published", published_row)]
+    (tmp_path / "flink/results/part-0001").write_text(json.dumps(flink_row, separators=(",", ":")))
+    assert reconcile(tmp_path, 60, "--publish", expected_status=DIFFERENT_STATUS)[0] == [("repeated", published_row)]
+
+
+def test_a_published_remainder_around_a_row_of_flink_is_not_repeated(tmp_path):
+    run_file_job(tmp_path, [(29, 1), (31, 1), (32, 1)], [make_row(31, 35, 1, 1)], until=30)
+    assert reconcile(tmp_path, 60, "--publish")[0] == [("published", make_row(29, 36, 1, 2))]
+    assert reconcile(tmp_path, 60, "--publish")[0] == []
 
 
 @mark_known_bug(126)
