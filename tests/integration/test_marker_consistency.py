@@ -91,9 +91,7 @@ def test_a_published_kafka_row_must_be_visible_although_the_store_has_it(kafka, 
     verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
 
 
-@pytest.mark.parametrize(
-    "clause", ["", pytest.param("PARTITIONED BY (k)", marks=mark_known_bug(197))], ids=["plain", "partitioned"]
-)
+@pytest.mark.parametrize("clause", ["", "PARTITIONED BY (k)"], ids=["plain", "partitioned"])
 def test_a_sink_is_verified_while_rows_beyond_its_marker_await_a_roll(kafka, driver, tmp_path, clause):
     topic = create_topic(driver, settings={"retention.ms": -1})
     produce_events(driver, topic, [(1, 0), (2, 1), (11, 0), (12, 1)])

@@ -105,19 +105,29 @@ class QueryRunner final : public RowCollector {
 
   void ProcessWatermark(int leaf_index, int64_t watermark) {
     const int64_t earlier_watermark = tree_.GetOutputWatermark();
-    const int64_t earlier_row_count = result_.output_row_count;
+    row_count_before_watermark_ = result_.output_row_count;
     tree_.ProcessWatermark(leaf_index, watermark, *this);
     const auto count_due_rows = [&](int64_t limit, int64_t& row_count) {
       if (earlier_watermark >= limit) return;
-      row_count = tree_.GetOutputWatermark() <= limit ? result_.output_row_count : earlier_row_count;
+      row_count = tree_.GetOutputWatermark() <= limit ? result_.output_row_count : row_count_before_watermark_;
     };
     count_due_rows(complete_watermark_, result_.complete_row_count);
     count_due_rows(saved_watermark_, result_.saved_row_count);
   }
 
+  // An encoder may reorder a batch, so none spans a row count that is or may become one of the due counts.
   void FlushOutput() {
     if (output_rows_.empty()) return;
     std::string staged_bytes;
+    for (const int64_t row_count :
+         std::set{result_.complete_row_count, result_.saved_row_count, row_count_before_watermark_}) {
+      const int64_t later_row_count = result_.output_row_count - row_count;
+      if (later_row_count == 0 || later_row_count >= std::ssize(output_rows_)) continue;
+      const auto end = output_rows_.end() - later_row_count;
+      const std::vector<Row> rows(std::move_iterator(output_rows_.begin()), std::move_iterator{end});
+      encoder_->Encode(MakeBatch(output_types_, rows), staged_bytes);
+      output_rows_.erase(output_rows_.begin(), end);
+    }
     encoder_->Encode(MakeBatch(output_types_, output_rows_), staged_bytes);
     output_rows_.clear();
     consume_(query_index_, std::move(staged_bytes));
@@ -135,6 +145,7 @@ class QueryRunner final : public RowCollector {
   int64_t complete_watermark_ = kMinWatermark;
   int64_t saved_watermark_ = kMinWatermark;
   ReferenceQueryResult result_;
+  int64_t row_count_before_watermark_ = 0;
   OrderKey current_record_;
   std::optional<OrderKey> last_late_record_;
 };
