@@ -1,6 +1,6 @@
 # Bug 153: a partial record is counted again after a restore between its rows
 
-Found by the tester of the core. It is open.
+Found by the tester of the core.
 
 ## How it showed
 
@@ -18,6 +18,10 @@ Restoring from a checkpoint counts nothing twice (B3), and no failure repeats an
 is consumed. A restore from a position inside that record decodes it again. `PartitionBuffer::AppendChunk` skips the
 consumed rows, but not the record's entry in `malformed_records`.
 
+## The fix
+
+`ConsumePositions` passes over a partial record that starts before the partition's position. A total that is already too high stays so.
+
 ## The test
 
-`tests/integration/test_partial_record_count.py`.
+`tests/integration/test_partial_record_count.py` fails with 6cdd2df.

@@ -5,13 +5,11 @@ import json
 from background_process import RunningJob
 from event_jobs import format_event, read_audit, write_event_job, write_partitions
 from kafka_jobs import read_file_rows
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 
 ROW_COUNT = 500_000
 
 
-@mark_known_bug(153, is_deterministic=False)
 def test_partial_record_is_counted_once_after_a_stop_between_its_rows(tmp_path):
     rows = ",".join(format_event(index / 10) for index in range(ROW_COUNT))
     write_partitions(tmp_path / "input", [[f"[{rows}] {json.dumps({'ignored': True})}"]])
