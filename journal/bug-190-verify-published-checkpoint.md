@@ -25,15 +25,15 @@ completeness marker, and a stateless query has none.
 
 ## Cost
 
-One listing for each file sink. A Kafka sink has no such record for all shards, so deleted rows of a killed stateless
-job's last checkpoint are still reported only after its next checkpoint or a clean stop.
+One listing for each file sink, and one more read of the marker topic for each Kafka sink.
 
 ## Test
 
 `test_a_row_of_a_published_checkpoint_must_be_visible_although_the_store_has_it` in
 `tests/integration/test_marker_consistency.py`. The test before it is the control, with a window query.
 
-## Still open
+## Kafka sinks
 
-The case of the Kafka sink is reproduced: after the kill, all 10 published records are deleted, and `verify` passes.
-`test_a_published_kafka_row_must_be_visible_although_the_store_has_it` in the same file is expected to fail.
+The first fix left them out, as they have no record for all shards: with all 10 published records deleted, `verify` passed.
+It now reads each shard's progress marker, and skips the segments that the marker covers.
+`test_a_published_kafka_row_must_be_visible_although_the_store_has_it` in the same file fails with 6cdd2df.

@@ -10,20 +10,31 @@ namespace lockstep {
 void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConnectors& connectors,
                          const std::map<int, RecordConsumer>& consumers) {
   std::map<int, uint64_t> published_checkpoint_ids;
+  std::map<int, std::map<int, PublishedSegments>> shard_progress;
   for (const auto& [table_index, consumer] : consumers) {
     published_checkpoint_ids[table_index] = connectors.sinks.at(table_index)->ReadLastPublishedCheckpointId();
+    shard_progress[table_index] = connectors.sinks.at(table_index)->ReadShardProgress(job.record.job_id());
   }
   for (const proto::PendingCheckpoint& checkpoint : job.manifest.pending()) {
+    // A shard's unit has the segments of its parts in the order of their indexes.
+    std::vector<proto::PartReference> parts(checkpoint.parts().begin(), checkpoint.parts().end());
+    std::ranges::sort(parts, {}, &proto::PartReference::shard_index);
+    std::map<std::pair<int, int>, uint64_t> segment_counts;  // By table index and shard index.
     try {
-      for (const proto::PartReference& part : checkpoint.parts()) {
+      for (const proto::PartReference& part : parts) {
         for (const proto::PartIndex index = ReadPartIndex(store, part); const auto& output : index.outputs()) {
           const auto consumer = consumers.find(output.destination());
           if (consumer == consumers.end() ||
               std::ranges::count(checkpoint.skipped_sink_indexes(), consumer->first) != 0)
             continue;
           if (checkpoint.checkpoint_id() <= published_checkpoint_ids.at(consumer->first)) continue;
+          const Sink& sink = *connectors.sinks.at(consumer->first);
+          const int shard_index = static_cast<int>(part.shard_index()) % sink.GetMaxShardCount();
           for (const proto::Extent& segment : output.segments()) {
-            connectors.sinks.at(consumer->first)->ReadStaged(ReadExtent(store, segment), consumer->second);
+            const PublishedSegments segment_end{checkpoint.checkpoint_id(),
+                                                ++segment_counts[{consumer->first, shard_index}]};
+            if (segment_end <= shard_progress.at(consumer->first)[shard_index]) continue;
+            sink.ReadStaged(ReadExtent(store, segment), consumer->second);
           }
         }
       }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -99,6 +100,14 @@ struct PublishedOutput {
   std::function<void()> confirm_ownership = [] {};  // As in PublisherOptions.
 };
 
+// A shard has published its units before `checkpoint_id`, and the first `segment_count` segments of that one.
+struct PublishedSegments {
+  uint64_t checkpoint_id = 0;
+  uint64_t segment_count = 0;
+
+  auto operator<=>(const PublishedSegments& other) const = default;
+};
+
 // A result row that an operator has told a sink to withhold.
 struct SkippedOutputRow {
   uint64_t checkpoint_id = 0;
@@ -175,6 +184,9 @@ class Sink {
 
   // Returns a checkpoint up to which no recovery publishes output again, or 0 if that is unknown. Blocks.
   virtual uint64_t ReadLastPublishedCheckpointId() const { return 0; }
+
+  // Likewise by shard index, for a destination that records each shard of this table separately.
+  virtual std::map<int, PublishedSegments> ReadShardProgress(const std::string& /*job_id*/) const { return {}; }
 
   // Returns those of all the job's tables with this destination. Blocks.
   virtual std::vector<SkippedOutputRow> ListSkippedRows(const std::string& /*job_id*/) const { return {}; }

@@ -6,7 +6,6 @@ import pytest
 from background_process import RunningJob
 from event_jobs import RESULT_COLUMNS, format_count_query, verify_job, write_event_job
 from kafka_jobs import FILE_SINK, consume_ids, create_topic, get_table_options, make_messages, read_file_ids, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from server_process import wait_until
 from test_marker_ancestry import START_TIME_MS, ForkedJob
@@ -78,7 +77,6 @@ def test_a_row_of_a_published_checkpoint_must_be_visible_although_the_store_has_
     verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
 
 
-@mark_known_bug(190, is_deterministic=False)
 def test_a_published_kafka_row_must_be_visible_although_the_store_has_it(kafka, driver, tmp_path):
     """Unless a second checkpoint precedes the kill, the store still has the deleted rows."""
     topic, output_topic = create_topic(driver), create_topic(driver)

@@ -93,6 +93,10 @@ class KafkaSink final : public Sink {
     return SinkCommitLog(options_, job_id, MissingTopicPolicy::kFail).ReadCompleteness().output_watermark;
   }
 
+  std::map<int, PublishedSegments> ReadShardProgress(const std::string& job_id) const override {
+    return SinkCommitLog(options_, job_id, MissingTopicPolicy::kFail).ReadShardProgress();
+  }
+
   std::vector<SkippedOutputRow> ListSkippedRows(const std::string& job_id) const override {
     if (!options_->validator->HasSkippedRows()) return {};  // The brokers need not be reachable.
     return SinkCommitLog(options_, job_id, MissingTopicPolicy::kFail).ListSkippedRows();

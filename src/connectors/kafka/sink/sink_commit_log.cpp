@@ -1,5 +1,6 @@
 #include "connectors/kafka/sink/sink_commit_log.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "connectors/kafka/sink/marker_topic.h"
@@ -71,6 +72,18 @@ MarkerWatermarks SinkCommitLog::ReadCompleteness() {
   const Markers markers = log_.ReadFromStart().committed;
   if (FindOwner(markers) != job_id_) throw MakeUnclaimedOutputError(DescribeDestination(), job_id_);
   return FindCompleteness(markers).watermarks;
+}
+
+std::map<int, PublishedSegments> SinkCommitLog::ReadShardProgress() {
+  const std::string prefix = GetProgressPrefix();
+  std::map<int, PublishedSegments> shards;
+  for (const Markers markers = log_.ReadFromStart().committed; const auto& [key, marker] : markers) {
+    int shard_index = 0;
+    if (!key.starts_with(prefix) || !absl::SimpleAtoi(key.substr(prefix.size()), &shard_index)) continue;
+    const PublishProgress progress = ParseMarker(key, marker, DecodeProgress);
+    shards[shard_index] = {progress.checkpoint_id, progress.segment_count};
+  }
+  return shards;
 }
 
 PublishedMarker SinkCommitLog::ReadOwnCompleteness(const PublisherOptions& publisher) {

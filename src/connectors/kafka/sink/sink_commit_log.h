@@ -76,6 +76,7 @@ class SinkCommitLog {
 
   // As in Sink.
   MarkerWatermarks ReadCompleteness();
+  std::map<int, PublishedSegments> ReadShardProgress();
   // For the marker's writer. Throws as ReadProgress does.
   PublishedMarker ReadOwnCompleteness(const PublisherOptions& publisher);
   OutgoingBatch MakeCompletenessBatch(const nlohmann::json& marker, ProducerIdentity producer);
