@@ -1,5 +1,6 @@
 """Malformed and blank records of input files. Each test has a control case."""
 
+import os
 import re
 
 import pytest
@@ -71,3 +72,17 @@ def test_a_pattern_that_matches_other_files_is_refused(option, tmp_path):
     run_job(write_job(tmp_path, source | {"source.path.regex-pattern": ".*[a-zA-Z].csv"}))
     write_job(tmp_path, source | {"source.path.regex-pattern": ".*[0-9].csv"})
     run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS)
+
+
+@mark_known_bug(283)
+@pytest.mark.parametrize(
+    "file_name", [b"caf\xe9", b"a\nb", b"${env:UNSET_NAME}"], ids=["latin_1", "line_feed", "variable"]
+)
+def test_the_suggested_skip_entry_matches_an_unusual_name(file_name, tmp_path):
+    (tmp_path / "input").mkdir()
+    (tmp_path / "input" / os.fsdecode(file_name)).write_text("1\nx\n2\n")
+    source = CSV_SOURCE | {"path": "input"}
+    error = run_lockstep(write_job(tmp_path, source), "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    entry = re.search(r"add '(.+?)' to the option", error, re.DOTALL)[1]
+    run_job(write_job(tmp_path, source | {"scan.skip.records": entry}))
+    assert read_file_ids(tmp_path) == [1, 2]

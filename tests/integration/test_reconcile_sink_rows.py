@@ -5,6 +5,7 @@ import json
 import pytest
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_partitions
 from kafka_jobs import run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS
 from test_handover import COLUMNS, SESSIONS, add_settings, make_row, make_split_session, reconcile, run_file_job
 from test_reconcile_command import SINK_OPTIONS, read_event_counts, run_until_input, write_session_job
@@ -148,3 +149,35 @@ def test_a_moved_directory_with_the_same_rows_is_accepted(tmp_path):
     assert reconcile(tmp_path, 60, "--publish", flink="moved")[0] == []
     (tmp_path / "moved/results/part-0000").unlink()
     assert reconcile(tmp_path, 60, "--publish", flink="./moved/")[0] == []
+
+
+@pytest.mark.parametrize("swaps_columns", [False, pytest.param(True, marks=mark_known_bug(280))])
+def test_swapped_window_columns_do_not_repeat_a_session(swaps_columns, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([590, 594, 1200])
+    write_session_job(tmp_path, topic.declare_table())
+    run_until_input(tmp_path, 3)
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) == (0, [2])
+    sql = (tmp_path / "job.sql").read_text()
+    if swaps_columns:
+        sql = sql.replace("start_time TIMESTAMP(3), end_time", "end_time TIMESTAMP(3), start_time")
+        sql = sql.replace("SELECT window_start, window_end", "SELECT window_end, window_start")
+    topic.produce_seconds([1300])
+    resume_edited_job(tmp_path, sql, 4)
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) in [(0, [2]), (REFUSED_STATUS, [2])]
+
+
+@pytest.mark.parametrize(
+    "output_key", ["LOWER(k)", pytest.param("CASE k WHEN 'a' THEN 'b' ELSE 'a' END", marks=mark_known_bug(281))]
+)
+def test_swapped_keys_with_equal_session_bounds_lose_no_session(output_key, kafka, driver, tmp_path):
+    """Flink has committed the 2 records of key a, but not the 3 of key b."""
+    topic = EventTopic(kafka, driver)
+    for seconds, key in [([590], "a"), ([590, 592], "b"), ([594], "a"), ([594, 1200], "b")]:
+        topic.produce_seconds(seconds, k=key)
+    write_session_job(tmp_path, topic.declare_table())
+    (tmp_path / "flink/sessions/part-0").write_text('"2024-01-01 00:09:50","2024-01-01 00:10:24",a,2\n')
+    run_until_input(tmp_path, 6)
+    topic.produce_seconds([1300])
+    resume_edited_job(tmp_path, (tmp_path / "job.sql").read_text().replace("k, COUNT", f"{output_key}, COUNT"), 7)
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) in [(0, [3]), (REFUSED_STATUS, [])]

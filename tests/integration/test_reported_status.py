@@ -179,3 +179,24 @@ def test_node_outlasts_an_outage_of_s3_at_its_start(s3_faults, tmp_path):
         time.sleep(10)
         s3_faults.clear()
         node.wait_until(lambda: "leading 1 node" in node.read_log(), "a term")
+
+
+@pytest.mark.parametrize("outage_seconds", [0, pytest.param(15, marks=mark_known_bug(284, is_deterministic=False))])
+def test_run_outlasts_an_outage_of_s3_after_the_end_of_its_job(outage_seconds, minio, tmp_path):
+    """The outage starts with the first request after the last child has exited."""
+    write_partitions(tmp_path / "input", [['{"k":0,"t":"2024-01-01 00:00:00"}']])
+    write_event_job(tmp_path)
+    request_times = []
+
+    def choose_fault(*_):
+        if not any(tmp_path.glob("output/results/part-*")) or job.list_child_ids():
+            return None
+        request_times.append(time.monotonic())
+        return 503 if request_times[-1] - request_times[0] < outage_seconds else None
+
+    arguments = ["run", "job.sql", "--nodes", 2, "--parallelism", 1, "--store", f"s3://{BUCKET}/end-{outage_seconds}"]
+    with (
+        run_s3_proxy(minio.port, choose_fault) as proxy,
+        BackgroundProcess(tmp_path, *arguments, environment=minio.get_environment(proxy.server_port)) as job,
+    ):
+        job.wait_for_exit(0)

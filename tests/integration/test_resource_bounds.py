@@ -193,10 +193,11 @@ def test_temporal_join_does_not_spill_hot_keys_at_every_step(tmp_path):
     verify_job(tmp_path)
 
 
-def test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit(tmp_path):
-    """Each of the 20,011 keys has 20 versions that wait for the watermark."""
+@pytest.mark.parametrize("key_count", [20011, pytest.param(5003, marks=mark_known_bug(289, is_deterministic=False))])
+def test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit(key_count, tmp_path):
+    """Each key has 20 or 80 versions that wait for the watermark."""
     query = (
-        "WITH keyed AS (SELECT bid_id, MOD(bid_id, 20011) AS k, REPEAT(id, 10) AS note, event_time FROM bid), "
+        f"WITH keyed AS (SELECT bid_id, MOD(bid_id, {key_count}) AS k, REPEAT(id, 10) AS note, event_time FROM bid), "
         "versions AS (SELECT k, note, event_time FROM keyed "
         "QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY event_time DESC) = 1) "
         "SELECT a.bid_id, b.note FROM (SELECT * FROM keyed WHERE MOD(bid_id, 10007) = 0) a "

@@ -13,6 +13,7 @@ from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_option
 from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from refusable_jobs import run_until_unless_refused, stop_job_when
+from server_process import wait_until
 from tumble_jobs import EventTopic, format_insert
 
 pytestmark = pytest.mark.xdist_group("sink_completeness")
@@ -134,3 +135,24 @@ def test_the_marker_topic_needs_as_many_replicas_as_the_output_topic(tmp_path, h
         command += ["--describe", "--topic", f"_lockstep.{topic}"]
         settings = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.split()
     assert "min.insync.replicas=2" in settings
+
+
+@mark_known_bug(288, is_deterministic=False)
+@pytest.mark.usefixtures("require_micromamba")
+def test_the_marker_topic_follows_a_change_of_the_required_replicas(tmp_path):
+    cluster = KafkaCluster(tmp_path / "kafka", broker_count=2, settings={"min.insync.replicas": 1})
+    with cluster, KafkaDriver(cluster.get_bootstrap_servers()) as driver:
+        topic, output_topic = create_topic(driver), create_topic(driver)
+        command = build_java_command("kafka.admin.ConfigCommand", "--bootstrap-server", cluster.get_bootstrap_servers())
+        command += ["--describe", "--topic", f"_lockstep.{output_topic}"]
+
+        def has_raised_setting():
+            driver.produce(topic, make_messages([1]))
+            return "min.insync.replicas=2" in subprocess.check_output(command, text=True).split()
+
+        driver.produce(topic, make_messages([0]))
+        write_job(tmp_path, get_table_options(cluster, topic), get_table_options(cluster, output_topic))
+        with RunningJob(tmp_path) as job:
+            job.wait_until(lambda: driver.consume(output_topic), "the first row")
+            driver.change_topic_settings(output_topic, {"min.insync.replicas": 2})
+            wait_until(has_raised_setting, "min.insync.replicas=2 on the marker topic", 20)

@@ -2,9 +2,10 @@
 
 import pytest
 from event_jobs import ObservedJob
+from kafka_driver import Message
 from known_bugs import mark_known_bug
-from lockstep_command import FAILED_STATUS, run_lockstep
-from refusable_jobs import run_until_unless_refused
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from refusable_jobs import run_for_status, run_until_unless_refused
 from test_adopted_state import VIEWS, count_rows, preview_edit, set_time_zone
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -100,3 +101,30 @@ def test_the_time_zone_changes_for_an_event_time_that_is_one_of_two_instants(top
     topic.produce_seconds([5, 15])
     run_until_window(tmp_path, sql, "totals", 0)
     preview_edit(tmp_path, set_time_zone("Europe/Paris", sql))
+
+
+@pytest.mark.parametrize(
+    "zone",
+    [
+        "Europe/London",
+        *(pytest.param(zone, marks=mark_known_bug(275)) for zone in ["America/New_York", "Europe/Paris"]),
+    ],
+)
+def test_a_time_zone_that_shifts_the_event_time_loses_no_record(zone, topic, driver, tmp_path):
+    def produce_seconds(seconds):
+        driver.produce(topic.name, [Message('{"k":"a"}', timestamp=START_MS + 1000 * second) for second in seconds])
+
+    driver.change_topic_settings(topic.name, {"retention.ms": -1})
+    sql = topic.declare_table().replace("ts AS TO_TIMESTAMP_LTZ(ms, 3)", "ts TIMESTAMP(3) METADATA FROM 'timestamp'")
+    sql += declare_sink("totals") + format_insert("totals")
+    produce_seconds(range(17))
+    run_until_window(tmp_path, sql, "totals", 0)
+    produce_seconds([*range(17, 40), 86_400])
+    (tmp_path / "job.sql").write_text(set_time_zone(zone, sql))
+    if run_for_status(tmp_path, "run", "job.sql", "--dry-run") == REFUSED_STATUS and zone != "Europe/London":
+        return
+    with ObservedJob(tmp_path, "--allow-changes") as job:
+        job.wait_for_input(41)
+        job.wait_until(lambda: len(read_totals(tmp_path, "totals")) > 1, "a window after the change")
+        assert " 0 late rows" in job.stop()
+    assert {total for _, total in count_rows(tmp_path, "totals")} == {10}

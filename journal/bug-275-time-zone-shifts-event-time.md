@@ -1,0 +1,17 @@
+# Bug 275: a time zone change shifts the event time of a query that keeps its state
+
+Found by the tester of upgrades and connectors. Commits 256570b and 6cdd2df have it.
+
+**How it showed.** The event time is `ts TIMESTAMP(3) METADATA FROM 'timestamp'`, or a TIMESTAMP_LTZ that is cast to TIMESTAMP. After a
+change from UTC to America/New_York with `--allow-changes`, every later record is five hours behind the saved watermark: all 28 were dropped
+as late. With Europe/Paris, one window of 10 records is committed as 7 at 00:00:10 and 3 at 01:00:10. The sink has no gap. The report says
+that the state is kept, and names the event time as changed. Europe/London in January gives the right rows.
+
+**Promise.** A time zone with other offsets replaces the queries that use it, and a replaced query emits no partial window
+(`docs/changing-jobs.md`, ED9).
+
+**Cause.** `ComputeOutputLineage` replaces the event time by a constant, and a window over a TIMESTAMP has no zone, so the state fingerprint
+is unchanged and no offsets are compared. The change counts as an edit of the event time, which keeps the state and the watermarks. By the
+code, `event_time_fingerprint` also lacks the zone that the Kafka decoder applies to a metadata column.
+
+**Test.** `test_a_time_zone_that_shifts_the_event_time_loses_no_record` in `tests/integration/test_state_adoption_limits.py`.

@@ -1,0 +1,16 @@
+# Bug 278: nested sinks on S3 lose a file that 0.2.0 had begun to publish
+
+Found by the tester of upgrades and connectors. It is the rest of bug 230. Commit 6cdd2df has it; 256570b fails the job instead (bug 98).
+
+**How it showed.** Release 0.2.0 writes `results` by partition and `results/dt=monday` through a second table, and is killed after both
+commit log entries but before the part files. In 3 of 4 resumes on MinIO, and in 2 of the 3 without a proxy, the job exited with 0 and
+reported 2 rows, but only one file existed. In the other it failed. A job that bug 98 has already failed fails again after the upgrade, so
+it cannot make the clean stop that the changelog asks for.
+
+**Promise.** A sink's files hold each row exactly once through any kill, and never change (FI8).
+
+**Cause.** `_lockstep/tagged-from` starts after the commit log's last checkpoint, so both sinks choose one name for it.
+`S3Store::CreateFenced` copies both contents to that key without a condition.
+
+**Test.** `test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish` in `tests/integration/test_upgrade_limits.py`. The test
+of bug 230 is its control.

@@ -1,0 +1,211 @@
+"""Stores of releases 0.1.0 and 0.2.0 that are hard to upgrade, and the program that recorded them:
+
+LOCKSTEP_BINARY=RELEASE PYTHONPATH=tools/servers .venv/bin/python tests/integration/test_upgrade_limits.py X.Y.Z
+"""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+from pathlib import Path
+from urllib.parse import quote
+
+import pytest
+import recorded_savepoints
+from background_process import BackgroundProcess
+from event_jobs import FILE_SOURCE, write_partitions
+from fault_proxies import run_s3_proxy
+from kafka_jobs import FILE_SINK, format_options, read_file_ids
+from known_bugs import mark_known_bug
+from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
+from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
+from recorded_savepoints import QUERIES, SAVEPOINT_DIRECTORY, START_MS, TUMBLE, format_aggregate, run_until_event
+from refusable_jobs import run_for_status, run_unless_refused
+from server_process import wait_until
+from test_lost_sink_files import upload_object
+from test_s3 import list_keys
+
+pytestmark = pytest.mark.xdist_group("upgrade_limits")
+
+EVENT_COUNT = 150_000
+FIRST_FILE_EVENT_COUNT = 1000
+CAST_MAP = "CAST(MAP['y', height, 'x', width] AS MAP<STRING, BIGINT>)"
+# Each has the event time t and one value of the key k.
+VIEWS_BY_JOB = {
+    "two-files": "SELECT t, MAP['y', height, 'x', width] AS k FROM events",
+    "cast-map-key": f"SELECT t, {CAST_MAP} AS k FROM events",
+    "map-timestamp": "SELECT t, CAST(times['sent'] AS TIMESTAMP(6)) AS k FROM events",
+    "united-map-keys": f"SELECT t, {CAST_MAP} AS k FROM events UNION ALL "
+    "SELECT t, MAP['a', ms] FROM events WHERE height = 0",
+}
+SESSION_NAMES = ["session_ordered", "session_combined"]
+MEMORY_LIMITS_BY_JOB = {"resident-time-cast": "1GiB", "spilled-time-cast": "64KiB"}
+SINK_PREFIX = "nested-sinks"
+
+
+def write_input(directory, partitions):
+    write_partitions(directory / "input", partitions)
+    for path in (directory / "input").iterdir():
+        os.utime(path, (START_MS // 1000, START_MS // 1000))
+
+
+def write_grouping_job(directory, job_name):
+    key = "MAP_KEYS(k)[1]" if job_name == "united-map-keys" else "k"
+    fields = {"height": 1, "width": 2, "times": {"sent": "2024-01-01 00:00:00.123456"}}
+    lines = [json.dumps(fields | {"ms": START_MS + index}) for index in range(EVENT_COUNT)]
+    padded_lines = [line + " " * 4000 for line in lines[:FIRST_FILE_EVENT_COUNT]]  # The file takes several reads.
+    write_input(directory, [padded_lines, lines[FIRST_FILE_EVENT_COUNT:]])
+    (directory / "job.sql").write_text(f"""
+        CREATE TABLE events (height INT, width INT, times MAP<STRING, TIMESTAMP(3)>, ms BIGINT,
+          t AS CAST(TO_TIMESTAMP_LTZ(ms, 3) AS TIMESTAMP(3)), WATERMARK FOR t AS t)
+        WITH ({format_options(FILE_SOURCE)});
+        CREATE TABLE results (id BIGINT) WITH ({format_options(FILE_SINK)});
+        CREATE VIEW keyed AS {VIEWS_BY_JOB[job_name]};
+        INSERT INTO results SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE keyed, DESCRIPTOR(t), INTERVAL '1' HOUR))
+        GROUP BY window_start, window_end, {key};""")
+
+
+def write_time_cast_job(directory):
+    """The upgrade replaces the query of `last_time`, because of its cast to TIME(3)."""
+    recorded_savepoints.write_input(directory)
+    query = format_aggregate(TUMBLE, "COUNT(*), MAX(score), MAX(CAST(CAST(t AS TIME(3)) AS STRING))")
+    sql = recorded_savepoints.format_job([*SESSION_NAMES, "last_time"], queries=QUERIES | {"last_time": query})
+    (directory / "job.sql").write_text(sql)
+
+
+def write_nested_sink_job(directory):
+    path = f"s3://{BUCKET}/{SINK_PREFIX}"
+    write_input(directory, [['{"id":1}']])
+    (directory / "job.sql").write_text(f"""
+        CREATE TABLE events (id INT) WITH ({format_options(FILE_SOURCE)});
+        CREATE TABLE results (id INT, dt STRING) PARTITIONED BY (dt)
+        WITH ({format_options(FILE_SINK | {"path": path})});
+        CREATE TABLE others (id INT) WITH ({format_options(FILE_SINK | {"path": f"{path}/dt=monday"})});
+        INSERT INTO results SELECT id, 'monday' FROM events;
+        INSERT INTO others SELECT -id FROM events;""")
+
+
+def get_archive_path(release, job_name):
+    return SAVEPOINT_DIRECTORY / f"upgrade-{release}-{job_name}.tar.xz"
+
+
+def extract_archive(directory, release, job_name):
+    subprocess.run(["tar", "--extract", "--file", get_archive_path(release, job_name)], cwd=directory, check=True)
+
+
+@pytest.mark.parametrize(
+    ("release", "job_name"),
+    [
+        ("0.1.0", "two-files"),
+        ("0.2.0", "two-files"),
+        ("0.2.0", "map-timestamp"),
+        pytest.param("0.1.0", "cast-map-key", marks=mark_known_bug(276)),
+        pytest.param("0.1.0", "map-timestamp", marks=mark_known_bug(276)),
+        pytest.param("0.2.0", "united-map-keys", marks=mark_known_bug(277)),
+    ],
+)
+def test_the_upgrade_splits_no_group(release, job_name, tmp_path):
+    extract_archive(tmp_path, release, job_name)
+    write_grouping_job(tmp_path, job_name)
+    if run_unless_refused(tmp_path) or job_name == "two-files":
+        assert read_file_ids(tmp_path) == [EVENT_COUNT]
+
+
+@pytest.mark.parametrize(
+    "job_name", ["resident-time-cast", pytest.param("spilled-time-cast", marks=mark_known_bug(279))]
+)
+def test_a_query_that_the_upgrade_replaces_does_not_block_the_others(job_name, tmp_path):
+    extract_archive(tmp_path, "0.2.0", job_name)
+    write_time_cast_job(tmp_path)
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", "--parallelism", 2)
+    run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected", "--parallelism", 2)
+    rows, expected_rows = read_committed_rows(tmp_path / "output"), read_committed_rows(tmp_path / "expected")
+    assert all(rows[name] == expected_rows[name] for name in SESSION_NAMES)
+
+
+@mark_known_bug(282)
+def test_an_edit_of_a_finished_file_fails_a_later_resume(tmp_path):
+    extract_archive(tmp_path, "0.2.0", "two-files")
+    write_grouping_job(tmp_path, "two-files")
+    first_path, last_path = sorted((tmp_path / "input").iterdir())
+    last_text = last_path.read_text()
+    last_path.write_text(last_text + "malformed\n")  # Ends the run before the end of the input.
+    options = ["--parallelism", 2, "--batch-size", 2, "--checkpoint-interval", "10ms"]
+    run_lockstep(tmp_path, "run", "job.sql", *options, expected_status=FAILED_STATUS)
+    last_path.write_text(last_text)
+    first_path.write_text(first_path.read_text().replace(str(START_MS + 5), str(START_MS + 6)))
+    assert "was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+
+
+@mark_known_bug(278, is_deterministic=False)
+def test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish(minio, tmp_path):
+    extract_archive(tmp_path, "0.2.0", "nested-sinks")
+    write_nested_sink_job(tmp_path)
+    for key, content in json.loads((tmp_path / "objects.json").read_text()).items():
+        upload_object(minio, key, content)
+    barrier = threading.Barrier(2, timeout=10)
+
+    def synchronize_part_files(method, request_path):
+        if method == "PUT" and "/part-" in request_path:
+            with contextlib.suppress(threading.BrokenBarrierError):
+                barrier.wait()
+
+    with run_s3_proxy(minio.port, synchronize_part_files) as proxy:
+        status = run_for_status(tmp_path, "run", "job.sql", environment=minio.get_environment(proxy.server_port))
+    assert status == FAILED_STATUS or (status, len(list_keys(minio, f"{SINK_PREFIX}/dt=monday/part-"))) == (0, 2)
+
+
+def download_object(minio, key):
+    options = ["--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+    options += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"]
+    return subprocess.check_output(
+        ["curl", *options, f"http://127.0.0.1:{minio.port}/{BUCKET}/{quote(key)}"], text=True
+    )
+
+
+def record_nested_sinks(directory):
+    """Kills the job while both sinks upload their first part file, and saves the sinks' objects."""
+    write_nested_sink_job(directory)
+    upload_paths = []
+
+    def block_part_files(method, request_path):
+        if method != "PUT" or "/part-" not in request_path:
+            return None
+        upload_paths.append(request_path)
+        return "hang"
+
+    with MinioServer(directory / "minio") as minio, run_s3_proxy(minio.port, block_part_files) as proxy:
+        with BackgroundProcess(directory, "run", "job.sql", environment=minio.get_environment(proxy.server_port)):
+            wait_until(lambda: len(upload_paths) >= 2, "the uploads of both sinks")
+        objects = {key: download_object(minio, key) for key in list_keys(minio, SINK_PREFIX)}
+    (directory / "objects.json").write_text(json.dumps(objects))
+
+
+def record_archive(release, job_name, directory):
+    if job_name in VIEWS_BY_JOB:
+        write_grouping_job(directory, job_name)
+        run_until_event(directory, 2 * FIRST_FILE_EVENT_COUNT)
+    elif job_name in MEMORY_LIMITS_BY_JOB:
+        write_time_cast_job(directory)
+        run_until_event(directory, 1000, "--memory-limit", MEMORY_LIMITS_BY_JOB[job_name])
+    else:
+        record_nested_sinks(directory)
+    with tarfile.open(get_archive_path(release, job_name), "x:xz") as archive:
+        for name in [".lockstep", "output", "objects.json"]:
+            if (directory / name).exists():
+                archive.add(directory / name, name)
+
+
+JOB_NAMES_BY_RELEASE = {
+    "0.1.0": ["two-files", "cast-map-key", "map-timestamp"],
+    "0.2.0": ["two-files", "map-timestamp", "united-map-keys", *MEMORY_LIMITS_BY_JOB, "nested-sinks"],
+}
+
+if __name__ == "__main__":
+    for recorded_job_name in sys.argv[2:] or JOB_NAMES_BY_RELEASE[sys.argv[1]]:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            record_archive(sys.argv[1], recorded_job_name, Path(temporary_directory))
