@@ -32,7 +32,22 @@ arguments of rows that the condition drops. A removed condition still replaces t
 `test_a_having_clause_keeps_the_open_window` in `tests/integration/test_edit_sequences.py`, and
 `test_an_added_key_condition_applies_to_the_groups_of_open_windows` in `test_adopted_state.py`. Both fail without the fix.
 
-## Still open
+## Window bounds and shared aggregates
 
-A condition on a window bound turns the sliced aggregate into one over assigned windows, as in Flink, and no conversion between their states
-exists. The first test has that case as an expected failure. Nor is a state copied if two queries share it and only one is edited.
+The first fix left two cases. A condition on a window bound turns the sliced aggregate into one over assigned windows, as in Flink, and the two have
+different states. And a state that two queries share cannot take two sets of keys.
+
+Converting and copying states was rejected: it needs code for each of the native, session, DISTINCT and reference layouts. Instead, such a query keeps
+running its earlier operators, with the new conditions above them (`physical/condition_hoisting.cpp`). The spec records which conditions are hoisted and the
+fingerprint of the operators that run, against which later edits are matched. So a hoisted condition can also be changed or removed, and combined with a new
+time zone or a repair. Key conditions return below the aggregate with the first edit after which nobody shares it. The same traversal covers a second condition
+on a bound, and a condition that the planner has moved through several aggregates.
+
+It costs the work of aggregating the dropped rows. A dropped row can still fail an argument, as it would have before the edit; it can be skipped.
+
+No conversion exists where the condition changes Flink's values, so those edits remain replacements. Assigned HOP, CUMULATE and SESSION windows fold their rows
+in order, and the saved partial sums of DOUBLE do not determine that sum. With such a condition, a WHERE above SESSION no longer precedes the forming of sessions, and the
+saved sessions lack the rows that it has dropped.
+
+`tests/integration/test_hoisted_conditions.py` compares 17 edited queries with a job that always had the conditions, and runs sequences of edits and savepoints.
+Ten of its eleven cases fail at 6cdd2df; the other pins the two replacements.

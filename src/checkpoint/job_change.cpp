@@ -33,6 +33,7 @@ proto::JobSpec KeepChangeHistory(proto::JobSpec spec, const proto::JobSpec& save
   *spec.mutable_group_listings() = saved_spec.group_listings();
   *spec.mutable_sink_locations() = saved_spec.sink_locations();
   *spec.mutable_lifts_key_conditions() = saved_spec.lifts_key_conditions();
+  *spec.mutable_hoisted_conditions() = saved_spec.hoisted_conditions();
   return spec;
 }
 

@@ -175,6 +175,10 @@ PlannerOptions GetPlannerOptions(const proto::JobSpec& spec) {
   }
   for (int index = 0; index < spec.lifts_key_conditions_size(); ++index)
     options.query_starts.at(index).lifts_key_conditions = spec.lifts_key_conditions(index);
+  for (const proto::HoistedConditions& conditions : spec.hoisted_conditions()) {
+    options.query_starts.at(conditions.query_index()).hoisted_conditions = {conditions.window_mask(),
+                                                                            conditions.key_mask()};
+  }
   for (const proto::OmittedWindows& range : spec.omitted_windows()) {
     options.query_starts.at(range.query_index())
         .omitted_windows.push_back({range.min_window_end(), range.until_window_start()});

@@ -13,8 +13,10 @@
 #include "checkpoint/sink_destinations.h"
 #include "checkpoint/state_adoption.h"
 #include "connectors/gap_acknowledgement.h"
+#include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/query_nodes.h"
+#include "plan/fingerprint.h"
 #include "types/timestamp_text.h"
 
 namespace lockstep {
@@ -189,6 +191,15 @@ class QueryChanges {
   void RecordAdoptedStates() {
     RemapByQuery<bool>(saved_indexes_, false, *spec_.mutable_lifts_key_conditions());
     for (const int index : adoption_.filtered_query_indexes) spec_.set_lifts_key_conditions(index, true);
+    spec_.clear_hoisted_conditions();
+    for (const auto& [index, conditions] : adoption_.hoisted_conditions) {
+      proto::HoistedConditions& entry = *spec_.add_hoisted_conditions();
+      entry.set_query_index(index);
+      entry.set_window_mask(conditions.window_mask);
+      entry.set_key_mask(conditions.key_mask);
+      entry.set_state_fingerprint(
+          ComputeStateFingerprint(*HoistConditions(plan_.logical_plan.queries[index].unfiltered_root, conditions)));
+    }
     for (const auto& [key, name] : adoption_.names) {
       AddStateName(name, spec_);
       AddStateName(name, *manifest_.mutable_spec());

@@ -107,7 +107,7 @@ proto::PlanIdentity::SourceLayout ComputeSourceLayout(const LogicalPlan& plan, c
     CollectFieldPaths(*table.watermark, paths);
   }
   for (const Query& query : plan.queries) {
-    for (const LogicalNode* node : CollectScans(*query.root)) {
+    for (const LogicalNode* node : CollectScans(*query.unfiltered_root)) {
       const auto& scan = std::get<ScanNode>(node->operation);
       if (scan.table->table_index == table.table_index) std::ranges::copy(scan.fields, std::back_inserter(paths));
     }

@@ -7,9 +7,8 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
 #include "expression/zone_conversion.h"
+#include "physical/condition_hoisting.h"
 #include "physical/query_nodes.h"
-#include "plan/fingerprint.h"
-#include "plan/key_conditions.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -69,19 +68,63 @@ class StateAdopter {
         saved_(manifest.identity()),
         saved_progress_(saved_progress),
         has_failed_(has_failed),
+        saved_options_(GetPlannerOptions(manifest.spec())),
         earlier_plan_(plan.logical_plan),
-        result_{std::move(saved_indexes)} {}
+        result_{std::move(saved_indexes)},
+        earlier_hoistings_(result_.saved_indexes.size()) {}
 
   StateAdoption Adopt() {
+    const bool has_other_queries = std::ssize(result_.saved_indexes) != saved_.queries_size() ||
+                                   std::ranges::count(result_.saved_indexes, kNewQuery) != 0;
     for (int index = 0; index < std::ssize(result_.saved_indexes); ++index) {
+      earlier_hoistings_[index] = GetSavedStart(result_.saved_indexes[index]).hoisted_conditions;
+      // Its key conditions return below the aggregate once no other query shares that.
+      if (has_other_queries && earlier_hoistings_[index].key_mask != 0) matched_indexes_.push_back(index);
       for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) MatchQuery(index, saved_index);
     }
-    if (!matched_indexes_.empty()) AssignNames();
-    std::erase_if(result_.filtered_query_indexes, [&](int index) { return result_.saved_indexes[index] == kNewQuery; });
+    hoistings_ = earlier_hoistings_;
+    for (const int index : matched_indexes_) hoistings_[index].key_mask = 0;
+    while (!matched_indexes_.empty() && !AssignNames()) continue;
+    for (int index = 0; index < std::ssize(result_.saved_indexes); ++index) {
+      if (result_.saved_indexes[index] == kNewQuery) continue;
+      if (earlier_hoistings_[index].key_mask != 0) result_.filtered_query_indexes.push_back(index);
+      if (!hoistings_[index].IsEmpty()) result_.hoisted_conditions[index] = hoistings_[index];
+    }
     return result_;
   }
 
  private:
+  QueryStart GetSavedStart(int saved_index) const {
+    if (saved_index == kNewQuery) return {manifest_.checkpoint_id()};
+    return saved_options_.query_starts.empty() ? QueryStart{} : saved_options_.query_starts.at(saved_index);
+  }
+
+  // Returns the state fingerprint of the operators that the saved query ran.
+  const std::string& GetSavedFingerprint(int saved_index) const {
+    const auto& entries = manifest_.spec().hoisted_conditions();
+    const auto entry = std::ranges::find(entries, saved_index, &proto::HoistedConditions::query_index);
+    return entry != entries.end() ? entry->state_fingerprint() : saved_.queries(saved_index).state_fingerprint();
+  }
+
+  // `hoistings` is by query index. The plan has no saved state names.
+  PhysicalPlan CreatePlan(const LogicalPlan& logical_plan, const std::vector<HoistedConditions>& hoistings) const {
+    PlannerOptions options = saved_options_;
+    options.state_names.clear();
+    options.query_starts.clear();
+    for (int index = 0; index < std::ssize(hoistings); ++index) {
+      options.query_starts.push_back({.checkpoint_id = GetSavedStart(result_.saved_indexes[index]).checkpoint_id,
+                                      .hoisted_conditions = hoistings[index]});
+    }
+    return CreatePhysicalPlan(logical_plan, plan_.connectors, options);
+  }
+
+  proto::QueryOutline ComputeOutline(int index, HoistedConditions conditions) const {
+    if (conditions.IsEmpty()) return ComputeQueryOutline(plan_, index);
+    std::vector<HoistedConditions> hoistings(earlier_hoistings_.size());
+    hoistings[index] = conditions;
+    return ComputeQueryOutline(CreatePlan(plan_.logical_plan, hoistings), index);
+  }
+
   void MatchQuery(int index, int saved_index) {
     const Query& query = plan_.logical_plan.queries[index];
     const proto::PlanIdentity::Query& saved_query = saved_.queries(saved_index);
@@ -90,22 +133,28 @@ class StateAdopter {
       return;
     }
     const auto match_root = [&](const LogicalNodePtr& root) {
-      if (ComputeStateFingerprint(*root) != saved_query.state_fingerprint()) return false;
+      const auto [entry, is_new] = hoistings_by_root_.try_emplace(root);
+      if (is_new) entry->second = ListHoistings(root);
+      const auto hoisting = entry->second.find(GetSavedFingerprint(saved_index));
+      if (hoisting == entry->second.end()) return false;
+      earlier_hoistings_[index] = hoisting->second;
       earlier_plan_.queries[index].root = root;
       result_.saved_indexes[index] = saved_index;
       matched_indexes_.push_back(index);
       return true;
     };
-    if (std::ranges::any_of(ListRootsInEarlierZones(index, saved_index), match_root)) return;
-    if (std::ranges::any_of(ListRootsWithFewerKeyConditions(query.unfiltered_root), match_root))
-      return result_.filtered_query_indexes.push_back(index);
+    if (match_root(query.unfiltered_root) ||
+        std::ranges::any_of(ListRootsInEarlierZones(index, saved_index), match_root))
+      return;
+    const HoistedConditions saved_hoisting = GetSavedStart(saved_index).hoisted_conditions;
     const auto& outlines = manifest_.spec().query_outlines();
     if (!has_failed_ || outlines.empty() || CanJoinRunningJob(*query.root) ||
-        !IsRepair(outlines.at(saved_index), ComputeQueryOutline(plan_, index))) {
+        !IsRepair(outlines.at(saved_index), ComputeOutline(index, saved_hoisting))) {
       return;
     }
     result_.saved_indexes[index] = saved_index;
     matched_indexes_.push_back(index);
+    earlier_hoistings_[index] = saved_hoisting;
     repaired_indexes_.insert(index);
   }
 
@@ -151,18 +200,12 @@ class StateAdopter {
     return entry->second;
   }
 
-  // Revokes the match of a query that would encode its state differently, or would split or merge it with another.
-  void AssignNames() {
-    PlannerOptions options = GetPlannerOptions(manifest_.spec());
-    const StateNames saved_names = std::exchange(options.state_names, {});
-    const std::vector<QueryStart> saved_starts = std::exchange(options.query_starts, {});
-    for (const int saved_index : result_.saved_indexes) {
-      options.query_starts.push_back({saved_index == kNewQuery ? manifest_.checkpoint_id()
-                                      : saved_starts.empty()   ? 0
-                                                               : saved_starts.at(saved_index).checkpoint_id});
-    }
-    const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, options);
-    const PhysicalPlan earlier_plan = CreatePhysicalPlan(earlier_plan_, plan_.connectors, options);
+  // A query cannot encode its state differently, or split or merge it with another's. Returns false after it has
+  // hoisted the added key conditions of each such query, or else revoked their matches.
+  bool AssignNames() {
+    const StateNames& saved_names = saved_options_.state_names;
+    const PhysicalPlan plan = CreatePlan(plan_.logical_plan, hoistings_);
+    const PhysicalPlan earlier_plan = CreatePlan(earlier_plan_, earlier_hoistings_);
 
     std::map<int, std::map<std::string, std::string>> keys_by_query;  // From each new key to its earlier one.
     std::map<std::string, std::set<std::string>> successor_keys;
@@ -186,15 +229,38 @@ class StateAdopter {
       return saved_names.contains(keys.second) && successor_keys.at(keys.second).size() == 1 &&
              predecessor_keys.at(keys.first).size() == 1;
     };
+    const auto is_unchanged = [&](const auto& keys) {
+      return keys.first == keys.second && saved_names.contains(keys.first);
+    };
+    std::vector<int> conflicting_indexes = matched_indexes_;
+    std::erase_if(conflicting_indexes, [&](int index) {
+      const auto keys = keys_by_query.find(index);
+      return keys != keys_by_query.end() &&
+             (std::ranges::all_of(keys->second, is_unchanged) || std::ranges::all_of(keys->second, is_adoptable));
+    });
+    if (!conflicting_indexes.empty()) {
+      ResolveConflicts(conflicting_indexes);
+      return false;
+    }
     for (const int index : matched_indexes_) {
-      if (!keys_by_query.contains(index) || !std::ranges::all_of(keys_by_query.at(index), is_adoptable)) {
-        result_.saved_indexes[index] = kNewQuery;
-        continue;
-      }
       for (const auto& [key, earlier_key] : keys_by_query.at(index)) {
         // It also replaces the saved name of `key`, which can be the earlier key of another edited query.
         if (key != earlier_key) result_.names.emplace(key, saved_names.at(earlier_key)).first->second.key = key;
       }
+    }
+    return true;
+  }
+
+  void ResolveConflicts(const std::vector<int>& indexes) {
+    bool has_hoisted = false;
+    for (const int index : indexes) {
+      has_hoisted |= hoistings_[index].key_mask != earlier_hoistings_[index].key_mask;
+      hoistings_[index] = earlier_hoistings_[index];
+    }
+    if (has_hoisted) return;
+    for (const int index : indexes) {
+      result_.saved_indexes[index] = kNewQuery;
+      std::erase(matched_indexes_, index);
     }
   }
 
@@ -203,8 +269,12 @@ class StateAdopter {
   const proto::PlanIdentity& saved_;
   const ProgressList& saved_progress_;
   const bool has_failed_;
-  LogicalPlan earlier_plan_;  // The edits of the matched queries are undone in it.
+  const PlannerOptions saved_options_;
+  LogicalPlan earlier_plan_;  // With `earlier_hoistings_`, it undoes the edits of the matched queries.
   StateAdoption result_;
+  std::vector<HoistedConditions> earlier_hoistings_;  // By query index.
+  std::vector<HoistedConditions> hoistings_;          // By query index: those of the changed job.
+  std::map<LogicalNodePtr, std::map<std::string, HoistedConditions>> hoistings_by_root_;  // Caches ListHoistings.
   std::vector<int> matched_indexes_;
   std::set<int> repaired_indexes_;  // Their earlier keys are in the saved outlines instead of `earlier_plan_`.
   std::map<std::string, std::vector<Query>> queries_by_zone_;

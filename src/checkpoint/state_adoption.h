@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "checkpoint/manifest.h"
@@ -16,9 +17,10 @@ struct StateAdoption {
   std::vector<int> saved_indexes;           // For each query: the saved one whose state it keeps, or kNewQuery.
   StateNames names;                         // The saved states under their new keys.
   std::vector<int> filtered_query_indexes;  // The queries that have gained a key condition.
+  std::map<int, HoistedConditions> hoisted_conditions;  // By query index. None is empty.
 };
 
-// Extends `saved_indexes` by the queries of `plan` that have a saved fingerprint once one such edit is undone.
+// Extends `saved_indexes` by the queries of `plan` that have a saved fingerprint once such edits are undone.
 // The manifest has the saved spec and identity.
 StateAdoption AdoptStates(const PhysicalPlan& plan, const proto::Manifest& manifest, const ProgressList& saved_progress,
                           bool has_failed, std::vector<int> saved_indexes);

@@ -1,1 +1,1 @@
-lockstep_add_library(physical LAYERS native reference)
+lockstep_add_library(physical LAYERS native reference sql)

@@ -8,6 +8,7 @@
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
 #include "physical/aggregate_planner.h"
+#include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/operator_steps.h"
 #include "physical/pipeline_assignment.h"
@@ -291,6 +292,7 @@ void CheckStateIdsAreUnique(const PhysicalPlan& plan) {
 }  // namespace
 
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options) {
+  ApplyHoistedConditions(options.query_starts, logical_plan);
   ApplyQueryStarts(options.query_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
   plan.options = options;

@@ -9,8 +9,6 @@
 namespace lockstep {
 namespace {
 
-constexpr int kMaxVariedConditionCount = 8;
-
 using Expressions = std::vector<ExpressionPtr>;
 // Receives a key condition over the aggregate's output, and returns whether to remove it.
 using ConditionVisitor = std::function<bool(const ExpressionPtr& condition)>;
@@ -25,29 +23,15 @@ ExpressionPtr CombineConjuncts(const Expressions& conjuncts) {
   return conjuncts.size() == 1 ? conjuncts.front() : CombineConditions("AND", conjuncts);
 }
 
-// Returns `expression` over a row that starts with `keys`, or nullptr if it depends on more than those.
-ExpressionPtr ExpressByKeys(const ExpressionPtr& expression, const Expressions& keys) {
-  if (expression->kind == Expression::Kind::kLiteral) return expression;
-  const auto key = std::ranges::find(keys, ComputeFingerprint(*expression),
-                                     [](const ExpressionPtr& other) { return ComputeFingerprint(*other); });
-  if (key != keys.end())
-    return MakeColumnReference(static_cast<int>(key - keys.begin()), expression->type, expression->is_serialized);
-  if (expression->kind == Expression::Kind::kColumn) return nullptr;
-  auto copy = std::make_shared<Expression>(*expression);
-  for (ExpressionPtr& argument : copy->arguments) {
-    argument = ExpressByKeys(argument, keys);
-    if (argument == nullptr) return nullptr;
-  }
-  return copy;
-}
-
 // `keys` are over the output of `node`. Visits the conditions in the order of their evaluation.
 LogicalNodePtr VisitFilters(const LogicalNodePtr& node, Expressions keys, const ConditionVisitor& visit) {
   if (!std::holds_alternative<CalcNode>(node->operation)) return node;
   auto copy = std::make_shared<LogicalNode>(*node);
   auto& calc = std::get<CalcNode>(copy->operation);
-  for (ExpressionPtr& key : keys)
-    key = ReplaceColumns(key, [&](const Expression& column) { return calc.projections.at(column.column_index); });
+  for (ExpressionPtr& key : keys) {
+    if (key)
+      key = ReplaceColumns(key, [&](const Expression& column) { return calc.projections.at(column.column_index); });
+  }
   copy->inputs.front() = VisitFilters(node->inputs.front(), keys, visit);
   Expressions conjuncts;
   if (calc.filter) CollectConjuncts(calc.filter, conjuncts);
@@ -59,45 +43,72 @@ LogicalNodePtr VisitFilters(const LogicalNodePtr& node, Expressions keys, const 
   return copy;
 }
 
-LogicalNodePtr VisitKeyConditions(const LogicalNode& node, const ConditionVisitor& visit) {
-  auto copy = std::make_shared<LogicalNode>(node);
-  if (const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation)) {
-    Expressions keys;
-    for (const int column : aggregate->key_columns)
-      keys.push_back(MakeColumnReference(column, node.inputs.front()->schema.at(column).type));
-    copy->inputs.front() = VisitFilters(node.inputs.front(), std::move(keys), visit);
-  } else if (std::holds_alternative<CalcNode>(node.operation) || std::holds_alternative<UnionNode>(node.operation)) {
-    for (LogicalNodePtr& input : copy->inputs) input = VisitKeyConditions(*input, visit);
+// Returns the input column of each output column of the aggregate `node` that identifies a group, or else nullptr.
+Expressions ListGroupColumns(const LogicalNode& node) {
+  const auto& aggregate = std::get<WindowAggregateNode>(node.operation);
+  const auto reference_input = [&](int column) {
+    return MakeColumnReference(column, node.inputs.front()->schema.at(column).type);
+  };
+  Expressions columns(node.schema.size());
+  std::ranges::transform(aggregate.key_columns, columns.begin(), reference_input);
+  if (aggregate.time_column < 0) {
+    columns.end()[-3] = reference_input(aggregate.window.start_column);
+    columns.end()[-2] = reference_input(aggregate.window.end_column);
   }
-  return copy;
+  return columns;
 }
 
 }  // namespace
 
-ExpressionPtr LiftKeyConditions(const LogicalNode& node) {
-  if (!std::holds_alternative<WindowAggregateNode>(node.operation)) return nullptr;
-  Expressions conditions;
-  VisitKeyConditions(node, [&](const ExpressionPtr& condition) {
-    conditions.push_back(condition);
-    return false;
+ExpressionPtr ExpressByKeys(const ExpressionPtr& expression, const Expressions& keys) {
+  if (expression->kind == Expression::Kind::kLiteral) return expression;
+  const auto key = std::ranges::find(keys, ComputeFingerprint(*expression), [](const ExpressionPtr& other) {
+    return other ? ComputeFingerprint(*other) : "";
   });
-  return CombineConjuncts(conditions);
+  if (key != keys.end())
+    return MakeColumnReference(static_cast<int>(key - keys.begin()), expression->type, expression->is_serialized);
+  if (expression->kind == Expression::Kind::kColumn) return nullptr;
+  auto copy = std::make_shared<Expression>(*expression);
+  for (ExpressionPtr& argument : copy->arguments) {
+    argument = ExpressByKeys(argument, keys);
+    if (argument == nullptr) return nullptr;
+  }
+  return copy;
 }
 
-std::vector<LogicalNodePtr> ListRootsWithFewerKeyConditions(const LogicalNodePtr& root) {
-  int condition_count = 0;
-  VisitKeyConditions(*root, [&](const ExpressionPtr& /*condition*/) {
-    ++condition_count;
-    return false;
-  });
-  std::vector<LogicalNodePtr> roots;
-  for (int mask = 1; mask < 1 << std::min(condition_count, kMaxVariedConditionCount); ++mask) {
-    int remaining_bits = mask;
-    roots.push_back(VisitKeyConditions(*root, [&](const ExpressionPtr& /*condition*/) {
-      return std::exchange(remaining_bits, remaining_bits / 2) % 2 != 0;
-    }));
+LogicalNodePtr FilterOutput(const LogicalNodePtr& node, ExpressionPtr condition) {
+  if (!condition) return node;
+  CalcNode calc{std::move(condition)};
+  for (int column = 0; column < std::ssize(node->schema); ++column)
+    calc.projections.push_back(MakeColumnReference(column, node->schema[column].type));
+  return std::make_shared<LogicalNode>(LogicalNode{std::move(calc), {node}, node->schema, node->location});
+}
+
+LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& selector) {
+  const bool is_aggregate = std::holds_alternative<WindowAggregateNode>(root->operation);
+  if (!is_aggregate && !std::holds_alternative<CalcNode>(root->operation) &&
+      !std::holds_alternative<UnionNode>(root->operation)) {
+    return root;
   }
-  return roots;
+  auto copy = std::make_shared<LogicalNode>(*root);
+  for (LogicalNodePtr& input : copy->inputs) input = HoistKeyConditions(input, selector);
+  if (!is_aggregate) return copy;
+  Expressions conditions;
+  copy->inputs.front() =
+      VisitFilters(copy->inputs.front(), ListGroupColumns(*root), [&](const ExpressionPtr& condition) {
+        const bool is_selected = selector.SelectNext();
+        if (is_selected) conditions.push_back(condition);
+        return is_selected;
+      });
+  return FilterOutput(copy, CombineConjuncts(conditions));
+}
+
+ExpressionPtr LiftKeyConditions(const LogicalNode& node) {
+  if (!std::holds_alternative<WindowAggregateNode>(node.operation)) return nullptr;
+  MaskSelector selector{-1};
+  const LogicalNodePtr output = HoistKeyConditions(std::make_shared<LogicalNode>(node), selector);
+  const auto* calc = std::get_if<CalcNode>(&output->operation);
+  return calc != nullptr ? calc->filter : nullptr;
 }
 
 }  // namespace lockstep

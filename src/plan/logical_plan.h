@@ -212,6 +212,7 @@ struct Query {
   LogicalNodePtr unfiltered_root;  // The root without those filters.
   // The key of an upsert sink, if several windows write one key and so must be published in their order. Else empty.
   std::set<int> ordered_key_columns;
+  bool has_hoisted_conditions = false;  // QueryStart::hoisted_conditions have been applied to `root`.
 
   bool NeedsOrderedPublication() const { return !ordered_key_columns.empty(); }
 };

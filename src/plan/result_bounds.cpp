@@ -52,11 +52,7 @@ LogicalNodePtr FilterLastOperators(const LogicalNodePtr& node,
     for (LogicalNodePtr& input : copy->inputs) input = FilterLastOperators(input, make_filter);
     return copy;
   }
-  CalcNode calc{make_filter(*node)};
-  if (!calc.filter) return node;
-  for (size_t column = 0; column < node->schema.size(); ++column)
-    calc.projections.push_back(ReferenceColumn(*node, column));
-  return std::make_shared<LogicalNode>(LogicalNode{std::move(calc), {node}, node->schema, node->location});
+  return FilterOutput(node, make_filter(*node));
 }
 
 ExpressionPtr CompareWithTime(const std::string& comparison, const ExpressionPtr& column, int64_t local_time) {

@@ -21,12 +21,21 @@ struct OmittedWindows {
   int64_t until_window_start = 0;
 };
 
+// The conditions that a query evaluates above its aggregates (physical/condition_hoisting.h), as MaskSelector masks.
+struct HoistedConditions {
+  int32_t window_mask = 0;
+  int32_t key_mask = 0;
+
+  bool IsEmpty() const { return window_mask == 0 && key_mask == 0; }
+};
+
 // Where a query joined a running job.
 struct QueryStart {
   uint64_t checkpoint_id = 0;                   // 0 if the query is as old as the job.
   int64_t min_window_start = kMinWatermark;     // A local time.
   std::vector<OmittedWindows> omitted_windows;  // Later ones, which have rows from before the start.
   bool lifts_key_conditions = false;  // Its state may have groups from before a key condition (plan/key_conditions.h).
+  HoistedConditions hoisted_conditions;
 };
 
 // Makes each query with a start in `starts`, which is by query index and may be empty, keep only the windows from its

@@ -5,7 +5,6 @@ import json
 import pytest
 from background_process import RunningJob
 from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
 from server_process import wait_until
 from tumble_jobs import SOURCE_COLUMNS, START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
@@ -124,7 +123,7 @@ def test_an_added_table_keeps_its_latest_offset_start_after_a_failure(edits_agai
     [
         "COUNT(*) > 1",
         "k <> 'test'",
-        pytest.param("window_start > TIMESTAMP '2000-01-01 00:00:00'", marks=mark_known_bug(147)),
+        "window_start > TIMESTAMP '2000-01-01 00:00:00'",
     ],
 )
 def test_a_having_clause_keeps_the_open_window(condition, topic, tmp_path):

@@ -84,22 +84,6 @@ LogicalNodePtr SimplifyFilter(const LogicalNodePtr& node) {
   return std::make_shared<LogicalNode>(std::move(copy));
 }
 
-// Flink lets the aggregate assign the windows if exactly a Calc that reads no window column lies between them. Returns
-// the input of such an aggregate, with `columns` and then the event time, or nullptr.
-LogicalNodePtr AbsorbWindowAssignment(const PlannedStream& input, Expressions columns, SqlLocation location) {
-  const CalcView calc = ViewAsCalc(input.node);
-  const auto* assign = std::get_if<WindowAssignNode>(&calc.input->operation);
-  if (assign == nullptr) return nullptr;
-  const LogicalNodePtr& source = calc.input->inputs[0];
-  const auto reads_no_window_column = [&](const ExpressionPtr& expression) {
-    return !expression || ReadsOnlyColumns(*expression, 0, static_cast<int>(source->schema.size()));
-  };
-  for (ExpressionPtr& column : columns) column = SubstituteColumns(column, calc.projections, location);
-  if (!reads_no_window_column(calc.filter) || !std::ranges::all_of(columns, reads_no_window_column)) return nullptr;
-  columns.push_back(MakeColumnReference(assign->time_column, source->schema[assign->time_column].type));
-  return SimplifyFilter(MakeCalc(source, calc.filter, columns, {}, location));
-}
-
 // Whether the result depends on who assigns the windows: slices merge in another order, and sessions see other rows.
 bool DependsOnSlicing(const AggregateRelation& aggregate, const StreamWindow& window) {
   const auto depends_on_order = [](const AggregateTerm& term) {
@@ -137,7 +121,8 @@ LogicalNodePtr ConnectWindow(const AggregateRelation& aggregate, const PlannedSt
     if (std::holds_alternative<WindowAssignNode>(ViewAsCalc(input.node).input->operation)) {
       RefuseUncertainSlicing(aggregate, *input.window, location);
     }
-    if (LogicalNodePtr source = has_calc ? AbsorbWindowAssignment(input, columns.expressions(), location) : nullptr) {
+    if (LogicalNodePtr source =
+            has_calc ? AbsorbWindowAssignment(input.node, columns.expressions(), location) : nullptr) {
       node.time_column = columns.size();
       return source;
     }
@@ -177,6 +162,20 @@ PlannedStream CreateAggregateOperator(const AggregateRelation& aggregate, const 
 }
 
 }  // namespace
+
+LogicalNodePtr AbsorbWindowAssignment(const LogicalNodePtr& input, Expressions columns, SqlLocation location) {
+  const CalcView calc = ViewAsCalc(input);
+  const auto* assign = std::get_if<WindowAssignNode>(&calc.input->operation);
+  if (assign == nullptr) return nullptr;
+  const LogicalNodePtr& source = calc.input->inputs[0];
+  const auto reads_no_window_column = [&](const ExpressionPtr& expression) {
+    return !expression || ReadsOnlyColumns(*expression, 0, static_cast<int>(source->schema.size()));
+  };
+  for (ExpressionPtr& column : columns) column = SubstituteColumns(column, calc.projections, location);
+  if (!reads_no_window_column(calc.filter) || !std::ranges::all_of(columns, reads_no_window_column)) return nullptr;
+  columns.push_back(MakeColumnReference(assign->time_column, source->schema[assign->time_column].type));
+  return SimplifyFilter(MakeCalc(source, calc.filter, columns, {}, location));
+}
 
 bool MergesAccumulators(const WindowAggregateNode& node) {
   return node.time_column >= 0 && node.window.spec.kind != WindowKind::kTumble;

@@ -54,6 +54,10 @@ LogicalNodePtr CreateOperators(const Relation& relation, std::vector<WindowIdent
 // Whether the operator combines the accumulators of slices or sessions.
 bool MergesAccumulators(const WindowAggregateNode& node);
 
+// Flink lets the aggregate assign the windows if exactly a Calc that reads no window column lies between them. Returns
+// the input of such an aggregate, with `columns` and then the event time, or nullptr.
+LogicalNodePtr AbsorbWindowAssignment(const LogicalNodePtr& input, Expressions columns, SqlLocation location);
+
 // Whether the rows of `node` have passed through an exchange or through state.
 bool OutputsSerializedRows(const LogicalNode& node);
 
