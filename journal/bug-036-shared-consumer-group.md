@@ -21,9 +21,25 @@ Offsets of release 0.2.0 have no id, and go to the first job that has read acros
 
 **Cost.** Lag tools show a new group as `GROUP.lockstep` without the option, and that group needs its own permission and one more request per topic and
 checkpoint. A job that is created anew with another start than its predecessor's offsets commits only with `scan.group-offsets.overwrite`.
-Nothing distinguishes a trial from a successor if it starts at the offsets or from the savepoint of a stopped job.
 
 **Tests.** `test_shared_consumer_group.py`, which fails with commit 897b4eb, and `group_ownership_test.cpp`.
 
-**Open case.** `test_a_trial_at_the_group_offsets_does_not_move_the_group_of_a_stopped_job` is an expected failure.
-The trial moves the group from offset 10 to 20.
+## A trial at a stopped job's offsets
+
+**Symptom.** Job A stopped at offset 10. A trial started there, or from A's savepoint, and moved the group to 20. A's successor skipped 10 records.
+
+**No rule can decide it.** Let job T read from 10 to 20, and job B start after it. B must start at 10 if T was a trial, and at 20 if it was A's
+successor. The SQL, the stores and the brokers can be equal in both cases, so only the operator knows.
+
+**Fix.** T keeps the group's offset and writes its own into the metadata, as a candidate, unless `scan.group-offsets.predecessor` names A. If a candidate's
+offset differs from the group's, B fails before it reads, and names the choices. The option holds a job id, so a trial that copies a successor's SQL does not
+inherit its consent. A restored savepoint keeps its job id, so admission gives it another id for consumer groups if all its sinks are new.
+
+**Rejected.** Refusing T at its start would also refuse every shadow run of a running job. A Boolean option would be copied into the next trial.
+
+**Cost.** A successor moves the group only with the option, and has a warning until then. Kafka has no conditional commit, so a candidate's commit
+that races with the owner's can undo it until the owner's next checkpoint. The offsets of release 0.2.0 name no job, and still go to the first job that reads across them.
+
+**Tests.** `test_a_trial_at_the_group_offsets_does_not_move_the_group_of_a_stopped_job` and the two tests after it fail with 6cdd2df.
+`test_each_successor_continues_after_its_predecessor` described the same history with the opposite result, and now sets the option. So does
+`test_a_job_that_starts_at_an_expired_group_offset_commits`.

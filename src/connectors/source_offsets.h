@@ -8,6 +8,8 @@ namespace lockstep {
 
 struct PartitionInfo;
 
+inline constexpr char kJobCopySeparator = '.';
+
 // The offsets that a table covers in one partition at the moment. `end` is exclusive.
 struct OffsetRange {
   int64_t begin = 0;
@@ -27,6 +29,7 @@ class SourceOffsets {
                                 std::vector<PartitionInfo>& partitions) const = 0;
 
   // Tells the servers, if the table asks for that, that the job's checkpoint covers the records before `next_offsets`.
+  // In a copy of a job that may be a trial, `job_id` continues with kJobCopySeparator and an id of the copy.
   virtual void CommitOffsets(const std::string& job_id, const std::vector<PartitionInfo>& partitions,
                              const std::vector<int64_t>& next_offsets) = 0;
 };

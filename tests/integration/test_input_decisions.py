@@ -80,6 +80,7 @@ def test_a_job_that_starts_at_an_expired_group_offset_commits(kafka, driver, tmp
     driver.commit_offset(f"{topic}-other", topic, 0, 0)  # Creates the cluster's offsets topic.
     source = get_table_options(kafka, topic) | BOUNDED
     source |= {"properties.group.id": topic, "scan.startup.mode": None, "properties.auto.offset.reset": "earliest"}
+    source |= {"scan.group-offsets.predecessor": "any"}
     for first_id in (0, 10, 20):
         driver.produce(topic, make_messages(range(first_id, first_id + 10)))
         if first_id == 10:

@@ -1,8 +1,12 @@
 """A job does not move the offsets at which another job of its consumer group starts."""
 
+import re
+
 import pytest
+from background_process import RunningJob
 from kafka_jobs import (
     BOUNDED,
+    FILE_SINK,
     create_topic,
     describe_group,
     get_table_options,
@@ -11,11 +15,12 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
-from known_bugs import mark_known_bug
+from lockstep_command import FAILED_STATUS, run_lockstep
 from refusable_jobs import run_unless_refused
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
+PREDECESSOR = "scan.group-offsets.predecessor"
 GROUP_START = {"scan.startup.mode": None, "properties.auto.offset.reset": "earliest"}
 
 
@@ -56,12 +61,11 @@ def test_each_successor_continues_after_its_predecessor(creates_offsets, kafka, 
         driver.produce(topic, make_messages(ids, 2))
         if first_id > 0:
             assert "another consumer" in run_job(write_job(tmp_path / f"backfill-{first_id}", source)).stderr
-        directory = write_job(tmp_path / f"job-{first_id}", source | GROUP_START)
+        directory = write_job(tmp_path / f"job-{first_id}", source | GROUP_START | {PREDECESSOR: "any"})
         run_job(directory)
         assert read_file_ids(directory) == ids
 
 
-@mark_known_bug(36, is_deterministic=False)
 def test_a_trial_at_the_group_offsets_does_not_move_the_group_of_a_stopped_job(kafka, driver, tmp_path):
     group = topic = create_topic(driver)
     source = get_table_options(kafka, topic) | BOUNDED
@@ -71,3 +75,50 @@ def test_a_trial_at_the_group_offsets_does_not_move_the_group_of_a_stopped_job(k
     driver.produce(topic, make_messages(range(10, 20)))
     run_unless_refused(write_job(tmp_path / "trial", source | GROUP_START))
     assert describe_group(kafka, group) == {0: (10, 10)}
+
+
+def run_for_job_ids(directory):
+    """Returns the jobs among which the refused job has to choose its predecessor."""
+    error = run_job(directory, FAILED_STATUS).stderr
+    assert PREDECESSOR in error
+    return list(dict.fromkeys(re.findall(r"job (\S+) at \d+", error)))
+
+
+@pytest.mark.parametrize("predecessor_index", [0, 1])
+def test_a_job_must_name_its_predecessor_after_a_possible_trial(predecessor_index, kafka, driver, tmp_path):
+    topic = create_topic(driver, 2)
+    source = get_table_options(kafka, topic) | BOUNDED | GROUP_START | {"properties.group.id": topic}
+    for first_id in (0, 10):
+        driver.produce(topic, make_messages(range(first_id, first_id + 10)))
+        run_job(write_job(tmp_path / f"job-{first_id}", source))
+    driver.produce(topic, make_messages(range(20, 30), 2))
+    source[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "third", source))[predecessor_index]
+    run_job(write_job(tmp_path / "third", source))
+    assert read_file_ids(tmp_path / "third") == list(range(10 + 10 * predecessor_index, 30))
+
+    # A copy of the third job's SQL does not inherit its consent.
+    driver.produce(topic, make_messages([30]))
+    assert PREDECESSOR in run_job(write_job(tmp_path / "trial", source)).stderr
+    assert read_file_ids(tmp_path / "trial") == [30]
+    assert len(run_for_job_ids(write_job(tmp_path / "fourth", source))) == 2
+
+
+@pytest.mark.parametrize("has_new_sink", [False, True])
+def test_a_restored_savepoint_moves_the_group_only_if_it_keeps_a_sink(has_new_sink, kafka, driver, tmp_path):
+    group = topic = create_topic(driver)
+    source = get_table_options(kafka, topic) | {"properties.group.id": group, "scan.group-offsets.create": "true"}
+
+    def run_until_id(id_, sink_directory, options, *arguments):
+        driver.produce(topic, make_messages([id_]))
+        write_job(tmp_path, source | options, FILE_SINK | {"path": sink_directory / "output/results"})
+        with RunningJob(tmp_path, *arguments) as job:
+            job.wait_until(lambda: id_ in read_file_ids(sink_directory), "the row")
+            job.stop()
+
+    run_until_id(0, tmp_path, {})
+    run_lockstep(tmp_path, "savepoint", "create", "saved")
+    sink_directory = tmp_path / "trial" if has_new_sink else tmp_path
+    run_until_id(1, sink_directory, {}, "--store", "new", "--from-savepoint", "saved", "--allow-changes")
+    assert describe_group(kafka, group) == {0: (1, 1) if has_new_sink else (2, 0)}
+    run_until_id(2, sink_directory, {PREDECESSOR: "any"}, "--store", "new")
+    assert describe_group(kafka, group) == {0: (3, 0)}

@@ -45,7 +45,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       tracker_(
           context, job.plan, GetRecord(), node_count, job.manifest, [this] { CheckDrained(); },
           [this](const proto::Failure& failure) { ReportFailure(failure); }),
-      offset_committer_(context, *job.plan, GetRecord().job_id(), [this] { CheckDrained(); }),
+      offset_committer_(context, *job.plan, GetRecord(), [this] { CheckDrained(); }),
       is_draining_(job.manifest->is_final()),
       input_row_counts_{{context.environment.GetMonotonicTime(), 0}},
       timer_scope_(context.executor),

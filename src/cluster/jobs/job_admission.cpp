@@ -16,6 +16,7 @@
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/publishing/sink_claims.h"
+#include "connectors/source_offsets.h"
 
 namespace lockstep {
 namespace {
@@ -141,11 +142,19 @@ proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name,
   proto::JobRecord record;
   record.set_name(name);
   record.set_job_id(job_id);
+  record.set_offset_committer_id(savepoint.record().offset_committer_id());
   record.set_shard_count(savepoint.record().shard_count());
   record.set_is_drained(savepoint.record().is_drained());
   record.set_restored_checkpoint_id(savepoint.manifest().checkpoint_id());
   record.set_restored_manifest_key(savepoint.record().manifest_key());
   return record;
+}
+
+bool IsRestoredIntoNewSinks(const proto::JobRecord& record, const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  return !record.restored_manifest_key().empty() && manifest.checkpoint_id() == record.restored_checkpoint_id() &&
+         std::ranges::all_of(plan.connectors.sinks, [&](const auto& entry) {
+           return std::ranges::count(manifest.new_sink_indexes(), entry.first) != 0;
+         });
 }
 
 }  // namespace
@@ -173,7 +182,8 @@ Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::Job
   if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
   ChangeReport changes;
   std::string warning;
-  if (std::optional<proto::Savepoint> savepoint = SelectSavepoint(store, record, manifest, spec, warning)) {
+  std::optional<proto::Savepoint> savepoint = SelectSavepoint(store, record, manifest, spec, warning);
+  if (savepoint) {
     manifest_key.replace(0, GetManifestPrefix(record.job_id()).size(), GetManifestPrefix(savepoint->record().job_id()));
     const std::string replaced_manifest_key = record.manifest_key();
     record = ReserveRestoredJob(store, record.name(), *savepoint, reservations);
@@ -191,6 +201,10 @@ Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::Job
   record.set_state(proto::JobRecord::RUNNING);
   record.set_attempt_id(0);
   record.set_admission_id(ComputeChecksum(manifest_key));
+  if (IsRestoredIntoNewSinks(record, plan, manifest) && (savepoint || record.offset_committer_id().empty())) {
+    record.set_offset_committer_id(
+        fmt::format("{}{}{:016x}", record.job_id(), kJobCopySeparator, record.admission_id()));
+  }
   record.clear_error();
   return {record, changes, warning};
 }

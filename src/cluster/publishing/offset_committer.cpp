@@ -13,8 +13,9 @@ constexpr Duration kCommitWaitTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
-OffsetCommitter::OffsetCommitter(NodeContext& context, const PhysicalPlan& plan, std::string job_id, Task on_progress)
-    : job_id_(std::move(job_id)),
+OffsetCommitter::OffsetCommitter(NodeContext& context, const PhysicalPlan& plan, const proto::JobRecord& job,
+                                 Task on_progress)
+    : job_id_(job.offset_committer_id().empty() ? job.job_id() : job.offset_committer_id()),
       on_progress_(std::move(on_progress)),
       timeout_scope_(context.executor),
       scope_(context.executor) {

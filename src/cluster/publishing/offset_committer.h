@@ -13,7 +13,7 @@ namespace lockstep {
 class OffsetCommitter {
  public:
   // `on_progress` runs when IsPending may have become false.
-  OffsetCommitter(NodeContext& context, const PhysicalPlan& plan, std::string job_id, Task on_progress);
+  OffsetCommitter(NodeContext& context, const PhysicalPlan& plan, const proto::JobRecord& job, Task on_progress);
 
   // Supersedes a manifest whose commit has not begun.
   void CommitCheckpoint(const std::shared_ptr<const proto::Manifest>& manifest);

@@ -15,11 +15,6 @@ constexpr const char* kOverwriteKey = "scan.group-offsets.overwrite";
 // A cluster creates its offsets topic on the first request for a group's coordinator.
 constexpr std::chrono::seconds kCommitRetryTimeout{3};
 
-struct ConsumedRange {
-  OffsetRange offsets;
-  int64_t requested_start_offset = -1;  // See KafkaPartition.
-};
-
 using TopicKey = std::pair<std::string, TopicId>;         // A recreated topic has the name of its predecessor.
 using ConsumedRanges = std::map<int32_t, ConsumedRange>;  // By partition.
 
@@ -29,6 +24,7 @@ class ConsumerOffsets final : public SourceOffsets {
   ConsumerOffsets(OptionReader& options, const KafkaClientOptions& client_options)
       : skips_(options),
         group_id_(options.FindString("properties.group.id").value_or("")),
+        predecessor_(options.FindString(kPredecessorKey).value_or("")),
         commits_offsets_(options.GetBool("properties.commit.offsets.on.checkpoint", true) && !group_id_.empty()),
         overwrites_offsets_(options.GetBool(kOverwriteKey, false)),
         creates_offsets_(options.GetBool("scan.group-offsets.create", overwrites_offsets_)),
@@ -83,10 +79,17 @@ class ConsumerOffsets final : public SourceOffsets {
     const std::scoped_lock lock(mutex_);
     const auto commit_topics = [&](bool /*is_retry*/) {
       std::map<std::string, GroupOffsets> offsets_by_group;
+      std::string owner_id;
       for (const auto& [key, entry] : ranges_by_topic) {
-        if (const auto topic = FindTopic(entry.first)) AddTopicOffsets(job_id, *topic, entry.second, offsets_by_group);
+        if (const auto topic = FindTopic(entry.first))
+          AddTopicOffsets(job_id, *topic, entry.second, offsets_by_group, owner_id);
       }
       for (const auto& [group_id, offsets] : offsets_by_group) CommitGroupOffsets(client_, group_id, offsets);
+      if (owner_id.empty()) return;
+      throw JobError(
+          "group '{0}' keeps the offsets of job {1}, since this job may be a trial; if it replaces that job, "
+          "set '{2}' = '{1}'",
+          group_id_, owner_id, kPredecessorKey);
     };
     RetryKafkaOperation(commit_topics, kCommitRetryTimeout);
   }
@@ -101,9 +104,10 @@ class ConsumerOffsets final : public SourceOffsets {
     return topic;
   }
 
-  // Throws JobError if the group's offsets for `topic` belong to another consumer.
+  // Throws JobError if the group's offsets for `topic` belong to another consumer. Sets `owner_id` if the job is
+  // only a candidate.
   void AddTopicOffsets(const std::string& job_id, const TopicMetadata& topic, const ConsumedRanges& ranges,
-                       std::map<std::string, GroupOffsets>& offsets_by_group) {
+                       std::map<std::string, GroupOffsets>& offsets_by_group, std::string& owner_id) {
     std::string group_id = group_id_;
     std::map<int32_t, std::string> old_metadata;
     std::vector<int64_t> old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
@@ -113,27 +117,29 @@ class ConsumerOffsets final : public SourceOffsets {
       old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
     }
     for (const auto& [partition, consumed] : ranges) {
-      const OffsetRange& range = consumed.offsets;
-      // A job whose start was reset from the group's offset continues that offset.
-      if (old_metadata.contains(partition) && old_offsets.at(partition) == consumed.requested_start_offset) {
-        old_offsets[partition] = range.begin;
+      std::optional<PlannedCommit> commit = PlannedCommit{{consumed.offsets.end, MakeCommitMetadata(job_id)}};
+      if (!overwrites_offsets_ && !old_metadata.empty()) {
+        // The owner of the other partitions has read nothing of a new one.
+        const GroupOffset committed =
+            old_metadata.contains(partition)
+                ? GroupOffset{old_offsets.at(partition), old_metadata.at(partition)}
+                : GroupOffset{consumed.offsets.begin, RemoveCandidates(old_metadata.begin()->second)};
+        commit = PlanCommit(job_id, predecessor_, consumed, committed);
       }
-      const std::optional<std::string> metadata =
-          overwrites_offsets_ || !old_metadata.contains(partition)
-              ? MakeCommitMetadata(job_id)
-              : ContinueCommitMetadata(job_id, range, old_offsets.at(partition), old_metadata.at(partition));
-      if (!metadata) {
+      if (!commit) {
         throw JobError(
             "group '{}' has offsets of another consumer for topic '{}'; choose another 'properties.group.id', or set "
             "'{}' = 'true' once that consumer has stopped",
             group_id, topic.name, kOverwriteKey);
       }
-      offsets_by_group[group_id][topic.name][partition] = {range.end, *metadata};
+      offsets_by_group[group_id][topic.name][partition] = commit->value;
+      if (!commit->owner_id.empty()) owner_id = commit->owner_id;
     }
   }
 
   const KafkaSkips skips_;
   const std::string group_id_;
+  const std::string predecessor_;
   const bool commits_offsets_;
   const bool overwrites_offsets_;
   const bool creates_offsets_;

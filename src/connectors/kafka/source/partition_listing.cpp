@@ -114,6 +114,7 @@ PartitionLister::PartitionLister(OptionReader& options)
       topic_pattern_(options.FindString("topic-pattern")),
       topic_regex_(FindPatternOption(options, "topic-pattern")),
       group_id_(options.FindString("properties.group.id").value_or("")),
+      predecessor_(options.FindString(kPredecessorKey).value_or("")),
       skips_(options) {
   if (topics_.empty() != topic_pattern_.has_value()) {
     options.RefuseOption("topic", "exactly one of 'topic' and 'topic-pattern' is required");
@@ -275,7 +276,7 @@ std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const 
   const bool has_unlisted_partitions =
       selection.mode == Mode::kSpecific && selection.specific_offsets.size() < offsets.size() && !group_id_.empty();
   if (selection.mode == Mode::kGroup || has_unlisted_partitions)
-    offsets = FetchCommittedOffsets(client, topic, group_id_);
+    offsets = FetchCommittedOffsets(client, topic, group_id_, predecessor_);
   for (const auto& [partition, offset] : selection.specific_offsets) {
     if (partition >= std::ssize(offsets)) throw JobError("topic '{}' has no partition {}", topic.name, partition);
     offsets[partition] = offset;

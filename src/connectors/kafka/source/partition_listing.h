@@ -49,6 +49,7 @@ class PartitionLister {
   std::optional<std::string> topic_pattern_;
   std::optional<JavaRegex> topic_regex_;
   std::string group_id_;
+  std::string predecessor_;  // See kPredecessorKey.
   KafkaSkips skips_;
   OffsetSelection start_;
   std::optional<OffsetSelection> stop_;
