@@ -1,0 +1,14 @@
+# Bug 294: jobs with long tasks put healthy nodes into standby in turn
+
+Found by the tester of the leads. Commit 6cdd2df has it, and 256570b does not. It is a regression of the fix of bug 81.
+
+**How it showed.** Three nodes have one core each. Five jobs with an expensive expression each read one file, all on one node. The
+leader measures 16 to 20% of the others' speed there, and moves the work. The next node follows 20 s later, which leaves one
+member. With one job, no node goes into standby.
+
+**Promise.** A hot key or an overloaded cluster puts no node into standby (CL13).
+
+**Cause.** `ThreadEnvironment::MeasureSpeed` counts multiplications per elapsed time. It used to wait for a free worker. Now
+`ReplaceOverdueThreads` starts it beside the overdue tasks, with which it shares the cores.
+
+**Test.** `test_jobs_with_long_tasks_put_no_node_into_standby` in `tests/integration/test_operating_limits.py`.
