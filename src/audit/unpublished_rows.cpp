@@ -8,7 +8,7 @@
 namespace lockstep {
 
 void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConnectors& connectors,
-                         const std::map<int, RecordConsumer>& consumers) {
+                         const std::map<int, AttributedRowConsumer>& consumers) {
   std::map<int, uint64_t> published_checkpoint_ids;
   std::map<int, std::map<int, PublishedSegments>> shard_progress;
   for (const auto& [table_index, consumer] : consumers) {
@@ -34,7 +34,7 @@ void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConn
             const PublishedSegments segment_end{checkpoint.checkpoint_id(),
                                                 ++segment_counts[{consumer->first, shard_index}]};
             if (segment_end <= shard_progress.at(consumer->first)[shard_index]) continue;
-            sink.ReadStaged(ReadExtent(store, segment), consumer->second);
+            sink.ReadStagedWithAttributes(ReadExtent(store, segment), consumer->second);
           }
         }
       }

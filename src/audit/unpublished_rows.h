@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "audit/record_spool.h"
 #include "audit/stored_job.h"
 
 namespace lockstep {
@@ -11,6 +10,6 @@ namespace lockstep {
 // be published already, but none that the sink has recorded as published, since no recovery would restore those. The
 // published ones of a running job may be omitted. Blocks.
 void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConnectors& connectors,
-                         const std::map<int, RecordConsumer>& consumers);
+                         const std::map<int, AttributedRowConsumer>& consumers);
 
 }  // namespace lockstep

@@ -48,19 +48,29 @@ int64_t GetSavedWatermark(const StoredJob& job, int query_index) {
   return pending.empty() ? kMinWatermark : pending.rbegin()->query_watermarks().at(query_index);
 }
 
-RecordConsumer CreateSpoolWriter(RecordSpool& rows, SinkScope scope) {
-  return [&rows, scope = std::move(scope)](std::string_view row) {
-    if (!scope.is_ignored_row || !scope.is_ignored_row(row)) rows.Append(row);
+// The attributes have no line feed, so the last one separates them from the payload.
+std::string JoinRow(std::string_view payload, std::string_view attributes) {
+  return fmt::format("{}\n{}", payload, attributes);
+}
+
+std::vector<DifferingRow> RemoveSeparators(std::vector<DifferingRow> examples) {
+  for (DifferingRow& example : examples) example.row.erase(example.row.rfind('\n'), 1);
+  return examples;
+}
+
+AttributedRowConsumer CreateSpoolWriter(RecordSpool& rows, SinkScope scope) {
+  return [&rows, scope = std::move(scope)](std::string_view payload, std::string_view attributes) {
+    if (!scope.is_ignored_row || !scope.is_ignored_row(payload)) rows.Append(JoinRow(payload, attributes));
   };
 }
 
 // The job itself emits none of the rows that `reconcile` has published. Each is omitted once.
-RecordConsumer OmitReconciledRows(const proto::Reconciliation& reconciliation, RecordConsumer consume) {
+AttributedRowConsumer OmitReconciledRows(const proto::Reconciliation& reconciliation, AttributedRowConsumer consume) {
   const auto& published = reconciliation.published_rows();
   return [rows = std::multiset<std::string, std::less<>>(published.begin(), published.end()),
-          consume = std::move(consume)](std::string_view row) mutable {
-    const auto found = rows.find(row);
-    if (found == rows.end()) return consume(row);
+          consume = std::move(consume)](std::string_view payload, std::string_view attributes) mutable {
+    const auto found = rows.find(payload);
+    if (found == rows.end()) return consume(payload, attributes);
     rows.erase(found);
   };
 }
@@ -81,7 +91,7 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
       if (table_indexes.contains(queries[index].sink->table_index)) query_indexes.push_back(index);
     }
   }
-  std::map<int, RecordConsumer> unpublished_row_consumers;
+  std::map<int, AttributedRowConsumer> unpublished_row_consumers;
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
     const SinkScope scope = options.GetScope(table_index);
@@ -109,9 +119,13 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
     if (!sink.result.IsCompared()) continue;
     const auto read_rows = [&, &connector = *plan.connectors.sinks.at(table_index),
                             scope = options.GetScope(table_index)] {
-      if (!is_drained) connector.ReadUnfinalized(job.record.job_id(), CreateSpoolWriter(sink.unpublished_rows, scope));
+      if (!is_drained) {
+        const AttributedRowConsumer append_row = CreateSpoolWriter(sink.unpublished_rows, scope);
+        connector.ReadUnfinalized(job.record.job_id(), [&](std::string_view payload) { append_row(payload, ""); });
+      }
       const ReconciliationLog log(store, job.record.job_id(), table_index);
-      connector.ReadCommitted(OmitReconciledRows(log.last_entry(), CreateSpoolWriter(sink.committed_rows, scope)));
+      connector.ReadCommittedWithAttributes(
+          OmitReconciledRows(log.last_entry(), CreateSpoolWriter(sink.committed_rows, scope)));
     };
     reads.push_back(asio::post(threads, asio::use_future(read_rows)));
   }
@@ -255,7 +269,7 @@ void RunReferenceQueries(const PhysicalPlan& plan, const proto::Manifest& manife
   if (options.query_indexes.empty()) return;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
     plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
-        ->ReadStaged(staged_bytes, [&](std::string_view row) { expected.at(query_index).rows.Append(row); });
+        ->ReadStagedWithAttributes(staged_bytes, CreateSpoolWriter(expected.at(query_index).rows, {}));
   };
   const ReferenceResult result = ReplayConsumedInput(
       "Rows that depend on those records cannot be verified. To verify the later windows, pass --from with a time "
@@ -275,7 +289,7 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   const auto scan_expected = [&](int64_t ExpectedRows::* row_count) -> RowScanner {
     return [&, row_count](const RecordConsumer& consume) {
       const auto consume_in_scope = [&](std::string_view row) {
-        if (!scope.is_ignored_row || !scope.is_ignored_row(row)) consume(row);
+        if (!scope.is_ignored_row || !scope.is_ignored_row(row.substr(0, row.rfind('\n')))) consume(row);
       };
       for (const int query_index : sink.query_indexes) {
         ExpectedRows& query = expected.at(query_index);
@@ -303,8 +317,8 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   sink.result.required_row_count = missing.left_row_count;
   sink.result.missing_row_count = missing.left_only_count;
   sink.result.unexpected_row_count = unexpected.left_only_count;
-  sink.result.missing_examples = std::move(missing.examples);
-  sink.result.unexpected_examples = std::move(unexpected.examples);
+  sink.result.missing_examples = RemoveSeparators(std::move(missing.examples));
+  sink.result.unexpected_examples = RemoveSeparators(std::move(unexpected.examples));
 }
 
 }  // namespace

@@ -37,6 +37,10 @@ RowScanner FlinkOutput::CreateScanner(const TableDefinition& sink) const {
   return [format, scan_lines](const TextConsumer& consume) { JoinRecordLines(*format, scan_lines, consume); };
 }
 
+const Sink* FlinkOutput::FindConnector(const TableDefinition& sink) const {
+  return job_ ? job_->connectors.sinks.at(GetSink(sink.name).table_index).get() : nullptr;
+}
+
 bool FlinkOutput::SharesDestination(const TableDefinition& sink) const {
   const auto get_destination = [](const TableDefinition& table) {
     OptionReader options(table);

@@ -18,6 +18,9 @@ class FlinkOutput {
 
   RowScanner CreateScanner(const TableDefinition& sink) const;
 
+  // Returns the connector of Flink's sink with the name of `sink`, or nullptr if the output is a directory.
+  const Sink* FindConnector(const TableDefinition& sink) const;
+
   // Whether Flink writes to the path or topic of `sink`.
   bool SharesDestination(const TableDefinition& sink) const;
 

@@ -73,7 +73,8 @@ void PrintDifference(const LogicalPlan& plan, const Difference& difference, size
     size_t row_count = 0;
     for (const SinkRow& row : group.rows[side]) {
       if (row.is_shared || ++row_count > max_row_count) continue;
-      fmt::print("  {:<9} {}\n", side == kLockstepSide ? "Lockstep" : "Flink", MakePrintable(row.payload));
+      fmt::print("  {:<9} {}\n", side == kLockstepSide ? "Lockstep" : "Flink",
+                 MakePrintable(row.payload + row.attributes));
     }
     if (row_count > max_row_count) fmt::print("            and {} more rows\n", row_count - max_row_count);
   }
@@ -136,7 +137,7 @@ class ShadowDiff {
         throw PlanError("sink `{}` has the same path or topic in both jobs, so it would be compared with itself",
                         sink->name);
       }
-      CompareSink(sink, flink.CreateScanner(*sink));
+      CompareSink(sink, CreateScanners(*sink, flink));
     }
     AttributePendingDifferences();
     for (const SinkReport& report : reports_) {
@@ -146,7 +147,21 @@ class ShadowDiff {
   }
 
  private:
-  void CompareSink(const TablePtr& table, const RowScanner& scan_flink) {
+  std::array<AttributedRowScanner, 2> CreateScanners(const TableDefinition& table, const FlinkOutput& flink) const {
+    const Sink* sink = job_.connectors.sinks.at(table.table_index).get();
+    const Sink* flink_sink = flink.FindConnector(table);
+    if (flink_sink != nullptr && flink_sink->StoresAttributes() && sink->StoresAttributes()) {
+      return {std::bind_front(&Sink::ReadCommittedWithAttributes, sink),
+              std::bind_front(&Sink::ReadCommittedWithAttributes, flink_sink)};
+    }
+    const auto scan_payloads = [](const RowScanner& scan, const AttributedRowConsumer& consume) {
+      scan([&](std::string_view payload) { consume(payload, ""); });
+    };
+    return {std::bind_front(scan_payloads, CreateSinkScanner(job_.connectors, table)),
+            std::bind_front(scan_payloads, flink.CreateScanner(table))};
+  }
+
+  void CompareSink(const TablePtr& table, const std::array<AttributedRowScanner, 2>& scanners) {
     ComparisonScope scope{.from = ParseLocalTime("--from", options_.from),
                           .until = ParseLocalTime("--until", options_.until),
                           .includes_all_windows = options_.includes_all_windows};
@@ -157,8 +172,7 @@ class ShadowDiff {
       pending_differences_.push_back({.sink = &report.layout, .group = std::move(group)});
       if (pending_row_count_ >= kMaxPendingRowCount) AttributePendingDifferences();
     };
-    CompareSinkRows(report.layout, {CreateSinkScanner(job_.connectors, *table), scan_flink}, scope, add_difference,
-                    report.totals);
+    CompareSinkRows(report.layout, scanners, scope, add_difference, report.totals);
   }
 
   ReferenceOptions BuildReplayOptions() const {

@@ -117,6 +117,9 @@ struct SkippedOutputRow {
   auto operator<=>(const SkippedOutputRow& other) const = default;
 };
 
+// `attributes` is one line of printable text with what a consumer gets besides the payload, such as a message's key.
+using AttributedRowConsumer = std::function<void(std::string_view payload, std::string_view attributes)>;
+
 // A table to write, with validated options. Thread-safe.
 class Sink {
  public:
@@ -201,6 +204,17 @@ class Sink {
   // Calls `consume` with the payload of each row in `staged_bytes`.
   virtual void ReadStaged(std::string_view staged_bytes,
                           const std::function<void(std::string_view payload)>& consume) const = 0;
+
+  // Whether the destination can hold attributes, as a topic can.
+  virtual bool StoresAttributes() const { return false; }
+
+  // As ReadCommitted and ReadStaged, with each row's attributes.
+  virtual void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const {
+    ReadCommitted([&](std::string_view payload) { consume(payload, ""); });
+  }
+  virtual void ReadStagedWithAttributes(std::string_view staged_bytes, const AttributedRowConsumer& consume) const {
+    ReadStaged(staged_bytes, [&](std::string_view payload) { consume(payload, ""); });
+  }
 };
 
 }  // namespace lockstep

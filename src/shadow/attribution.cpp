@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "connectors/lost_input_error.h"
 #include "shadow/input_tracer.h"
@@ -61,9 +62,19 @@ class ReplayRouter {
   std::map<Row, KeyState, KeyLess> keys_;
 };
 
+bool HasPayloadWithOtherAttributes(const RowGroup& group) {
+  std::set<std::string_view> payloads;
+  for (const SinkRow& row : group.rows[kLockstepSide]) {
+    if (!row.is_shared) payloads.insert(row.payload);
+  }
+  return std::ranges::any_of(group.rows[kFlinkSide],
+                             [&](const SinkRow& row) { return !row.is_shared && payloads.contains(row.payload); });
+}
+
 // Returns why the difference cannot be replayed, or nullptr.
 const char* FindReplayObstacle(const Difference& difference) {
   const SinkLayout& sink = *difference.sink;
+  if (HasPayloadWithOtherAttributes(difference.group)) return "the same value has another key or other headers";
   if (!sink.lineage.window) return "the sink has no columns that identify a window";
   if (!difference.group.window) return "the row is malformed or has no window";
   if (sink.query_indexes.size() > 1) return "several queries write to the sink";

@@ -22,11 +22,12 @@ bool WritesAvroFiles(const TableDefinition& table) {
   return options.GetRequiredString("connector") == "filesystem" && options.GetRequiredString("format") == "avro";
 }
 
-// A row as it is sorted. Its bytes order it by group, then by payload.
+// A row as it is sorted. Its bytes order it by group, then by payload and attributes.
 struct SortedRow {
   std::optional<TimeRange> window;
   std::string_view key;
   std::string_view payload;
+  std::string_view attributes;
   int side = 0;
 };
 
@@ -47,6 +48,7 @@ std::string EncodeSortedRow(const SortedRow& row, bool is_session) {
   WriteOrderedTime(row.window.value_or(TimeRange()).end, writer);
   if (!is_session) writer.WriteString(row.key);
   writer.WriteString(row.payload);
+  writer.WriteString(row.attributes);
   writer.Write(static_cast<uint8_t>(row.side));
   return bytes;
 }
@@ -60,6 +62,7 @@ SortedRow DecodeSortedRow(std::string_view bytes, bool is_session) {
   if (has_window) row.window = window;
   if (!is_session) row.key = reader.ReadString();
   row.payload = reader.ReadString();
+  row.attributes = reader.ReadString();
   row.side = reader.Read<uint8_t>();
   return row;
 }
@@ -70,8 +73,8 @@ class SinkComparer {
                SinkTotals& totals)
       : layout_(layout), scope_(scope), consume_(consume), decoder_(layout), totals_(totals) {}
 
-  void AddRow(int side, std::string_view payload) {
-    SortedRow row{.payload = payload, .side = side};
+  void AddRow(int side, std::string_view payload, std::string_view attributes) {
+    SortedRow row{.payload = payload, .attributes = attributes, .side = side};
     const Row values = layout_.lineage.window ? decoder_.Decode(payload) : Row();
     if (!values.empty()) row.window = FindRowWindow(*layout_.lineage.window, values);
     std::string key;
@@ -128,13 +131,14 @@ class SinkComparer {
       group_key_ = row.key;
     }
     if (row.window) group_.window->end = std::max(group_.window->end, row.window->end);
-    if (row.payload != last_payload_) unpaired_count_ = 0;
+    if (row.payload != last_payload_ || row.attributes != last_attributes_) unpaired_count_ = 0;
     last_payload_ = row.payload;
+    last_attributes_ = row.attributes;
     // Lockstep's copies of a payload come first.
     const bool is_shared = row.side == kFlinkSide && unpaired_count_ > 0;
     if (is_shared) group_.rows[kLockstepSide].end()[-unpaired_count_--].is_shared = true;
     if (row.side == kLockstepSide) ++unpaired_count_;
-    group_.rows[row.side].push_back({.payload = last_payload_, .is_shared = is_shared});
+    group_.rows[row.side].push_back({.payload = last_payload_, .attributes = last_attributes_, .is_shared = is_shared});
   }
 
   void FinishGroup() {
@@ -170,6 +174,7 @@ class SinkComparer {
   RowGroup group_;
   std::string group_key_;
   std::string last_payload_;
+  std::string last_attributes_;
   int64_t unpaired_count_ = 0;  // Lockstep's copies of `last_payload_` that Flink's have not matched.
   SinkTotals& totals_;
 };
@@ -259,11 +264,11 @@ std::function<bool(std::string_view payload)> CreateForeignRowTest(const Logical
   };
 }
 
-void CompareSinkRows(const SinkLayout& layout, const std::array<RowScanner, 2>& scanners, const ComparisonScope& scope,
-                     const std::function<void(RowGroup)>& consume, SinkTotals& totals) {
+void CompareSinkRows(const SinkLayout& layout, const std::array<AttributedRowScanner, 2>& scanners,
+                     const ComparisonScope& scope, const std::function<void(RowGroup)>& consume, SinkTotals& totals) {
   SinkComparer comparer(layout, scope, consume, totals);
   for (const int side : {kLockstepSide, kFlinkSide}) {
-    scanners[side]([&](std::string_view payload) { comparer.AddRow(side, payload); });
+    scanners[side](std::bind_front(&SinkComparer::AddRow, &comparer, side));
   }
   comparer.Finish();
 }

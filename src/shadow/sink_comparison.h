@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "connectors/kafka/message_layout.h"
+#include "connectors/sink.h"
 #include "reference/driver/row_comparison.h"
 #include "shadow/query_lineage.h"
 #include "types/order_key.h"
@@ -66,6 +67,7 @@ std::function<bool(std::string_view payload)> CreateForeignRowTest(const Logical
 
 struct SinkRow {
   std::string payload;
+  std::string attributes;  // See AttributedRowConsumer.
   Row values;  // By output column, with NULL for those outside the payload. Empty if the payload is malformed.
   bool is_shared = false;  // Paired with an identical row of the other side.
 };
@@ -94,9 +96,11 @@ struct SinkTotals {
   std::optional<TimeRange> compared_range;
 };
 
+using AttributedRowScanner = std::function<void(const AttributedRowConsumer&)>;
+
 // Scans each side once, sorts the rows in temporary files with bounded memory, and calls `consume` with each group in
 // the scope that differs: by key for sessions, and otherwise by window. `totals` then include that group.
-void CompareSinkRows(const SinkLayout& layout, const std::array<RowScanner, 2>& scanners, const ComparisonScope& scope,
-                     const std::function<void(RowGroup)>& consume, SinkTotals& totals);
+void CompareSinkRows(const SinkLayout& layout, const std::array<AttributedRowScanner, 2>& scanners,
+                     const ComparisonScope& scope, const std::function<void(RowGroup)>& consume, SinkTotals& totals);
 
 }  // namespace lockstep

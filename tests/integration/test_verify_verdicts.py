@@ -6,6 +6,7 @@ import pytest
 from event_jobs import FILE_SOURCE, verify_job, write_partitions
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, make_messages, run_job, write_job
 from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
 from refusable_jobs import run_until_unless_refused
 from test_handover import DIFFERENT_STATUS, make_row, reconcile, run_file_job
 from tumble_jobs import EventTopic, declare_sink, format_insert, run_until_window
@@ -43,14 +44,24 @@ def test_a_renamed_sink_with_a_not_null_column_is_verified(kafka, driver, tmp_pa
     verify_job(tmp_path)
 
 
-@mark_known_bug(132)
-def test_a_message_with_a_wrong_key_is_a_difference(kafka, driver, tmp_path):
-    topic = create_topic(driver)
-    write_partitions(tmp_path / "input", [['{"id":1,"price":5}']])
+@pytest.mark.parametrize(
+    "changes", [{}, {"key": '{"id":2}'}, {"headers": {"a": "x", "b": "z"}}], ids=["same", "key", "header"]
+)
+def test_a_message_with_a_wrong_key_or_header_is_a_difference(kafka, driver, tmp_path, changes):
+    topic, flink_topic = create_topic(driver), create_topic(driver)
+    write_partitions(tmp_path / "input", [['{"id":1,"price":5,"tags":{"a":"x","b":"y"}}']])
     key_options = {"key.format": "json", "key.fields": "id", "value.fields-include": "EXCEPT_KEY"}
-    columns = "id INT, price INT"
-    run_job(write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, topic) | key_options, columns, columns))
+    columns = "id INT, price INT, tags MAP<STRING, STRING>"
+    sink_columns = "id INT, price INT, headers MAP<STRING, STRING> METADATA"
+    run_job(write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, topic) | key_options, columns, sink_columns))
     (message,) = driver.consume(topic)
-    (offset,) = driver.produce(topic, [dataclasses.replace(message, key='{"id":2}')])
+    driver.produce(flink_topic, [dataclasses.replace(message, headers=dict(reversed(message.headers.items())))])
+    (offset,) = driver.produce(topic, [dataclasses.replace(message, **changes)])
     driver.delete_records(topic, 0, offset)
-    verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
+    expected_status = DIFFERENT_STATUS if changes else 0
+    verify_job(tmp_path, expected_status=expected_status)
+    (tmp_path / "flink.sql").write_text((tmp_path / "job.sql").read_text().replace(topic, flink_topic))
+    output = run_lockstep(tmp_path, "diff", "job.sql", "flink.sql", expected_status=expected_status).stdout
+    assert ("another key or other headers" in output) == bool(changes)
+    write_partitions(tmp_path / "flink/results", [[message.value]])
+    run_lockstep(tmp_path, "diff", "job.sql", "flink")

@@ -103,6 +103,32 @@ class KafkaSink final : public Sink {
   }
 
   void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
+    ReadMessages([&](std::string_view value, const MessageDetails& /*details*/) { consume(value); });
+  }
+
+  bool StoresAttributes() const override { return true; }
+
+  void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const override {
+    // A producer interceptor of Flink may add headers of its own, as for tracing.
+    const bool has_headers = WritesHeaders(*table_);
+    ReadMessages([&](std::string_view value, const MessageDetails& details) {
+      consume(value, FormatMessageAttributes(details.key, value, has_headers ? details.headers : ""));
+    });
+  }
+
+  void ReadStaged(std::string_view staged_bytes,
+                  const std::function<void(std::string_view payload)>& consume) const override {
+    ForEachUnskippedMessage(staged_bytes, [&](const StagedMessage& message) { consume(message.GetValue()); });
+  }
+
+  void ReadStagedWithAttributes(std::string_view staged_bytes, const AttributedRowConsumer& consume) const override {
+    ForEachUnskippedMessage(staged_bytes, [&](const StagedMessage& message) {
+      consume(message.GetValue(), FormatMessageAttributes(message.GetKey(), message.GetValue(), message.GetHeaders()));
+    });
+  }
+
+ private:
+  void ReadMessages(const std::function<void(std::string_view value, const MessageDetails&)>& consume) const {
     KafkaClient client(options_->connection_context);
     const std::optional<TopicMetadata> topic = client.FindTopic(options_->topic);
     if (!topic) throw JobError("topic '{}' of sink `{}` does not exist", options_->topic, table_->name);
@@ -114,19 +140,20 @@ class KafkaSink final : public Sink {
       partitions.push_back({topic->name, topic->id, index, start_offsets[index], stop_offsets[index]});
     }
     ReadCommittedMessages(*options_, partitions, [&](const KafkaChunk& chunk) {
-      for (const Record& record : chunk.records) consume(record.payload);
+      for (size_t index = 0; index < chunk.records.size(); ++index) {
+        consume(chunk.records[index].payload, chunk.details.at(index));
+      }
     });
   }
 
-  void ReadStaged(std::string_view staged_bytes,
-                  const std::function<void(std::string_view payload)>& consume) const override {
+  void ForEachUnskippedMessage(std::string_view staged_bytes,
+                               const std::function<void(const StagedMessage&)>& consume) const {
     for (ByteReader reader(staged_bytes); !reader.remaining().empty();) {
       const StagedMessage message = ReadStagedMessage(reader);
-      if (!options_->validator->IsSkipped(message)) consume(message.GetValue());
+      if (!options_->validator->IsSkipped(message)) consume(message);
     }
   }
 
- private:
   TablePtr table_;
   std::shared_ptr<const KafkaSinkOptions> options_;
   MessageLayout layout_;

@@ -1,5 +1,10 @@
 #include "connectors/kafka/sink/staged_messages.h"
 
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <set>
+
 #include "connectors/kafka/metadata_columns.h"
 #include "connectors/kafka/protocol/record_batch.h"
 
@@ -109,6 +114,36 @@ std::string_view StagedMessage::GetValue() const {
   BatchParser parser(body);
   parser.ReadNullableBytes();
   return parser.ReadNullableBytes();
+}
+
+std::string_view StagedMessage::GetHeaders() const {
+  BatchParser parser(body);
+  parser.ReadNullableBytes();
+  parser.ReadNullableBytes();
+  return body.substr(parser.position() - body.data());
+}
+
+bool WritesHeaders(const TableDefinition& table) {
+  return std::ranges::any_of(table.metadata_columns, [&](const MetadataColumn& column) {
+    return !column.is_virtual && ResolveMetadataKey(table, column) == KafkaMetadataKey::kHeaders;
+  });
+}
+
+std::string FormatMessageAttributes(std::string_view key, std::string_view value, std::string_view headers) {
+  const auto quote_bytes = [](std::string_view bytes) {
+    return bytes.data() == nullptr ? "null" : fmt::format("'{}'", absl::CEscape({bytes.data(), bytes.size()}));
+  };
+  std::string text = value.data() == nullptr ? " value=null" : "";
+  if (key.data() != nullptr) text += " key=" + quote_bytes(key);
+  if (headers.empty()) return text;
+  std::multiset<std::string> header_texts;
+  BatchParser parser(headers);
+  for (int64_t count = parser.ReadVarint(); count > 0; --count) {
+    const std::string name = quote_bytes(parser.ReadNullableBytes());
+    header_texts.insert(fmt::format(" header {}={}", name, quote_bytes(parser.ReadNullableBytes())));
+  }
+  for (const std::string& header_text : header_texts) text += header_text;
+  return text;
 }
 
 void CheckWritableMetadata(const TableDefinition& table) {

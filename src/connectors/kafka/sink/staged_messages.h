@@ -17,6 +17,7 @@ struct StagedMessage {
 
   std::string_view GetKey() const;
   std::string_view GetValue() const;
+  std::string_view GetHeaders() const;  // As in BatchRecord.
 };
 
 inline StagedMessage ReadStagedMessage(ByteReader& reader) {
@@ -25,6 +26,11 @@ inline StagedMessage ReadStagedMessage(ByteReader& reader) {
 
 // Throws PlanError if `table` has a metadata column that is not VIRTUAL and cannot be written.
 void CheckWritableMetadata(const TableDefinition& table);
+
+bool WritesHeaders(const TableDefinition& table);
+
+// Returns the text for an AttributedRowConsumer, which does not depend on the order of `headers`. They may be empty.
+std::string FormatMessageAttributes(std::string_view key, std::string_view value, std::string_view headers);
 
 // The encoder takes the physical columns followed by the metadata columns that are not VIRTUAL.
 std::unique_ptr<SinkEncoder> CreateMessageEncoder(TablePtr table, const MessageLayout& layout);

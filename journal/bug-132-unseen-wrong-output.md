@@ -1,0 +1,22 @@
+# Bug 132: `verify` and `diff` pass a message with a wrong key or header
+
+Found by the review of the known issues.
+
+**How it showed.** A sink has `'value.fields-include' = 'EXCEPT_KEY'`, and its message is replaced by one with another key. `verify` printed `verified`,
+although the row belongs to another account. `diff` reads the sinks in the same way.
+
+**Cause.** `Sink::ReadCommitted` and `Sink::ReadStaged` give only a row's payload.
+
+**Fix.** Both commands compare a row's attributes too: the key, whether the value is null, and the sorted headers. Headers count only if the table writes
+some, since a tracing agent adds its own to Flink's messages. `diff` compares attributes only between two topics, as files have none. A timestamp is left
+out: the broker or a NULL column can replace it with the time of publishing.
+
+**Cost.** The temporary files hold the keys and headers as escaped text.
+
+**Test.** The cases `key` and `header` of `test_a_message_with_a_wrong_key_or_header_is_a_difference` in `tests/integration/test_verify_verdicts.py` fail with 6cdd2df.
+
+**What no comparison can decide.** The report also names a wrong idle override, and a wrong value that `diff` explains by another schedule.
+
+- Take two runs with the same records and Kafka timestamps, in only one of which a producer delivers its records late. The override is right in that run and wrong
+  in the other, and both leave the same topic, store and sink. Only the live job sees the difference, so only its own tests can check the decision.
+- Flink records no schedule. A value that a legal schedule gives is a legal result of Flink, whatever produced it. Lockstep's side must equal the canonical order in any case.
