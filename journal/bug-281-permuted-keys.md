@@ -10,4 +10,10 @@ writes a as b and b as a, `reconcile --publish` writes the 2 records again, omit
 **Cause.** `CheckKeysAfterEdit` accepts a committed row if the current query gives its key to any record at the row's start or end. It does
 not compare the row's other columns.
 
-**Test.** `test_swapped_keys_with_equal_session_bounds_lose_no_session` in `tests/integration/test_reconcile_sink_rows.py`.
+**Fix.** The check runs the current query on the records of the row's key and session, in the same pass, and refuses unless that gives the row. Refusing only if
+another key reproduces it was rejected: the edit may have changed an aggregate too.
+
+**Cost.** After any edit of the sink, a boundary row that differs for a harmless reason, such as an edited aggregate or a late record that Flink kept, is refused too. The store
+lacks the earlier query, so only the operator can tell; `--trust-session-columns` states it.
+
+**Test.** `test_swapped_keys_with_equal_session_bounds_lose_no_session` in `tests/integration/test_reconcile_sink_rows.py` fails with 6cdd2df.

@@ -25,6 +25,7 @@ struct ReconcileArguments : StoredJobArguments {
   std::string flink_until;
   QuerySelection queries;
   bool publishes_rows = false;
+  bool trusts_session_columns = false;
   FlinkOutputDecisions decisions;
 };
 
@@ -143,8 +144,8 @@ class Reconciliation {
     const std::string flink_location = flink.GetLocation(*table);
     proto::Reconciliation entry =
         ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, arguments_.decisions);
-    const HandoverResult result =
-        handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_, entry);
+    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_,
+                                                     entry, arguments_.trusts_session_columns);
 
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(*sink.CreateEncoder(), schema, result.missing_rows);
@@ -220,6 +221,8 @@ void AddReconcileCommand(CLI::App& app) {
                   "The rows that an earlier command read at this location were not Flink's")
       ->type_name("LOCATION")
       ->allow_extra_args(false);
+  command.add_flag("--trust-session-columns", arguments->trusts_session_columns,
+                   "No edit has changed the meaning of the committed rows' key, start and end columns");
   arguments->queries.AddTo(command);
   command.footer(
       "The job may be running. Exit status 1 if a row is missing or repeated, or a session is still pending.\n\n"

@@ -71,7 +71,8 @@ SessionHandover::SessionHandover(const LogicalPlan& plan, const JobConnectors& c
 }
 
 HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
-                                          const proto::Reconciliation& log_entry) {
+                                          const proto::Reconciliation& log_entry, bool trusts_session_columns) {
+  trusts_session_columns_ = trusts_session_columns;
   is_cutover_reconciled_ = log_entry.is_cutover_reconciled();
   unmatched_published_payloads_.insert(log_entry.published_rows().begin(), log_entry.published_rows().end());
   job_watermark_ = job_watermark;
@@ -116,7 +117,7 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
 }
 
 bool SessionHandover::IsNeededAfterCutover(std::string_view payload) {
-  const Row values = decoder_.Decode(payload);
+  const Row values = DecodeCommittedRow(payload);
   const std::optional<TimeRange> written = FindRowWindow(*sink_layout_.lineage.window, values);
   const int64_t cutover = plan_.window_end_bounds.after;
   if (!written) return true;
@@ -144,11 +145,17 @@ void SessionHandover::ReadInput(const std::function<void(const TracedRow&)>& con
 // Runs the query on some records of the keys that have a spanning session.
 std::vector<Row> SessionHandover::ComputeRows(
     const std::function<bool(const KeyState&, int64_t local_time)>& includes_record) const {
+  return RunQuery([&](const TracedRow& row) {
+    const auto key = keys_.find(row.key);
+    return key != keys_.end() && includes_record(key->second, row.local_time);
+  });
+}
+
+std::vector<Row> SessionHandover::RunQuery(const std::function<bool(const TracedRow&)>& includes_record) const {
   OperatorTree tree(layout_.root, IsQueryInput);
   RowListCollector output;
   ReadInput([&](const TracedRow& row) {
-    const auto key = keys_.find(row.key);
-    if (key == keys_.end() || !includes_record(key->second, row.local_time)) return;
+    if (!includes_record(row)) return;
     AdvanceWatermark(tree, row.context.watermark, output);
     tree.ProcessRow(row.input_index, row.values, output);
   });
@@ -249,19 +256,32 @@ bool SessionHandover::IsOmitted(const TimeRange& session) const {
                                                                     });
 }
 
+// A session ends after its start, so a row from before an edit that swapped those two CSV columns is unambiguous.
+Row SessionHandover::DecodeCommittedRow(std::string_view payload) {
+  Row values = decoder_.Decode(payload);
+  const OutputWindowColumns& columns = *sink_layout_.lineage.window;
+  const std::optional<TimeRange> written = FindRowWindow(columns, values);
+  if (written && written->end < written->start && IsSinkChanged()) {
+    std::swap(values.at(columns.start_column),
+              values.at(columns.end_column >= 0 ? columns.end_column : columns.time_column));
+  }
+  return values;
+}
+
+Row SessionHandover::WriteAndReadRow(SinkEncoder& encoder, Row row) {
+  row.resize(sink_layout_.root->schema.size());
+  const std::string staged_bytes = EncodeRows(encoder, sink_layout_.root->schema, {row});
+  connectors_.sinks.at(layout_.table->table_index)->ReadStaged(staged_bytes, [&](std::string_view payload) {
+    row = decoder_.Decode(payload);
+    if (row.empty()) throw JobError("sink `{}` cannot read its own row: {}", layout_.table->name, payload);
+  });
+  return row;
+}
+
 // A format can change a key, as CSV does with NULL.
 void SessionHandover::GroupKeysByWrittenKey(const std::vector<Row>& own_rows) {
   if (own_rows.empty()) return;
-  const Sink& sink = *connectors_.sinks.at(layout_.table->table_index);
-  const std::unique_ptr<SinkEncoder> encoder = sink.CreateEncoder();
-  const auto write_and_read = [&](Row row) {
-    row.resize(sink_layout_.root->schema.size());
-    sink.ReadStaged(EncodeRows(*encoder, sink_layout_.root->schema, {row}), [&](std::string_view payload) {
-      row = decoder_.Decode(payload);
-      if (row.empty()) throw JobError("sink `{}` cannot read its own row: {}", layout_.table->name, payload);
-    });
-    return row;
-  };
+  const std::unique_ptr<SinkEncoder> encoder = connectors_.sinks.at(layout_.table->table_index)->CreateEncoder();
   TimeRange hull{kMaxWatermark, kMinWatermark};
   for (const auto& [values, key] : keys_) {
     hull = {std::min(hull.start, key.spanning_sessions.front().start),
@@ -273,10 +293,10 @@ void SessionHandover::GroupKeysByWrittenKey(const std::vector<Row>& own_rows) {
     if (!session || session->start >= hull.end) continue;
     Row row = own_rows.front();
     for (size_t index = 0; index < columns.size(); ++index) row[columns[index]] = key[index];
-    keys_by_written_key_[SelectColumns(write_and_read(std::move(row)), columns)].push_back(&key);
+    keys_by_written_key_[SelectColumns(WriteAndReadRow(*encoder, std::move(row)), columns)].push_back(&key);
   }
   for (const Row& row : own_rows) {
-    keys_.at(SelectColumns(row, layout_.lineage.key_columns)).unmatched_rows.push_back(write_and_read(row));
+    keys_.at(SelectColumns(row, layout_.lineage.key_columns)).unmatched_rows.push_back(WriteAndReadRow(*encoder, row));
   }
 }
 
@@ -323,13 +343,18 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
   }
   std::multimap<Row, CommittedRow, KeyLess> unchecked_rows;
   scan_committed([&](std::string_view payload) {
-    const Row values = decoder_.Decode(payload);
+    const Row values = DecodeCommittedRow(payload);
     const std::optional<TimeRange> written = FindRowWindow(*sink_layout_.lineage.window, values);
     if (!written) throw JobError("a committed row of sink `{}` has no session: {}", layout_.table->name, payload);
     const Row written_key = SelectColumns(values, sink_layout_.lineage.key_columns);
     const TimeRange widest = GetWidestSession(*written);
-    if (IsSinkChanged() && widest.start < hull.end && widest.end > hull.start && !IsEmittedByJob(widest) &&
-        SharesRecords(publishable_sessions, widest)) {
+    // A published row is at a boundary, whatever the current columns make of its times.
+    const bool is_checked_publication = unmatched_published_payloads_.contains(payload) &&
+                                        !publishable_sessions.empty() &&
+                                        (result.cutover_skip_reason.empty() || widest.start >= hull.start);
+    if (IsSinkChanged() &&
+        (is_checked_publication || (widest.start < hull.end && widest.end > hull.start && !IsEmittedByJob(widest) &&
+                                    SharesRecords(publishable_sessions, widest)))) {
       unchecked_rows.emplace(written_key, CommittedRow{.written = *written, .payload = std::string(payload)});
     }
     const auto entry = keys_by_written_key_.find(written_key);
@@ -358,27 +383,46 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
 }
 
 // The store lacks the earlier query, which may have written a key with other values. A row counts as written by the
-// current query if that gives the row's key to a record at the start or the end of its session.
+// current query if that computes it from the records of its key and session. If the operator vouches for the columns,
+// one such record at the session's start or end suffices.
 void SessionHandover::CheckKeysAfterEdit(std::multimap<Row, CommittedRow, KeyLess> rows_by_written_key,
                                          HandoverResult& result) {
   std::map<Row, const Row*, KeyLess> written_keys;
   for (const auto& [written_key, keys] : keys_by_written_key_) {
     for (const Row* key : keys) written_keys.emplace(*key, &written_key);
   }
-  ReadInput([&](const TracedRow& record) {
+  std::vector<Row> computed_rows = RunQuery([&](const TracedRow& record) {
     const auto written_key = written_keys.find(record.key);
-    if (written_key == written_keys.end()) return;
+    if (written_key == written_keys.end()) return false;
+    bool is_in_row = false;
     const auto [begin, end] = rows_by_written_key.equal_range(*written_key->second);
     for (auto entry = begin; entry != end; ++entry) {
       CommittedRow& row = entry->second;
       row.has_matching_record |=
           IsWrittenAs({record.local_time, row.written.end}, row.written) ||
           IsWrittenAs({row.written.start, record.local_time + GetWindowSpec().size}, row.written);
+      is_in_row |= HasRecord({GetWidestSession(row.written)}, record.local_time);
     }
+    return is_in_row;
   });
+  const std::unique_ptr<SinkEncoder> encoder = connectors_.sinks.at(layout_.table->table_index)->CreateEncoder();
+  std::set<Row, KeyLess> reproduced_rows;
+  for (Row& row : computed_rows) reproduced_rows.insert(WriteAndReadRow(*encoder, std::move(row)));
   const int64_t cutover = plan_.window_end_bounds.after;
   for (const auto& [written_key, row] : rows_by_written_key) {
-    if (row.has_matching_record) continue;
+    if (row.has_matching_record &&
+        (trusts_session_columns_ || reproduced_rows.contains(DecodeCommittedRow(row.payload)))) {
+      continue;
+    }
+    if (row.has_matching_record && !(is_cutover_reconciled_ && row.written.end <= cutover)) {
+      throw PlanError(
+          "sink `{}` cannot be reconciled: its query has changed, and does not compute the committed row {} from the "
+          "records of that key and session. If the row's key, start and end columns mean the same in the current "
+          "query, "
+          "add --trust-session-columns. Otherwise resume the job with the query that wrote the row, reconcile, and "
+          "repeat the edit",
+          layout_.table->name, row.payload);
+    }
     if (row.written.end <= cutover && SkipCutover(cutover, "the query has changed", result)) continue;
     throw PlanError(
         "sink `{}` cannot be reconciled: its query has changed, and no longer gives the key of the committed row {} to "

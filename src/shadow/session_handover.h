@@ -41,9 +41,10 @@ class SessionHandover {
   // Call it once. `scan_committed` gives the rows of both engines. The job has committed its windows that fire at or
   // before `job_watermark`, and Flink those that end at or before the local time `flink_end`. Blocks: it reads the
   // input up to four times. Throws JobError if the input may lack records of a session at a boundary, and
-  // PlanError if the query is younger than a boundary or a row's key is ambiguous or unknown.
+  // PlanError if the query is younger than a boundary or a row's key is ambiguous or unknown. Unless
+  // `trusts_session_columns`, that includes the rows at a boundary that an edited query does not reproduce.
   HandoverResult Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
-                           const proto::Reconciliation& log_entry);
+                           const proto::Reconciliation& log_entry, bool trusts_session_columns);
 
   // Whether a committed row can affect the result once the cutover is reconciled. Call it after Reconcile.
   bool IsNeededAfterCutover(std::string_view payload);
@@ -78,6 +79,9 @@ class SessionHandover {
 
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
   std::vector<Row> ComputeRows(const std::function<bool(const KeyState&, int64_t local_time)>& includes_record) const;
+  std::vector<Row> RunQuery(const std::function<bool(const TracedRow&)>& includes_record) const;
+  Row DecodeCommittedRow(std::string_view payload);
+  Row WriteAndReadRow(SinkEncoder& encoder, Row row);
   void FindSpanningSessions(HandoverResult& result);
   // Returns a local time.
   int64_t FindMaxOmittedTime(const RecentInput& input) const;
@@ -115,6 +119,7 @@ class SessionHandover {
   int64_t job_watermark_ = kMinWatermark;
   int64_t flink_end_ = kMinWatermark;
   bool is_cutover_reconciled_ = false;
+  bool trusts_session_columns_ = false;
   int64_t boundary_row_count_ = 0;
   std::multiset<std::string, std::less<>> unmatched_published_payloads_;
   std::map<Row, MaximalSessions, KeyLess> sessions_by_key_;

@@ -5,7 +5,6 @@ import json
 import pytest
 from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_partitions
 from kafka_jobs import run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS
 from test_handover import COLUMNS, SESSIONS, add_settings, make_row, make_split_session, reconcile, run_file_job
 from test_reconcile_command import SINK_OPTIONS, read_event_counts, run_until_input, write_session_job
@@ -151,7 +150,7 @@ def test_a_moved_directory_with_the_same_rows_is_accepted(tmp_path):
     assert reconcile(tmp_path, 60, "--publish", flink="./moved/")[0] == []
 
 
-@pytest.mark.parametrize("swaps_columns", [False, pytest.param(True, marks=mark_known_bug(280))])
+@pytest.mark.parametrize("swaps_columns", [False, True])
 def test_swapped_window_columns_do_not_repeat_a_session(swaps_columns, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
     topic.produce_seconds([590, 594, 1200])
@@ -164,12 +163,10 @@ def test_swapped_window_columns_do_not_repeat_a_session(swaps_columns, kafka, dr
         sql = sql.replace("SELECT window_start, window_end", "SELECT window_end, window_start")
     topic.produce_seconds([1300])
     resume_edited_job(tmp_path, sql, 4)
-    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) in [(0, [2]), (REFUSED_STATUS, [2])]
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) == (0, [2])
 
 
-@pytest.mark.parametrize(
-    "output_key", ["LOWER(k)", pytest.param("CASE k WHEN 'a' THEN 'b' ELSE 'a' END", marks=mark_known_bug(281))]
-)
+@pytest.mark.parametrize("output_key", ["LOWER(k)", "CASE k WHEN 'a' THEN 'b' ELSE 'a' END"])
 def test_swapped_keys_with_equal_session_bounds_lose_no_session(output_key, kafka, driver, tmp_path):
     """Flink has committed the 2 records of key a, but not the 3 of key b."""
     topic = EventTopic(kafka, driver)
@@ -180,4 +177,34 @@ def test_swapped_keys_with_equal_session_bounds_lose_no_session(output_key, kafk
     run_until_input(tmp_path, 6)
     topic.produce_seconds([1300])
     resume_edited_job(tmp_path, (tmp_path / "job.sql").read_text().replace("k, COUNT", f"{output_key}, COUNT"), 7)
-    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) in [(0, [3]), (REFUSED_STATUS, [])]
+    expected = (0, [3]) if output_key == "LOWER(k)" else (REFUSED_STATUS, [])
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) == expected
+
+
+def test_an_edited_aggregate_is_reconciled_once_the_session_columns_are_trusted(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([590], k="a")
+    topic.produce_seconds([592, 594, 1200], k="b")
+    write_session_job(tmp_path, topic.declare_table())
+    (tmp_path / "flink/sessions/part-0").write_text('"2024-01-01 00:09:50","2024-01-01 00:10:20",a,1\n')
+    run_until_input(tmp_path, 4)
+    topic.produce_seconds([1300])
+    resume_edited_job(tmp_path, (tmp_path / "job.sql").read_text().replace("COUNT(*)", "10 * COUNT(*)"), 5)
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) == (REFUSED_STATUS, [])
+    reconcile(tmp_path, 1000, "--publish", "--trust-session-columns")
+    assert read_event_counts(tmp_path) == [20]
+
+
+def test_an_end_that_is_swapped_with_another_time_column_repeats_no_session(kafka, driver, tmp_path):
+    """The published row then seems to end before the rollback. With a constant count, the edit keeps the state."""
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([590, 594, 1200])
+    write_session_job(tmp_path, topic.declare_table())
+    sql = (tmp_path / "job.sql").read_text().replace("event_count BIGINT", "event_count BIGINT, other TIMESTAMP(3)")
+    first_time = "CAST(TO_TIMESTAMP_LTZ(MIN(ms), 3) AS TIMESTAMP(3))"
+    (tmp_path / "job.sql").write_text(sql.replace("COUNT(*)", f"2, {first_time}"))
+    run_until_input(tmp_path, 3)
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) == (0, [2])
+    topic.produce_seconds([1300])
+    resume_edited_job(tmp_path, sql.replace("window_end, k, COUNT(*)", f"{first_time}, k, 2, window_end"), 4)
+    assert (run_reconcile(tmp_path, 1000), read_event_counts(tmp_path)) == (REFUSED_STATUS, [2])
