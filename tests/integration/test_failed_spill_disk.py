@@ -7,6 +7,7 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_nodes
 from event_jobs import count_committed_events, format_count_query, format_event, write_event_job, write_partitions
+from known_bugs import mark_known_bug
 from server_process import wait_until
 from tool_requirements import require_program
 
@@ -32,6 +33,16 @@ int mkostemp(char* path, int flags) {
 }
 int mkostemp64(char* path, int flags) __attribute__((alias("mkostemp")));
 """
+READ_ONLY_AT_START_SOURCE = """
+#include <fcntl.h>
+#include <string.h>
+#include <unistd.h>
+int access(const char* path, int mode) {
+  if (mode != W_OK || !strstr(path, "/spill-files")) return faccessat(AT_FDCWD, path, mode, 0);
+  errno = EROFS;
+  return -1;
+}
+"""
 
 
 def build_failed_disk_library(directory, source):
@@ -47,6 +58,12 @@ def build_failed_disk_library(directory, source):
         pytest.param(0, FAILED_DISK_SOURCE, id="leader"),
         pytest.param(NODE_COUNT - 1, FAILED_DISK_SOURCE, id="follower"),
         pytest.param(NODE_COUNT - 1, READ_ONLY_DISK_SOURCE, id="read_only_follower"),
+        pytest.param(
+            NODE_COUNT - 1,
+            READ_ONLY_DISK_SOURCE + READ_ONLY_AT_START_SOURCE,
+            id="read_only_at_start",
+            marks=mark_known_bug(303),
+        ),
     ],
 )
 def test_job_finishes_although_every_spill_write_of_one_node_fails(faulty_index, source, tmp_path):
@@ -56,9 +73,10 @@ def test_job_finishes_although_every_spill_write_of_one_node_fails(faulty_index,
     write_partitions(tmp_path / "input", [[format_event(index / 1000, index) for index in range(EVENT_COUNT)]])
     write_event_job(tmp_path, query=format_count_query(window_seconds=3600))
     faulty_environment = {"LD_PRELOAD": str(build_failed_disk_library(tmp_path, source))}
+    (tmp_path / "spill-files").mkdir()
     with contextlib.ExitStack() as stack:
         for index in range(NODE_COUNT):
-            arguments = ["node", "--parallelism", 1, "--memory-limit", "4MiB"]
+            arguments = ["node", "--parallelism", 1, "--memory-limit", "4MiB", "--spill-directory", "spill-files"]
             environment = faulty_environment if index == faulty_index else None
             stack.enter_context(BackgroundProcess(tmp_path, *arguments, environment=environment))
             wait_for_nodes(tmp_path, index + 1)

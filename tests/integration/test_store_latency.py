@@ -1,6 +1,7 @@
 """Nodes tell a store that is slow for all of them from a slow connection of their own."""
 
 import contextlib
+import random
 import threading
 import time
 
@@ -8,6 +9,7 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import submit_job, wait_for_nodes
 from fault_proxies import run_s3_proxy
+from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET, MinioServer
 from server_process import wait_until
@@ -93,3 +95,17 @@ def test_job_commits_while_only_writes_are_slow(monkeypatch, tmp_path):
             return count_output_files(tmp_path) > file_count
 
         wait_until(has_more_output, "more output", 120)
+
+
+@mark_known_bug(302, is_deterministic=False)
+def test_server_with_random_latency_for_all_nodes_puts_none_into_standby(monkeypatch, tmp_path):
+    generator = random.Random(0)
+
+    def compute_delay_seconds(_node_index, server_index, _method):
+        return 5 if server_index == 1 and generator.random() < 0.3 else 0
+
+    with run_delayed_cluster(tmp_path, monkeypatch, 2, compute_delay_seconds) as nodes:
+        deadline = time.monotonic() + 45
+        while time.monotonic() < deadline:
+            assert not any("it alone cannot reach" in node.read_log() for node in nodes)
+            time.sleep(0.5)

@@ -1,0 +1,15 @@
+# Bug 302: an S3 server with random latency puts healthy nodes into standby
+
+Found by the tester of upgrades and connectors. It is the rest of bug 250. It showed at 665ede5a; 6cdd2df and 256570b were not run, and the
+latter has no such standby.
+
+**How it showed.** Three nodes use two S3 servers. A proxy delays 30% of every node's requests to the second by 5 s, and none fails. In each
+of four runs of 60 s, one or two nodes logged "it alone cannot reach" that server.
+
+**Promise.** Only a node that alone loses a server goes into standby, and a slow store only delays commits (`docs/operations.md`, Failures).
+
+**Cause.** `StoreMonitor::ProbeServer` takes one fast response on another node, beside a few slow ones on the asking node, as proof of a
+local fault.
+
+**Test.** `test_server_with_random_latency_for_all_nodes_puts_none_into_standby` in `tests/integration/test_store_latency.py`. The test of
+bug 250 is its control.
