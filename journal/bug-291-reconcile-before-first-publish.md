@@ -12,5 +12,15 @@ job's sink and exits with 0. No late record is needed. If the row is kept, nothi
 **Cause.** Only a command with `--publish` records the rows that it has seen, and the absence of any other row counts as proof
 that Flink never committed it. A topic's start offset above 0 shows that rows have expired, but the command does not report it.
 
-**Test.** `test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check` in
-`tests/integration/test_operating_limits.py`.
+**Fix.** Before it calls a session missing, the command looks for evidence that Flink's output has lost rows of that age, and refuses if there is some:
+
+- A partition of Flink's topic starts above offset 0, and its first row does not end before the earliest row that could hold a missing record.
+- The input gives a session that only Flink emits and that ends at or after that time, and Flink's output has no row up to its end.
+
+`--trust-flink-retention` overrides both. The cost is another read of the truncated partitions, and of the input if such a session may exist.
+
+**Still open.** A directory keeps no trace of a deleted file. If Flink has no session between the boundary rows and the boundary or `--flink-until`, a directory without
+those rows equals one that never had them. Recording the rows in a command without `--publish` was rejected: that command must write nothing, and rows can expire before it too.
+
+**Tests.** The last two of `tests/integration/test_reconcile_after_retention.py`; their refused cases fail with 6cdd2df.
+`test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check` in `tests/integration/test_operating_limits.py` shows the open case.

@@ -26,6 +26,7 @@ struct ReconcileArguments : StoredJobArguments {
   QuerySelection queries;
   bool publishes_rows = false;
   bool trusts_session_columns = false;
+  bool trusts_flink_retention = false;
   FlinkOutputDecisions decisions;
 };
 
@@ -146,6 +147,14 @@ class Reconciliation {
         ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, arguments_.decisions);
     const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_,
                                                      entry, arguments_.trusts_session_columns);
+    const std::string expiry_evidence =
+        arguments_.trusts_flink_retention ? "" : handover.FindExpiryEvidence(result, flink.FindConnector(*table));
+    if (!expiry_evidence.empty()) {
+      throw PlanError(
+          "{} sessions of sink `{}` seem to be missing, but their rows may have expired from Flink's output '{}': {}. "
+          "Give a directory that also has the expired rows, or add --trust-flink-retention if none was at the boundary",
+          result.missing_rows.size(), table->name, flink_location, expiry_evidence);
+    }
 
     const Schema& schema = std::ranges::find(plan_.logical_plan.queries, table, &Query::sink)->root->schema;
     const std::string missing_bytes = EncodeRows(*sink.CreateEncoder(), schema, result.missing_rows);
@@ -223,6 +232,8 @@ void AddReconcileCommand(CLI::App& app) {
       ->allow_extra_args(false);
   command.add_flag("--trust-session-columns", arguments->trusts_session_columns,
                    "No edit has changed the meaning of the committed rows' key, start and end columns");
+  command.add_flag("--trust-flink-retention", arguments->trusts_flink_retention,
+                   "None of Flink's rows at a boundary has expired or was archived");
   arguments->queries.AddTo(command);
   command.footer(
       "The job may be running. Exit status 1 if a row is missing or repeated, or a session is still pending.\n\n"

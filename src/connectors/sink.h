@@ -205,6 +205,9 @@ class Sink {
   virtual void ReadStaged(std::string_view staged_bytes,
                           const std::function<void(std::string_view payload)>& consume) const = 0;
 
+  // Returns the first visible payload, if there is one, of each partition whose oldest rows were deleted. Blocks.
+  virtual std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const { return {}; }
+
   // Whether the destination can hold attributes, as a topic can.
   virtual bool StoresAttributes() const { return false; }
 

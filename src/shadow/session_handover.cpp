@@ -110,10 +110,66 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
     return HasRecord(key.partial_sessions, time) && !HasRecord(key.foreign_sessions, time);
   };
   if (has_partial_session) std::ranges::move(ComputeRows(is_uncommitted), std::back_inserter(result.missing_rows));
+  for (const Row& row : result.missing_rows) {
+    result.missing_sessions.push_back(*FindRowWindow(*layout_.lineage.window, row));
+  }
   for (std::vector<Row>* rows : {&result.missing_rows, &result.repeated_rows}) {
     for (Row& row : *rows) row.resize(sink_layout_.root->schema.size());
   }
   return result;
+}
+
+// Rows expire in about the order of their ends.
+std::string SessionHandover::FindExpiryEvidence(const HandoverResult& result, const Sink* flink_sink) {
+  const WindowEndBounds& bounds = plan_.window_end_bounds;
+  std::map<int64_t, int64_t> min_ends;  // By bound, of the rows in which Flink could have committed a missing record.
+  for (const TimeRange& session : result.missing_sessions) {
+    const bool is_at_cutover = session.start + GetWindowSpec().size <= bounds.after;
+    if (!is_at_cutover && session.end <= bounds.until) continue;
+    const int64_t end = std::min(
+        session.end, std::max(session.start, is_at_cutover ? kMinWatermark : bounds.until) + GetWindowSpec().size);
+    int64_t& min_end = min_ends.try_emplace(is_at_cutover ? bounds.after : bounds.until, end).first->second;
+    min_end = std::min(min_end, end);
+  }
+  if (min_ends.empty()) return "";
+  if (flink_sink != nullptr) {
+    const int64_t min_end = min_ends.begin()->second;
+    for (const std::optional<std::string>& payload : flink_sink->ReadFirstRowsAfterDeletion()) {
+      const std::optional<TimeRange> first_session =
+          payload ? FindRowWindow(*sink_layout_.lineage.window, DecodeCommittedRow(*payload)) : std::nullopt;
+      if (first_session && first_session->end < min_end) continue;
+      return fmt::format(
+          "a partition has deleted its oldest rows, and does not start with a session that ends before {}",
+          FormatLocalTime(min_end));
+    }
+  }
+  for (const auto& [bound, min_end] : min_ends) {
+    const std::optional<TimeRange> session = FindExpiredSession(bound, min_end);
+    if (!session) continue;
+    return fmt::format("it lacks its session from {} to {}, and has no earlier one on that side of the boundary",
+                       FormatLocalTime(session->start), FormatLocalTime(session->end));
+  }
+  return "";
+}
+
+// Returns a session that only Flink emits, and that ends from `min_end` on but before all its rows beyond `bound`.
+std::optional<TimeRange> SessionHandover::FindExpiredSession(int64_t bound, int64_t min_end) const {
+  const bool is_cutover = bound == plan_.window_end_bounds.after;
+  int64_t max_end = is_cutover ? bound : flink_end_;
+  if (min_flink_ends_.contains(bound)) max_end = std::min(max_end, min_flink_ends_.at(bound) - 1);
+  std::map<Row, TimeRange, KeyLess> candidates;
+  for (const auto& [key, sessions] : sessions_by_key_) {
+    std::optional<TimeRange> session = sessions.FindNextSession(min_end - 1);
+    if (session && !is_cutover && session->start < bound) session = sessions.FindNextSession(session->end);
+    if (session && session->end <= max_end) candidates.emplace(key, *session);
+  }
+  if (candidates.empty()) return std::nullopt;
+  // Late records and a filter on the result leave a session without a row.
+  const std::vector<Row> rows = RunQuery([&](const TracedRow& record) {
+    const auto candidate = candidates.find(record.key);
+    return candidate != candidates.end() && HasRecord({candidate->second}, record.local_time);
+  });
+  return rows.empty() ? std::nullopt : FindRowWindow(*layout_.lineage.window, rows.front());
 }
 
 bool SessionHandover::IsNeededAfterCutover(std::string_view payload) {
@@ -348,6 +404,12 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
     if (!written) throw JobError("a committed row of sink `{}` has no session: {}", layout_.table->name, payload);
     const Row written_key = SelectColumns(values, sink_layout_.lineage.key_columns);
     const TimeRange widest = GetWidestSession(*written);
+    if (!IsWithinBounds(*written) && !unmatched_published_payloads_.contains(payload)) {
+      const WindowEndBounds& bounds = plan_.window_end_bounds;
+      const int64_t bound = written->end <= bounds.after ? bounds.after : bounds.until;
+      int64_t& min_end = min_flink_ends_.try_emplace(bound, written->end).first->second;
+      min_end = std::min(min_end, written->end);
+    }
     // A published row is at a boundary, whatever the current columns make of its times.
     const bool is_checked_publication = unmatched_published_payloads_.contains(payload) &&
                                         !publishable_sessions.empty() &&

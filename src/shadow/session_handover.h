@@ -20,6 +20,7 @@ struct HandoverResult {
   int64_t spanning_session_count = 0;           // The maximal sessions that span a bound.
   int64_t pending_session_count = 0;            // Those of them that an engine has not completed.
   std::vector<Row> missing_rows;                // The results of the records that are in no row of either engine.
+  std::vector<TimeRange> missing_sessions;      // Their exact bounds.
   std::vector<Row> repeated_rows;               // The job's results that share records with a row of the other engine.
   std::vector<std::string> committed_payloads;  // Of the rows within the spanning sessions.
   std::set<std::string> superseded_payloads;  // Of the other engine's rows with which the repeated ones share records.
@@ -45,6 +46,10 @@ class SessionHandover {
   // `trusts_session_columns`, that includes the rows at a boundary that an edited query does not reproduce.
   HandoverResult Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
                            const proto::Reconciliation& log_entry, bool trusts_session_columns);
+
+  // Returns why Flink's output may have lost rows with the records of `result.missing_rows`, or an empty string.
+  // `flink_sink` is nullptr for a directory. Call it after Reconcile. Blocks.
+  std::string FindExpiryEvidence(const HandoverResult& result, const Sink* flink_sink);
 
   // Whether a committed row can affect the result once the cutover is reconciled. Call it after Reconcile.
   bool IsNeededAfterCutover(std::string_view payload);
@@ -80,6 +85,7 @@ class SessionHandover {
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
   std::vector<Row> ComputeRows(const std::function<bool(const KeyState&, int64_t local_time)>& includes_record) const;
   std::vector<Row> RunQuery(const std::function<bool(const TracedRow&)>& includes_record) const;
+  std::optional<TimeRange> FindExpiredSession(int64_t bound, int64_t min_end) const;
   Row DecodeCommittedRow(std::string_view payload);
   Row WriteAndReadRow(SinkEncoder& encoder, Row row);
   void FindSpanningSessions(HandoverResult& result);
@@ -121,6 +127,7 @@ class SessionHandover {
   bool is_cutover_reconciled_ = false;
   bool trusts_session_columns_ = false;
   int64_t boundary_row_count_ = 0;
+  std::map<int64_t, int64_t> min_flink_ends_;  // By bound: the least end of the committed rows on Flink's side of it.
   std::multiset<std::string, std::less<>> unmatched_published_payloads_;
   std::map<Row, MaximalSessions, KeyLess> sessions_by_key_;
   // The keys of `sessions_by_key_` near a boundary, by the values that the sink's key columns have when they are read.

@@ -77,6 +77,7 @@ def test_a_partition_that_was_idle_at_the_stop_keeps_its_later_records(idle_time
         time.sleep(0.3)  # The next record is in a later tick.
     for partition in [0, 1]:
         topic.produce_seconds([1200], partition, k="last")
+    (tmp_path / "flink/sessions/part-0").write_text('"2024-01-01 00:11:40","2024-01-01 00:12:10",later,1\n')
     publish_sessions(tmp_path, 18)
     assert read_event_counts(tmp_path) == [15, 50]
 

@@ -106,6 +106,18 @@ class KafkaSink final : public Sink {
     ReadMessages([&](std::string_view value, const MessageDetails& /*details*/) { consume(value); });
   }
 
+  std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const override {
+    std::vector<std::optional<std::string>> payloads;
+    for (const KafkaPartition& partition : ListOutputPartitions()) {
+      if (partition.start_offset == 0) continue;
+      std::optional<std::string>& payload = payloads.emplace_back();
+      ReadCommittedMessages(*options_, {&partition, 1}, [&](const KafkaChunk& chunk) {
+        if (!payload && !chunk.records.empty()) payload = chunk.records.front().payload;
+      });
+    }
+    return payloads;
+  }
+
   bool StoresAttributes() const override { return true; }
 
   void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const override {
@@ -128,7 +140,7 @@ class KafkaSink final : public Sink {
   }
 
  private:
-  void ReadMessages(const std::function<void(std::string_view value, const MessageDetails&)>& consume) const {
+  std::vector<KafkaPartition> ListOutputPartitions() const {
     KafkaClient client(options_->connection_context);
     const std::optional<TopicMetadata> topic = client.FindTopic(options_->topic);
     if (!topic) throw JobError("topic '{}' of sink `{}` does not exist", options_->topic, table_->name);
@@ -139,7 +151,11 @@ class KafkaSink final : public Sink {
     for (int32_t index = 0; index < std::ssize(start_offsets); ++index) {
       partitions.push_back({topic->name, topic->id, index, start_offsets[index], stop_offsets[index]});
     }
-    ReadCommittedMessages(*options_, partitions, [&](const KafkaChunk& chunk) {
+    return partitions;
+  }
+
+  void ReadMessages(const std::function<void(std::string_view value, const MessageDetails&)>& consume) const {
+    ReadCommittedMessages(*options_, ListOutputPartitions(), [&](const KafkaChunk& chunk) {
       for (size_t index = 0; index < chunk.records.size(); ++index) {
         consume(chunk.records[index].payload, chunk.details.at(index));
       }
