@@ -8,6 +8,7 @@ from background_process import RunningJob
 from event_jobs import ObservedJob, read_audit
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -119,6 +120,22 @@ def test_a_deferred_watermark_follows_the_others_during_an_open_transaction(kafk
     driver.produce(topic.name, [Message(format_record(101), 0)], settings)
     options = {"scan.order": "watermark", "properties.isolation.level": "read_committed"}
     (tmp_path / "job.sql").write_text(topic.declare_table(options=options) + QUERY)
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: 70 in read_totals(tmp_path, "totals") or job.count_checkpoints() > 200, "window 70")
+    driver.produce(topic.name, [], settings, "commit")
+    assert 70 in read_totals(tmp_path, "totals")
+
+
+@mark_known_bug(309, is_deterministic=False)
+def test_a_deferred_watermark_follows_the_others_after_a_restart_at_an_open_transaction(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver, partition_count=2)
+    topic.produce_seconds([0, 100], 0)
+    topic.produce_seconds(range(45), 1)
+    settings = {"transactional.id": topic.name, "transaction.timeout.ms": 600_000}
+    driver.produce(topic.name, [Message(format_record(101), 0)], settings)
+    options = {"scan.order": "watermark", "properties.isolation.level": "read_committed"}
+    run_until_window(tmp_path, topic.declare_table(options=options) + QUERY, "totals", 30)
+    topic.produce_seconds(range(45, 85), 1)
     with RunningJob(tmp_path) as job:
         job.wait_until(lambda: 70 in read_totals(tmp_path, "totals") or job.count_checkpoints() > 200, "window 70")
     driver.produce(topic.name, [], settings, "commit")
