@@ -25,7 +25,15 @@ Refusing an empty server in a store of 0.2.0 was written and withdrawn. By its s
 the right list of a job with few nodes would be refused. Accepting C without the copy would hide the sink files that were published to D.
 A full fix must read the checkpoint's parts before it records the list.
 
+## The fix
+
+Before their first write, `run` and the nodes of a cluster look for servers without a position in a store that only 0.2.0 has written. If a job's manifest
+refers to a part on such a server, the list is refused and nothing is recorded. A server that 0.2.0 never used holds no part, so the right list passes. It costs
+one read at each start with several servers. A replaced server that holds no part of a last checkpoint still cannot be told from an unused one. The job then
+runs and may write to it, so the copy remains the right way back.
+
 ## The test
 
 `test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume` in `tests/integration/test_s3_server_list.py`. It deletes the objects that
 0.2.0 does not write, instead of running that release.
+It fails at 6cdd2df.

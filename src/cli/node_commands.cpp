@@ -6,6 +6,7 @@
 #include "checkpoint/retrying_store.h"
 #include "checkpoint/savepoint.h"
 #include "cli/child_nodes.h"
+#include "checkpoint/part_servers.h"
 #include "cli/commands.h"
 #include "server/job_submission.h"
 
@@ -21,6 +22,7 @@ NodeConfiguration ConfigureClusterNode(const NodeArguments& arguments, int local
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const auto check_store = [&] {
     RefuseSavepointAsStore(*store);
+    CheckPartServers(*store);
     VerifyAtomicCreate(*store);
   };
   RetryStoreCall(check_store, WaitForStore);

@@ -11,6 +11,7 @@
 #include "checkpoint/retrying_store.h"
 #include "checkpoint/stored_message.h"
 #include "cli/child_nodes.h"
+#include "checkpoint/part_servers.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/logging.h"
@@ -158,6 +159,7 @@ void RunJob(const RunArguments& arguments) {
 
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.node.store);
   if (arguments.job.is_dry_run) return fmt::print("{}", FormatDryRunReport(PreviewAdmission(*store, spec, *plan)));
+  RetryStoreCall([&] { CheckPartServers(*store); }, WaitForStore);
   // A directory's creates are hard links, which every supported file system makes atomic.
   if (arguments.node.store.starts_with("s3://")) RetryStoreCall([&] { VerifyAtomicCreate(*store); }, WaitForStore);
   if (configuration.api) CheckApiCanStart(*configuration.api);

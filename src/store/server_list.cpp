@@ -54,6 +54,23 @@ void ServerList::RecordList() {
   is_recorded_ = true;
 }
 
+std::set<size_t> ServerList::ListUnconfirmedServers() const {
+  std::set<size_t> indexes;
+  if (servers_[0]->Read(kListIdKey) || !HasPosition(0)) return indexes;
+  for (size_t index = 1; index < size(); ++index) {
+    if (!HasPosition(index)) indexes.insert(index);
+  }
+  return indexes;
+}
+
+void ServerList::RefuseUnconfirmedServer(size_t index, const std::string& key) const {
+  ThrowListChanged(FormatPosition(index),
+                   fmt::format("lacks the data of that position, such as '{}'. Use the earlier list, or restore the "
+                               "server. To accept the loss of its objects, create '{}' below the store's path on it, "
+                               "with the content '{}'",
+                               key, kServerPositionKey, FormatPosition(index)));
+}
+
 std::string ServerList::FormatPosition(size_t index) const { return fmt::format("server {} of {}", index + 1, size()); }
 
 // Throws if the server has another position.

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "store/object_store.h"
@@ -26,6 +27,12 @@ class ServerList {
 
   // Verifies all servers, and records the list unless it has been. It must precede each write.
   void RecordList();
+
+  // Returns the indexes of the servers that release 0.2.0 has never accessed, if only that release has written the
+  // location. RecordList accepts any empty server in their positions.
+  std::set<size_t> ListUnconfirmedServers() const;
+
+  [[noreturn]] void RefuseUnconfirmedServer(size_t index, const std::string& key) const;
 
  private:
   std::string FormatPosition(size_t index) const;

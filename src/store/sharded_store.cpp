@@ -67,6 +67,17 @@ class ShardedStore final : public ObjectStore {
 
   void Delete(const std::string& key) override { GetWritableServer(key).Delete(key); }
 
+  void CheckUnconfirmedServers(const std::function<std::vector<std::string>()>& list_required_keys) const {
+    const std::set<size_t> indexes = servers_.ListUnconfirmedServers();
+    if (indexes.empty()) return;
+    for (const std::string& key : list_required_keys()) {
+      const size_t index = FindServerIndex(key).value_or(0);
+      // Another process may have recorded the server and written the object since.
+      if (indexes.contains(index) && servers_.ListUnconfirmedServers().contains(index))
+        servers_.RefuseUnconfirmedServer(index, key);
+    }
+  }
+
  private:
   size_t GetShardServerIndex(uint64_t shard_index) const { return 1 + shard_index % (servers_.size() - 1); }
 
@@ -106,6 +117,11 @@ std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<Obje
 std::shared_ptr<const ServerMonitor> GetStoreMonitor(const ObjectStore& store) {
   const auto* sharded_store = dynamic_cast<const ShardedStore*>(&store);
   return sharded_store != nullptr ? sharded_store->monitor() : nullptr;
+}
+
+void CheckUnconfirmedServers(ObjectStore& store, const std::function<std::vector<std::string>()>& list_required_keys) {
+  if (const auto* sharded_store = dynamic_cast<const ShardedStore*>(&store))
+    sharded_store->CheckUnconfirmedServers(list_required_keys);
 }
 
 void CheckStoreIsWhole(ObjectStore& store) {

@@ -4,7 +4,6 @@ import contextlib
 
 import pytest
 from background_process import RunningJob
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import run_lockstep
 from minio_server import BUCKET, MinioServer
@@ -65,7 +64,7 @@ def test_verify_with_an_added_server_does_not_prevent_a_resume(select_servers, t
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2, *store_options)
 
 
-@pytest.mark.parametrize("last_index", [2, pytest.param(3, marks=mark_known_bug(264))])
+@pytest.mark.parametrize("last_index", [2, 3])
 def test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume(last_index, servers, select_servers, tmp_path):
     store_options = ["--store", f"s3://{BUCKET}/{tmp_path.name}/store"]
     select_servers(0, 1, 2)
