@@ -14,6 +14,14 @@ Another time zone keeps the state if it has the same offsets during the query's 
 
 `ListRootsInEarlierZones` takes the query's watermark as the start of its open windows, and returns nothing for `kMinWatermark`.
 
+## Fix
+
+Each partition's position has the least WATERMARK value of its rows, which starts the compared range while the query has no watermark. Comparing
+the zones over all time was rejected, since UTC and Europe/London differ every summer. The range now also ends after a deferred row.
+
+It costs one pass over each chunk's watermarks and 8 bytes per partition. Release 0.2.0 did not record the value, so a query with rows that it has read still needs a watermark.
+
 ## Test
 
 `test_a_time_zone_with_the_same_offset_keeps_a_query_without_a_watermark` in `tests/integration/test_state_adoption_limits.py`. The control has one partition.
+`test_the_oldest_row_decides_about_a_time_zone_without_a_watermark` checks the rows, and that an older row survives a restart. Both fail at 6cdd2df.

@@ -12,6 +12,7 @@
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
 #include "plan/option_class.h"
+#include "plan/original_pattern.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -231,11 +232,27 @@ bool MigrateSourceLayouts(const PhysicalPlan& plan, proto::Manifest& manifest) {
   return true;
 }
 
+// Adopts the first rewrite of each pattern (plan/original_pattern.h).
+bool MigratePatterns(const PhysicalPlan& plan, proto::Manifest& manifest) {
+  const auto has_rewrite = [](const TablePtr& table) { return table->options.contains(kOriginalPatternKey); };
+  if (std::ranges::none_of(plan.logical_plan.tables, has_rewrite)) return false;
+  const Identity current = ComputePlanIdentity(plan);
+  bool is_migrated = false;
+  for (Identity::Table& table : *manifest.mutable_identity()->mutable_tables()) {
+    const Identity::Table* same = FindSameTable(current, table);
+    if (table.has_rewritten_pattern() || same == nullptr || !same->has_rewritten_pattern()) continue;
+    *table.mutable_rewritten_pattern() = same->rewritten_pattern();
+    is_migrated = true;
+  }
+  return is_migrated;
+}
+
 }  // namespace
 
 bool MigrateIdentity(const PhysicalPlan& plan, proto::Manifest& manifest) {
   const bool has_migrated_fingerprints = MigrateFingerprints(plan, manifest);
-  return MigrateSourceLayouts(plan, manifest) || has_migrated_fingerprints;
+  const bool has_migrated_patterns = MigratePatterns(plan, manifest);
+  return MigrateSourceLayouts(plan, manifest) || has_migrated_fingerprints || has_migrated_patterns;
 }
 
 }  // namespace lockstep

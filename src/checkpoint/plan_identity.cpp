@@ -35,6 +35,9 @@ void DescribeTable(const TableDefinition& table, TableRoles roles, proto::PlanId
     const OptionClass option_class = ClassifyTableOption(key, roles).value_or(OptionClass::kResult);
     if (option_class == OptionClass::kLocation) location += fmt::format("{}={}\n", key, GetOptionIdentity(table, key));
     AddOption(key, GetOptionIdentity(table, key), option_class, *entry.mutable_options());
+    if (GetOptionIdentity(table, key) == option.value) continue;
+    entry.mutable_rewritten_pattern()->set_key(key);
+    entry.mutable_rewritten_pattern()->set_value_hash(ComputeChecksum(option.value));
   }
   entry.set_location_hash(ComputeChecksum(location));
   if (roles.is_source && table.watermark) {
@@ -255,6 +258,10 @@ std::optional<std::string> FindChangedFixedOption(const proto::PlanIdentity& sav
   for (const auto& table : current.tables()) {
     const auto* saved_table = FindSameTable(saved, table);
     if (saved_table != nullptr) keys = FindChangedKeys(*saved_table, table, /*is_fixed=*/true);
+    if (saved_table != nullptr && saved_table->has_rewritten_pattern() && IsSource(*saved_table) && IsSource(table) &&
+        saved_table->rewritten_pattern().value_hash() != table.rewritten_pattern().value_hash()) {
+      keys.insert(saved_table->rewritten_pattern().key());
+    }
     if (!keys.empty()) return fmt::format("option '{}' of table '{}'", *keys.begin(), table.name());
     if (saved_table != nullptr && saved_table->has_source_layout() && table.has_source_layout() &&
         saved_table->source_layout().reads_blank_lines() != table.source_layout().reads_blank_lines()) {

@@ -19,6 +19,7 @@ void WritePositions(ObjectStore& store, const std::string& job_id, const proto::
   *entry.mutable_progress() = manifest.progress();
   for (proto::PartitionProgress& progress : *entry.mutable_progress()) {
     progress.clear_watermark_samples();
+    progress.clear_min_row_watermark();
     // A replay that starts here must know that a deferred row precedes it.
     if (progress.has_deferred_watermark()) {
       progress.set_max_watermark(std::max(GetMaxWatermark(progress), progress.deferred_watermark()));

@@ -158,27 +158,50 @@ class StateAdopter {
     repaired_indexes_.insert(index);
   }
 
+  // Returns the saved query's watermark. Without one, all its rows are in open windows, and it returns a lower bound of
+  // their event times, or kMinWatermark if that is unknown.
+  int64_t FindOpenTimeBound(int saved_index) const {
+    const int64_t watermark = manifest_.pending().rbegin()->query_watermarks().at(saved_index);
+    if (watermark != kMinWatermark) return watermark;
+    int64_t max_delay_ms = 0;  // It also bounds how far a WATERMARK value can be ahead of the event time.
+    for (const auto& table : saved_.tables()) max_delay_ms = std::max(max_delay_ms, table.max_watermark_delay_ms());
+    for (const proto::EventTimeBound& bound : manifest_.spec().event_time_bounds())
+      max_delay_ms = std::max(max_delay_ms, bound.max_watermark_delay_ms());
+    std::optional<int64_t> min_time;
+    for (const proto::PartitionProgress& progress : saved_progress_) {
+      if (!progress.is_ordered() || progress.row_count() == 0 ||
+          std::ranges::count(saved_.queries(saved_index).source_indexes(), progress.table_index()) == 0) {
+        continue;
+      }
+      if (!progress.has_min_row_watermark() || progress.min_row_watermark() < kMinWatermark / 4) return kMinWatermark;
+      min_time = std::min(min_time.value_or(kMaxWatermark), progress.min_row_watermark() - max_delay_ms);
+    }
+    return min_time.value_or(kMinWatermark);
+  }
+
   // Returns the query in each earlier zone that has the current offsets during the saved query's open windows.
   std::vector<LogicalNodePtr> ListRootsInEarlierZones(int index, int saved_index) {
     if (HasZoneCallBelowState(*plan_.logical_plan.queries[index].unfiltered_root)) return {};
     int64_t max_time = kMinWatermark;
     for (const int table_index : saved_.queries(saved_index).source_indexes()) {
       for (const proto::PartitionProgress& progress : saved_progress_) {
+        if (progress.table_index() != table_index) continue;
         // An outlier's window is open at any later time.
-        if (progress.table_index() == table_index && progress.outlier_count() != 0) return {};
+        if (progress.outlier_count() != 0) return {};
+        if (progress.has_deferred_watermark()) max_time = std::max(max_time, progress.deferred_watermark());
       }
       max_time = std::max(
           max_time, FindMaxEventTime(saved_, saved_progress_, manifest_.spec(), table_index).value_or(kMinWatermark));
     }
-    const int64_t watermark = manifest_.pending().rbegin()->query_watermarks().at(saved_index);
-    const auto [first_time, last_time] = std::minmax(watermark, max_time);
+    const int64_t open_time = FindOpenTimeBound(saved_index);
+    const auto [first_time, last_time] = std::minmax(open_time, max_time);
     if (first_time == kMinWatermark || last_time == kMaxWatermark || last_time - kMaxComparedDuration > first_time)
       return {};
     // An event time without a zone is up to a day from its instant.
     const int64_t margin = SumWindowSizes(*plan_.logical_plan.queries[index].root) + kMillisPerDay;
     const TimeZone& zone = plan_.logical_plan.tables.front()->time_zone;
     std::vector<LogicalNodePtr> roots;
-    for (const TimeZone& earlier_zone : ListEarlierZones(saved_, zone, watermark)) {
+    for (const TimeZone& earlier_zone : ListEarlierZones(saved_, zone, open_time)) {
       int64_t time = first_time - margin;
       while (time <= last_time + margin && zone.ToLocalTime(time) == earlier_zone.ToLocalTime(time))
         time += kOffsetSampleInterval;

@@ -172,6 +172,9 @@ class Source {
   // Whether a restart before the first checkpoint keeps the first listing, because another could start later.
   virtual bool KeepsFirstListing() const { return !IsBounded(); }
 
+  // Adapts how `partition` numbers its records from `unread_offset` on, if another version of the job has listed it.
+  virtual void UpdateUnreadRecords(int64_t /*unread_offset*/, PartitionInfo& /*partition*/) const {}
+
   // Returns the offset after the records that `partition`, which has ended at `end`, has gained since. Throws JobError
   // unless all of them are skipped, or if it has changed otherwise. Blocks.
   virtual int64_t CheckFinishedPartition(int /*partition_index*/, const PartitionInfo& /*partition*/,

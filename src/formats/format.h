@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -71,6 +72,8 @@ struct DecodeOptions {
   Subfields subfields;
   // Of a file table: the columns that the job reads, with this decoder or another. It may name metadata columns.
   std::vector<int> used_columns;
+  // Of a file table: whether a blank CSV line with these physical columns is a row, if the format permits one.
+  std::function<bool(Row row)> accepts_blank_line_row;
 };
 
 // Encodes rows as payloads. Not thread-safe.
@@ -91,11 +94,12 @@ struct SplitResult {
   int64_t line_count = 0;  // Line feeds among those bytes.
 };
 
-// Rules that change the offsets of a CSV file's records. A job keeps those with which it has listed the file. The
-// defaults are the rules of release 0.2.0.
+// Rules that change the offsets of a CSV file's records. They never change for a record that the job has read.
+// The defaults are the rules of release 0.2.0.
 struct RecordNumbering {
   bool continues_after_syntax_error = false;  // A later quoted field of a malformed record may have line breaks.
-  bool includes_blank_lines = false;          // Even if ReadsBlankLines is false.
+  bool includes_blank_lines = false;          // Even if ReadsBlankLines is false,
+  int64_t min_blank_line_offset = 0;  // and then from this offset on.
 };
 
 // Finds the records of one file. Not thread-safe.
@@ -117,6 +121,9 @@ class RecordSplitter {
   virtual bool ReadsBlankLines() const { return false; }
 
   virtual void SetRecordNumbering(const RecordNumbering& /*numbering*/) {}
+
+  // Removes the results of Split that RecordNumbering gives no offset. The first of the others has `first_offset`.
+  virtual void RemoveUnnumberedRecords(int64_t /*first_offset*/, std::vector<Record>& /*records*/) const {}
 };
 
 // A format with validated options, for one schema. Thread-safe.

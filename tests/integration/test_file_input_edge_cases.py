@@ -5,7 +5,6 @@ import re
 
 import pytest
 from kafka_jobs import read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 
 CSV_SOURCE = {"connector": "filesystem", "path": "input.csv", "format": "csv"}
@@ -44,7 +43,7 @@ def test_a_blank_csv_line_is_a_row_if_the_job_reads_only_metadata(first_type, tm
     assert read_file_ids(tmp_path) == ["input.csv"] * 3
 
 
-@pytest.mark.parametrize("has_watermark", [False, pytest.param(True, marks=mark_known_bug(166))])
+@pytest.mark.parametrize("has_watermark", [False, True])
 def test_a_blank_csv_line_is_a_row_if_it_has_a_computed_event_time(has_watermark, tmp_path):
     (tmp_path / "input.csv").write_text("1,3\n\n2,5\n")
     columns = "a INT, b INT, t AS TO_TIMESTAMP_LTZ(COALESCE(b, 0), 3)" + ", WATERMARK FOR t AS t" * has_watermark
@@ -52,8 +51,9 @@ def test_a_blank_csv_line_is_a_row_if_it_has_a_computed_event_time(has_watermark
     assert read_file_ids(tmp_path) == [0, 3, 5]
 
 
-@pytest.mark.parametrize("comment", ["", pytest.param("# header\n", marks=mark_known_bug(273))])
-def test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file(comment, tmp_path):
+@pytest.mark.parametrize("comment_count", [0, 1, 700])
+def test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file(comment_count, tmp_path):
+    comment = f"# {'3,' * 50_000}\n" * comment_count
     row_count = 700
     (tmp_path / "input.csv").write_text(comment + '1,"size "L"\n' + f"2,{'x' * 100_000}\n" * row_count)
     source = CSV_SOURCE | {"csv.ignore-parse-errors": "true", "csv.allow-comments": "true"}
@@ -62,7 +62,7 @@ def test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file(comm
 
 
 @pytest.mark.parametrize(
-    "option", [{}, pytest.param({"scan.original-pattern": ".*[[:alpha:]].csv"}, marks=mark_known_bug(274))]
+    "option", [{}, {"scan.original-pattern": ".*[[:alpha:]].csv"}]
 )
 def test_a_pattern_that_matches_other_files_is_refused(option, tmp_path):
     (tmp_path / "input").mkdir()

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from kafka_jobs import format_options
-from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_savepoints import run_until_event
 from test_second_release_identity import EVENT_COUNT, STOP_EVENT_COUNT, get_archive_path, write_job
 
@@ -41,6 +41,12 @@ def test_a_rewritten_pattern_keeps_the_state(job_directory):
     write_pattern_job(job_directory, {PATTERN_KEY: JAVA_PATTERN, ORIGINAL_KEY: POSIX_PATTERN})
     run_lockstep(job_directory, "run", "job.sql")
     assert sorted(map(int, read_committed_rows(job_directory / "output")["pairs"])) == list(range(EVENT_COUNT))
+
+
+def test_a_rewrite_can_be_corrected_until_its_first_checkpoint(job_directory):
+    for pattern, expected_status in [("nothing", FAILED_STATUS), (JAVA_PATTERN, 0), (".*", REFUSED_STATUS)]:
+        write_pattern_job(job_directory, {PATTERN_KEY: pattern, ORIGINAL_KEY: POSIX_PATTERN})
+        run_lockstep(job_directory, "run", "job.sql", expected_status=expected_status)
 
 
 @pytest.mark.parametrize(("original_pattern", "message"), [(".*[[:digit:]]", "cannot change"), (".*", "is supported")])

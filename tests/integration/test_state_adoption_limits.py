@@ -3,7 +3,6 @@
 import pytest
 from event_jobs import ObservedJob
 from kafka_driver import Message
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from refusable_jobs import run_for_status, run_until_unless_refused
 from test_adopted_state import VIEWS, count_rows, preview_edit, set_time_zone
@@ -81,7 +80,7 @@ def test_a_time_zone_change_does_not_split_a_group_by_another_timestamp(age_days
     assert {total for _, total in count_rows(tmp_path, "totals")} == {10}
 
 
-@pytest.mark.parametrize("partition_count", [1, pytest.param(2, marks=mark_known_bug(237))])
+@pytest.mark.parametrize("partition_count", [1, 2])
 def test_a_time_zone_with_the_same_offset_keeps_a_query_without_a_watermark(partition_count, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, partition_count)
     topic.produce_seconds(range(17))
@@ -92,6 +91,24 @@ def test_a_time_zone_with_the_same_offset_keeps_a_query_without_a_watermark(part
         job.wait_until(lambda: partition_count > 1 or read_totals(tmp_path, "totals"), "the first window")
         job.stop()
     assert "'totals' is edited" in preview_edit(tmp_path, set_time_zone("Europe/London", sql))
+
+
+@pytest.mark.parametrize(("age_days", "expected_effect"), [(10, "edited"), (170, "replaced")])
+def test_the_oldest_row_decides_about_a_time_zone_without_a_watermark(age_days, expected_effect, kafka, driver, tmp_path):
+    """Partition 1 is empty. London has the offset of UTC 10 days before the other rows, but not 170 days before."""
+    topic = EventTopic(kafka, driver, 2)
+    sql = topic.declare_table() + declare_sink("totals") + format_insert("totals")
+    (tmp_path / "job.sql").write_text(sql)
+    for seconds, row_count in [([5, -age_days * 86_400 + 100], 2), (range(10, 17), 9)]:
+        topic.produce_seconds(seconds)
+        with ObservedJob(tmp_path) as job:
+            job.wait_for_input(row_count)
+            job.stop()
+    topic.produce_seconds(range(17, 35))
+    topic.produce_seconds([35], partition=1)
+    log = run_until_window(tmp_path, set_time_zone("Europe/London", sql), "totals", 20, "--allow-changes")
+    assert f"'totals' is {expected_effect}" in log
+    assert read_totals(tmp_path, "totals") == {20: 10} | ({100: 1, 0: 1, 10: 10} if expected_effect == "edited" else {})
 
 
 def test_the_time_zone_changes_for_an_event_time_that_is_one_of_two_instants(topic, tmp_path):

@@ -119,6 +119,7 @@ class FileReader final : public PartitionReader {
       chunk->bytes = bytes.substr(tail_size);
       const SplitResult split = splitter_->Split(chunk->bytes, is_file_end, chunk->records, chunk->storage);
       if (split.byte_count == 0 && !is_content_end) continue;
+      splitter_->RemoveUnnumberedRecords(cursor_.offset, chunk->records);
       const bool is_complete = is_file_end && split.byte_count == chunk->bytes.size();
       const bool is_truncated = split.byte_count == 0 && !is_complete;
       if (is_truncated) AddTruncatedRecord(*chunk);

@@ -12,6 +12,7 @@
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/pattern_option.h"
+#include "expression/row_evaluator.h"
 #include "expression/utf8.h"
 #include "formats/text/prefix.h"
 #include "types/order_key.h"
@@ -55,19 +56,54 @@ void ValidateMetadata(const TableDefinition& table) {
   }
 }
 
+Value GetFileMetadata(const InputFile& file, const std::string& key) {
+  if (key == "file.path") return {file.path};
+  if (key == "file.name") return {std::filesystem::path(file.path).filename().string()};
+  if (key == "file.size") return {file.size};
+  return {Timestamp{file.modification_time_ms}};
+}
+
+// A partition's name is its path below `root`, and its descriptor holds the size, the modification time and, after
+// release 0.2.0, the RecordNumbering.
+std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::path& root, const PartitionInfo& partition) {
+  InputFile file{.partition_name = partition.name, .path = ResolveFileName(root, partition.name)};
+  RecordNumbering numbering;
+  std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms >>
+      numbering.continues_after_syntax_error >> numbering.includes_blank_lines >> numbering.min_blank_line_offset;
+  return {std::move(file), numbering};
+}
+
 class FileChunkDecoder final : public FormatChunkDecoder {
  public:
   FileChunkDecoder(TablePtr table, std::shared_ptr<const Format> format, RecordSkips skips,
                    const std::vector<FieldPath>& fields, const DecodeOptions& decode_options)
-      : FormatChunkDecoder(std::move(table), *format, std::move(skips), fields, decode_options),
+      : FormatChunkDecoder(std::move(table), *format, std::move(skips), fields, AddEventTimeCheck(decode_options, this)),
         format_(std::move(format)) {}
 
   DecodedRows Decode(const RecordChunk& chunk) override {
     decoder().SetFileHeader(static_cast<const FileChunk&>(chunk).file_header);
+    file_ = static_cast<const FileChunk&>(chunk).file.get();
     return FormatChunkDecoder::Decode(chunk);
   }
 
  private:
+  static DecodeOptions AddEventTimeCheck(DecodeOptions options, FileChunkDecoder* decoder) {
+    options.accepts_blank_line_row = [decoder](Row row) { return decoder->HasValidEventTime(std::move(row)); };
+    return options;
+  }
+
+  // Flink fails on a row whose event time is NULL. `row` has the physical columns.
+  bool HasValidEventTime(Row row) {
+    if (!table().watermark) return true;
+    if (!evaluate_event_time_) evaluate_event_time_ = CompileRowEvaluator(table().event_time);
+    for (const MetadataColumn& column : table().metadata_columns) row.push_back(GetFileMetadata(*file_, column.key));
+    try {
+      return !evaluate_event_time_(row).IsNull();
+    } catch (const JobError&) {
+      return false;
+    }
+  }
+
   std::string GetPartitionName(const RecordChunk& chunk) const override {
     return static_cast<const FileChunk&>(chunk).file->partition_name;
   }
@@ -87,19 +123,15 @@ class FileChunkDecoder final : public FormatChunkDecoder {
 
   void FillMetadata(const RecordChunk& chunk, const MetadataColumn& metadata,
                     std::span<const uint32_t> /*record_indexes*/, Column& column) const override {
-    const InputFile& file = *static_cast<const FileChunk&>(chunk).file;
-    Value value{Timestamp{file.modification_time_ms}};
-    if (metadata.key == "file.path") value = {file.path};
-    if (metadata.key == "file.name") value = {std::filesystem::path(file.path).filename().string()};
-    if (metadata.key == "file.size") value = {file.size};
+    const Value value = GetFileMetadata(*static_cast<const FileChunk&>(chunk).file, metadata.key);
     for (size_t row = 0; row < column.size(); ++row) column.SetValue(row, value);
   }
 
   const std::shared_ptr<const Format> format_;
+  const InputFile* file_ = nullptr;  // Of the chunk that is being decoded.
+  RowEvaluator evaluate_event_time_;
 };
 
-// A partition's name is its path below the table's directory, and its descriptor holds the size, the modification
-// time and, after release 0.2.0, the RecordNumbering.
 class FileSource final : public Source {
  public:
   explicit FileSource(const ConnectorContext& context)
@@ -110,6 +142,7 @@ class FileSource final : public Source {
     OptionReader& options = context.options;
     const std::string format_name = options.GetRequiredString("format");
     format_ = CreateFormat(format_name, format_name + ".", table_->physical_columns, options);
+    has_optional_blank_lines_ = format_name == "csv" && !format_->CreateSplitter()->ReadsBlankLines();
     if (options.FindString("source.monitor-interval")) {
       options.RefuseOption("source.monitor-interval", "a filesystem table is bounded; use Kafka for continuous input");
     }
@@ -129,8 +162,10 @@ class FileSource final : public Source {
     if (known.empty()) {
       std::vector<PartitionInfo> partitions;
       partitions.reserve(names.size());
-      const std::string numbering = fmt::format(" 1 {:d}", MayMakeRowsOfBlankLines());
-      for (const std::string& name : names) partitions.emplace_back(DescribeFile(name)).descriptor += numbering;
+      for (const std::string& name : names) {
+        partitions.emplace_back(DescribeFile(name)).descriptor += " 1 0";
+        UpdateRecordNumbering(0, partitions.back());
+      }
       return partitions;
     }
     for (const PartitionInfo& partition : known) {
@@ -145,6 +180,12 @@ class FileSource final : public Source {
                    names.size(), *names.begin());
     }
     return known;
+  }
+
+  void UpdateUnreadRecords(int64_t unread_offset, PartitionInfo& partition) const override {
+    // The entries of 'scan.skip.records' keep their meaning.
+    const RecordSkips::OffsetRanges ranges = skips_.GetRangesBefore(partition.name, kMaxOffset);
+    UpdateRecordNumbering(std::max(unread_offset, ranges.empty() ? 0 : ranges.rbegin()->second), partition);
   }
 
   int64_t CheckFinishedPartition(int partition_index, const PartitionInfo& partition,
@@ -194,10 +235,7 @@ class FileSource final : public Source {
 
     std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                    const ReadPosition& position, Task /*on_readable*/) override {
-      InputFile file{.partition_name = partition.name, .path = ResolveFileName(root_, partition.name)};
-      RecordNumbering numbering;
-      std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms >>
-          numbering.continues_after_syntax_error >> numbering.includes_blank_lines;
+      auto [file, numbering] = ParseFilePartition(root_, partition);
       std::unique_ptr<RecordSplitter> splitter = format_->CreateSplitter();
       splitter->SetRecordNumbering(numbering);
       return CreateFileReader(table_name_, partition_index, std::move(file), std::move(splitter), skips_, position);
@@ -212,11 +250,20 @@ class FileSource final : public Source {
 
   std::filesystem::path GetPath(const std::string& name) const { return ResolveFileName(root_, name); }
 
-  // A blank CSV line has one field. It fails Flink if the job reads more, or if its event time is NULL.
-  bool MayMakeRowsOfBlankLines() const {
+  // Gives the file's blank lines offsets from `min_offset` on, if they have none although the job makes rows of them.
+  void UpdateRecordNumbering(int64_t min_offset, PartitionInfo& partition) const {
     const auto is_physical = [&](int index) { return index < std::ssize(table_->physical_columns); };
-    return std::ranges::count_if(used_columns_, is_physical) <= 1 &&
-           (!table_->watermark || table_->event_time->is_not_null);
+    if (!has_optional_blank_lines_ || std::ranges::count_if(used_columns_, is_physical) > 1) return;
+    const auto [file, numbering] = ParseFilePartition(root_, partition);
+    if (numbering.includes_blank_lines) return;
+    const std::string padding(Record::kPadding, '\0');
+    FileChunk chunk;
+    chunk.file = std::make_shared<InputFile>(file);
+    chunk.records = {{.payload = {padding.data(), 0}}};
+    FileChunkDecoder decoder(table_, format_, {}, {}, {.mode = DecodeMode::kPlain, .used_columns = used_columns_});
+    if (decoder.Decode(chunk).rows.row_count == 0) return;
+    partition.descriptor = fmt::format("{} {} {:d} 1 {}", file.size, file.modification_time_ms,
+                                       numbering.continues_after_syntax_error, min_offset);
   }
 
   bool MatchesPathPattern(const std::filesystem::path& path) const {
@@ -269,6 +316,7 @@ class FileSource final : public Source {
   std::vector<int> used_columns_;
   const WatermarkOptions watermark_options_;
   std::shared_ptr<const Format> format_;
+  bool has_optional_blank_lines_ = false;  // The used columns decide whether blank lines are records.
   std::optional<JavaRegex> path_pattern_;
   RecordSkips skips_;
   std::vector<FieldPath> archive_fields_;  // Empty unless the table is in append order.

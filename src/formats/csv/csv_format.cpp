@@ -50,16 +50,21 @@ class CsvFormat final : public Format {
                                         const DecodeOptions& decode_options) const {
     if (!options_.reads_files || CreateSplitter()->ReadsBlankLines()) return nullptr;
     Schema used_columns = ProjectUsedColumns(schema_, fields, decode_options).schema;
+    const auto accepts_row = [accepts = decode_options.accepts_blank_line_row, size = schema_.size()](Row row) {
+      row.resize(size);
+      return !accepts || accepts(std::move(row));
+    };
+    const auto accepts_null_row = [accepts_row](std::string_view) { return accepts_row({}); };
     // Flink's projection keeps the first column only if the job reads no metadata column either.
-    if (used_columns.empty() && !decode_options.used_columns.empty()) return [](std::string_view) { return true; };
+    if (used_columns.empty() && !decode_options.used_columns.empty()) return accepts_null_row;
     if (used_columns.empty() && !schema_.empty()) used_columns = {schema_.front()};
     if (used_columns.size() != 1 || used_columns[0].name != schema_.front().name) {
-      return [is_row = used_columns.size() == 1 && !used_columns[0].is_not_null](std::string_view) { return is_row; };
+      if (used_columns.size() == 1 && !used_columns[0].is_not_null) return accepts_null_row;
+      return [](std::string_view) { return false; };
     }
-    return [type = used_columns[0].type, options = options_](std::string_view line) {
+    return [accepts_row, type = used_columns[0].type, options = options_](std::string_view line) {
       try {
-        ConvertCsvField(line, type, options);
-        return true;
+        return accepts_row({ConvertCsvField(line, type, options)});
       } catch (const MalformedError&) {
         return false;
       }

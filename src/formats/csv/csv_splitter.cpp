@@ -30,6 +30,16 @@ class CsvSplitter final : public LineSplitter {
 
   void SetRecordNumbering(const RecordNumbering& numbering) override { numbering_ = numbering; }
 
+  void RemoveUnnumberedRecords(int64_t first_offset, std::vector<Record>& records) const override {
+    if (first_offset >= numbering_.min_blank_line_offset) return;
+    int64_t kept_count = 0;
+    for (const Record& record : records) {
+      if (first_offset + kept_count >= numbering_.min_blank_line_offset || !IsBlankCsvLine(options_, record.payload))
+        records[kept_count++] = record;
+    }
+    records.resize(kept_count);
+  }
+
  private:
   static constexpr size_t kBlockSize = 64;
   static constexpr size_t kMaxLineCount = 256;
@@ -54,13 +64,19 @@ class CsvSplitter final : public LineSplitter {
       SkipRecord(input, is_file_end);
     }
     // A final CR may be half of a CRLF.
-    if (!is_file_end && (input.empty() || input == "\r")) return false;
-    AppendRecord({record_start, input.begin()}, records);
-    if (input.starts_with('\r')) input.remove_prefix(1);
-    if (input.starts_with('\n')) input.remove_prefix(1);
+    const bool is_complete = is_file_end || (!input.empty() && input != "\r");
+    if (is_complete) {
+      AppendRecord({record_start, input.begin()}, records);
+      if (input.starts_with('\r')) input.remove_prefix(1);
+      if (input.starts_with('\n')) input.remove_prefix(1);
+    } else {
+      // Comments do not count toward kMaxRecordSize. The last one may be incomplete unless a record follows it.
+      const size_t whole_lines_size = std::string_view(start, record_start).find_last_of("\r\n") + 1;
+      input = {record_start != bytes.end() ? record_start : start + whole_lines_size, bytes.end()};
+    }
     result.line_count += std::count(start, input.begin(), '\n');
     result.byte_count = bytes.size() - input.size();
-    return true;
+    return is_complete;
   }
 
   // Returns whether it found any.

@@ -33,6 +33,7 @@ ChunkSlice& PartitionBuffer::ConsumeSlice(const std::shared_ptr<DecodedChunk>& c
   ordered_row_count_ -= end - begin;
   consumed_row_count_ += end - begin;
   state_.row_count += end - begin;
+  state_.min_row_watermark = std::min(state_.min_row_watermark, chunk->min_watermark);
   // A restore must not need a record that is wholly consumed, because the broker may expire it.
   const int64_t next_record_position = MakePosition(GetOffset(positions[end - 1]) + 1);
   ConsumePositions(

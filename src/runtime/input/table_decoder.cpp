@@ -84,6 +84,8 @@ DecodedChunk TableDecoder::Decode(const RecordChunk& chunk, int worker_index) {
     DecodedRows result = decoder->Decode(chunk);
     const int64_t partition_id = MakePartitionId(table_index_, chunk.partition_index);
     decoded.watermarks = EvaluateMilliseconds(evaluate_watermark_, result.rows, partition_id);
+    if (result.rows.row_count > 0)
+      decoded.min_watermark = std::ranges::min(std::span(decoded.watermarks->data<int64_t>(), result.rows.row_count));
     if (evaluate_event_time_)
       decoded.event_times = EvaluateMilliseconds(evaluate_event_time_, result.rows, partition_id);
     decoded.rows = std::move(result.rows);
