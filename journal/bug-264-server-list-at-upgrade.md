@@ -28,9 +28,11 @@ A full fix must read the checkpoint's parts before it records the list.
 ## The fix
 
 Before their first write, `run` and the nodes of a cluster look for servers without a position in a store that only 0.2.0 has written. If a job's manifest
-refers to a part on such a server, the list is refused and nothing is recorded. A server that 0.2.0 never used holds no part, so the right list passes. It costs
-one read at each start with several servers. A replaced server that holds no part of a last checkpoint still cannot be told from an unused one. The job then
-runs and may write to it, so the copy remains the right way back.
+refers to a part on such a server, the list is refused and nothing is recorded. A server that 0.2.0 never used holds no part, so the right list passes.
+
+That alone failed the test, whose job has one node and so no part on the replaced server. A server without a position is therefore no longer recorded at the upgrade, for a store or a sink.
+The first server marks its position as unused, and any empty server or the original one may take it until the first lasting write there. After such a write the copy
+remains the right way back. It costs a few reads at each start with several servers.
 
 ## The test
 

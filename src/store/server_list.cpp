@@ -14,6 +14,9 @@ constexpr const char* kListIdKey = "_lockstep/server-list-id";
 // On the first server: that id again, once every server has its position and the id.
 constexpr const char* kCompleteListKey = "_lockstep/server-list-complete";
 
+// On the first server, while the position `index` of an upgraded location has no recorded server.
+std::string GetUnusedPositionKey(size_t index) { return fmt::format("_lockstep/server-unused-{}", index + 1); }
+
 [[noreturn]] void ThrowListChanged(std::string_view position, std::string_view cause) {
   throw JobError("the list of S3 endpoints has changed: {} {}", position, cause);
 }
@@ -40,19 +43,40 @@ void ServerList::RecordList() {
   if (is_recorded_) return;
   if (const std::optional<std::string> recorded_id = servers_[0]->Read(kCompleteListKey)) {
     for (size_t index = 0; index < size(); ++index) VerifyRecordedServer(index, *recorded_id);
+    for (size_t index = 0; index < size(); ++index) {
+      if (!has_list_id_[index] && HasPosition(index)) WriteListId(index, *recorded_id);
+    }
   } else {
     VerifyUnrecordedServers();
+    for (const size_t index : ListUnconfirmedServers()) CreateObject(*servers_[0], GetUnusedPositionKey(index), "");
     std::string list_id = GenerateUniqueName();
     for (size_t index = 0; index < size(); ++index) {
-      CreateObject(*servers_[index], kServerPositionKey, FormatPosition(index));
-      const std::optional<std::string> server_list_id = ReadOrCreateObject(*servers_[index], kListIdKey, list_id);
-      if (index == 0) list_id = server_list_id.value_or(list_id);
-      VerifyRecordedServer(index, list_id);
+      if (!IsUnused(index) || HasPosition(index)) list_id = WriteListId(index, list_id);
     }
     CreateObject(*servers_[0], kCompleteListKey, list_id);
   }
   is_recorded_ = true;
 }
+
+void ServerList::RecordServer(size_t index) {
+  RecordList();
+  if (has_list_id_[index]) return;
+  const std::string list_id = servers_[0]->Read(kListIdKey).value_or("");
+  VerifyRecordedServer(index, list_id);
+  WriteListId(index, list_id);
+}
+
+// Returns the id of the list, which the first server decides.
+std::string ServerList::WriteListId(size_t index, const std::string& list_id) {
+  CreateObject(*servers_[index], kServerPositionKey, FormatPosition(index));
+  const std::optional<std::string> server_list_id = ReadOrCreateObject(*servers_[index], kListIdKey, list_id);
+  std::string decided_id = index == 0 ? server_list_id.value_or(list_id) : list_id;
+  if (server_list_id == decided_id && IsUnused(index)) servers_[0]->Delete(GetUnusedPositionKey(index));
+  VerifyRecordedServer(index, decided_id);
+  return decided_id;
+}
+
+bool ServerList::IsUnused(size_t index) const { return servers_[0]->Read(GetUnusedPositionKey(index)).has_value(); }
 
 std::set<size_t> ServerList::ListUnconfirmedServers() const {
   std::set<size_t> indexes;
@@ -83,7 +107,8 @@ bool ServerList::HasPosition(size_t index) const {
 }
 
 void ServerList::VerifyRecordedServer(size_t index, const std::string& list_id) {
-  if (!HasPosition(index)) {
+  const bool is_unused = IsUnused(index);
+  if (!HasPosition(index) && (!is_unused || (HasLockstepObjects(*servers_[index]) && !HasPosition(index)))) {
     ThrowListChanged(FormatPosition(index),
                      fmt::format("lacks the data of that position. Use the earlier list, or restore the server. To "
                                  "accept the loss of its objects, delete '{}' below the paths of the store and of "
@@ -91,14 +116,15 @@ void ServerList::VerifyRecordedServer(size_t index, const std::string& list_id) 
                                  kCompleteListKey));
   }
   const std::optional<std::string> server_list_id = servers_[index]->Read(kListIdKey);
-  if (!server_list_id) {
+  if (!server_list_id && !is_unused) {
     ThrowListChanged(FormatPosition(index),
                      fmt::format("was replaced at an upgrade. To return to it, stop the jobs and copy the objects of "
                                  "its replacement to it, including each '{}'",
                                  kListIdKey));
   }
-  if (server_list_id != list_id) ThrowListChanged(FormatPosition(index), "belongs to another list");
+  if (server_list_id.value_or(list_id) != list_id) ThrowListChanged(FormatPosition(index), "belongs to another list");
   is_verified_[index] = true;
+  if (!is_unused) has_list_id_[index] = true;
 }
 
 // The location is new, has only the positions of release 0.2.0, or is being recorded by another process. So each check

@@ -18,7 +18,7 @@ inline constexpr const char* kServerPositionKey = "_lockstep/server";
 class ServerList {
  public:
   explicit ServerList(std::vector<std::shared_ptr<ObjectStore>> servers)
-      : servers_(std::move(servers)), is_verified_(servers_.size()) {}
+      : servers_(std::move(servers)), is_verified_(servers_.size()), has_list_id_(servers_.size()) {}
 
   size_t size() const { return servers_.size(); }
 
@@ -28,8 +28,11 @@ class ServerList {
   // Verifies all servers, and records the list unless it has been. It must precede each write.
   void RecordList();
 
+  // Calls RecordList, and also records this server if it is unconfirmed. It must precede each lasting write to it.
+  void RecordServer(size_t index);
+
   // Returns the indexes of the servers that release 0.2.0 has never accessed, if only that release has written the
-  // location. RecordList accepts any empty server in their positions.
+  // location. Until RecordServer, any empty server can take their positions.
   std::set<size_t> ListUnconfirmedServers() const;
 
   [[noreturn]] void RefuseUnconfirmedServer(size_t index, const std::string& key) const;
@@ -39,9 +42,12 @@ class ServerList {
   bool HasPosition(size_t index) const;
   void VerifyRecordedServer(size_t index, const std::string& list_id);
   void VerifyUnrecordedServers();
+  bool IsUnused(size_t index) const;
+  std::string WriteListId(size_t index, const std::string& list_id);
 
   const std::vector<std::shared_ptr<ObjectStore>> servers_;
   std::vector<std::atomic<bool>> is_verified_;  // By server index.
+  std::vector<std::atomic<bool>> has_list_id_;  // Likewise.
   std::atomic<bool> is_recorded_ = false;
 };
 

@@ -65,7 +65,10 @@ class ShardedStore final : public ObjectStore {
     return objects;
   }
 
-  void Delete(const std::string& key) override { GetWritableServer(key).Delete(key); }
+  void Delete(const std::string& key) override {
+    servers_.RecordList();
+    GetServer(key).Delete(key);
+  }
 
   void CheckUnconfirmedServers(const std::function<std::vector<std::string>()>& list_required_keys) const {
     const std::set<size_t> indexes = servers_.ListUnconfirmedServers();
@@ -91,16 +94,17 @@ class ShardedStore final : public ObjectStore {
     return GetShardServerIndex(ParseShardIndex(prefix, end));
   }
 
-  ObjectStore& GetServer(std::string_view key) {
-    if (const std::optional<size_t> index = FindServerIndex(key)) return servers_.VerifyServer(*index);
+  size_t GetServerIndex(std::string_view key) const {
+    if (const std::optional<size_t> index = FindServerIndex(key)) return *index;
     // A sink's files are named ...-SHARD-N.FORMAT. Other keys, such as those of probes, go to any server.
-    if (key.starts_with("part-"))
-      return servers_.VerifyServer(GetShardServerIndex(ParseShardIndex(key, key.rfind('-'))));
-    return servers_.VerifyServer(XXH3_64bits(key.data(), key.size()) % servers_.size());
+    if (key.starts_with("part-")) return GetShardServerIndex(ParseShardIndex(key, key.rfind('-')));
+    return XXH3_64bits(key.data(), key.size()) % servers_.size();
   }
 
+  ObjectStore& GetServer(std::string_view key) { return servers_.VerifyServer(GetServerIndex(key)); }
+
   ObjectStore& GetWritableServer(std::string_view key) {
-    servers_.RecordList();
+    key.starts_with("probe/") ? servers_.RecordList() : servers_.RecordServer(GetServerIndex(key));
     return GetServer(key);
   }
 

@@ -18,8 +18,8 @@ std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<Obje
 std::shared_ptr<const ServerMonitor> GetStoreMonitor(const ObjectStore& store);
 
 // Call it before the first write. Release 0.2.0 recorded only the servers that it accessed, so only the objects that
-// must exist tell an unused server from a replaced one. If `store` has such a server, it calls `list_required_keys`, and
-// throws JobError if one belongs there.
+// must exist tell an unused server from a replaced one. If `store` has such a server, it calls `list_required_keys`,
+// and throws JobError if one belongs there.
 void CheckUnconfirmedServers(ObjectStore& store, const std::function<std::vector<std::string>()>& list_required_keys);
 
 // Throws JobError if `store` is only one of the servers of a sharded store.

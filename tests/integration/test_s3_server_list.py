@@ -64,11 +64,14 @@ def test_verify_with_an_added_server_does_not_prevent_a_resume(select_servers, t
     run_lockstep(tmp_path, "run", "job.sql", "--parallelism", 2, *store_options)
 
 
-@pytest.mark.parametrize("last_index", [2, 3])
-def test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume(last_index, servers, select_servers, tmp_path):
+@pytest.mark.parametrize(("last_index", "node_count"), [(2, 1), (3, 1), (3, 2)])
+def test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume(
+    last_index, node_count, servers, select_servers, tmp_path
+):
+    """Only a second node writes to the last server."""
     store_options = ["--store", f"s3://{BUCKET}/{tmp_path.name}/store"]
     select_servers(0, 1, 2)
-    run_and_kill_job(tmp_path, *store_options)
+    run_and_kill_job(tmp_path, *store_options, "--nodes", node_count)
     for server in servers:
         for location in ("store", "output"):
             for name in ("server-list-complete", "server-list-id"):  # Release 0.2.0 records only positions.

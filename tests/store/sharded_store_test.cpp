@@ -101,6 +101,19 @@ TEST_F(ShardedStoreTest, RecordsAListThatHasOnlyPositions) {
   EXPECT_EQ(CreateShardedStore(servers_)->Read("parts/j-11/a"), "parts/j-11/a");
 }
 
+TEST_F(ShardedStoreTest, RecordsAnUnusedServerWithItsFirstObject) {
+  const auto open_list = [&](const char* name) {
+    return CreateShardedStore({OpenObjectStore(directory_ / "first"), OpenObjectStore(directory_ / name)});
+  };
+  CreateObject(*OpenObjectStore(directory_ / "first"), "_lockstep/server", "server 1 of 2");
+  const std::shared_ptr<ObjectStore> other_store = open_list("other");
+  EXPECT_TRUE(CreateObject(*other_store, "log/1", ""));
+  EXPECT_TRUE(CreateObject(*open_list("second"), "parts/j-0/a", "a"));
+  EXPECT_THROW(CreateObject(*other_store, "parts/j-0/b", ""), JobError);
+  EXPECT_THROW(open_list("other")->Read("parts/j-0/a"), JobError);
+  EXPECT_EQ(open_list("second")->Read("parts/j-0/a"), "a");
+}
+
 TEST_F(ShardedStoreTest, ConcurrentFirstWritesRecordOneList) {
   std::vector<std::future<bool>> results(8);
   for (size_t index = 0; index < results.size(); ++index) {
