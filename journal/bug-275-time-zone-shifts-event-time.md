@@ -14,4 +14,9 @@ that the state is kept, and names the event time as changed. Europe/London in Ja
 is unchanged and no offsets are compared. The change counts as an edit of the event time, which keeps the state and the watermarks. By the
 code, `event_time_fingerprint` also lacks the zone that the Kafka decoder applies to a metadata column.
 
+**Fix.** Admission refuses a zone with other offsets if a stateful query's event time depends on the zone (`time_zone_change.cpp`). Replacing the query would not help,
+because the table's watermarks remain, and after a shift backward any new window could repeat an emitted one. No right result exists for that table and sink. The
+refusal also covers a TIMESTAMP metadata column that a query with kept state reads. A zone with the same offsets around the watermarks is accepted.
+
 **Test.** `test_a_time_zone_that_shifts_the_event_time_loses_no_record` in `tests/integration/test_state_adoption_limits.py`.
+It now demands the refusal, for a cast too, and checks the remedy. It fails at 6cdd2df.

@@ -10,6 +10,7 @@
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_change.h"
 #include "checkpoint/source_starts.h"
+#include "checkpoint/time_zone_change.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -104,6 +105,7 @@ class JobChange {
 
   ChangeReport Apply(proto::JobSpec spec, bool has_failed, const AuditReader& read_audit) {
     CheckWindowEndBounds();
+    CheckSourceTimesAreKept(plan_, current_, manifest_);
     const ProgressList saved_progress = manifest_.progress();
     ChangeTables(spec);
     ChangeReport report = ChangeQueries(plan_, saved_progress, has_failed, read_audit, spec, manifest_);

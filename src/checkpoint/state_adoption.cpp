@@ -6,6 +6,7 @@
 
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
+#include "checkpoint/time_zone_change.h"
 #include "expression/zone_conversion.h"
 #include "physical/condition_hoisting.h"
 #include "physical/query_nodes.h"
@@ -14,23 +15,7 @@
 namespace lockstep {
 namespace {
 
-constexpr int64_t kOffsetSampleInterval = 15 * kMillisPerMinute;
 constexpr int64_t kMaxComparedDuration = 3660 * kMillisPerDay;
-
-// Returns the zones other than `zone` that the saved job may have had, if their offset at `time` is that of `zone`.
-std::vector<TimeZone> ListEarlierZones(const proto::PlanIdentity& saved, const TimeZone& zone, int64_t time) {
-  const int64_t minutes = (zone.ToLocalTime(time) - time) / kMillisPerMinute;
-  std::set<std::string> names = {
-      fmt::format("GMT{}{:02}:{:02}", minutes < 0 ? '-' : '+', std::abs(minutes) / 60, std::abs(minutes) % 60)};
-  if (minutes == 0) names = {"UTC"};
-  for (const proto::PlanIdentity::Option& entry : saved.time_zones()) names.insert(entry.key());
-  names.erase(zone.name());
-  std::vector<TimeZone> zones;
-  for (const std::string& name : names) {
-    if (const std::optional<TimeZone> earlier_zone = TimeZone::Find(name)) zones.push_back(*earlier_zone);
-  }
-  return zones;
-}
 
 // Returns the most by which the bounds of a window can differ from the event time of a row that contributes to it.
 int64_t SumWindowSizes(const LogicalNode& node) {
@@ -202,10 +187,7 @@ class StateAdopter {
     const TimeZone& zone = plan_.logical_plan.tables.front()->time_zone;
     std::vector<LogicalNodePtr> roots;
     for (const TimeZone& earlier_zone : ListEarlierZones(saved_, zone, open_time)) {
-      int64_t time = first_time - margin;
-      while (time <= last_time + margin && zone.ToLocalTime(time) == earlier_zone.ToLocalTime(time))
-        time += kOffsetSampleInterval;
-      if (time <= last_time + margin) continue;
+      if (!HaveSameOffsets(zone, earlier_zone, first_time - margin, last_time + margin)) continue;
       const std::vector<Query>& queries = CompileQueries(earlier_zone);
       if (!queries.empty()) roots.push_back(queries.at(index).unfiltered_root);
     }

@@ -4,7 +4,7 @@ import pytest
 from event_jobs import ObservedJob
 from kafka_driver import Message
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
-from refusable_jobs import run_for_status, run_until_unless_refused
+from refusable_jobs import run_until_unless_refused
 from test_adopted_state import VIEWS, count_rows, preview_edit, set_time_zone
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -94,7 +94,9 @@ def test_a_time_zone_with_the_same_offset_keeps_a_query_without_a_watermark(part
 
 
 @pytest.mark.parametrize(("age_days", "expected_effect"), [(10, "edited"), (170, "replaced")])
-def test_the_oldest_row_decides_about_a_time_zone_without_a_watermark(age_days, expected_effect, kafka, driver, tmp_path):
+def test_the_oldest_row_decides_about_a_time_zone_without_a_watermark(
+    age_days, expected_effect, kafka, driver, tmp_path
+):
     """Partition 1 is empty. London has the offset of UTC 10 days before the other rows, but not 170 days before."""
     topic = EventTopic(kafka, driver, 2)
     sql = topic.declare_table() + declare_sink("totals") + format_insert("totals")
@@ -121,25 +123,29 @@ def test_the_time_zone_changes_for_an_event_time_that_is_one_of_two_instants(top
 
 
 @pytest.mark.parametrize(
-    "zone",
+    "columns",
     [
-        "Europe/London",
-        *(pytest.param(zone, marks=mark_known_bug(275)) for zone in ["America/New_York", "Europe/Paris"]),
+        "ts TIMESTAMP(3) METADATA FROM 'timestamp'",
+        "instant TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', ts AS CAST(instant AS TIMESTAMP(3))",
     ],
+    ids=["metadata", "cast"],
 )
-def test_a_time_zone_that_shifts_the_event_time_loses_no_record(zone, topic, driver, tmp_path):
+def test_a_time_zone_that_shifts_the_event_time_loses_no_record(columns, topic, driver, tmp_path):
     def produce_seconds(seconds):
         driver.produce(topic.name, [Message('{"k":"a"}', timestamp=START_MS + 1000 * second) for second in seconds])
 
     driver.change_topic_settings(topic.name, {"retention.ms": -1})
-    sql = topic.declare_table().replace("ts AS TO_TIMESTAMP_LTZ(ms, 3)", "ts TIMESTAMP(3) METADATA FROM 'timestamp'")
+    sql = topic.declare_table().replace("ts AS TO_TIMESTAMP_LTZ(ms, 3)", columns)
     sql += declare_sink("totals") + format_insert("totals")
     produce_seconds(range(17))
     run_until_window(tmp_path, sql, "totals", 0)
     produce_seconds([*range(17, 40), 86_400])
-    (tmp_path / "job.sql").write_text(set_time_zone(zone, sql))
-    if run_for_status(tmp_path, "run", "job.sql", "--dry-run") == REFUSED_STATUS and zone != "Europe/London":
-        return
+    copy_sql = topic.declare_table("copies").replace("ts AS TO_TIMESTAMP_LTZ(ms, 3)", columns) + declare_sink("shifted")
+    copy_sql = sql.replace(format_insert("totals"), copy_sql + format_insert("shifted", "copies"))
+    for zone in ["America/New_York", "Europe/Paris"]:
+        assert "would shift the event time" in preview_edit(tmp_path, set_time_zone(zone, sql), REFUSED_STATUS)
+        assert "'shifted' is added" in preview_edit(tmp_path, set_time_zone(zone, copy_sql))
+    (tmp_path / "job.sql").write_text(set_time_zone("Europe/London", sql))
     with ObservedJob(tmp_path, "--allow-changes") as job:
         job.wait_for_input(41)
         job.wait_until(lambda: len(read_totals(tmp_path, "totals")) > 1, "a window after the change")

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+// Returns the zones other than `zone` that the saved job may have had, if their offset at `time` is that of `zone`.
+std::vector<TimeZone> ListEarlierZones(const proto::PlanIdentity& saved, const TimeZone& zone, int64_t time);
+
+bool HaveSameOffsets(const TimeZone& zone, const TimeZone& other_zone, int64_t first_time, int64_t last_time);
+
+// No state fingerprint covers the time zone of an event time or of a metadata column, and a table's watermarks outlive
+// its queries. Throws PlanError if the zone of `plan`, whose identity is `current`, shifts such values against those
+// in the manifest's checkpoint.
+void CheckSourceTimesAreKept(const PhysicalPlan& plan, const proto::PlanIdentity& current,
+                             const proto::Manifest& manifest);
+
+}  // namespace lockstep
