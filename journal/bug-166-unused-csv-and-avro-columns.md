@@ -29,12 +29,16 @@ An Avro file is resolved against the used columns only, as in bug 159. A CSV lin
 
 If a job reads at most one column, Flink also makes a row of a blank line. This stayed open at first: offsets count records, so keeping such lines would shift the
 positions, skips and overrides of existing jobs, and would do so again whenever an edit changed the used columns. The rule is now a `RecordNumbering` in the file's
-descriptor, which is fixed when the job lists the file. After an edit to more columns, blank lines keep their offsets and yield no row. A job that has listed the file
-with 0.2.0 or with several used columns goes on skipping them. A blank line that would fail Flink's reader, as for an INT, or have a NULL event time is still skipped.
-So is one in a table whose event time is nullable but computed such that a blank line has one.
+descriptor, which is fixed when the job lists the file. After an edit to more columns, blank lines keep their offsets and yield no row. A blank line that would fail Flink's reader, as for an INT, or have a NULL event time is still skipped.
 `test_blank_csv_line_is_a_row_if_the_job_reads_one_column` in `test_unused_columns.py` fails at 897b4eb.
+
+Two cases then remained. The event time was judged by its declared nullability; the decoder now evaluates it for the blank line's row. And a job that had listed the file with
+0.2.0 or with several used columns went on skipping blank lines. Its next attempt now records an offset in the descriptor, after every position and skip entry, from
+which they count, so earlier offsets and replays keep their meaning. Making blank lines further rows of a neighbouring record would need no offset, but would
+shift the row indexes in saved positions, and a skip of that record would drop them too.
 
 ## Test
 
 `test_csv_file_may_lack_an_unused_column` in `tests/integration/test_connector_differences.py`.
-`test_a_blank_csv_line_is_a_row_if_it_has_a_computed_event_time` in `test_file_input_edge_cases.py` is marked as an expected failure. Its rows follow from the rule above and were not recorded from Flink.
+`test_a_blank_csv_line_is_a_row_if_it_has_a_computed_event_time` and `test_blank_csv_lines_become_rows_once_an_edited_job_reads_one_column` in
+`test_file_input_edge_cases.py` fail at 6cdd2df. Their rows follow from the rule above and were not recorded from Flink.

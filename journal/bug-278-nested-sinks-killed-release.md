@@ -12,5 +12,11 @@ it cannot make the clean stop that the changelog asks for.
 **Cause.** `_lockstep/tagged-from` starts after the commit log's last checkpoint, so both sinks choose one name for it.
 `S3Store::CreateFenced` copies both contents to that key without a condition.
 
+**Fix.** For a file of a checkpoint before the tag, both sinks race for a record in the inner directory, with a conditional create. The winner takes the
+untagged name and the other the tagged one. A sink that finds other content under the untagged name does not compete. Always tagging the inner sink's file
+would repeat one that 0.2.0 has written. It costs a read for each directory level of a recovered or rolled file. With several S3 servers, the outer sink may look for the
+record on another server, so stop such a job cleanly before the upgrade.
+
 **Test.** `test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish` in `tests/integration/test_upgrade_limits.py`. The test
 of bug 230 is its control.
+It now demands both files and exit status 0, also if 0.2.0 has written either. It fails at 6cdd2df.

@@ -12,4 +12,10 @@ succeeds, and so it does after a further run of 0.2.0 with a large memory limit.
 **Cause.** `CheckInputIsUnchanged` requires a stop that processes the shared input log. Only this release makes such a stop, and it cannot
 plan the earlier query.
 
+**Fix.** The check was wider than its reason. With the same members, an operator's input columns depend on other operators only if a member's filter can equal a
+computed BOOLEAN key or argument. Any other operator may now keep its log while the rest of the job changes, which also accepts more edits after a kill.
+If the upgrade changes a member of the spilled operator itself, or the job is of 0.1.0, the layout of the log is unknown. That refusal remains, and now names the further
+run of the earlier release.
+
 **Test.** `test_a_query_that_the_upgrade_replaces_does_not_block_the_others` in `tests/integration/test_upgrade_limits.py`.
+Its spilled case fails at 6cdd2df.

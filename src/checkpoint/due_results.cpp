@@ -4,6 +4,7 @@
 #include <set>
 
 #include "checkpoint/manifest.h"
+#include "checkpoint/plan_identity.h"
 #include "common/error.h"
 #include "connectors/gap_acknowledgement.h"
 #include "physical/state_id.h"
@@ -32,21 +33,31 @@ bool KeepsMember(const proto::JobSpec& saved_spec, const proto::JobSpec& spec, c
          saved_spec.state_names().end();
 }
 
-void CheckInputIsUnchanged(const proto::Manifest& manifest, const std::string& state_id) {
+bool HasJobDependentInput(const PhysicalPlan& plan, const std::string& state_id) {
+  return std::ranges::any_of(plan.nodes, [&](const PhysicalNode& node) {
+    const auto* step = std::get_if<OperatorStep>(&node.step);
+    return step != nullptr && GetBaseStateId(step->state_id) == state_id && step->has_job_dependent_input;
+  });
+}
+
+// `plan` has the state names of the manifest.
+void CheckInputIsUnchanged(const PhysicalPlan& plan, const proto::Manifest& manifest, const std::string& state_id) {
   const proto::JobSpec& saved_spec = manifest.before_change().spec();
   const std::vector<std::string> keys = ListMemberKeys(manifest.spec(), state_id);
-  // The filter columns of several members also depend on the comparisons of the aggregates in other operators.
+  // The filter columns of several members can depend on the comparisons of the aggregates in other operators.
   const bool has_same_states = std::ranges::equal(saved_spec.state_names(), manifest.spec().state_names(), {},
                                                   &proto::StateName::key, &proto::StateName::key);
   const std::vector<std::string> saved_keys = ListMemberKeys(saved_spec, state_id);
-  if (keys.empty() || has_same_states || (keys.size() == 1 && keys == saved_keys)) return;
+  if (keys.empty() || has_same_states) return;
+  if (keys == saved_keys && (keys.size() == 1 || !HasJobDependentInput(plan, state_id))) return;
   // InheritOperatorState discards the log of an operator that keeps none of its members.
   if (!saved_keys.empty() && !KeepsMember(saved_spec, manifest.spec(), state_id)) return;
   throw PlanError(
       "stateful queries cannot be added, removed, replaced or reordered at checkpoint {}, because it may have spilled "
       "input rows that an operator of several queries has not processed; resume the job unchanged and stop it first. A "
       "failed job processes them before it can fail on a result again. If it fails on them, remove or replace all "
-      "queries of that operator",
+      "queries of that operator. If an upgrade changes the query, first resume and stop the job with the earlier "
+      "release and a --memory-limit that holds its state",
       manifest.checkpoint_id());
 }
 
@@ -94,8 +105,11 @@ void ProtectDueResults(ObjectStore& store, const PhysicalPlan& plan, bool has_fa
     needs_draining |= NeedsDraining(index) || !logging_state_ids.empty();
   }
   // A migration alone changes no query, although the earlier spec has no state names.
-  if (manifest.has_before_change() && (!changes.empty() || !manifest.before_change().spec().state_names().empty())) {
-    for (const std::string& state_id : logging_state_ids) CheckInputIsUnchanged(manifest, state_id);
+  if (!logging_state_ids.empty() && manifest.has_before_change() &&
+      (!changes.empty() || !manifest.before_change().spec().state_names().empty())) {
+    const PhysicalPlan named_plan =
+        CreatePhysicalPlan(plan.logical_plan, plan.connectors, GetPlannerOptions(manifest.spec()));
+    for (const std::string& state_id : logging_state_ids) CheckInputIsUnchanged(named_plan, manifest, state_id);
   }
   for (QueryChange& change : changes) {
     // A query's watermark stays below the fire time of each result that it has not emitted.

@@ -29,7 +29,7 @@ std::map<int, int> MatchVersion1Queries(const Identity& saved, const LogicalPlan
       const Query& query = plan.queries[index];
       if (query.sink->name == saved_query.sink_name() &&
           ComputeChecksum(query.version1_signature) == saved_query.version1_signature_hash() &&
-          saved_indexes.emplace(index, saved_index).second) {
+          !HasRedefinedState(*query.unfiltered_root) && saved_indexes.emplace(index, saved_index).second) {
         break;
       }
     }

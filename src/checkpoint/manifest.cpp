@@ -145,7 +145,8 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state) {
   if (state.append) EncodeAppendProgress(*state.append, *progress.mutable_append());
   progress.set_is_finished(state.is_finished);
   progress.set_row_count(state.row_count);
-  if (state.row_count > 0 && state.min_row_watermark != kMinWatermark) progress.set_min_row_watermark(state.min_row_watermark);
+  if (state.row_count > 0 && state.min_row_watermark != kMinWatermark)
+    progress.set_min_row_watermark(state.min_row_watermark);
   progress.set_malformed_record_count(state.malformed_record_count);
   progress.set_skipped_record_count(state.skipped_record_count);
   progress.set_partial_record_count(state.partial_record_count);

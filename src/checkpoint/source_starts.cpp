@@ -64,6 +64,7 @@ uint64_t ComputeStartHash(const TableDefinition& table) {
                                (uses_group ? key == "properties.auto.offset.reset" : key.starts_with("scan.startup."));
     if (selects_start || option_class == OptionClass::kLocation || option_class == OptionClass::kFixed) {
       text += fmt::format("{}={}\n", key, GetOptionIdentity(table, key));
+      if (GetOptionIdentity(table, key) != option.value) text += option.value + "\n";
     }
   }
   return ComputeChecksum(text);

@@ -3,10 +3,10 @@
 #include <csignal>
 #include <thread>
 
+#include "checkpoint/part_servers.h"
 #include "checkpoint/retrying_store.h"
 #include "checkpoint/savepoint.h"
 #include "cli/child_nodes.h"
-#include "checkpoint/part_servers.h"
 #include "cli/commands.h"
 #include "server/job_submission.h"
 

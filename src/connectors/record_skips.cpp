@@ -9,6 +9,7 @@
 #include <set>
 #include <tuple>
 
+#include "formats/utf8_validation.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -18,6 +19,28 @@ namespace {
 bool NeedsLeadingEscape(std::string_view name) {
   const size_t index = name.find_first_not_of('\\');
   return index != std::string_view::npos && absl::ascii_isspace(name[index]);
+}
+
+// No name contains "//", so that and two hexadecimal digits stand for a byte that an option value cannot have.
+std::string EscapeBytes(std::string_view name) {
+  const bool is_utf8 = IsUtf8(name);
+  std::string text;
+  for (size_t index = 0; index < name.size(); ++index) {
+    const auto byte = static_cast<uint8_t>(name[index]);
+    const bool needs_escape =
+        byte == '\n' || (!is_utf8 && !absl::ascii_isascii(byte)) || name.substr(index).starts_with("${");
+    text += needs_escape ? fmt::format("//{:02x}", byte) : std::string(1, name[index]);
+  }
+  return text;
+}
+
+std::string UnescapeBytes(const std::string& text) {
+  static const RE2 kEscape("(.*?)//([0-9a-f]{2})");
+  re2::StringPiece rest(text);
+  std::string name;
+  std::string prefix;
+  for (int byte = 0; RE2::Consume(&rest, kEscape, &prefix, RE2::Hex(&byte));) name += prefix + static_cast<char>(byte);
+  return name + std::string(rest);
 }
 
 }  // namespace
@@ -40,7 +63,7 @@ std::optional<RecordSkips> RecordSkips::Parse(std::string_view text) {
     }
     if (last_offset < first_offset || last_offset >= kMaxOffset) return std::nullopt;
     if (name.starts_with('\\') && NeedsLeadingEscape(name)) name.erase(0, 1);
-    entries.emplace(name, first_offset, last_offset + 1);
+    entries.emplace(UnescapeBytes(name), first_offset, last_offset + 1);
   }
   RecordSkips skips;
   for (const auto& [name, begin, end] : entries) {
@@ -96,10 +119,11 @@ std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_
 
 std::string DescribeSkipRemedy(std::string_view table_name, std::string_view partition_name, int64_t first_offset,
                                int64_t last_offset) {
+  const std::string name = EscapeBytes(partition_name);
   const bool is_range = last_offset > first_offset;
   return fmt::format("To skip {} and keep the job's state, add '{}{}:{}{}' to the option '{}' of table '{}'",
-                     is_range ? "them" : "it", NeedsLeadingEscape(partition_name) ? "\\" : "",
-                     absl::StrReplaceAll(std::string(partition_name), {{";", "\\;"}, {"'", "''"}}), first_offset,
+                     is_range ? "them" : "it", NeedsLeadingEscape(name) ? "\\" : "",
+                     absl::StrReplaceAll(name, {{";", "\\;"}, {"'", "''"}}), first_offset,
                      is_range ? fmt::format("-{}", last_offset) : "", RecordSkips::kOptionKey, table_name);
 }
 

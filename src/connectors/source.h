@@ -182,6 +182,13 @@ class Source {
     return end.offset;
   }
 
+  // Returns the token to save for `partition`, which has ended at `end`, if an earlier release wrote a weaker one.
+  // Blocks.
+  virtual std::optional<std::string> MigrateEndToken(int /*partition_index*/, const PartitionInfo& /*partition*/,
+                                                     const ReadPosition& /*end*/) const {
+    return std::nullopt;
+  }
+
   // An unbounded source ends a partition only if it was deleted. Returns the name of one of `ended_partitions` that
   // exists nevertheless. Blocks, and throws as ListPartitions does.
   virtual std::optional<std::string> FindExistingPartition(

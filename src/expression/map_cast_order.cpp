@@ -80,8 +80,10 @@ void ApplyMapCastOrder(const DataType& key_type, Row& entries) {
   entries = std::move(ordered);
 }
 
-bool DependsOnMapCastOrder(const Expression& call) {
-  return (call.function_name == "MAP_KEYS" || call.function_name == "MAP_VALUES") && HasMapCast(call.arguments[0]);
+bool ListsMapEntries(const Expression& call) {
+  return call.function_name == "MAP_KEYS" || call.function_name == "MAP_VALUES";
 }
+
+bool DependsOnMapCastOrder(const Expression& call) { return ListsMapEntries(call) && HasMapCast(call.arguments[0]); }
 
 }  // namespace lockstep

@@ -16,6 +16,8 @@ bool HasMapType(const DataType& type);
 // Whether the value of `expression` can hold a MAP that it converts.
 bool HasMapCast(const ExpressionPtr& expression);
 
+bool ListsMapEntries(const Expression& call);
+
 // Whether `call` lists the entries of a converted MAP. Release 0.2.0 kept their order, so state that such a call has
 // fed has another meaning.
 bool DependsOnMapCastOrder(const Expression& call);

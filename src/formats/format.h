@@ -99,7 +99,7 @@ struct SplitResult {
 struct RecordNumbering {
   bool continues_after_syntax_error = false;  // A later quoted field of a malformed record may have line breaks.
   bool includes_blank_lines = false;          // Even if ReadsBlankLines is false,
-  int64_t min_blank_line_offset = 0;  // and then from this offset on.
+  int64_t min_blank_line_offset = 0;          // and then from this offset on.
 };
 
 // Finds the records of one file. Not thread-safe.

@@ -36,6 +36,12 @@ AggregateMemberPtr CreateMember(const BoundAggregate& aggregate, std::vector<Acc
   return member;
 }
 
+bool ComputesCondition(const BoundAggregate* aggregate) {
+  return std::ranges::any_of(aggregate->projections, [](const ExpressionPtr& projection) {
+    return projection->kind == Expression::Kind::kCall && projection->type.kind == TypeKind::kBoolean;
+  });
+}
+
 // Returns a step with one output for each aggregate, whose input is distributed by its leading key columns.
 OperatorStep CreateKeyedStep(const AggregateList& aggregates, std::vector<StreamId> streams) {
   std::vector<int> key_columns(aggregates.front()->definition.key_count());
@@ -151,6 +157,9 @@ class AggregatePlanner {
     const bool needs_reordering = NeedsReordering();
     step.inputs[0].is_ordered = !needs_reordering;
     step.is_shareable = !needs_reordering;
+    step.has_job_dependent_input =
+        std::ranges::any_of(aggregates, [](const BoundAggregate* aggregate) { return aggregate->filter != nullptr; }) &&
+        std::ranges::any_of(aggregates, ComputesCondition);
     step.has_small_state = std::ranges::all_of(members, [](const AggregateMemberPtr& member) {
       // A ring passes every slice from node to node in each epoch, and merges each window from its slices.
       constexpr int64_t kMaxSliceCount = 128;

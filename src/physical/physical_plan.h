@@ -104,6 +104,8 @@ struct OperatorStep {
   bool spills_itself = false;
   // Queries can join and leave it under one `state_id`, which changes the columns and the filter of its input.
   bool is_shareable = false;
+  // A filter may share an input column with an equal key or argument, unless another operator has its comparisons too.
+  bool has_job_dependent_input = false;
   // For each output: the indexes of the queries that lose a row that the operator reports as late.
   std::vector<std::vector<int>> query_indexes;
   std::function<std::unique_ptr<Operator>(const OperatorContext& context)> create_operator;

@@ -168,23 +168,38 @@ Lineage ComputeOperationLineage(const ScanNode& scan, const LogicalNode& /*node*
   return lineage;
 }
 
-Lineage ComputeOperationLineage(const CalcNode& calc, const LogicalNode& node) {
-  const Lineage input = ComputeLineage(*node.inputs.front());
-  Lineage lineage{input.rows};
-  if (calc.filter) {
-    lineage.rows =
-        FingerprintBuilder("filter").Add(input.rows, ComputeFingerprint(*calc.filter, input.columns)).Finish();
-  }
-  for (const ExpressionPtr& projection : calc.projections) {
-    lineage.columns.push_back(ComputeFingerprint(*projection, input.columns));
-  }
-  return lineage;
-}
-
 bool ContainsMapCast(const LogicalNodePtr& node) {
   const auto* calc = std::get_if<CalcNode>(&node->operation);
   return (calc != nullptr && std::ranges::any_of(calc->projections, HasMapCast)) ||
          std::ranges::any_of(node->inputs, ContainsMapCast);
+}
+
+bool ReadsMapColumn(const ExpressionPtr& expression) {
+  return HasMapType(expression->type) &&
+         (expression->kind == Expression::Kind::kColumn || std::ranges::any_of(expression->arguments, ReadsMapColumn));
+}
+
+bool ListsMapColumn(const ExpressionPtr& expression) {
+  return (ListsMapEntries(*expression) && ReadsMapColumn(expression->arguments[0])) ||
+         std::ranges::any_of(expression->arguments, ListsMapColumn);
+}
+
+// As DependsOnMapCastOrder, for an expression of `node` and a cast below that node.
+bool ListsCastMapOfInput(const ExpressionPtr& expression, const LogicalNode& node) {
+  return expression && ListsMapColumn(expression) && std::ranges::any_of(node.inputs, ContainsMapCast);
+}
+
+Lineage ComputeOperationLineage(const CalcNode& calc, const LogicalNode& node) {
+  const Lineage input = ComputeLineage(*node.inputs.front());
+  Lineage lineage{input.rows};
+  const auto hash_expression = [&](const ExpressionPtr& expression) {
+    const std::string fingerprint = ComputeFingerprint(*expression, input.columns);
+    return ListsCastMapOfInput(expression, node) ? FingerprintBuilder("map cast order").Add(fingerprint).Finish()
+                                                 : fingerprint;
+  };
+  if (calc.filter) lineage.rows = FingerprintBuilder("filter").Add(input.rows, hash_expression(calc.filter)).Finish();
+  std::ranges::transform(calc.projections, std::back_inserter(lineage.columns), hash_expression);
+  return lineage;
 }
 
 // Keys and DISTINCT values compare in the order of their entries, which a cast kept in release 0.2.0.
@@ -193,6 +208,7 @@ bool ComparesCastMaps(const Operation& operation, const LogicalNode& node) {
   std::vector<int> columns;
   if constexpr (requires { operation.key_columns; }) columns = operation.key_columns;
   if constexpr (requires { operation.condition.keys; }) {
+    if (ListsCastMapOfInput(operation.condition.residual, node)) return true;
     for (const auto& key : operation.condition.keys) columns.push_back(key.left_column);
   }
   if constexpr (requires { operation.aggregates; }) {
@@ -227,7 +243,31 @@ Lineage ComputeLineage(const LogicalNode& node) {
   return std::visit([&](const auto& operation) { return ComputeOperationLineage(operation, node); }, node.operation);
 }
 
+bool HasRedefinedCall(const ExpressionPtr& expression) {
+  return expression && expression->kind == Expression::Kind::kCall &&
+         (DependsOnNestedTruncation(*expression) || DependsOnMapCastOrder(*expression) ||
+          std::ranges::any_of(expression->arguments, HasRedefinedCall));
+}
+
+bool HasRedefinedValues(const LogicalNode& node) {
+  const auto is_redefined = [&](const ExpressionPtr& expression) {
+    return HasRedefinedCall(expression) || ListsCastMapOfInput(expression, node);
+  };
+  const auto* calc = std::get_if<CalcNode>(&node.operation);
+  const JoinCondition* join = FindJoinCondition(node);
+  return (calc != nullptr && (is_redefined(calc->filter) || std::ranges::any_of(calc->projections, is_redefined))) ||
+         (join != nullptr && is_redefined(join->residual)) ||
+         std::visit([&](const auto& operation) { return ComparesCastMaps(operation, node); }, node.operation) ||
+         std::ranges::any_of(node.inputs, [](const LogicalNodePtr& input) { return HasRedefinedValues(*input); });
+}
+
 }  // namespace
+
+bool HasRedefinedState(const LogicalNode& root) {
+  if (!std::holds_alternative<CalcNode>(root.operation) && !std::holds_alternative<UnionNode>(root.operation))
+    return HasRedefinedValues(root);
+  return std::ranges::any_of(root.inputs, [](const LogicalNodePtr& input) { return HasRedefinedState(*input); });
+}
 
 std::string FingerprintBuilder::Finish() const {
   const XXH128_hash_t hash = XXH3_128bits(bytes_.data(), bytes_.size());

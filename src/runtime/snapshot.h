@@ -76,7 +76,7 @@ struct PartitionState {
   std::vector<WatermarkSample> watermark_samples;  // By position; see SampleWatermarks.
   int64_t restored_max_watermark = kMinWatermark;  // Bounds the rows of the restored checkpoint. It is not saved.
   DeferredRow deferred_row;                        // The one with the greatest value.
-  int64_t min_row_watermark = kMaxWatermark;  // No row so far has a lower WATERMARK value.
+  int64_t min_row_watermark = kMaxWatermark;       // No row so far has a lower WATERMARK value.
 
   void CountOutlier(int64_t proposed_watermark) {
     ++outlier_count;

@@ -6,6 +6,8 @@ import re
 import pytest
 from kafka_jobs import read_file_ids, run_job, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from refusable_jobs import run_for_status
+from server_process import wait_until
 
 CSV_SOURCE = {"connector": "filesystem", "path": "input.csv", "format": "csv"}
 
@@ -51,6 +53,39 @@ def test_a_blank_csv_line_is_a_row_if_it_has_a_computed_event_time(has_watermark
     assert read_file_ids(tmp_path) == [0, 3, 5]
 
 
+@pytest.mark.parametrize(
+    ("milliseconds", "expected_ids"),
+    [("b", [3, 5]), ("COALESCE(b, CHAR_LENGTH(file_name))", [0, 3, 5]), ("10 / COALESCE(b, 0)", [3, 5])],
+)
+def test_a_blank_csv_line_needs_a_valid_event_time(milliseconds, expected_ids, tmp_path):
+    (tmp_path / "input.csv").write_text("1,3\n\n2,5\n")
+    columns = "a INT, b INT, file_name STRING METADATA FROM 'file.name', "
+    columns += f"t AS TO_TIMESTAMP_LTZ({milliseconds}, 3), WATERMARK FOR t AS t"
+    run_job(write_job(tmp_path, CSV_SOURCE, source_columns=columns, query="SELECT COALESCE(b, 0) FROM events"))
+    assert read_file_ids(tmp_path) == expected_ids
+
+
+@pytest.mark.parametrize("skipped_id", [None, 99_000])
+def test_blank_csv_lines_become_rows_once_an_edited_job_reads_one_column(skipped_id, tmp_path):
+    """A blank line follows each record. A malformed last line keeps the first version from finishing."""
+    record_count = 100_000
+    text = "".join(f"1,{index + 1}\n\n" for index in range(record_count))
+    (tmp_path / "input.csv").write_text(text + "x,y\n")
+    source = CSV_SOURCE | ({"scan.skip.records": f"input.csv:{skipped_id - 1}"} if skipped_id else {})
+    write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
+    sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE others (a INT) WITH ('connector' = 'blackhole');"
+    (tmp_path / "job.sql").write_text(sql + "INSERT INTO others SELECT a FROM events")
+    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
+    wait_until(lambda: run_for_status(tmp_path, "run", "job.sql", *options) and read_file_ids(tmp_path), "a checkpoint")
+    (tmp_path / "input.csv").write_text(text + f"1,{record_count + 1}\n\n")
+    (tmp_path / "job.sql").write_text(sql + "INSERT INTO others SELECT b FROM events")
+    run_lockstep(tmp_path, "run", "job.sql", "--allow-changes")
+    ids = read_file_ids(tmp_path)
+    assert [id_ for id_ in ids if id_] == [id_ for id_ in range(1, record_count + 2) if id_ != skipped_id]
+    assert 0 < ids.count(0) <= record_count + 1
+    run_lockstep(tmp_path, "verify", "job.sql", "--sink", "results")
+
+
 @pytest.mark.parametrize("comment_count", [0, 1, 700])
 def test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file(comment_count, tmp_path):
     comment = f"# {'3,' * 50_000}\n" * comment_count
@@ -61,9 +96,7 @@ def test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file(comm
     assert read_file_ids(tmp_path) == [2] * row_count
 
 
-@pytest.mark.parametrize(
-    "option", [{}, {"scan.original-pattern": ".*[[:alpha:]].csv"}]
-)
+@pytest.mark.parametrize("option", [{}, {"scan.original-pattern": ".*[[:alpha:]].csv"}])
 def test_a_pattern_that_matches_other_files_is_refused(option, tmp_path):
     (tmp_path / "input").mkdir()
     (tmp_path / "input" / "a.csv").write_text("1\n")
@@ -74,7 +107,6 @@ def test_a_pattern_that_matches_other_files_is_refused(option, tmp_path):
     run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS)
 
 
-@mark_known_bug(283)
 @pytest.mark.parametrize(
     "file_name", [b"caf\xe9", b"a\nb", b"${env:UNSET_NAME}"], ids=["latin_1", "line_feed", "variable"]
 )

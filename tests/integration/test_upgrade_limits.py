@@ -20,12 +20,12 @@ from background_process import BackgroundProcess
 from event_jobs import FILE_SOURCE, write_partitions
 from fault_proxies import run_s3_proxy
 from kafka_jobs import FILE_SINK, format_options, read_file_ids
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, read_committed_rows, run_lockstep
 from minio_server import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, MinioServer
 from recorded_savepoints import QUERIES, SAVEPOINT_DIRECTORY, START_MS, TUMBLE, format_aggregate, run_until_event
 from refusable_jobs import run_for_status, run_unless_refused
 from server_process import wait_until
+from test_delayed_publication import delete_object
 from test_lost_sink_files import upload_object
 from test_s3 import list_keys
 
@@ -103,9 +103,9 @@ def extract_archive(directory, release, job_name):
         ("0.1.0", "two-files"),
         ("0.2.0", "two-files"),
         ("0.2.0", "map-timestamp"),
-        pytest.param("0.1.0", "cast-map-key", marks=mark_known_bug(276)),
-        pytest.param("0.1.0", "map-timestamp", marks=mark_known_bug(276)),
-        pytest.param("0.2.0", "united-map-keys", marks=mark_known_bug(277)),
+        ("0.1.0", "cast-map-key"),
+        ("0.1.0", "map-timestamp"),
+        ("0.2.0", "united-map-keys"),
     ],
 )
 def test_the_upgrade_splits_no_group(release, job_name, tmp_path):
@@ -115,9 +115,7 @@ def test_the_upgrade_splits_no_group(release, job_name, tmp_path):
         assert read_file_ids(tmp_path) == [EVENT_COUNT]
 
 
-@pytest.mark.parametrize(
-    "job_name", ["resident-time-cast", pytest.param("spilled-time-cast", marks=mark_known_bug(279))]
-)
+@pytest.mark.parametrize("job_name", ["resident-time-cast", "spilled-time-cast"])
 def test_a_query_that_the_upgrade_replaces_does_not_block_the_others(job_name, tmp_path):
     extract_archive(tmp_path, "0.2.0", job_name)
     write_time_cast_job(tmp_path)
@@ -127,7 +125,6 @@ def test_a_query_that_the_upgrade_replaces_does_not_block_the_others(job_name, t
     assert all(rows[name] == expected_rows[name] for name in SESSION_NAMES)
 
 
-@mark_known_bug(282)
 def test_an_edit_of_a_finished_file_fails_a_later_resume(tmp_path):
     extract_archive(tmp_path, "0.2.0", "two-files")
     write_grouping_job(tmp_path, "two-files")
@@ -141,22 +138,29 @@ def test_an_edit_of_a_finished_file_fails_a_later_resume(tmp_path):
     assert "was changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
 
 
-@mark_known_bug(278, is_deterministic=False)
-def test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish(minio, tmp_path):
+@pytest.mark.parametrize("published_id", [None, 1, -1])
+def test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish(published_id, minio, tmp_path):
+    """With `published_id`, that release has also written the file with this row."""
+    for key in list_keys(minio, SINK_PREFIX):
+        delete_object(minio, quote(key))
     extract_archive(tmp_path, "0.2.0", "nested-sinks")
     write_nested_sink_job(tmp_path)
     for key, content in json.loads((tmp_path / "objects.json").read_text()).items():
         upload_object(minio, key, content)
+    prefix = f"{SINK_PREFIX}/dt=monday/part-"
+    if published_id:
+        job_id = download_object(minio, f"{SINK_PREFIX}/_lockstep/job")
+        upload_object(minio, f"{prefix}{job_id}-{1:012}-0-0.json", f'{{"id":{published_id}}}\n')
     barrier = threading.Barrier(2, timeout=10)
 
     def synchronize_part_files(method, request_path):
-        if method == "PUT" and "/part-" in request_path:
+        if method == "PUT" and "/part-" in request_path and not published_id:
             with contextlib.suppress(threading.BrokenBarrierError):
                 barrier.wait()
 
     with run_s3_proxy(minio.port, synchronize_part_files) as proxy:
-        status = run_for_status(tmp_path, "run", "job.sql", environment=minio.get_environment(proxy.server_port))
-    assert status == FAILED_STATUS or (status, len(list_keys(minio, f"{SINK_PREFIX}/dt=monday/part-"))) == (0, 2)
+        assert run_for_status(tmp_path, "run", "job.sql", environment=minio.get_environment(proxy.server_port)) == 0
+    assert sorted(json.loads(download_object(minio, key))["id"] for key in list_keys(minio, prefix)) == [-1, 1]
 
 
 def download_object(minio, key):

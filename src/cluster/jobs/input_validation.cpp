@@ -56,7 +56,7 @@ void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) 
     std::map<int, int64_t> unread_offsets;
     std::map<int, std::pair<int64_t, int64_t>> appended_ranges;  // The first offset, and the one after the last.
     std::set<int> unfinished_indexes;
-    for (const proto::PartitionProgress& progress : manifest.progress()) {
+    for (proto::PartitionProgress& progress : *manifest.mutable_progress()) {
       if (progress.table_index() != table.table_index()) continue;
       const int index = progress.partition_index();
       const int64_t offset = GetUnreadOffset(progress);
@@ -69,6 +69,9 @@ void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) 
       const int64_t end_offset =
           source->second->CheckFinishedPartition(index, partitions.at(index), {progress.resume_token(), offset});
       appended_ranges[index] = std::max(appended_ranges[index], {offset, end_offset});
+      if (const auto token =
+              source->second->MigrateEndToken(index, partitions.at(index), {progress.resume_token(), offset}))
+        progress.set_resume_token(*token);
     }
     table.clear_appended_skips();
     for (const auto& [index, range] : appended_ranges) {

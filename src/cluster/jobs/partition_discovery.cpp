@@ -122,12 +122,15 @@ void UpdateUnreadRecords(const Source& source, const proto::Manifest& manifest, 
                          std::vector<PartitionInfo>& partitions) {
   std::vector<int64_t> unread_offsets(partitions.size());
   for (const proto::PartitionProgress& progress : manifest.progress()) {
-    if (progress.table_index() != table_index || (progress.resume_token().empty() && progress.position() == 0 && !progress.is_finished())) continue;
+    if (progress.table_index() != table_index ||
+        (progress.resume_token().empty() && progress.position() == 0 && !progress.is_finished()))
+      continue;
     // A resume token may point past the bytes that precede the record at the position.
     int64_t& offset = unread_offsets.at(progress.partition_index());
     offset = std::max(offset, GetOffset(progress.position()) + 1);
   }
-  for (size_t index = 0; index < partitions.size(); ++index) source.UpdateUnreadRecords(unread_offsets[index], partitions[index]);
+  for (size_t index = 0; index < partitions.size(); ++index)
+    source.UpdateUnreadRecords(unread_offsets[index], partitions[index]);
 }
 
 }  // namespace

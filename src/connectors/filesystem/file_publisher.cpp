@@ -70,12 +70,15 @@ class FilePublisher final : public SinkPublisher {
     }
   }
 
+  bool IsRecovered(uint64_t checkpoint_id) const {
+    const auto& branch_ids = options_.history.branch_ids;
+    return branch_ids.upper_bound(checkpoint_id) != branch_ids.end();
+  }
+
   // A deposed leader may have recorded an earlier attempt's checkpoint as published since the receipt was issued.
   void ConfirmMissingFile(uint64_t checkpoint_id) const {
     options_.confirm_ownership();
-    const auto& branch_ids = options_.history.branch_ids;
-    const bool is_recovered = branch_ids.upper_bound(checkpoint_id) != branch_ids.end();
-    if (has_receipt_ && is_recovered && ReadPublishedCheckpointId(store_) >= checkpoint_id) {
+    if (has_receipt_ && IsRecovered(checkpoint_id) && ReadPublishedCheckpointId(store_) >= checkpoint_id) {
       throw TransientError("an earlier attempt has published checkpoint {} to {}", checkpoint_id, sink_->description);
     }
   }
@@ -95,8 +98,9 @@ class FilePublisher final : public SinkPublisher {
       if (rolls_files_) {
         CreatePendingFile(*sink_, checkpoint_id, directory + name, parts);
       } else {
-        CreateOrCompareFile(store_, sink_->description, directory + name, parts,
-                            [&] { ConfirmMissingFile(checkpoint_id); });
+        std::string key = directory + name;
+        if (IsRecovered(checkpoint_id)) key = ResolveSharedFileKey(store_, key, checkpoint_id, parts);
+        CreateOrCompareFile(store_, sink_->description, key, parts, [&] { ConfirmMissingFile(checkpoint_id); });
       }
     }
   }

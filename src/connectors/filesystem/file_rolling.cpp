@@ -196,12 +196,13 @@ class FileRoller {
         fmt::format("{}{}0-{}{}.{}", GetKeyDirectory(input_key).substr(kPendingFilePrefix.size()),
                     GetPartFilePrefix(output_.job_id, state_.checkpoint_id), file_index,
                     ReadFileTag(store_, directory_).GetText(state_.checkpoint_id), options_.extension);
-    CreateOrCompareFile(store_, options_.description, key, parts, [&] {
-      output_.confirm_ownership();
-      if (log_.ReadLastEntry().value().sequence > sequence_) {
-        throw TransientError("another leader has finished roll {} in {}", sequence_, options_.description);
-      }
-    });
+    CreateOrCompareFile(
+        store_, options_.description, ResolveSharedFileKey(store_, key, state_.checkpoint_id, parts), parts, [&] {
+          output_.confirm_ownership();
+          if (log_.ReadLastEntry().value().sequence > sequence_) {
+            throw TransientError("another leader has finished roll {} in {}", sequence_, options_.description);
+          }
+        });
   }
 
   void CheckSpool(bool is_successful) const {

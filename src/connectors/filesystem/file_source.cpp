@@ -65,7 +65,8 @@ Value GetFileMetadata(const InputFile& file, const std::string& key) {
 
 // A partition's name is its path below `root`, and its descriptor holds the size, the modification time and, after
 // release 0.2.0, the RecordNumbering.
-std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::path& root, const PartitionInfo& partition) {
+std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::path& root,
+                                                         const PartitionInfo& partition) {
   InputFile file{.partition_name = partition.name, .path = ResolveFileName(root, partition.name)};
   RecordNumbering numbering;
   std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms >>
@@ -77,7 +78,8 @@ class FileChunkDecoder final : public FormatChunkDecoder {
  public:
   FileChunkDecoder(TablePtr table, std::shared_ptr<const Format> format, RecordSkips skips,
                    const std::vector<FieldPath>& fields, const DecodeOptions& decode_options)
-      : FormatChunkDecoder(std::move(table), *format, std::move(skips), fields, AddEventTimeCheck(decode_options, this)),
+      : FormatChunkDecoder(std::move(table), *format, std::move(skips), fields,
+                           AddEventTimeCheck(decode_options, this)),
         format_(std::move(format)) {}
 
   DecodedRows Decode(const RecordChunk& chunk) override {
@@ -206,6 +208,15 @@ class FileSource final : public Source {
         DescribeSkipRemedy(table_->name, partition.name, end.offset, end_offset - 1));
   }
 
+  std::optional<std::string> MigrateEndToken(int partition_index, const PartitionInfo& partition,
+                                             const ReadPosition& end) const override {
+    if (end.offset == 0 || FileResumeToken::Parse(end.resume_token).prefix) return std::nullopt;
+    const auto reader =
+        Session(*this).OpenPartition(partition_index, partition, {end.resume_token, end.offset - 1}, nullptr);
+    const auto chunk = reader->Read(size_t{1} << 20).chunk;
+    return chunk ? std::optional(chunk->resume_token) : std::nullopt;
+  }
+
   std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
     auto session = std::make_unique<Session>(*this);
     if (archive_fields_.empty()) return session;
@@ -259,7 +270,7 @@ class FileSource final : public Source {
     const std::string padding(Record::kPadding, '\0');
     FileChunk chunk;
     chunk.file = std::make_shared<InputFile>(file);
-    chunk.records = {{.payload = {padding.data(), 0}}};
+    chunk.records = {{.payload = std::string_view(padding).substr(0, 0)}};
     FileChunkDecoder decoder(table_, format_, {}, {}, {.mode = DecodeMode::kPlain, .used_columns = used_columns_});
     if (decoder.Decode(chunk).rows.row_count == 0) return;
     partition.descriptor = fmt::format("{} {} {:d} 1 {}", file.size, file.modification_time_ms,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <re2/re2.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
@@ -13,6 +14,8 @@ namespace {
 constexpr std::string_view kRollingSuffix = " rolling";
 constexpr std::string_view kTaggedSuffix = " tagged";
 constexpr const char* kTagStartKey = "_lockstep/tagged-from";
+// Followed by a hash of a file's key. The content is the directory's path below that of the sink that has the file.
+constexpr const char* kFileWriterPrefix = "_lockstep/writer-";
 
 DirectoryIdentity ParseDirectoryIdentity(const std::string& text) {
   DirectoryIdentity identity{.rolls_files = text.ends_with(kRollingSuffix),
@@ -21,6 +24,23 @@ DirectoryIdentity ParseDirectoryIdentity(const std::string& text) {
     throw JobError("the filesystem sink's file {} is malformed", kDirectoryIdentityKey);
   }
   return identity;
+}
+
+// False for a missing file, which a consumer may have moved.
+bool HasOtherContent(ObjectStore& store, const std::string& key, std::span<const std::string_view> parts) {
+  const std::optional<std::string> content = store.Read(key);
+  if (!content) return false;
+  std::string_view rest = *content;
+  const auto consume_part = [&](std::string_view part) {
+    if (!rest.starts_with(part)) return false;
+    rest.remove_prefix(part.size());
+    return true;
+  };
+  return !std::ranges::all_of(parts, consume_part) || !rest.empty();
+}
+
+std::string FormatFileTag(const DirectoryIdentity& directory) {
+  return fmt::format("_d{:08x}", static_cast<uint32_t>(directory.id));
 }
 
 }  // namespace
@@ -50,11 +70,28 @@ uint64_t ParsePartFileCheckpointId(const std::string& job_id, const std::string&
 FileTag ReadFileTag(ObjectStore& store, const DirectoryIdentity& directory) {
   const std::optional<std::string> start = directory.tags_files ? "0" : store.Read(kTagStartKey);
   if (!start) return {};
-  return {fmt::format("_d{:08x}", static_cast<uint32_t>(directory.id)), std::stoull(*start)};
+  return {FormatFileTag(directory), std::stoull(*start)};
 }
 
 void StartFileTag(ObjectStore& store, uint64_t checkpoint_id) {
   CreateObject(store, kTagStartKey, std::to_string(checkpoint_id));
+}
+
+std::string ResolveSharedFileKey(ObjectStore& store, const std::string& key, uint64_t checkpoint_id,
+                                 std::span<const std::string_view> parts) {
+  const size_t name_index = GetKeyDirectory(key).size();
+  for (std::string path = key; !path.empty();) {
+    path = GetKeyDirectory(path.substr(0, path.size() - 1));
+    const std::optional<std::string> tag_start = store.Read(path + kTagStartKey);
+    if (!tag_start || checkpoint_id >= std::stoull(*tag_start)) continue;
+    const std::string inner_key = key.substr(path.size());
+    const std::string writer_key =
+        fmt::format("{}{}{:016x}", path, kFileWriterPrefix, XXH3_64bits(inner_key.data(), inner_key.size()));
+    if (!HasOtherContent(store, key, parts) && ReadOrCreateObject(store, writer_key, "/" + path) == "/" + path) break;
+    const DirectoryIdentity directory = ParseDirectoryIdentity(store.Read(path + kDirectoryIdentityKey).value_or(""));
+    return std::string(key).insert(key.find('.', name_index), FormatFileTag(directory));
+  }
+  return key;
 }
 
 bool IsFileOfNestedSink(const FileTag& own_tag, const std::string& job_id, const std::string& key) {
@@ -72,15 +109,7 @@ void CreateOrCompareFile(ObjectStore& store, std::string_view description, const
 
 void CompareFile(ObjectStore& store, std::string_view description, const std::string& key,
                  std::span<const std::string_view> parts) {
-  const std::optional<std::string> content = store.Read(key);
-  if (!content) return;  // A consumer has moved the file since.
-  std::string_view rest = *content;
-  const auto consume_part = [&](std::string_view part) {
-    if (!rest.starts_with(part)) return false;
-    rest.remove_prefix(part.size());
-    return true;
-  };
-  if (std::ranges::all_of(parts, consume_part) && rest.empty()) return;
+  if (!HasOtherContent(store, key, parts)) return;
   throw JobError(
       "{} already has the file {}, with other content than the checkpoint; move that file out of the path, and resume "
       "the job",

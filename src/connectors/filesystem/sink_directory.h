@@ -42,6 +42,11 @@ FileTag ReadFileTag(ObjectStore& store, const DirectoryIdentity& directory);
 // or a later one may have been written.
 void StartFileTag(ObjectStore& store, uint64_t checkpoint_id);
 
+// Two nested sinks choose one `key` for a checkpoint that precedes the inner one's tag. Returns it for the first of
+// them that asks with the content of the existing file, if any, and the tagged name for the other.
+std::string ResolveSharedFileKey(ObjectStore& store, const std::string& key, uint64_t checkpoint_id,
+                                 std::span<const std::string_view> parts);
+
 // Whether `key` is a part file of `job_id` from a sink whose path contains the one with `own_tag`, or lies in it.
 bool IsFileOfNestedSink(const FileTag& own_tag, const std::string& job_id, const std::string& key);
 

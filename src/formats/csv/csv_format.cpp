@@ -54,7 +54,7 @@ class CsvFormat final : public Format {
       row.resize(size);
       return !accepts || accepts(std::move(row));
     };
-    const auto accepts_null_row = [accepts_row](std::string_view) { return accepts_row({}); };
+    auto accepts_null_row = [accepts_row](std::string_view) { return accepts_row({}); };
     // Flink's projection keeps the first column only if the job reads no metadata column either.
     if (used_columns.empty() && !decode_options.used_columns.empty()) return accepts_null_row;
     if (used_columns.empty() && !schema_.empty()) used_columns = {schema_.front()};

@@ -35,7 +35,7 @@ struct DecodedChunk {
   // The watermark that each row proposes, or kMinWatermark for none.
   std::shared_ptr<Column> watermarks;
   int64_t min_watermark = kMinWatermark;  // The least of them.
-  ColumnPtr event_times;  // Only with DecodeMode::kScan.
+  ColumnPtr event_times;                  // Only with DecodeMode::kScan.
   std::vector<MalformedRecord> malformed_records;
   std::string resume_token;
   int64_t end_position = 0;
