@@ -1,15 +1,27 @@
 #include "checkpoint/garbage_collection.h"
 
+#include <algorithm>
+
 #include "checkpoint/manifest.h"
 #include "checkpoint/store_layout.h"
 
 namespace lockstep {
+namespace {
+
+// In this order, an object whose deletion fails or hangs does not retain the later ones.
+std::vector<ObjectInfo> ListNewestFirst(ObjectStore& store, const std::string& prefix) {
+  std::vector<ObjectInfo> objects = store.List(prefix, "");
+  std::ranges::reverse(objects);
+  return objects;
+}
+
+}  // namespace
 
 size_t DeleteUnreferencedParts(ObjectStore& store, const std::string& job_id, int shard_index, uint64_t attempt_id,
                                uint64_t checkpoint_id, const std::set<std::string>& referenced_keys) {
   const std::string first_later_key = GetPartKey(job_id, shard_index, attempt_id, checkpoint_id + 1, 0);
   size_t remaining_count = 0;
-  for (const ObjectInfo& object : store.List(GetPartPrefix(job_id, shard_index), "")) {
+  for (const ObjectInfo& object : ListNewestFirst(store, GetPartPrefix(job_id, shard_index))) {
     if (object.key < first_later_key && !referenced_keys.contains(object.key)) {
       store.Delete(object.key);
     } else {
@@ -43,9 +55,28 @@ void DeleteAllParts(ObjectStore& store, const std::string& job_id) {
 }
 
 void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key) {
-  for (const ObjectInfo& object : store.List(GetManifestPrefix(job_id), "")) {
+  for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job_id))) {
     if (object.key < manifest_key) store.Delete(object.key);
   }
+}
+
+void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id) {
+  const std::string first_later_key = GetManifestKey(job.job_id(), next_id, /*nonce=*/0);
+  for (const ObjectInfo& object : ListNewestFirst(store, GetManifestPrefix(job.job_id()))) {
+    // The key of an interrupted restore's marker extends that of the manifest.
+    if (object.key < first_later_key && !object.key.starts_with(job.manifest_key())) store.Delete(object.key);
+  }
+}
+
+void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted) {
+  DeleteUnreferencedManifests(store, job, next_id);
+  // A job without a checkpoint of its own may import the parts of another savepoint.
+  const auto may_import_parts = [&] {
+    return may_be_resubmitted &&
+           ReadManifest(store, job.manifest_key()).checkpoint_id() == job.restored_checkpoint_id();
+  };
+  if (job.state() == proto::JobRecord::FINISHED && !may_import_parts()) return DeleteAllParts(store, job.job_id());
+  DeleteAbandonedParts(store, job, next_id);
 }
 
 }  // namespace lockstep

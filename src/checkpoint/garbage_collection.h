@@ -30,4 +30,12 @@ void DeleteAllParts(ObjectStore& store, const std::string& job_id);
 // `manifest_key` must be that of a checkpoint which the log refers to, or has referred to.
 void DeleteManifestsBefore(ObjectStore& store, const std::string& job_id, const std::string& manifest_key);
 
+// Also deletes the manifests that were written after the job's own, but never recorded. `job` must be from a log entry
+// after which only manifests with at least `next_id` can be recorded.
+void DeleteUnreferencedManifests(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id);
+
+// Deletes the parts and manifests that an ended job does not need. Its later attempts and manifests have at least
+// `next_id`. `may_be_resubmitted` says that the job may be admitted again during the call.
+void CollectEndedJob(ObjectStore& store, const proto::JobRecord& job, uint64_t next_id, bool may_be_resubmitted);
+
 }  // namespace lockstep

@@ -6,6 +6,7 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
+#include "checkpoint/garbage_collection.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/part_servers.h"
 #include "checkpoint/plan_identity.h"
@@ -69,6 +70,17 @@ ResourceUsage RunChildNodes(const NodeConfiguration& configuration, int node_cou
     }
   }
   return children.usage();
+}
+
+// The leader does the same, unless it is killed first.
+void CollectFinishedJob(ObjectStore& store) {
+  try {
+    const proto::LogEntry entry = ReadLatestEntry(store);
+    if (entry.jobs().empty() || entry.jobs(0).state() != proto::JobRecord::FINISHED) return;
+    CollectEndedJob(store, entry.jobs(0), entry.last_issued_id() + 1, /*may_be_resubmitted=*/true);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("deleting the parts of the finished job: {}", error.what());
+  }
 }
 
 void WriteReport(const std::string& path, const nlohmann::json& report) {
@@ -188,6 +200,7 @@ void RunJob(const RunArguments& arguments) {
         spdlog::level::info,
         fmt::format("The job has already finished. To run it anew, remove '{}' and its output.", arguments.node.store));
   }
+  if (!IsJobActive(entry.jobs(0)) || arguments.node_count > 1) CollectFinishedJob(*store);
   JobStatus status{.record = ReadOwnJob(*store, entry.run_id()), .plan = plan};
   status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, status.record.manifest_key()));
   ReportOutcome(arguments, status, child_usage, std::chrono::steady_clock::now() - start_time);

@@ -40,8 +40,14 @@ Leader::Leader(NodeContext& context, LeaderHost& host, proto::LogEntry entry, st
       membership_(context.environment, PrependLeader(context.member, std::move(followers))),
       rescale_scope_(context.executor),
       scope_(context.executor) {
+  const uint64_t next_id = log_.entry().last_issued_id() + 1;
   for (const proto::JobRecord& record : log_.entry().jobs()) {
-    if (IsJobActive(record)) AddCoordinator(record.name());
+    if (IsJobActive(record)) {
+      AddCoordinator(record.name());
+      jobs_.at(record.name())->CollectManifests(next_id);
+    } else {
+      collector_.AddJob(record, next_id);
+    }
   }
   if (membership_.members().size() > 1 || context.options.initial_node_count == 1) ChangeView(false);
 }

@@ -91,6 +91,7 @@ class Leader {
   std::map<std::string, std::unique_ptr<JobCoordinator>> jobs_;  // By name.
   std::optional<SlowNodeDetector> slow_node_detector_;           // For `view_`.
   std::map<std::string, JobMonitor> monitors_;                   // By job name.
+  EndedJobCollector collector_{context_};
   std::set<std::string> admitting_names_;
   std::shared_ptr<JobIdReservations> reservations_ = std::make_shared<JobIdReservations>();
   bool is_changing_view_ = false;

@@ -169,3 +169,22 @@ def test_bounded_job_may_leave_no_part_and_no_override():
     run.settings.idle_timeout_ms = 0
     run.listings[-1].sizes.update(run.listings[0].sizes)
     assert {"store_size", "overrides", "completeness", "finished"} <= check_record(run, [sink]).get_failed_checks()
+
+
+@pytest.mark.parametrize(
+    ("key", "receive_time", "is_allowed"),
+    [
+        pytest.param("parts/job-0/01-15000-0", 27_050, True, id="3_checkpoints_after_publication"),
+        pytest.param("parts/job-0/01-15000-0", 26_950, False, id="4_checkpoints_after_publication"),
+        pytest.param("parts/job-1/01-15000-0", 27_050, False, id="shard_without_output"),
+        pytest.param("parts/job-0/01-27000-0", 27_050, False, id="checkpoint_saved_by_another_attempt"),
+    ],
+)
+def test_only_a_part_with_output_counts_from_its_publication(key, receive_time, is_allowed):
+    run, sink = make_record()
+    run.listings[0].sizes = {key: 500}
+    keep_obsolete_part(run, sink)
+    for _, checkpoint in run.get_saves():
+        checkpoint.output_shards = [0]
+    change_row(sink, 0, receive_time=receive_time)
+    assert ("store_size" not in check_record(run, [sink]).get_failed_checks()) == is_allowed

@@ -127,7 +127,6 @@ def test_json_log_has_the_report_of_a_change(tmp_path):
     assert any("users" in message and "scores" in message for message in messages)
 
 
-@mark_known_bug(102)
 def test_failed_submissions_leave_few_manifests(tmp_path):
     write_partitions(tmp_path / "input", [["malformed"]])
     write_event_job(tmp_path)

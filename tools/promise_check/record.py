@@ -62,6 +62,7 @@ class Checkpoint:
     row_counts: dict[str, int]  # By sink, since the job began.
     next_offsets: list[int]  # By partition.
     record_counts: list[int]  # By partition: the records that the job has counted.
+    output_shards: list[int] = dataclasses.field(default_factory=list)  # Those whose parts have output.
 
 
 @dataclasses.dataclass

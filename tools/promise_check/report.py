@@ -48,7 +48,7 @@ def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
     report.add_violations("input_rate", safety.check_input_rate(run))
     report.add_violations("durability", safety.check_checkpoint_sequence(run))
     report.add_violations("overrides", safety.check_overrides(run))
-    report.add_violations("store_size", safety.check_store_size(run))
+    publication_times: dict[int, int] = {}
     timeline, commit_times = InputTimeline(run), CommitTimes(run)
     for sink in sinks:
         report.row_count += len(sink.rows)
@@ -61,6 +61,8 @@ def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
         report.add_violations("completeness", safety.check_completeness(sink, run), sink.name)
         report.add_violations("durability", safety.check_saved_rows_received(sink, run), sink.name)
         commit_times.add_sink(sink)
+        safety.add_publication_times(sink, run, publication_times)
+    report.add_violations("store_size", safety.check_store_size(run, publication_times))
     report.add_violations("recovery_time", commit_times.check_recoveries())
     report.recoveries = [commit_times.measure_recovery(fault) for fault in run.faults]
     return report

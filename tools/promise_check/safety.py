@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import re
 import statistics
 from collections import Counter
 from collections.abc import Iterator
@@ -92,16 +93,31 @@ def follows_backlog_gap(run: RunRecord, override: Override) -> bool:
     return True
 
 
-def check_store_size(run: RunRecord) -> Iterator[str]:
+def add_publication_times(sink: SinkRecord, run: RunRecord, publication_times: dict[int, int]) -> None:
+    """Raises `publication_times`, by checkpoint id, to the time at which the consumer had the checkpoint's rows."""
+    for _, checkpoint in run.get_saves():
+        if 0 < (row_count := checkpoint.row_counts[sink.name]) <= len(sink.rows):
+            previous_time = publication_times.get(checkpoint.checkpoint_id, 0)
+            publication_times[checkpoint.checkpoint_id] = max(previous_time, sink.rows[row_count - 1].receive_time)
+
+
+def check_store_size(run: RunRecord, publication_times: dict[int, int]) -> Iterator[str]:
+    """A saved part with output must stay until that is published. Any other part counts from its first listing."""
     saves = [entry for entry, _ in run.get_saves()]
+    part_publication_times = {
+        (shard, entry.attempt_id, checkpoint.checkpoint_id): publication_times.get(checkpoint.checkpoint_id, 0)
+        for entry, checkpoint in run.get_saves()
+        for shard in checkpoint.output_shards
+    }
     first_listing_times: dict[str, int] = {}
     for listing in run.listings:
         counts = Counter(key.partition("/")[0] for key in listing.sizes)
         if counts["log"] > MAX_LOG_ENTRY_COUNT or counts["manifests"] > MAX_MANIFEST_COUNT:
             yield f"at {listing.time} the store has {counts['log']} log entries and {counts['manifests']} manifests"
         for key in (key for key in listing.sizes if key.startswith("parts/")):
-            start_time = first_listing_times.setdefault(key, listing.time)
-            attempt_id = int(key.rpartition("/")[2].partition("-")[0])
+            shard, attempt_id, checkpoint_id = map(int, re.split("[-/]", key)[2:5])
+            publication_time = part_publication_times.get((shard, attempt_id, checkpoint_id), 0)
+            start_time = max(first_listing_times.setdefault(key, listing.time), publication_time)
             count = sum(save.attempt_id > attempt_id and start_time < save.seen_time < listing.time for save in saves)
             if count > MAX_OBSOLETE_CHECKPOINT_COUNT:
                 yield f"{key} has outlived {count} checkpoints of later attempts"

@@ -53,6 +53,7 @@ def parse_checkpoint(manifest: Fields) -> Checkpoint:
         dict(zip(sinks, row_counts, strict=True)),
         next_offsets=[get_next_offset(get_number(progress, 5)) for progress in partitions],
         record_counts=[get_number(progress, 8) for progress in partitions],
+        output_shards=[get_number(parse_fields(part), 1) for part in parse_fields(get_bytes(manifest, 8))[2]],
     )
 
 
@@ -109,7 +110,8 @@ class StoreObserver:
                     state=JOB_STATES[get_number(job, 3)],
                     attempt_id=get_number(job, 5),
                     error=get_bytes(job, 9).decode(errors="replace"),
-                    checkpoint=self._read_new_checkpoint(get_bytes(job, 4).decode()),
+                    # A manifest from before the first attempt has no checkpoint, and that attempt may delete it.
+                    checkpoint=self._read_new_checkpoint(get_bytes(job, 4).decode()) if get_number(job, 8) else None,
                 )
             )
         return True

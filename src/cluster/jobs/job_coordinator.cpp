@@ -77,6 +77,12 @@ FailureHandler JobCoordinator::CreateFailureHandler() {
   return [this](const proto::Failure& failure) { HandleFailure(failure); };
 }
 
+void JobCoordinator::CollectManifests(uint64_t next_id) {
+  job_scope_.RunBlocking(
+      [store = context_.store, record = GetRecord(), next_id] { DeleteUnreferencedManifests(*store, record, next_id); },
+      [] {}, [](const proto::Failure& failure) { spdlog::warn("deleting old manifests: {}", failure.message()); });
+}
+
 void JobCoordinator::Start(const proto::View& view) {
   if (is_ending_) return;
   view_ = view;
@@ -160,6 +166,7 @@ void JobCoordinator::LaunchAttempt() {
   spdlog::info("job '{}': starting attempt {} on {} node(s) from checkpoint {}", job_.name, GetRecord().attempt_id(),
                view_->members_size(), job_.manifest->checkpoint_id());
   saved_manifest_ = job_.manifest;
+  CollectManifests(GetRecord().attempt_id());
   proto::Command command;
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
@@ -313,16 +320,18 @@ void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
     has_ended_ = true;
     callbacks_.on_ended();
   };
-  if (GetRecord().state() == proto::JobRecord::STOPPED) return announce_end();
+  if (GetRecord().state() == proto::JobRecord::STOPPED) {
+    if (!GetRecord().is_drained()) collector_.AddJob(GetRecord(), next_attempt_id);
+    return announce_end();
+  }
   job_scope_.RunBlocking(
       [store = context_.store, record = GetRecord(), next_attempt_id] {
-        if (record.state() == proto::JobRecord::FAILED) return DeleteAbandonedParts(*store, record, next_attempt_id);
-        DeleteAllParts(*store, record.job_id());
-        DeleteManifestsBefore(*store, record.job_id(), record.manifest_key());
+        CollectEndedJob(*store, record, next_attempt_id, /*may_be_resubmitted=*/false);
       },
       announce_end,
-      [announce_end](const proto::Failure& failure) {
+      [this, announce_end, next_attempt_id](const proto::Failure& failure) {
         spdlog::warn("deleting the parts of a job that has ended: {}", failure.message());
+        collector_.AddJob(GetRecord(), next_attempt_id);
         announce_end();
       });
 }

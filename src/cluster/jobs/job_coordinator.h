@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/jobs/attempt_coordinator.h"
+#include "cluster/jobs/ended_job_collector.h"
 #include "cluster/publishing/sink_claims.h"
 
 namespace lockstep {
@@ -27,6 +28,9 @@ class JobCoordinator {
 
   bool has_ended() const { return has_ended_; }
   const std::shared_ptr<const PhysicalPlan>& plan() const { return job_.plan; }  // nullptr until it is compiled.
+
+  // Runs DeleteUnreferencedManifests in the background. The job's record must be durable.
+  void CollectManifests(uint64_t next_id);
 
   // Starts an attempt on `view`, which the nodes have been sent.
   void Start(const proto::View& view);
@@ -81,6 +85,7 @@ class JobCoordinator {
   Duration creation_time_;
   bool needs_listing_;
   SinkClaims sink_claims_;
+  EndedJobCollector collector_{context_};
   bool is_ending_ = false;
   bool has_ended_ = false;
   uint64_t published_checkpoint_id_ = 0;  // By the attempts that have ended.

@@ -4,19 +4,31 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/store_layout.h"
 
 namespace lockstep {
 namespace {
 
-// A full collection also finds what nodes of earlier attempts wrote after their shard was found empty.
+// A full collection also deletes expired audit segments.
 constexpr uint64_t kFullCollectionPeriod = 256;
-// A node with at most this many shards lists all of them every time. It has more only after the cluster has shrunk.
+// After a cluster has shrunk, a node with more shards than this and than there are nodes lists the job's parts at once.
 constexpr size_t kMaxAlwaysListedShardCount = 4;
+
+// A node of an earlier attempt can write to a shard at any time.
+std::set<int> SelectNonemptyShards(ObjectStore& store, const proto::JobRecord& job, const std::set<int>& shards) {
+  const std::string prefix = GetPartPrefix(job.job_id());
+  std::set<int> nonempty_shards;
+  for (const ObjectInfo& object : store.List(prefix, "")) {
+    if (const int shard = std::stoi(object.key.substr(prefix.size())); shards.contains(shard))
+      nonempty_shards.insert(shard);
+  }
+  return nonempty_shards;
+}
 
 }  // namespace
 
 PartCollector::PartCollector(NodeContext& context, proto::JobRecord job, int node_index, int node_count)
-    : context_(context), job_(std::move(job)), node_index_(node_index), scope_(context.executor) {
+    : context_(context), job_(std::move(job)), node_count_(node_count), scope_(context.executor) {
   for (uint32_t shard_index = 0; shard_index < job_.shard_count(); ++shard_index) {
     if (OwnsShard(shard_index, node_index, node_count)) owned_shards_.insert(static_cast<int>(shard_index));
   }
@@ -46,32 +58,32 @@ void PartCollector::RetainOutput(uint64_t checkpoint_id, const proto::PartRefere
 
 void PartCollector::Collect(const proto::CheckpointCommit& commit, std::set<std::string> state_keys) {
   output_keys_.erase(output_keys_.begin(), output_keys_.upper_bound(commit.released_checkpoint_id()));
-  if (std::exchange(is_collecting_, true)) return;
   for (const auto& [checkpoint_id, keys] : output_keys_) state_keys.insert(keys.begin(), keys.end());
-  const bool is_full = collection_count_++ % kFullCollectionPeriod == 0;
-  nonempty_shards_.insert(node_index_);
+  next_collection_ = {commit.checkpoint_id(), std::move(state_keys)};
+  StartCollection();
+}
+
+void PartCollector::StartCollection() {
+  if (!next_collection_ || std::exchange(is_collecting_, true)) return;
+  const Task finish_collection = [this] {
+    is_collecting_ = false;
+    StartCollection();
+  };
   scope_.RunBlocking(
-      [store = context_.store, job = job_, checkpoint_id = commit.checkpoint_id(), keys = std::move(state_keys),
-       is_full,
-       shards = is_full || owned_shards_.size() <= kMaxAlwaysListedShardCount ? owned_shards_ : nonempty_shards_,
+      [store = context_.store, job = job_, collection = *std::exchange(next_collection_, std::nullopt),
+       is_full = collection_count_++ % kFullCollectionPeriod == 0, shards = owned_shards_,
+       lists_each_shard = owned_shards_.size() <= std::max<size_t>(kMaxAlwaysListedShardCount, node_count_),
        wall_time_ms = context_.environment.GetWallTimeMs()] {
-        std::set<int> nonempty_shards;
-        for (const int shard : shards) {
-          if (DeleteUnreferencedParts(*store, job.job_id(), shard, job.attempt_id(), checkpoint_id, keys) > 0) {
-            nonempty_shards.insert(shard);
-          }
+        for (const int shard : is_full || lists_each_shard ? shards : SelectNonemptyShards(*store, job, shards)) {
+          DeleteUnreferencedParts(*store, job.job_id(), shard, job.attempt_id(), collection.checkpoint_id,
+                                  collection.referenced_keys);
           if (is_full) DeleteExpiredAudit(*store, job.job_id(), shard, wall_time_ms);
         }
-        return nonempty_shards;
       },
-      [this](std::set<int> nonempty_shards) {
-        nonempty_shards_ = std::move(nonempty_shards);
-        is_collecting_ = false;
-      },
-      [this](const proto::Failure& failure) {
+      finish_collection,
+      [finish_collection](const proto::Failure& failure) {
         spdlog::warn("deleting old checkpoints failed: {}", failure.message());
-        nonempty_shards_ = owned_shards_;
-        is_collecting_ = false;
+        finish_collection();
       });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -26,11 +27,18 @@ class PartCollector {
   void Collect(const proto::CheckpointCommit& commit, std::set<std::string> state_keys);
 
  private:
+  struct Collection {
+    uint64_t checkpoint_id;
+    std::set<std::string> referenced_keys;
+  };
+
+  void StartCollection();
+
   NodeContext& context_;
   proto::JobRecord job_;
-  int node_index_;
+  int node_count_;
   std::set<int> owned_shards_;
-  std::set<int> nonempty_shards_;
+  std::optional<Collection> next_collection_;              // For the last commit, until its collection starts.
   std::map<uint64_t, std::set<std::string>> output_keys_;  // By checkpoint id.
   uint64_t collection_count_ = 0;
   bool is_collecting_ = false;
