@@ -39,9 +39,13 @@ std::string FormatAttemptText(const Json& attempt) {
                         FormatBytes(checkpoint["written_bytes"]), checkpoint["duration_ms"].get<double>());
   }
   for (const Json& holder : attempt["watermark_holders"]) {
-    text += fmt::format("  watermark of '{}': {}, held by partition {} ({}) for {:.1f} s\n",
-                        FormatText(holder["table"]), FormatTime(holder["watermark"]), holder["partition"].dump(),
-                        FormatText(holder["partition_name"]), holder["stalled_seconds"].get<double>());
+    const std::string cause = attempt.value("is_blocked", false) ? "paused for unpublished output"
+                              : holder.value("is_idle", false)
+                                  ? "every partition is idle, unchanged"
+                                  : fmt::format("held by partition {} ({})", holder["partition"].dump(),
+                                                FormatText(holder["partition_name"]));
+    text += fmt::format("  watermark of '{}': {}, {} for {:.1f} s\n", FormatText(holder["table"]),
+                        FormatTime(holder["watermark"]), cause, holder["stalled_seconds"].get<double>());
   }
   for (const Json& outlier : attempt["recent_outliers"]) {
     text += fmt::format("  timestamp outlier in '{}': partition {} ({}), offset {}\n", FormatText(outlier["table"]),

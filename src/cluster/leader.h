@@ -42,6 +42,7 @@ class Leader {
 
   uint64_t log_sequence() const { return log_.entry().sequence(); }
   uint32_t append_delay_ms() const { return log_.entry().append_delay_ms(); }
+  bool MayBeFenced() const { return log_.MayBeFenced(); }
 
   // `last_view_id` is that of the last view that the node was in. `is_direct` says that no contact has forwarded the
   // request.

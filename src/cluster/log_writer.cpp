@@ -35,6 +35,11 @@ void LogWriter::Persist(Task on_durable) {
 }
 
 void LogWriter::HandleTick() {
+  if (WasPaused()) {
+    ++unconfirmed_pause_count_;
+    Persist([this] { --unconfirmed_pause_count_; });
+  }
+  tick_time_ = context_.environment.GetMonotonicTime();
   if (++tick_count_ >= kLeaseRenewalTicks && !is_appending_) Persist([] {});
 }
 

@@ -27,6 +27,9 @@ class LogWriter {
   // Renews the lease.
   void HandleTick();
 
+  // Whether this node was paused for long enough to lose its lease, and no later append has succeeded yet.
+  bool MayBeFenced() const { return unconfirmed_pause_count_ > 0 || WasPaused(); }
+
   bool IsSlow() const { return is_appending_ && tick_count_ > CountTicks(250); }
   bool IsStalled() const {
     return has_lost_store_ || (is_appending_ && tick_count_ > ScaleStoreTimeout(kStoreTimeoutTicks, entry_.node_count(),
@@ -34,6 +37,10 @@ class LogWriter {
   }
 
  private:
+  bool WasPaused() const {
+    return context_.environment.GetMonotonicTime() - tick_time_ >
+           (kLeaseTimeoutTicks - kLeaseRenewalTicks) * kTickInterval;
+  }
   void StartAppend();
   void Append(const proto::LogEntry& entry, int failure_count);
   void FinishAppend(uint64_t sequence);
@@ -47,6 +54,8 @@ class LogWriter {
   bool is_appending_ = false;
   bool has_lost_store_ = false;
   int tick_count_ = 0;  // Since the last append began.
+  Duration tick_time_ = context_.environment.GetMonotonicTime();
+  int unconfirmed_pause_count_ = 0;
   TaskScope scope_;
 };
 

@@ -12,6 +12,7 @@ namespace lockstep {
 namespace {
 
 constexpr uint64_t kMetricsPeriodTicks = CountTicks(1000);
+constexpr int kTermConfirmationTicks = CountTicks(2000);  // Well below the 5 s in which a probe needs its answer.
 constexpr Duration kLeaveTimeout = std::chrono::seconds(15);
 constexpr Duration kStopAcknowledgementTimeout = std::chrono::seconds(5);
 constexpr Duration kRepeatedSpillErrorPeriod = std::chrono::minutes(30);
@@ -75,10 +76,16 @@ void Node::StopJobs() {
 }
 
 void Node::CallLeader(LeaderTask task) {
-  scope_.Post([this, task = std::move(task)] {
-    const proto::Member& leader = GetLeader();
-    task(leader_.get(), leader.node_id() == context_.member.node_id() ? "" : leader.api_url());
-  });
+  scope_.Post([this, task = std::move(task)] { RunLeaderTask(task, kTermConfirmationTicks); });
+}
+
+void Node::RunLeaderTask(const LeaderTask& task, int remaining_tick_count) {
+  if (leader_ != nullptr && leader_->MayBeFenced()) {
+    if (remaining_tick_count == 0) return task(nullptr, "");
+    return scope_.PostDelayed(kTickInterval, [=, this] { RunLeaderTask(task, remaining_tick_count - 1); });
+  }
+  const proto::Member& leader = GetLeader();
+  task(leader_.get(), leader.node_id() == context_.member.node_id() ? "" : leader.api_url());
 }
 
 void Node::OnMessage(const Endpoint& sender, uint64_t channel, std::string bytes) {

@@ -40,7 +40,7 @@ class Node final : private TransportListener, private LeaderHost {
   // Asks the leader to stop every job after a checkpoint.
   void StopJobs();
 
-  // Runs `task` on the executor.
+  // Runs `task` on the executor. After a pause a leader first confirms its term, and counts as none if that takes 2 s.
   void CallLeader(LeaderTask task);
 
   uint64_t node_id() const { return context_.member.node_id(); }
@@ -63,6 +63,7 @@ class Node final : private TransportListener, private LeaderHost {
   std::shared_ptr<const PhysicalPlan> FindPlan(const proto::JobRecord& record) const override;
   void EndTerm(std::optional<proto::Failure> failure) override;
 
+  void RunLeaderTask(const LeaderTask& task, int remaining_tick_count);
   void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleViewMessage(const Endpoint& sender, const proto::ControlMessage& message);
   void HandleJoin(const Endpoint& sender, const proto::ControlMessage& message);

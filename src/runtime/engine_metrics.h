@@ -14,6 +14,7 @@ struct SlowestPartition {
   int64_t partition_id = -1;
   int64_t watermark = kMinWatermark;
   Duration stall_duration{};  // Since its watermark last moved.
+  bool is_idle = false;       // All partitions are idle, and this one has the greatest watermark instead.
 };
 
 struct QueryMetrics {
@@ -32,6 +33,7 @@ struct EngineMetrics {
   uint64_t unread_byte_count = 0;  // Of the partitions that can estimate them.
   uint64_t unread_record_count = 0;
   bool has_opened_partitions = false;
+  bool is_output_blocked = false;
   uint64_t malformed_record_count = 0;
   uint64_t epoch_count = 0;
   uint64_t sent_frame_count = 0;

@@ -116,6 +116,7 @@ Json FormatAttempt(const JobStatus& status) {
                   {"unpublished_bytes", metrics.unpublished_bytes()},
                   {"busy_seconds", ToSeconds(metrics.busy_time_ns())},
                   {"blocked_seconds", ToSeconds(metrics.blocked_time_ns())},
+                  {"is_blocked", metrics.is_output_blocked()},
                   {"watermark_holders", Json::array()},
                   {"recent_outliers", Json::array()},
                   {"last_checkpoint", nullptr}};
@@ -123,6 +124,7 @@ Json FormatAttempt(const JobStatus& status) {
     Json& holder =
         attempt["watermark_holders"].emplace_back(FormatPartition(status, slowest.partition_id(), slowest.watermark()));
     holder["stalled_seconds"] = ToSeconds(slowest.stall_duration_ns());
+    holder["is_idle"] = slowest.is_idle();
   }
   for (const proto::Override& outlier : metrics.recent_outliers()) {
     attempt["recent_outliers"].emplace_back(

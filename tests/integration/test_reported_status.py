@@ -136,7 +136,6 @@ def test_failed_submissions_leave_few_manifests(tmp_path):
     assert len(list((tmp_path / ".lockstep" / "manifests").iterdir())) <= 4
 
 
-@mark_known_bug(105)
 def test_job_name_that_the_status_page_cannot_request_is_refused(tmp_path):
     write_live_job(tmp_path / "job.sql")
     body = json.dumps({"name": "..", "sql": (tmp_path / "job.sql").read_text()})

@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
 #include "checkpoint/stored_message.h"
+#include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
 
@@ -249,6 +250,7 @@ void AttemptCoordinator::HandleMetrics(const proto::AttemptMetrics& metrics) {
   input_row_counts_.emplace_back(now, metrics.input_row_count());
   while (now - input_row_counts_[1].first >= kRateWindow) input_row_counts_.pop_front();
   metrics_ = metrics;
+  RemovePassedIdleTables(job_.plan->logical_plan, metrics_);
 }
 
 void AttemptCoordinator::DescribeAttempt(JobStatus& status) const {

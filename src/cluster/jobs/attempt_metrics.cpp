@@ -1,6 +1,10 @@
 #include "cluster/jobs/attempt_metrics.h"
 
 #include <algorithm>
+#include <set>
+
+#include "connectors/connector.h"
+#include "physical/node_properties.h"
 
 namespace lockstep {
 namespace {
@@ -10,7 +14,9 @@ constexpr int kMaxOutlierCount = 16;
 void MergeSlowestPartition(const proto::AttemptMetrics::SlowestPartition& partition, proto::AttemptMetrics& total) {
   for (auto& slowest : *total.mutable_slowest_partitions()) {
     if (GetTableIndex(slowest.partition_id()) != GetTableIndex(partition.partition_id())) continue;
-    if (partition.watermark() < slowest.watermark()) slowest = partition;
+    const bool holds_watermark = partition.is_idle() ? slowest.is_idle() && partition.watermark() > slowest.watermark()
+                                                     : slowest.is_idle() || partition.watermark() < slowest.watermark();
+    if (holds_watermark) slowest = partition;
     return;
   }
   *total.add_slowest_partitions() = partition;
@@ -39,6 +45,7 @@ proto::AttemptMetrics EncodeMetrics(const EngineMetrics& metrics) {
   encoded.set_state_bytes(metrics.state_bytes);
   encoded.set_busy_time_ns(metrics.busy_time.count());
   encoded.set_blocked_time_ns(metrics.blocked_time.count());
+  encoded.set_is_output_blocked(metrics.is_output_blocked);
   for (const QueryMetrics& query : metrics.queries) {
     auto& entry = *encoded.add_queries();
     entry.set_late_row_count(query.late_row_count);
@@ -52,6 +59,7 @@ proto::AttemptMetrics EncodeMetrics(const EngineMetrics& metrics) {
     entry.set_partition_id(partition.partition_id);
     entry.set_watermark(partition.watermark);
     entry.set_stall_duration_ns(partition.stall_duration.count());
+    entry.set_is_idle(partition.is_idle);
   }
   for (const WatermarkOverride& outlier : metrics.recent_outliers) {
     proto::Override& entry = *encoded.add_recent_outliers();
@@ -72,6 +80,7 @@ void MergeMetrics(const proto::AttemptMetrics& metrics, proto::AttemptMetrics& t
   total.set_state_bytes(total.state_bytes() + metrics.state_bytes());
   total.set_busy_time_ns(total.busy_time_ns() + metrics.busy_time_ns());
   total.set_blocked_time_ns(std::max(total.blocked_time_ns(), metrics.blocked_time_ns()));
+  total.set_is_output_blocked(total.is_output_blocked() || metrics.is_output_blocked());
   total.set_unpublished_bytes(total.unpublished_bytes() + metrics.unpublished_bytes());
   for (int index = 0; index < metrics.queries_size(); ++index) {
     if (index == total.queries_size()) total.add_queries()->set_watermark(kMaxWatermark);
@@ -87,6 +96,26 @@ void MergeMetrics(const proto::AttemptMetrics& metrics, proto::AttemptMetrics& t
   for (const proto::Override& outlier : metrics.recent_outliers()) {
     if (total.recent_outliers_size() < kMaxOutlierCount) *total.add_recent_outliers() = outlier;
   }
+}
+
+void RemovePassedIdleTables(const LogicalPlan& plan, proto::AttemptMetrics& metrics) {
+  auto& partitions = *metrics.mutable_slowest_partitions();
+  std::set<int> active_table_indexes;
+  for (const auto& partition : partitions) {
+    if (!partition.is_idle()) active_table_indexes.insert(GetTableIndex(partition.partition_id()));
+  }
+  if (std::ssize(active_table_indexes) == partitions.size()) return;
+  std::set<int> kept_table_indexes = active_table_indexes;
+  for (const Query& query : plan.queries) {
+    const std::map<int, TablePtr> tables = ListScannedTables(*query.root);
+    const auto is_active = [&](const auto& table) { return active_table_indexes.contains(table.first); };
+    if (!ContainsStatefulNode(*query.root) || std::ranges::any_of(tables, is_active)) continue;
+    for (const auto& [table_index, table] : tables) kept_table_indexes.insert(table_index);
+  }
+  const auto is_passed = [&](const auto& partition) {
+    return !kept_table_indexes.contains(GetTableIndex(partition.partition_id()));
+  };
+  partitions.erase(std::remove_if(partitions.begin(), partitions.end(), is_passed), partitions.end());
 }
 
 }  // namespace lockstep

@@ -23,6 +23,11 @@ namespace {
 
 constexpr size_t kMaxJobNameLength = 64;
 
+// Browsers and most HTTP clients remove such a segment from a path.
+void CheckNewJobName(const std::string& name) {
+  if (name == "." || name == "..") throw PlanError("a job cannot be named '{}', since no URL can contain that", name);
+}
+
 proto::LogEntry ReadRunEntry(ObjectStore& store) {
   proto::LogEntry entry = ReadLatestEntry(store);
   if (entry.sequence() == 0) RefuseSavepointAsStore(store);
@@ -178,6 +183,7 @@ proto::JobRecord FindOrCreateRecord(const proto::LogEntry& entry, const std::str
 
 Admission AdmitJob(ObjectStore& store, proto::JobRecord record, const proto::JobSpec& spec, const PhysicalPlan& plan,
                    std::string manifest_key, JobIdReservations& reservations) {
+  if (record.manifest_key().empty()) CheckNewJobName(record.name());
   proto::Manifest manifest;
   if (!record.manifest_key().empty()) manifest = ReadManifest(store, record.manifest_key());
   ChangeReport changes;
@@ -214,7 +220,10 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
   while (true) {
     const proto::LogEntry entry = ReadLatestEntry(store);
     const proto::JobRecord* record = FindJob(entry, spec.name());
-    if (record == nullptr) break;
+    if (record == nullptr) {
+      CheckNewJobName(spec.name());
+      break;
+    }
     proto::Manifest manifest;
     try {
       manifest = ReadManifest(store, record->manifest_key());

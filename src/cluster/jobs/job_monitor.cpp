@@ -31,11 +31,13 @@ bool JobMonitor::BeginPoll(Poll& poll) const {
   return true;
 }
 
-FailureHandler JobMonitor::CreateFailureHandler(Poll& poll) const {
-  return [this, &poll](const proto::Failure& failure) {
+FailureHandler JobMonitor::CreateFailureHandler(Poll& poll, Duration interval) const {
+  return [this, &poll, interval](const proto::Failure& failure) {
     poll.error = failure.message();
-    poll.next_time = context_.environment.GetMonotonicTime() +
-                     ComputeBackoff(++poll.failure_count, kActivePollInterval, kMaxPollInterval);
+    // A warning must end with its outage.
+    const Duration max_delay = IsTransient(failure) ? interval : kMaxPollInterval;
+    poll.next_time =
+        context_.environment.GetMonotonicTime() + ComputeBackoff(++poll.failure_count, kActivePollInterval, max_delay);
   };
 }
 
@@ -47,7 +49,7 @@ void JobMonitor::LoadEndedJob(const std::string& manifest_key) {
         return std::pair(plan_provider(manifest->spec()), manifest);
       },
       [this](auto job) { std::tie(stored_plan_, stored_manifest_) = std::move(job); },
-      CreateFailureHandler(load_poll_));
+      CreateFailureHandler(load_poll_, kInactivePollInterval));
 }
 
 void JobMonitor::PollOffsets(const JobStatus& status) {
@@ -64,18 +66,20 @@ void JobMonitor::PollOffsets(const JobStatus& status) {
                        [this, &table, interval](std::vector<OffsetRange> ranges) {
                          table = {{.next_time = context_.environment.GetMonotonicTime() + interval}, std::move(ranges)};
                        },
-                       CreateFailureHandler(table.poll));
+                       CreateFailureHandler(table.poll, interval));
   }
 }
 
 // A new attempt starts from the checkpoint's watermark. That counts as an advance only beyond the recorded one.
-void JobMonitor::RecordWatermarks(const JobStatus& status, proto::JobRecord& record) const {
+void JobMonitor::RecordWatermarks(const JobStatus& status, proto::JobRecord& record) {
   std::map<int, proto::WatermarkAdvance> previous_advances;
   for (const proto::WatermarkAdvance& advance : record.watermark_advances()) {
     previous_advances[GetTableIndex(advance.partition_id())] = advance;
   }
   record.clear_watermark_advances();
+  idle_table_indexes_.clear();
   for (const auto& slowest : status.metrics.slowest_partitions()) {
+    if (slowest.is_idle()) idle_table_indexes_.insert(GetTableIndex(slowest.partition_id()));
     proto::WatermarkAdvance& advance = *record.add_watermark_advances();
     const auto previous = previous_advances.find(GetTableIndex(slowest.partition_id()));
     if (previous != previous_advances.end() && previous->second.watermark() >= slowest.watermark()) {
@@ -85,7 +89,23 @@ void JobMonitor::RecordWatermarks(const JobStatus& status, proto::JobRecord& rec
       advance.set_wall_time_ms(context_.environment.GetWallTimeMs());
     }
     advance.set_partition_id(slowest.partition_id());
+    RecordReplay(slowest, advance);
   }
+}
+
+// Below the recorded watermark, the status has the attempt's own. If it stops at the recorded one, that stall
+// continues.
+void JobMonitor::RecordReplay(const proto::AttemptMetrics::SlowestPartition& slowest,
+                              const proto::WatermarkAdvance& recorded) {
+  const int table_index = GetTableIndex(slowest.partition_id());
+  if (slowest.watermark() == recorded.watermark()) {
+    replay_advances_.erase(table_index);
+    return;
+  }
+  proto::WatermarkAdvance& advance = replay_advances_.try_emplace(table_index, recorded).first->second;
+  if (slowest.watermark() > advance.watermark()) advance.set_wall_time_ms(context_.environment.GetWallTimeMs());
+  advance.set_watermark(slowest.watermark());
+  advance.set_partition_id(slowest.partition_id());
 }
 
 void JobMonitor::AddStoredJob(JobStatus& status) const {
@@ -118,13 +138,17 @@ void JobMonitor::AddFigures(JobStatus& status) const {
   if (status.manifest == nullptr || status.manifest->is_final()) return;
   AddBacklog(status);
   status.metrics.clear_slowest_partitions();
-  for (const proto::WatermarkAdvance& advance : status.record.watermark_advances()) {
-    const auto partition_count = std::ssize(GetPartitions(*status.manifest, GetTableIndex(advance.partition_id())));
+  for (const proto::WatermarkAdvance& recorded : status.record.watermark_advances()) {
+    const int table_index = GetTableIndex(recorded.partition_id());
+    const auto replay = replay_advances_.find(table_index);
+    const proto::WatermarkAdvance& advance = replay != replay_advances_.end() ? replay->second : recorded;
+    const auto partition_count = std::ssize(GetPartitions(*status.manifest, table_index));
     if (GetPartitionIndex(advance.partition_id()) >= partition_count) continue;
     const std::chrono::milliseconds stall_duration(context_.environment.GetWallTimeMs() - advance.wall_time_ms());
     auto& slowest = *status.metrics.add_slowest_partitions();
     slowest.set_partition_id(advance.partition_id());
     slowest.set_watermark(advance.watermark());
+    slowest.set_is_idle(idle_table_indexes_.contains(table_index));
     slowest.set_stall_duration_ns(std::max<Duration>(stall_duration, {}).count());
   }
 }

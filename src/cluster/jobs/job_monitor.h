@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,10 +37,11 @@ class JobMonitor {
   };
 
   bool BeginPoll(Poll& poll) const;
-  FailureHandler CreateFailureHandler(Poll& poll) const;
+  FailureHandler CreateFailureHandler(Poll& poll, Duration interval) const;
   void LoadEndedJob(const std::string& manifest_key);
   void PollOffsets(const JobStatus& status);
-  void RecordWatermarks(const JobStatus& status, proto::JobRecord& record) const;
+  void RecordWatermarks(const JobStatus& status, proto::JobRecord& record);
+  void RecordReplay(const proto::AttemptMetrics::SlowestPartition& slowest, const proto::WatermarkAdvance& recorded);
   void AddStoredJob(JobStatus& status) const;
   void AddBacklog(JobStatus& status) const;
 
@@ -47,7 +49,9 @@ class JobMonitor {
   Poll load_poll_;
   std::shared_ptr<const PhysicalPlan> stored_plan_;
   std::shared_ptr<const proto::Manifest> stored_manifest_;
-  std::map<int, Table> tables_;  // By table index.
+  std::map<int, Table> tables_;                             // By table index.
+  std::map<int, proto::WatermarkAdvance> replay_advances_;  // Of the tables that are behind their recorded watermark.
+  std::set<int> idle_table_indexes_;
   TaskScope scope_;
 };
 

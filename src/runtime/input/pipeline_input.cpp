@@ -421,12 +421,26 @@ void PipelineInput::AddMetrics(EngineMetrics& metrics) const {
     metrics.input_byte_count += entry.input->input_byte_count();
     metrics.unread_byte_count += std::max<int64_t>(entry.input->unread_byte_count(), 0);
     metrics.unread_record_count += std::max<int64_t>(entry.input->unread_record_count(), 0);
+    // While the output is blocked, partitions read ahead of what takes effect.
+    if (metrics.is_output_blocked && entry.input->unread_record_count() >= 0)
+      metrics.unread_record_count += entry.input->buffer().row_count();
   }
   if (!has_cuts_ || GetFrontier() == kLastOrderKey) return;
-  const PartitionInput* slowest = FindWatermarkHolder();
-  if (slowest == nullptr) return;
-  metrics.slowest_partitions.push_back({slowest->buffer().partition_id(), slowest->buffer().watermark(),
-                                        scheduler_.GetTime() - slowest->last_advance_time()});
+  if (const PartitionInput* slowest = FindWatermarkHolder()) {
+    const PartitionBuffer& buffer = slowest->buffer();
+    metrics.slowest_partitions.push_back({buffer.partition_id(),
+                                          metrics.is_output_blocked ? buffer.GetState().watermark : buffer.watermark(),
+                                          scheduler_.GetTime() - slowest->last_advance_time()});
+    return;
+  }
+  SlowestPartition idle_partition;
+  for (const Entry& entry : entries_) {
+    const PartitionBuffer& buffer = entry.input->buffer();
+    const bool has_ended = entry.input->append_buffer().GetInitialStep().watermark == kMaxWatermark;
+    if (!has_ended && buffer.watermark() >= idle_partition.watermark)
+      idle_partition = {.partition_id = buffer.partition_id(), .watermark = buffer.watermark(), .is_idle = true};
+  }
+  if (idle_partition.is_idle) metrics.slowest_partitions.push_back(idle_partition);
 }
 
 const PartitionInput* PipelineInput::FindWatermarkHolder() const {

@@ -19,9 +19,9 @@ struct MonitoringResponse {
 // jobs on a thread of its own until the process exits, so neither it nor `node` may be destroyed.
 class MonitoringEndpoints {
  public:
-  // The page may load nothing but its own files and the API.
+  // The page may load nothing but its own files, the API, and the icon by which it probes another node.
   static constexpr const char* kContentSecurityPolicy =
-      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+      "default-src 'self'; img-src 'self' *:*/icon.svg; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
   explicit MonitoringEndpoints(Node& node);
 

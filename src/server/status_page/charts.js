@@ -11,11 +11,11 @@ const RATE_SAMPLE_COUNT = 10;
 
 const CHARTS = [
   { title: "Throughput", format: (rate) => (rate == null ? "–" : `${formatCount(Math.round(rate))}/s`), unitBase: 1,
-    series: [["events", "event_rate"]] },
+    formatTick: (rate) => `${formatCount(rate)}/s`, series: [["events", "event_rate"]] },
   { title: "Delay", format: formatDuration, unitBase: 1,
     series: [["watermark", "watermark_lag_ms"], ["output", "output_lag_ms"]] },
   { title: "Load", format: (load) => (load == null ? "–" : load.toFixed(2)), unitBase: 1,
-    series: [["busy threads", "busy_threads"], ["blocked", "blocked_fraction"]] },
+    formatTick: formatCount, series: [["busy threads", "busy_threads"], ["blocked", "blocked_fraction"]] },
   { title: "State", format: formatBytes, unitBase: 1024, series: [["size", "state_bytes"]] },
 ];
 const TONES = ["accent", "second"];
@@ -59,7 +59,7 @@ function drawAxes(svg, chart, scale, width) {
     const y = Math.round(scale.getY(value)) + 0.5;
     svg.append(
       createSvgElement("line", { class: "grid-line", x1: MARGIN.left, x2: width, y1: y, y2: y }),
-      createSvgElement("text", { x: MARGIN.left - 6, y: y + 3, "text-anchor": "end" }, chart.format(value)));
+      createSvgElement("text", { x: MARGIN.left - 6, y: y + 3, "text-anchor": "end" }, (chart.formatTick ?? chart.format)(value)));
   }
   for (const [time, anchor] of [[scale.startTime, "start"], [scale.endTime, "end"]]) {
     svg.append(createSvgElement("text", { x: scale.getX(time), y: HEIGHT - 3, "text-anchor": anchor }, formatTimeOfDay(time)));

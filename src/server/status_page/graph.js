@@ -22,7 +22,7 @@ function getLabel(step) {
   // "WindowAggregate TUMBLE(1 min) on event_time by [bidder_id] [COUNT(*)]" becomes "TUMBLE(1 min) bidder_id".
   const [, name, window] = step.description.match(/^Window(\w+) .*?([A-Z]+\([^)]*\))/) ?? [];
   if (!name) return step.description.split(" ")[0];
-  return name === "Aggregate" ? `${window} ${step.description.match(/ by \[(.*?)\]/)?.[1] ?? ""}`.trim() : `${name} ${window}`;
+  return name === "Aggregate" ? `${window} ${step.description.match(/ by \[(.*?)\] \[/)?.[1] ?? ""}`.trim() : `${name} ${window}`;
 }
 
 // Producers precede their consumers in `steps`, and so in the result.

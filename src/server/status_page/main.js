@@ -9,15 +9,23 @@ import { initializeQueries, renderCheckpoints, renderNodes, renderQueries } from
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
+const SLOW_RESPONSE_MS = 2000;
+// Longer than an election, and than the shutdown of a whole cluster.
+const FAILOVER_DELAY_MS = 5000;
+// Says that another node's page has opened this one, so the browser reaches the nodes without a proxy.
+const MOVED_QUERY = "?moved";
 const MAX_NODE_LINK_COUNT = 3;
 const TOKEN_KEY = "lockstep-token";
 const CONDITION_TONES = { running: "good", stopped: "muted", unknown: "muted", finished: "accent", failed: "error" };
 
 class UnauthorizedError extends Error {}
 
+const hasMoved = location.search === MOVED_QUERY;
 let cachedPlan = { key: "", steps: [] };
 let lastUpdateTime = null;
 let lastCluster = null;
+let renderedHash = null;
+let outageStartTime = null;
 let refreshCount = 0;
 let pollTimer;
 
@@ -81,23 +89,47 @@ function listNodeOrigins() {
   return (lastCluster?.nodes ?? []).map((node) => node.api_url).filter(isHttpUrl).map((url) => new URL(url).origin);
 }
 
+function moveToNode(apiUrl) {
+  location.replace(new URL(MOVED_QUERY + location.hash, apiUrl));
+}
+
+// The API refuses other origins, so the icon shows which node responds. That node's page then follows the leader.
+function moveToRespondingNode() {
+  outageStartTime ??= performance.now();
+  const origins = listNodeOrigins();
+  if (performance.now() - outageStartTime < FAILOVER_DELAY_MS || !origins.includes(location.origin)) return;
+  const otherOrigins = origins.filter((origin) => origin !== location.origin);
+  if (otherOrigins.length === 0) return;
+  const origin = otherOrigins[refreshCount % otherOrigins.length];
+  createElement("img", { src: `${origin}/icon.svg?${Date.now()}` })
+    .addEventListener("load", () => outageStartTime !== null && moveToNode(origin));
+}
+
 function followLeader(leaderUrl) {
-  if (!isHttpUrl(leaderUrl)) return markFiguresStale("The cluster has no leader at the moment.");
+  if (!isHttpUrl(leaderUrl)) {
+    markFiguresStale("This node is not connected to a leader at the moment.");
+    return moveToRespondingNode();
+  }
   markFiguresStale("This node does not lead the cluster. The leader's page is at ", createPageLink(leaderUrl), ".");
   // Behind a forwarded port or a proxy, the leader's own host may be unreachable.
-  const url = new URL(location.hash, leaderUrl);
-  const isReachable = url.hostname === location.hostname || listNodeOrigins().includes(location.origin);
-  if (isReachable && url.origin !== location.origin) location.replace(url);
+  const url = new URL(leaderUrl);
+  const isReachable = hasMoved || url.hostname === location.hostname || listNodeOrigins().includes(location.origin);
+  if (isReachable && url.origin !== location.origin) moveToNode(url);
 }
 
 function showUnreachableNode(error) {
   const links = listNodeOrigins().filter((origin) => origin !== location.origin).slice(0, MAX_NODE_LINK_COUNT)
     .flatMap((origin, index) => [index === 0 ? " Other nodes: " : ", ", createPageLink(origin)]);
   markFiguresStale(`Cannot read the status from this node (${error.message}). Retrying.`, ...links, links.length ? "." : "");
+  moveToRespondingNode();
 }
 
 function showSections(visibilityById) {
   for (const [id, isVisible] of Object.entries(visibilityById)) getElement(id).hidden = !isVisible;
+}
+
+function hideJobSections() {
+  showSections({ "no-jobs": false, "unknown-job": false, job: false, "graph-card": false, "checkpoint-card": false, "query-card": false });
 }
 
 function renderView({ node, cluster, job, history, plan }) {
@@ -106,9 +138,11 @@ function renderView({ node, cluster, job, history, plan }) {
   showConnectionProblem();
   lastUpdateTime = history?.time ?? Date.now();
   lastCluster = cluster;
+  outageStartTime = null;
   document.body.classList.remove("stale");
   // The page stays with this job when its state changes.
   if (job && !location.hash) window.history.replaceState(null, "", `#${job.name}`);
+  renderedHash = location.hash;
   updateChildren("unknown-job", `No such job: the cluster has no job '${location.hash.slice(1)}'.`);
   updateChildren("failed-jobs", ...cluster.jobs.filter((other) => other !== job && other.state === "failed").map(({ name }) =>
     createElement("p", { class: "banner error" }, "Job ", createElement("a", { href: `#${name}` }, name), " has failed.")));
@@ -130,7 +164,8 @@ function renderView({ node, cluster, job, history, plan }) {
 }
 
 function showLogin() {
-  showSections({ login: true, "no-jobs": false, "unknown-job": false, "failed-jobs": false, job: false, details: false, "query-card": false });
+  hideJobSections();
+  showSections({ login: true, "login-reason": hasMoved, "failed-jobs": false, details: false });
   showConnectionProblem(...(sessionStorage.getItem(TOKEN_KEY) ? ["The cluster refused that token."] : []));
   sessionStorage.removeItem(TOKEN_KEY);
   getElement("token").focus();
@@ -140,8 +175,14 @@ function showLogin() {
 async function refreshPage() {
   clearTimeout(pollTimer);
   const refreshNumber = ++refreshCount;
+  if (location.hash !== renderedHash) hideJobSections();
+  const slowResponseTimer = setTimeout(() => {
+    if (refreshNumber !== refreshCount || !getElement("connection").hidden) return;
+    outageStartTime ??= performance.now();
+    markFiguresStale("This node is slow to respond.");
+  }, SLOW_RESPONSE_MS);
   try {
-    const view = await fetchView();
+    const view = await fetchView().finally(() => clearTimeout(slowResponseTimer));
     if (refreshNumber !== refreshCount) return;
     renderView(view);
   } catch (error) {
@@ -159,6 +200,7 @@ getElement("login").addEventListener("submit", (event) => {
   getElement("token").value = "";
   refreshPage();
 });
+if (hasMoved) window.history.replaceState(null, "", location.pathname + location.hash);
 addEventListener("hashchange", refreshPage);
 initializeCharts();
 initializeQueries();

@@ -21,7 +21,8 @@ export function getJobCondition(job) {
   if (job.error) return "restarting";
   if (!job.attempt) return "starting";
   if (job.warnings.some(({ kind }) => kind !== "offset_commit")) return "degraded";
-  return job.attempt.watermark_holders.some(isStalled) ? "stalled" : "running";
+  if (!job.attempt.watermark_holders.some(isStalled)) return "running";
+  return job.attempt.is_blocked ? "degraded" : "stalled";
 }
 
 function formatBacklog({ attempt, unread_records: recordCount }) {
@@ -58,13 +59,21 @@ function describePartition({ partition, partition_name: name }) {
   return [createElement("b", {}, `partition ${partition}`), name === String(partition) ? "" : ` (${name})`];
 }
 
-function createHolderBanner(holder) {
+function explainStall(holder, { attempt, warnings }) {
+  if (attempt.is_blocked) return "The input is paused until earlier output is saved and published.";
+  if (warnings.some(({ kind, table }) => kind === "source" && table === holder.table)) return "Its source is unavailable.";
+  return holder.is_idle ? "Every partition is idle. Check the producers." : "Check its producer, or set an idle timeout.";
+}
+
+function createHolderBanner(holder, job) {
+  const isHeld = !holder.is_idle && !job.attempt.is_blocked;
   const watermark = formatWatermark(holder.watermark);
   return createElement("p", { class: `banner ${isStalled(holder) ? "warning" : "good"}` },
     "The watermark of ", createElement("b", {}, holder.table),
     ...(watermark === "–" ? [" is not set yet"] : [" is ", createElement("b", {}, watermark)]),
-    ", held by ", ...describePartition(holder), " for ", createElement("b", {}, formatDuration(1000 * holder.stalled_seconds)),
-    isStalled(holder) ? ". No window closes until it advances. Check its producer, or set an idle timeout." : ".");
+    ...(isHeld ? [", held by ", ...describePartition(holder)] : [", unchanged"]),
+    " for ", createElement("b", {}, formatDuration(1000 * holder.stalled_seconds)),
+    isStalled(holder) ? `. No window closes until it advances. ${explainStall(holder, job)}` : ".");
 }
 
 function createOutlierBanner(outliers) {
@@ -81,5 +90,6 @@ export function renderSummary(job, history) {
     createElement("p", { class: "banner warning" }, kind === "sink" ? "Sink " : "Source ", createElement("b", {}, table), `: ${message}`)));
   updateChildren("figures", ...createFigures(job, history));
   const { watermark_holders: holders = [], recent_outliers: outliers = [] } = job.attempt ?? {};
-  updateChildren("watermarks", ...holders.map(createHolderBanner), ...(outliers.length ? [createOutlierBanner(outliers)] : []));
+  updateChildren("watermarks", ...holders.map((holder) => createHolderBanner(holder, job)),
+    ...(outliers.length ? [createOutlierBanner(outliers)] : []));
 }
