@@ -29,7 +29,21 @@ Vireo's plan has no such assignment.
 A plan with UNNEST now assumes 1 MiB for each source row, and each measurement can halve that. This costs eight more small epochs at the start of an attempt.
 Its pipelines without cuts also take one batch in each epoch. That job peaks at 86 MiB.
 
-**Not covered.** A reference subtree expands 2,048 rows at a time inside its operator. Arrays that abruptly become far longer still exceed the limit.
-That is open: a bound needs a transform that can pause inside a batch. The case `after_short_arrays` of `test_long_arrays_stay_within_the_limit` is expected to fail.
+**Abrupt expansion.** Measurements size only later epochs, so arrays that grew from 2 to 5,000 elements still ended a capped node. Three bounds now hold within an epoch:
 
-**Test.** `test_row_expansion.py`.
+| What grew | Bound |
+|---|---|
+| The result of one transform | `AllocationLimit` counts what its columns allocate, and throws beyond `slice_bytes`. The router repeats the call with a quarter of the rows. |
+| The rows that wait for an operator | They spill, on the producer after `computed_bytes` and on a receiver after `received_bytes`. Backpressure cannot bound them, since an operator starts an epoch only with all of its rows. It reads them back in parts, and may spill its state between those, at the previous epoch's watermark. |
+| Frames and sink output | The router defers the remaining rows, still unexpanded. It continues once each receiver has sent a receipt and the stager has room. |
+
+Rejected: predicting a transform's size, which needs a rule for each function. Waiting for `SetOutputBlocked` or channel credit, since both can depend on the end of the paused epoch.
+
+Few fuzzed jobs are large enough for these bounds, so the fuzzers also ran on a build with limits of 100, 1 and 0 bytes: 991 native jobs, 196 simulated ones and 500 schedules gave no difference.
+
+The cost is the discarded calls, a pass over the string sizes of rows for sinks and other nodes, and two kinds of frame. No stored format changes.
+
+**Not covered.** A reference subtree expands 2,048 rows at a time inside its operator. A call of an ordered operator ends only between order keys, so it has all rows of one record.
+An operator with several inputs of which one is ordered, a relay of the grid and a ring still merge a whole epoch in memory. Dividing their input needs a proof, for each such operator, that it accepts any cut.
+
+**Test.** `test_row_expansion.py`. The cases with abrupt expansion ended with `std::bad_alloc` before.

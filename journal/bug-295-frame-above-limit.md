@@ -11,4 +11,9 @@ finishes in a second. A job with 4,000 computed strings of 1.3 MB restarted from
 **Cause.** Rows share a string in memory, but each has its own copy in a frame, and the frame is not divided. `TcpConnection`
 refuses one above `kMaxFrameSize` as a failure of the link, so every attempt builds it again.
 
-**Test.** `test_copies_of_a_wide_row_do_not_restart_the_job` in `tests/integration/test_operating_limits.py`.
+**Fix.** Successive rows that share a long string share it in a frame too. The router divides a batch by the bytes of its strings, so a
+frame has at most 64 MiB of them or one row, and waits for the receiver in between (see the entry of bug 73). A single row of over
+2,000 MiB fails the job with its size; no test builds one. Dividing alone would have made the receiver hold a copy for each row.
+Checkpoints keep their format.
+
+**Test, which failed before.** `test_copies_of_a_wide_row_do_not_restart_the_job` in `tests/integration/test_operating_limits.py`.

@@ -11,4 +11,8 @@ limit of 2 GiB.
 **Cause.** `RowWidth` sizes batches by the columns that transforms produce. An expression's intermediate columns are not among
 them.
 
-**Test.** `test_wide_intermediate_values_stay_within_the_memory_limit` in `tests/integration/test_operating_limits.py`.
+**Fix.** `AllocationLimit` counts every string that a transform allocates, and the router repeats a call that exceeds the limit with
+fewer rows (see the entry of bug 73). Sizing epochs by these bytes would miss the first wide rows. A discarded call costs at most
+the time for `slice_bytes` of strings. The limit does not apply to expressions inside operators, such as a join condition.
+
+**Test, which failed before.** `test_wide_intermediate_values_stay_within_the_memory_limit` in `tests/integration/test_operating_limits.py`.

@@ -34,11 +34,12 @@ class ReferenceTransform final : public Transform {
   Batch Apply(const Batch& input) const override {
     std::unique_ptr<RowOperator> row_operator = AcquireOperator();
     Collector collector;
+    for (const DataType& type : types_) collector.columns.push_back(std::make_shared<Column>(type));
     for (uint32_t row = 0; row < input.row_count; ++row) {
       ProcessBatchRow(*row_operator, 0, input, row, collector);
-      collector.input_rows.resize(collector.rows.size(), row);
+      collector.input_rows.resize(collector.row_count, row);
     }
-    Batch output = MakeBatch(types_, collector.rows);
+    Batch output{.row_count = collector.row_count, .columns = {collector.columns.begin(), collector.columns.end()}};
     output.order = TakeRows(Batch{.row_count = input.row_count, .order = input.order}, collector.input_rows).order;
     const std::lock_guard lock(mutex_);
     idle_operators_.push_back(std::move(row_operator));
@@ -52,10 +53,14 @@ class ReferenceTransform final : public Transform {
 
  private:
   struct Collector final : RowCollector {
-    void Emit(Row row, const Firing* /*firing*/) override { rows.push_back(std::move(row)); }
+    void Emit(Row row, const Firing* /*firing*/) override {
+      for (size_t index = 0; index < columns.size(); ++index) columns[index]->AppendValue(row[index]);
+      ++row_count;
+    }
     void ReportLateRow() override { throw InternalError("a stateless operator reported a late row"); }
 
-    std::vector<Row> rows;
+    std::vector<std::shared_ptr<Column>> columns;  // Unlike rows, these count toward an AllocationLimit.
+    size_t row_count = 0;
     std::vector<uint32_t> input_rows;
   };
 

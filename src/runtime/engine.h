@@ -66,6 +66,10 @@ class EngineHost {
   virtual void StageOutput(OutputSegment segment) = 0;
   virtual void SaveSnapshot(NodeSnapshot snapshot) = 0;
 
+  // Runs `callback` on any thread, possibly before returning, once the output that has been staged so far leaves room
+  // in memory for more. That must not depend on a further snapshot.
+  virtual void WaitForStagingCapacity(const Task& callback) { callback(); }
+
   // The engine has stopped. JobError ends the job, and TransientError only the attempt. Called at most once.
   virtual void ReportFailure(std::exception_ptr error) = 0;
 

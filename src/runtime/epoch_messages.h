@@ -26,6 +26,8 @@ enum class FrameKind : uint8_t {
   kReportRequest,  // In place of a plan: asks for a newer report.
   kAcknowledgment,
   kShardRanges,
+  kReceiptRequest,  // Asks for a kReceipt once the preceding rows are within the receiver's budget or have spilled.
+  kReceipt,
 };
 
 // Some partitions of a table in append order, at the end of one step.

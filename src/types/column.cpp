@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/mutex.h"
+#include "types/allocation_limit.h"
 #include "types/nested_column.h"
 
 namespace lockstep {
@@ -64,8 +65,10 @@ void Column::SetNull(size_t row) {
 void Column::Resize(size_t size) {
   if (size > capacity_ || !elements_) {
     const size_t element_size = GetElementSize(storage_);
-    capacity_ = std::max(size, capacity_ * 2);
-    const size_t byte_size = capacity_ * element_size + kPadding;
+    const size_t capacity = std::max(size, capacity_ * 2);
+    const size_t byte_size = capacity * element_size + kPadding;
+    AllocationLimit::ChargeElements(size, byte_size);
+    capacity_ = capacity;
     decltype(elements_) elements(std::allocator<std::byte>().allocate(byte_size), {byte_size});
     std::copy_n(elements_.get(), size_ * element_size, elements.get());
     elements_ = std::move(elements);
@@ -76,6 +79,7 @@ void Column::Resize(size_t size) {
 
 void Column::GrowArena(size_t size) {
   arena_block_size_ = std::clamp(std::max(arena_block_size_ * 2, size_ * 16), kMinArenaBlockSize, kMaxArenaBlockSize);
+  AllocationLimit::ChargeBytes(std::max(size, arena_block_size_));
   arena_free_size_ = std::max(size, arena_block_size_);
   const size_t byte_size = arena_free_size_ + kPadding;
   std::shared_ptr<std::byte> block(std::allocator<std::byte>().allocate(byte_size), SizedDeleter{byte_size});

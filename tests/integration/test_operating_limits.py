@@ -154,7 +154,6 @@ def test_jobs_with_long_tasks_put_no_node_into_standby(tmp_path):
             wait_until(lambda: "moving the work of node" in nodes[0].read_log(), "a standby", 25)
 
 
-@mark_known_bug(295, is_deterministic=False)
 def test_copies_of_a_wide_row_do_not_restart_the_job(tmp_path):
     """The copies for the other node exceed 2 GiB."""
     record = {"ms": 0, "payload": "x" * (1 << 20), "ids": [index % 64 for index in range(5000)]}
@@ -170,7 +169,6 @@ def test_copies_of_a_wide_row_do_not_restart_the_job(tmp_path):
     assert read_file_ids(tmp_path) == [1 << 20] * 64
 
 
-@mark_known_bug(298, is_deterministic=False)
 def test_wide_intermediate_values_stay_within_the_memory_limit(tmp_path):
     """Each row has an intermediate value of 12 KB."""
     write_partitions(tmp_path / "input", [[json.dumps({"id": f"{index:06}"}) for index in range(100_000)]])
@@ -181,7 +179,6 @@ def test_wide_intermediate_values_stay_within_the_memory_limit(tmp_path):
     run_bounded(tmp_path, "run", "job.sql", *options, max_resident_bytes=160 << 20, timeout_seconds=120)
 
 
-@mark_known_bug(299)
 def test_a_json_string_of_gigabytes_fails_the_job(tmp_path):
     write_partitions(tmp_path / "input", [['{"id":"a"}']])
     query = f"SELECT CHAR_LENGTH({'JSON_STRING(' * 40}id{')' * 40}) FROM events"

@@ -1,9 +1,11 @@
 """Queries that copy each row for many windows stay within --memory-limit."""
 
+import json
+
 import pytest
-from event_jobs import verify_job
-from known_bugs import mark_known_bug
-from test_memory_limit import run_capped_job
+from event_jobs import FILE_SOURCE, verify_job, write_partitions
+from kafka_jobs import FILE_SINK, write_job
+from test_memory_limit import MAX_RESIDENT_BYTES, run_capped_job, run_with_resource_limit
 
 SOURCE = """
 CREATE TABLE bid (
@@ -76,11 +78,7 @@ def test_unnested_rows_stay_within_the_limit(tmp_path):
     "element_count",
     [
         pytest.param("5000", id="from_the_first_row"),
-        pytest.param(
-            "IF(event_time < TIMESTAMP '2025-01-01 00:11:00', 2, 5000)",
-            id="after_short_arrays",
-            marks=mark_known_bug(73, is_deterministic=False),
-        ),
+        pytest.param("IF(event_time < TIMESTAMP '2025-01-01 00:11:00', 2, 5000)", id="after_short_arrays"),
     ],
 )
 def test_long_arrays_stay_within_the_limit(element_count, tmp_path):
@@ -93,3 +91,42 @@ def test_long_arrays_stay_within_the_limit(element_count, tmp_path):
         "GROUP BY window_start, window_end, piece;\n"
     )
     assert run_capped_job(tmp_path)["output_rows"] == 3
+
+
+# After a minute of narrow rows, those of five seconds become 1,000 rows of 400 bytes each.
+WIDE_PARTS = """
+CREATE VIEW part AS SELECT bid_id, event_time, REPEAT(piece, 40) AS note FROM bid CROSS JOIN UNNEST(SPLIT(REPEAT(
+  CAST(bid_id + 1000000000 AS STRING) || ',',
+  IF(event_time BETWEEN TIMESTAMP '2025-01-01 00:11:00' AND TIMESTAMP '2025-01-01 00:11:05', 999, 0)), ',')
+) AS pieces(piece);
+CREATE VIEW hourly AS SELECT * FROM TABLE(TUMBLE(TABLE part, DESCRIPTOR(event_time), INTERVAL '1' HOUR));
+"""
+WIDE_PART_QUERIES = {
+    "ordered_aggregate": "SELECT window_end, HASH_CODE(LAST_VALUE(note)) + CAST(SUM(bid_id * 0.1e0) * 1e6 AS BIGINT) "
+    "FROM hourly GROUP BY window_start, window_end, MOD(bid_id, 64)",
+    "combined_aggregate": "SELECT window_end, HASH_CODE(MAX(note)) + COUNT(*) "
+    "FROM hourly GROUP BY window_start, window_end, MOD(bid_id, 64)",
+    "window_join": "SELECT a.window_end, a.bid_id + CHAR_LENGTH(a.note) FROM hourly a JOIN (SELECT * FROM hourly "
+    f"WHERE note = '' AND MOD(bid_id, 100) = 0) b ON a.bid_id = b.bid_id AND a.note <> b.note AND {SAME_WINDOW}",
+}
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+@pytest.mark.parametrize("name", WIDE_PART_QUERIES)
+def test_abruptly_expanding_rows_stay_within_the_limit(name, node_count, tmp_path):
+    (tmp_path / "job.sql").write_text(f"{SOURCE}{WIDE_PARTS}INSERT INTO results {WIDE_PART_QUERIES[name]};\n")
+    result = run_with_resource_limit(tmp_path, f"--data={MAX_RESIDENT_BYTES}", f"--nodes={node_count}")
+    assert result.returncode == 0, result.stderr
+    assert json.loads((tmp_path / "report.json").read_text())["output_rows"] > 0
+    verify_job(tmp_path)
+
+
+def test_sink_output_of_one_record_stays_within_the_limit(tmp_path):
+    """The record becomes 300 MB of output."""
+    payload_size, element_count = 100_000, 3000
+    record = {"payload": "x" * payload_size, "ids": list(range(element_count))}
+    write_partitions(tmp_path / "input", [[json.dumps(record)]])
+    query = "SELECT id, payload FROM events CROSS JOIN UNNEST(ids) AS item (id)"
+    write_job(tmp_path, FILE_SOURCE, FILE_SINK, "payload STRING, ids ARRAY<INT>", "id INT, payload STRING", query)
+    assert run_capped_job(tmp_path)["output_rows"] == element_count
+    verify_job(tmp_path)

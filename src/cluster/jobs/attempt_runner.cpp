@@ -263,6 +263,13 @@ void AttemptRunner::StageOutput(OutputSegment segment) {
   });
 }
 
+void AttemptRunner::WaitForStagingCapacity(const Task& callback) {
+  scope_.Post([this, callback] {
+    staging_callbacks_.push_back(callback);
+    UpdateBackpressure();
+  });
+}
+
 void AttemptRunner::SaveSnapshot(NodeSnapshot snapshot) {
   auto shared = std::make_shared<NodeSnapshot>(std::move(snapshot));
   scope_.Post([this, shared] { stager_->AddSnapshot(std::move(*shared)); });
@@ -329,6 +336,8 @@ void AttemptRunner::UpdateBackpressure() {
   if (engine_ == nullptr) return;
   const bool is_blocked = is_input_paused_ || is_backlogged_ || stager_->IsFull();
   if (std::exchange(is_output_blocked_, is_blocked) != is_blocked) engine_->SetOutputBlocked(is_blocked);
+  if (stager_->IsFull()) return;
+  for (const Task& callback : std::exchange(staging_callbacks_, {})) callback();
 }
 
 void AttemptRunner::Fail(const proto::Failure& failure) {

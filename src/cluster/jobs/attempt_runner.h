@@ -51,6 +51,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
 
   void SendFrame(int node_index, std::string frame) override;
   void StageOutput(OutputSegment segment) override;
+  void WaitForStagingCapacity(const Task& callback) override;
   void SaveSnapshot(NodeSnapshot snapshot) override;
   void ReportFailure(std::exception_ptr error) override;
   void ReportEndOfInput() override;
@@ -94,6 +95,7 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   bool is_backlogged_ = false;
   bool is_input_paused_ = false;
   bool is_output_blocked_ = false;
+  std::vector<Task> staging_callbacks_;
   bool has_failed_ = false;
   TaskScope scope_;
 };

@@ -1,10 +1,21 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "expression/function_registry.h"
 #include "expression/json_serialization.h"
 
 namespace lockstep {
 namespace {
+
+size_t CountStringBytes(std::span<const Value> values) {
+  size_t byte_count = 0;
+  for (const Value& value : values) {
+    if (const auto* text = std::get_if<std::string>(&value.data)) byte_count += text->size();
+    if (const auto* children = std::get_if<Row>(&value.data)) byte_count += CountStringBytes(*children);
+  }
+  return byte_count;
+}
 
 // Serializes the values of one call's arguments.
 class ArgumentSerializer {
@@ -17,6 +28,13 @@ class ArgumentSerializer {
   }
 
   std::string SerializeArgument(std::span<const Value> values, size_t index) const {
+    // Serializing takes several copies of the result, so growth that is certain is refused before it.
+    if (types_[index] && types_[index]->kind == TypeKind::kString && !values[index].IsNull()) {
+      const auto& text = values[index].Get<std::string>();
+      const auto is_escaped = [](char character) { return character == '"' || character == '\\'; };
+      if (text.size() > kMaxStringGrowth)
+        CheckStringGrowth(text.size(), text.size() + std::ranges::count_if(text, is_escaped));
+    }
     return types_[index] ? SerializeJsonValue(values[index], *types_[index]) : values[index].Get<std::string>();
   }
 
@@ -29,7 +47,12 @@ bool IsOmitted(std::span<const Value> values, size_t index) {
 }
 
 ExpressionPtr BindConstructor(const FunctionCall& call, ValueFunction function) {
-  return call.BindKernel(CreateValueKernel({TypeKind::kString}, kCanFail, std::move(function)));
+  auto construct = [function = std::move(function)](std::span<const Value> values) {
+    Value result = function(values);
+    CheckStringGrowth(CountStringBytes(values), CountStringBytes({&result, 1}));
+    return result;
+  };
+  return call.BindKernel(CreateValueKernel({TypeKind::kString}, kCanFail, std::move(construct)));
 }
 
 ExpressionPtr ResolveJsonObject(FunctionCall& call) {

@@ -21,8 +21,16 @@ constexpr int kMaxTypeDepth = 256;
 constexpr size_t kPrefetchDistance = 16;
 constexpr size_t kWordSize = sizeof(uint64_t);
 constexpr size_t kStringCopySize = 48;
+// A column whose mean size is greater is searched for shared strings.
+constexpr size_t kMaxCopiedStringSize = 256;
+// In place of a size: the row has the string of the previous row.
+constexpr int64_t kSharedStringMarker = -1;
 
 static_assert(kLanePadding <= Column::kPadding && kStringCopySize <= Column::kPadding);
+
+bool ShareBytes(const StringRef& left, const StringRef& right) {
+  return !left.IsInline() && left.head() == right.head() && left.tail() == right.tail();
+}
 
 void WriteType(const DataType& type, ByteWriter& writer) {
   writer.Write(std::array<uint8_t, 3>{static_cast<uint8_t>(type.kind), static_cast<uint8_t>(type.precision),
@@ -57,9 +65,16 @@ std::unique_ptr<int64_t[]> ReadLaneValues(ByteReader& reader, size_t count) {
 void ReadStrings(ByteReader& reader, std::span<StringRef> strings) {
   const auto sizes = ReadLaneValues(reader, strings.size());
   size_t total_size = 0;
-  for (int64_t& size : std::span(sizes.get(), strings.size())) total_size += size = static_cast<uint32_t>(size);
+  const auto is_shared = [&](size_t row) { return sizes[row] == kSharedStringMarker && row != 0; };
+  for (size_t row = 0; row < strings.size(); ++row) {
+    if (!is_shared(row)) total_size += sizes[row] = static_cast<uint32_t>(sizes[row]);
+  }
   const char* cursor = reader.ReadBytes(total_size).data();
   for (size_t row = 0; row < strings.size(); ++row) {
+    if (is_shared(row)) [[unlikely]] {
+      strings[row] = strings[row - 1];
+      continue;
+    }
     strings[row] = StringRef::FromPaddedText({cursor, static_cast<size_t>(sizes[row])});
     cursor += sizes[row];
   }
@@ -69,8 +84,12 @@ void ReadStrings(ByteReader& reader, std::span<StringRef> strings) {
 template <typename Rows>
 class BatchWriter {
  public:
-  BatchWriter(Rows rows, std::string& output)
-      : rows_(rows), count_(rows.size()), values_(std::make_unique_for_overwrite<int64_t[]>(count_)), output_(output) {}
+  BatchWriter(Rows rows, std::string& output, bool shares_strings = false)
+      : rows_(rows),
+        count_(rows.size()),
+        values_(std::make_unique_for_overwrite<int64_t[]>(count_)),
+        output_(output),
+        shares_strings_(shares_strings) {}
 
   void WriteBatch(const Batch& batch) {
     ByteWriter writer(output_);
@@ -116,9 +135,14 @@ class BatchWriter {
   }
 
   void WriteElements(const StringRef* strings) {
-    GatherLane([strings](size_t row) { return static_cast<int64_t>(strings[row].size()); });
+    const std::span sizes(values_.get(), count_);
+    std::ranges::transform(rows_, sizes.begin(),
+                           [strings](size_t row) { return static_cast<int64_t>(strings[row].size()); });
+    const auto total_size = static_cast<size_t>(std::reduce(sizes.begin(), sizes.end()));
+    if (shares_strings_ && total_size > count_ * kMaxCopiedStringSize) return WriteSharedStrings(strings, sizes);
+    WriteLane(sizes, output_);
     const size_t start = output_.size();
-    output_.resize(start + std::reduce(values_.get(), values_.get() + count_) + kStringCopySize);
+    output_.resize(start + total_size + kStringCopySize);
     char* cursor = &output_[start];
     const Rows rows = rows_;
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -135,6 +159,22 @@ class BatchWriter {
     output_.resize(output_.size() - kStringCopySize);
   }
 
+  void WriteSharedStrings(const StringRef* strings, std::span<int64_t> sizes) {
+    int64_t total_size = sizes[0];
+    for (size_t index = 1; index < count_; ++index) {
+      if (ShareBytes(strings[rows_[index]], strings[rows_[index - 1]])) {
+        sizes[index] = kSharedStringMarker;
+      } else {
+        total_size += sizes[index];
+      }
+    }
+    WriteLane(sizes, output_);
+    output_.reserve(output_.size() + total_size + Column::kPadding);
+    for (size_t index = 0; index < count_; ++index) {
+      if (sizes[index] != kSharedStringMarker) output_ += strings[rows_[index]].view();
+    }
+  }
+
   // A lane takes two passes, so the column is read once into memory that stays in the cache.
   template <typename GetValue>
   void GatherLane(GetValue get_value) {
@@ -146,6 +186,7 @@ class BatchWriter {
   const size_t count_;
   const std::unique_ptr<int64_t[]> values_;
   std::string& output_;
+  const bool shares_strings_;
 };
 
 ColumnPtr ReadColumn(ByteReader& reader, size_t count, const std::shared_ptr<const std::string>& buffer) {
@@ -185,6 +226,28 @@ void WriteBatch(const Batch& batch, std::string& output) {
 
 void WriteBatch(const Batch& batch, std::span<const uint32_t> rows, std::string& output) {
   BatchWriter(rows, output).WriteBatch(batch);
+}
+
+void WriteBatchWithSharedStrings(const Batch& batch, std::span<const uint32_t> rows, std::string& output) {
+  BatchWriter(rows, output, /*shares_strings=*/true).WriteBatch(batch);
+}
+
+size_t CountRowsWithinStringBytes(const Batch& batch, size_t begin, size_t max_bytes, size_t max_share_count) {
+  std::vector<const StringRef*> columns;
+  for (const ColumnPtr& column : batch.columns) {
+    if (column->storage() == Storage::kString) columns.push_back(column->data<StringRef>());
+  }
+  if (batch.order.sort_keys) columns.push_back(batch.order.sort_keys->data<StringRef>());
+  size_t byte_count = 0;
+  for (size_t row = begin; row < batch.row_count && !columns.empty(); ++row) {
+    for (const StringRef* strings : columns) {
+      const bool is_shared = strings[row].size() > kMaxCopiedStringSize && (row - begin) % max_share_count != 0 &&
+                             ShareBytes(strings[row], strings[row - 1]);
+      byte_count += is_shared ? kMaxCopiedStringSize : strings[row].size();
+    }
+    if (byte_count > max_bytes) return std::max<size_t>(row - begin, 1);
+  }
+  return batch.row_count - begin;
 }
 
 EncodedBuffer::EncodedBuffer(std::string bytes) : size_(bytes.size()) {

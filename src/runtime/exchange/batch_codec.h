@@ -12,6 +12,12 @@ namespace lockstep {
 void WriteBatch(const Batch& batch, std::string& output);
 // Writes what TakeRows(batch, rows) would return.
 void WriteBatch(const Batch& batch, std::span<const uint32_t> rows, std::string& output);
+// The same, but successive rows that share a long string keep sharing it. Checkpoints do not have this form.
+void WriteBatchWithSharedStrings(const Batch& batch, std::span<const uint32_t> rows, std::string& output);
+
+// Returns how many rows from `begin` have at most `max_bytes` of strings, and at least 1. Up to `max_share_count`
+// successive rows can share one, as in WriteBatchWithSharedStrings.
+size_t CountRowsWithinStringBytes(const Batch& batch, size_t begin, size_t max_bytes, size_t max_share_count);
 
 // Holds encoded bytes with the padding that the strings of a decoded batch need.
 class EncodedBuffer {

@@ -17,6 +17,8 @@ constexpr size_t kReferenceExpansion = 8;
 constexpr size_t kMemoryPerFullEpoch = size_t{128} << 20;
 constexpr size_t kFullEpochBytes = size_t{24} << 20;
 
+constexpr size_t kMaxSliceBytes = size_t{64} << 20;
+
 // On a grid an epoch waits for the slowest of many nodes in each hop, and their delays average out only over a queue.
 constexpr int kGridQueueFactor = 4;
 // That queue forms only if a node that is slow for a moment still has input for the next cuts.
@@ -41,12 +43,17 @@ FlowLimits FlowLimits::Compute(const PhysicalPlan& plan, const Topology& topolog
   size_t sender_count = 1;
   for (const Topology::Hop& hop : topology.hops) sender_count += hop.sender_count;
   const size_t max_channel_bytes = budget_bytes / sender_count;
+  const size_t result_bytes = budget_bytes / full_epoch_count;
+  const size_t frame_bytes = ExchangeSizes(options.batch_size).max_frame_bytes;
   return {.epoch_bytes = row_budget_bytes / full_epoch_count,
-          .result_bytes = budget_bytes / full_epoch_count,
+          .result_bytes = result_bytes,
           .in_flight_bytes = std::min(row_budget_bytes, queue_factor * full_epoch_count * kFullEpochBytes),
           .queue_time = is_grid ? queue_factor * std::max(epoch_interval, kQueueTime) : kQueueTime,
+          .slice_bytes = std::clamp(2 * result_bytes, frame_bytes, kMaxSliceBytes),
+          .computed_bytes = std::max(3 * result_bytes, frame_bytes),
+          .received_bytes = std::max(budget_bytes, frame_bytes),
           .extra_batch_count = is_grid ? kGridExtraBatchCount : 0,
-          .min_channel_bytes = std::min(ExchangeSizes(options.batch_size).max_frame_bytes, max_channel_bytes),
+          .min_channel_bytes = std::min(frame_bytes, max_channel_bytes),
           .max_channel_bytes = max_channel_bytes,
           .channel_latency = std::clamp(options.checkpoint_interval / 2, kMinChannelLatency, kMaxChannelLatency)};
 }

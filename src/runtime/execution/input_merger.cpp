@@ -56,8 +56,8 @@ void MergeIncrementally(std::span<RoutedBatch> batches, size_t call_row_count, P
   std::map<size_t, OpenBatch> open_batches;  // By index.
   for (auto next = indexes.begin(); next != indexes.end();) {
     for (size_t row_count = 0; next != indexes.end() && row_count < call_row_count;) {
+      row_count += batches[*next].GetWeightedRowCount();
       const Batch& rows = open_batches[*next].rows = batches[*next].ReleaseRows();
-      row_count += rows.row_count;
       ++next;
       // A batch that overlaps no other needs no copy.
       if (open_batches.size() == 1 && row_count >= kMinBatchRowCount && next != indexes.end() &&
@@ -107,7 +107,10 @@ void MergeRuns(std::span<RoutedBatch> batches, size_t call_row_count, ProcessFun
          next != parts.end() && (row_count < call_row_count || batches[next->batch_index].first_key() == last_key);
          ++next) {
       Batch& rows = decoded_batches[next->batch_index];
-      if (next->begin == 0) rows = batches[next->batch_index].ReleaseRowsWithoutRunColumns();
+      if (RoutedBatch& batch = batches[next->batch_index]; next->begin == 0) {
+        row_count += batch.GetWeightedRowCount() - batch.row_count();
+        rows = batch.ReleaseRowsWithoutRunColumns();
+      }
       const OrderRun& run = runs.emplace_back(next->run);
       slices.push_back({&rows, next->begin, next->begin + run.row_count});
       row_count += run.row_count;
@@ -128,13 +131,20 @@ void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batc
                          ProcessFunction process) {
   SortByConsumer(batches);
   const bool is_local = step.distribution == Distribution::kLocal;
-  if (is_local || (step.inputs.size() == 1 && !step.inputs.front().is_ordered)) {
+  const auto get_input_index = [](const RoutedBatch& batch) { return batch.consumer().input_index; };
+  std::vector<Batch> inputs(step.inputs.size());
+  if (is_local || (std::ranges::none_of(step.inputs, &OperatorInput::is_ordered) &&
+                   (step.inputs.size() == 1 || std::ranges::any_of(batches, &RoutedBatch::is_spilled)))) {
     const auto process_run = [&](std::span<RoutedBatch> run) {
-      const Batch rows = MergeWholeInput(step.inputs.at(0), run);
-      process({&rows, 1});
+      const int input_index = get_input_index(run.front());
+      inputs[input_index] = MergeWholeInput(step.inputs[input_index], run);
+      process(inputs);
+      inputs[input_index] = {};
     };
-    return ForEachRun(std::span(batches), std::mem_fn(&RoutedBatch::row_count), process_run,
-                      is_local ? kMinBatchRowCount : call_row_count);
+    return ForEachGroup(batches, get_input_index, [&](std::span<RoutedBatch> group) {
+      ForEachRun(group, std::mem_fn(&RoutedBatch::GetWeightedRowCount), process_run,
+                 is_local ? kMinBatchRowCount : call_row_count);
+    });
   }
   if (step.inputs.size() == 1 && !batches.empty()) {
     const bool has_only_runs =
@@ -142,8 +152,6 @@ void MergeOperatorInputs(const OperatorStep& step, std::vector<RoutedBatch> batc
     if (has_only_runs && !MaySharePartitions(batches)) return MergeRuns(batches, call_row_count, process);
     return MergeIncrementally(batches, call_row_count, process);
   }
-  std::vector<Batch> inputs(step.inputs.size());
-  const auto get_input_index = [](const RoutedBatch& batch) { return batch.consumer().input_index; };
   ForEachGroup(batches, get_input_index, [&](std::span<RoutedBatch> group) {
     const int input_index = get_input_index(group.front());
     inputs[input_index] = MergeWholeInput(step.inputs[input_index], group);

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <utility>
 
+#include "native/row_store.h"
 #include "runtime/exchange/batch_order.h"
 
 namespace lockstep {
@@ -59,7 +60,7 @@ void RoutedBatch::Encode(Header header, const Batch& batch, std::span<const uint
   WriteRuns(runs, writer);
   writer.Write(uint64_t{0});
   const size_t start = payload.size();
-  WriteBatch(batch, rows, payload);
+  WriteBatchWithSharedStrings(batch, rows, payload);
   const uint64_t byte_count = payload.size() - start;
   std::memcpy(&payload[start - sizeof(byte_count)], &byte_count, sizeof(byte_count));
 }
@@ -80,6 +81,16 @@ RoutedBatch RoutedBatch::Parse(const EncodedBuffer& buffer, ByteReader& reader) 
   return batch;
 }
 
+void RoutedBatch::SpillRows(PageAllocator& pages) {
+  LOCKSTEP_CHECK(!page_ && rows_.row_count != 0, "a batch for step {} is not resident", header_.consumer.step_index);
+  std::string bytes;
+  if (!buffer_) WriteBatchWithSharedStrings(rows_, MakeRowRange(0, rows_.row_count), bytes);
+  page_ = pages.CreateSpilledPage(buffer_ ? encoded_rows_ : bytes);
+  rows_ = {.row_count = rows_.row_count};
+  encoded_rows_ = {};
+  buffer_.reset();
+}
+
 Batch RoutedBatch::ReleaseRows() {
   Batch rows = ReleaseRowsWithoutRunColumns();
   if (!runs_.empty()) OrderRunExpander().SetOrderColumns(runs_, rows);
@@ -88,6 +99,7 @@ Batch RoutedBatch::ReleaseRows() {
 
 Batch RoutedBatch::ReleaseRowsWithoutRunColumns() {
   LOCKSTEP_CHECK(rows_.row_count != 0, "a batch for step {} was released twice", header_.consumer.step_index);
+  if (page_) encoded_rows_ = buffer_.emplace(std::exchange(page_, nullptr)->Read()).bytes();
   if (buffer_) {
     ByteReader reader(encoded_rows_);
     rows_ = buffer_->ReadBatch(reader);

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "common/buffer_manager.h"
 #include "runtime/exchange/batch_codec.h"
 #include "runtime/exchange/order_runs.h"
 #include "runtime/execution/dataflow_graph.h"
@@ -38,20 +40,31 @@ class RoutedBatch {
   std::span<const OrderRun> runs() const { return runs_; }
   size_t row_count() const { return rows_.row_count; }
   const OrderKey& first_key() const { return first_key_; }  // The default key if the rows have no order keys.
+  size_t encoded_size() const { return page_ ? page_->size() : encoded_rows_.size(); }  // 0 for rows in columns.
+  bool is_spilled() const { return page_ != nullptr; }
+
+  // The row count, or more for wide rows that take memory only once they are decoded.
+  size_t GetWeightedRowCount() const { return std::max(row_count(), encoded_size() / kBytesPerWeightedRow); }
+
+  // Moves the rows to the spill file. It blocks, and so does releasing them.
+  void SpillRows(PageAllocator& pages);
 
   // These return the rows, decoding them if necessary, and release their memory here. Call one of them, once.
   Batch ReleaseRows();
   Batch ReleaseRowsWithoutRunColumns();
 
  private:
+  static constexpr size_t kBytesPerWeightedRow = 1024;
+
   RoutedBatch() = default;
 
   Header header_;
   OrderKey first_key_;
   std::vector<OrderRun> runs_;
-  Batch rows_;  // Has only its row count while `buffer_` is set.
+  Batch rows_;  // Has only its row count while `buffer_` or `page_` is set.
   std::optional<EncodedBuffer> buffer_;
   std::string_view encoded_rows_;
+  PagePtr page_;
 };
 
 }  // namespace lockstep

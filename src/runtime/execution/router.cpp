@@ -5,8 +5,32 @@
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/input_merger.h"
 #include "runtime/execution/row_width.h"
+#include "types/allocation_limit.h"
+#include "types/record_error.h"
 
 namespace lockstep {
+namespace {
+
+// A connection carries frames of up to 2 GiB, and PeerChannels appends to a payload.
+constexpr size_t kMaxPayloadBytes = size_t{2000} << 20;
+
+Batch CopySlice(const RoutingCursor& cursor, size_t row_count) {
+  if (row_count == cursor.rows.row_count) return cursor.rows;
+  const BatchSlice slice{&cursor.rows, cursor.next_row, cursor.next_row + row_count};
+  return ConcatenateSlices({&slice, 1});
+}
+
+}  // namespace
+
+void Router::Route(StreamId stream, const Batch& rows) {
+  if (rows.row_count == 0) return;
+  input_bytes_ += rows.row_count * EstimateRowBytes(rows);
+  RouteRows(stream, rows, 1);
+}
+
+void Router::RouteDeferredRows() {
+  for (RoutingCursor& cursor : std::exchange(state_.deferred_rows, {})) RouteSlices(std::move(cursor));
+}
 
 void Router::RouteRows(StreamId stream, const Batch& rows, double expansion) {
   if (rows.row_count == 0) return;
@@ -14,19 +38,57 @@ void Router::RouteRows(StreamId stream, const Batch& rows, double expansion) {
   max_row_bytes_ =
       std::max(max_row_bytes_, static_cast<size_t>(static_cast<double>(row_bytes) * std::max(expansion, 1.0)));
   for (const DataflowGraph::Consumer& consumer : graph_.GetConsumers(stream)) {
-    const auto& step = graph_.plan().nodes[consumer.step_index].step;
-    if (const auto* transform = std::get_if<TransformStep>(&step)) {
-      const Batch output = transform->transform->Apply(rows);
-      const double expected_count =
-          static_cast<double>(rows.row_count) * static_cast<double>(transform->transform->GetExpansionFactor());
-      RouteRows({consumer.step_index}, output, expansion * static_cast<double>(output.row_count) / expected_count);
-    } else if (const auto* sink = std::get_if<SinkStep>(&step)) {
-      EncodeForSink(sink->query_index, rows);
-    } else {
+    if (std::holds_alternative<OperatorStep>(graph_.plan().nodes[consumer.step_index].step)) {
       routed_bytes_ += rows.row_count * row_bytes;
-      SendToOperator(consumer, rows, 0);
+    }
+    RouteSlices({consumer, rows, expansion});
+  }
+}
+
+// The output stays full while the recursion unwinds, so the results of a slice are deferred ahead of the next slice.
+void Router::RouteSlices(RoutingCursor cursor) {
+  const auto& step = graph_.plan().nodes[cursor.consumer.step_index].step;
+  while (cursor.next_row < cursor.rows.row_count) {
+    if (IsOutputFull()) return state_.deferred_rows.push_back(std::move(cursor));
+    if (const auto* transform = std::get_if<TransformStep>(&step)) {
+      TransformSlice(*transform->transform, cursor);
+    } else if (const auto* sink = std::get_if<SinkStep>(&step)) {
+      EncodeForSink(sink->query_index, TakeEncodableSlice(cursor, 1));
+    } else if (graph_.GetLayout(cursor.consumer.step_index).hop_count != 0 || ShouldSpillRows()) {
+      SendToOperator(cursor.consumer, TakeEncodableSlice(cursor, context_.sizes.batch_row_count), 0);
+    } else {
+      return SendToOperator(cursor.consumer, cursor.rows, 0);
     }
   }
+}
+
+// A transform has no effect but its result, so a call that needs too much memory is repeated with fewer rows.
+void Router::TransformSlice(const Transform& transform, RoutingCursor& cursor) {
+  const size_t max_bytes = context_.limits.slice_bytes;
+  const size_t expansion_factor = transform.GetExpansionFactor();
+  const size_t row_count = std::min({cursor.slice_row_count, cursor.rows.row_count - cursor.next_row,
+                                     max_bytes / sizeof(int64_t) / std::max<size_t>(expansion_factor, 1) + 1});
+  Batch rows = CopySlice(cursor, row_count);
+  try {
+    AllocationLimit limit(row_count, row_count == 1 ? SIZE_MAX : max_bytes);
+    rows = transform.Apply(rows);
+    state_.computed_bytes += limit.allocated_bytes();
+    if (limit.allocated_bytes() < max_bytes / 4) cursor.slice_row_count = 2 * row_count;
+  } catch (const AllocationLimitExceeded&) {
+    cursor.slice_row_count = (row_count + 3) / 4;
+    return;
+  }
+  cursor.next_row += row_count;
+  const double expected_count = static_cast<double>(row_count) * static_cast<double>(expansion_factor);
+  RouteRows({cursor.consumer.step_index}, rows,
+            cursor.expansion * static_cast<double>(rows.row_count) / expected_count);
+}
+
+Batch Router::TakeEncodableSlice(RoutingCursor& cursor, size_t max_share_count) const {
+  Batch rows = CopySlice(
+      cursor, CountRowsWithinStringBytes(cursor.rows, cursor.next_row, context_.limits.slice_bytes, max_share_count));
+  cursor.next_row += rows.row_count;
+  return rows;
 }
 
 void Router::EncodeForSink(int query_index, const Batch& rows) {
@@ -38,6 +100,7 @@ void Router::EncodeForSink(int query_index, const Batch& rows) {
   output_.encoded_rows.push_back({query_index, rows.row_count});
   encoder->Encode(rows, output_.encoded_rows.back().staged_bytes);
   routed_bytes_ += output_.encoded_rows.back().staged_bytes.size();
+  encoded_bytes_ += output_.encoded_rows.back().staged_bytes.size();
 }
 
 void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows) {
@@ -48,7 +111,9 @@ void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const
 
 void Router::Relay(std::vector<RoutedBatch> batches) {
   for (RoutedBatch& batch : MergeByConsumer(graph_, std::move(batches))) {
-    SendToOperator(batch.consumer(), batch.ReleaseRows(), 1);
+    for (RoutingCursor cursor{batch.consumer(), batch.ReleaseRows()}; cursor.next_row < cursor.rows.row_count;) {
+      SendToOperator(cursor.consumer, TakeEncodableSlice(cursor, context_.sizes.batch_row_count), 1);
+    }
   }
 }
 
@@ -123,7 +188,14 @@ void Router::SendRows(const Target& target, const RunBatch& batch, std::span<con
   if (payload.size() >= sizes.min_frame_bytes && payload.capacity() < sizes.max_frame_bytes) {
     payload.reserve(sizes.max_frame_bytes * 4 / 3);
   }
+  const size_t old_size = payload.size();
   RoutedBatch::Encode(CreateHeader(target), batch.rows, rows, runs, payload);
+  encoded_bytes_ += payload.size() - old_size;
+  if (payload.size() > kMaxPayloadBytes) {
+    ThrowRowError(batch.rows, rows.front(),
+                  fmt::format("a row of {} bytes exceeds the limit of {} bytes for a row that is sent to another node",
+                              payload.size() - old_size, kMaxPayloadBytes));
+  }
 }
 
 void Router::KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> runs) {
@@ -131,6 +203,7 @@ void Router::KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> 
       std::min(target.hop_index + 1, graph_.GetLayout(target.consumer.step_index).hop_count);
   output_.local_batches.emplace_back(RoutedBatch(CreateHeader(target), std::move(batch), std::move(runs)),
                                      passed_hop_count);
+  if (ShouldSpillRows()) output_.local_batches.back().first.SpillRows(context_.pages);
 }
 
 }  // namespace lockstep

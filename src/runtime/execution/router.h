@@ -8,6 +8,7 @@
 
 #include "runtime/epoch_messages.h"
 #include "runtime/execution/exchange_sizes.h"
+#include "runtime/execution/flow_limits.h"
 #include "runtime/execution/late_rows.h"
 #include "runtime/execution/routed_batch.h"
 #include "runtime/execution/shard_map.h"
@@ -30,8 +31,26 @@ struct RoutedOutput {
   std::vector<LateRows> late_rows;
 };
 
+// Rows on their way to one consumer.
+struct RoutingCursor {
+  DataflowGraph::Consumer consumer;
+  Batch rows;
+  double expansion = 1;  // Their number for each row of their producer, divided by the transforms' expansion factors.
+  size_t next_row = 0;
+  size_t slice_row_count = SIZE_MAX;  // For the next call of a transform.
+};
+
+// What one step of a producer passes from each of its Router objects to the next.
+struct RoutingState {
+  std::vector<RoutingCursor> deferred_rows;  // In the order in which they must be routed.
+  size_t computed_bytes = 0;
+  uint64_t next_sequence_number = 0;
+  uint64_t* producer_sequence_number = nullptr;  // If set, it replaces `next_sequence_number`.
+};
+
 // Carries rows from their producer through transforms to sinks, local shards and other nodes, within the producer's
-// task. One task uses it, outside events.
+// task. It works in slices of FlowLimits::slice_bytes, and defers the remaining rows once its output is full. Each
+// consumer gets the rows of a stream in their order. One task uses it, outside events.
 class Router {
  public:
   struct Context {
@@ -39,15 +58,18 @@ class Router {
     const Topology& topology;
     const ShardMap& shard_map;
     const ExchangeSizes& sizes;
+    FlowLimits limits;
+    PageAllocator& pages;
     uint64_t epoch_number;
     const std::map<int, WatermarkSpan>& spans;  // By source index.
   };
 
   // `encoders` belongs to the task's worker.
-  Router(const Context& context, SinkEncoders& encoders, RoutedOutput& output)
-      : context_(context), graph_(context.graph), encoders_(encoders), output_(output) {}
+  Router(const Context& context, SinkEncoders& encoders, RoutingState& state, RoutedOutput& output)
+      : context_(context), graph_(context.graph), encoders_(encoders), state_(state), output_(output) {}
 
-  void Route(StreamId stream, const Batch& rows) { RouteRows(stream, rows, 1); }
+  void Route(StreamId stream, const Batch& rows);
+  void RouteDeferredRows();
   void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows);
 
   // Sends on the rows that reached this node in the first of two hops.
@@ -57,9 +79,10 @@ class Router {
   size_t max_row_bytes() const { return max_row_bytes_; }
   size_t routed_bytes() const { return routed_bytes_; }  // An estimate of what sinks and operators have got.
 
-  // A producer with several tasks in one epoch carries this from each to the next.
-  uint64_t next_sequence_number() const { return next_sequence_number_; }
-  void set_next_sequence_number(uint64_t number) { next_sequence_number_ = number; }
+  PageAllocator& pages() const { return context_.pages; }
+
+  // For a producer with several steps in one epoch. `counter` must be valid until no rows are deferred.
+  void SetSequenceCounter(uint64_t& counter) { state_.producer_sequence_number = &counter; }
 
  private:
   // One entry of a Topology::Hop.
@@ -76,8 +99,16 @@ class Router {
     std::vector<OrderRun> runs;
   };
 
-  // `expansion` is the number of `rows` for each row of their producer, divided by the transforms' expansion factors.
+  // Deferring rows saves memory only if their encoded form is the larger one.
+  bool IsOutputFull() const {
+    return !state_.deferred_rows.empty() || encoded_bytes_ > context_.limits.slice_bytes + input_bytes_;
+  }
+
   void RouteRows(StreamId stream, const Batch& rows, double expansion);
+  void RouteSlices(RoutingCursor cursor);
+  void TransformSlice(const Transform& transform, RoutingCursor& cursor);
+  Batch TakeEncodableSlice(RoutingCursor& cursor, size_t max_share_count) const;
+  bool ShouldSpillRows() const { return state_.computed_bytes > context_.limits.computed_bytes; }
   void EncodeForSink(int query_index, const Batch& rows);
   void SendToOperator(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t hop_index);
   RunBatch ExtractRuns(const DataflowGraph::Consumer& consumer, const Batch& batch, size_t target_count) const;
@@ -85,16 +116,20 @@ class Router {
   void SendRows(const Target& target, const RunBatch& batch, std::span<const uint32_t> rows);
   void KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> runs = {});
   RoutedBatch::Header CreateHeader(const Target& target) {
-    return {target.consumer, context_.epoch_number, next_sequence_number_++, target.key_groups};
+    uint64_t& counter =
+        state_.producer_sequence_number != nullptr ? *state_.producer_sequence_number : state_.next_sequence_number;
+    return {target.consumer, context_.epoch_number, counter++, target.key_groups};
   }
 
   const Context context_;
   const DataflowGraph& graph_;
   SinkEncoders& encoders_;
+  RoutingState& state_;
   RoutedOutput& output_;
   size_t max_row_bytes_ = 0;
   size_t routed_bytes_ = 0;
-  uint64_t next_sequence_number_ = 0;
+  size_t input_bytes_ = 0;
+  size_t encoded_bytes_ = 0;  // For sinks and other nodes.
 };
 
 }  // namespace lockstep

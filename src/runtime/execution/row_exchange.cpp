@@ -3,12 +3,19 @@
 #include <algorithm>
 
 namespace lockstep {
+namespace {
+
+std::string CreateEmptyFrame(FrameKind kind) { return {static_cast<char>(kind)}; }
+
+}  // namespace
 
 RowExchange::RowExchange(const DataflowGraph& graph, const Topology& topology, const EngineOptions& options,
                          const FlowLimits& limits, TaskScheduler& scheduler, EngineHost& host, EngineMetrics& metrics)
     : graph_(graph),
       topology_(topology),
       sizes_(options.batch_size),
+      limits_(limits),
+      pages_(std::make_shared<PageAllocator>(options.buffer_manager)),
       scheduler_(scheduler),
       host_(host),
       encoders_(options.parallelism),
@@ -19,32 +26,63 @@ RowExchange::RowExchange(const DataflowGraph& graph, const Topology& topology, c
                   metrics.sent_byte_count += frame.size();
                   host.SendFrame(target_node, std::move(frame));
                 }),
-      shard_map_(std::make_shared<ShardMap>(topology, graph.plan().nodes.size())) {
+      shard_map_(std::make_shared<ShardMap>(topology, graph.plan().nodes.size())),
+      receive_queue_(limits, *pages_, scheduler) {
   for (SinkEncoders& encoders : encoders_) encoders.resize(graph.plan().logical_plan.queries.size());
 }
 
+RowExchange::RoutingPtr RowExchange::CreateRouting(Epoch& epoch, uint64_t priority) const {
+  return std::make_shared<Routing>(Routing{epoch, priority, shard_map_, limits_});
+}
+
 void RowExchange::ScheduleRouting(Epoch& epoch, uint64_t priority, RouteFunction route) {
-  scheduler_.Schedule(priority, [this, &epoch, shard_map = shard_map_, route = std::move(route)](int worker_index) {
-    return RunRouting(epoch, *shard_map, encoders_[worker_index], route);
-  });
+  scheduler_.Schedule(priority, [this, routing = CreateRouting(epoch, priority), route = std::move(route)](
+                                    int worker_index) { return RunRouting(routing, encoders_[worker_index], route); });
 }
 
 void RowExchange::ScheduleUrgentRouting(Epoch& epoch, RouteFunction route) {
-  scheduler_.ScheduleBlocking([this, &epoch, shard_map = shard_map_, route = std::move(route)] {
+  scheduler_.ScheduleBlocking([this, routing = CreateRouting(epoch, 0), route = std::move(route)] {
     SinkEncoders encoders(graph_.plan().logical_plan.queries.size());
-    return RunRouting(epoch, *shard_map, encoders, route);
+    return RunRouting(routing, encoders, route);
   });
 }
 
-Task RowExchange::RunRouting(Epoch& epoch, const ShardMap& shard_map, SinkEncoders& encoders,
-                             const RouteFunction& route) {
+Task RowExchange::RunRouting(const RoutingPtr& routing, SinkEncoders& encoders, const RouteFunction& route) {
   RoutedOutput output;
-  Router router({graph_, topology_, shard_map, sizes_, epoch.number, epoch.spans}, encoders, output);
-  Task completion = route(router);
-  return [this, &epoch, output = std::move(output), completion = std::move(completion)]() LOCKSTEP_IN_EVENT mutable {
-    AddOutput(epoch, output);
-    completion();
+  const Epoch& epoch = routing->epoch;
+  Router router({graph_, topology_, *routing->shard_map, sizes_, routing->limits, *pages_, epoch.number, epoch.spans},
+                encoders, routing->state, output);
+  if (route) {
+    routing->completion = route(router);
+  } else {
+    router.RouteDeferredRows();
+  }
+  return [this, routing, output = std::move(output), was_resumed = !route]() LOCKSTEP_IN_EVENT mutable {
+    if (was_resumed) --resumed_routing_count_;
+    AddOutput(routing->epoch, output);
+    if (!routing->state.deferred_rows.empty()) return PauseRouting(routing, output);
+    routing->completion();
   };
+}
+
+// No receipt depends on the end of an epoch, which the paused routing prevents.
+void RowExchange::PauseRouting(const RoutingPtr& routing, const RoutedOutput& output) {
+  paused_routings_.emplace(routing->priority, routing);
+  for (const auto& [target_node, payloads] : output.frame_payloads) receipt_request_nodes_.push_back(target_node);
+  pending_receipt_count_ += output.frame_payloads.size() + 1;
+  host_.WaitForStagingCapacity([this, scheduler = scheduler_.shared_from_this()] {
+    scheduler->PostEvent([this]() LOCKSTEP_IN_EVENT { --pending_receipt_count_; });
+  });
+}
+
+void RowExchange::ResumeRoutings() {
+  while (pending_receipt_count_ == 0 && !paused_routings_.empty() && resumed_routing_count_ < encoders_.size()) {
+    const RoutingPtr routing = paused_routings_.extract(paused_routings_.begin()).mapped();
+    ++resumed_routing_count_;
+    scheduler_.Schedule(routing->priority, [this, routing](int worker_index) {
+      return RunRouting(routing, encoders_[worker_index], nullptr);
+    });
+  }
 }
 
 void RowExchange::AddOutput(Epoch& epoch, RoutedOutput& output) {
@@ -129,6 +167,7 @@ void RowExchange::SetShards(int operator_index, int node_index, std::span<const 
 }
 
 void RowExchange::SendFrames(uint64_t started_epoch_count, uint64_t finished_epoch_count) {
+  ResumeRoutings();
   const std::string shard_ranges_frame = std::exchange(shard_ranges_frame_, {});
   if (topology_.hops.empty()) return;
   for (const int node_index : topology_.hops.back().target_nodes) {
@@ -137,9 +176,13 @@ void RowExchange::SendFrames(uint64_t started_epoch_count, uint64_t finished_epo
     }
   }
   channels_.SendFrames(started_epoch_count, finished_epoch_count, scheduler_.GetTime());
+  for (const int node_index : std::exchange(receipt_request_nodes_, {})) {
+    host_.SendFrame(node_index, CreateEmptyFrame(FrameKind::kReceiptRequest));
+  }
+  receive_queue_.ReleaseEpochs(finished_epoch_count);
 }
 
-void RowExchange::ReceiveFrame(int sender_node, std::string frame, EpochLookup get_epoch) {
+void RowExchange::ReceiveFrame(int sender_node, std::string frame, const EpochLookup& get_epoch) {
   ByteReader reader(frame);
   const auto kind = reader.Read<FrameKind>();
   if (kind == FrameKind::kData) {
@@ -148,25 +191,37 @@ void RowExchange::ReceiveFrame(int sender_node, std::string frame, EpochLookup g
     channels_.ReceiveAcknowledgment(sender_node, reader, scheduler_.GetTime());
   } else if (kind == FrameKind::kShardRanges) {
     ReceiveShardRanges(sender_node, reader);
+  } else if (kind == FrameKind::kReceiptRequest) {
+    receive_queue_.AddFrame({}, [this, sender_node](std::span<RoutedBatch> /*batches*/) {
+      host_.SendFrame(sender_node, CreateEmptyFrame(FrameKind::kReceipt));
+    });
+  } else if (kind == FrameKind::kReceipt && pending_receipt_count_ != 0) {
+    --pending_receipt_count_;
   } else {
     throw JobError("malformed data: unexpected frame of kind {}", static_cast<int>(kind));
   }
 }
 
-void RowExchange::ReceiveData(int sender_node, std::string frame, EpochLookup get_epoch) {
+void RowExchange::ReceiveData(int sender_node, std::string frame, const EpochLookup& get_epoch) {
   DataFrame data = channels_.ReceiveData(sender_node, std::move(frame));
   const size_t passed_hop_count = topology_.FindHopIndex(sender_node) + 1;
   const EncodedBuffer buffer(std::move(data.payload));
+  std::vector<RoutedBatch> batches;
   for (ByteReader reader(buffer.bytes().substr(sizeof(FrameKind))); !reader.remaining().empty();) {
-    RoutedBatch batch = RoutedBatch::Parse(buffer, reader);
-    CheckRemoteConsumer(batch.consumer());
-    Epoch& epoch = get_epoch(batch.header().epoch_number);
-    AddBatch(epoch, std::move(batch), passed_hop_count);
+    CheckRemoteConsumer(batches.emplace_back(RoutedBatch::Parse(buffer, reader)).consumer());
   }
-  for (const auto& [epoch_number, operator_index, watermark] : data.progress) {
-    CheckRemoteConsumer({operator_index});
-    get_epoch(epoch_number).progress.RecordProgress({operator_index, passed_hop_count}, watermark);
-  }
+  auto deliver = [this, get_epoch, passed_hop_count,
+                  progress = std::move(data.progress)](std::span<RoutedBatch> frame_batches) LOCKSTEP_IN_EVENT {
+    for (RoutedBatch& batch : frame_batches) {
+      Epoch& epoch = get_epoch(batch.header().epoch_number);
+      AddBatch(epoch, std::move(batch), passed_hop_count);
+    }
+    for (const auto& [epoch_number, operator_index, watermark] : progress) {
+      CheckRemoteConsumer({operator_index});
+      get_epoch(epoch_number).progress.RecordProgress({operator_index, passed_hop_count}, watermark);
+    }
+  };
+  receive_queue_.AddFrame(std::move(batches), std::move(deliver));
 }
 
 void RowExchange::CheckRemoteConsumer(const DataflowGraph::Consumer& consumer) const {

@@ -115,6 +115,7 @@ bool Shard::RestoreFragment(std::span<const ShardState<BlockLoader>* const> stat
 
 void Shard::SetWatermark(int64_t watermark) {
   for (Fragment& fragment : fragments_) fragment.FinishEpoch(watermark_);
+  previous_watermark_ = watermark_;
   watermark_ = std::max(watermark_, watermark);
 }
 
@@ -146,11 +147,7 @@ void Shard::Run(const EpochPlan& plan, size_t row_budget, Duration now, Operator
     MergeSmallFragments();
   }
   if (plan.is_checkpoint && IsCombiner()) fragments_.front().Flush(output);
-  const size_t max_value_bytes = std::min(memory_.budget.state / kLargeValueDivisor, kMaxLargeValueBytes);
-  for (Fragment& fragment : fragments_) fragment.SpillLargeValues(max_value_bytes);
-  UpdateMetrics();
-  if (NeedsMemoryReleased()) ReleaseMemory(now, output);
-  memory_.pages->manager()->EvictExcessPages();
+  LimitMemory(now, output);
 
   if (!HasDueWork(now)) {
     overdue_row_count_ = 0;
@@ -159,6 +156,22 @@ void Shard::Run(const EpochPlan& plan, size_t row_budget, Duration now, Operator
     const bool has_spilled_itself = context_.step.spills_itself && metrics_.page_bytes != 0;
     max_overdue_row_count_ = (has_spilled_itself ? 0 : metrics_.open_group_count) + 16 * row_budget;
   }
+}
+
+void Shard::LimitMemory(Duration now, OperatorOutput& output) {
+  const size_t max_value_bytes = std::min(memory_.budget.state / kLargeValueDivisor, kMaxLargeValueBytes);
+  for (Fragment& fragment : fragments_) fragment.SpillLargeValues(max_value_bytes);
+  UpdateMetrics();
+  if (NeedsMemoryReleased()) ReleaseMemory(now, output);
+  memory_.pages->manager()->EvictExcessPages();
+}
+
+// The remaining rows of the epoch can precede its watermark, so this acts like the end of an epoch that has not raised
+// it.
+void Shard::LimitMemoryDuringInput(Duration now, OperatorOutput& output) {
+  const int64_t epoch_watermark = std::exchange(watermark_, previous_watermark_);
+  LimitMemory(now, output);
+  watermark_ = epoch_watermark;
 }
 
 void Shard::AddInput(std::span<const Batch> inputs, OperatorOutput& output) {

@@ -35,6 +35,8 @@ class Shard {
 
   // Takes some of the epoch's rows, as one batch for each input.
   void AddInput(std::span<const Batch> inputs, OperatorOutput& output);
+  // Spills or flushes state between two calls of AddInput.
+  void LimitMemoryDuringInput(Duration now, OperatorOutput& output);
 
   // Follows the epoch's input. Emits results for at most about `row_budget` groups.
   void Run(const EpochPlan& plan, size_t row_budget, Duration now, OperatorOutput& output);
@@ -61,6 +63,7 @@ class Shard {
   bool SelectFragmentToLoad(Duration now);
   void MergeSmallFragments();
   void ReleaseMemory(Duration now, OperatorOutput& output);
+  void LimitMemory(Duration now, OperatorOutput& output);
   void SpillFragment(std::vector<Fragment>::iterator fragment, size_t expected_bytes, Duration now);
   void UpdateMetrics();
 
@@ -71,7 +74,8 @@ class Shard {
   std::unique_ptr<const Operator> empty_instance_;  // Computes the due times of logged rows.
   std::vector<Fragment> fragments_;                 // By key group.
   int64_t watermark_ = kMinWatermark;
-  std::optional<uint32_t> loaded_key_group_;  // The first of the fragment that was loaded and has due work.
+  int64_t previous_watermark_ = kMinWatermark;  // Before the last SetWatermark.
+  std::optional<uint32_t> loaded_key_group_;    // The first of the fragment that was loaded and has due work.
   size_t next_fragment_index_ = 0;
   OperatorMetrics metrics_;
   OperatorMetrics metrics_before_firing_;

@@ -34,29 +34,35 @@ class RoutingOutput : public OperatorOutput {
 std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& plan, Duration now,
                                                             std::vector<RoutedBatch> batches, size_t result_byte_budget,
                                                             Router& router) {
-  router.set_next_sequence_number(next_sequence_number_);
+  router.SetSequenceCounter(next_sequence_number_);
   RoutingOutput output(router, operator_index_);
   if (!batches.empty()) {
-    if (step_.distribution == Distribution::kHash) RemoveForeignRows(batches);
-    MergeOperatorInputs(step_, std::move(batches), call_row_count_,
-                        [&](std::span<const Batch> inputs) { shard_->AddInput(inputs, output); });
+    if (step_.distribution == Distribution::kHash) RemoveForeignRows(batches, router.pages());
+    // Input that did not fit into memory may not fit as state either.
+    const bool has_spilled_input = std::ranges::any_of(batches, &RoutedBatch::is_spilled);
+    MergeOperatorInputs(step_, std::move(batches), call_row_count_, [&](std::span<const Batch> inputs) {
+      shard_->AddInput(inputs, output);
+      if (has_spilled_input) shard_->LimitMemoryDuringInput(now, output);
+    });
   }
   const size_t row_budget =
       std::clamp(result_byte_budget / std::max(result_width_.bytes(), kMinResultBytes), kMinRowBudget, kMaxRowBudget);
   shard_->Run(plan, row_budget, now, output);
   result_width_.Record(router.max_row_bytes());
-  next_sequence_number_ = router.next_sequence_number();
   if (!plan.is_checkpoint) return {};
   return shard_->Snapshot(plan.rewrites_all_blocks);
 }
 
 // A sender partitions by wider ranges until it learns of a split.
-void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches) const {
+void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches, PageAllocator& pages) const {
   for (RoutedBatch& batch : batches) {
     const OperatorInput& input = step_.inputs[batch.consumer().input_index];
     if (batch.header().key_groups == key_groups_) continue;
+    const bool was_spilled = batch.is_spilled();
     Batch rows = FilterByKeyGroup(batch.ReleaseRows(), input.key_columns, key_groups_);
-    if (rows.row_count != 0) batch = RoutedBatch(batch.header(), std::move(rows));
+    if (rows.row_count == 0) continue;
+    batch = RoutedBatch(batch.header(), std::move(rows));
+    if (was_spilled) batch.SpillRows(pages);
   }
   std::erase_if(batches, [](const RoutedBatch& batch) { return batch.row_count() == 0; });
 }

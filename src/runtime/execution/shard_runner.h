@@ -35,7 +35,7 @@ class ShardRunner {
   RestoredState ReleaseState(Duration now);
 
  private:
-  void RemoveForeignRows(std::vector<RoutedBatch>& batches) const;
+  void RemoveForeignRows(std::vector<RoutedBatch>& batches, PageAllocator& pages) const;
 
   const OperatorStep& step_;
   const int operator_index_;
