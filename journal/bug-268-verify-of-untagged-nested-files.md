@@ -10,4 +10,9 @@ for the inner sink. Two runs without the upgrade were equal.
 
 **Cause.** `IsFileOfNestedSink` distinguishes the files of the two sinks by the tag alone, which earlier files lack.
 
-**Test.** `tests/integration/test_nested_sink_verification.py`.
+**Fix.** Nothing records which sink wrote an untagged file: both may have written the directory, and the commit log keeps only four entries. So if the inner directory
+was first claimed without a tag, `verify` compares the two sinks as one, under the outer one's name and up to the lower marker. Files of two formats are told apart by their extension.
+
+**Cost.** One more listing of the outer sink. `--sink` with only the inner sink still counts the outer one's untagged files in its directory.
+
+**Test.** `tests/integration/test_nested_sink_verification.py` fails with 6cdd2df.

@@ -26,6 +26,7 @@ namespace {
 
 struct ExpectedRows {
   RecordSpool rows;
+  std::string payload_prefix;
   int64_t required_row_count = 0;  // The first so many must be visible,
   int64_t saved_row_count = 0;     // and the first so many must be visible or await their publication.
 };
@@ -35,6 +36,11 @@ struct SinkRows {
   RecordSpool committed_rows;
   RecordSpool unpublished_rows;  // Some may be among the committed ones too.
   std::vector<int> query_indexes;
+  std::map<int, std::string> nested_directories;  // By table index. See Sink::FindSharedDirectory.
+
+  std::string GetPayloadPrefix(int table_index) const {
+    return nested_directories.contains(table_index) ? nested_directories.at(table_index) : "";
+  }
 };
 
 // A stop that times out leaves output unpublished.
@@ -58,9 +64,10 @@ std::vector<DifferingRow> RemoveSeparators(std::vector<DifferingRow> examples) {
   return examples;
 }
 
-AttributedRowConsumer CreateSpoolWriter(RecordSpool& rows, SinkScope scope) {
-  return [&rows, scope = std::move(scope)](std::string_view payload, std::string_view attributes) {
-    if (!scope.is_ignored_row || !scope.is_ignored_row(payload)) rows.Append(JoinRow(payload, attributes));
+AttributedRowConsumer CreateSpoolWriter(RecordSpool& rows, SinkScope scope, std::string prefix = "") {
+  return [&rows, scope = std::move(scope), prefix = std::move(prefix)](std::string_view payload,
+                                                                       std::string_view attributes) {
+    if (!scope.is_ignored_row || !scope.is_ignored_row(payload)) rows.Append(prefix + JoinRow(payload, attributes));
   };
 }
 
@@ -75,28 +82,72 @@ AttributedRowConsumer OmitReconciledRows(const proto::Reconciliation& reconcilia
   };
 }
 
+std::set<int> ListSinkTables(const PhysicalPlan& plan, const StoredJob& job, int table_index) {
+  std::set<int> table_indexes = ListTablesOfDestination(job.record, table_index);
+  std::erase_if(table_indexes, [&](int index) { return !plan.connectors.sinks.contains(index); });
+  return table_indexes;
+}
+
+// Tables with one destination are compared together, under the name of the first. So is a selected sink with the nested
+// ones whose files cannot be told from its own.
+std::map<int, SinkRows> GroupQueriesBySink(const PhysicalPlan& plan, const StoredJob& job,
+                                           const VerificationOptions& options) {
+  std::map<int, SinkRows> sinks;
+  std::set<int> nested_indexes;
+  const std::vector<Query>& queries = plan.logical_plan.queries;
+  for (const int query_index : options.query_indexes) {
+    std::set<int> table_indexes = ListSinkTables(plan, job, queries[query_index].sink->table_index);
+    const Sink& connector = *plan.connectors.sinks.at(*table_indexes.begin());
+    SinkRows& sink = sinks[*table_indexes.begin()];
+    if (!sink.query_indexes.empty()) continue;
+    for (const auto& [index, other_connector] : plan.connectors.sinks) {
+      const std::optional<std::string> directory = connector.FindSharedDirectory(*other_connector);
+      if (!directory) continue;
+      sink.nested_directories[index] = *directory;
+      table_indexes.insert(index);
+      nested_indexes.insert(index);
+    }
+    for (int index = 0; index < std::ssize(queries); ++index) {
+      if (table_indexes.contains(queries[index].sink->table_index)) sink.query_indexes.push_back(index);
+    }
+  }
+  for (const int index : nested_indexes) sinks.erase(index);
+  return sinks;
+}
+
+void ReadCommittedRows(const JobConnectors& connectors, int table_index,
+                       const std::map<std::string, int>& nested_indexes, const AttributedRowConsumer& consume) {
+  const auto is_nested = [&](std::string_view path) {
+    return std::ranges::any_of(nested_indexes, [&](const auto& entry) { return path.starts_with(entry.first); });
+  };
+  connectors.sinks.at(table_index)
+      ->ReadCommittedWithAttributes([&](std::string_view payload, std::string_view attributes) {
+        if (!is_nested(payload)) consume(payload, attributes);
+      });
+  for (const auto& [directory, index] : nested_indexes) {
+    if (is_nested(directory.substr(0, directory.size() - 1))) continue;
+    connectors.sinks.at(index)->ReadSharedDirectory(
+        [&](std::string_view payload) { consume(directory + std::string(payload), ""); });
+  }
+}
+
 // The marker is read before the rows, so it promises none that became visible after them. The rows are read in the
 // order in which they move, from the store to the sink's consumers, so none escapes.
 std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, const StoredJob& job,
                                   const VerificationOptions& options) {
-  std::map<int, SinkRows> sinks;
+  std::map<int, SinkRows> sinks = GroupQueriesBySink(plan, job, options);
   const std::vector<Query>& queries = plan.logical_plan.queries;
-  for (const int query_index : options.query_indexes) {
-    // Tables with one destination are compared together, under the name of the first.
-    std::set<int> table_indexes = ListTablesOfDestination(job.record, queries[query_index].sink->table_index);
-    std::erase_if(table_indexes, [&](int table_index) { return !plan.connectors.sinks.contains(table_index); });
-    std::vector<int>& query_indexes = sinks[*table_indexes.begin()].query_indexes;
-    if (!query_indexes.empty()) continue;
-    for (int index = 0; index < std::ssize(queries); ++index) {
-      if (table_indexes.contains(queries[index].sink->table_index)) query_indexes.push_back(index);
-    }
-  }
   std::map<int, AttributedRowConsumer> unpublished_row_consumers;
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
     const SinkScope scope = options.GetScope(table_index);
-    const std::optional<int64_t> watermark = connector.ReadCompleteness(job.record.job_id());
-    const bool is_changed = std::ranges::any_of(ListTablesOfDestination(job.record, table_index), [&](int index) {
+    std::optional<int64_t> watermark = connector.ReadCompleteness(job.record.job_id());
+    std::set<int> table_indexes = ListTablesOfDestination(job.record, table_index);
+    for (const auto& [index, directory] : sink.nested_directories) {
+      watermark = std::min(watermark, plan.connectors.sinks.at(index)->ReadCompleteness(job.record.job_id()));
+      table_indexes.insert(index);
+    }
+    const bool is_changed = std::ranges::any_of(table_indexes, [&](int index) {
       return std::ranges::count(job.manifest.spec().changed_sink_indexes(), index) != 0;
     });
     sink.result = {.sink_name = plan.logical_plan.tables[table_index]->name,
@@ -107,8 +158,8 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
     if (!sink.result.IsCompared()) continue;
     sink.result.complete_watermark = job.record.state() == proto::JobRecord::FINISHED ? kMaxWatermark : *watermark;
     for (const int query_index : sink.query_indexes) {
-      unpublished_row_consumers[queries[query_index].sink->table_index] =
-          CreateSpoolWriter(sink.unpublished_rows, scope);
+      const int index = queries[query_index].sink->table_index;
+      unpublished_row_consumers[index] = CreateSpoolWriter(sink.unpublished_rows, scope, sink.GetPayloadPrefix(index));
     }
   }
   const bool is_drained = IsFullyPublished(job);
@@ -117,15 +168,19 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
   std::vector<std::future<void>> reads;
   for (auto& [table_index, sink] : sinks) {
     if (!sink.result.IsCompared()) continue;
-    const auto read_rows = [&, &connector = *plan.connectors.sinks.at(table_index),
-                            scope = options.GetScope(table_index)] {
-      if (!is_drained) {
-        const AttributedRowConsumer append_row = CreateSpoolWriter(sink.unpublished_rows, scope);
-        connector.ReadUnfinalized(job.record.job_id(), [&](std::string_view payload) { append_row(payload, ""); });
+    const auto read_rows = [&, scope = options.GetScope(table_index)] {
+      std::map<std::string, int> table_indexes = {{"", table_index}};  // One for each directory.
+      for (const auto& [index, directory] : sink.nested_directories) table_indexes.emplace(directory, index);
+      for (const auto& [directory, index] : table_indexes) {
+        if (is_drained) break;
+        const AttributedRowConsumer append_row = CreateSpoolWriter(sink.unpublished_rows, scope, directory);
+        plan.connectors.sinks.at(index)->ReadUnfinalized(job.record.job_id(),
+                                                         [&](std::string_view payload) { append_row(payload, ""); });
       }
+      table_indexes.erase("");
       const ReconciliationLog log(store, job.record.job_id(), table_index);
-      connector.ReadCommittedWithAttributes(
-          OmitReconciledRows(log.last_entry(), CreateSpoolWriter(sink.committed_rows, scope)));
+      ReadCommittedRows(plan.connectors, table_index, table_indexes,
+                        OmitReconciledRows(log.last_entry(), CreateSpoolWriter(sink.committed_rows, scope)));
     };
     reads.push_back(asio::post(threads, asio::use_future(read_rows)));
   }
@@ -269,7 +324,8 @@ void RunReferenceQueries(const PhysicalPlan& plan, const proto::Manifest& manife
   if (options.query_indexes.empty()) return;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
     plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
-        ->ReadStagedWithAttributes(staged_bytes, CreateSpoolWriter(expected.at(query_index).rows, {}));
+        ->ReadStagedWithAttributes(staged_bytes, CreateSpoolWriter(expected.at(query_index).rows, {},
+                                                                   expected.at(query_index).payload_prefix));
   };
   const ReferenceResult result = ReplayConsumedInput(
       "Rows that depend on those records cannot be verified. To verify the later windows, pass --from with a time "
@@ -342,7 +398,8 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
     reference.decoding_thread_count = options.thread_count / reference.thread_count;
     for (const auto& [query_index, table_index] : queries) {
       const SinkScope scope = options.GetScope(table_index);
-      expected[query_index];
+      expected[query_index].payload_prefix =
+          sinks.at(table_index).GetPayloadPrefix(plan.logical_plan.queries[query_index].sink->table_index);
       reference.query_indexes.push_back(query_index);
       ranges.push_back({query_index, scope.min_event_time, scope.max_watermark});
       reference.complete_watermarks[query_index] =

@@ -11,6 +11,7 @@
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_change.h"
 #include "checkpoint/sink_destinations.h"
+#include "checkpoint/sink_rename.h"
 #include "checkpoint/state_adoption.h"
 #include "connectors/gap_acknowledgement.h"
 #include "physical/condition_hoisting.h"
@@ -392,7 +393,10 @@ class QueryChanges {
       RecordGapsOfMovedQuery(index);
     }
     std::vector<std::string> changes = ListSettingChanges(saved_, current_);
-    if (query.fingerprint() != saved_.queries(saved_indexes_[index]).fingerprint())
+    const Identity::Query& saved_query = saved_.queries(saved_indexes_[index]);
+    if (query.fingerprint() != saved_query.fingerprint() &&
+        ComputeFingerprintWithSinkName(plan_.logical_plan.queries[index], saved_query.sink_name()) !=
+            saved_query.fingerprint())
       changes.emplace_back(query.state_fingerprint() == saved_.queries(saved_indexes_[index]).state_fingerprint()
                                ? "its output expressions"
                                : "its expressions");

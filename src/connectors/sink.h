@@ -205,6 +205,15 @@ class Sink {
   virtual void ReadStaged(std::string_view staged_bytes,
                           const std::function<void(std::string_view payload)>& consume) const = 0;
 
+  // Returns the prefix of this sink's payloads in the directory of `nested_sink`, if that is one of its partitions and
+  // the names of some files there do not show which of the two wrote them. Blocks.
+  virtual std::optional<std::string> FindSharedDirectory(const Sink& /*nested_sink*/) const { return std::nullopt; }
+
+  // For such a nested sink: as ReadCommitted, with the other sink's rows in its directory.
+  virtual void ReadSharedDirectory(const std::function<void(std::string_view payload)>& consume) const {
+    ReadCommitted(consume);
+  }
+
   // Returns the first visible payload, if there is one, of each partition whose oldest rows were deleted. Blocks.
   virtual std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const { return {}; }
 

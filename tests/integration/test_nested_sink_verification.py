@@ -2,19 +2,26 @@
 
 import re
 
+import pytest
 from kafka_jobs import run_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from test_unusual_files import write_two_sink_job
 
+DIFFERENT_STATUS = 1
 
-@mark_known_bug(268)
-def test_verify_accepts_the_untagged_files_of_a_nested_sink(tmp_path):
-    """Release 0.2.0 wrote no tag in file names or after the directory's id."""
+
+@pytest.mark.parametrize(("day", "inner_format"), [("tuesday", "json"), ("monday", "json"), ("monday", "csv")])
+def test_verify_accepts_the_untagged_files_of_a_nested_sink(tmp_path, day, inner_format):
+    """Release 0.2.0 wrote no tag in file names or after the directory's id. Both sinks write the id 2."""
     inner_path = "output/results/dt=monday"
-    run_job(write_two_sink_job(tmp_path, "(id INT, dt STRING) PARTITIONED BY (dt)", "id, 'tuesday'", inner_path))
-    (part_path,) = (tmp_path / inner_path).glob("part-*")
-    part_path.rename(part_path.with_name(re.sub(r"_d[0-9a-f]{8}\.", ".", part_path.name)))
+    write_two_sink_job(tmp_path, "(id INT, dt STRING) PARTITIONED BY (dt)", f"id + 1, '{day}'", inner_path)
+    sql_path = tmp_path / "job.sql"
+    sql_path.write_text(inner_format.join(sql_path.read_text().rsplit("json", 1)))
+    run_job(tmp_path)
+    (part_path,) = (tmp_path / inner_path).glob("part-*_d*")
+    part_path = part_path.rename(part_path.with_name(re.sub(r"\d+_d[0-9a-f]{8}\.", "9.", part_path.name)))
     id_path = tmp_path / inner_path / "_lockstep/id"
     id_path.write_text(id_path.read_text().replace(" tagged", ""))
-    run_lockstep(tmp_path, "verify", "job.sql")
+    assert "verified: 2 committed rows" in run_lockstep(tmp_path, "verify", "job.sql").stdout
+    part_path.unlink()
+    run_lockstep(tmp_path, "verify", "job.sql", expected_status=DIFFERENT_STATUS)

@@ -5,7 +5,6 @@ import dataclasses
 import pytest
 from event_jobs import FILE_SOURCE, verify_job, write_partitions
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, make_messages, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from refusable_jobs import run_until_unless_refused
 from test_handover import DIFFERENT_STATUS, make_row, reconcile, run_file_job
@@ -21,7 +20,6 @@ def test_the_published_remainder_of_a_session_is_verified(tmp_path):
     verify_job(tmp_path)
 
 
-@mark_known_bug(104)
 def test_files_with_an_earlier_avro_codec_are_verified(kafka, driver, tmp_path):
     topic = create_topic(driver)
     for index, codec in enumerate(["snappy", "deflate"]):
@@ -33,7 +31,6 @@ def test_files_with_an_earlier_avro_codec_are_verified(kafka, driver, tmp_path):
     verify_job(tmp_path)
 
 
-@mark_known_bug(104)
 def test_a_renamed_sink_with_a_not_null_column_is_verified(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
     for name, seconds, start_second in [("totals", range(15), 0), ("renamed", range(15, 25), 10)]:
@@ -65,3 +62,12 @@ def test_a_message_with_a_wrong_key_or_header_is_a_difference(kafka, driver, tmp
     assert ("another key or other headers" in output) == bool(changes)
     write_partitions(tmp_path / "flink/results", [[message.value]])
     run_lockstep(tmp_path, "diff", "job.sql", "flink")
+
+
+def test_verify_writes_nothing_to_the_marker_topic(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    write_partitions(tmp_path / "input", [['{"id":1}']])
+    run_job(write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, topic), "id INT", "id INT"))
+    last_offset = driver.consume(f"_lockstep.{topic}")[-1].offset
+    verify_job(tmp_path)
+    assert driver.consume(f"_lockstep.{topic}")[-1].offset == last_offset

@@ -155,43 +155,86 @@ class FileSink final : public Sink {
 
   uint64_t ReadLastPublishedCheckpointId() const override { return ReadPublishedCheckpointId(*store_); }
 
-  void ReadCommitted(const std::function<void(std::string_view payload)>& consume) const override {
+  void ReadCommitted(const PayloadCallback& consume) const override {
     const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
-    const FileTag tag = directory ? ReadFileTag(*store_, *directory) : FileTag{};
-    const std::optional<std::string> job_id = store_->Read(kClaimKey);
-    for (const ObjectInfo& file : store_->List("", "")) {
-      if (IsHidden(file.key) || (directory && job_id && IsFileOfNestedSink(tag, *job_id, file.key))) continue;
-      const std::optional<std::string> content = store_->Read(file.key);
-      if (!content) throw JobError("the file {} in {} has disappeared", file.key, description_);
-      const size_t header_size = std::min(options_->format->GetFileHeader().size(), content->size());
-      ReadPartition(options_->is_partitioned() ? GetKeyDirectory(file.key) : "",
-                    std::string_view(*content).substr(header_size), consume);
-    }
+    ReadVisibleFiles(directory ? std::optional(ReadFileTag(*store_, *directory)) : std::nullopt, consume);
   }
+
+  std::optional<std::string> FindSharedDirectory(const Sink& nested_sink) const override {
+    const auto* nested = dynamic_cast<const FileSink*>(&nested_sink);
+    if (!options_->is_partitioned() || nested == nullptr || !nested->options_->has_partition_path ||
+        nested->options_->extension != options_->extension) {
+      return std::nullopt;
+    }
+    const std::optional<DirectoryIdentity> identity = ReadDirectoryIdentity(*nested->store_);
+    if (!identity || identity->tags_files) return std::nullopt;
+    const std::optional<std::string> identity_text = nested->store_->Read(kDirectoryIdentityKey);
+    const std::string suffix = fmt::format("/{}", kDirectoryIdentityKey);
+    for (const ObjectInfo& file : store_->List("", "")) {
+      if (!file.key.ends_with(suffix) || store_->Read(file.key) != identity_text) continue;
+      return file.key.substr(0, file.key.size() - suffix.size() + 1);
+    }
+    return std::nullopt;
+  }
+
+  void ReadSharedDirectory(const PayloadCallback& consume) const override { ReadVisibleFiles(std::nullopt, consume); }
 
   void ReadUnfinalized(const std::string& job_id, const PayloadCallback& consume) const override {
     for (const ObjectInfo& file : ListUnrolledFiles(*store_, job_id)) {
       const std::optional<std::string> content = store_->Read(file.key);
-      if (content) ReadPartition(GetKeyDirectory(file.key).substr(kPendingFilePrefix.size()), *content, consume);
+      if (content)
+        ReadPartition(GetKeyDirectory(file.key).substr(kPendingFilePrefix.size()), GetFileHeader(), *content, consume);
     }
   }
 
   void ReadStaged(std::string_view staged_bytes, const PayloadCallback& consume) const override {
-    ForEachStagedPartition(staged_bytes, options_->is_partitioned(),
-                           [&](std::string_view directory, std::string_view bytes) {
-                             ReadPartition(options_->partitioning.EscapeDirectory(directory), bytes, consume);
-                           });
+    ForEachStagedPartition(
+        staged_bytes, options_->is_partitioned(), [&](std::string_view directory, std::string_view bytes) {
+          ReadPartition(options_->partitioning.EscapeDirectory(directory), GetFileHeader(), bytes, consume);
+        });
   }
 
  private:
-  // A payload starts with its directory, so that equal lines in different partitions are different rows.
-  void ReadPartition(std::string_view directory, std::string_view bytes, const PayloadCallback& consume) const {
-    if (directory.empty()) return SplitRecords(bytes, consume);
-    SplitRecords(bytes, [&](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); });
+  // Without `tag`, it reads the files of all tags.
+  void ReadVisibleFiles(const std::optional<FileTag>& tag, const PayloadCallback& consume) const {
+    const std::optional<std::string> job_id = store_->Read(kClaimKey);
+    for (const ObjectInfo& file : store_->List("", "")) {
+      if (IsHidden(file.key)) continue;
+      if (job_id &&
+          (HasFormatOfNestedSink(*job_id, file.key) || (tag && IsFileOfNestedSink(*tag, *job_id, file.key)))) {
+        continue;
+      }
+      const std::optional<std::string> content = store_->Read(file.key);
+      if (!content) throw JobError("the file {} in {} has disappeared", file.key, description_);
+      const std::string_view header = ReadFileHeader(file.key, *content);
+      ReadPartition(options_->is_partitioned() ? GetKeyDirectory(file.key) : "", header,
+                    std::string_view(*content).substr(header.size()), consume);
+    }
   }
 
-  void SplitRecords(std::string_view staged_bytes, const PayloadCallback& consume) const {
-    const std::string header = options_->format->GetFileHeader();
+  bool HasFormatOfNestedSink(const std::string& job_id, const std::string& key) const {
+    const std::string name = key.substr(GetKeyDirectory(key).size());
+    return (options_->is_partitioned() || options_->has_partition_path) &&
+           name.starts_with(GetPartFilePrefix(job_id)) && std::ranges::count(name, '.') == 1 &&
+           !name.ends_with('.' + options_->extension);
+  }
+
+  // An Avro file has the codec with which it was written, which may not be the table's.
+  std::string_view ReadFileHeader(const std::string& key, std::string_view content) const {
+    if (options_->format->GetFileHeader().empty()) return {};
+    const std::optional<size_t> size = options_->format->CreateSplitter()->ReadHeader(content, true);
+    if (!size) throw JobError("the file {} in {} ends within its header", key, description_);
+    return content.substr(0, *size);
+  }
+
+  // A payload starts with its directory, so that equal lines in different partitions are different rows.
+  void ReadPartition(std::string_view directory, std::string_view header, std::string_view bytes,
+                     const PayloadCallback& consume) const {
+    if (directory.empty()) return SplitRecords(header, bytes, consume);
+    SplitRecords(header, bytes, [&](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); });
+  }
+
+  void SplitRecords(std::string_view header, std::string_view staged_bytes, const PayloadCallback& consume) const {
     if (header.empty())
       return JoinRecordLines(*options_->format, std::bind_front(ForEachStagedLine, staged_bytes), consume);
     const std::unique_ptr<RecordSplitter> splitter = options_->format->CreateSplitter();

@@ -1,5 +1,6 @@
 #include "connectors/kafka/sink/marker_log.h"
 
+#include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/sink/uncommitted_fetch.h"
 #include "connectors/sink_errors.h"
 
@@ -114,6 +115,13 @@ MarkerSnapshot MarkerLog::ReadFromStart() {
   barrier_offset_ = Write("barrier", nlohmann::json::object());
   has_retried_write_ = false;
   return ReadUntil(barrier_offset_);
+}
+
+MarkerSnapshot MarkerLog::ReadWithoutBarrier() {
+  *scanner_ = {};
+  next_offset_ = 0;
+  const int64_t high_watermark = ListOffsets(client_, topic_, kLatestTimestamp).at(0);
+  return high_watermark == 0 ? MarkerSnapshot() : ReadUntil(high_watermark - 1);
 }
 
 MarkerSnapshot MarkerLog::ReadUntil(int64_t end_offset) {

@@ -55,6 +55,9 @@ class MarkerLog {
   // consumer would.
   MarkerSnapshot ReadFromStart();
 
+  // Writes nothing, so a deposed leader can return an earlier state than ReadFromStart would.
+  MarkerSnapshot ReadWithoutBarrier();
+
   // Continues the last read through `end_offset`, which must be that of a write acknowledged since that read. Throws
   // JobError if the write went to a topic that has replaced this one.
   MarkerSnapshot ReadUntil(int64_t end_offset);

@@ -69,7 +69,7 @@ OutgoingBatch SinkCommitLog::MakeCompletenessBatch(const nlohmann::json& marker,
 }
 
 MarkerWatermarks SinkCommitLog::ReadCompleteness() {
-  const Markers markers = log_.ReadFromStart().committed;
+  const Markers markers = log_.ReadWithoutBarrier().committed;
   if (FindOwner(markers) != job_id_) throw MakeUnclaimedOutputError(DescribeDestination(), job_id_);
   return FindCompleteness(markers).watermarks;
 }
@@ -77,7 +77,7 @@ MarkerWatermarks SinkCommitLog::ReadCompleteness() {
 std::map<int, PublishedSegments> SinkCommitLog::ReadShardProgress() {
   const std::string prefix = GetProgressPrefix();
   std::map<int, PublishedSegments> shards;
-  for (const Markers markers = log_.ReadFromStart().committed; const auto& [key, marker] : markers) {
+  for (const Markers markers = log_.ReadWithoutBarrier().committed; const auto& [key, marker] : markers) {
     int shard_index = 0;
     if (!key.starts_with(prefix) || !absl::SimpleAtoi(key.substr(prefix.size()), &shard_index)) continue;
     const PublishProgress progress = ParseMarker(key, marker, DecodeProgress);
@@ -188,7 +188,7 @@ void SinkCommitLog::RecordSkippedRow(uint64_t checkpoint_id, const StagedMessage
 
 std::vector<SkippedOutputRow> SinkCommitLog::ListSkippedRows() {
   std::vector<SkippedOutputRow> rows;
-  for (const Markers markers = log_.ReadFromStart().committed; const auto& [key, marker] : markers) {
+  for (const Markers markers = log_.ReadWithoutBarrier().committed; const auto& [key, marker] : markers) {
     if (key.starts_with(fmt::format("skipped/{}/", options_->topic)) && marker.value.at("job_id") == job_id_) {
       rows.push_back({marker.value.at("checkpoint_id"), marker.value.at("table"), marker.value.at("row")});
     }
