@@ -11,7 +11,7 @@ and 200 rows each second, on an overloaded machine.
 | Run | Lag of the sink's marker after 40 s | Duration of the stop |
 |---|---|---|
 | 665ede5a | 28 s, and rising | 47 s |
-| 6cdd2df | 27 s, and rising | not timed |
+| 6cdd2df | 27 s, and rising | 41 s |
 | 665ede5a, with `window_end` in the key | 2 s | 0.7 s |
 | 256570b, which has bug 113 | 1 s | 0.5 s |
 
