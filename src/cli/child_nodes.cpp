@@ -20,7 +20,7 @@ namespace {
 sigset_t GetAwaitedSignals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGCHLD, SIGTERM, SIGINT, SIGUSR1}) sigaddset(&signals, signal_number);
+  for (const int signal_number : {SIGCHLD, SIGTERM, SIGINT, SIGUSR1, SIGRTMIN}) sigaddset(&signals, signal_number);
   return signals;
 }
 

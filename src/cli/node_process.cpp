@@ -67,7 +67,7 @@ class NodeProcess {
  public:
   explicit NodeProcess(NodeConfiguration configuration)
       : environment_(ThreadEnvironment::Create(configuration.node.engine.parallelism, FlushThreadCache)),
-        signals_(environment_.io_context(), SIGTERM, SIGUSR1),
+        signals_(environment_.io_context(), SIGTERM, SIGUSR1, SIGRTMIN),
         stops_jobs_on_signal_(configuration.stops_jobs_on_signal),
         is_part_of_run_(configuration.node.run_id != 0) {
     configuration.transport.node_id = CreateRandomSeed();
@@ -107,10 +107,11 @@ class NodeProcess {
 
   void WaitForSignal() {
     signals_.async_wait([this](const std::error_code&, int signal_number) {
-      if (signal_number != SIGUSR1 && std::exchange(has_received_signal_, true) && stops_jobs_on_signal_) {
+      if (signal_number == SIGUSR1 || (signal_number == SIGRTMIN && !is_part_of_run_)) return WaitForSignal();
+      if (signal_number != SIGRTMIN && std::exchange(has_received_signal_, true) && stops_jobs_on_signal_) {
         std::quick_exit(kSignalStatusBase + signal_number);
       }
-      if (signal_number == SIGUSR1 || stops_jobs_on_signal_) {
+      if (signal_number == SIGRTMIN || stops_jobs_on_signal_) {
         is_stopping_jobs_ = true;
         node_->StopJobs();
       } else {

@@ -17,7 +17,7 @@ struct NodeConfiguration {
   std::optional<ApiServerOptions> api;
   PlanProvider plan_provider;
   std::filesystem::path spill_directory;
-  // Otherwise SIGTERM makes the node leave, and SIGUSR1 stops the jobs.
+  // Otherwise SIGTERM makes the node leave, and SIGRTMIN stops a run's job. SIGUSR1, as of log rotation, is ignored.
   bool stops_jobs_on_signal = false;
   bool shows_progress = false;
 };

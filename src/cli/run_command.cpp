@@ -61,7 +61,7 @@ ResourceUsage RunChildNodes(const NodeConfiguration& configuration, int node_cou
       throw JobError("interrupted before the checkpoint; run the job again to resume");
     }
     if (event->kind == Kind::kStopSignal) {
-      children.SignalAll(SIGUSR1);
+      children.SignalAll(SIGRTMIN);
     } else if (HasJobEnded(store, configuration.node.run_id)) {
       children.KillAll();
     } else if (event->kind == Kind::kKilled) {

@@ -199,7 +199,6 @@ def test_a_submission_with_many_objects_is_refused(tmp_path):
             assert connection.getresponse().status == 400
 
 
-@mark_known_bug(300, is_deterministic=False)
 def test_sigusr1_to_a_node_does_not_stop_later_submissions(tmp_path):
     write_live_job(tmp_path / "job.sql")
     with start_node(tmp_path):

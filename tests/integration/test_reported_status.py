@@ -91,6 +91,17 @@ def test_stop_of_a_run_exits_with_0(tmp_path, node_count, uses_url):
         job.wait_for_exit(0)
 
 
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_sigusr1_does_not_stop_a_run(tmp_path, node_count):
+    write_live_job(tmp_path / "job.sql")
+    with RunningJob(tmp_path, "--nodes", node_count) as job:
+        job.wait_for_checkpoints(1)
+        for process_id in (job.process.pid, *job.list_child_ids()):
+            os.kill(process_id, signal.SIGUSR1)
+        job.wait_for_checkpoints(20)
+        assert "Stopped at checkpoint" in job.stop()
+
+
 def test_run_exits_without_an_acknowledgement_of_its_stop(tmp_path):
     write_live_job(tmp_path / "job.sql")
     with ObservedJob(tmp_path) as job:
