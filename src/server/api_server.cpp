@@ -20,6 +20,7 @@ using Json = nlohmann::json;
 
 constexpr size_t kMaxRequestBytes = size_t{16} << 20;
 constexpr int kMaxRequestDepth = 4;
+constexpr int kMaxRequestTokenCount = 1000;
 constexpr std::chrono::seconds kLeaderTimeout{60};
 constexpr std::chrono::seconds kJobLoadTimeout{5};
 constexpr std::chrono::seconds kProcessExitTimeout{5};
@@ -112,7 +113,11 @@ Reply ReadJob(Node& node, const std::string& name) {
 }
 
 proto::JobSpec ParseSubmission(const std::string& body) {
-  const auto limit_depth = [](int depth, Json::parse_event_t, Json&) {
+  int token_count = 0;
+  // With a callback, the parser's time is quadratic in the objects of an array.
+  const auto limit_depth = [&token_count](int depth, Json::parse_event_t, Json&) {
+    if (++token_count > kMaxRequestTokenCount)
+      throw PlanError("the request body has more than {} keys, values and brackets", kMaxRequestTokenCount);
     if (depth > kMaxRequestDepth) throw PlanError("the request body is nested more than {} deep", kMaxRequestDepth);
     return true;
   };

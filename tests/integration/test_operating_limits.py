@@ -186,7 +186,6 @@ def test_a_json_string_of_gigabytes_fails_the_job(tmp_path):
     run_bounded(tmp_path, "run", "job.sql", expected_statuses=(REFUSED_STATUS, FAILED_STATUS), timeout_seconds=60)
 
 
-@mark_known_bug(296, is_deterministic=False)
 def test_a_submission_with_many_objects_is_refused(tmp_path):
     """The body has 4 MB."""
     with start_node(tmp_path) as node:
