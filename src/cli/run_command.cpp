@@ -43,6 +43,17 @@ proto::JobRecord ReadOwnJob(ObjectStore& store, uint64_t run_id) {
   return entry.jobs(0);
 }
 
+// The nodes have left the stop signals blocked or caught, and nothing handles them any more.
+void WaitForStoreOrSignal(const std::string& error_message, int retry_count) {
+  for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, SIG_DFL);
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
+  WaitForStore(error_message, retry_count);
+}
+
 // Returns false during an outage of the store. The nodes outlast it, and exit when they read that the job has ended.
 bool HasJobEnded(ObjectStore& store, uint64_t run_id) {
   try {
@@ -200,9 +211,10 @@ void RunJob(const RunArguments& arguments) {
         spdlog::level::info,
         fmt::format("The job has already finished. To run it anew, remove '{}' and its output.", arguments.node.store));
   }
+  const std::shared_ptr<ObjectStore> outcome_store = CreateRetryingStore(store, WaitForStoreOrSignal);
+  JobStatus status{.record = ReadOwnJob(*outcome_store, entry.run_id()), .plan = plan};
+  status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*outcome_store, status.record.manifest_key()));
   if (!IsJobActive(entry.jobs(0)) || arguments.node_count > 1) CollectFinishedJob(*store);
-  JobStatus status{.record = ReadOwnJob(*store, entry.run_id()), .plan = plan};
-  status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*store, status.record.manifest_key()));
   ReportOutcome(arguments, status, child_usage, std::chrono::steady_clock::now() - start_time);
 }
 

@@ -15,7 +15,6 @@ from background_process import BackgroundProcess, RunningJob
 from cluster_client import start_node, submit_job, wait_for_nodes
 from event_jobs import ObservedJob, write_event_job, write_partitions
 from fault_proxies import run_s3_proxy
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, PROJECT_ROOT, REFUSED_STATUS, run_lockstep
 from minio_server import BUCKET
@@ -190,7 +189,7 @@ def test_node_outlasts_an_outage_of_s3_at_its_start(s3_faults, tmp_path):
         node.wait_until(lambda: "leading 1 node" in node.read_log(), "a term")
 
 
-@pytest.mark.parametrize("outage_seconds", [0, pytest.param(15, marks=mark_known_bug(284, is_deterministic=False))])
+@pytest.mark.parametrize("outage_seconds", [0, 15])
 def test_run_outlasts_an_outage_of_s3_after_the_end_of_its_job(outage_seconds, minio, tmp_path):
     """The outage starts with the first request after the last child has exited."""
     write_partitions(tmp_path / "input", [['{"k":0,"t":"2024-01-01 00:00:00"}']])
