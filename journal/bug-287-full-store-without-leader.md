@@ -21,3 +21,8 @@ so the 503 responses of `AskLeader` and `RedirectToLeader` cannot include it.
 ## The test
 
 `tests/integration/test_full_cluster_store.py`.
+
+## The fix
+
+A node keeps its last failure of the store until it enters a view. The API's 503, and so every command, and the status page name it. The probes
+do not, because they need no token. A job cannot be reported as failed, since that state would itself need a log entry.

@@ -272,6 +272,7 @@ void Node::HandleStoreFailure(const proto::Failure& failure) {
   // A member of a cluster outlasts a full disk or expired credentials, once it has shown that its options are right.
   if (!IsTransient(failure) && (context_.options.run_id != 0 || !has_read_log_)) return Exit(failure);
   spdlog::warn("cannot use the store: {}", failure.message());
+  store_failure_ = failure;
 }
 
 void Node::HandleProbeFailure(const proto::Failure& failure) {
@@ -357,6 +358,7 @@ void Node::InstallView(const proto::View& view) {
   early_joins_.clear();
   election_.HandleNewView();
   last_view_ = view;
+  store_failure_.Clear();
   attempts_.DiscardFramesThrough(view.view_id());
   channel_ = std::make_unique<ViewChannel>(context_, links_, view, node_index,
                                            [this](const proto::Report& report) { leader_->HandleReport(report); });

@@ -48,6 +48,7 @@ class Node final : private TransportListener, private LeaderHost {
   // Call these on the executor only, as in a LeaderTask.
   bool HasView() const { return channel_ != nullptr; }
   bool KnowsLiveLeader() const { return HasView() || election_.HasLiveLeader(); }
+  const proto::Failure& store_failure() const { return store_failure_; }  // The last one since a view began, or empty.
 
   // A run that was stopped through the API serves the job's last state until the client acknowledges it, or for a few
   // seconds. The second method returns false unless the node waits for that. Call both on the executor only.
@@ -98,6 +99,7 @@ class Node final : private TransportListener, private LeaderHost {
   std::unique_ptr<Leader> leader_;
   ConnectivityMonitor connectivity_monitor_;
   proto::View last_view_;
+  proto::Failure store_failure_;
   NetworkMonitor network_monitor_;
   std::map<uint64_t, proto::SubtreeMetrics> child_metrics_;  // By node id.
   std::map<uint64_t, proto::ControlMessage> early_joins_;    // Received while this node was becoming the leader.

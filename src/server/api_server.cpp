@@ -70,10 +70,14 @@ bool ServeMonitoring(const MonitoringEndpoints& endpoints, const httplib::Reques
 Reply AskLeader(Node& node, const std::function<void(Leader& leader, const ReplyHandler& reply)>& handle) {
   auto promise = std::make_shared<std::promise<Reply>>();
   std::future<Reply> future = promise->get_future();
-  node.CallLeader([handle, promise = std::move(promise)](Leader* leader, const std::string& leader_url) {
+  node.CallLeader([&node, handle, promise = std::move(promise)](Leader* leader, const std::string& leader_url) {
     const ReplyHandler reply = [promise](Reply value) { promise->set_value(std::move(value)); };
     if (leader != nullptr) return handle(*leader, reply);
-    if (leader_url.empty()) return reply(MakeErrorReply(503, "the cluster has no leader at the moment"));
+    // After a transient failure, the last known leader may still have the store.
+    const proto::Failure& failure = node.store_failure();
+    const bool has_lasting_failure = !node.KnowsLiveLeader() && !failure.message().empty() && !IsTransient(failure);
+    if (leader_url.empty() || has_lasting_failure)
+      return reply(MakeErrorReply(503, DescribeMissingLeader(failure.message())));
     reply({307, {{"leader_url", leader_url}}, leader_url});
   });
   try {

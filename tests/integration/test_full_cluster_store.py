@@ -7,7 +7,6 @@ import subprocess
 import background_process
 import pytest
 from cluster_client import start_node, submit_job, wait_for_checkpoints
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import BINARY
 from server_process import find_free_port
@@ -15,7 +14,6 @@ from server_process import find_free_port
 CAUSE = "No space left on device"
 
 
-@mark_known_bug(287)
 def test_status_names_a_full_store(monkeypatch, tmp_path):
     if subprocess.run("unshare -rm true", shell=True, capture_output=True).returncode != 0:
         pytest.skip("mount namespaces are unavailable")

@@ -16,7 +16,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kSampleInterval{1};
-constexpr const char* kNoLeaderMessage = "the node knows no live leader at the moment";
 
 int64_t GetWallTimeMs() { return absl::ToUnixMillis(absl::Now()); }
 
@@ -49,7 +48,8 @@ MonitoringResponse ReportReadiness(const NodeStatus& status) {
 }
 
 MonitoringResponse ReportHealth(const NodeStatus& status) {
-  if (!status.cluster && status.leader_url.empty()) return MakeErrorResponse(503, kNoLeaderMessage);
+  // The probe needs no token, so it does not reveal the store's error.
+  if (!status.cluster && status.leader_url.empty()) return MakeErrorResponse(503, "the node knows no live leader");
   return MakeJsonResponse(200, {{"is_leader", status.cluster.has_value()}});
 }
 
@@ -62,11 +62,12 @@ MonitoringResponse ReportRole(const NodeStatus& status) {
   return MakeJsonResponse(200, {{"version", LOCKSTEP_VERSION},
                                 {"is_member", status.is_member},
                                 {"is_leader", status.cluster.has_value()},
+                                {"store_error", status.store_error},
                                 {"leader_url", status.leader_url}});
 }
 
 MonitoringResponse RedirectToLeader(const NodeStatus& status) {
-  if (status.leader_url.empty()) return MakeErrorResponse(503, kNoLeaderMessage);
+  if (status.leader_url.empty()) return MakeErrorResponse(503, DescribeMissingLeader(status.store_error));
   MonitoringResponse response = MakeJsonResponse(307, {{"leader_url", status.leader_url}});
   response.leader_url = status.leader_url;
   return response;

@@ -105,9 +105,9 @@ function moveToRespondingNode() {
     .addEventListener("load", () => outageStartTime !== null && moveToNode(origin));
 }
 
-function followLeader(leaderUrl) {
+function followLeader(leaderUrl, storeError) {
   if (!isHttpUrl(leaderUrl)) {
-    markFiguresStale("This node is not connected to a leader at the moment.");
+    markFiguresStale("This node is not connected to a leader at the moment.", storeError ? ` Its last error of the store: ${storeError}.` : "");
     return moveToRespondingNode();
   }
   markFiguresStale("This node does not lead the cluster. The leader's page is at ", createPageLink(leaderUrl), ".");
@@ -134,7 +134,7 @@ function hideJobSections() {
 
 function renderView({ node, cluster, job, history, plan }) {
   showSections({ login: false });
-  if (!cluster) return followLeader(node.is_member ? node.leader_url : "");
+  if (!cluster) return followLeader(node.is_member ? node.leader_url : "", node.store_error);
   showConnectionProblem();
   lastUpdateTime = history?.time ?? Date.now();
   lastCluster = cluster;
