@@ -22,3 +22,7 @@ to the log, and so grows with the store's latency.
 ## The test
 
 `tests/integration/test_stop_during_submission.py`.
+
+## The fix
+
+Such a stop waits until the submission is durable, and then takes the usual path. That costs it one more append.

@@ -292,6 +292,10 @@ void Leader::StartSubmittedJob(const proto::JobRecord& record) {
 }
 
 void Leader::StopJob(const std::string& name, Task on_durable) {
+  const proto::JobRecord* record = FindJob(log_.entry(), name);
+  // The job is admitted, and gets its coordinator in an earlier callback of the log.
+  if (admitting_names_.contains(name) && record != nullptr && IsJobActive(*record))
+    return log_.Persist(scope_.Guard([this, name, on_durable] { StopJob(name, on_durable); }));
   const auto job = jobs_.find(name);
   if (job != jobs_.end() && !admitting_names_.contains(name)) job->second->Stop();
   // The append also proves that this node still leads, and so knows the job's state.

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from api_requests import send_request
 from cluster_client import start_node, submit_job, wait_for_nodes
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from server_process import wait_until
 
@@ -17,7 +16,6 @@ def request_job_state(url, method, path):
     return json.loads(body).get("state")
 
 
-@mark_known_bug(301, is_deterministic=False)
 def test_stop_takes_effect_once_the_job_is_reported_as_running(tmp_path):
     write_live_job(tmp_path / "job.sql")
     with start_node(tmp_path), ThreadPoolExecutor() as executor:
