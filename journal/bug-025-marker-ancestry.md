@@ -33,7 +33,20 @@ is behind a marker from which it does not descend is refused at its start. `test
 fails with 897b4eb. The cost: a savepoint of such a job that kept running cannot be restored into its sinks once their marker has moved, even
 if no partition was idle. Comparing the overrides instead would miss a partition that was idle before the savepoint and returns earlier in the copy.
 
-**Still open.** Without an idle timeout, a record that is appended long after its Kafka timestamp is late for the running job and punctual for a
-copy that reads it as a backlog. The original need not have read that record, so nothing that it writes can show the difference. Refusing every copy would end
-the restore of a running job's savepoint. What remains to try is that the copy omits the windows behind the marker, as an added query does;
-admission would have to read the marker for that. `test_a_copy_publishes_no_delayed_record_behind_the_marker` is expected to fail.
+## Copies that read a delayed record differently
+
+**Symptom.** Without an idle timeout, a record that is appended long after its Kafka timestamp is late for the running job and punctual for a
+copy that reads it as a backlog. The original need not have read that record, so nothing that it writes can show the difference.
+
+**Fix.** Two copies differ behind a marker only if a row can be due between the copy's watermark and the marker. `FindRepeatableWatermark` returns the
+watermark before the next fire time of each query on a live table, and a foreign marker beyond it refuses the copy. This replaces the branch in the
+plan hash, so a job with an idle timeout can be restored again while no window has closed.
+
+| Option | Outcome |
+|---|---|
+| Refuse every copy behind a marker | It ends the restore of a running job's savepoint. |
+| The copy omits the windows behind the marker | It would lose the row of a record that its own audit counts as accepted. |
+
+**Cost.** A savepoint of a job that went on to close only windows without rows needs new sinks, as it does after a window with rows.
+
+**Test.** `test_a_copy_publishes_no_delayed_record_behind_the_marker` fails with 6cdd2df.

@@ -8,6 +8,7 @@ namespace lockstep {
 
 bool PublishedMarker::ConflictsWith(const CheckpointHistory& history, const MarkerBaseline& baseline) const {
   if (!origin || history.ContainsCheckpoint(origin->checkpoint)) return false;
+  if (watermarks.output_watermark > baseline.repeatable_watermark) return true;
   return baseline.watermark <
          (origin->plan_hash == baseline.plan_hash ? origin->plan_start_watermark : watermarks.output_watermark);
 }

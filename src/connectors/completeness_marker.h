@@ -25,6 +25,8 @@ struct OutputGap {
 struct MarkerBaseline {
   uint64_t plan_hash = 0;             // Of all that decides, besides the input, which rows the destination gets.
   int64_t watermark = kMaxWatermark;  // The job's checkpoint has all rows that are due at or before it.
+  // The rows that are due after it depend on timing, so they can differ between copies with the same plan.
+  int64_t repeatable_watermark = kMaxWatermark;
 };
 
 // As of `checkpoint_id`, every row outside `gaps` that is due at or before `output_watermark` is visible.
@@ -58,7 +60,7 @@ struct PublishedMarker {
   std::optional<MarkerOrigin> origin;  // Absent before the first marker, and in those of releases up to 0.2.0.
 
   // Whether a copy of the job outside `history` has declared rows complete that this copy may compute differently. One
-  // with the same plan has not, so a savepoint of a running job can be restored until that job publishes a row.
+  // with the same plan has not until it closes a window, so a savepoint of a running job can be restored until then.
   bool ConflictsWith(const CheckpointHistory& history, const MarkerBaseline& baseline) const;
 };
 

@@ -20,10 +20,9 @@ inline JobError MakeDivergedHistoryError(std::string_view destination, Checkpoin
 inline JobError MakeConflictingMarkerError(std::string_view destination, const PublishedMarker& marker) {
   return JobError(
       "{} was declared complete up to the watermark {} by checkpoint {} on branch {:016x}, which had other queries or "
-      "options, or an idle timeout, and from which this job's checkpoint does not descend, so continuing would repeat "
-      "rows or publish "
-      "them behind that marker; resume the copy of the job that wrote it, or give the sink a new path or topic with "
-      "--allow-changes",
+      "options or may have dropped other records as late, and from which this job's checkpoint does not descend, so "
+      "continuing would repeat rows or publish them behind that marker; resume the copy of the job that wrote it, or "
+      "give the sink a new path or topic with --allow-changes",
       destination, marker.watermarks.output_watermark, marker.origin.value().checkpoint.checkpoint_id,
       marker.origin.value().checkpoint.branch_id);
 }

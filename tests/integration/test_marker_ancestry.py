@@ -9,7 +9,6 @@ from background_process import RunningJob
 from event_jobs import format_count_query, format_event, write_event_job
 from kafka_driver import Message
 from kafka_jobs import consume_ids, create_topic, get_table_options, make_messages, read_file_rows, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS
 from server_process import wait_until
 from test_sink_ancestry import WindowJob
@@ -159,7 +158,6 @@ def test_a_copy_that_keeps_other_records_publishes_nothing_behind_the_marker(kaf
     assert "2024-01-01 00:00:10" not in [row["window_end"] for row in read_file_rows(tmp_path)]
 
 
-@mark_known_bug(25, is_deterministic=False)
 def test_a_copy_publishes_no_delayed_record_behind_the_marker(kafka, driver, tmp_path):
     """The record at second 5 is appended long after its Kafka timestamp, so only the copy reads it in time."""
     topic = create_topic(driver, 2, settings={"retention.ms": -1})
@@ -183,3 +181,4 @@ def test_a_copy_publishes_no_delayed_record_behind_the_marker(kafka, driver, tmp
     with RunningJob(tmp_path, *COPY) as job:
         wait_until(lambda: job.process.poll() is not None or has_marker(tmp_path, 35), "a refusal or the next marker")
     assert "2024-01-01 00:00:10" not in [row["window_end"] for row in read_file_rows(tmp_path)]
+    assert "behind that marker" in job.read_log()

@@ -9,6 +9,7 @@
 
 #include "checkpoint/sink_destinations.h"
 #include "checkpoint/stored_message.h"
+#include "cluster/publishing/timing_bounds.h"
 
 namespace lockstep {
 namespace {
@@ -79,15 +80,8 @@ std::map<int, std::string> DescribeTables(const proto::Manifest& manifest) {
   return descriptions;
 }
 
-bool DependsOnIdleness(const PhysicalPlan& plan, const Identity::Query& query) {
-  return query.is_stateful() && std::ranges::any_of(query.source_indexes(), [&](int table_index) {
-           const Source& source = *plan.connectors.sources.at(table_index);
-           return !source.IsBounded() && source.GetWatermarkOptions().idle_timeout_ms != 0;
-         });
-}
-
 // By location hash. The names and the order of queries and sinks have no effect.
-std::map<uint64_t, uint64_t> ComputePlanHashes(const PhysicalPlan& plan, uint64_t branch_id,
+std::map<uint64_t, uint64_t> ComputePlanHashes(
                                                const proto::Manifest& manifest, const LocationAliases& aliases) {
   const Identity& identity = manifest.identity();
   const proto::JobSpec& spec = manifest.spec();
@@ -101,8 +95,6 @@ std::map<uint64_t, uint64_t> ComputePlanHashes(const PhysicalPlan& plan, uint64_
                     index < spec.min_window_starts_size() ? spec.min_window_starts(index) : kMinWatermark,
                     index < spec.start_checkpoint_ids_size() ? spec.start_checkpoint_ids(index) : 0);
     for (const int table_index : query.source_indexes()) text += '\n' + tables.at(table_index);
-    // Timing decides which records such a query drops, so no other copy of the job is known to compute the same rows.
-    if (DependsOnIdleness(plan, query)) text += fmt::format("\nbranch {}", branch_id);
     descriptions[locations.at(query.sink_index())].insert(std::move(text));
   }
   for (const proto::OutputGap& gap : spec.output_gaps()) {
@@ -125,7 +117,7 @@ std::map<int, MarkerBaseline> ComputeMarkerBaselines(const PhysicalPlan& plan, c
                                                      const proto::Manifest& manifest) {
   const LocationAliases aliases = FindLocationAliases(job, manifest.identity());
   const std::map<int, uint64_t> locations = GetLocationHashes(manifest.identity(), aliases);
-  const std::map<uint64_t, uint64_t> plan_hashes = ComputePlanHashes(plan, job.branch_id(), manifest, aliases);
+  const std::map<uint64_t, uint64_t> plan_hashes = ComputePlanHashes(manifest, aliases);
   // A query that a change has added has no watermark yet, and emits nothing behind those before the change.
   const std::array sink_watermarks = {FindSinkWatermarks(manifest, aliases),
                                       FindSinkWatermarks(manifest.before_change(), aliases)};
@@ -135,6 +127,14 @@ std::map<int, MarkerBaseline> ComputeMarkerBaselines(const PhysicalPlan& plan, c
     MarkerBaseline& baseline = baselines[query.sink_index()] = {plan_hashes.at(location), kMinWatermark};
     for (const std::map<uint64_t, int64_t>& watermarks : sink_watermarks) {
       if (watermarks.contains(location)) baseline.watermark = std::max(baseline.watermark, watermarks.at(location));
+    }
+  }
+  for (const Query& query : plan.logical_plan.queries) {
+    const int sink_index = query.sink->table_index;
+    const int64_t watermark = FindRepeatableWatermark(plan, *query.root, baselines.at(sink_index).watermark);
+    for (auto& [table_index, baseline] : baselines) {
+      if (locations.at(table_index) != locations.at(sink_index)) continue;
+      baseline.repeatable_watermark = std::min(baseline.repeatable_watermark, watermark);
     }
   }
   return baselines;
