@@ -147,7 +147,6 @@ def test_records_of_an_outage_take_effect_together_in_a_job_that_starts_during_i
         verify_job(tmp_path)
 
 
-@mark_known_bug(34, is_deterministic=False)
 def test_records_that_a_producer_delays_take_effect_together(kafka, driver, tmp_path):
     """The broker answers throughout. Flink reads both records before its watermark can pass the second."""
     topic = EventTopic(kafka, driver)
@@ -155,9 +154,25 @@ def test_records_that_a_producer_delays_take_effect_together(kafka, driver, tmp_
     with ObservedJob(tmp_path) as job:
         topic.produce_seconds([1, 12])
         job.wait_until(lambda: 0 in read_totals(tmp_path, "totals"), "window 0")
-        driver.produce(topic.name, make_delayed_messages(), {"linger.ms": 1000})
+        messages = make_delayed_messages()
+        time.sleep(10)  # The duration of the stall, which exceeds any pause of the job.
+        driver.produce(topic.name, messages, {"linger.ms": 1000})
         job.wait_until(lambda: 10 in read_totals(tmp_path, "totals"), "window 10")
+        job.stop()
     assert read_totals(tmp_path, "totals")[10] == 2
+    verify_job(tmp_path)
+
+
+def test_a_transaction_takes_effect_at_its_commit_although_its_first_timestamp_is_wrong(kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([1])
+    future_message = Message(
+        json.dumps({"k": "a", "ms": START_MS + 12_000}), timestamp=round(time.time() + 1800) * 1000
+    )
+    settings = {"transactional.id": topic.name, "linger.ms": 1000}
+    driver.produce(topic.name, [future_message, *make_delayed_messages()], settings, "commit")
+    topic.produce_seconds([45])
+    assert run_backfill(tmp_path, topic)[10] == 2
 
 
 @mark_known_bug(125, is_deterministic=False)

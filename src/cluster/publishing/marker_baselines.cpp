@@ -81,8 +81,7 @@ std::map<int, std::string> DescribeTables(const proto::Manifest& manifest) {
 }
 
 // By location hash. The names and the order of queries and sinks have no effect.
-std::map<uint64_t, uint64_t> ComputePlanHashes(
-                                               const proto::Manifest& manifest, const LocationAliases& aliases) {
+std::map<uint64_t, uint64_t> ComputePlanHashes(const proto::Manifest& manifest, const LocationAliases& aliases) {
   const Identity& identity = manifest.identity();
   const proto::JobSpec& spec = manifest.spec();
   const std::map<int, uint64_t> locations = GetLocationHashes(identity, aliases);

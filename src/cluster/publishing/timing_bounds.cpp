@@ -30,14 +30,16 @@ const WindowSpec* FindFiringWindow(const LogicalNode& node) {
 int64_t FindRepeatableWatermark(const PhysicalPlan& plan, const LogicalNode& node, int64_t watermark) {
   if (!IsStateful(node)) {
     int64_t bound = kMaxWatermark;
-    for (const LogicalNodePtr& input : node.inputs) bound = std::min(bound, FindRepeatableWatermark(plan, *input, watermark));
+    for (const LogicalNodePtr& input : node.inputs)
+      bound = std::min(bound, FindRepeatableWatermark(plan, *input, watermark));
     return bound;
   }
   if (!ReadsLiveTable(plan, node)) return kMaxWatermark;
   const WindowSpec* window = FindFiringWindow(node);
   if (window == nullptr || window->kind == WindowKind::kSession) return watermark;
   const int64_t window_end = WindowAssigner(*window).GetFirstUnfiredEnd(watermark);
-  if (window_end == WindowAssigner::kBeforeAllWindows || window_end == WindowAssigner::kAfterAllWindows) return watermark;
+  if (window_end == WindowAssigner::kBeforeAllWindows || window_end == WindowAssigner::kAfterAllWindows)
+    return watermark;
   return GetOrderedFireTime(*window, window_end) - 1;
 }
 

@@ -104,7 +104,10 @@ bool AppendOrderBuffer::AdvanceClock(const PendingChunk& pending, bool awaits_su
   const std::optional<bool> is_ignored =
       table_.makes_timing_decisions ? ShouldIgnoreTimestamp(pending, awaits_successors) : offset < ignored_end_offset_;
   if (!is_ignored) return false;
-  if (table_.makes_timing_decisions && pending.record == 0) RaiseClockToReadableTime(*pending.chunk, timestamp);
+  if (table_.makes_timing_decisions && pending.record == 0) {
+    // A timestamp that is too high would hide the delay of the records after it.
+    RaiseClockToReadableTime(*pending.chunk, *is_ignored ? std::ranges::min(pending.chunk->timestamps) : timestamp);
+  }
   if (*is_ignored) {
     timestamp = kMinClock;
     record_overrides_.push_back(
@@ -127,11 +130,14 @@ void AppendOrderBuffer::RaiseClockToReadableTime(const DecodedChunk& chunk, int6
   const ChunkArrival& arrival = chunk.arrival;
   const int64_t max_delay_ms = table_.watermark_options.max_append_delay_ms;
   const int64_t time = ShiftTimestamp(timestamp, clock_);
+  int64_t readable_time = time + arrival.read_delay / std::chrono::milliseconds(1);
+  // While other records keep the clock current, those of a slow producer need no override.
+  const int64_t producer_time =
+      ShiftTimestamp(producer_clock_.RecordChunk(chunk, timestamp, table_.watermark_options), clock_);
+  if (producer_time > clock_.time + max_delay_ms) readable_time = std::max(readable_time, producer_time);
   // The time in the log is preferred, because a backfill finds it too.
-  const int64_t readable_time = std::min(chunk.readable_timestamp > time + max_delay_ms
-                                             ? chunk.readable_timestamp
-                                             : time + arrival.read_delay / std::chrono::milliseconds(1),
-                                         arrival.wall_time_ms);
+  if (chunk.readable_timestamp > time + max_delay_ms) readable_time = chunk.readable_timestamp;
+  readable_time = std::min(readable_time, arrival.wall_time_ms);
   const int64_t step = table_.GetFirstStep(readable_time);
   if (readable_time <= time + max_delay_ms || step <= table_.GetFirstStep(std::max(time, clock_.time))) return;
   const int64_t offset = chunk.offsets.front();

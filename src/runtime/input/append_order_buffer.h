@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "runtime/input/partition_buffer.h"
+#include "runtime/input/producer_clock.h"
 #include "runtime/input/table_scan_state.h"
 
 namespace lockstep {
@@ -114,6 +115,7 @@ class AppendOrderBuffer final : public PartitionBuffer {
   InputState input_state_;
   std::deque<PendingChunk> pending_chunks_;
   std::deque<Run> runs_;
+  ProducerClock producer_clock_;
 
   std::deque<WatermarkOverride> record_overrides_;         // By position.
   std::deque<WatermarkOverride> step_end_overrides_;       // By step.

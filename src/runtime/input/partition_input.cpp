@@ -200,6 +200,7 @@ void PartitionInput::AppendChunk(std::shared_ptr<DecodedChunk> chunk, int64_t un
   chunk->arrival = {now, std::max(environment_.GetWallTimeMs(), median_time_ms), end_offsets_.front().time,
                     !caught_up_time_ || now - *caught_up_time_ > kMinBacklogAge,
                     chunk_end_offset <= *first_end_offset_};
+  chunk->arrival.caught_up_time = caught_up_time_;
   const auto first_offset = chunk->offsets.empty() ? std::nullopt : std::optional(chunk->offsets.front());
   chunk->arrival.read_delay = read_delay_timer_.RecordChunk(first_offset, chunk_end_offset, unread_record_count, now);
   input_byte_count_ += chunk->input_byte_count;

@@ -23,10 +23,11 @@ struct RecordSegment {
 struct ChunkArrival {
   Duration time{};
   int64_t wall_time_ms = 0;
-  Duration readable_time{};          // By then, all its records were in the log.
-  bool is_backlog = false;           // The partition has not been caught up recently.
-  bool precedes_first_read = false;  // Its records were in the log when this attempt first read the partition.
-  Duration read_delay{};             // This node saw that its first record may have been unreadable for so long.
+  Duration readable_time{};                // By then, all its records were in the log.
+  bool is_backlog = false;                 // The partition has not been caught up recently.
+  bool precedes_first_read = false;        // Its records were in the log when this attempt first read the partition.
+  Duration read_delay{};                   // This node saw that its first record may have been unreadable for so long.
+  std::optional<Duration> caught_up_time;  // None of its records was readable then.
 };
 
 // The rows of one RecordChunk.
