@@ -1,7 +1,7 @@
 # Bug 34: Records that became readable late took effect at their old timestamps
 
 Found with `tools.live_lateness`, and reduced to nine records by the tester of the known limitations. It is fixed for transactions,
-and for the outages that a running process sees.
+and for the outages and delays that a running process sees.
 
 ## How it showed
 
@@ -61,15 +61,33 @@ A backfill without overrides now differs from the live job after an outage, and 
 together with the first record. A node that alone loses a broker orders the records of that time as after an outage. That keeps more
 stragglers, but can drop one that the other partitions have passed meanwhile.
 
+## Records that a producer delays
+
+A stalled producer or an overloaded broker delays records while fetches are answered. The wall clock cannot tell that from a slow producer clock, but
+the partition's own timestamps can. `ProducerClock` extrapolates the producers' clock from the least lag so far. If that clock was over
+`scan.order.max-append-delay` past both a record's timestamp and the partition's clock when the partition was last caught up, the record was delayed, and
+the clock is raised. So a partition gets at most about one such override each second. Timestamps older than `scan.watermark.producer-retry-timeout` are not
+send times, and a lag that lasts longer is a change of the clock.
+
+A transaction whose first record had a fast clock was not raised at all: both `TransactionMarkers` and the buffer judged the batch by that timestamp.
+
+Seed 9401 ran beside commit 6cdd2df on the same topics, at a load average of about 60, before the change to `TransactionMarkers`. The cells are as above.
+
+| Variant | Stragglers | Sparse partitions | Wrong device clocks | Wrong producer clocks | Overrides |
+|---|---|---|---|---|---|
+| No fault; the greatest producer latency was 2.3 s | 23, 15 | 7, 6 | 19, 13 | 98, 18 | 3071, 3305 |
+| 10 s transactions | 0, 0 | 0, 0 | 0, 0 | 12, 12 | 1540, 1538 |
+
+With wrong producer clocks, the two Flink jobs disagreed on 147 and 73 records. Without a fault, the records that only Lockstep kept there rose from 13 to 33.
+
 ## What remains
 
-- A process that reads the records of an outage without having seen it. The log is then that of a run without the outage, so no rule
-  can tell them apart ([bug 125](bug-125-backfill-with-wrong-producer-clocks.md)).
-- Transactions together with wrong producer clocks: 57 to 412 records in three runs. The cause has not been traced.
-- Records that a producer or an overloaded broker delays while fetches are answered. Raising every record that arrives over 1 s after
-  its timestamp was not built. It needs a rule that tells such a delay from a slow clock, or would cost an override for each read.
+A process that reads delayed records as a backlog, because it was not running or not caught up when they arrived. The log is then that of a run without
+the delay, so no rule can tell them apart ([bug 125](bug-125-backfill-with-wrong-producer-clocks.md)). A delay below `scan.order.max-append-delay`
+is left uncorrected, so that a backfill equals the live job.
 
 ## Tests
 
 `test_arrival_order.py` has an open transaction with a backfill, a hidden marker, a paused broker and a start during an outage. All
-four failed before the fix. `test_records_that_a_producer_delays_take_effect_together` is expected to fail.
+four failed before the first fix. `test_records_that_a_producer_delays_take_effect_together` and
+`test_a_transaction_takes_effect_at_its_commit_although_its_first_timestamp_is_wrong` fail with 6cdd2df.

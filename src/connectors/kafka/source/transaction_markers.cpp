@@ -31,6 +31,8 @@ int64_t TransactionMarkers::FindDelayedEnd(const RecordBatch& batch) const {
   if (marker == timestamps_.end() || marker->first.first != batch.producer_id()) return kNoAppendTimestamp;
   const int64_t timestamp = batch.has_log_append_time() ? batch.max_timestamp() : batch.base_timestamp();
   const int64_t end_time = marker->second;
+  // The header does not show the delay of the records after one whose producer's clock is fast.
+  if (timestamp > end_time + kMinDelayMs) return end_time;
   return timestamp < end_time - kMinDelayMs && timestamp >= end_time - kMaxDelayMs ? end_time : kNoAppendTimestamp;
 }
 
