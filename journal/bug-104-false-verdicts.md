@@ -7,3 +7,8 @@ Found by the review of the known issues and by the tester of edits. Each test be
 | After a change of `avro.codec`, `verify` called an intact file corrupt. | Every file was read with the header of the current options. | Each file's own header is parsed. | `test_files_with_an_earlier_avro_codec_are_verified` |
 | Renaming a sink with a NOT NULL column made it unverifiable for good. | The constraint's message has the sink's name, and is a literal in the fingerprint. | An edit also compares the fingerprint that the query has under the saved name. Removing the literal from fingerprints would have orphaned the released checkpoints. | `test_a_renamed_sink_with_a_not_null_column_is_verified` |
 | `verify`, `audit`, `diff --store` and `reconcile` appended a `barrier` to the marker topic. | They read it as a publisher does. | They read up to its high watermark. A deposed leader can then show an earlier marker, as it can show earlier rows. | `test_verify_writes_nothing_to_the_marker_topic` |
+| A stateless query had written a record that was then skipped for a window query, and `verify` called its row unexpected. | The replay applied the current `scan.skip.records` to every query. | The manifest keeps the earlier value for each pipeline that had passed the change. A skip under an earlier release has no such record. | `test_a_record_that_a_stateless_query_wrote_before_its_skip_is_verified` |
+| `verify --from` rejected a window with an outlier that was read before the range. | The start was chosen by watermarks, which an outlier does not raise. | The start also precedes the outliers in the range. One beyond the job's output is ignored, or a record of the year 9999 would require all input for good. | `test_a_range_is_replayed_from_before_its_outlier` |
+| `audit` counted a late record as accepted once its entry had expired. | The total was counted from the entries. | The positions of expired late and outlier records are kept, at a few bytes each, and `audit` reads them. A counter in the manifest was rejected: several nodes can drop one record, in different checkpoints. | `test_a_late_record_stays_in_the_totals_after_its_entry_has_expired` |
+
+The reports' other cases were fixed earlier: a session remainder of `reconcile`, reordered tables in `diff --store`, and the creation of a marker topic.

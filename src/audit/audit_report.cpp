@@ -8,6 +8,7 @@
 
 #include "audit/record_spool.h"
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/expired_audit.h"
 #include "checkpoint/manifest.h"
 #include "connectors/line_staging.h"
 
@@ -99,11 +100,14 @@ void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& rec
     consume(record);
   };
   std::move(sorter).Finish([&](std::string_view entry) {
+    Json next_record = Json::parse(entry.substr(kSortKeySize));
     if (entry.substr(0, kSortKeySize) != key) {
       finish_record();
       key = entry.substr(0, kSortKeySize);
+    } else if (next_record.contains("is_expired")) {
+      return;
     }
-    record = Json::parse(entry.substr(kSortKeySize));
+    record = std::move(next_record);
     sink_names.merge(record.value("sinks", std::set<std::string>()));
     drop_count += record.value("drops", uint64_t{0});
   });
@@ -129,6 +133,16 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
     });
   };
   ReadAuditTrail(store, job.record.job_id(), job.manifest, add_lines);
+  ReadExpiredPositions(store, job.record.job_id(), [&](const ExpiredRecord& expired) {
+    const int64_t offset = GetOffset(expired.position);
+    const Json record = {{"kind", expired.kind},
+                         {"table", expired.table_name},
+                         {"partition", expired.partition_index},
+                         {"offset", offset},
+                         {"row", expired.position - MakePosition(offset)},
+                         {"is_expired", true}};
+    add_lines(record.dump() + '\n');
+  });
   for (const Json& record : ListAppendedSkips(job.manifest, plan.logical_plan)) add_lines(record.dump() + '\n');
 
   std::map<int64_t, PartitionTotals> totals = CountPartitionRecords(job.manifest, plan.logical_plan);
@@ -140,7 +154,7 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
       partition->second.late_count += is_late ? 1 : 0;
       partition->second.outlier_count += record["kind"] == "outlier" ? 1 : 0;
     }
-    consume(record);
+    if (!record.contains("is_expired")) consume(record);
   });
 
   std::vector<PartitionTotals> result;

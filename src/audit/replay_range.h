@@ -12,6 +12,7 @@ struct QueryRange {
   int query_index = 0;
   int64_t min_event_time = kMinWatermark;  // Records before it may be skipped.
   int64_t max_watermark = kMaxWatermark;   // Input that follows this output watermark may be skipped.
+  int64_t max_event_time = kMaxWatermark;  // So may the outliers after it.
 };
 
 // Entries of the position history. Without one, the range extends to the job's start or its last checkpoint.
@@ -21,6 +22,7 @@ struct ReplayRange {
 };
 
 // Returns the shortest range of input that covers `queries`, which must be ordered. Blocks.
-ReplayRange FindReplayRange(ObjectStore& store, const StoredJob& job, const std::vector<QueryRange>& queries);
+ReplayRange FindReplayRange(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
+                            const std::vector<QueryRange>& queries);
 
 }  // namespace lockstep

@@ -8,6 +8,7 @@
 #include <cmath>
 #include <map>
 
+#include "audit/consumed_skips.h"
 #include "audit/reconciliation_log.h"
 #include "audit/record_spool.h"
 #include "audit/replay_input.h"
@@ -252,9 +253,9 @@ void KeepScopeOverrides(uint32_t scope, std::vector<WatermarkOverride>& override
   for (WatermarkOverride& entry : overrides) entry.scope = 0;
 }
 
-void SelectInput(ObjectStore& store, const StoredJob& job, const std::vector<QueryRange>& queries, bool is_unordered,
-                 uint32_t scope, ReferenceOptions& options) {
-  ReplayRange range = is_unordered ? ReplayRange() : FindReplayRange(store, job, queries);
+void SelectInput(ObjectStore& store, const StoredJob& job, const LogicalPlan& plan,
+                 const std::vector<QueryRange>& queries, bool is_unordered, uint32_t scope, ReferenceOptions& options) {
+  ReplayRange range = is_unordered ? ReplayRange() : FindReplayRange(store, job, plan, queries);
   proto::Manifest stop = job.manifest;
   if (range.stop) *stop.mutable_progress() = range.stop->progress();
   KeepScopeOverrides(scope, options.overrides);
@@ -271,6 +272,7 @@ struct ReplayPass {
   bool skips_input = false;
   bool is_sampled = false;
   uint32_t scan_scope = 0;
+  std::map<int, std::string> record_skips;  // See FindEffectiveSkips.
 
   auto operator<=>(const ReplayPass& other) const = default;
 };
@@ -292,9 +294,10 @@ std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& 
     const SinkScope scope = options.GetScope(table_index);
     for (const int query_index : sink.query_indexes) {
       const bool is_unordered = IsUnordered(plan, query_index);
-      const ReplayPass pass{is_unordered, !is_unordered && scope.min_event_time != kMinWatermark,
-                            scope.scan_filters.contains(query_index),
-                            FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
+      ReplayPass pass{is_unordered, !is_unordered && scope.min_event_time != kMinWatermark,
+                      scope.scan_filters.contains(query_index),
+                      FindStoredScope(manifest, plan.logical_plan.queries[query_index])};
+      pass.record_skips = FindEffectiveSkips(plan, manifest, query_index, pass.scan_scope);
       passes[pass][query_index] = table_index;
     }
   }
@@ -319,8 +322,8 @@ void CheckScannedTopics(const PhysicalPlan& plan, const proto::Manifest& manifes
   }
 }
 
-void RunReferenceQueries(const PhysicalPlan& plan, const proto::Manifest& manifest, ReferenceOptions options,
-                         std::map<int, ExpectedRows>& expected) {
+void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
+                         ReferenceOptions options, std::map<int, ExpectedRows>& expected) {
   if (options.query_indexes.empty()) return;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
     plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
@@ -332,7 +335,7 @@ void RunReferenceQueries(const PhysicalPlan& plan, const proto::Manifest& manife
       "after the deleted records, and --sink for the sinks that do not depend on all earlier input",
       [&] {
         CheckScannedTopics(plan, manifest, options);
-        return RunReference(plan.logical_plan, plan.connectors, std::move(options), append_rows);
+        return RunReference(plan.logical_plan, connectors, std::move(options), append_rows);
       });
   for (const auto& [query_index, query] : result.queries) {
     expected.at(query_index).required_row_count = query.complete_row_count;
@@ -401,7 +404,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       expected[query_index].payload_prefix =
           sinks.at(table_index).GetPayloadPrefix(plan.logical_plan.queries[query_index].sink->table_index);
       reference.query_indexes.push_back(query_index);
-      ranges.push_back({query_index, scope.min_event_time, scope.max_watermark});
+      ranges.push_back({query_index, scope.min_event_time, scope.max_watermark, scope.max_event_time});
       reference.complete_watermarks[query_index] =
           pass.is_unordered && is_published ? kMaxWatermark : sinks.at(table_index).result.complete_watermark;
       reference.saved_watermarks[query_index] =
@@ -409,8 +412,9 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
       if (pass.is_sampled) reference.scan_filters[query_index] = scope.scan_filters.at(query_index);
     }
     if (job.manifest.checkpoint_id() == 0) continue;
-    SelectInput(store, job, ranges, pass.is_unordered, pass.scan_scope, reference);
-    RunReferenceQueries(plan, job.manifest, std::move(reference), expected);
+    SelectInput(store, job, plan.logical_plan, ranges, pass.is_unordered, pass.scan_scope, reference);
+    RunReferenceQueries(plan, CreateConnectorsWithSkips(plan, pass.record_skips), job.manifest, std::move(reference),
+                        expected);
   }
 
   Verification verification{.checkpoint_id = job.manifest.checkpoint_id(),

@@ -16,6 +16,7 @@ struct SinkScope {
   std::function<bool(std::string_view payload)> is_ignored_row;  // nullptr if no row is.
   int64_t min_event_time = kMinWatermark;  // The other rows do not depend on records with an earlier event time.
   int64_t max_watermark = kMaxWatermark;   // They are due at or before it.
+  int64_t max_event_time = kMaxWatermark;  // Their windows have no record with a later event time.
   bool is_verifiable = true;
   std::map<int, std::vector<ExpressionPtr>> scan_filters;  // For a sample; see ReferenceOptions.
 };

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
+#include <utility>
 
+#include "checkpoint/expired_audit.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/position_history.h"
 #include "checkpoint/scope_history.h"
@@ -154,13 +156,23 @@ void ReadAuditTrail(ObjectStore& store, const std::string& job_id, const proto::
 void DeleteExpiredAudit(ObjectStore& store, const std::string& job_id, int shard_index, int64_t wall_time_ms) {
   const int64_t expiry_time_ms = wall_time_ms - std::chrono::milliseconds(kAuditRetention).count();
   std::optional<uint64_t> expired_checkpoint_id;  // Finding it takes a long listing.
+  constexpr size_t kMaxBatchSize = 4 << 20;
+  std::vector<std::string> keys;
+  std::string lines;
+  const auto delete_batch = [&] {
+    WriteExpiredPositions(store, job_id, shard_index, std::exchange(lines, {}));
+    for (const std::string& key : std::exchange(keys, {})) store.Delete(key);
+  };
   for (const ObjectInfo& object : store.List(GetTrailPrefix(job_id, kAuditDestination, shard_index), "")) {
     proto::TrailSegment segment;
-    if (ReadStoredMessage(store, object.key, segment) && segment.wall_time_ms() > expiry_time_ms) return;
+    if (ReadStoredMessage(store, object.key, segment) && segment.wall_time_ms() > expiry_time_ms) break;
     if (!expired_checkpoint_id) expired_checkpoint_id = FindExpiredCheckpointId(store, job_id);
-    if (ParseCheckpointId(object.key) > *expired_checkpoint_id) return;
-    store.Delete(object.key);
+    if (ParseCheckpointId(object.key) > *expired_checkpoint_id) break;
+    keys.push_back(object.key);
+    lines += segment.content();
+    if (lines.size() >= kMaxBatchSize) delete_batch();
   }
+  delete_batch();
 }
 
 }  // namespace lockstep

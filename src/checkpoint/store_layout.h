@@ -57,6 +57,8 @@ inline std::string GetTrailKey(std::string_view job_id, int destination, int sha
   return fmt::format("{}{:012}-{:06}", GetTrailPrefix(job_id, destination, shard_index), checkpoint_id, segment_index);
 }
 
+inline std::string GetExpiredAuditPrefix(std::string_view job_id) { return fmt::format("expired/{}-", job_id); }
+
 inline std::string GetSinkProgressPrefix(std::string_view job_id, int shard_index, int table_index) {
   return fmt::format("printed/{}-{}/{}-", job_id, shard_index, table_index);
 }

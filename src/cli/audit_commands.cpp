@@ -6,7 +6,6 @@
 #include "audit/audit_report.h"
 #include "audit/override_export.h"
 #include "audit/verification.h"
-#include "checkpoint/audit_trail.h"
 #include "cli/commands.h"
 #include "cli/exit_status.h"
 #include "cli/flink_output.h"
@@ -135,8 +134,7 @@ void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint
     for (const auto& value : object) row.push_back(value.is_string() ? MakePrintable(value) : value.dump());
   }
   if (prints_json) return;
-  fmt::print("{}At checkpoint {}. Late and outlier records are counted for the {} days that they are kept.\n",
-             FormatTable(rows), checkpoint_id, kAuditRetention.count());
+  fmt::print("{}At checkpoint {}.\n", FormatTable(rows), checkpoint_id);
 }
 
 void PrintSkippedOutputRows(const PhysicalPlan& plan, const StoredJob& job) {

@@ -34,6 +34,11 @@ std::string EscapeBytes(std::string_view name) {
   return text;
 }
 
+std::string EscapePartitionName(std::string_view partition_name) {
+  const std::string name = EscapeBytes(partition_name);
+  return (NeedsLeadingEscape(name) ? "\\" : "") + absl::StrReplaceAll(name, {{";", "\\;"}});
+}
+
 std::string UnescapeBytes(const std::string& text) {
   static const RE2 kEscape("(.*?)//([0-9a-f]{2})");
   re2::StringPiece rest(text);
@@ -41,6 +46,12 @@ std::string UnescapeBytes(const std::string& text) {
   std::string prefix;
   for (int byte = 0; RE2::Consume(&rest, kEscape, &prefix, RE2::Hex(&byte));) name += prefix + static_cast<char>(byte);
   return name + std::string(rest);
+}
+
+// No element of `ranges` may start after `begin`.
+void AppendRange(int64_t begin, int64_t end, RecordSkips::OffsetRanges& ranges) {
+  int64_t& range_end = !ranges.empty() && begin <= ranges.rbegin()->second ? ranges.rbegin()->second : ranges[begin];
+  range_end = std::max(range_end, end);
 }
 
 }  // namespace
@@ -66,11 +77,7 @@ std::optional<RecordSkips> RecordSkips::Parse(std::string_view text) {
     entries.emplace(UnescapeBytes(name), first_offset, last_offset + 1);
   }
   RecordSkips skips;
-  for (const auto& [name, begin, end] : entries) {
-    OffsetRanges& ranges = skips.ranges_by_partition_[name];
-    int64_t& range_end = !ranges.empty() && begin <= ranges.rbegin()->second ? ranges.rbegin()->second : ranges[begin];
-    range_end = std::max(range_end, end);
-  }
+  for (const auto& [name, begin, end] : entries) AppendRange(begin, end, skips.ranges_by_partition_[name]);
   return skips;
 }
 
@@ -99,6 +106,22 @@ RecordSkips::OffsetRanges RecordSkips::GetRangesBefore(const std::string& partit
   return result;
 }
 
+void RecordSkips::ReplaceRangesBefore(const std::string& partition_name, int64_t end_offset, const RecordSkips& other) {
+  OffsetRanges ranges = other.GetRangesBefore(partition_name, end_offset);
+  for (const auto& [begin, end] : ranges_by_partition_[partition_name]) {
+    if (end > end_offset) AppendRange(std::max(begin, end_offset), end, ranges);
+  }
+  ranges_by_partition_[partition_name] = std::move(ranges);
+}
+
+std::string RecordSkips::FormatOption() const {
+  std::string text;
+  for (const auto& [name, ranges] : ranges_by_partition_) {
+    for (const auto& [begin, end] : ranges) text += fmt::format("{}:{}-{};", EscapePartitionName(name), begin, end - 1);
+  }
+  return text;
+}
+
 std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_name, std::span<const Record> records,
                                                    std::vector<Record>& storage,
                                                    std::vector<MalformedRecord>& skipped_records) const {
@@ -119,12 +142,11 @@ std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_
 
 std::string DescribeSkipRemedy(std::string_view table_name, std::string_view partition_name, int64_t first_offset,
                                int64_t last_offset) {
-  const std::string name = EscapeBytes(partition_name);
   const bool is_range = last_offset > first_offset;
-  return fmt::format("To skip {} and keep the job's state, add '{}{}:{}{}' to the option '{}' of table '{}'",
-                     is_range ? "them" : "it", NeedsLeadingEscape(name) ? "\\" : "",
-                     absl::StrReplaceAll(name, {{";", "\\;"}, {"'", "''"}}), first_offset,
-                     is_range ? fmt::format("-{}", last_offset) : "", RecordSkips::kOptionKey, table_name);
+  return fmt::format("To skip {} and keep the job's state, add '{}:{}{}' to the option '{}' of table '{}'",
+                     is_range ? "them" : "it", absl::StrReplaceAll(EscapePartitionName(partition_name), {{"'", "''"}}),
+                     first_offset, is_range ? fmt::format("-{}", last_offset) : "", RecordSkips::kOptionKey,
+                     table_name);
 }
 
 }  // namespace lockstep

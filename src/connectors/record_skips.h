@@ -12,7 +12,7 @@
 
 namespace lockstep {
 
-// The records that an operator has told a table to pass over (docs/incidents.md). Immutable.
+// The records that an operator has told a table to pass over (docs/incidents.md).
 class RecordSkips {
  public:
   static constexpr char kOptionKey[] = "scan.skip.records";
@@ -30,6 +30,12 @@ class RecordSkips {
 
   // Returns the skipped offsets below `end_offset`.
   OffsetRanges GetRangesBefore(const std::string& partition_name, int64_t end_offset) const;
+
+  // Takes the partition's skipped offsets below `end_offset` from `other`.
+  void ReplaceRangesBefore(const std::string& partition_name, int64_t end_offset, const RecordSkips& other);
+
+  // Returns a text for Parse.
+  std::string FormatOption() const;
 
   // Returns the elements of `records` that are not skipped, which may point into `storage`, and appends an audit entry
   // for each of the others to `skipped_records`.

@@ -120,8 +120,8 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, sink));
   if (has_range && !layout->lineage.window) return {.is_verifiable = false};
   if (selection.from) scope.min_event_time = FindMinEventTime(*layout, *selection.from);
-  if (selection.until && !EmitsRowsAtOnce(*layout->root))
-    scope.max_watermark = layout->lineage.window->spec.GetFireTime(*selection.until);
+  if (selection.until) scope.max_event_time = layout->lineage.window->spec.GetFireTime(*selection.until);
+  if (!EmitsRowsAtOnce(*layout->root)) scope.max_watermark = scope.max_event_time;
   std::vector<int> key_columns;
   if (selection.sample_divisor > 1) key_columns = SampleQueries(*layout, selection.sample_divisor, plan, scope);
 

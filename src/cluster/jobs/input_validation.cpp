@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "checkpoint/manifest.h"
 #include "connectors/record_skips.h"
 #include "types/record_error.h"
 
@@ -29,7 +30,7 @@ bool AwaitsFirstOrderedRead(const proto::Manifest& manifest, int table_index) {
 }
 
 void UpdateRecordSkips(const TableDefinition& definition, const std::map<int, int64_t>& unread_offsets,
-                       proto::TablePartitions& table) {
+                       const proto::Manifest& manifest, proto::TablePartitions& table) {
   const std::string text = OptionReader(definition).FindString(RecordSkips::kOptionKey).value_or("");
   if (text == table.skipped_records()) return;
   const RecordSkips saved_skips = RecordSkips::Parse(table.skipped_records()).value();
@@ -41,6 +42,19 @@ void UpdateRecordSkips(const TableDefinition& definition, const std::map<int, in
         "the option '{}' of table '{}' has changed for '{}' below offset {}, which the job has already consumed. Keep "
         "those offsets as in its previous value, '{}'",
         RecordSkips::kOptionKey, definition.name, name, offset, table.skipped_records());
+  }
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.table_index() != table.table_index()) continue;
+    const std::string& name = table.partitions(progress.partition_index()).name();
+    const int64_t offset = GetUnreadOffset(progress);
+    if (skips.GetRangesBefore(name, offset) == saved_skips.GetRangesBefore(name, offset)) continue;
+    proto::EarlierSkips& earlier = *table.add_earlier_skips();
+    earlier.set_checkpoint_id(manifest.checkpoint_id());
+    earlier.set_partition_index(progress.partition_index());
+    earlier.set_is_ordered(progress.is_ordered());
+    earlier.set_scope(GetScanScope(progress));
+    earlier.set_end_offset(offset);
+    earlier.set_skipped_records(table.skipped_records());
   }
   table.set_skipped_records(text);
 }
@@ -83,7 +97,7 @@ void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) 
       skip.set_record_count(range.second - range.first);
     }
     if (AwaitsFirstOrderedRead(manifest, table.table_index())) unread_offsets.clear();
-    UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), unread_offsets, table);
+    UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), unread_offsets, manifest, table);
   }
 }
 

@@ -1,0 +1,54 @@
+#include "audit/consumed_skips.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "audit/stored_job.h"
+#include "checkpoint/manifest.h"
+#include "connectors/record_skips.h"
+
+namespace lockstep {
+namespace {
+
+LogicalNodePtr ReplaceSkips(const LogicalNode& node, const std::map<int, std::string>& skips) {
+  auto copy = std::make_shared<LogicalNode>(node);
+  for (LogicalNodePtr& input : copy->inputs) input = ReplaceSkips(*input, skips);
+  auto* scan = std::get_if<ScanNode>(&copy->operation);
+  if (scan == nullptr || !skips.contains(scan->table->table_index)) return copy;
+  auto table = std::make_shared<TableDefinition>(*scan->table);
+  table->options[RecordSkips::kOptionKey].value = skips.at(table->table_index);
+  scan->table = std::move(table);
+  return copy;
+}
+
+}  // namespace
+
+std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                              int query_index, uint32_t scope) {
+  const auto& start_ids = manifest.spec().start_checkpoint_ids();
+  const uint64_t start_checkpoint_id = start_ids.empty() ? 0 : start_ids.at(query_index);
+  const bool is_ordered = !IsUnordered(plan, query_index);
+  std::map<int, std::string> texts;
+  for (const proto::TablePartitions& table : manifest.tables()) {
+    RecordSkips skips = RecordSkips::Parse(table.skipped_records()).value();
+    for (const proto::EarlierSkips& earlier : table.earlier_skips() | std::views::reverse) {
+      if (earlier.is_ordered() != is_ordered || (is_ordered && earlier.scope() != scope) ||
+          earlier.checkpoint_id() <= start_checkpoint_id) {
+        continue;
+      }
+      skips.ReplaceRangesBefore(table.partitions(earlier.partition_index()).name(), earlier.end_offset(),
+                                RecordSkips::Parse(earlier.skipped_records()).value());
+      texts[table.table_index()] = skips.FormatOption();
+    }
+  }
+  return texts;
+}
+
+JobConnectors CreateConnectorsWithSkips(const PhysicalPlan& plan, const std::map<int, std::string>& skips) {
+  if (skips.empty()) return plan.connectors;
+  LogicalPlan logical_plan = plan.logical_plan;
+  for (Query& query : logical_plan.queries) query.root = ReplaceSkips(*query.root, skips);
+  return CreateConnectors(logical_plan, std::filesystem::current_path());
+}
+
+}  // namespace lockstep

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "checkpoint/checkpoint.pb.h"
+#include "physical/physical_plan.h"
+
+// A query that is ahead of another one may have consumed a record before 'scan.skip.records' listed it.
+namespace lockstep {
+
+// Returns, by table index, the value of that option under which the query has read its input, where that is not the
+// current one. `scope` is that of the query's positions.
+std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                              int query_index, uint32_t scope);
+
+// Returns the connectors of `plan`, with the values `skips` of that option.
+JobConnectors CreateConnectorsWithSkips(const PhysicalPlan& plan, const std::map<int, std::string>& skips);
+
+}  // namespace lockstep
