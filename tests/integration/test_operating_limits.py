@@ -93,11 +93,13 @@ def test_a_key_condition_that_fails_on_a_saved_group_can_be_repaired(kafka, driv
     assert "its state is kept" in preview_edit(tmp_path, format_job("HAVING TRY_CAST(k AS INT) > 0"))
 
 
-@mark_known_bug(297)
-def test_an_unclosed_quote_does_not_block_a_large_csv_file(tmp_path):
+@pytest.mark.parametrize("ignores_errors", [True, False])
+def test_an_unclosed_quote_does_not_block_a_large_csv_file(ignores_errors, tmp_path):
     write_partitions(tmp_path / "input", [["0,valid", '1,"unclosed', *["2," + "x" * 1000] * 70_000]])
-    source = FILE_SOURCE | {"format": "csv", "csv.ignore-parse-errors": "true"}
+    skip_option = {"scan.skip.records": f"{next((tmp_path / 'input').iterdir()).name}:1"}
+    source = FILE_SOURCE | {"format": "csv"} | ({"csv.ignore-parse-errors": "true"} if ignores_errors else skip_option)
     run_job(write_job(tmp_path, source, FILE_SINK, "id INT, s STRING", query="SELECT id FROM events WHERE s <> ''"))
+    assert read_file_ids(tmp_path) == [0] + [2] * 70_000
 
 
 @mark_known_bug(292, is_deterministic=False)

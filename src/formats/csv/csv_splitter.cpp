@@ -139,7 +139,14 @@ class CsvSplitter final : public LineSplitter {
 
   void SkipRecord(std::string_view& input, bool is_file_end) {
     const size_t initial_size = input.size();
-    if (SkipFields(input) != CsvFieldEnd::kTextAfterQuote) return;
+    const std::string_view record = input;
+    const CsvFieldEnd first_end = SkipFields(input);
+    if (initial_size - input.size() > kMaxRecordSize) {
+      // A quote is not closed within the limit, so the first line is a malformed record of its own.
+      input = record.substr(std::min(record.find_first_of("\r\n"), record.size()));
+      return;
+    }
+    if (first_end != CsvFieldEnd::kTextAfterQuote) return;
     const std::string_view from_line_end = input.substr(std::min(input.find_first_of("\r\n"), input.size()));
     if (numbering_.continues_after_syntax_error) {
       // Jackson starts a field after the UTF-16 unit that it has rejected.
