@@ -68,7 +68,11 @@ class StateAdopter {
       for (int saved_index = 0; saved_index < saved_.queries_size(); ++saved_index) MatchQuery(index, saved_index);
     }
     hoistings_ = earlier_hoistings_;
-    for (const int index : matched_indexes_) hoistings_[index].key_mask = 0;
+    for (const int index : matched_indexes_) {
+      // No skip reaches a saved group, so a condition that can fail on one must remain editable.
+      if (!CanKeyConditionsFail(plan_.logical_plan.queries[index].unfiltered_root, hoistings_[index]))
+        hoistings_[index].key_mask = 0;
+    }
     while (!matched_indexes_.empty() && !AssignNames()) continue;
     for (int index = 0; index < std::ssize(result_.saved_indexes); ++index) {
       if (result_.saved_indexes[index] == kNewQuery) continue;

@@ -84,6 +84,13 @@ LogicalNodePtr HoistConditions(const LogicalNodePtr& root, HoistedConditions con
   return HoistKeyConditions(HoistWindowConditions(root, window_selector), key_selector);
 }
 
+bool CanKeyConditionsFail(const LogicalNodePtr& root, HoistedConditions conditions) {
+  MaskSelector selector{conditions.key_mask};
+  Expressions key_conditions;
+  HoistKeyConditions(HoistConditions(root, {conditions.window_mask}), selector, &key_conditions);
+  return std::ranges::any_of(key_conditions, [](const ExpressionPtr& condition) { return CanFail(*condition); });
+}
+
 std::map<std::string, HoistedConditions> ListHoistings(const LogicalNodePtr& root) {
   std::map<std::string, HoistedConditions> hoistings;
   MaskSelector window_selector{-1};

@@ -13,6 +13,8 @@ namespace lockstep {
 
 LogicalNodePtr HoistConditions(const LogicalNodePtr& root, HoistedConditions conditions);
 
+bool CanKeyConditionsFail(const LogicalNodePtr& root, HoistedConditions conditions);
+
 // Returns combinations of the first few conditions of `root`, by the state fingerprint that their hoisting gives.
 std::map<std::string, HoistedConditions> ListHoistings(const LogicalNodePtr& root);
 

@@ -84,14 +84,14 @@ LogicalNodePtr FilterOutput(const LogicalNodePtr& node, ExpressionPtr condition)
   return std::make_shared<LogicalNode>(LogicalNode{std::move(calc), {node}, node->schema, node->location});
 }
 
-LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& selector) {
+LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& selector, Expressions* hoisted_conditions) {
   const bool is_aggregate = std::holds_alternative<WindowAggregateNode>(root->operation);
   if (!is_aggregate && !std::holds_alternative<CalcNode>(root->operation) &&
       !std::holds_alternative<UnionNode>(root->operation)) {
     return root;
   }
   auto copy = std::make_shared<LogicalNode>(*root);
-  for (LogicalNodePtr& input : copy->inputs) input = HoistKeyConditions(input, selector);
+  for (LogicalNodePtr& input : copy->inputs) input = HoistKeyConditions(input, selector, hoisted_conditions);
   if (!is_aggregate) return copy;
   Expressions conditions;
   copy->inputs.front() =
@@ -100,6 +100,7 @@ LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& sele
         if (is_selected) conditions.push_back(condition);
         return is_selected;
       });
+  if (hoisted_conditions != nullptr) std::ranges::copy(conditions, std::back_inserter(*hoisted_conditions));
   return FilterOutput(copy, CombineConjuncts(conditions));
 }
 

@@ -24,8 +24,10 @@ struct MaskSelector {
 // or has none.
 ExpressionPtr LiftKeyConditions(const LogicalNode& node);
 
-// Moves each selected key condition above its aggregate, where it may be a candidate of the next aggregate.
-LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& selector);
+// Moves each selected key condition above its aggregate, where it may be a candidate of the next aggregate. Appends
+// them to `hoisted_conditions`, if given.
+LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& selector,
+                                  std::vector<ExpressionPtr>* hoisted_conditions = nullptr);
 
 // Returns `expression` over a row that starts with `keys`, or nullptr if it depends on more than those. A key may be
 // nullptr.

@@ -24,7 +24,7 @@ from server_process import wait_until
 from test_adopted_state import preview_edit
 from test_reconcile_command import read_event_counts, run_until_input, write_session_job
 from test_upsert_keys import consume_totals, produce_seconds, write_upsert_job
-from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("operating_limits")
 
@@ -74,7 +74,6 @@ def test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check(has
     assert read_event_counts(tmp_path) == []
 
 
-@mark_known_bug(293)
 def test_a_key_condition_that_fails_on_a_saved_group_can_be_repaired(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
 
@@ -91,6 +90,9 @@ def test_a_key_condition_that_fails_on_a_saved_group_can_be_repaired(kafka, driv
         topic.produce_seconds(range(17, 35), k="1")
         stop_job_when(job, lambda: 10 in read_totals(tmp_path, "totals"))
     assert "its state is kept" in preview_edit(tmp_path, format_job("HAVING TRY_CAST(k AS INT) > 0"))
+    assert "its state is kept" in preview_edit(tmp_path, format_job(""))
+    run_until_window(tmp_path, format_job("HAVING TRY_CAST(k AS INT) > 0"), "totals", 20, "--allow-changes")
+    assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 10}
 
 
 @pytest.mark.parametrize("ignores_errors", [True, False])
