@@ -18,8 +18,16 @@ The bound is converted to each table's event time, and compared with that table'
 
 `test_a_rollback_an_hour_after_the_watermark_is_accepted_outside_utc` in `tests/integration/test_valid_edits.py` fails without the fix.
 
-## Still open
+## A new sink beside a hint
 
-A hinted table has the index after the declared ones, which a new sink takes. Partition ids in state, overrides and the audit trail contain that index, so
-every command would have to compile the job with indexes from its manifest. `test_a_job_with_a_hint_can_gain_a_sink` is expected to fail. The broad
-refusals after a kill and of `scan.order` remain too.
+A hinted table took the next index where a query first used it, so a new CREATE TABLE statement, or a removed or reordered query, moved it. Partition ids in state,
+overrides and the audit trail contain that index, so it cannot be remapped. Numbering hinted tables differently would not help existing jobs. Admission now records their
+names and indexes in the spec, and every command that has the spec compiles the job with them (`hinted_tables.cpp`). The index of a removed one stays reserved. It costs a second
+compilation of such a job. A job that runs with `--overrides` is still refused. `test_a_job_with_a_hint_can_gain_a_sink` fails at 6cdd2df.
+
+## The broad refusals
+
+A change of `scan.order` was refused if any table had two scan modes. Only the queries of the changed table change their mode, so only their tables count now.
+`test_scan_order_change.py` has that case, which fails at 6cdd2df. The remaining refusal names its remedy in docs/changing-jobs.md; without it a query would take another's positions.
+
+The refusals after a kill end with a clean stop, which they name, and so remain. Bug 279 narrowed the one for spilled state.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/hinted_tables.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/source_layout.h"
@@ -41,7 +42,8 @@ std::map<int, int> MatchVersion1Queries(const Identity& saved, const LogicalPlan
 LogicalPlan SelectVersion1Plan(const Identity& saved, const LogicalPlan& plan) {
   const size_t match_count = MatchVersion1Queries(saved, plan).size();
   if (std::cmp_equal(match_count, saved.queries_size())) return plan;
-  LogicalPlan old_plan = CompileJob(plan.sql, {.uses_version1_constants = true});
+  LogicalPlan old_plan =
+      CompileJob(plan.sql, {.uses_version1_constants = true, .reserved_table_indexes = ListHintedTables(plan)});
   return MatchVersion1Queries(saved, old_plan).size() > match_count ? old_plan : plan;
 }
 

@@ -165,7 +165,12 @@ class JobChange {
   // A query that changes its scan mode would continue at the positions of other queries that already have that mode.
   void CheckOrderCanChange(const SavedTable& table, SqlLocation location) const {
     for (const SavedTable& other : saved_.tables()) {
-      if (!HasSeveralScanModes(manifest_, other.table_index())) continue;
+      const auto reads_both = [&](const proto::PlanIdentity::Query& query) {
+        return std::ranges::count(query.source_indexes(), table.table_index()) != 0 &&
+               std::ranges::count(query.source_indexes(), other.table_index()) != 0;
+      };
+      if (!HasSeveralScanModes(manifest_, other.table_index()) || std::ranges::none_of(current_.queries(), reads_both))
+        continue;
       throw PlanError(location,
                       "option 'scan.order' of table '{}' cannot change, because the job's queries have separate "
                       "positions in table '{}'; resume with its earlier value",

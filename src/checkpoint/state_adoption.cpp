@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "checkpoint/hinted_tables.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
 #include "checkpoint/time_zone_change.h"
@@ -202,7 +203,10 @@ class StateAdopter {
   const std::vector<Query>& CompileQueries(const TimeZone& zone) {
     const auto [entry, is_new] = queries_by_zone_.try_emplace(zone.name());
     try {
-      if (is_new) entry->second = CompileJob(plan_.logical_plan.sql, {.time_zone = zone}).queries;
+      if (is_new)
+        entry->second = CompileJob(plan_.logical_plan.sql,
+                                   {.time_zone = zone, .reserved_table_indexes = ListHintedTables(plan_.logical_plan)})
+                            .queries;
     } catch (const PlanError&) {
       entry->second.clear();
     }

@@ -7,6 +7,7 @@
 
 #include "audit/replay_input.h"
 #include "checkpoint/audit_trail.h"
+#include "checkpoint/hinted_tables.h"
 #include "cli/commands.h"
 #include "cli/job_file.h"
 #include "cli/query_selection.h"
@@ -74,6 +75,7 @@ void ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job, Referenc
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, stored_job);
   options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
+  ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job.plan, job.connectors);
   job.plan = std::move(plan.logical_plan);
   for (const int query_index : options.query_indexes) {
     for (const auto& [index, table] : ListScannedTables(*job.plan.queries[query_index].root)) {

@@ -7,6 +7,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
+#include "checkpoint/hinted_tables.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/part_servers.h"
 #include "checkpoint/plan_identity.h"
@@ -174,7 +175,9 @@ void RunJob(const RunArguments& arguments) {
     replayed_overrides = GroupOverrides(overrides);
   }
   const PlanProvider plan_provider = [job, replayed_overrides](const proto::JobSpec& stored_spec) {
-    auto plan = std::make_shared<PhysicalPlan>(PlanJobFile(job, GetPlannerOptions(stored_spec)));
+    JobFile stored_job = job;
+    ApplyHintedTables(stored_spec, std::filesystem::current_path(), stored_job.plan, stored_job.connectors);
+    auto plan = std::make_shared<PhysicalPlan>(PlanJobFile(stored_job, GetPlannerOptions(stored_spec)));
     plan->replayed_overrides = replayed_overrides;
     return plan;
   };
@@ -215,6 +218,7 @@ void RunJob(const RunArguments& arguments) {
   JobStatus status{.record = ReadOwnJob(*outcome_store, entry.run_id()), .plan = plan};
   status.manifest = std::make_shared<const proto::Manifest>(ReadManifest(*outcome_store, status.record.manifest_key()));
   if (!IsJobActive(entry.jobs(0)) || arguments.node_count > 1) CollectFinishedJob(*store);
+  if (!status.manifest->spec().hinted_tables().empty()) status.plan = plan_provider(status.manifest->spec());
   ReportOutcome(arguments, status, child_usage, std::chrono::steady_clock::now() - start_time);
 }
 

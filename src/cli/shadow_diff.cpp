@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "audit/replay_input.h"
+#include "checkpoint/hinted_tables.h"
 #include "cli/flink_output.h"
 #include "cli/job_file.h"
 #include "cli/machine_resources.h"
@@ -119,14 +120,16 @@ class ShadowDiff {
  public:
   ShadowDiff(const std::filesystem::path& job_path, const ShadowDiffOptions& options, size_t max_example_count)
       : job_(LoadJobFile(job_path)), options_(options), max_example_count_(max_example_count) {
+    if (!options.store.empty()) {
+      store_ = OpenObjectStore(options.store);
+      const StoredJob stored_job = ReadStoredJob(*store_, options.job_name);
+      PlanStoredJob(job_path, stored_job);  // The store refers to tables by their indexes in the job's SQL.
+      ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job_.plan, job_.connectors);
+      job_id_ = stored_job.record.job_id();
+    }
     if (!options.override_path.empty()) {
       overrides_ = ReadOverrideFile(job_.plan, options.override_path, job_.connectors);
     }
-    if (options.store.empty()) return;
-    store_ = OpenObjectStore(options.store);
-    const StoredJob stored_job = ReadStoredJob(*store_, options.job_name);
-    PlanStoredJob(job_path, stored_job);  // The store refers to tables by their indexes in the job's SQL.
-    job_id_ = stored_job.record.job_id();
   }
 
   bool Run(const std::filesystem::path& flink_path) {

@@ -1,5 +1,6 @@
 #include "cli/stored_job_options.h"
 
+#include "checkpoint/hinted_tables.h"
 #include "checkpoint/identity_migration.h"
 #include "checkpoint/plan_identity.h"
 #include "cli/job_file.h"
@@ -13,7 +14,8 @@ void StoredJobArguments::AddTo(CLI::App& command) {
 }
 
 PhysicalPlan PlanStoredJob(const std::filesystem::path& job_path, const StoredJob& job) {
-  const JobFile job_file = LoadJobFile(job_path);
+  JobFile job_file = LoadJobFile(job_path);
+  ApplyHintedTables(job.manifest.spec(), std::filesystem::current_path(), job_file.plan, job_file.connectors);
   proto::Manifest manifest = job.manifest;
   PhysicalPlan plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));
   if (MigrateIdentity(plan, manifest)) plan = PlanJobFile(job_file, GetPlannerOptions(manifest.spec()));

@@ -1,5 +1,6 @@
 #include "server/job_submission.h"
 
+#include "checkpoint/hinted_tables.h"
 #include "checkpoint/plan_identity.h"
 #include "cluster/jobs/job_admission.h"
 #include "sql/compile_job.h"
@@ -99,6 +100,7 @@ ChangeReport DecodeChangeReport(const nlohmann::json& changes) {
 std::shared_ptr<const PhysicalPlan> PlanSubmittedJob(const proto::JobSpec& spec) {
   LogicalPlan plan = CompileJob(spec.sql());
   JobConnectors connectors = CreateConnectors(plan, spec.working_directory());
+  ApplyHintedTables(spec, spec.working_directory(), plan, connectors);
   return std::make_shared<const PhysicalPlan>(
       CreatePhysicalPlan(std::move(plan), std::move(connectors), GetPlannerOptions(spec)));
 }

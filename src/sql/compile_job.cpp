@@ -77,7 +77,7 @@ class JobCompiler {
   JobCompiler(OptionMap settings, const CompileOptions& options)
       : settings_(std::move(settings)),
         window_end_bounds_(ReadWindowEndBounds(settings_)),
-        catalog_(options.time_zone.value_or(LoadJobTimeZone(settings_))),
+        catalog_(options.time_zone.value_or(LoadJobTimeZone(settings_)), options.reserved_table_indexes),
         reduce_constants_(options.uses_version1_constants ? ApplyVersion1Constants : ReduceConstants) {}
 
   void operator()(CreateTableStatement statement) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "plan/logical_plan.h"
@@ -11,6 +13,8 @@ namespace lockstep {
 struct CompileOptions {
   bool uses_version1_constants = false;  // See ApplyVersion1Constants.
   std::optional<TimeZone> time_zone;     // Replaces 'table.local-time-zone'.
+  // By table name. The other tables take the free indexes in their order.
+  std::map<std::string, int> reserved_table_indexes;
 };
 
 // Parses and binds a job's SQL text. Throws PlanError, with a location, for anything unsupported.

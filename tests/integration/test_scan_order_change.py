@@ -19,7 +19,7 @@ OTHER_SOURCE = FILE_SOURCE | {"path": "others"}
 APPEND_SOURCE = OTHER_SOURCE | {"scan.order": "append", "scan.order.timestamp-column": "k"}
 
 
-def write_job(directory, other_options):
+def write_job(directory, other_options, separate_options=OTHER_SOURCE):
     queries = {
         "copies": "SELECT t, k, CAST(1 AS BIGINT), score FROM all_events",
         "totals": UNION_QUERY.replace("all_events", "archived"),
@@ -27,7 +27,10 @@ def write_job(directory, other_options):
     path = write_two_table_job(directory, FILE_SOURCE, other_options, queries) / "job.sql"
     archive = f"CREATE TABLE archive ({EVENT_COLUMNS}) WITH ({format_options(APPEND_SOURCE)});"
     view = "CREATE VIEW archived AS SELECT * FROM events UNION ALL SELECT * FROM archive;"
-    path.write_text(path.read_text().replace("CREATE VIEW", archive + view + "CREATE VIEW"))
+    separate = f"CREATE TABLE separate ({EVENT_COLUMNS}) WITH ({format_options(separate_options)});"
+    separate += "CREATE TABLE unused (k BIGINT) WITH ('connector' = 'blackhole');"
+    sql = path.read_text().replace("CREATE VIEW", archive + separate + view + "CREATE VIEW")
+    path.write_text(sql.replace("INSERT INTO", "INSERT INTO unused SELECT k FROM separate; INSERT INTO", 1))
 
 
 def test_a_query_cannot_take_the_file_positions_of_another(tmp_path):
@@ -37,6 +40,8 @@ def test_a_query_cannot_take_the_file_positions_of_another(tmp_path):
     with ObservedJob(tmp_path, "--batch-size", 1) as job:
         job.wait_for_input(500)
         job.stop()
+    write_job(tmp_path, OTHER_SOURCE, APPEND_SOURCE)
+    run_lockstep(tmp_path, "run", "job.sql", "--dry-run")  # No query reads that table together with `events`.
     write_job(tmp_path, APPEND_SOURCE)
     result = run_lockstep(tmp_path, "run", "job.sql", "--allow-changes", expected_status=REFUSED_STATUS)
     assert "separate positions in table 'events'" in result.stderr

@@ -1,9 +1,9 @@
 """Edits that the documents allow are accepted, and keep the state."""
 
 import pytest
-from known_bugs import mark_known_bug
+from background_process import RunningJob
 from lockstep_command import REFUSED_STATUS, run_lockstep
-from tumble_jobs import EventTopic, declare_sink, format_insert, run_until_window
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("valid_edits")
 
@@ -30,12 +30,26 @@ def test_a_rollback_an_hour_after_the_watermark_is_accepted_outside_utc(topic, t
     run_lockstep(tmp_path, "run", "job.sql", "--dry-run", expected_status=REFUSED_STATUS)
 
 
-@mark_known_bug(103)
 def test_a_job_with_a_hint_can_gain_a_sink(topic, tmp_path):
-    hinted_table = "(SELECT * FROM events /*+ OPTIONS('scan.watermark.idle-timeout' = '1 h') */)"
+    def run_job(sinks, hints, start_second):
+        """`hints` has a number for the hints of each query's source and sink."""
+        sql = topic.declare_table() + "".join(map(declare_sink, sinks))
+        for sink, (hours, parallelism) in hints.items():
+            table = f"(SELECT * FROM events /*+ OPTIONS('scan.watermark.idle-timeout' = '{hours} h') */)"
+            sql += format_insert(f"{sink} /*+ OPTIONS('sink.parallelism' = '{parallelism}') */").replace(
+                "TABLE events", table
+            )
+        (tmp_path / "job.sql").write_text(sql)
+        with RunningJob(tmp_path, "--allow-changes", "--nodes", len(hints), "--report", "report.json") as job:
+            job.wait_until(lambda: all(start_second in read_totals(tmp_path, sink) for sink in hints), "the window")
+            job.stop()
+        topic.produce_seconds(range(start_second + 15, start_second + 25))
 
-    def format_job(*sinks):
-        inserts = "".join(map(format_insert, sinks)).replace("TABLE events", hinted_table)
-        return topic.declare_table() + "".join(map(declare_sink, sinks)) + inserts
-
-    check_edit_is_accepted(tmp_path, format_job("totals"), format_job("totals", "added"))
+    run_job(["totals"], {"totals": (1, 1)}, 0)
+    run_job(["totals", "added"], {"added": (2, 1), "totals": (1, 1)}, 10)
+    run_job(["totals", "added"], {"totals": (1, 2)}, 20)
+    run_job(["totals", "added", "third"], {"third": (3, 1), "totals": (1, 2)}, 30)
+    for sink, end_second in [("totals", 40), ("added", 20), ("third", 40)]:
+        assert read_totals(tmp_path, sink) == dict.fromkeys(range(0, end_second, 10), 10)
+    run_lockstep(tmp_path, "verify", "job.sql")
+    run_lockstep(tmp_path, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "expected")

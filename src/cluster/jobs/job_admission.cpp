@@ -8,6 +8,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/due_results.h"
+#include "checkpoint/hinted_tables.h"
 #include "checkpoint/history.h"
 #include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
@@ -73,8 +74,10 @@ proto::Manifest GetRelocatableManifest(const proto::Savepoint& savepoint) {
   return manifest;
 }
 
-ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, const proto::JobSpec& spec,
-                      const PhysicalPlan& plan, proto::Manifest& manifest) {
+ChangeReport ApplyJob(ObjectStore& store, const proto::JobRecord& record, proto::JobSpec spec,
+                      const PhysicalPlan& submitted_plan, proto::Manifest& manifest) {
+  const std::optional<PhysicalPlan> renumbered_plan = ReserveHintedTables(submitted_plan, manifest, spec);
+  const PhysicalPlan& plan = renumbered_plan ? *renumbered_plan : submitted_plan;
   const AuditReader read_audit = [&](const auto& consume) {
     ReadAuditTrail(store, record.job_id(), manifest, consume);
   };
@@ -237,7 +240,9 @@ ChangeReport PreviewAdmission(ObjectStore& store, proto::JobSpec spec, const Phy
     const AuditReader read_audit = [&](const auto& consume) {
       ReadAuditTrail(store, record->job_id(), manifest, consume);
     };
-    return ApplyJobToManifest(spec, plan, /*is_drained=*/true, /*has_failed=*/false, read_audit, manifest);
+    const std::optional<PhysicalPlan> renumbered_plan = ReserveHintedTables(plan, manifest, spec);
+    return ApplyJobToManifest(spec, renumbered_plan ? *renumbered_plan : plan, /*is_drained=*/true,
+                              /*has_failed=*/false, read_audit, manifest);
   }
   if (spec.savepoint_location().empty()) return {};
   proto::Savepoint savepoint = ReadSavepoint(*OpenObjectStore(spec.savepoint_location()));

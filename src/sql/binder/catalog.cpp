@@ -9,6 +9,22 @@
 #include "sql/plan_limits.h"
 
 namespace lockstep {
+namespace {
+
+TablePtr CreateUnusedTable(const std::string& name, int table_index, const TimeZone& time_zone) {
+  return std::make_shared<TableDefinition>(
+      TableDefinition{.name = name, .table_index = table_index, .time_zone = time_zone});
+}
+
+}  // namespace
+
+Catalog::Catalog(TimeZone time_zone, std::map<std::string, int> reserved_indexes)
+    : time_zone_(std::move(time_zone)), reserved_indexes_(std::move(reserved_indexes)) {
+  for (const auto& [name, index] : reserved_indexes_) {
+    definitions_.resize(std::max<size_t>(definitions_.size(), index + 1));
+    definitions_[index] = CreateUnusedTable(name, index, time_zone_);
+  }
+}
 
 bool Catalog::CreateTable(CreateTableStatement statement) {
   const SyntaxName name = statement.name;
@@ -100,9 +116,10 @@ void Catalog::ChargeSize(int64_t size, SqlLocation location) {
 }
 
 std::vector<TablePtr> Catalog::CollectDefinitions() const {
-  std::vector<TablePtr> definitions;
-  definitions.reserve(tables_.size());
-  for (const auto& table : tables_) definitions.push_back(table->definition);
+  std::vector<TablePtr> definitions = definitions_;
+  for (int index = 0; index < std::ssize(definitions); ++index) {
+    if (!definitions[index]) definitions[index] = CreateUnusedTable("", index, time_zone_);
+  }
   return definitions;
 }
 
@@ -125,11 +142,15 @@ bool Catalog::IsNameFree(const SyntaxName& name, CreateMode mode) const {
 
 // Signatures identify a table by its name, so a table that reuses a dropped or hidden one's name gets a suffix.
 const BoundTable& Catalog::AddTable(CreateTableStatement statement) {
-  const int table_index = static_cast<int>(tables_.size());
-  while (tables_by_unique_name_.contains(statement.name.text)) statement.name.text += fmt::format("_{}", table_index);
+  while (min_free_index_ < std::ssize(definitions_) && definitions_[min_free_index_]) ++min_free_index_;
+  while (tables_by_unique_name_.contains(statement.name.text))
+    statement.name.text += fmt::format("_{}", min_free_index_);
+  const auto reserved = reserved_indexes_.find(statement.name.text);
+  const int table_index = reserved != reserved_indexes_.end() ? reserved->second : min_free_index_;
   const BoundTable& table =
       *tables_.emplace_back(std::make_unique<BoundTable>(BindTable(std::move(statement), table_index, time_zone_)));
   tables_by_unique_name_[table.definition->name] = &table;
+  (table_index < std::ssize(definitions_) ? definitions_[table_index] : definitions_.emplace_back()) = table.definition;
   ChargeSize(table.relation->size + std::ssize(table.statement.options), table.definition->location);
   return table;
 }

@@ -12,7 +12,8 @@ namespace lockstep {
 // The tables and views that a job has declared so far. Methods throw PlanError.
 class Catalog {
  public:
-  explicit Catalog(TimeZone time_zone) : time_zone_(std::move(time_zone)) {}
+  // See CompileOptions::reserved_table_indexes. A reserved name that the job does not use is a table without columns.
+  explicit Catalog(TimeZone time_zone, std::map<std::string, int> reserved_indexes = {});
 
   // Both return false if IF NOT EXISTS has kept an earlier declaration.
   bool CreateTable(CreateTableStatement statement);
@@ -48,6 +49,9 @@ class Catalog {
   std::map<std::string, Entry> permanent_entries_;
   std::map<std::string, Entry> temporary_entries_;  // They hide permanent entries.
   std::vector<std::unique_ptr<BoundTable>> tables_;
+  std::map<std::string, int> reserved_indexes_;
+  std::vector<TablePtr> definitions_;  // By table index; nullptr for a free one.
+  int min_free_index_ = 0;
   std::map<std::string, const BoundTable*> tables_by_unique_name_;
   int64_t job_size_ = 0;
   int64_t name_version_ = 0;  // Grows whenever a name loses or changes its meaning.
