@@ -34,6 +34,11 @@ A skip was rejected: each stored row would need its partition and offset, and a 
 the skipped one's place, so no skip could give the rows of a replay. A job that failed on an earlier release has no outline; it gets one
 when it is resumed unchanged.
 
+A guard such as `CASE WHEN price <> 0 THEN f(price) END` cannot count as a repair, since it may change rows that did not fail and that open windows already have. Such
+an edit of a failed job was refused, and now replaces the query (`kept_history.cpp`). The new query takes the start checkpoint of the old one, so its deduplication or join has the saved state,
+and only native window aggregates start empty. Their open windows are a gap. `test_the_replacement_of_a_failed_aggregate_keeps_the_operator_below_it` fails at 6cdd2df.
+Those windows, and a failing function in a join's condition or below any other operator, remain open.
+
 ## Test
 
 `test_an_expression_that_fails_on_a_row_in_state_is_repaired` in `tests/integration/test_adopted_state.py` has a deduplication, a join and

@@ -33,11 +33,13 @@ bool KeepsMember(const proto::JobSpec& saved_spec, const proto::JobSpec& spec, c
          saved_spec.state_names().end();
 }
 
-bool HasJobDependentInput(const PhysicalPlan& plan, const std::string& state_id) {
-  return std::ranges::any_of(plan.nodes, [&](const PhysicalNode& node) {
+std::vector<const OperatorStep*> ListSteps(const PhysicalPlan& plan, const std::string& state_id) {
+  std::vector<const OperatorStep*> steps;
+  for (const PhysicalNode& node : plan.nodes) {
     const auto* step = std::get_if<OperatorStep>(&node.step);
-    return step != nullptr && GetBaseStateId(step->state_id) == state_id && step->has_job_dependent_input;
-  });
+    if (step != nullptr && GetBaseStateId(step->state_id) == state_id) steps.push_back(step);
+  }
+  return steps;
 }
 
 // `plan` has the state names of the manifest.
@@ -49,9 +51,20 @@ void CheckInputIsUnchanged(const PhysicalPlan& plan, const proto::Manifest& mani
                                                   &proto::StateName::key, &proto::StateName::key);
   const std::vector<std::string> saved_keys = ListMemberKeys(saved_spec, state_id);
   if (keys.empty() || has_same_states) return;
-  if (keys == saved_keys && (keys.size() == 1 || !HasJobDependentInput(plan, state_id))) return;
+  const std::vector<const OperatorStep*> steps = ListSteps(plan, state_id);
+  if (keys == saved_keys && (keys.size() == 1 || std::ranges::none_of(steps, &OperatorStep::has_job_dependent_input)))
+    return;
+  const auto has_only_new_queries = [&](const OperatorStep* step) {
+    const auto is_new = [&](int index) {
+      return plan.options.query_starts.at(index).checkpoint_id == manifest.checkpoint_id();
+    };
+    return std::ranges::all_of(step->query_indexes,
+                               [&](const auto& indexes) { return std::ranges::all_of(indexes, is_new); });
+  };
   // InheritOperatorState discards the log of an operator that keeps none of its members.
-  if (!saved_keys.empty() && !KeepsMember(saved_spec, manifest.spec(), state_id)) return;
+  if (!saved_keys.empty() && !KeepsMember(saved_spec, manifest.spec(), state_id) &&
+      std::ranges::all_of(steps, has_only_new_queries))
+    return;
   throw PlanError(
       "stateful queries cannot be added, removed, replaced or reordered at checkpoint {}, because it may have spilled "
       "input rows that an operator of several queries has not processed; resume the job unchanged and stop it first. A "

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "checkpoint/event_time_change.h"
+#include "checkpoint/kept_history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
@@ -98,6 +99,7 @@ class QueryChanges {
                const AuditReader& read_audit, proto::JobSpec& spec, proto::Manifest& manifest)
       : plan_(plan),
         saved_progress_(saved_progress),
+        has_failed_(has_failed),
         read_audit_(read_audit),
         spec_(spec),
         manifest_(manifest),
@@ -309,10 +311,25 @@ class QueryChanges {
   }
 
   // `query` is an element of the saved identity.
-  std::optional<int64_t> FindStateWatermark(const Identity::Query& query) const {
-    if (!query.is_stateful()) return std::nullopt;
+  int GetSavedIndex(const Identity::Query& query) const {
     const auto found = std::ranges::find(saved_.queries(), &query, [](const auto& saved) { return &saved; });
-    return GetSavedWatermark(static_cast<int>(found - saved_.queries().begin()));
+    return static_cast<int>(found - saved_.queries().begin());
+  }
+
+  std::optional<int64_t> FindStateWatermark(const Identity::Query& query) const {
+    return query.is_stateful() ? std::optional(GetSavedWatermark(GetSavedIndex(query))) : std::nullopt;
+  }
+
+  // Returns the start checkpoint of `replaced` if the query with `index` keeps its history (checkpoint/kept_history.h).
+  std::optional<uint64_t> FindKeptStart(int index, const Identity::Query& replaced) const {
+    const int saved_index = GetSavedIndex(replaced);
+    if (!has_failed_ || CanJoinRunningJob(*plan_.logical_plan.queries[index].root) ||
+        !std::ranges::equal(current_.queries(index).source_indexes(), replaced.source_indexes()) ||
+        !KeepsHistory(plan_, index, manifest_, saved_index)) {
+      return std::nullopt;
+    }
+    const auto& start_ids = manifest_.spec().start_checkpoint_ids();
+    return start_ids.empty() ? 0 : start_ids.at(saved_index);
   }
 
   static std::string DescribeRemoval(const Identity::Query& query) {
@@ -479,19 +496,18 @@ class QueryChanges {
   }
 
   // The query's windows must be whole, and later than any that a removed query may have written to its sink.
-  int64_t FindMinWindowStart(int index) const {
+  int64_t FindMinWindowStart(int index, const Query& new_part) const {
     const Identity::Query& query = current_.queries(index);
     std::map<int, int64_t> max_event_times;
     for (const int table_index : query.source_indexes()) {
       std::optional<int64_t> max_time = FindMaxReadTime(table_index);
       if (!max_time) continue;
-      max_time = BoundRetimedRows(plan_.logical_plan.queries[index], GetTable(saved_, table_index), saved_progress_,
-                                  spec_, *max_time);
+      max_time = BoundRetimedRows(new_part, GetTable(saved_, table_index), saved_progress_, spec_, *max_time);
       for (const proto::RemovedQuery& removed : ListPredecessors(index))
         max_time = std::max(*max_time, removed.max_watermark());
       max_event_times[table_index] = *max_time;
     }
-    return FindFirstCompleteWindowStart(*plan_.logical_plan.queries[index].root, max_event_times);
+    return FindFirstCompleteWindowStart(*new_part.root, max_event_times);
   }
 
   // No watermark bounds the rows between the ordered positions and the unordered ones, at which the query starts.
@@ -550,8 +566,7 @@ class QueryChanges {
   }
 
   // Makes the query omit the windows of the outliers that it has missed. Returns whether there are any.
-  bool OmitOutlierWindows(int index) {
-    const Query& query = plan_.logical_plan.queries[index];
+  bool OmitOutlierWindows(int index, const Query& query) {
     bool has_gaps = false;
     for (const auto& [table_index, table] : ListScannedTables(*query.root)) {
       const auto [entry, is_new] = outliers_.try_emplace(table_index);
@@ -582,7 +597,12 @@ class QueryChanges {
     const int sink_index = query.sink->table_index;
     CheckPredecessorsAreBounded(index);
     CheckWindowsAreBounded(index);
-    int64_t min_window_start = FindMinWindowStart(index);
+    const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);
+    const bool is_replacement = replaced != removed_queries.end();
+    const std::optional<uint64_t> kept_start_id = is_replacement ? FindKeptStart(index, **replaced) : std::nullopt;
+    Query new_part = query;
+    if (kept_start_id) new_part.root = RemoveHistory(query.root);
+    int64_t min_window_start = FindMinWindowStart(index, new_part);
     const std::vector<proto::RemovedQuery> predecessors = ListPredecessors(index);
     if (!predecessors.empty()) CheckNothingIsRepeated(index, min_window_start);
     min_window_start = std::max(min_window_start, FindStartAfterMarker(index));
@@ -596,13 +616,11 @@ class QueryChanges {
       if (HasSeveralScanModes(manifest_, table->table_index)) MarkSinkChanged(sink_index);
     }
     spec_.set_min_window_starts(index, min_window_start);
-    spec_.set_start_checkpoint_ids(index, manifest_.checkpoint_id());
+    spec_.set_start_checkpoint_ids(index, kept_start_id.value_or(manifest_.checkpoint_id()));
     // `verify` replays a query from one start cut.
     if (orderings.size() > 1) MarkSinkChanged(sink_index);
 
     std::vector<std::string> effects;
-    const auto replaced = std::ranges::find(removed_queries, sink_index, &Identity::Query::sink_index);
-    const bool is_replacement = replaced != removed_queries.end();
     const std::optional<int64_t> state_watermark = is_replacement ? FindStateWatermark(**replaced) : std::nullopt;
     if (is_replacement) {
       effects.push_back(DescribeRemoval(**replaced));
@@ -615,7 +633,7 @@ class QueryChanges {
     } else if (new_table_names.empty()) {
       effects.emplace_back("it starts at the job's positions");
     }
-    if (OmitOutlierWindows(index))
+    if (OmitOutlierWindows(index, new_part))
       effects.emplace_back("it omits the results of the timestamp outliers that the job has read");
     return {query.sink->name, is_replacement ? "replaced" : "added", fmt::format("{}", fmt::join(effects, "; ")),
             state_watermark};
@@ -654,6 +672,7 @@ class QueryChanges {
 
   const PhysicalPlan& plan_;
   const ProgressList& saved_progress_;
+  const bool has_failed_;
   const AuditReader& read_audit_;
   std::map<int, std::vector<OutlierRange>> outliers_;  // By table index, listed on first use.
   proto::JobSpec& spec_;

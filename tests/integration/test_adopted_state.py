@@ -7,7 +7,7 @@ import pytest
 from event_jobs import ObservedJob
 from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, read_committed_rows, run_lockstep
-from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
+from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("adopted_state")
 
@@ -156,8 +156,26 @@ def test_a_function_that_fails_on_a_row_in_state_is_repaired(topic, tmp_path):
     assert "'totals' is edited" in preview_edit(tmp_path, sql)
 
 
+@pytest.mark.parametrize("view", VIEWS)
+def test_the_replacement_of_a_failed_aggregate_keeps_the_operator_below_it(view, topic, tmp_path):
+    length = "CHAR_LENGTH(REPEAT(k, IF(price = 0, 100000000, 1)))"
+    sql = topic.declare_table() + declare_sink("totals") + VIEWS[view].replace("BY ms", "BY received_ms")
+    sql += format_insert("totals", "derived", f"SUM({length})")
+    fail_on_stored_record(topic, tmp_path, sql, "exceeds the limit")
+    sql = sql.replace(length, f"CASE WHEN price <> 0 THEN {length} END")
+    other_sql = sql.replace("BY received_ms", "BY ms").replace("'1.5'", "'1.6'")
+    assert "cannot join a running job" in preview_edit(tmp_path, other_sql, REFUSED_STATUS)
+    if view == "deduplication":
+        topic.produce_seconds([45], received_ms=START_MS + 30_000)  # It repeats the key of the first record.
+    topic.produce_seconds(range(45, 55))
+    run_until_window(tmp_path, sql, "totals", 30, "--allow-changes")
+    run_until_window(tmp_path, sql, "totals", 40, "--nodes", 2)
+    assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 30: 10, 40: 10}
+
+
 def test_a_repair_does_not_exchange_the_states_of_two_aggregates(topic, tmp_path):
     sql = topic.declare_table() + declare_sink("totals") + VIEWS["deduplication"]
     fail_on_stored_record(topic, tmp_path, sql + format_insert("totals", "derived", "SUM(1 / price) - SUM(2 * price)"))
     sql += format_insert("totals", "derived", "SUM(2 * price) - SUM(1 / NULLIF(price, 0))")
-    assert "cannot join a running job" in preview_edit(tmp_path, sql, REFUSED_STATUS)
+    assert "'totals' is replaced" in run_until_window(tmp_path, sql, "totals", 30, "--allow-changes")
+    assert read_totals(tmp_path, "totals") == {0: -10, 10: -10, 30: 10}
