@@ -52,8 +52,9 @@ std::vector<nlohmann::json> ExportOverrides(ObjectStore& store, const StoredJob&
   std::vector<WatermarkOverride> overrides = ReadOverrides(store, job.record.job_id(), job.manifest);
   AppendEmptyPartitionEnds(job.manifest, overrides);
   for (const WatermarkOverride& entry : overrides) {
-    // The table of a removed query's hint is no longer in the plan.
-    if (GetTableIndex(entry.partition_id) >= std::ssize(tables)) continue;
+    // The table of a removed query's hint is no longer in the plan, or only reserves its index.
+    const int table_index = GetTableIndex(entry.partition_id);
+    if (table_index >= std::ssize(tables) || tables[table_index]->options.empty()) continue;
     lines.push_back(EncodeOverride(plan.logical_plan, entry));
   }
   return lines;
