@@ -19,6 +19,11 @@ A dry run prints the same line per query as the change (ED6), and a job that fol
 `SubmitJob` (`src/cli/client_commands.cpp`) only posts the SQL to `/api/v1/dry-run`, so the old leader plans and compares it. The client
 does not check the leader's version. It could call `PreviewAdmission` on the store itself, and refuse if it has only `--url`.
 
+## The fix
+
+The client first asks `/api/v1/node` for the cluster's release. If it is another, the client plans the job itself and compares it with the store's checkpoint. With
+`--url` it has no store, and refuses. It costs one request for each dry run. The test fails at 6cdd2df. Its stand-in had the version at the wrong path.
+
 ## The test
 
 `tests/integration/test_dry_run_before_upgrade.py`, with a stand-in for the old leader's API.

@@ -2,5 +2,5 @@ find_package(CLI11 REQUIRED)
 lockstep_add_library(cli LAYERS audit server shadow LIBRARIES CLI11::CLI11 lockstep_allocator)
 
 add_executable(lockstep main.cpp)
-target_compile_definitions(lockstep PRIVATE LOCKSTEP_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(lockstep_cli PUBLIC LOCKSTEP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(lockstep PRIVATE lockstep_cli)

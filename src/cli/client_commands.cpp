@@ -88,6 +88,25 @@ Json WaitForStart(const ApiClientOptions& options, const std::string& job_path, 
   return job;
 }
 
+// A cluster of another release would plan the job by its own rules. Returns std::nullopt for one of this release.
+std::optional<ChangeReport> PreviewUpgrade(const ApiClientOptions& options, const proto::JobSpec& spec,
+                                           const std::string& job_path) {
+  const std::string version = SendApiRequest(options, "/api/v1/node").value("version", "");
+  if (version == LOCKSTEP_VERSION) return std::nullopt;
+  if (!options.url.empty()) {
+    throw PlanError(
+        "the cluster runs release {}, so it cannot tell what release {} would change; give --store instead of --url",
+        version, LOCKSTEP_VERSION);
+  }
+  try {
+    const proto::JobSpec stored_spec = DecodeSubmission(EncodeSubmission(spec));
+    return PreviewAdmission(*options.store, stored_spec, *PlanSubmittedJob(stored_spec));
+  } catch (const PlanError& error) {
+    if (error.location().line == 0) throw;
+    throw QuoteJobFile({job_path, spec.sql()}, error);
+  }
+}
+
 void SubmitJob(const ClientArguments& client, const JobArguments& job, bool waits) {
   const std::string job_path = client.GetJobPath();
   proto::JobSpec spec = job.CreateSpec();
@@ -95,6 +114,8 @@ void SubmitJob(const ClientArguments& client, const JobArguments& job, bool wait
   spec.set_sql(ReadSqlFile(job.path));
   spec.set_working_directory(std::filesystem::current_path());
   const ApiClientOptions options = client.CreateOptions();
+  if (const auto changes = job.is_dry_run ? PreviewUpgrade(options, spec, job.path) : std::nullopt)
+    return fmt::print("{}", FormatDryRunReport(*changes));
   const Json reply = SendSubmission(options, job.is_dry_run ? "/api/v1/dry-run" : "/api/v1/jobs", spec, job.path);
   const ChangeReport changes = DecodeChangeReport(reply.value("changes", Json::array()));
   if (job.is_dry_run) return fmt::print("{}", FormatDryRunReport(changes));
