@@ -20,9 +20,24 @@ Committed rows equal Flink's (docs/equality.md).
 
 ## Cause
 
-`RecastRangeBounds` acts only on an AND call with two comparisons, and for any operand. Presumably the conjuncts of WHERE are bound one by one, and Flink builds
-no range for these functions outside a filter. `AppendRecastColumn` stops at a filter. The cause for the second column of a union was not traced.
+Calcite's `SargCollector` merges all comparisons of a column, field or cast with literals in one AND or OR, and converts their digits to the common type. `RecastRangeBounds` acted
+on the syntax of two comparisons, of any operand. In a union, the cast of the first column added a projection that hid the second one's literal.
+
+The assumption that a union keeps the written digits was wrong too. Flink reduces a FLOAT constant to 7 significant digits, so `CAST(0.123456789 AS FLOAT)` becomes 0.1234568 once it
+passes a subquery, and so does a column that a filter equates with it.
+
+## Fix
+
+- `UnifyRoundedBounds` runs wherever a connective is built, so also when filters merge. With a redundant bound, the type depends on whether Flink eliminates it first, which differs between
+  WHERE and the select list. That is refused, and the rewrite in the message has the earlier literal.
+- `RecastLiteralColumns` follows every cast of the planner through filters and unions. A constant that all inputs share is rounded.
+- A computed FLOAT constant has 7 digits. A column with a constant that 7 digits change is refused.
+
+About 200 written and 780 generated queries were run on Flink; each now has Flink's rows or is refused. The generated conditions mostly have redundant bounds. One of a further 260 hung Flink's planner.
+
+Cost: the two refusals also hit some queries whose rows were right. No recorded plan changed.
 
 ## Test
 
-The cases `float_literal_range_in_where`, `float_literal_range_of_function` and `float_literals_in_two_union_columns` in `tests/open_bug_cases`.
+The cases `float_literal_range_in_where`, `float_literal_range_of_function`, `float_literals_in_two_union_columns`, `rounded_literals_in_ranges` and `rounded_literals_in_columns` fail without
+the fix. `TypeRefusals.ConstantThatDependsOnTheOrderOfFlinksRulesIsRefused` has the refusals.

@@ -32,4 +32,20 @@ CaseBranches FindReachableBranches(const Expression& case_call) {
   return branches;
 }
 
+ExpressionPtr SkipIdentityCalls(const ExpressionPtr& value) {
+  const std::string& name = value->function_name;
+  if (name == "CASE" && !value->is_if) {
+    const std::vector<ExpressionPtr> results = FindReachableBranches(*value).results;
+    return results.size() == 1 ? SkipIdentityCalls(results[0]) : value;
+  }
+  if (name != "+" && name != "-" && name != "*" && name != "/") return value;
+  for (const size_t index : {0, 1}) {
+    const auto* constant = std::get_if<int64_t>(&value->arguments[1 - index]->literal.data);
+    const bool is_neutral = constant != nullptr && *constant == (name == "*" || name == "/" ? 1 : 0) &&
+                            (index == 0 || name == "+" || name == "*");
+    if (is_neutral && value->arguments[index]->type == value->type) return SkipIdentityCalls(value->arguments[index]);
+  }
+  return value;
+}
+
 }  // namespace lockstep

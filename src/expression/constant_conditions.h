@@ -18,4 +18,7 @@ struct CaseBranches {
 
 CaseBranches FindReachableBranches(const Expression& case_call);
 
+// Returns the operand to which Flink simplifies `value`, or `value` itself.
+ExpressionPtr SkipIdentityCalls(const ExpressionPtr& value);
+
 }  // namespace lockstep

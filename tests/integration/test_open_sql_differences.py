@@ -9,9 +9,6 @@ CASES_DIRECTORY = PROJECT_ROOT / "tests" / "open_bug_cases"
 CASE_NAMES_BY_BUG = {
     107: ["lag_not_null_default_of_null_value"],
     249: ["not_null_overflow_in_aggregate_argument", "not_null_overflow_beside_double"],
-    267: ["temporal_join_with_self_equality"],
-    270: ["float_literal_range_in_where", "float_literal_range_of_function", "float_literals_in_two_union_columns"],
-    271: ["json_case_decided_by_in_rollup_or_over"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

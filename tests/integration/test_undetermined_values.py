@@ -41,6 +41,16 @@ QUERIES = {
         {"score": -0.0},
         "may replace this -0.0",
     ),
+    "temporal_join_zero": (
+        """WITH versions AS (SELECT id, score, ts FROM (
+             SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts DESC) AS row_rank FROM events) WHERE row_rank = 1)
+           SELECT r.score FROM events l JOIN versions FOR SYSTEM_TIME AS OF l.ts AS r ON l.id = r.id AND r.score < 10
+           WHERE r.score = 0""",
+        {"score": 0.0},
+        [0.0] * 2,
+        {"score": -0.0},
+        "may replace this -0.0",
+    ),
     "decimal_overflow": (
         "SELECT price > 0 FROM (SELECT CAST(COALESCE(qty, 0) AS DECIMAL(2, 0)) AS price FROM events)",
         {"qty": 99},

@@ -100,6 +100,26 @@ TEST(TypeRefusals, GroupingThatFlinkRunsDifferentlyIsRefused) {
       CompileInZone("SELECT COUNT(*) FROM t GROUP BY HOP(ts, INTERVAL '1' MINUTE, INTERVAL '1' HOUR)", "Asia/Kolkata"));
 }
 
+TEST(TypeRefusals, ConstantThatDependsOnTheOrderOfFlinksRulesIsRefused) {
+  ExpectRefusals({
+      {"SELECT i FROM t WHERE m >= CAST({} AS FLOAT) AND m > 0.05", "0.1", "0.10000000149011612", "redundant bound"},
+      {"SELECT x FROM (SELECT i, CAST({} AS FLOAT) AS x FROM t)", "0.123456789", "0.1234568", "to 7 digits"},
+      {"SELECT JSON_ARRAY({}(CASE WHEN n = 1 THEN JSON_ARRAY(i) END)) FROM t WHERE n = 1 AND (n = i OR g = 7)", "",
+       "CONCAT", "decides a CASE"},
+  });
+}
+
+TEST(TypeRefusals, MissingElementThatAFilterMakesConstantIsRefusedDespiteTheCastOfTheSink) {
+  const auto compile = [](std::string_view key) {
+    CompileJob(
+        fmt::format("CREATE TABLE t (s STRING); CREATE TABLE results (n BIGINT); "
+                    "INSERT INTO results SELECT MAP['a', 1, 'b', 2][s] FROM t WHERE s = '{}'",
+                    key));
+  };
+  EXPECT_THAT([&] { compile("c"); }, ThrowsMessage<PlanError>(HasSubstr("the elements are NOT NULL")));
+  EXPECT_NO_THROW(compile("a"));
+}
+
 TEST(TypeRefusals, WidenedVersionKeyHasThePlanThatFlinkChecks) {
   const auto compute_fingerprint = [](std::string_view equality) {
     return ComputeFingerprint(

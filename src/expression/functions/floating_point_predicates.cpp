@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "expression/literal_digits.h"
+
 namespace lockstep {
 namespace {
 
@@ -57,8 +59,8 @@ void RewriteUnboundedSearch(const std::vector<ExpressionPtr*>& terms) {
   for (ExpressionPtr* left : terms) {
     for (ExpressionPtr* right : terms) {
       if (!CoverBothSides(**left, **right)) continue;
-      const std::vector<ExpressionPtr> operands = {(*left)->arguments[0],
-                                                   MakeCast((*left)->arguments[1], {TypeKind::kDouble})};
+      const std::vector<ExpressionPtr> operands = {
+          (*left)->arguments[0], MakeCast(RemoveOriginalLiteral((*left)->arguments[1]), {TypeKind::kDouble})};
       const bool excludes_bound = GetConstant(**left) == GetConstant(**right) && (*left)->function_name == "<" &&
                                   (*right)->function_name == ">";
       *left = *right = excludes_bound ? MakeCall("<>", operands) : MakeCall("=", {operands[0], operands[0]});

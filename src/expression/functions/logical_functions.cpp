@@ -3,6 +3,7 @@
 
 #include "expression/function_registry.h"
 #include "expression/functions/floating_point_predicates.h"
+#include "expression/literal_digits.h"
 
 // Three-valued logic, tests for NULL, and conditional functions.#include "expression/connective.h"
 
@@ -71,7 +72,10 @@ ExpressionPtr BindConnective(FunctionCall& call, bool merges_comparisons) {
     return term->kind == Expression::Kind::kLiteral && CompareKeys(term->literal, neutral_value) == 0;
   });
   if (call.size() < 2) return call.size() == 1 ? call.arguments[0] : MakeLiteral(neutral_value, {TypeKind::kBoolean});
-  if (merges_comparisons) MergeFloatingPointComparisons(call);
+  if (merges_comparisons) {
+    UnifyRoundedBounds(call);
+    MergeFloatingPointComparisons(call);
+  }
   return call.BindControlFlow({TypeKind::kBoolean});
 }
 

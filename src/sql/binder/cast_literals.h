@@ -1,5 +1,6 @@
 #pragma once
 
+#include "expression/literal_digits.h"
 #include "sql/parser/syntax.h"
 #include "sql/relation/expression_rewrite.h"
 #include "sql/relation/relation.h"
@@ -11,17 +12,22 @@ namespace lockstep {
 ExpressionPtr FindOriginalLiteral(const SyntaxExpression& cast, const ExpressionPtr& argument,
                                   const Expression& result);
 
-ExpressionPtr RemoveOriginalLiteral(const ExpressionPtr& expression);
-
 // Returns `literal` as `type` if its original digits give another value than its rounded ones, and otherwise nullptr.
 ExpressionPtr RecastLiteral(const ExpressionPtr& literal, const DataType& type);
 
 // Applies RecastLiteral to the literals in `column` that a cast above `relation` reaches. Appends the result to the
-// columns of `relation` and returns a reference to it, or returns nullptr if no literal changes.
-ExpressionPtr RecastLiteralColumn(RelationPtr& relation, int column, const DataType& type);
+// columns of `relation` and returns a reference to it, or returns nullptr if no literal changes. With `is_merged`,
+// Flink puts the cast directly into a projection at the top of `relation`.
+ExpressionPtr RecastLiteralColumn(RelationPtr& relation, int column, const DataType& type, bool is_merged);
 
-// Returns the type that Flink gives to two numeric literals that bound one operand.
-DataType FindRangeType(const DataType& first_bound, const DataType& second_bound);
+// Applies RecastLiteralColumn to the casts in the projections and aggregates of `relation`. Throws PlanError if one
+// reads a column with a FLOAT constant that ReduceLiteral changes, since the order of Flink's rules decides which value
+// it sees.
+RelationPtr RecastLiteralColumns(const RelationPtr& relation);
+
+// Returns `call` with the original digits of its bound among `arguments`, for UnifyRoundedBounds, if it is a
+// comparison.
+ExpressionPtr KeepBoundDigits(const ExpressionPtr& call, const Expressions& arguments);
 
 // Flink's planner converts the arguments of some calls, and sees the original digits of a cast literal. Its generated
 // code converts those of the others, and sees the rounded value.

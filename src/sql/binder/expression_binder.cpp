@@ -126,38 +126,6 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
   });
 }
 
-// Flink merges two comparisons of one operand with literals into a range, whose bounds have one type. `comparisons` are
-// the bound arguments of `conjunction`.
-void RecastRangeBounds(const SyntaxExpression& conjunction, const ExpressionBinder& binder, Expressions& comparisons) {
-  static const std::set<std::string_view> kRangeOperators = {"<", "<=", ">", ">="};
-  if (conjunction.function_name != "AND" || comparisons.size() != 2) return;
-  Expressions bounds;
-  for (size_t index = 0; index < 2; ++index) {
-    const SyntaxExpression& syntax = *conjunction.arguments[index];
-    const Expression& comparison = *comparisons[index];
-    if (!kRangeOperators.contains(syntax.function_name) || !kRangeOperators.contains(comparison.function_name)) return;
-    const SyntaxExpression* bound = syntax.arguments[1].get();
-    while (bound->kind == SyntaxExpression::Kind::kCast) bound = bound->arguments[0].get();
-    if (!bound->literal) return;
-    if (!bounds.emplace_back(binder.Bind(*syntax.arguments[1]))->type.IsNumeric()) return;
-  }
-  if (!bounds[0]->original_literal && !bounds[1]->original_literal) return;
-  const auto get_operand = [&](size_t index) {
-    const ExpressionPtr& operand = comparisons[index]->arguments[IsLiteral(*comparisons[index]->arguments[0]) ? 1 : 0];
-    const bool is_implicit_cast =
-        operand->function_name == "CAST" && !operand->is_explicit_conversion && operand->arguments[0]->type.IsNumeric();
-    return is_implicit_cast ? operand->arguments[0] : operand;
-  };
-  if (ToString(*get_operand(0)) != ToString(*get_operand(1))) return;
-  for (size_t index = 0; index < 2; ++index) {
-    if (!bounds[index]->original_literal) continue;
-    if (const ExpressionPtr literal = RecastLiteral(bounds[index], FindRangeType(bounds[0]->type, bounds[1]->type))) {
-      comparisons[index] =
-          ResolveCall(*conjunction.arguments[index], {get_operand(index), literal}, binder.time_zone());
-    }
-  }
-}
-
 // Unlike its generated code, Flink's planner truncates a TIME to the precision of a cast.
 ExpressionPtr TruncateTimeLiteral(const Expression& literal, int precision) {
   const auto unit = static_cast<int64_t>(GetPowerOfTen(std::max(0, 3 - precision)));
@@ -240,9 +208,8 @@ ExpressionPtr ExpressionBinder::BindCast(const SyntaxExpression& syntax) const {
 ExpressionPtr ExpressionBinder::BindCall(const SyntaxExpression& syntax) const {
   RefuseUnrepeatableCall(syntax);
   RefuseMisplacedCall(syntax);
-  Expressions arguments = RoundCastLiterals(syntax, BindAll(syntax.arguments));
-  RecastRangeBounds(syntax, *this, arguments);
-  return ResolveCall(syntax, arguments, time_zone_);
+  const Expressions arguments = BindAll(syntax.arguments);
+  return KeepBoundDigits(ResolveCall(syntax, RoundCastLiterals(syntax, arguments), time_zone_), arguments);
 }
 
 ExpressionPtr BindField(const ExpressionPtr& row, const SyntaxName& field) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "expression/json_embedding.h"
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/constraint_inference.h"
 #include "sql/binder/grouping_sets.h"
@@ -220,11 +219,7 @@ ExpressionPtr GroupingBinder::RewriteExpression(const ExpressionPtr& expression,
                     input_->columns[column].name);
   }
   Expression call = *expression;
-  for (ExpressionPtr& argument : call.arguments) {
-    argument = RewriteExpression(argument, first_foreign_column, location);
-    // Flink has one aggregate for all grouping sets, so the constants of one set decide no condition.
-    if (key_sets_.size() > 1 && EmbedsRawJson(call.function_name)) argument = HideJsonConstructors(argument);
-  }
+  for (ExpressionPtr& argument : call.arguments) argument = RewriteExpression(argument, first_foreign_column, location);
   return std::make_shared<Expression>(std::move(call));
 }
 

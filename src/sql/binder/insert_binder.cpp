@@ -43,7 +43,7 @@ ExpressionPtr ConvertColumn(RelationPtr& query, int column, const ColumnSyntax& 
                     source.name, source.type.ToString(), target.name.text, type.ToString());
   }
   // Flink casts a literal of the select list directly, which starts from its original digits.
-  if (ExpressionPtr reference = RecastLiteralColumn(query, column, type)) return reference;
+  if (ExpressionPtr reference = RecastLiteralColumn(query, column, type, /*is_merged=*/true)) return reference;
   return CastWithLengths(query->MakeReference(column), type, target.type.GetConstraints(), time_zone);
 }
 
@@ -74,6 +74,7 @@ SinkInput BindSinkColumns(RelationPtr query, const BoundTable& sink, const std::
                     sink.definition->name, expected_count);
   }
   const std::vector<int> sources = MatchColumnList(targets, column_names);
+  query = RecastLiteralColumns(query);
   ProjectRelation project;
   bool has_cast = false;
   std::set<int> cast_columns;

@@ -8,6 +8,7 @@
 #include "sql/binder/unnest_binder.h"
 #include "sql/binder/versioned_table.h"
 #include "sql/binder/window_binder.h"
+#include "sql/planner/contradiction.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
@@ -139,7 +140,8 @@ RelationPtr QueryBinder::BindUnion(const std::vector<SyntaxQueryPtr>& inputs, Sq
   for (RelationPtr& relation : relations) {
     ProjectRelation project = MakeIdentityProjection(*relation);
     for (size_t i = 0; i < types.size(); ++i) {
-      if (const ExpressionPtr reference = RecastLiteralColumn(relation, static_cast<int>(i), types[i]))
+      if (const ExpressionPtr reference =
+              RecastLiteralColumn(relation, static_cast<int>(i), types[i], /*is_merged=*/false))
         project.expressions[i] = reference;
       project.expressions[i] = AttachConstraints(MakeCast(project.expressions[i], types[i], catalog_.time_zone()),
                                                  relation->columns[i].constraints);
@@ -223,7 +225,14 @@ QueryBinder::BoundFrom QueryBinder::BindJoin(const JoinedTable& join, SqlLocatio
     const ExpressionBinder binder(scope, catalog_.time_zone());
     const ExpressionPtr condition = binder.BindCondition(*join.condition);
     if (as_of_time) RefuseMixedTypeKeys(join.condition, binder, *left.relation, *right.relation);
-    operation.conjuncts = SplitOperands(SimplifyCondition(condition), "AND");
+    // To Flink, the condition of a temporal join is first a filter of the right side. See FoldSelfComparison.
+    const auto ignores_null = [&](int column) {
+      return column >= left.relation->column_count() &&
+             !right.relation->columns[column - left.relation->column_count()].constraints.is_not_null;
+    };
+    ExpressionPtr simplified = SimplifyCondition(condition);
+    if (as_of_time && !IsNeverTrue(simplified)) simplified = SimplifyCondition(condition, ignores_null);
+    operation.conjuncts = SplitOperands(simplified, "AND");
   }
   if (as_of_time) {
     return {MakeTemporalJoin(std::move(operation), left.relation, right.relation, as_of_time, location),

@@ -84,21 +84,9 @@ LogicalNodePtr SimplifyFilter(const LogicalNodePtr& node) {
   return std::make_shared<LogicalNode>(std::move(copy));
 }
 
-// Whether the result depends on who assigns the windows: slices merge in another order, and sessions see other rows.
-bool DependsOnSlicing(const AggregateRelation& aggregate, const StreamWindow& window) {
-  const auto depends_on_order = [](const AggregateTerm& term) {
-    using enum AggregateFunction;
-    if (term.function == kCount || term.function == kListAgg) return term.function == kListAgg;
-    const bool is_extremum = term.function == kMin || term.function == kMax;
-    const DataType& type = term.argument->type;
-    return type.IsFloatingPoint() || (!is_extremum && (!type.IsNumeric() || type.precision > kMaxOrderFreePrecision));
-  };
-  return window.spec.kind == WindowKind::kSession ||
-         (window.spec.kind != WindowKind::kTumble && std::ranges::any_of(aggregate.terms, depends_on_order));
-}
-
 void RefuseUncertainSlicing(const AggregateRelation& aggregate, const StreamWindow& window, SqlLocation location) {
-  if ((!aggregate.has_uncertain_slicing && !window.has_unstable_filter) || !DependsOnSlicing(aggregate, window)) return;
+  if ((!aggregate.has_uncertain_slicing && !window.has_unstable_filter) || !DependsOnSlicing(aggregate, window.spec))
+    return;
   throw PlanError(
       location,
       "Flink's cost estimates decide whether this aggregate merges partial results, which changes its values; {}",
@@ -179,6 +167,18 @@ LogicalNodePtr AbsorbWindowAssignment(const LogicalNodePtr& input, Expressions c
 
 bool MergesAccumulators(const WindowAggregateNode& node) {
   return node.time_column >= 0 && node.window.spec.kind != WindowKind::kTumble;
+}
+
+bool DependsOnSlicing(const AggregateRelation& aggregate, const WindowSpec& window) {
+  const auto depends_on_order = [](const AggregateTerm& term) {
+    using enum AggregateFunction;
+    if (term.function == kCount || term.function == kListAgg) return term.function == kListAgg;
+    const bool is_extremum = term.function == kMin || term.function == kMax;
+    const DataType& type = term.argument->type;
+    return type.IsFloatingPoint() || (!is_extremum && (!type.IsNumeric() || type.precision > kMaxOrderFreePrecision));
+  };
+  return window.kind == WindowKind::kSession ||
+         (window.kind != WindowKind::kTumble && std::ranges::any_of(aggregate.terms, depends_on_order));
 }
 
 PlannedStream CreateAggregate(const AggregateRelation& aggregate, const PlannedStream& input, SqlLocation location) {

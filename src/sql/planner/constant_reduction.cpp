@@ -7,7 +7,11 @@
 #include "expression/json_embedding.h"
 #include "expression/row_evaluator.h"
 #include "expression/utf8.h"
+#include "sql/planner/contradiction.h"
 #include "sql/planner/rewrites.h"
+#include "sql/relation/condition_normalization.h"
+#include "sql/relation/undeclared_nulls.h"
+#include "sql/relation/value_range.h"
 
 // Flink replaces each maximal constant subexpression by a literal. It holds a literal as a BigDecimal, so -0.0 becomes
 // 0.0. An expression that a filter below equates with a literal is a constant too.
@@ -91,14 +95,18 @@ ExpressionPtr DecideConditions(const ExpressionPtr& expression, const Constants&
 }
 
 // Replaces each CASE that `constants` reduce to a JSON constructor inside another, which then embeds it as JSON.
-ExpressionPtr ReduceJsonCases(const ExpressionPtr& expression, const Constants& constants, SqlLocation location) {
+// `definitions` compute the first input columns from the others.
+ExpressionPtr ReduceJsonCases(const ExpressionPtr& expression, const Constants& constants, SqlLocation location,
+                              const Expressions& definitions = {}) {
   Expressions arguments = expression->arguments;
   bool has_new_constructor = false;
   for (ExpressionPtr& argument : arguments) {
-    argument = ReduceJsonCases(argument, constants, location);
-    if (!EmbedsRawJson(expression->function_name) || argument->function_name != "CASE") continue;
+    argument = ReduceJsonCases(argument, constants, location, definitions);
+    const bool has_definition = IsColumn(*argument) && argument->column_index < std::ssize(definitions);
+    const ExpressionPtr value = has_definition ? definitions[argument->column_index] : argument;
+    if (!EmbedsRawJson(expression->function_name) || value->function_name != "CASE") continue;
     bool is_certain = true;
-    const ExpressionPtr constructor = FindJsonConstructor(DecideConditions(argument, constants, is_certain));
+    const ExpressionPtr constructor = FindJsonConstructor(DecideConditions(value, constants, is_certain));
     if (!constructor) continue;
     if (!is_certain) {
       throw PlanError(location,
@@ -176,6 +184,57 @@ void AddEqualities(const Expressions& conjuncts, Constants& constants) {
   }
 }
 
+// Like AddEqualities, but after Flink's simplification of `filter`, in which comparisons that admit one value become an
+// equality. Another kind of term over the column hides the constant, unless a later rewrite changes it, as it may an
+// OR.
+void AddSimplifiedEqualities(const Relation& filter, Constants& constants) {
+  Expressions terms =
+      NormalizeCondition(CombineOperands(std::get<FilterRelation>(filter.operation).conjuncts, "AND"), filter.columns);
+  for (ExpressionPtr& term : terms) {
+    Expressions alternatives = SplitOperands(term, "OR");
+    if (std::erase_if(alternatives, IsNeverTrue) > 0 && !alternatives.empty())
+      term = CombineOperands(alternatives, "OR");
+  }
+  Expressions equalities;
+  std::set<int> hidden_columns;
+  std::set<int> uncertain_columns;
+  for (const ExpressionPtr& term : terms) {
+    const ExpressionPtr operand = FindComparedOperand(*SplitOperands(term, "OR")[0]);
+    const std::vector<int> columns = CollectColumns(*term);
+    ExpressionPtr value;
+    if (term->function_name == "=" || term->function_name == "IS NULL") {
+      equalities.push_back(term);
+    } else if (operand && columns == CollectColumns(*operand) &&
+               CountAdmittedValues(terms, *operand, &value) == AdmittedValues::kOne) {
+      equalities.push_back(MakeCall("=", {operand, value}, term->time_zone));
+    } else if (term->function_name != "IS NOT NULL") {
+      (term->function_name == "OR" ? uncertain_columns : hidden_columns).insert(columns.begin(), columns.end());
+    }
+  }
+  Constants derived;
+  AddEqualities(equalities, derived);
+  for (const int column : hidden_columns) derived.erase(ToString(*filter.MakeReference(column)));
+  for (const int column : uncertain_columns) {
+    if (const auto entry = derived.find(ToString(*filter.MakeReference(column))); entry != derived.end())
+      entry->second.is_certain = false;
+  }
+  for (auto& [text, constant] : derived) constants[text] = std::move(constant);
+}
+
+// With `counts_columns`, a column counts as a CASE.
+bool HasJsonCase(const ExpressionPtr& expression, bool counts_columns) {
+  return std::ranges::any_of(expression->arguments, [&](const ExpressionPtr& argument) {
+    return (EmbedsRawJson(expression->function_name) &&
+            (IsCase(*argument) || (counts_columns && IsColumn(*argument)))) ||
+           HasJsonCase(argument, counts_columns);
+  });
+}
+
+bool ComputesJsonCase(RelationOperation& operation, bool counts_columns = false) {
+  return std::ranges::any_of(CollectExpressions(operation),
+                             [&](const ExpressionPtr* output) { return HasJsonCase(*output, counts_columns); });
+}
+
 // Returns the constant columns among the concatenated columns of `inputs`.
 Constants ConcatenateConstants(const std::vector<ReducedRelation>& inputs) {
   Constants constants;
@@ -227,6 +286,7 @@ Constants ReduceProjection(ProjectRelation& project, const Constants& input_cons
     }
     output = is_merged && !has_watermark ? reduced.expression : RemoveNegativeZero(reduced);
     if (!reduced.constant) continue;
+    if (reduced.constant->value.IsNull() && !IsLiteral(*output)) RefuseStoredLookup(output);
     if (output != reduced.expression) reduced.constant->value = {0.0};
     constants.emplace(ToString(*MakeColumnReference(column, output->type)), std::move(*reduced.constant));
   }
@@ -234,16 +294,19 @@ Constants ReduceProjection(ProjectRelation& project, const Constants& input_cons
 }
 
 // `is_merged` tells whether Flink merges a projection at the top of `relation` into the expressions of its consumer.
-ReducedRelation ReduceRelation(const RelationPtr& relation, bool is_merged) {
+// Only a JSON constructor above, by `is_below_json_case`, makes it simplify the filters.
+ReducedRelation ReduceRelation(const RelationPtr& relation, bool is_merged, bool is_below_json_case) {
   if (relation->inputs.empty()) return {relation};
   RelationOperation operation = relation->operation;
+  const bool needs_json_constants = is_below_json_case || ComputesJsonCase(operation);
   auto* project = std::get_if<ProjectRelation>(&operation);
   const auto* filter = std::get_if<FilterRelation>(&operation);
   const bool merges_input =
       project != nullptr || std::holds_alternative<AggregateRelation>(operation) || (filter != nullptr && is_merged);
   std::vector<ReducedRelation> reduced_inputs;
   std::vector<RelationPtr> inputs = relation->inputs;
-  for (RelationPtr& input : inputs) input = reduced_inputs.emplace_back(ReduceRelation(input, merges_input)).relation;
+  for (RelationPtr& input : inputs)
+    input = reduced_inputs.emplace_back(ReduceRelation(input, merges_input, needs_json_constants)).relation;
   const Constants input_constants =
       inputs.size() == 1 ? reduced_inputs[0].constants : ConcatenateConstants(reduced_inputs);
 
@@ -260,11 +323,15 @@ ReducedRelation ReduceRelation(const RelationPtr& relation, bool is_merged) {
     for (ExpressionPtr* expression : CollectExpressions(operation))
       *expression = RemoveNegativeZero(ReduceArguments(*expression, input_constants));
   }
+  const auto add_equalities = [&](const Relation& source) {
+    if (is_below_json_case) return AddSimplifiedEqualities(source, constants);
+    AddEqualities((filter != nullptr ? *filter : std::get<FilterRelation>(source.operation)).conjuncts, constants);
+  };
   if (filter != nullptr) {
     constants = input_constants;
-    AddEqualities(filter->conjuncts, constants);
+    add_equalities(*relation);
   } else if (const auto* window = std::get_if<WindowRelation>(&operation); window && window->has_moved_filter) {
-    AddEqualities(std::get<FilterRelation>(inputs[0]->operation).conjuncts, constants);
+    add_equalities(*inputs[0]);
   } else if (std::holds_alternative<UnionRelation>(operation)) {
     constants = IntersectConstants(reduced_inputs);
   } else if (const auto* unnest = std::get_if<UnnestRelation>(&operation)) {
@@ -277,6 +344,112 @@ ReducedRelation ReduceRelation(const RelationPtr& relation, bool is_merged) {
                                              PadsRightSide(join->type) ? left_count : relation->column_count());
   }
   return {MakeRelation(std::move(operation), std::move(inputs), relation->location), std::move(constants)};
+}
+
+bool ReadsGroupingSets(const Relation& relation) {
+  const RelationOperation& input = relation.inputs[0]->operation;
+  if (const auto* union_relation = std::get_if<UnionRelation>(&input)) return union_relation->joins_grouping_sets;
+  return (std::holds_alternative<ProjectRelation>(input) || std::holds_alternative<FilterRelation>(input)) &&
+         ReadsGroupingSets(*relation.inputs[0]);
+}
+
+ExpressionPtr KeepJsonCases(const ExpressionPtr& expression) {
+  auto call = std::make_shared<Expression>(*expression);
+  for (ExpressionPtr& argument : call->arguments) {
+    argument = KeepJsonCases(argument);
+    if (EmbedsRawJson(call->function_name)) argument = HideJsonConstructors(argument);
+  }
+  return call;
+}
+
+// What reads a relation. Flink evaluates OVER and ROW_NUMBER, the rankings, inside their select list.
+enum class Consumer { kProjection, kFilteredProjection, kRanking, kJoin, kOther };
+
+bool IsRanking(const RelationOperation& operation) {
+  return std::holds_alternative<OverRelation>(operation) || std::holds_alternative<RankRelation>(operation);
+}
+
+bool ProjectsRanking(const Relation& relation) {
+  return IsRanking(relation.operation) ||
+         (std::holds_alternative<ProjectRelation>(relation.operation) && ProjectsRanking(*relation.inputs[0]));
+}
+
+Consumer ClassifyConsumer(const RelationOperation& operation, Consumer above) {
+  using enum Consumer;
+  if (IsRanking(operation)) return kRanking;
+  if (std::holds_alternative<ProjectRelation>(operation)) return above == kRanking ? kRanking : kProjection;
+  if (std::holds_alternative<JoinRelation>(operation)) return kJoin;
+  const bool is_projected = above == kProjection || above == kFilteredProjection;
+  return std::holds_alternative<FilterRelation>(operation) && is_projected ? kFilteredProjection : kOther;
+}
+
+// Returns the constant outputs of the projection or the aggregate `relation` that `consumer` sees. A nullable constant
+// becomes a cast, which Flink reduces only in a projection that it merges with this one.
+Constants ForwardConstants(const Relation& relation, const Constants& input_constants, Consumer consumer) {
+  using enum Consumer;
+  const auto* aggregate = std::get_if<AggregateRelation>(&relation.operation);
+  ProjectRelation project =
+      aggregate != nullptr ? ProjectRelation{aggregate->keys} : std::get<ProjectRelation>(relation.operation);
+  Constants constants = ReduceProjection(project, input_constants, /*is_merged=*/true);
+  bool is_identity = relation.column_count() == relation.inputs[0]->column_count() && !ProjectsRanking(relation);
+  for (int column = 0; column < std::ssize(project.expressions); ++column)
+    is_identity &= project.expressions[column]->column_index == column;
+  const bool is_merged = (is_identity && consumer == kJoin) || consumer == kProjection || consumer == kRanking ||
+                         (consumer == kFilteredProjection && !ProjectsRanking(relation));
+  if (is_merged && aggregate == nullptr) return constants;
+  for (int column = 0; column < relation.column_count(); ++column) {
+    const auto entry = constants.find(ToString(*relation.MakeReference(column)));
+    if (entry == constants.end() || !entry->second.is_certain || relation.columns[column].constraints.is_not_null)
+      continue;
+    entry->second.is_certain = false;
+    if (consumer != kJoin) constants.erase(entry);
+  }
+  return constants;
+}
+
+// Returns the expressions of the projection that feeds the OVER directly below `relation`, if there is one.
+Expressions ListOverInputs(const Relation& relation) {
+  if (relation.inputs.size() != 1 || !std::holds_alternative<OverRelation>(relation.inputs[0]->operation)) return {};
+  const auto* project = std::get_if<ProjectRelation>(&relation.inputs[0]->inputs[0]->operation);
+  return project != nullptr ? project->expressions : Expressions{};
+}
+
+ReducedRelation ReduceJsonCasesBeforePushdown(const RelationPtr& relation, Consumer consumer, bool is_below_json_case) {
+  auto copy = std::make_shared<Relation>(*relation);
+  RelationOperation& operation = copy->operation;
+  const bool has_json_case = ComputesJsonCase(operation, /*counts_columns=*/!ListOverInputs(*relation).empty());
+  std::vector<ReducedRelation> inputs;
+  for (RelationPtr& input : copy->inputs) {
+    inputs.push_back(ReduceJsonCasesBeforePushdown(input, ClassifyConsumer(operation, consumer),
+                                                   is_below_json_case || has_json_case));
+    input = inputs.back().relation;
+  }
+  Constants constants = inputs.size() == 1 ? inputs[0].constants : Constants{};
+  if (has_json_case) {
+    const Expressions definitions = ListOverInputs(*copy);
+    for (ExpressionPtr* output : CollectExpressions(operation)) {
+      *output = ReduceJsonCases(*output, constants, relation->location, definitions);
+      // Flink has one aggregate for all grouping sets, so the constants of one set decide no condition.
+      if (ReadsGroupingSets(*relation)) *output = KeepJsonCases(*output);
+    }
+  }
+  const RelationPtr result = has_json_case || copy->inputs != relation->inputs ? copy : relation;
+  if (!is_below_json_case) return {result};
+  if (std::holds_alternative<FilterRelation>(operation)) {
+    AddSimplifiedEqualities(*result, constants);
+  } else if (std::holds_alternative<ProjectRelation>(operation) ||
+             std::holds_alternative<AggregateRelation>(operation)) {
+    constants = ForwardConstants(*result, constants, consumer);
+  } else if (std::holds_alternative<UnionRelation>(operation)) {
+    constants = IntersectConstants(inputs);
+  } else if (std::holds_alternative<JoinRelation>(operation)) {
+    // ReduceRelation handles the others, once it knows the type of the join.
+    constants = ConcatenateConstants(inputs);
+    std::erase_if(constants, [](const auto& entry) { return entry.second.is_certain; });
+  } else if (!IsRanking(operation)) {
+    constants.clear();
+  }
+  return {result, std::move(constants)};
 }
 
 }  // namespace
@@ -295,24 +468,11 @@ RelationPtr ApplyVersion1Constants(const RelationPtr& relation) {
 }
 
 RelationPtr ReduceFilteredJsonCases(const RelationPtr& relation) {
-  auto copy = std::make_shared<Relation>(*relation);
-  std::ranges::transform(copy->inputs, copy->inputs.begin(), ReduceFilteredJsonCases);
-  bool is_changed = copy->inputs != relation->inputs;
-  auto* project = std::get_if<ProjectRelation>(&copy->operation);
-  if (const auto* filter = project != nullptr ? std::get_if<FilterRelation>(&copy->inputs[0]->operation) : nullptr) {
-    Constants constants;
-    AddEqualities(filter->conjuncts, constants);
-    for (ExpressionPtr& output : project->expressions) {
-      ExpressionPtr reduced = ReduceJsonCases(output, constants, relation->location);
-      is_changed |= reduced != output;
-      output = std::move(reduced);
-    }
-  }
-  return is_changed ? copy : relation;
+  return ReduceJsonCasesBeforePushdown(relation, Consumer::kOther, /*is_below_json_case=*/false).relation;
 }
 
 RelationPtr ReduceConstants(const RelationPtr& relation) {
-  return ReduceRelation(relation, /*is_merged=*/false).relation;
+  return ReduceRelation(relation, /*is_merged=*/false, /*is_below_json_case=*/false).relation;
 }
 
 }  // namespace lockstep

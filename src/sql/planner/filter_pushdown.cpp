@@ -7,6 +7,7 @@
 #include "sql/planner/join_normalization.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/selectivity.h"
+#include "sql/relation/condition_normalization.h"
 #include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -148,6 +149,27 @@ bool IsSessionKey(const Relation& relation, int column) {
          std::ranges::any_of(window->keys, [&](const ExpressionPtr& key) { return key->column_index == column; });
 }
 
+// Returns the window of which `expression` reads a column, if only projections and filters lie between them.
+const WindowRelation* FindReadWindow(const Expression& expression, const Relation& input) {
+  if (std::holds_alternative<FilterRelation>(input.operation)) return FindReadWindow(expression, *input.inputs[0]);
+  if (const auto* project = std::get_if<ProjectRelation>(&input.operation)) {
+    for (const int column : CollectColumns(expression)) {
+      if (const WindowRelation* window = FindReadWindow(*project->expressions[column], *input.inputs[0])) return window;
+    }
+  }
+  const auto* window = std::get_if<WindowRelation>(&input.operation);
+  return window != nullptr && !ReadsOnlyColumns(expression, 0, input.inputs[0]->column_count()) ? window : nullptr;
+}
+
+// Whether `condition` moves below `aggregate`, and there keeps it from slicing where that changes its results.
+bool PreventsSlicing(const Expression& condition, const AggregateRelation& aggregate, const Relation& input) {
+  return ReadsOnlyColumns(condition, 0, static_cast<int>(aggregate.keys.size())) &&
+         std::ranges::any_of(CollectColumns(condition), [&](int column) {
+           const WindowRelation* window = FindReadWindow(*aggregate.keys[column], input);
+           return window != nullptr && DependsOnSlicing(aggregate, window->window);
+         });
+}
+
 bool IsEqualityWithZero(const ExpressionPtr& conjunct) {
   if (conjunct->function_name != "=") return false;
   const auto* number = std::get_if<double>(&conjunct->arguments[1]->literal.data);
@@ -172,6 +194,8 @@ RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, 
   // Flink moves no filter below the computed columns of a table with a watermark.
   const auto* scan = std::get_if<ScanRelation>(&source.operation);
   if (scan != nullptr && scan->table->watermark) return relation;
+  const auto* join = std::get_if<JoinRelation>(&source.operation);
+  const bool has_join_facts = join != nullptr && join->temporal && join->type == JoinType::kInner;
   std::optional<ProjectRelation> project;
   for (const ExpressionPtr& conjunct : conjuncts) {
     if (!IsEqualityWithZero(conjunct)) continue;
@@ -182,9 +206,13 @@ RelationPtr PropagateZeros(const Relation& source, const RelationPtr& relation, 
       const auto reads_column = [&](const ExpressionPtr& other) {
         return std::ranges::binary_search(CollectColumns(*other), column);
       };
+      const bool is_read_by_join =
+          has_join_facts && std::ranges::any_of(join->conjuncts, [&](const ExpressionPtr& other) {
+            return other->function_name != "=" && reads_column(other);
+          });
       if (!project) project = MakeIdentityProjection(*relation);
       ExpressionPtr& output = project->expressions[column];
-      output = ReplaceByZero(output, propagation == ZeroPropagation::kCertain && IsColumn(value) &&
+      output = ReplaceByZero(output, propagation == ZeroPropagation::kCertain && IsColumn(value) && !is_read_by_join &&
                                          std::ranges::count_if(conjuncts, reads_column) == 1);
     }
   }
@@ -286,9 +314,11 @@ class FilterPusher {
   }
 
   RelationPtr operator()(AggregateRelation aggregate) const {
+    const RelationPtr& input = relation_->inputs[0];
+    conjuncts_ = ExposeConjuncts(conjuncts_, relation_->columns,
+                                 [&](const Expression& term) { return PreventsSlicing(term, aggregate, *input); });
     const Expressions key_conjuncts = ExtractConjuncts(conjuncts_, static_cast<int>(aggregate.keys.size()));
     aggregate.has_uncertain_slicing = aggregate.expanded_key_count > 0 && !key_conjuncts.empty();
-    const RelationPtr& input = relation_->inputs[0];
     Expressions conjuncts = SubstituteConjuncts(key_conjuncts, aggregate.keys, *input, relation_->location);
     RelationOperation operation = std::move(aggregate);
     const RelationPtr new_input = ComputeArgumentsBelowUnion(

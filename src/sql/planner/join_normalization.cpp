@@ -5,6 +5,7 @@
 
 #include "sql/planner/contradiction.h"
 #include "sql/planner/cross_comparison.h"
+#include "sql/planner/join_filters.h"
 #include "sql/planner/stream.h"
 #include "sql/relation/condition_normalization.h"
 #include "sql/relation/value_range.h"
@@ -52,6 +53,22 @@ std::string FormatKey(const CrossComparison& key) {
   return fmt::format("{} {} {}", ToString(*key.left), key.name, ToString(*key.right));
 }
 
+ExpressionPtr SkipCasts(const ExpressionPtr& value) {
+  return value->function_name == "CAST" ? SkipCasts(value->arguments[0]) : value;
+}
+
+// Returns the value for which Flink simplifies `term` to IS NOT NULL, or nullptr.
+ExpressionPtr FindRequiredValue(const ExpressionPtr& term) {
+  const std::string& name = term->function_name;
+  if (name == "IS NOT NULL" || (name == "LIKE" && ToString(*term->arguments[1]) == "'%'"))
+    return SkipCasts(term->arguments[0]);
+  if (name != "OR") return nullptr;
+  const ExpressionPtr operand = FindComparedOperand(*term->arguments[0]);
+  const bool admits_every_value = operand && CollectColumns(*term) == CollectColumns(*operand) &&
+                                  CountAdmittedValues({MakeCall("NOT", {term})}, *operand) == AdmittedValues::kNone;
+  return admits_every_value ? SkipCasts(operand) : nullptr;
+}
+
 class JoinNormalizer {
  public:
   JoinNormalizer(const Relation& relation, const Expressions& conjuncts_above)
@@ -70,10 +87,12 @@ class JoinNormalizer {
 
   Expressions NormalizeJoinCondition() const {
     // Flink moves no part of the condition into a side whose rows the join preserves.
-    return Normalize(join_.conjuncts, input_columns_, Concatenate(CollectInputConjuncts(), above_), [&](int column) {
-      return column < left_column_count_ ? !PadsRightSide(join_.type) && join_.type != JoinType::kAnti
-                                         : !PadsLeftSide(join_.type);
-    });
+    const Expressions conjuncts =
+        Normalize(join_.conjuncts, input_columns_, Concatenate(CollectInputConjuncts(), above_), [&](int column) {
+          return column < left_column_count_ ? !PadsRightSide(join_.type) && join_.type != JoinType::kAnti
+                                             : !PadsLeftSide(join_.type);
+        });
+    return join_.temporal ? RemoveNullTestsOfKeys(conjuncts) : conjuncts;
   }
 
   Expressions NormalizeFilterAbove() const {
@@ -90,6 +109,35 @@ class JoinNormalizer {
     };
     const auto changes_operator = [&](const Expression& term) { return changes_state(term) || MayBeTimeBound(term); };
     return ExposeConjuncts(RemoveExcludedOperands(conjuncts, facts, columns, changes_operator), columns, changes_state);
+  }
+
+  // Flink drops IS NOT NULL of a value beside its equality, although the keys of a temporal join then match NULL too.
+  Expressions RemoveNullTestsOfKeys(const Expressions& conjuncts) const {
+    const auto is_dropped = [&](const ExpressionPtr& term) {
+      const ExpressionPtr value = FindRequiredValue(term);
+      return value &&
+             std::ranges::any_of(conjuncts, [&](const ExpressionPtr& key) { return IsNullableKeyOf(key, *value); });
+    };
+    Expressions result;
+    for (const ExpressionPtr& conjunct : conjuncts) {
+      Expressions terms = NormalizeCondition(conjunct, input_columns_);
+      if (std::erase_if(terms, is_dropped) == 0) terms = {conjunct};
+      std::ranges::copy(terms, std::back_inserter(result));
+    }
+    return result;
+  }
+
+  // Whether `conjunct` equates nullable values of the two sides, one of which is NULL if `value` is.
+  bool IsNullableKeyOf(const ExpressionPtr& conjunct, const Expression& value) const {
+    const auto is_not_null = [&](const ExpressionPtr& key) { return IsNotNull(*key, input_columns_); };
+    if (conjunct->function_name != "=" || !MatchCrossComparison(*conjunct, left_column_count_) ||
+        std::ranges::any_of(conjunct->arguments, is_not_null)) {
+      return false;
+    }
+    if (IsColumn(value)) return RequiresValue(conjunct, value.column_index);
+    return value.function_name == "FIELD" && std::ranges::any_of(conjunct->arguments, [&](const ExpressionPtr& key) {
+             return ToString(*SkipCasts(key)) == ToString(value);
+           });
   }
 
   Expressions CollectInputConjuncts() const {

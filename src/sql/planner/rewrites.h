@@ -8,7 +8,7 @@
 // Each throws PlanError if its result exceeds a limit.
 namespace lockstep {
 
-// Replaces a CASE inside a JSON constructor by its own constructor, if the filter directly below decides it. Flink does
+// Replaces a CASE inside a JSON constructor by its own constructor, if a constant of its input decides it. Flink does
 // so before it moves a condition of HAVING below the aggregate.
 RelationPtr ReduceFilteredJsonCases(const RelationPtr& relation);
 
@@ -57,6 +57,9 @@ bool MergesAccumulators(const WindowAggregateNode& node);
 // Flink lets the aggregate assign the windows if exactly a Calc that reads no window column lies between them. Returns
 // the input of such an aggregate, with `columns` and then the event time, or nullptr.
 LogicalNodePtr AbsorbWindowAssignment(const LogicalNodePtr& input, Expressions columns, SqlLocation location);
+
+// Whether the result depends on who assigns the windows: slices merge in another order, and sessions see other rows.
+bool DependsOnSlicing(const AggregateRelation& aggregate, const WindowSpec& window);
 
 // Whether the rows of `node` have passed through an exchange or through state.
 bool OutputsSerializedRows(const LogicalNode& node);

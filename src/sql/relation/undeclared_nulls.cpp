@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "expression/constant_conditions.h"
-#include "sql/relation/condition_normalization.h"
+#include "sql/relation/expression_rewrite.h"
 
 namespace lockstep {
 namespace {
@@ -70,23 +70,6 @@ void RefuseValue(const Expression& value) {
 // For the other types the placeholder is Java's null, which a row stores as NULL.
 bool HasPlaceholder(const DataType& type) {
   return !type.IsNested() && !type.IsTimestamp() && type.kind != TypeKind::kDecimal && type.kind != TypeKind::kBytes;
-}
-
-// Returns the operand to which Flink simplifies `value`, or `value` itself.
-ExpressionPtr SkipIdentityCalls(const ExpressionPtr& value) {
-  const std::string& name = value->function_name;
-  if (IsCase(*value)) {
-    const Expressions results = FindReachableBranches(*value).results;
-    return results.size() == 1 ? SkipIdentityCalls(results[0]) : value;
-  }
-  if (name != "+" && name != "-" && name != "*" && name != "/") return value;
-  for (const size_t index : {0, 1}) {
-    const auto* constant = std::get_if<int64_t>(&value->arguments[1 - index]->literal.data);
-    const bool is_neutral = constant != nullptr && *constant == (name == "*" || name == "/" ? 1 : 0) &&
-                            (index == 0 || name == "+" || name == "*");
-    if (is_neutral && value->arguments[index]->type == value->type) return SkipIdentityCalls(value->arguments[index]);
-  }
-  return value;
 }
 
 // Whether `call` overlooks a NULL with `cause` in its argument at `index`.

@@ -85,7 +85,7 @@ ExpressionPtr FindComparedOperand(const Expression& term) {
   return SkipLosslessTimestampCast(*operand);
 }
 
-AdmittedValues CountAdmittedValues(const Expressions& conjuncts, const Expression& operand) {
+AdmittedValues CountAdmittedValues(const Expressions& conjuncts, const Expression& operand, ExpressionPtr* only_value) {
   Expressions constants;
   const Predicate holds =
       CompilePredicate({.function_name = "AND", .arguments = conjuncts}, ToString(operand), constants);
@@ -97,6 +97,7 @@ AdmittedValues CountAdmittedValues(const Expressions& conjuncts, const Expressio
     if (admitted && std::is_neq(CompareConstants(admitted, constant))) return AdmittedValues::kMany;
     admitted = constant;
   }
+  if (only_value != nullptr) *only_value = admitted;
   return admitted ? AdmittedValues::kOne : AdmittedValues::kNone;
 }
 

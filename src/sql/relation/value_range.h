@@ -10,8 +10,9 @@ enum class AdmittedValues { kNone, kOne, kMany };
 ExpressionPtr FindComparedOperand(const Expression& term);
 
 // Returns how many values of `operand` satisfy `conjuncts`, judged only by their comparisons of it with constants. As
-// in Flink, there is a value between any two constants.
-AdmittedValues CountAdmittedValues(const Expressions& conjuncts, const Expression& operand);
+// in Flink, there is a value between any two constants. For kOne, sets `only_value` to that constant.
+AdmittedValues CountAdmittedValues(const Expressions& conjuncts, const Expression& operand,
+                                   ExpressionPtr* only_value = nullptr);
 
 // Returns the column of which the comparison `term` admits one value, or -1.
 int FindFixedColumn(const Expression& term);
