@@ -18,18 +18,21 @@ Using that would change the plans of queries whose values never overflow.
 
 ## Fix
 
-In part. Above the last stateful operators, `GuardResultOverflows` removes such a COALESCE, and fails the job where Flink outputs a placeholder. It changes only the executed
-plan, so checkpoints resume. Flink is right for IFNULL, a JSON constructor, a condition and the sink's cast, which are therefore not guarded.
+Flink's generated code passes the NULL on, whatever the types are. It loses it only where it writes a NOT NULL number, string or BOOLEAN to a row, and where its planner removes a COALESCE or
+a test for NULL. `GuardResultOverflows` now follows that rule through all operators, for the values that can overflow.
 
-Still open:
+- COALESCE and the tests for NULL record how their argument was declared when they were bound, which a union or grouping sets later hide. A removed IFNULL keeps its constant.
+- Above the last stateful operators, COALESCE and IFNULL give Flink's values, and the other forms fail the job at the overflow.
+- Below one, all of them fail it. A guard in the expression was rejected: an expression that can fail is not shared between aggregates, so their state would get other names. The guard is instead
+  one of `CalcNode::checks`, which a transform evaluates on the shared stream.
 
-- Below a stateful operator, the change would alter the meaning of saved state, and so discard it for queries that never overflow.
-- In an input of UNION ALL or under grouping sets, the plan no longer shows whether COALESCE was written over a nullable column.
-- IFNULL of such a column of a subquery is removed, where Flink evaluates it.
-- Also above the last stateful operators, rows differ without an error beside a DOUBLE in `*`, CASE or COALESCE (`not_null_overflow_beside_double`), and under IS NULL or
-  IS DISTINCT FROM. The tester of the later SQL fixes found these.
+Of 451 combinations of 41 uses and 11 positions, none now gives another row than Flink.
+
+Cost: a checked expression below a stateful operator is evaluated twice. In an input of a union with a nullable column, the job fails although Flink keeps the NULL.
+
+Still open: COALESCE or a test for NULL of such a call inside a join condition that reads both sides. The condition is part of the join's state name, and the join operators evaluate no checks.
 
 ## Test
 
-The case `not_null_aggregate_decimal_overflow` and `test_a_decimal_overflow_of_a_not_null_aggregate_fails_the_job` fail without the fix. They replace the first case, whose
-`''` is now the documented failure. `not_null_overflow_in_aggregate_argument` in `tests/open_bug_cases` shows the rest.
+The cases `not_null_aggregate_decimal_overflow` and `not_null_overflow_values`, `test_a_decimal_overflow_of_a_not_null_aggregate_fails_the_job`, and the `overflow_*` queries of
+`test_undetermined_values.py` fail without the fix. They replace the cases that expected Flink's placeholders. `not_null_overflow_in_join_condition` in `tests/open_bug_cases` shows the rest.

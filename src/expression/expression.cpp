@@ -97,6 +97,13 @@ ExpressionPtr AttachConstraints(const ExpressionPtr& expression, TypeConstraints
   return copy;
 }
 
+ExpressionPtr KeepOmittedFallback(const Expression& original, const ExpressionPtr& replacement) {
+  if (!original.omitted_fallback || replacement->omitted_fallback) return replacement;
+  auto copy = std::make_shared<Expression>(*replacement);
+  copy->omitted_fallback = original.omitted_fallback;
+  return copy;
+}
+
 bool CanFail(const Expression& expression) {
   return (expression.kernel && expression.kernel->can_fail()) ||
          std::ranges::any_of(expression.arguments, [](const ExpressionPtr& argument) { return CanFail(*argument); });
@@ -116,7 +123,8 @@ std::vector<int> CollectColumns(const Expression& expression) {
 
 ExpressionPtr ReplaceColumns(const ExpressionPtr& expression,
                              const std::function<ExpressionPtr(const Expression& column)>& get_replacement) {
-  if (expression->kind == Expression::Kind::kColumn) return get_replacement(*expression);
+  if (expression->kind == Expression::Kind::kColumn)
+    return KeepOmittedFallback(*expression, get_replacement(*expression));
   if (expression->kind == Expression::Kind::kLiteral) return expression;
   auto copy = std::make_shared<Expression>(*expression);
   copy->node_count = 1;

@@ -57,6 +57,10 @@ struct Expression {
   bool is_explicit_conversion = false;
   // It is the call that such a conversion resolved to, and not the conversion's unchanged operand.
   bool is_conversion_call = false;
+  // Of COALESCE or a test for NULL: its first argument was declared NOT NULL, so Flink overlooks a DECIMAL overflow.
+  bool overlooks_null = false;
+  // The second argument of an IFNULL around it that `is_not_null` has removed, or a NULL literal if that is no literal.
+  ExpressionPtr omitted_fallback;
   size_t node_count = 1;
 };
 
@@ -67,6 +71,9 @@ ExpressionPtr MakeLiteral(Value value, DataType type);
 
 // Returns a copy of `expression` that has `constraints`.
 ExpressionPtr AttachConstraints(const ExpressionPtr& expression, TypeConstraints constraints);
+
+// Returns `replacement` with the Expression::omitted_fallback of `original`.
+ExpressionPtr KeepOmittedFallback(const Expression& original, const ExpressionPtr& replacement);
 
 // Resolves a function, inserts implicit casts and infers the result type as Flink does. Throws PlanError, without a
 // location, for an unknown function or unsupported argument types.

@@ -178,8 +178,15 @@ ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType
       !argument->is_not_null || argument->kind != Expression::Kind::kCall) {
     return argument;
   }
+  return RequireNoOverflow(argument);
+}
+
+ExpressionPtr RequireNoOverflow(const ExpressionPtr& argument) {
   const auto require_value = [](std::optional<Int128> value) {
-    if (!value) throw JobError("a NOT NULL DECIMAL expression overflows, for which Flink's result is undefined");
+    if (!value)
+      throw JobError(
+          "a NOT NULL DECIMAL expression overflows, for which Flink's result is undefined; widen the DECIMAL, or use "
+          "TRY_CAST");
     return *value;
   };
   return FunctionCall{"REQUIRE_NOT_NULL", {argument}}.Bind(argument->type, require_value, kCanFail);

@@ -82,6 +82,9 @@ inline constexpr bool kCanFail = true;
 // Returns `argument` of such a call, wrapped so that its overflow fails the job.
 ExpressionPtr GuardAgainstOverflow(const ExpressionPtr& argument, const DataType& result_type);
 
+// Returns the call REQUIRE_NOT_NULL, which fails the job if the DECIMAL `argument` is NULL.
+ExpressionPtr RequireNoOverflow(const ExpressionPtr& argument);
+
 // Whether a JSON constructor embeds the result of `expression` as JSON instead of as a string.
 inline bool ProducesRawJson(const Expression& expression) {
   return expression.function_name == "JSON_OBJECT" || expression.function_name == "JSON_ARRAY";

@@ -32,6 +32,7 @@ struct AggregateGroup {
   AggregateInput input;
   std::vector<AggregateRequest> requests;
   std::vector<SharedOperator*> operators;
+  std::vector<ExpressionPtr> checks;  // Of its only stream.
 };
 
 bool ReadsColumn(const CalcNode& calc, int column) {
@@ -111,6 +112,7 @@ class PhysicalPlanner {
     for (AggregateGroup& group : groups) {
       group.input.column_signatures =
           builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
+      group.input.streams.front() = builder_.AddChecks(group.input.streams.front(), group.checks);
       const size_t first_node_index = plan_.nodes.size();
       const std::vector<StreamId> outputs =
           PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
@@ -168,6 +170,7 @@ class PhysicalPlanner {
                                {shared.query_indexes.begin(), shared.query_indexes.end()},
                                node.needs_ordered_output});
     group->operators.push_back(&shared);
+    std::ranges::copy(view.checks, std::back_inserter(group->checks));
   }
 
   // Returns the views whose union is the node's output. `feeds_state` says whether a stateful node is above it.

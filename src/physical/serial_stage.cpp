@@ -271,6 +271,10 @@ std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool 
   if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
   if (HasOperation<UnnestNode>(*node)) return std::make_unique<TransformStage>(CreateUnnestTransform(*node));
   const auto* calc = std::get_if<CalcNode>(&node->operation);
+  if (calc != nullptr && !calc->checks.empty()) {
+    return std::make_unique<TransformStage>(
+        CreateCheckTransform(calc->checks, CreateCalcTransform(calc->filter, calc->projections)));
+  }
   return std::make_unique<TransformStage>(calc != nullptr
                                               ? CreateCalcTransform(calc->filter, calc->projections)
                                               : CreateWindowAssignTransform(*node, /*has_window_time=*/true));

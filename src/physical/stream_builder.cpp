@@ -100,7 +100,10 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
   const auto substitute = [&](const ExpressionPtr& expression) {
     return ReplaceColumns(expression, [&](const Expression& column) { return view.projections[column.column_index]; });
   };
-  StreamView result{view.stream, view.signature, view.filter};
+  StreamView result{view.stream, view.signature, view.filter, {}, view.checks};
+  for (const ExpressionPtr& check : calc.checks) {
+    result.checks.push_back(view.filter ? MakeCall("CASE", {view.filter, substitute(check)}) : substitute(check));
+  }
   if (calc.filter) {
     result.filter =
         view.filter ? CombineConditions("AND", {view.filter, substitute(calc.filter)}) : substitute(calc.filter);
@@ -112,6 +115,8 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
 }
 
 StreamId StreamBuilder::Materialize(const StreamView& view) {
+  if (!view.checks.empty())
+    return Materialize({AddChecks(view.stream, view.checks), view.signature, view.filter, view.projections});
   if (view.filter) return Materialize(ApplySharedFilter(view));
   FingerprintBuilder identity("projections");
   for (const ExpressionPtr& projection : view.projections) identity.Add(ComputeFingerprint(*projection));
@@ -144,6 +149,14 @@ StreamId StreamBuilder::AddTransform(StreamId input, const std::string& identity
   const auto [entry, is_new] = transforms_.try_emplace({input, identity}, StreamId{static_cast<int>(nodes_.size())});
   if (is_new) nodes_.push_back({description, TransformStep{input, create_transform()}});
   return entry->second;
+}
+
+StreamId StreamBuilder::AddChecks(StreamId input, const std::vector<ExpressionPtr>& checks) {
+  if (checks.empty()) return input;
+  FingerprintBuilder identity("checks");
+  for (const ExpressionPtr& check : checks) identity.Add(ComputeFingerprint(*check));
+  return AddTransform(input, identity.Finish(), "Check " + JoinExpressions(checks),
+                      [&] { return CreateCheckTransform(checks); });
 }
 
 StreamId StreamBuilder::AddTruncation(StreamId input, const std::vector<int>& columns) {

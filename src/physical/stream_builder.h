@@ -17,6 +17,7 @@ struct StreamView {
   std::string signature;  // Of the stream's rows, whichever of its columns other queries use.
   ExpressionPtr filter;   // Or nullptr.
   std::vector<ExpressionPtr> projections;
+  std::vector<ExpressionPtr> checks;  // For every row of `stream`. They can fail; see CalcNode::checks.
 };
 
 // Returns the view of all the columns of a stream.
@@ -42,6 +43,9 @@ class StreamBuilder {
   // Returns the existing transform of `input` if one has the same `identity`.
   StreamId AddTransform(StreamId input, const std::string& identity, const std::string& description,
                         const std::function<std::shared_ptr<const Transform>()>& create_transform);
+
+  // Returns a stream with the rows and columns of `input` that has evaluated `checks`.
+  StreamId AddChecks(StreamId input, const std::vector<ExpressionPtr>& checks);
 
   // Drops the sub-millisecond digits of `columns` (native/timestamp_truncation.h).
   StreamId AddTruncation(StreamId input, const std::vector<int>& columns);

@@ -27,6 +27,8 @@ struct ScanNode {
 struct CalcNode {
   ExpressionPtr filter;
   std::vector<ExpressionPtr> projections;
+  // Evaluated for every input row, only because they can fail the job. No fingerprint covers them.
+  std::vector<ExpressionPtr> checks;
 };
 
 // UNION ALL of inputs with equal column types.

@@ -22,11 +22,13 @@ class StatelessOperator : public RowOperator {
 class CalcOperator final : public StatelessOperator {
  public:
   explicit CalcOperator(const CalcNode& calc) {
+    for (const ExpressionPtr& check : calc.checks) checks_.push_back(CompileRowEvaluator(check));
     if (calc.filter) filter_ = CompileRowEvaluator(calc.filter);
     for (const ExpressionPtr& projection : calc.projections) projections_.push_back(CompileRowEvaluator(projection));
   }
 
   void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
+    for (const RowEvaluator& check : checks_) check(row);
     if (filter_) {
       const Value condition = filter_(row);
       if (condition.IsNull() || !condition.Get<bool>()) return;
@@ -38,6 +40,7 @@ class CalcOperator final : public StatelessOperator {
   }
 
  private:
+  std::vector<RowEvaluator> checks_;
   RowEvaluator filter_;
   std::vector<RowEvaluator> projections_;
 };

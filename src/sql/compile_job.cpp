@@ -86,7 +86,7 @@ class JobCompiler {
     if (query) statement.columns = DeriveSinkColumns(*query, name.location);
     if (!catalog_.CreateTable(std::move(statement)) || !query) return;
     const BoundTable& sink = catalog_.GetTable({name});
-    AddQuery({MakeRelation(MakeIdentityProjection(*query), {query}, name.location)}, sink, name.location,
+    AddQuery({ProjectDerivedColumns(query, name.location)}, sink, name.location,
              /*is_check_in_identity=*/StoresNullability(sink.statement) || DropsNullViolations(settings_));
   }
 

@@ -37,6 +37,23 @@ def test_reference_matches_flink(tmp_path):
     assert counts["jobs that emit rows"] >= 45
 
 
+@pytest.mark.parametrize(("signal_name", "expected_text"), [("XFSZ", "0 differences"), ("SEGV", "1 differences")])
+def test_a_limit_of_the_fuzzer_is_no_crash(signal_name, expected_text, tmp_path):
+    engine = tmp_path / "engine"
+    engine.write_text(f"#!/bin/sh\nulimit -c 0\nkill -{signal_name} $$\n")
+    engine.chmod(0o755)
+    options = ["--jobs=1", "--workers=1", "--first-seed=0", "--shrink-timeout=0", f"--failure-directory={tmp_path}"]
+    result = subprocess.run(
+        [sys.executable, "-m", "tools.fuzz", "native", *options],
+        cwd=PROJECT_ROOT,
+        env={**os.environ, "LOCKSTEP_BINARY": str(engine)},
+        capture_output=True,
+        text=True,
+        timeout=300,
+    )
+    assert expected_text in result.stdout, result.stdout + result.stderr
+
+
 def run_life_cycle_fuzzer(directory, *options):
     """Returns the fuzzer's report."""
     options = (*options, "--workers=6", f"--failure-directory={directory}")

@@ -8,7 +8,8 @@ from test_cases import check_case
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "open_bug_cases"
 CASE_NAMES_BY_BUG = {
     107: ["lag_not_null_default_of_null_value"],
-    249: ["not_null_overflow_in_aggregate_argument", "not_null_overflow_beside_double"],
+    249: ["not_null_overflow_in_join_condition"],
+    307: ["average_of_key_under_having"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

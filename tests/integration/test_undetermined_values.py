@@ -15,6 +15,18 @@ FILTERED_RANK = f"""
     WHERE row_rank <= 3 AND id = 1"""
 ROLLUP_SUM = f"""
     SELECT SUM(COALESCE(score, 1E0)) FROM {WINDOWED} GROUP BY window_start, window_end, ROLLUP (id)"""
+# NOT NULL, and overflows for a word of four letters.
+NARROW_LENGTH = "CAST(CHAR_LENGTH(COALESCE(word, '')) * 30 AS DECIMAL(2, 0))"
+WINDOW_GROUPS = f"FROM {WINDOWED} GROUP BY window_start, window_end"
+# Queries and their results for a word of one letter.
+OVERFLOW_QUERIES = {
+    "beside_double": (f"SELECT {NARROW_LENGTH} * 1E0 FROM events", [30.0] * 2),
+    "in_null_test": (f"SELECT id FROM events WHERE {NARROW_LENGTH} IS NOT NULL", [1] * 2),
+    "in_distinctness": (f"SELECT 1 IS DISTINCT FROM {NARROW_LENGTH} FROM events", [True] * 2),
+    "in_aggregate_argument": (f"SELECT SUM(COALESCE({NARROW_LENGTH}, 7)) {WINDOW_GROUPS}", [60]),
+    "in_aggregate_result": (f"SELECT CAST(MAX({NARROW_LENGTH}) AS STRING) {WINDOW_GROUPS}", ["30"]),
+    "below_over": (f"SELECT MAX(CAST({NARROW_LENGTH} AS INT)) OVER (ORDER BY ts) FROM events", [30]),
+}
 # Query, an ordinary record, its results, a record for which Flink's plans disagree, and the message.
 QUERIES = {
     "unused_variance": (FILTERED_RANK, {"qty": 3}, [3], {"qty": 2**31 - 1}, "between 2147483647 and -1"),
@@ -58,6 +70,10 @@ QUERIES = {
         {"qty": 100},
         "NOT NULL DECIMAL",
     ),
+    **{
+        f"overflow_{name}": (query, {"word": "a"}, values, {"word": "anna"}, "NOT NULL DECIMAL")
+        for name, (query, values) in OVERFLOW_QUERIES.items()
+    },
     "lag_with_not_null_default": (
         "SELECT LAG(qty, 0, 7) OVER (ORDER BY ts) FROM events",
         {"qty": 3},

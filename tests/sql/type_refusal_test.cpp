@@ -103,6 +103,12 @@ TEST(TypeRefusals, GroupingThatFlinkRunsDifferentlyIsRefused) {
 TEST(TypeRefusals, ConstantThatDependsOnTheOrderOfFlinksRulesIsRefused) {
   ExpectRefusals({
       {"SELECT i FROM t WHERE m >= CAST({} AS FLOAT) AND m > 0.05", "0.1", "0.10000000149011612", "redundant bound"},
+      {"SELECT x FROM (SELECT CASE WHEN {} THEN COUNT(*) OVER w ELSE 0 END AS x, COUNT(n) OVER w FROM t WINDOW w AS "
+       "(ORDER BY ts))",
+       "1 = 0", "n = 0", "no output uses"},
+      {"SELECT l.i FROM (SELECT * FROM t WHERE {} IS NULL) l JOIN versions FOR SYSTEM_TIME AS OF l.ts AS p ON l.i = "
+       "p.i AND l.n = p.n",
+       "n", "g", "is always NULL"},
       {"SELECT x FROM (SELECT i, CAST({} AS FLOAT) AS x FROM t)", "0.123456789", "0.1234568", "to 7 digits"},
       {"SELECT JSON_ARRAY({}(CASE WHEN n = 1 THEN JSON_ARRAY(i) END)) FROM t WHERE n = 1 AND (n = i OR g = 7)", "",
        "CONCAT", "decides a CASE"},

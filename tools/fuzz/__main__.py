@@ -20,12 +20,15 @@ from .declared_stops import find_declared_reason
 from .engines import PROJECT_ROOT, run_reference
 from .job import Job
 from .links import CaseResult, FlinkLink, Link, NativeLink, SimulationLink
+from .outcome import OVER_LIMIT
 from .shrink import Shrinker
 
 LINKS: dict[str, Callable[[], Link]] = {"flink": FlinkLink, "native": NativeLink, "simulation": SimulationLink}
 PROGRESS_INTERVAL_SECONDS = 60.0
-# An engine that exceeds it is killed, which counts as a difference.
+# An engine that exceeds it is killed.
 MAX_FILE_BYTES = 1 << 30
+# More jobs without an expected result indicate a broken oracle or reference.
+MAX_OVER_LIMIT_FRACTION = 0.05
 CASE_ENTRIES = ("job.sql", "input", "expected", "overrides.jsonl", "outliers.jsonl")
 
 
@@ -105,6 +108,8 @@ def check_seed(arguments: argparse.Namespace, seed: int) -> SeedResult:
             return SeedResult(counts)
         result = check_job(arguments, job, failure_directory)
     counts += count_coverage(job, result)
+    if result.outcome.status == OVER_LIMIT:
+        print(f"seed {seed} has no expected result: {result.outcome.message}", flush=True)
     if (difference := result.difference) is None:
         return SeedResult(counts, result.reference_report.get("input_events"))
 
@@ -169,7 +174,8 @@ def main() -> int:
     for name, count in sorted(counts.items()):
         print(f"{count:12} {name}")
     print(f"{difference_count} differences in {counts['jobs']} jobs, {time.monotonic() - start_time:.0f} s")
-    return 1 if difference_count > 0 else 0
+    has_few_results = counts[f"jobs {OVER_LIMIT}"] > max(1, MAX_OVER_LIMIT_FRACTION * counts["jobs"])
+    return 1 if difference_count > 0 or has_few_results else 0
 
 
 if __name__ == "__main__":

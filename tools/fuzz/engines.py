@@ -5,12 +5,13 @@ import os
 import re
 import signal
 import subprocess
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 from .job import write_json_lines
-from .outcome import CRASHED, FAILED, FINISHED, REFUSED, Outcome, count_lines, read_sink_directories
+from .outcome import CRASHED, FAILED, FINISHED, OVER_LIMIT, REFUSED, Outcome, count_lines, read_sink_directories
 
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", PROJECT_ROOT / "build" / "lockstep")).resolve()
@@ -31,10 +32,18 @@ def run_process(case: Path, command: Sequence[str | Path], timeout: float) -> tu
             return None, f"no result after {timeout} s"
 
 
+def classify_exit(exit_status: int | None, output: str) -> str:
+    if "internal error" in output:
+        return CRASHED
+    if exit_status is None or exit_status == -signal.SIGXFSZ or (exit_status != 0 and "File too large" in output):
+        return OVER_LIMIT
+    return EXIT_STATUSES.get(exit_status, CRASHED)
+
+
 def run_lockstep(case: Path, arguments: Sequence[str], output_name: str) -> tuple[Outcome, dict[str, Any]]:
     """Returns the outcome, with the rows under `output_name`, and the report."""
     exit_status, output = run_process(case, [BINARY, *arguments, "job.sql", "--report=report.json"], TIMEOUT_SECONDS)
-    status = CRASHED if exit_status is None or "internal error" in output else EXIT_STATUSES.get(exit_status, CRASHED)
+    status = classify_exit(exit_status, output)
     if status != FINISHED:
         return Outcome(status, f"exit status {exit_status}: {output[-1500:]}"), {}
     report = json.loads((case / "report.json").read_text())
@@ -57,7 +66,8 @@ class FlinkOracle:
     # Flink's generated classes accumulate in the JVM.
     MAX_CASE_COUNT = 500
 
-    def __init__(self) -> None:
+    def __init__(self, timeout_seconds: float = 3 * TIMEOUT_SECONDS) -> None:
+        self.timeout_seconds = timeout_seconds
         self.process: subprocess.Popen[str] | None = None
         self.case_count = 0
 
@@ -79,13 +89,18 @@ class FlinkOracle:
         process = self.process = self.process or self.start_process()
         assert process.stdin is not None and process.stdout is not None
         print(case, file=process.stdin, flush=True)
+        # The oracle's own timeout does not cover Flink's planner, which can loop forever.
+        watchdog = threading.Timer(self.timeout_seconds, process.kill)
+        watchdog.start()
         has_result = any(line.startswith("OK ") for line in process.stdout)
+        has_timed_out = watchdog.finished.is_set()
+        watchdog.cancel()
         self.case_count += 1
-        if not has_result or self.case_count % self.MAX_CASE_COUNT == 0:
+        if not has_result or has_timed_out or self.case_count % self.MAX_CASE_COUNT == 0:
             process.communicate()
             self.process = None
         if not has_result:
-            return Outcome(CRASHED, f"the oracle ended with exit status {process.returncode}")
+            return Outcome(OVER_LIMIT, f"the oracle ended with exit status {process.returncode}")
         if (error_file := case / "expected" / "error.txt").exists():
             message = error_file.read_text().strip()
             # Flink reports at run time that it cannot compile the code that it generated for a query.

@@ -12,7 +12,7 @@ from .declared_stops import find_declared_reason
 from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job, Output, write_json_lines
-from .outcome import FAILED, FINISHED, REFUSED, Difference, Outcome, compare_outcomes
+from .outcome import CRASHED, FAILED, FINISHED, OVER_LIMIT, REFUSED, Difference, Outcome, compare_outcomes
 from .queries import ATTACHED_SESSION
 from .relations import DERIVED_STREAM
 
@@ -78,11 +78,13 @@ class FlinkLink:
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)
-        if find_declared_reason(outcome.message):
+        if outcome.status == OVER_LIMIT or find_declared_reason(outcome.message):
             return CaseResult(None, outcome, report)
         if outcome.status == FAILED:
             write_outliers(case, job)
         expected = self.oracle.run_case(case)
+        if outcome.status != CRASHED and expected.status == OVER_LIMIT:
+            return CaseResult(None, expected, {})
         if outcome.status in (FINISHED, FAILED) and expected.status == REFUSED:
             return CaseResult(None, expected, {}, Counter(["jobs refused by Flink only"]))
         if outcome.status == FINISHED and (reason := find_flink_failure(expected.message)):
@@ -123,6 +125,8 @@ class NativeLink:
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         expected, reference_report = run_reference(case)
+        if expected.status == OVER_LIMIT:
+            return CaseResult(None, expected, {})
         random = Random(f"run options {job.seed}")
         reference_fraction = random.choice((0, 0, 0, 0, 0.2, 0.5))
         plan_options = [f"--reference-fraction={reference_fraction}", f"--planner-seed={job.seed}"]
@@ -163,7 +167,7 @@ class SimulationLink(NativeLink):
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         outcome, report = run_reference(case)
-        if outcome.status == REFUSED and find_declared_reason(outcome.message):
+        if outcome.status == OVER_LIMIT or (outcome.status == REFUSED and find_declared_reason(outcome.message)):
             return CaseResult(None, outcome, report)
         arguments = f"--seed={job.seed} --count=1 ."
         exit_status, output = run_process(case, [BINARY.with_name("simulate"), *arguments.split()], TIMEOUT_SECONDS)

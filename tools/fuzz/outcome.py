@@ -9,6 +9,8 @@ FINISHED = "finished"
 REFUSED = "refused"
 FAILED = "failed"
 CRASHED = "crashed"
+# The timeout, the file size limit or the heap limit of the fuzzer ended the engine.
+OVER_LIMIT = "over a limit"
 
 
 @dataclass(frozen=True)

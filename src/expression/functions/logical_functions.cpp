@@ -32,6 +32,12 @@ class NullTestKernel final : public Kernel {
   bool is_negated_;
 };
 
+ExpressionPtr MarkOverlookedNull(const ExpressionPtr& call, bool overlooks_null) {
+  auto copy = std::make_shared<Expression>(*call);
+  copy->overlooks_null = overlooks_null;
+  return copy;
+}
+
 bool IsNegatedTest(const FunctionCall& call) { return call.name.starts_with("IS NOT "); }
 
 // Flink's planner assumes that these operators give NULL only for a NULL argument, although a DECIMAL overflow does
@@ -51,7 +57,8 @@ ExpressionPtr ResolveNullTest(FunctionCall& call) {
     for (const ExpressionPtr& operand : argument.arguments) tests.push_back(call.Resolve(call.name, {operand}));
     return tests.size() == 1 ? tests[0] : call.Resolve(IsNegatedTest(call) ? "AND" : "OR", std::move(tests));
   }
-  return call.BindKernel(std::make_shared<NullTestKernel>(IsNegatedTest(call)));
+  return MarkOverlookedNull(call.BindKernel(std::make_shared<NullTestKernel>(IsNegatedTest(call))),
+                            argument.kind == Expression::Kind::kColumn && argument.constraints.is_not_null);
 }
 
 ExpressionPtr ResolveTruthTest(FunctionCall& call) {
@@ -127,12 +134,7 @@ ExpressionPtr ResolveNullIf(FunctionCall& call) {
   return call.Resolve("CASE", {call.Resolve("=", call.arguments), MakeLiteral({}, {}), call.arguments[0]});
 }
 
-// Flink evaluates every argument up to the first one that cannot be NULL.
-ExpressionPtr ResolveCoalesce(FunctionCall& call) {
-  call.RequireCount(call.name == "IFNULL" ? 2 : 1, call.name == "IFNULL" ? 2 : kMaxChainedArgumentCount);
-  const DataType type = call.CastArgumentsToFlinkCommonType();
-  if (call.size() == 1 || call.arguments[0]->is_not_null) return call.arguments[0];
-  call.arguments = {call.arguments[0], call.Resolve("COALESCE", {call.arguments.begin() + 1, call.arguments.end()})};
+ExpressionPtr BindFirstValue(FunctionCall call, const DataType& type) {
   call.is_serialized = call.arguments[0]->is_serialized || call.arguments[1]->is_serialized;
   return VisitParameterType(type, [&]<typename T>() {
     if constexpr (std::is_same_v<T, Row>) {
@@ -141,6 +143,27 @@ ExpressionPtr ResolveCoalesce(FunctionCall& call) {
       return call.Bind(type, [](std::optional<T> first, std::optional<T> second) { return first ? first : second; });
     }
   });
+}
+
+// The arguments have one type. `first_not_null` is the index of the first that was declared NOT NULL.
+ExpressionPtr BindCoalesce(FunctionCall call, ptrdiff_t first_not_null) {
+  const ExpressionPtr first = call.arguments[0];
+  if (call.size() == 1 || first->is_not_null) return first;
+  const FunctionCall rest{"COALESCE", {call.arguments.begin() + 1, call.arguments.end()}, call.time_zone};
+  call.arguments = {first, BindCoalesce(rest, first_not_null - 1)};
+  return MarkOverlookedNull(BindFirstValue(call, first->type), call.name == "COALESCE" && first_not_null == 0);
+}
+
+// Flink evaluates every argument up to the first one that cannot be NULL.
+ExpressionPtr ResolveCoalesce(FunctionCall& call) {
+  call.RequireCount(call.name == "IFNULL" ? 2 : 1, call.name == "IFNULL" ? 2 : kMaxChainedArgumentCount);
+  const auto is_declared_not_null = [](const ExpressionPtr& argument) { return argument->constraints.is_not_null; };
+  const ptrdiff_t first_not_null = std::ranges::find_if(call.arguments, is_declared_not_null) - call.arguments.begin();
+  const DataType type = call.CastArgumentsToFlinkCommonType();
+  if (call.name != "IFNULL" || type.kind != TypeKind::kDecimal || !call.arguments[0]->is_not_null)
+    return BindCoalesce(call, first_not_null);
+  return KeepOmittedFallback({.omitted_fallback = call.IsLiteral(1) ? call.arguments[1] : MakeLiteral({}, type)},
+                             call.arguments[0]);
 }
 
 // The constraint of a sink's NOT NULL column, as a call with the value and the column's name.

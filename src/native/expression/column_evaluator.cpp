@@ -50,7 +50,27 @@ class CalcTransform final : public Transform {
   std::vector<int> projected_columns_;
 };
 
+class CheckTransform final : public Transform {
+ public:
+  CheckTransform(const std::vector<ExpressionPtr>& checks, std::shared_ptr<const Transform> next)
+      : checks_(nullptr, checks), next_(std::move(next)) {}
+
+  Batch Apply(const Batch& input) const override {
+    checks_.Apply(input);
+    return next_ ? next_->Apply(input) : input;
+  }
+
+ private:
+  CalcTransform checks_;
+  std::shared_ptr<const Transform> next_;
+};
+
 }  // namespace
+
+std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks,
+                                                      std::shared_ptr<const Transform> next) {
+  return std::make_shared<CheckTransform>(checks, std::move(next));
+}
 
 ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression) {
   return [program = ColumnProgram(expression)](const Batch& input) { return program.Evaluate(input); };

@@ -19,4 +19,8 @@ ColumnEvaluator CompileColumnEvaluator(const ExpressionPtr& expression);
 std::shared_ptr<const Transform> CreateCalcTransform(const ExpressionPtr& filter,
                                                      const std::vector<ExpressionPtr>& projections);
 
+// Evaluates `checks` for their errors, and outputs its input, or the result of the Calc `next`.
+std::shared_ptr<const Transform> CreateCheckTransform(const std::vector<ExpressionPtr>& checks,
+                                                      std::shared_ptr<const Transform> next = nullptr);
+
 }  // namespace lockstep

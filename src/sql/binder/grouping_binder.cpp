@@ -210,7 +210,8 @@ RelationPtr GroupingBinder::CreateAggregate(const std::vector<int>& key_indexes)
 ExpressionPtr GroupingBinder::RewriteExpression(const ExpressionPtr& expression, int first_foreign_column,
                                                 SqlLocation location) const {
   if (IsLiteral(*expression)) return expression;
-  if (const int index = keys_.Find(*expression); index >= 0) return MakeColumnReference(index, expression->type);
+  if (const int index = keys_.Find(*expression); index >= 0)
+    return KeepOmittedFallback(*expression, MakeColumnReference(index, expression->type));
   if (IsColumn(*expression)) {
     const int column = expression->column_index;
     if (column >= first_foreign_column) return expression;

@@ -110,4 +110,14 @@ std::vector<ColumnSyntax> DeriveSinkColumns(const Relation& query, SqlLocation l
   return columns;
 }
 
+RelationPtr ProjectDerivedColumns(RelationPtr query, SqlLocation location) {
+  query = RecastLiteralColumns(query);
+  ProjectRelation project = MakeIdentityProjection(*query);
+  for (ExpressionPtr& output : project.expressions) {
+    if (ExpressionPtr literal = RecastLiteralColumn(query, output->column_index, output->type, /*is_merged=*/true))
+      output = std::move(literal);
+  }
+  return MakeRelation(std::move(project), {std::move(query)}, location);
+}
+
 }  // namespace lockstep

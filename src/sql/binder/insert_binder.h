@@ -23,4 +23,7 @@ SinkInput BindSinkColumns(RelationPtr query, const BoundTable& sink, const std::
 // Returns the columns that CREATE TABLE ... AS `query` declares.
 std::vector<ColumnSyntax> DeriveSinkColumns(const Relation& query, SqlLocation location);
 
+// Returns the rows that CREATE TABLE AS writes for `query`.
+RelationPtr ProjectDerivedColumns(RelationPtr query, SqlLocation location);
+
 }  // namespace lockstep

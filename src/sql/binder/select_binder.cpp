@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <map>
 
-#include "expression/constant_conditions.h"
 #include "sql/binder/aggregate_binder.h"
 #include "sql/binder/cast_literals.h"
 #include "sql/binder/grouping_binder.h"
 #include "sql/binder/over_binder.h"
 #include "sql/plan_limits.h"
-#include "sql/relation/condition_normalization.h"
 #include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -64,17 +62,6 @@ std::vector<OutputColumn> BindSelectList(const SelectClause& select, const Scope
 
 bool HasAggregateOrRank(const SyntaxExpressionPtr& syntax) {
   return IsAggregateCall(*syntax) || syntax->over || std::ranges::any_of(syntax->arguments, HasAggregateOrRank);
-}
-
-// Whether `expression` reads a call with OVER once Flink has removed the branches of a CASE that no row takes.
-bool ReachesOverCall(const ExpressionPtr& expression) {
-  if (IsColumn(*expression)) return expression->column_index >= OverBinder::kFirstTermColumn;
-  if (expression->type.kind == TypeKind::kBoolean && !expression->kernel && FindConstantTruth(*expression).has_value())
-    return false;
-  if (!IsCase(*expression)) return std::ranges::any_of(expression->arguments, ReachesOverCall);
-  const CaseBranches branches = FindReachableBranches(*expression);
-  return std::ranges::any_of(branches.conditions, ReachesOverCall) ||
-         std::ranges::any_of(branches.results, ReachesOverCall);
 }
 
 // In QUALIFY and its own OVER clauses, the name of a select item hides an input column. The WINDOW clause sees no item.
@@ -217,14 +204,7 @@ class SelectBinder {
     const SqlLocation location = over_.location();
     Expressions values = qualify ? Expressions{qualify} : Expressions{};
     std::ranges::transform(outputs_, std::back_inserter(values), &OutputColumn::expression);
-    const auto has_over_call = [](const ExpressionPtr& value) {
-      return !ReadsOnlyColumns(*value, 0, OverBinder::kFirstTermColumn);
-    };
-    if (std::ranges::any_of(values, has_over_call) && std::ranges::none_of(values, ReachesOverCall)) {
-      throw PlanError(location,
-                      "because of a constant condition, no output uses this aggregate with OVER, so Flink's optimizer "
-                      "may remove the operator and keep its late rows; remove it");
-    }
+    RefuseUnreachableOverCalls(values, OverBinder::kFirstTermColumn, location);
     RelationOperation over = *over_.relation();
     for (ExpressionPtr* expression : CollectExpressions(over)) *expression = Rewrite(*expression, location);
     if (qualify) {

@@ -85,6 +85,7 @@ RelationPtr MergeIntoOver(ProjectRelation project, const Relation& input, SqlLoc
     for (ExpressionPtr& output : project.expressions) output = SubstituteColumns(output, inner->expressions, location);
   }
   for (ExpressionPtr& output : project.expressions) output = SimplifyPredicates(output);
+  RefuseUnreachableOverCalls(project.expressions, source->inputs[0]->column_count(), source->location);
   return MakeOverProjection(std::move(project), *over, source->inputs[0], source->location, ProjectBelowUnions);
 }
 

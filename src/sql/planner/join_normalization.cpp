@@ -87,12 +87,14 @@ class JoinNormalizer {
 
   Expressions NormalizeJoinCondition() const {
     // Flink moves no part of the condition into a side whose rows the join preserves.
-    const Expressions conjuncts =
+    Expressions conjuncts =
         Normalize(join_.conjuncts, input_columns_, Concatenate(CollectInputConjuncts(), above_), [&](int column) {
           return column < left_column_count_ ? !PadsRightSide(join_.type) && join_.type != JoinType::kAnti
                                              : !PadsLeftSide(join_.type);
         });
-    return join_.temporal ? RemoveNullTestsOfKeys(conjuncts) : conjuncts;
+    if (!join_.temporal) return conjuncts;
+    RefuseNullKeys(conjuncts);
+    return RemoveNullTestsOfKeys(conjuncts);
   }
 
   Expressions NormalizeFilterAbove() const {
@@ -109,6 +111,17 @@ class JoinNormalizer {
     };
     const auto changes_operator = [&](const Expression& term) { return changes_state(term) || MayBeTimeBound(term); };
     return ExposeConjuncts(RemoveExcludedOperands(conjuncts, facts, columns, changes_operator), columns, changes_state);
+  }
+
+  void RefuseNullKeys(const Expressions& conjuncts) const {
+    for (const ExpressionPtr& fact : CollectInputConjuncts()) {
+      const auto is_null_key = [&](const ExpressionPtr& key) { return IsNullableKeyOf(key, *fact->arguments[0]); };
+      if (fact->function_name != "IS NULL" || std::ranges::none_of(conjuncts, is_null_key)) continue;
+      throw PlanError(
+          "a key of this temporal join is always NULL, so Flink's optimizer may decide that the condition is never "
+          "true; "
+          "move IS NULL into the WHERE after the join");
+    }
   }
 
   // Flink drops IS NOT NULL of a value beside its equality, although the keys of a temporal join then match NULL too.

@@ -1,67 +1,248 @@
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "expression/function_call.h"
 #include "expression/json_embedding.h"
+#include "expression/numeric_conversion.h"
 #include "sql/planner/rewrites.h"
-#include "sql/relation/predicate_simplification.h"
+#include "sql/relation/undeclared_nulls.h"
+#include "types/decimal.h"
 
+// Flink's generated code passes the NULL of a DECIMAL overflow on, whatever the types are. It loses it where it writes
+// a NOT NULL result of most other types, and where its planner removes a COALESCE or a test for NULL.
 namespace lockstep {
 namespace {
 
-// Whether `value` is a DECIMAL call that can overflow and is NOT NULL in Flink, but lacks Expression::is_not_null.
-bool HasUnguardedOverflow(const Expression& value) {
-  static const std::set<std::string_view> kOverflowingFunctions = {"+", "-", "*", "/", "CAST", "ROUND"};
-  if (value.type.kind != TypeKind::kDecimal || value.is_not_null ||
-      !kOverflowingFunctions.contains(value.function_name))
-    return false;
-  // An implicit cast has no constraints.
-  return value.constraints.is_not_null ||
-         (value.function_name == "CAST" && !value.is_explicit_conversion && HasUnguardedOverflow(*value.arguments[0]));
+struct ValueFacts {
+  bool is_declared_not_null = false;
+  bool may_overflow = false;  // It can be NULL because of an overflow.
+};
+
+using ColumnFacts = std::vector<ValueFacts>;
+
+bool IsDecimal(const Expression& value) { return value.type.kind == TypeKind::kDecimal; }
+
+bool IsCaseCondition(const Expression& call, size_t index) {
+  return call.function_name == "CASE" && index % 2 == 0 && index + 1 < call.arguments.size();
 }
 
-// With `is_condition`, Flink's placeholder FALSE has the same effect as NULL. With `is_below_union`, a COALESCE may
-// have been written above the union, over a nullable column.
-ExpressionPtr GuardOverflows(const ExpressionPtr& expression, bool is_condition, bool is_below_union) {
-  const std::string& name = expression->function_name;
-  Expressions arguments = expression->arguments;
-  if (name == "COALESCE" && !is_below_union && HasUnguardedOverflow(*arguments[0]))
-    return GuardOverflows(arguments[0], is_condition, is_below_union);
-  const bool accepts_null = !expression->constraints.is_not_null || EmbedsRawJson(name) || name.ends_with(" NULL") ||
-                            (is_condition && IsComparison(*expression));
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    const bool is_case_condition = name == "CASE" && index % 2 == 0 && index + 1 < arguments.size();
-    arguments[index] = GuardOverflows(
-        arguments[index], is_case_condition || (is_condition && (name == "AND" || name == "OR")), is_below_union);
-    if (accepts_null || !HasUnguardedOverflow(*arguments[index])) continue;
-    auto declared = std::make_shared<Expression>(*arguments[index]);
-    declared->is_not_null = true;
-    if (ExpressionPtr guarded = GuardAgainstOverflow(declared, expression->type); guarded != declared)
-      arguments[index] = std::move(guarded);
+bool CanExceedPrecision(const Expression& call) {
+  static const std::set<std::string_view> kWideningFunctions = {"+", "-", "*", "/"};
+  static const std::set<std::string_view> kRoundingFunctions = {"CEIL", "CEILING", "FLOOR", "ROUND"};
+  if (kWideningFunctions.contains(call.function_name)) return call.type.precision == kMaxDecimalPrecision;
+  if (call.function_name != "CAST") return kRoundingFunctions.contains(call.function_name);
+  const DataType& argument_type = call.arguments[0]->type;
+  if (!argument_type.IsNumeric() || argument_type.IsFloatingPoint()) return true;
+  const DataType source = ToDecimalType(argument_type);
+  const int carry_digit_count = source.scale > call.type.scale ? 1 : 0;
+  return source.precision - source.scale + carry_digit_count > call.type.precision - call.type.scale;
+}
+
+// What the consumer of a value does with the NULL of an overflow.
+enum class NullUse {
+  kStored,     // It is written to a row in the value's own type.
+  kKept,       // Flink handles it like any NULL.
+  kCondition,  // As kKept, but Flink simplifies the tests for NULL.
+  kLost,
+};
+
+class OverflowGuard {
+ public:
+  // Unless `may_change_values`, the result only fails for more rows.
+  OverflowGuard(const ColumnFacts& columns, bool may_change_values)
+      : columns_(columns), may_change_values_(may_change_values) {}
+
+  ValueFacts DeriveFacts(const ExpressionPtr& value) {
+    if (IsColumn(*value)) return columns_.at(value->column_index);
+    if (IsLiteral(*value)) return {!value->literal.IsNull()};
+    if (const auto entry = facts_.find(value.get()); entry != facts_.end()) return entry->second;
+    const std::string& name = value->function_name;
+    ValueFacts facts{value->is_not_null || value->constraints.is_not_null,
+                     IsDecimal(*value) && CanExceedPrecision(*value)};
+    // An implicit call has no constraints.
+    if (name == "REQUIRE_NOT_NULL" || name == "$REQUIRE_SAME" || (name == "CAST" && !value->is_explicit_conversion))
+      facts.is_declared_not_null = DeriveFacts(value->arguments[0]).is_declared_not_null;
+    for (size_t index = 0; index < value->arguments.size(); ++index) {
+      facts.may_overflow |= PassesNull(*value, index) && DeriveFacts(value->arguments[index]).may_overflow;
+    }
+    return facts_[value.get()] = facts;
   }
-  if (arguments == expression->arguments) return expression;
-  auto call = std::make_shared<Expression>(*expression);
-  call->arguments = std::move(arguments);
-  return call;
+
+  ExpressionPtr GuardValue(const ExpressionPtr& value, NullUse use) {
+    const ValueFacts facts = DeriveFacts(value);
+    if (value->function_name == "REQUIRE_NOT_NULL") {
+      const ExpressionPtr argument = GuardValue(value->arguments[0], NullUse::kKept);
+      if (use == NullUse::kLost) return ReplaceArguments(value, {argument});
+      // It remains a call that can fail, since the names of state depend on both.
+      const auto pass_value = [](std::optional<Int128> number) { return number; };
+      return FunctionCall{value->function_name, {argument}}.Bind(value->type, pass_value, kCanFail);
+    }
+    if (use == NullUse::kStored && value->constraints.is_not_null && HasPlaceholder(value->type)) use = NullUse::kLost;
+    const bool is_required = use == NullUse::kLost && IsDecimal(*value);
+    ExpressionPtr result = GuardArguments(value, is_required ? NullUse::kKept : use);
+    if (!facts.may_overflow) return result;
+    if (const ExpressionPtr& fallback = value->omitted_fallback) {
+      if (!may_change_values_ || fallback->literal.IsNull()) return AddGuard(result);
+      auto nullable = std::make_shared<Expression>(*result);
+      nullable->is_not_null = false;
+      return MakeCall("IFNULL", {nullable, fallback});
+    }
+    return is_required ? AddGuard(result) : result;
+  }
+
+  // With `is_enabled` false, GuardValue keeps the text of an expression, and only relaxes its REQUIRE_NOT_NULL calls.
+  void EnableNewGuards(bool is_enabled) { adds_guards_ = is_enabled; }
+
+ private:
+  // Whether Flink's result is NULL if the argument at `index` is, at least for some rows.
+  static bool PassesNull(const Expression& call, size_t index) {
+    const std::string& name = call.function_name;
+    if (name == "COALESCE" || name == "IFNULL") return index == (call.overlooks_null ? 0 : 1);
+    return !name.starts_with("IS ") && name != "CONCAT_WS" && !EmbedsRawJson(name) && !call.type.IsNested() &&
+           !IsCaseCondition(call, index);
+  }
+
+  static ExpressionPtr ReplaceArguments(const ExpressionPtr& call, Expressions arguments) {
+    if (arguments == call->arguments) return call;
+    auto copy = std::make_shared<Expression>(*call);
+    copy->arguments = std::move(arguments);
+    return copy;
+  }
+
+  ExpressionPtr AddGuard(const ExpressionPtr& value) const { return adds_guards_ ? RequireNoOverflow(value) : value; }
+
+  NullUse ClassifyArgument(const Expression& call, size_t index, NullUse use) {
+    using enum NullUse;
+    const std::string& name = call.function_name;
+    const ExpressionPtr& argument = call.arguments[index];
+    if (TestsNull(call)) {
+      // Flink leaves only a direct test of a call as it is, and one whose call it cannot simplify.
+      const bool is_simplified = use == kCondition || call.overlooks_null || IsColumn(*argument) ||
+                                 argument->function_name == "REQUIRE_NOT_NULL";
+      return is_simplified && DeriveFacts(argument).is_declared_not_null ? kLost : kKept;
+    }
+    if (IsCaseCondition(call, index) || name.starts_with("IS ")) return kCondition;
+    if (name == "COALESCE" && call.overlooks_null && index == 0) return kLost;
+    if (!PassesNull(call, index)) return kKept;
+    // These checks and the rebuilt connectives have no constraints.
+    const bool is_transparent = name.starts_with('$') || name == "AND" || name == "OR" || name == "NOT" ||
+                                (call.type.kind == TypeKind::kString && (name == "CASE" || name == "COALESCE"));
+    return use == kStored && !is_transparent ? kKept : use;
+  }
+
+  ExpressionPtr GuardFallback(const ExpressionPtr& first, const ExpressionPtr& fallback) {
+    if (!adds_guards_ || !DeriveFacts(fallback).may_overflow) return GuardValue(fallback, NullUse::kKept);
+    return MakeCall("CASE", {MakeCall("IS NULL", {first}), GuardValue(fallback, NullUse::kLost),
+                             GuardValue(fallback, NullUse::kKept)});
+  }
+
+  ExpressionPtr GuardArguments(const ExpressionPtr& call, NullUse use) {
+    Expressions arguments = call->arguments;
+    if (call->function_name == "COALESCE" && call->overlooks_null && may_change_values_ && IsDecimal(*call) &&
+        DeriveFacts(arguments[0]).may_overflow) {
+      return GuardValue(arguments[0], use);
+    }
+    for (size_t index = 0; index < arguments.size(); ++index) {
+      const NullUse argument_use = ClassifyArgument(*call, index, use);
+      const bool is_fallback = index == 1 && (call->function_name == "COALESCE" || call->function_name == "IFNULL");
+      arguments[index] = is_fallback && argument_use == NullUse::kLost ? GuardFallback(arguments[0], arguments[1])
+                                                                       : GuardValue(arguments[index], argument_use);
+    }
+    // In the expansion of IS DISTINCT FROM, the test of the first operand must not skip the guard of the second.
+    if (call->function_name == "AND" && arguments.size() == 2 &&
+        (IsLiteral(*arguments[0]) || arguments[0]->function_name == "IS NULL") &&
+        arguments[1]->function_name == "IS NULL" && arguments[1] != call->arguments[1] && adds_guards_) {
+      std::swap(arguments[0], arguments[1]);
+    }
+    return ReplaceArguments(call, std::move(arguments));
+  }
+
+  const ColumnFacts& columns_;
+  bool may_change_values_;
+  bool adds_guards_ = true;
+  std::map<const Expression*, ValueFacts> facts_;
+};
+
+// Below a stateful operator, a new guard becomes one of CalcNode::checks.
+ColumnFacts GuardCalc(CalcNode& calc, const ColumnFacts& input_facts, bool feeds_state) {
+  OverflowGuard guard(input_facts, /*may_change_values=*/!feeds_state);
+  const auto apply_guard = [&](ExpressionPtr& value, NullUse use, const ExpressionPtr& filter) {
+    guard.EnableNewGuards(true);
+    const ExpressionPtr guarded = guard.GuardValue(value, use);
+    if (guarded == value) return;
+    guard.EnableNewGuards(false);
+    value = feeds_state ? guard.GuardValue(value, use) : guarded;
+    if (ToString(*guarded) == ToString(*value)) return;
+    calc.checks.push_back(filter ? MakeCall("CASE", {filter, guarded}) : guarded);
+  };
+  if (calc.filter) apply_guard(calc.filter, NullUse::kCondition, nullptr);
+  ColumnFacts facts;
+  for (ExpressionPtr& projection : calc.projections) {
+    facts.push_back(guard.DeriveFacts(projection));
+    apply_guard(projection, NullUse::kStored, calc.filter);
+  }
+  return facts;
 }
 
-LogicalNodePtr GuardNodeOverflows(const LogicalNodePtr& root, bool is_below_union) {
-  if (!std::holds_alternative<CalcNode>(root->operation) && !std::holds_alternative<UnionNode>(root->operation))
-    return root;
+ValueFacts DeriveAggregateFacts(const AggregateCall& call, const Schema& input, const ColumnFacts& input_facts) {
+  if (call.function == AggregateFunction::kCount) return {true};
+  // No group is large enough to overflow a sum of narrower values.
+  constexpr int kMaxSafePrecision = 22;
+  const bool is_extremum = call.function == AggregateFunction::kMin || call.function == AggregateFunction::kMax;
+  ValueFacts facts = input_facts[call.argument_column];
+  facts.is_declared_not_null &= call.filter_column < 0;
+  facts.may_overflow |= !is_extremum && input[call.argument_column].type.precision > kMaxSafePrecision;
+  return facts;
+}
+
+// Returns the facts of the first columns of `node`, which is no Calc, from those of its concatenated inputs.
+template <typename Operation>
+ColumnFacts DeriveColumnFacts(const Operation& operation, const LogicalNode& node, ColumnFacts facts) {
+  if constexpr (std::is_same_v<Operation, UnionNode>) {
+    for (size_t index = node.schema.size(); index < facts.size(); ++index) {
+      facts[index % node.schema.size()].is_declared_not_null &= facts[index].is_declared_not_null;
+      facts[index % node.schema.size()].may_overflow |= facts[index].may_overflow;
+    }
+  } else if constexpr (requires { operation.aggregates; }) {
+    const ColumnFacts input_facts = facts;
+    if constexpr (std::is_same_v<Operation, WindowAggregateNode>) {
+      facts.clear();
+      for (const int column : operation.key_columns) facts.push_back(input_facts[column]);
+    }
+    for (const AggregateCall& call : operation.aggregates)
+      facts.push_back(DeriveAggregateFacts(call, node.inputs[0]->schema, input_facts));
+  } else if constexpr (requires { operation.condition; }) {
+    for (size_t index = 0; index < facts.size(); ++index) {
+      const JoinType type = operation.condition.type;
+      facts[index].is_declared_not_null &=
+          !(index < node.inputs[0]->schema.size() ? PadsLeftSide(type) : PadsRightSide(type));
+    }
+  }
+  return facts;
+}
+
+// Appends the facts of the output columns to `output_facts`.
+LogicalNodePtr GuardNodeOverflows(const LogicalNodePtr& root, bool feeds_state, ColumnFacts& output_facts) {
   auto node = std::make_shared<LogicalNode>(*root);
-  for (LogicalNodePtr& input : node->inputs)
-    input = GuardNodeOverflows(input, is_below_union || root->inputs.size() > 1);
-  if (auto* calc = std::get_if<CalcNode>(&node->operation)) {
-    if (calc->filter) calc->filter = GuardOverflows(calc->filter, /*is_condition=*/true, is_below_union);
-    for (ExpressionPtr& projection : calc->projections)
-      projection = GuardOverflows(projection, /*is_condition=*/false, is_below_union);
-  }
+  auto* calc = std::get_if<CalcNode>(&node->operation);
+  const bool is_operator = calc == nullptr && !std::holds_alternative<UnionNode>(node->operation);
+  ColumnFacts facts;
+  for (LogicalNodePtr& input : node->inputs) input = GuardNodeOverflows(input, feeds_state || is_operator, facts);
+  facts = calc != nullptr
+              ? GuardCalc(*calc, facts, feeds_state)
+              : std::visit([&](const auto& operation) { return DeriveColumnFacts(operation, *node, facts); },
+                           node->operation);
+  facts.resize(node->schema.size());
+  std::ranges::copy(facts, std::back_inserter(output_facts));
   return node;
 }
 
 }  // namespace
 
 LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root) {
-  return GuardNodeOverflows(root, /*is_below_union=*/false);
+  ColumnFacts facts;
+  return GuardNodeOverflows(root, /*feeds_state=*/false, facts);
 }
 
 }  // namespace lockstep

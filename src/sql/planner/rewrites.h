@@ -73,8 +73,9 @@ LogicalNodePtr PushFieldAccess(const LogicalNodePtr& node);
 // Makes the strings that a query only copies from a JSON table to the JSON `sink` keep their unpaired surrogates.
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink);
 
-// Above the last stateful operators, applies GuardAgainstOverflow and Flink's removal of COALESCE to the DECIMAL calls
-// that only their constraints declare NOT NULL. Only an overflow shows it, so it is no part of a query's identity.
+// Gives Flink's value for a DECIMAL overflow of a NOT NULL expression, or fails the job where that is a placeholder,
+// depends on Flink's plan or would change what an operator stores. Only an overflow shows it, so it changes neither a
+// query's identity nor the names of its state.
 LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root);
 
 }  // namespace lockstep

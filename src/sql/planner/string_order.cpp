@@ -13,7 +13,8 @@ ExpressionPtr ResolveForSerializedRows(const ExpressionPtr& expression) {
                                                             "LEAST", "CASE", "COALESCE", "IFNULL"};
   if (!expression || IsLiteral(*expression)) return expression;
   if (IsColumn(*expression))
-    return MakeColumnReference(expression->column_index, expression->type, /*is_serialized=*/true);
+    return KeepOmittedFallback(*expression,
+                               MakeColumnReference(expression->column_index, expression->type, /*is_serialized=*/true));
   Expression call = *expression;
   std::ranges::transform(call.arguments, call.arguments.begin(), ResolveForSerializedRows);
   if (kAffectedNames.contains(call.function_name) && call.arguments.back()->type.kind == TypeKind::kString) {

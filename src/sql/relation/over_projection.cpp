@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "expression/constant_conditions.h"
 #include "expression/function_call.h"
+#include "sql/relation/condition_normalization.h"
 #include "sql/relation/undeclared_nulls.h"
 
 namespace lockstep {
@@ -25,7 +27,27 @@ ExpressionPtr ExtractInputs(const ExpressionPtr& expression, int input_count, in
   return std::make_shared<Expression>(std::move(call));
 }
 
+// Whether `expression` reads a term once Flink has removed the branches of a CASE that no row takes.
+bool ReachesOverCall(const ExpressionPtr& expression, int first_term) {
+  const auto reaches_call = [&](const ExpressionPtr& part) { return ReachesOverCall(part, first_term); };
+  if (IsColumn(*expression)) return expression->column_index >= first_term;
+  if (expression->type.kind == TypeKind::kBoolean && !expression->kernel && FindConstantTruth(*expression).has_value())
+    return false;
+  if (!IsCase(*expression)) return std::ranges::any_of(expression->arguments, reaches_call);
+  const CaseBranches branches = FindReachableBranches(*expression);
+  return std::ranges::any_of(branches.conditions, reaches_call) || std::ranges::any_of(branches.results, reaches_call);
+}
+
 }  // namespace
+
+void RefuseUnreachableOverCalls(const Expressions& values, int first_term, SqlLocation location) {
+  const auto has_call = [&](const ExpressionPtr& value) { return !ReadsOnlyColumns(*value, 0, first_term); };
+  const auto reaches_call = [&](const ExpressionPtr& value) { return ReachesOverCall(value, first_term); };
+  if (std::ranges::none_of(values, has_call) || std::ranges::any_of(values, reaches_call)) return;
+  throw PlanError(location,
+                  "because of a constant condition, no output uses this aggregate with OVER, so Flink's optimizer "
+                  "may remove the operator and keep its late rows; remove it");
+}
 
 RelationPtr MakeOverProjection(ProjectRelation project, OverRelation over, const RelationPtr& input,
                                SqlLocation location, const ProjectionBuilder& project_input) {

@@ -12,4 +12,7 @@ using ProjectionBuilder = std::function<RelationPtr(const ProjectRelation&, cons
 RelationPtr MakeOverProjection(ProjectRelation project, OverRelation over, const RelationPtr& input,
                                SqlLocation location, const ProjectionBuilder& project_input);
 
+// Throws PlanError if `values` read the terms, the columns from `first_term` on, only in branches that no row takes.
+void RefuseUnreachableOverCalls(const Expressions& values, int first_term, SqlLocation location);
+
 }  // namespace lockstep

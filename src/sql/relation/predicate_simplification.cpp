@@ -78,7 +78,10 @@ ExpressionPtr Simplify(const ExpressionPtr& expression, bool is_condition, const
   }
   if (ExpressionPtr simplified = IsComparison(call) ? SimplifyComparisonWithCase(call) : nullptr) return simplified;
   if (ActsAsNegation(call, is_condition)) return MakeCall("NOT", call.arguments);
-  if (kSimplifiedNames.contains(call.function_name)) return MakeCall(call.function_name, call.arguments);
+  if (kSimplifiedNames.contains(call.function_name)) {
+    call = *MakeCall(call.function_name, call.arguments);
+    call.overlooks_null |= expression->overlooks_null;
+  }
   return std::make_shared<Expression>(std::move(call));
 }
 

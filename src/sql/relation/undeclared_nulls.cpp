@@ -67,11 +67,6 @@ void RefuseValue(const Expression& value) {
   }
 }
 
-// For the other types the placeholder is Java's null, which a row stores as NULL.
-bool HasPlaceholder(const DataType& type) {
-  return !type.IsNested() && !type.IsTimestamp() && type.kind != TypeKind::kDecimal && type.kind != TypeKind::kBytes;
-}
-
 // Whether `call` overlooks a NULL with `cause` in its argument at `index`.
 bool OverlooksNull(const Expression& call, size_t index, UndeclaredNull::Cause cause) {
   const std::string& name = call.function_name;
@@ -107,6 +102,10 @@ void RefuseInNode(const LogicalNode& node, const std::set<int>* cast_columns) {
 }
 
 }  // namespace
+
+bool HasPlaceholder(const DataType& type) {
+  return !type.IsNested() && !type.IsTimestamp() && type.kind != TypeKind::kDecimal && type.kind != TypeKind::kBytes;
+}
 
 bool TestsNull(const Expression& call) {
   return call.function_name.ends_with(" NULL") || call.function_name.ends_with(" DISTINCT FROM");

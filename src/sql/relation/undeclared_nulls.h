@@ -28,4 +28,8 @@ void RefuseStoredLookup(const ExpressionPtr& output);
 // `cast_columns` are the output columns that Flink casts for the sink, which keeps a NULL.
 void RefuseUndeclaredNulls(const LogicalNode& root, const std::set<int>& cast_columns);
 
+// Whether Flink writes a value such as -1 or '' for a NULL of a NOT NULL `type`. For the other types the placeholder is
+// Java's null, which a row stores as NULL.
+bool HasPlaceholder(const DataType& type);
+
 }  // namespace lockstep

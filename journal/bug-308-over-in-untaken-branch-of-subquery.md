@@ -1,0 +1,8 @@
+# Bug 308: An OVER aggregate that only an untaken branch of a subquery's CASE uses drops late rows
+
+Found by the Flink fuzzer (seed 9100002999).
+
+A view selected `CASE WHEN 1 = 0 THEN COUNT(*) OVER w ELSE 0 END` beside other calls with OVER, and the query read only the CASE. Flink removes the operator and keeps the late rows.
+The refusal of that form looked only at one select list. `MergeIntoOver` now applies it to the merged lists too. Cost: that refusal.
+
+`TypeRefusals.ConstantThatDependsOnTheOrderOfFlinksRulesIsRefused` has the form, which was accepted before.
