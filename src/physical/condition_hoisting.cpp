@@ -56,9 +56,9 @@ LogicalNodePtr HoistWindowConditions(const LogicalNode& node) {
   const LogicalNodePtr source = AbsorbWindowAssignment(input, std::move(columns), node.location);
   if (!source) return nullptr;
   aggregate.window = {aggregate.window.spec};
-  return FilterOutput(
-      std::make_shared<LogicalNode>(LogicalNode{aggregate, {PushFieldAccess(source)}, node.schema, node.location}),
-      CombineOperands(window_conditions, "AND"));
+  return FilterOutput(GuardResultOverflows(std::make_shared<LogicalNode>(
+                          LogicalNode{aggregate, {PushFieldAccess(source)}, node.schema, node.location})),
+                      CombineOperands(window_conditions, "AND"));
 }
 
 // The candidates of `selector` are the aggregates that have such conditions.

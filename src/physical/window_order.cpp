@@ -52,11 +52,20 @@ bool DeterminesShard(const LogicalNode& node, const std::set<int>& columns) {
   });
 }
 
+bool OutputsSessions(const LogicalNode& node) {
+  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation))
+    return assign->window.kind == WindowKind::kSession;
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  const AttachedWindow* window = aggregate != nullptr ? &aggregate->window : FindAttachedWindow(node, 0);
+  return window != nullptr && window->spec.kind == WindowKind::kSession;
+}
+
 // The branches of a UNION ALL are ordered separately. Flink has no order between them either.
 void CollectUnorderedNodes(const LogicalNode& node, const std::set<int>& columns,
                            std::map<const LogicalNode*, std::set<int>>& unordered_nodes) {
   if (IsStateful(node)) {
-    if (!DeterminesShard(node, columns)) unordered_nodes[&node] = columns;
+    // Sessions of different partitions are no successive results of one window.
+    if (!OutputsSessions(node) && !DeterminesShard(node, columns)) unordered_nodes[&node] = columns;
     return;
   }
   const auto* calc = std::get_if<CalcNode>(&node.operation);

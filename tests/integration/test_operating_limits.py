@@ -42,9 +42,7 @@ def wait_for_checkpoints_while_running(directory, checkpoint_count):
     wait_until(has_continued, f"{checkpoint_count} more checkpoints")
 
 
-@pytest.mark.parametrize(
-    "other_key_count", [0, pytest.param(20_000, marks=mark_known_bug(290, is_deterministic=False))]
-)
+@pytest.mark.parametrize("other_key_count", [0, 20_000])
 def test_an_upsert_key_of_two_sessions_ends_with_the_later_one(other_key_count, kafka, driver, tmp_path):
     """The late records of seconds 5 and 0 extend the open session to the start of the fired one."""
     topics = (create_topic(driver), create_topic(driver))

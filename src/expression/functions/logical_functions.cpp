@@ -147,7 +147,7 @@ ExpressionPtr BindFirstValue(FunctionCall call, const DataType& type) {
 
 // The arguments have one type. `first_not_null` is the index of the first that was declared NOT NULL.
 ExpressionPtr BindCoalesce(FunctionCall call, ptrdiff_t first_not_null) {
-  const ExpressionPtr first = call.arguments[0];
+  ExpressionPtr first = call.arguments[0];
   if (call.size() == 1 || first->is_not_null) return first;
   const FunctionCall rest{"COALESCE", {call.arguments.begin() + 1, call.arguments.end()}, call.time_zone};
   call.arguments = {first, BindCoalesce(rest, first_not_null - 1)};

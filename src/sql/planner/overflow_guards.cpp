@@ -166,6 +166,7 @@ class OverflowGuard {
 
 // Below a stateful operator, a new guard becomes one of CalcNode::checks.
 ColumnFacts GuardCalc(CalcNode& calc, const ColumnFacts& input_facts, bool feeds_state) {
+  calc.checks.clear();
   OverflowGuard guard(input_facts, /*may_change_values=*/!feeds_state);
   const auto apply_guard = [&](ExpressionPtr& value, NullUse use, const ExpressionPtr& filter) {
     guard.EnableNewGuards(true);

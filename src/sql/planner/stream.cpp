@@ -218,8 +218,11 @@ ExpressionSet MakeColumnSet(const PlannedStream& stream) {
 LogicalNodePtr CreateOperators(const Relation& relation, std::vector<WindowIdentity>& window_identities) {
   const PlannedStream stream = CreateStream(relation);
   window_identities.clear();
-  const bool shares_starts = stream.window && stream.window->spec.kind == WindowKind::kCumulate &&
-                             stream.window->spec.step != stream.window->spec.size;
+  // Late rows can extend a session back to the start of one that has fired.
+  const bool shares_starts =
+      stream.window &&
+      (stream.window->spec.kind == WindowKind::kSession ||
+       (stream.window->spec.kind == WindowKind::kCumulate && stream.window->spec.step != stream.window->spec.size));
   for (const ColumnTraits& traits : stream.traits) {
     const WindowIdentity identity =
         traits.window_role == WindowRole::kStart && shares_starts ? WindowIdentity::kPeriod : WindowIdentity::kWindow;
