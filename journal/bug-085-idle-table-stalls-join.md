@@ -1,24 +1,43 @@
 # Bug 85: An idle table stalls a window join of aggregates
 
-Found by the tester of the known limitations. It is open. The job loses no record, and emits the windows when the table resumes.
+Found by the tester of the known limitations. The job lost no record, and emitted the windows when the table resumed.
 
 ## Cause
 
 In append order, an idle table follows other tables only at its first stateful operator. Flink passes the idle status on: its join fires
 without the idle aggregate, and later drops that aggregate's open windows as late.
 
-## Why it is open
+## Designs
 
-These designs were examined in the code, and none was built:
-
-| Design | Obstacle |
+| Design | Outcome |
 |---|---|
-| The idle scan follows all tables of its query | The aggregate fires early and its rows match, where Flink's are padded. An aggregate that another query shares would lose records, as in bug 138. |
-| An operator between the aggregate and the join | It needs the watermark changes, so all rows would pass one instance. It must stay after the idle timeout is removed. |
-| The runtime raises the watermark of the join's input, and drops the rows that fire in the skipped intervals | It gives Flink's rows. The intervals must be checkpointed, and recorded as overrides that name a join. Table inputs, serial subtrees and operators above the join that read watermark changes would each need the same rule. |
+| The idle scan follows all tables of its query | Rejected. The aggregate fires early and its rows match, where Flink's are padded. An aggregate that another query shares would lose records, as in bug 138. |
+| The runtime raises the watermark of the join's input | Not built. Every shard would need the skipped intervals, outside any operator's state. |
+| An operator between the aggregate and the join | Chosen. |
 
-The third is the one to try.
+## Fix
 
-## Test
+At each window join above it, the scan of an idle table gets a further watermark, which follows the join's active tables. `IdleJoinInputOperator` receives both
+watermarks, keeps the intervals in which the second was ahead, skips them in its output watermark, and drops the rows that fire in them. A serial subtree and the
+reference raise the watermark of the join's input directly.
 
-`test_idle_table_does_not_stall_a_window_join_of_aggregates` in `test_kafka_progress.py`. Its unmarked case is the control.
+The rule applies only from a `release_joins` override on, which a job records when such a table first becomes idle. So stored jobs replay as they ran. The engine adds
+the operator at the start of an attempt, if the table has an idle timeout or has released joins before. Plans and state identities do not change.
+
+The first version also covered a union of two tables' aggregates. It differed from the reference in 31 of 40 generated jobs: the active table's rows fire before the
+union's watermark, so their fire time does not tell whether they are late. Such joins are now left out, and 100 of 100 jobs agreed.
+
+## Cost
+
+If a table of such a join has an idle timeout, the results that enter the join pass one instance. As in Flink, the idle table's open windows are lost to the join, and
+`audit` lists them.
+
+## What remains
+
+Other operators above a stateful one still wait for an idle table, without losing a record: joins of sessions, interval and temporal joins of results, operators over a union of
+results, and all of them in watermark order.
+
+## Tests
+
+The case `append_order_idle_window_join` is recorded from Flink. `test_idle_table_does_not_stall_a_window_join_of_aggregates[idle]` fails with 6cdd2df, and its case
+`idle-session` is expected to fail. `test_skipped_windows_of_an_idle_table_stay_skipped_without_the_idle_timeout` restarts the job on two nodes and verifies it.
