@@ -137,7 +137,6 @@ def test_the_marker_topic_needs_as_many_replicas_as_the_output_topic(tmp_path, h
     assert "min.insync.replicas=2" in settings
 
 
-@mark_known_bug(288, is_deterministic=False)
 @pytest.mark.usefixtures("require_micromamba")
 def test_the_marker_topic_follows_a_change_of_the_required_replicas(tmp_path):
     cluster = KafkaCluster(tmp_path / "kafka", broker_count=2, settings={"min.insync.replicas": 1})
@@ -155,4 +154,4 @@ def test_the_marker_topic_follows_a_change_of_the_required_replicas(tmp_path):
         with RunningJob(tmp_path) as job:
             job.wait_until(lambda: driver.consume(output_topic), "the first row")
             driver.change_topic_settings(output_topic, {"min.insync.replicas": 2})
-            wait_until(has_raised_setting, "min.insync.replicas=2 on the marker topic", 20)
+            wait_until(has_raised_setting, "min.insync.replicas=2 on the marker topic")

@@ -8,13 +8,14 @@ constexpr int8_t kTopicResourceType = 2;
 }  // namespace
 
 std::map<std::string, std::string> DescribeTopicSettings(KafkaClient& client, const std::string& topic,
-                                                         const std::vector<std::string>& keys) {
+                                                         const std::vector<std::string>& keys,
+                                                         const BrokerAddress* broker) {
   WireWriter request;
   request.WriteLength(1).WriteInt8(kTopicResourceType).WriteString(topic).WriteLength(keys.size());
   for (const std::string& key : keys) request.WriteString(key);
   request.EndStruct().WriteInt8(/*include synonyms*/ 0).WriteInt8(/*include documentation*/ 0).EndStruct();
   std::map<std::string, std::string> settings;
-  client.CallAnyBroker(kDescribeConfigsApi, request, [&](WireReader& response) {
+  const auto parse_response = [&](WireReader& response) {
     response.ReadInt32();   // Throttle time.
     response.ReadLength();  // One topic follows.
     const KafkaError error{response.ReadInt16()};
@@ -29,7 +30,12 @@ std::map<std::string, std::string> DescribeTopicSettings(KafkaClient& client, co
       response.ReadInt8();    // Type.
       response.ReadString();  // Documentation.
     });
-  });
+  };
+  if (broker != nullptr) {
+    client.GetConnection(*broker).Call(kDescribeConfigsApi, request, parse_response);
+  } else {
+    client.CallAnyBroker(kDescribeConfigsApi, request, parse_response);
+  }
   return settings;
 }
 

@@ -93,6 +93,7 @@ class KafkaPublisher final : public SinkPublisher {
 
   void WriteTransaction(const OutputUnit& unit) {
     RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(commit_log_->client(), commit_log_->output_topic()); });
+    commit_log_->RefreshMarkerTopicSettings();
     SinkShardState& state = shard_.state;
     if (state.progress.checkpoint_id < unit.checkpoint_id) BeginUnit(unit.checkpoint_id);
     if (state.partition_progress.empty()) state.assignment = CreateAssignment();

@@ -5,6 +5,7 @@
 
 #include "connectors/kafka/client/topic_creation.h"
 #include "connectors/kafka/client/topic_settings.h"
+#include "connectors/kafka/sink/produce.h"
 
 namespace lockstep {
 namespace {
@@ -14,10 +15,12 @@ constexpr const char* kTimestampTypeKey = "message.timestamp.type";
 constexpr const char* kTimestampType = "LogAppendTime";  // For BrokerClock.
 
 // Returns nothing if the brokers lack the setting, as Redpanda does, or deny access to it.
-std::optional<int> ReadMinInSyncReplicaCount(KafkaClient& client, const std::string& topic) {
+std::optional<int> ReadMinInSyncReplicaCount(KafkaClient& client, const std::string& topic,
+                                             const BrokerAddress* broker = nullptr) {
   try {
     int count = 0;
-    const std::string text = DescribeTopicSettings(client, topic, {kMinInSyncReplicasKey})[kMinInSyncReplicasKey];
+    const std::string text =
+        DescribeTopicSettings(client, topic, {kMinInSyncReplicasKey}, broker)[kMinInSyncReplicasKey];
     if (absl::SimpleAtoi(text, &count)) return count;
   } catch (const JobError& error) {
     spdlog::info("{} of topic '{}' is unknown: {}", kMinInSyncReplicasKey, topic, error.what());
@@ -62,11 +65,12 @@ void CheckCleanupPolicy(KafkaClient& client, const std::string& name) {
 }
 
 void RaiseMinInSyncReplicaCount(KafkaClient& client, const TopicMetadata& marker_topic,
-                                const TopicMetadata& output_topic) {
-  const int required_count = std::min({ReadMinInSyncReplicaCount(client, output_topic.name).value_or(1),
-                                       output_topic.replica_count, marker_topic.replica_count});
+                                const TopicMetadata& output_topic, std::optional<int> output_count,
+                                const BrokerAddress* broker = nullptr) {
+  const int required_count =
+      std::min({output_count.value_or(1), output_topic.replica_count, marker_topic.replica_count});
   if (required_count <= 1) return;
-  const int count = ReadMinInSyncReplicaCount(client, marker_topic.name).value_or(required_count);
+  const int count = ReadMinInSyncReplicaCount(client, marker_topic.name, broker).value_or(required_count);
   if (count >= required_count) return;
   try {
     SetTopicSetting(client, marker_topic.name, kMinInSyncReplicasKey, std::to_string(required_count));
@@ -107,9 +111,21 @@ TopicMetadata OpenMarkerTopic(KafkaClient& client, const std::string& name, cons
 
 void UpdateMarkerTopic(KafkaClient& client, const TopicMetadata& marker_topic, const TopicMetadata& output_topic) {
   RetryKafkaOperation([&](bool /*is_retry*/) {
-    RaiseMinInSyncReplicaCount(client, marker_topic, output_topic);
+    RaiseMinInSyncReplicaCount(client, marker_topic, output_topic,
+                               ReadMinInSyncReplicaCount(client, output_topic.name));
     EnableLogAppendTime(client, marker_topic.name);
   });
+}
+
+bool RefreshMinInSyncReplicaCount(KafkaClient& client, TopicMetadata& marker_topic, const TopicMetadata& output_topic) {
+  std::optional<int> output_count;
+  RetryKafkaOperation([&](bool is_retry) {
+    if (is_retry) RefreshTopic(client, marker_topic);
+    const BrokerAddress& leader = marker_topic.GetLeader(0).address;
+    output_count = ReadMinInSyncReplicaCount(client, output_topic.name, &leader);
+    RaiseMinInSyncReplicaCount(client, marker_topic, output_topic, output_count, &leader);
+  });
+  return output_count.has_value();
 }
 
 }  // namespace lockstep

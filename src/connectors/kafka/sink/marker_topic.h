@@ -15,4 +15,8 @@ TopicMetadata OpenMarkerTopic(KafkaClient& client, const std::string& name, cons
 // min.insync.replicas stays below that of `output_topic`.
 void UpdateMarkerTopic(KafkaClient& client, const TopicMetadata& marker_topic, const TopicMetadata& output_topic);
 
+// Repeats the update of min.insync.replicas. It reads the settings from the marker topic's leader, so that it waits for
+// no broker that a transaction does not need. Returns false if the value of `output_topic` cannot be read.
+bool RefreshMinInSyncReplicaCount(KafkaClient& client, TopicMetadata& marker_topic, const TopicMetadata& output_topic);
+
 }  // namespace lockstep

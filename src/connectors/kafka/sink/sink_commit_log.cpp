@@ -10,6 +10,9 @@
 namespace lockstep {
 namespace {
 
+constexpr std::chrono::seconds kSettingsRefreshInterval{1};
+constexpr std::chrono::seconds kUnreadableSettingsRetryInterval{600};
+
 TopicMetadata FindOutputTopic(KafkaClient& client, const KafkaSinkOptions& options, MissingTopicPolicy policy) {
   std::optional<TopicMetadata> topic;
   RetryKafkaOperation(
@@ -160,6 +163,13 @@ void SinkCommitLog::CommitMarker(const PublisherOptions& publisher, int64_t mark
     throw;
   }
   coordinator.Commit(producer);
+}
+
+void SinkCommitLog::RefreshMarkerTopicSettings() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_settings_refresh_time_ || output_topic_.replica_count <= 1) return;
+  const bool is_readable = RefreshMinInSyncReplicaCount(client_, log_.topic(), output_topic_);
+  next_settings_refresh_time_ = now + (is_readable ? kSettingsRefreshInterval : kUnreadableSettingsRetryInterval);
 }
 
 void SinkCommitLog::CheckOutputTopic() {

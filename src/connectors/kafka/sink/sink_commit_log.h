@@ -95,6 +95,9 @@ class SinkCommitLog {
   void CommitMarker(const PublisherOptions& publisher, int64_t marker_offset, TransactionCoordinator& coordinator,
                     ProducerIdentity producer);
 
+  // Precedes a transaction. Follows a change of the output topic's min.insync.replicas, and throws as Claim does.
+  void RefreshMarkerTopicSettings();
+
   // Throws JobError if the output topic was deleted or recreated since the constructor looked it up.
   void CheckOutputTopic();
 
@@ -130,6 +133,7 @@ class SinkCommitLog {
   KafkaClient client_;
   TopicMetadata output_topic_;
   MarkerLog log_;
+  std::chrono::steady_clock::time_point next_settings_refresh_time_;
 };
 
 }  // namespace lockstep
