@@ -9,7 +9,11 @@ right. There is none without the restart or without the transaction.
 
 **Promise.** A partition with a deferred value follows the least watermark of the others (`docs/equality.md`, Timestamp outliers).
 
-**Cause.** Not traced. `PartitionInput::FollowProposedWatermark` makes no advance for the restored partition.
+**Cause.** The reader's first read precedes the first fetch response, and is pending. So is a read at an open transaction, and the session signalled
+only a change of that status. With no record before the transaction, the partition never read again, and never learned where it stood.
+
+**Fix.** The session also signals a reader that has reached an open transaction since its last read. That costs one read.
 
 **Test.** `test_a_deferred_watermark_follows_the_others_after_a_restart_at_an_open_transaction` in
 `tests/integration/test_input_decisions.py`. The test of bug 247 is its control.
+It fails with 6cdd2df.

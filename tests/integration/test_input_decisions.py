@@ -8,7 +8,6 @@ from background_process import RunningJob
 from event_jobs import ObservedJob, read_audit
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
@@ -126,7 +125,6 @@ def test_a_deferred_watermark_follows_the_others_during_an_open_transaction(kafk
     assert 70 in read_totals(tmp_path, "totals")
 
 
-@mark_known_bug(309, is_deterministic=False)
 def test_a_deferred_watermark_follows_the_others_after_a_restart_at_an_open_transaction(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, partition_count=2)
     topic.produce_seconds([0, 100], 0)

@@ -64,6 +64,7 @@ struct Subscription {
   bool affects_idleness = false;
   uint64_t assignment_count = 0;               // A response to an earlier assignment is discarded.
   ReadStatus last_status = ReadStatus::kData;  // With any other, the reader awaits a signal.
+  bool was_at_open_transaction = false;        // At the last read.
 };
 
 struct InFlightFetch {
@@ -201,6 +202,7 @@ class FetchSession final : public SourceSession {
           state.HasResponse() && state.HasBacklog()) {
         session_.budget_.Grow(subscription_->extra_quota_bytes);
       }
+      subscription_->was_at_open_transaction = state.GetOpenTransactionAge(Clock::now()).has_value();
       if (status == ReadStatus::kData) {
         cursor_.SetLeaderOutage(session_.context_->outages().FindLastOutage(subscription_->leader_address));
       }
@@ -355,7 +357,11 @@ class FetchSession final : public SourceSession {
     const Clock::time_point now = Clock::now();
     for (const SubscriptionPtr& subscription : subscriptions) {
       ReadStatus& last_status = subscription->last_status;
-      if (last_status == ReadStatus::kData || last_status == subscription->state.GetStatus(now)) continue;
+      if (last_status == ReadStatus::kData) continue;
+      // The status is kPending both before the first response and at an open transaction.
+      const bool has_reached_transaction =
+          !subscription->was_at_open_transaction && subscription->state.GetOpenTransactionAge(now);
+      if (last_status == subscription->state.GetStatus(now) && !has_reached_transaction) continue;
       last_status = ReadStatus::kData;
       changed.push_back(subscription);
     }
