@@ -39,5 +39,5 @@ results, and all of them in watermark order.
 
 ## Tests
 
-The case `append_order_idle_window_join` is recorded from Flink. `test_idle_table_does_not_stall_a_window_join_of_aggregates[idle]` fails with 6cdd2df, and its case
+The case `append_order_idle_window_join` is recorded from Flink. `test_idle_table_does_not_stall_a_window_join_of_aggregates[idle]` fails without the fix, and its case
 `idle-session` is expected to fail. `test_skipped_windows_of_an_idle_table_stay_skipped_without_the_idle_timeout` restarts the job on two nodes and verifies it.

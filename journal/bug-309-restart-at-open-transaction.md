@@ -16,4 +16,4 @@ only a change of that status. With no record before the transaction, the partiti
 
 **Test.** `test_a_deferred_watermark_follows_the_others_after_a_restart_at_an_open_transaction` in
 `tests/integration/test_input_decisions.py`. The test of bug 247 is its control.
-It fails with 6cdd2df.
+It fails without the fix.

@@ -28,6 +28,11 @@ It is the cost of the fix of bug 113. `OutputPublisher` gives all shards of an o
 Kafka transaction for each node in sequence, of about 120 ms here. The sink falls behind once that sum exceeds the checkpoint interval. Each attempt also
 takes over all shards in sequence. Only checkpoints need an order: within one, a key has one shard, so its shards could commit concurrently.
 
+## The fix
+
+The shards of one checkpoint are published concurrently, up to the 12 MiB that one publication may hold. That takes a thread for each shard. Larger shards are
+still published in sequence, since their transfer outweighs the round trips.
+
 ## The test
 
-`tests/integration/test_ordered_sink_lag.py`. It passes with `window_end` in the key.
+`tests/integration/test_ordered_sink_lag.py` holds one shard's commit until another's arrives, and fails without the fix. Its first version measured the lag, which depends on the machine's load.

@@ -1,13 +1,12 @@
-"""An ordered sink keeps up with the checkpoints of many nodes."""
+"""An ordered sink commits the shards of a checkpoint concurrently, so it keeps up with many nodes."""
+
+import threading
 
 import pytest
-from cluster_client import get_status, start_cluster, submit_job, wait_for_nodes
-from kafka_jobs import create_topic
-from known_bugs import mark_known_bug
-from server_process import wait_until
+from background_process import RunningJob
+from fault_proxies import END_TRANSACTION, run_kafka_proxy
+from kafka_jobs import create_topic, get_table_options
 
-NODE_COUNT = 12
-START_TIME_MS = 1735689600000
 JOB_TEMPLATE = """
 CREATE TABLE bid (bidder_id BIGINT, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time)
 WITH ('connector' = 'vireo-generator', 'scale' = '0.0005', 'partitions' = '1', 'duration' = '600 s',
@@ -22,17 +21,21 @@ GROUP BY window_start, window_end, bidder_id;
 """
 
 
-@mark_known_bug(310, is_deterministic=False)
 @pytest.mark.xdist_group("upsert_keys")
-def test_ordered_sink_keeps_up_with_the_checkpoints(kafka, driver, tmp_path):
-    def get_progress_ms(field):
-        query = get_status(tmp_path, "job").get("queries", [{}])[0]
-        return (query.get(field) or START_TIME_MS) - START_TIME_MS
+def test_ordered_sink_commits_a_shard_while_the_commit_of_another_is_unanswered(kafka, driver, tmp_path):
+    commit_lock, has_concurrent_commits = threading.Lock(), threading.Event()
 
-    sql = JOB_TEMPLATE.format(servers=kafka.get_bootstrap_servers(), topic=create_topic(driver))
-    (tmp_path / "job.sql").write_text(sql)
-    with start_cluster(tmp_path, NODE_COUNT):
-        wait_for_nodes(tmp_path, NODE_COUNT)
-        submit_job(tmp_path, "job.sql")
-        wait_until(lambda: get_progress_ms("watermark") > 15000, "15 s of event time")
-        assert get_progress_ms("watermark") - get_progress_ms("complete_watermark") < 3000
+    def hold_commit(api_key, frame, forward):
+        if api_key == END_TRANSACTION and b"-complete" not in frame:
+            if commit_lock.acquire(blocking=False):
+                has_concurrent_commits.wait(2)  # A checkpoint may have rows of only one shard.
+                commit_lock.release()
+            else:
+                has_concurrent_commits.set()
+        return forward()
+
+    topic = create_topic(driver)
+    servers = get_table_options(kafka, topic, "PROXY")["properties.bootstrap.servers"]
+    (tmp_path / "job.sql").write_text(JOB_TEMPLATE.format(servers=servers, topic=topic))
+    with run_kafka_proxy(kafka, hold_commit), RunningJob(tmp_path, "--nodes", 3) as job:
+        job.wait_until(has_concurrent_commits.is_set, "two concurrent commits")

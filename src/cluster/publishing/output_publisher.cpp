@@ -270,7 +270,15 @@ void OutputPublisher::StartWaitingDestinations() {
       waiting_destination_ids_.pop_front();
       continue;
     }
-    const uint64_t byte_count = std::min(destination.units.front().byte_count, kMaxHeldBytes);
+    const std::deque<QueuedUnit>& units = destination.units;
+    uint64_t byte_count = std::min(units.front().byte_count, kMaxHeldBytes);
+    // Within a checkpoint each key has one shard, so the shards of an ordered destination need no order.
+    size_t count = 1;
+    while (destination.is_ordered && count < units.size() &&
+           units[count].unit.checkpoint_id == units.front().unit.checkpoint_id &&
+           byte_count + units[count].byte_count <= kMaxHeldBytes) {
+      byte_count += units[count++].byte_count;
+    }
     const uint64_t max_bytes = context_.options.engine.memory_limit / kMemoryShareDivisor;
     if (reserved_bytes_ != 0 && reserved_bytes_ + byte_count > max_bytes) return;
     waiting_destination_ids_.pop_front();
@@ -280,23 +288,26 @@ void OutputPublisher::StartWaitingDestinations() {
       StartWaitingDestinations();
     };
     scope_.PostDelayed(kReservationTimeout, release_bytes);
-    PublishFirstUnit(destination_id, release_bytes);
+    PublishFirstUnits(destination_id, count, release_bytes);
   }
 }
 
-void OutputPublisher::PublishFirstUnit(int destination_id, const Task& release_bytes) {
+void OutputPublisher::PublishFirstUnits(int destination_id, size_t count, const Task& release_bytes) {
   Destination& destination = destinations_.at(destination_id);
-  QueuedUnit& queued = destination.units.front();
-  queued.unit.receipt = destination.receipt;
-  scope_.RunBlocking(
-      // A publisher may refer to its sink, which the plan owns.
-      [plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index), unit = queued.unit] {
-        publisher->Publish(unit);
-      },
-      [this, destination_id, &destination, release_bytes] {
+  std::vector<Task> publications;
+  for (size_t index = 0; index < count; ++index) {
+    QueuedUnit& queued = destination.units[index];
+    queued.unit.receipt = destination.receipt;
+    // A publisher may refer to its sink, which the plan owns.
+    publications.emplace_back([plan = plan_, publisher = GetPublisher(destination_id, queued.shard_index),
+                               unit = queued.unit] { publisher->Publish(unit); });
+  }
+  scope_.RunAllBlocking(
+      std::move(publications),
+      [this, destination_id, &destination, count, release_bytes] {
         destination.failure_count = 0;
-        destination.units.pop_front();
-        --unit_count_;
+        destination.units.erase(destination.units.begin(), destination.units.begin() + static_cast<ptrdiff_t>(count));
+        unit_count_ -= count;
         if (!destination.units.empty()) waiting_destination_ids_.push_back(destination_id);
         release_bytes();
         callbacks_.on_progress();

@@ -84,7 +84,7 @@ class OutputPublisher {
   std::shared_ptr<SinkPublisher> GetPublisher(int destination_id, int shard_index);
   void EnqueueDestination(int destination_id);
   void StartWaitingDestinations();
-  void PublishFirstUnit(int destination_id, const Task& release_bytes);
+  void PublishFirstUnits(int destination_id, size_t count, const Task& release_bytes);
   void HandleFailure(int destination_id, const proto::Failure& failure);
 
   NodeContext& context_;
