@@ -33,3 +33,16 @@ With a sink paused for 4 s, a part outlived 8 checkpoints of later attempts. It 
 from the time at which the consumer had received all rows of the part's checkpoint. It does not use the leader's own record of what is released, which would excuse
 a leader that never releases. Parts without output, parts of unsaved checkpoints and parts whose rows never arrive count from their first listing, as before.
 `test_only_a_part_with_output_counts_from_its_publication` tests both sides of the limit.
+
+## Recovery checkpoints outran the takeover of the sinks
+
+The reviewer of that check then saw it fail on a real run (seed 425440753, leader killed). The restored checkpoint's output had been published, but its manifest
+cannot say so, and the successor learns it only by taking over all 40 sinks. Meanwhile it saved 4 checkpoints in 1.3 s. That also fits the unexplained run in `fault-checks.md`.
+
+The check stays. From the third on, the frequent checkpoints of a recovery wait until the restored output is confirmed, for at most 4 s each, and one begins as soon as it is.
+`test_third_checkpoint_of_a_recovery_waits_for_the_takeover_of_the_sinks` failed before.
+
+**Cost.** If a takeover is that slow, the last rows of the catch-up can appear one checkpoint's duration later. While one sink is down, the others get the later checkpoints of a
+recovery every 4 s. The configured interval is never extended, so with one far below a takeover's duration, a part still outlives more than 3 checkpoints.
+That rest is open: `test_published_part_does_not_outlive_3_checkpoints_during_a_takeover`. A job cannot tell published output from unpublished without its sink, so it must either keep the
+part or stop checkpointing, and the second would let one sink stop all others.

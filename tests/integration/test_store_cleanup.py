@@ -2,12 +2,17 @@
 
 import os
 import re
+import threading
+from contextlib import ExitStack, contextmanager
+from datetime import datetime
 
 import pytest
 from background_process import RunningJob
 from cluster_client import start_node, submit_job
 from event_jobs import write_event_job, write_partitions
-from fault_proxies import run_s3_proxy
+from fault_proxies import INIT_PRODUCER_ID, run_kafka_proxy, run_s3_proxy
+from kafka_jobs import create_topic, get_table_options, write_job
+from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import FAILED_STATUS, run_lockstep
 from minio_server import BUCKET
@@ -95,3 +100,49 @@ def test_undeletable_manifest_does_not_retain_later_ones(failing_deletions, tmp_
     with RunningJob(tmp_path, "--store", location) as job:
         job.wait_for_checkpoints(7)
         job.wait_until(lambda: len(StoreReader(location).list_objects("manifests/")) <= 4, "at most 4 manifests")
+
+
+@contextmanager
+def resume_with_blocked_takeover(kafka, driver, tmp_path, checkpoint_interval):
+    """Yields a job that was killed after a publication, and cannot confirm it because its sink does not answer."""
+    source = {
+        "connector": "vireo-generator",
+        "scale": "0.0002",
+        "partitions": 1,
+        "real-time": "true",
+        "duration": "600 s",
+    }
+    write_job(tmp_path, source, get_table_options(kafka, create_topic(driver), "PROXY"), "bid_id BIGINT", "id BIGINT")
+    allows_takeover = threading.Event()
+    allows_takeover.set()
+
+    def handle_request(api_key, _frame, forward):
+        if api_key == INIT_PRODUCER_ID and not allows_takeover.is_set() and "starting attempt" in job.read_log():
+            allows_takeover.wait()
+        return forward()
+
+    with run_kafka_proxy(kafka, handle_request), ExitStack() as stack:
+        stack.callback(allows_takeover.set)
+        with RunningJob(tmp_path, "--checkpoint-interval", "1s") as job:
+            job.wait_until(lambda: re.search("published checkpoint [2-9]", job.read_log()), "published output")
+        allows_takeover.clear()
+        with RunningJob(tmp_path, "--checkpoint-interval", checkpoint_interval) as job:
+            yield job
+
+
+@mark_known_bug(102, is_deterministic=False)
+def test_published_part_does_not_outlive_3_checkpoints_during_a_takeover(kafka, driver, tmp_path):
+    with resume_with_blocked_takeover(kafka, driver, tmp_path, "100ms") as job:
+        job.wait_for_checkpoints(10)
+        names = [name for _, _, names in os.walk(tmp_path / ".lockstep/parts") for name in names]
+    assert len({name.partition("-")[0] for name in names if name[0].isdigit()}) == 1
+
+
+def test_third_checkpoint_of_a_recovery_waits_for_the_takeover_of_the_sinks(kafka, driver, tmp_path):
+    with resume_with_blocked_takeover(kafka, driver, tmp_path, "10s") as job:
+        job.wait_until(lambda: job.count_checkpoints() >= 4, "4 checkpoints")
+    times = [
+        datetime.fromisoformat(text)
+        for text in re.findall(r"\[(\S+ \S+)\] \[lockstep\].*saved checkpoint", job.read_log())
+    ]
+    assert (times[3] - times[1]).total_seconds() > 3.5  # The first output may request one of them.

@@ -22,6 +22,10 @@ constexpr Duration kFirstOutputTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kRecoveryPeriod = std::chrono::seconds(10);
 constexpr Duration kMinRecoveryPause = std::chrono::milliseconds(400);
 constexpr int kRecoveryPauseDivisor = 2;  // A pause is this part of the time since the first checkpoint.
+// Until every sink has confirmed the restored output, a checkpoint cannot delete the parts of earlier attempts, and the
+// last sink cannot publish it. So after this many, the next one waits for that, but briefly for the other sinks' sake.
+constexpr uint64_t kMaxUnconfirmedCheckpointCount = 2;
+constexpr Duration kRestoredOutputTimeout = std::chrono::seconds(4);
 constexpr Duration kPositionInterval = std::chrono::minutes(1);
 constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
@@ -74,6 +78,8 @@ void AttemptCoordinator::HandleReport(const proto::Report& report) {
     commit_recorder_.HandleRequest(report.commit_request());
   } else if (report.has_publish_progress()) {
     tracker_.HandleProgress(node_index, report.publish_progress());
+    if (GetPublishedCheckpointId() >= restored_checkpoint_id_ && std::exchange(awaits_restored_output_, false))
+      BeginCheckpoint();
     CheckDrained();
   } else if (report.has_end_of_input() || (report.has_first_output() && !std::exchange(has_output_, true))) {
     RequestCheckpoint([] {});
@@ -209,6 +215,9 @@ Duration AttemptCoordinator::ChoosePause(Duration checkpoint_duration) {
   first_checkpoint_time_ = std::min(first_checkpoint_time_, now);
   const Duration pause = std::max(GetInterval() - checkpoint_duration, Duration::zero());
   if (!IsRecovering()) return pause;
+  awaits_restored_output_ = GetPublishedCheckpointId() < restored_checkpoint_id_ &&
+                            job_.manifest->checkpoint_id() >= restored_checkpoint_id_ + kMaxUnconfirmedCheckpointCount;
+  if (awaits_restored_output_) return std::min(pause, kRestoredOutputTimeout);
   return std::min(pause, std::max(kMinRecoveryPause, (now - first_checkpoint_time_) / kRecoveryPauseDivisor));
 }
 

@@ -79,6 +79,7 @@ class AttemptCoordinator {
   uint64_t attempt_id_;
   int node_count_;
   bool is_restored_;
+  uint64_t restored_checkpoint_id_ = job_.manifest->checkpoint_id();
   CommandSender send_command_;
   Callbacks callbacks_;
   CommitRecorder commit_recorder_;
@@ -86,7 +87,8 @@ class AttemptCoordinator {
   OffsetCommitter offset_committer_;
 
   bool is_checkpointing_ = false;
-  bool has_output_ = false;  // Some node has reported its first.
+  bool has_output_ = false;              // Some node has reported its first.
+  bool awaits_restored_output_ = false;  // Its release begins the next checkpoint.
   bool needs_compaction_ = false;
   bool has_due_results_ = false;  // At the last checkpoint.
   bool is_stopping_ = false;
