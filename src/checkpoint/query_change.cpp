@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "checkpoint/event_time_change.h"
@@ -134,7 +135,7 @@ class QueryChanges {
     ReportGaps(report);
     RecordStartCut();
     RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_output_row_counts());
-    RemapByQuery<uint64_t>(saved_indexes_, 0, *manifest_.mutable_statistics()->mutable_late_row_counts());
+    RemapLateRowCounts(*manifest_.mutable_statistics());
     for (proto::PendingCheckpoint& pending : *manifest_.mutable_pending()) RemapWatermarks(pending);
 
     const PhysicalPlan plan = CreatePhysicalPlan(plan_.logical_plan, plan_.connectors, GetPlannerOptions(spec_));
@@ -146,6 +147,14 @@ class QueryChanges {
   }
 
  private:
+  // The audit trail keeps the drops of a removed query, so the job's total does too.
+  void RemapLateRowCounts(proto::JobStatistics& statistics) const {
+    auto& counts = *statistics.mutable_late_row_counts();
+    const uint64_t total_count = std::accumulate(counts.begin(), counts.end(), statistics.removed_late_row_count());
+    RemapByQuery<uint64_t>(saved_indexes_, 0, counts);
+    statistics.set_removed_late_row_count(total_count - std::accumulate(counts.begin(), counts.end(), uint64_t{0}));
+  }
+
   bool IsNewSink(int table_index) const { return FindSameSink(saved_, GetTable(current_, table_index)) == nullptr; }
 
   bool KeepsDestination(const Identity::Query& saved_query) const {

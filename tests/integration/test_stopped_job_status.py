@@ -5,7 +5,7 @@ import json
 import pytest
 from api_requests import send_request
 from cluster_client import get_status, start_node, submit_job, wait_for_nodes
-from event_jobs import format_count_query, format_event, get_watermark, write_event_job
+from event_jobs import ObservedJob, format_count_query, format_event, get_watermark, read_audit, write_event_job
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options
 from lockstep_command import run_lockstep
@@ -55,3 +55,15 @@ def test_job_that_restarts_during_an_outage_has_a_warning_and_metrics(kafka, dri
             assert 'lockstep_job_checkpointed_events_total{job_name="job"} 1\n' in metrics
             is_down.clear()
             node.wait_until(lambda: not list_warnings(), "the end of the warning")
+
+
+def test_late_rows_include_those_of_a_replaced_query(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, [Message(format_event(seconds)) for seconds in (12, 13, 14, 5)])
+    source = get_table_options(kafka, topic) | {"scan.order": "watermark"}
+    for window_seconds in (10, 20):
+        write_event_job(tmp_path, source, format_count_query(window_seconds))
+        with ObservedJob(tmp_path, "--allow-changes") as job:
+            assert job.wait_for_input(4)["late_rows"] == 1
+            job.stop()
+    assert sum(record["drops"] for record in read_audit(tmp_path, "--records")) == 1
