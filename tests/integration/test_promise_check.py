@@ -23,17 +23,18 @@ SECOND_ROW = '{"window_end":"1970-01-01 00:00:20"}'
 
 
 def make_save(time, attempt_id, watermark, row_count, state="running"):
-    checkpoint = Checkpoint(
-        time, watermark, {"counts": row_count}, next_offsets=[watermark, 13], record_counts=[watermark, 13]
-    )
+    """Partition 0 has been read just far enough for `watermark`."""
+    offsets = [watermark // 1000 + 5, 13 if state == "running" else 20]
+    checkpoint = Checkpoint(time, watermark, {"counts": row_count}, next_offsets=offsets, record_counts=list(offsets))
     return LogEntry(time - 20, time, "first:7470", state, attempt_id, checkpoint=checkpoint)
 
 
 def make_partition(seconds):
     """Sends a record with the current time at each of `seconds`."""
     steps = [(second * 1000, second * 1000 + 99) for second in seconds]
+    offsets = list(range(len(steps)))
     return InputPartition(
-        steps, record_count=len(steps), last_append_time=steps[-1][0], checksum=5, expected_checksum=5
+        steps, offsets, record_count=len(steps), last_append_time=steps[-1][0], checksum=5, expected_checksum=5
     )
 
 
@@ -41,6 +42,7 @@ def make_record():
     """Windows end at 10, 20 and 30 s. The leader fails at 22 s, and partition 1 is idle from 12 to 28 s."""
     partitions = [make_partition(range(35)), make_partition([*range(13), *range(28, 35)])]
     partitions[1].gaps[13] = (12_000, 28_000)
+    partitions[1].append_times[13] = 28_000
     run = RunRecord(
         Settings(seed=1, rate=2, seconds=35, start_time=0, checkpoint_interval_ms=10_000, idle_timeout_ms=1000),
         partitions,
@@ -48,7 +50,7 @@ def make_record():
         + [make_save(35_000, 2, 30_000, 3, "stopped")],
         listings=[Listing(16_000, {"log/1": 90, "parts/job-0/01-01-0": 500}), Listing(38_000, {"log/1": 90})],
         overrides=[
-            Override(1, 13, "idle"),
+            Override(1, 13, "idle", {"tick": 60, "index": 0}),
             Override(1, 13, "active", {"tick": 135, "index": 0}),
             Override(1, 13, "ignore_timestamps", offset_count=1),
             Override(1, 13, "raise_clock", {"tick": 135, "index": 0}),
@@ -88,12 +90,17 @@ def postpone_second_row(run, sink):
     change_row(sink, 1, receive_time=35_050)
 
 
-def rewind_second_checkpoint(run, _):
-    run.log[1].checkpoint.next_offsets = run.log[1].checkpoint.record_counts = [10_000, 13]
+def set_offsets(entry, offsets):
+    entry.checkpoint.next_offsets = entry.checkpoint.record_counts = offsets
 
 
-def append_at_start_of_gap(run, _):
-    run.partitions[1].append_times[13] = run.partitions[1].gaps[13][0] + 10
+def start_idleness_during_stall(run, _):
+    run.partitions[1].append_times[13] = 26_000
+    run.overrides[0].step.update(tick=134)
+
+
+def extend_idleness_through_stall(run, _):
+    run.partitions[1].append_times[13] = 25_200
 
 
 def stall_watermark(run, _):
@@ -108,22 +115,25 @@ ALTERATIONS = {
     "retracted_row": ("no_retraction", lambda _, sink: sink.reread_rows.pop(0)),
     "later_row": ("no_retraction", lambda _, sink: sink.reread_rows.append(Row(40_000, 0, 6, 29_999, "third"))),
     "late_input": ("after_watermark", delay_input),
-    "missing_override": ("after_watermark", lambda run, _: run.overrides.pop(0)),
     "early_row": ("after_checkpoint", lambda _, sink: change_row(sink, 1, receive_time=26_900)),
     "early_first_row": ("after_checkpoint", lambda _, sink: change_row(sink, 0, receive_time=14_900)),
     "open_window": ("after_checkpoint", lambda run, _: setattr(run.log[1].checkpoint, "watermark", 19_000)),
+    "watermark_of_unread_record": ("after_checkpoint", lambda run, _: set_offsets(run.log[1], [27, 13])),
+    "watermark_without_active_partition": ("after_checkpoint", lambda run, _: set_offsets(run.log[2], [35, 19])),
     "early_marker": ("completeness", lambda _, sink: sink.markers.insert(1, Marker(27_050, [2], 23_000))),
     "missing_marker": ("completeness", lambda _, sink: sink.markers.pop()),
     "false_idleness": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "idle"))),
-    "idleness_during_replication": ("overrides", append_at_start_of_gap),
+    "idleness_before_pause": ("overrides", lambda run, _: run.overrides[0].step.update(tick=59)),
+    "idleness_during_stall_after_pause": ("overrides", start_idleness_during_stall),
+    "idleness_through_stall": ("overrides", extend_idleness_through_stall),
     "false_clock_raise": ("overrides", lambda run, _: run.overrides.append(Override(0, 20, "raise_clock"))),
     "late_reactivation": ("overrides", lambda run, _: run.overrides[1].step.update(tick=142)),
     "ignored_punctual_timestamp": ("overrides", lambda run, _: setattr(run.overrides[2], "offset_count", 2)),
     "excessive_clock_raise": ("overrides", lambda run, _: run.overrides[3].step.update(tick=142)),
     "changed_input": ("input", lambda run, _: setattr(run.partitions[0], "checksum", 6)),
     "slow_producer": ("input_rate", lambda run, _: run.partitions[0].steps.append((40_100, 35_099))),
-    "rewound_checkpoint": ("durability", rewind_second_checkpoint),
-    "recounted_record": ("durability", lambda run, _: setattr(run.log[1].checkpoint, "record_counts", [23_001, 13])),
+    "rewound_checkpoint": ("durability", lambda run, _: set_offsets(run.log[0], [29, 13])),
+    "recounted_record": ("durability", lambda run, _: setattr(run.log[1].checkpoint, "record_counts", [29, 13])),
     "failed_job": ("finished", lambda run, _: setattr(run.log[-1], "state", "failed")),
     "slow_recovery": ("recovery_time", lambda run, _: setattr(run.faults[0], "time", 17_050)),
     "no_new_attempt": ("recovery_time", lambda run, _: setattr(run.log[0], "attempt_id", 2)),
@@ -151,6 +161,33 @@ def test_altered_record_fails_only_its_check(name):
     assert check_record(run, [sink]).get_failed_checks() == {check_name}
 
 
+def test_partition_is_not_idle_while_its_record_awaits_replication():
+    run, sink = make_record()
+    run.partitions[1].append_times[13] = run.partitions[1].gaps[13][0] + 10
+    report = check_record(run, [sink])
+    assert "was not idle" in report.examples[0]
+    assert report.get_failed_checks() == {"overrides", "after_watermark", "after_checkpoint"}
+
+
+def test_partition_without_an_idle_override_holds_the_watermark():
+    run, sink = make_record()
+    run.overrides.pop(0)
+    assert check_record(run, [sink]).get_failed_checks() == {"after_watermark", "after_checkpoint"}
+
+
+@pytest.mark.parametrize(
+    ("append_time", "readable_time", "is_allowed"),
+    [(22_600, 22_600, True), (22_599, 22_599, False), (21_100, 28_000, True), (21_099, 28_000, False)],
+)
+def test_idleness_releases_only_a_window_that_closes_before_its_end(append_time, readable_time, is_allowed):
+    """Partition 0 passes the second row's due time at 23 s."""
+    run, sink = make_record()
+    change_row(sink, 1, due_time=19_000)
+    run.partitions[1].gaps[13] = (12_000, readable_time)
+    run.partitions[1].append_times[13] = append_time
+    assert ("after_watermark" not in check_record(run, [sink]).get_failed_checks()) == is_allowed
+
+
 def test_saved_row_beyond_the_last_marker_must_arrive():
     run, sink = make_record()
     run.log[-1].checkpoint.row_counts["counts"] += 1
@@ -160,7 +197,8 @@ def test_saved_row_beyond_the_last_marker_must_arrive():
 def test_timestamp_may_be_ignored_again_after_a_restore():
     run, sink = make_record()
     run.overrides[2].offset_count = 2
-    run.log[-1].checkpoint.next_offsets[1] = run.log[-1].checkpoint.record_counts[1] = 14
+    run.log.insert(2, make_save(29_000, 2, 23_000, 2))
+    set_offsets(run.log[2], [29, 14])
     assert check_record(run, [sink]).examples == []
 
 

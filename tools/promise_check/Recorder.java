@@ -132,7 +132,7 @@ public class Recorder {
     long step = eventTime.toInstant(ZoneOffset.UTC).toEpochMilli() / STEP_MS;
     if (step > partition.lastStep) {
       partition.lastStep = step;
-      writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1);
+      writeLine("steps", record.partition(), record.timestamp(), (step + 1) * STEP_MS - 1, record.offset());
     }
     long invisibleTime = Objects.requireNonNullElse(partition.invisibleTimes.remove(record.offset()), 0L);
     long gapEndTime = Math.max(record.timestamp(), invisibleTime);

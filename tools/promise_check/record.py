@@ -45,6 +45,7 @@ class SinkRecord:
 class InputPartition:
     # (append time, greatest event time so far, rounded up to 100 ms), whenever the latter rises.
     steps: list[tuple[int, int]] = dataclasses.field(default_factory=list)
+    step_offsets: list[int] = dataclasses.field(default_factory=list)  # Of the records in `steps`.
     # By offset, (the previous record's append time, the last time at which this one was known to be invisible), if they
     # are at least 200 ms apart.
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
@@ -192,7 +193,8 @@ def load_partitions(directory: Path) -> list[InputPartition]:
 
     checksums = json.loads((directory / "input_checksums.json").read_text())
     partitions = [InputPartition(expected_checksum=checksum) for checksum in checksums]
-    for index, append_time, event_time in read_numbers("steps"):
+    for index, append_time, event_time, offset in read_numbers("steps"):
+        partitions[index].step_offsets.append(offset)
         partitions[index].steps.append((append_time, event_time))
     for index, offset, start_time, end_time, append_time in read_numbers("gaps"):
         partitions[index].append_times[offset] = append_time

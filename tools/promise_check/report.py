@@ -50,6 +50,7 @@ def check_record(run: RunRecord, sinks: Iterable[SinkRecord]) -> Report:
     report.add_violations("overrides", safety.check_overrides(run))
     publication_times: dict[int, int] = {}
     timeline, commit_times = InputTimeline(run), CommitTimes(run)
+    report.add_violations("after_checkpoint", safety.check_saved_watermarks(run, timeline))
     for sink in sinks:
         report.row_count += len(sink.rows)
         report.marker_count += len(sink.markers)

@@ -8,10 +8,15 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from .input_timeline import InputTimeline, find_idle_period
+from .input_timeline import (
+    MAX_CONFIRMATION_AGE_MS,
+    TICK_INTERVAL_MS,
+    InputTimeline,
+    find_idle_period,
+    get_max_idle_time,
+)
 from .record import Override, Row, RunRecord, SinkRecord, parse_due_time
 
-TICK_INTERVAL_MS = 200
 MAX_PRODUCER_LAG_MS = 5000
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
@@ -65,19 +70,45 @@ def check_saved_rows_received(sink: SinkRecord, run: RunRecord) -> Iterator[str]
 def check_overrides(run: RunRecord) -> Iterator[str]:
     """The reference replays overrides, so a wrong one would drop records as late without any difference in rows."""
     for override in run.overrides:
-        period = find_idle_period(run.partitions[override.partition], override.offset)
+        partition = run.partitions[override.partition]
         if override.kind == "idle":
-            # A record that awaits replication is unread, so only the append times count.
-            append_time = run.partitions[override.partition].append_times.get(override.offset, math.inf)
-            if not period or min(period[1], append_time) - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
-                yield f"the partition was not idle at {override}"
+            yield from check_idle_override(run, override)
         elif override.kind in ("raise_clock", "active"):
-            if not period:
+            if not (period := find_idle_period(partition, override.offset)):
                 yield f"the partition did not pause before {override}"
-            elif override.step and override.step["tick"] * TICK_INTERVAL_MS > period[1] + TICK_INTERVAL_MS:
-                yield f"the record was readable at {period[1]}, before the step of {override}"
+                continue
+            end_time = get_max_idle_time(partition, override.offset) if override.kind == "active" else period[1]
+            if get_step_time(override) > end_time + TICK_INTERVAL_MS:
+                yield f"the pause ended at {end_time}, before the step of {override}"
         elif override.kind != "ignore_timestamps" or not follows_backlog_gap(run, override):
             yield f"the input gives no cause for {override}"
+
+
+def get_step_time(override: Override) -> int:
+    """Returns the start of the tick of the override's step."""
+    assert override.step is not None, f"{override} has no step"
+    return override.step["tick"] * TICK_INTERVAL_MS
+
+
+def check_idle_override(run: RunRecord, override: Override) -> Iterator[str]:
+    """A record that awaits replication is unread, so only the append times count."""
+    partition = run.partitions[override.partition]
+    period = find_idle_period(partition, override.offset)
+    append_time = partition.append_times.get(override.offset, math.inf)
+    if not period or append_time - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
+        yield f"the partition was not idle at {override}"
+    elif get_step_time(override) > append_time + MAX_CONFIRMATION_AGE_MS + TICK_INTERVAL_MS:
+        yield f"the record was appended at {append_time}, before the step of {override}"
+    elif get_step_time(override) + TICK_INTERVAL_MS <= period[0] and not follows_ignored_timestamp(run, override):
+        yield f"the previous record was appended at {period[0]}, after the step of {override}"
+
+
+def follows_ignored_timestamp(run: RunRecord, override: Override) -> bool:
+    return any(
+        (other.kind, other.partition) == ("ignore_timestamps", override.partition)
+        and other.offset < override.offset <= other.offset + other.offset_count
+        for other in run.overrides
+    )
 
 
 def follows_backlog_gap(run: RunRecord, override: Override) -> bool:
@@ -155,6 +186,13 @@ def check_after_watermark(sink: SinkRecord, timeline: InputTimeline) -> Iterator
     for row in sink.rows:
         if (margin := row.receive_time - timeline.get_closing_time(row.due_time)) < 0:
             yield f"received {-margin} ms before the input closed its window: {row.text}"
+
+
+def check_saved_watermarks(run: RunRecord, timeline: InputTimeline) -> Iterator[str]:
+    """check_after_checkpoint relies on these watermarks. A negative one is the initial value."""
+    for _, checkpoint in run.get_saves():
+        if checkpoint.watermark >= 0 and (indexes := timeline.list_lagging_partitions(checkpoint)):
+            yield f"the watermark of checkpoint {checkpoint.checkpoint_id} is ahead of the partitions {indexes}"
 
 
 def check_after_checkpoint(sink: SinkRecord, run: RunRecord) -> Iterator[str]:
