@@ -14,6 +14,15 @@ build and passes without the variable.
 | Step numbers that differed between nodes (15fcd53) | `test_nodes_agree_on_the_steps_of_append_order[append_order_temporal_join_steps]` | Failed in 3 of 3 runs |
 | An empty partition that ended a table (0376290) | The case `append_order_empty_beside_idle` | Loses both rows |
 | A checkpoint past an unconfirmed partition list (a223a8a) | `test_checkpoint_does_not_pass_a_new_partition`, which a later fix had added | Both variants fail |
+| A congested leader elected itself again (92bf492) | `simulation_slow_network` | 1 of its 40 schedules fails. That depends on the set of cases. |
+| A node without Kafka blocked its hand-over (b9700eb) | `simulation_lost_broker`, which now requires the node to leave without a checkpoint | 12 of 20 schedules fail; none did before. |
+| Retries after a wrong clock (0ab8d4c) | `test_request_with_a_rejected_time_is_not_retried` | The request is repeated. Only the part in the S3 client was reverted. |
+| One row per epoch under a tiny limit (f2e8c7d) | `EpochSizeTest.TinyMemoryLimitLeavesSeveralRowsInAnEpoch` | 1,978 epochs instead of 289 |
+
+The late parts of departed nodes (384b9b0) have a new fix and test in [bug 102](bug-102-obsolete-objects-in-the-store.md).
+
+**Still without a test that is known to fail.** The three fixes that sanitizers prompted (73150a6, 6dc8850, 5298485) and the memory shares of 526b438 were not
+reverted. With the decompressors' share of 07a521f reverted, the case of 10,000 gzip files passed in the one run that was tried.
 
 The endless search for a cut (095a643) cannot be reverted: `KeySamples` replaced the search, and computes no spans.
 `FindsACutAmongRanksWhoseDifferenceExceedsInt64` gives it the same input.

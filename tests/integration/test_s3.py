@@ -208,6 +208,23 @@ def test_wrong_clock_does_not_fail_the_job(minio, use_endpoint, tmp_path):
     assert read_output_ids(minio, prefix) == list(range(10))
 
 
+def test_request_with_a_rejected_time_is_not_retried(minio, use_endpoint, tmp_path):
+    """Retries would delay the recovery on other nodes. The parts of the next attempt have other keys."""
+    _, arguments = write_s3_job(tmp_path, 10)
+    part_paths = []
+
+    def choose_fault(method, path):
+        if method != "PUT" or "/store/parts/" not in path:
+            return None
+        part_paths.append(path)
+        return "reject_time" if len(part_paths) == 1 else None
+
+    with run_s3_proxy(minio.port, choose_fault) as proxy:
+        use_endpoint(proxy.server_port)
+        run_lockstep(tmp_path, "run", "job.sql", *arguments)
+    assert part_paths.count(part_paths[0]) == 1
+
+
 def test_store_without_conditional_create_is_refused(minio, use_endpoint, tmp_path):
     _, arguments = write_s3_job(tmp_path, 1)
     with run_s3_proxy(minio.port, lambda *_: "ignore_condition") as proxy:

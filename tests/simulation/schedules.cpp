@@ -185,8 +185,13 @@ class Schedule {
     RequireStableAttempt("during an outage of the broker");
     broker.ChangeOutageCount(nullptr, -1);
     const SimulatedProcess* process = cluster_.FindProcess(machine_index);
+    const uint64_t recovery_count = jobs_.front()->record().recovery_count();
     broker.ChangeOutageCount(process, 1);
     RequireStandby(machine_index, kMaxLostBrokerTime, [&] { broker.ChangeOutageCount(process, -1); });
+    // Unlike a simulated checkpoint, a real one needs the broker, so a planned hand-over would wait for its timeout.
+    if (jobs_.front()->record().recovery_count() == recovery_count) {
+      throw PromiseViolation("the node without a broker left only after a checkpoint");
+    }
   }
 
   // Returns the machine that is to fail.
