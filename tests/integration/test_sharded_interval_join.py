@@ -4,8 +4,9 @@ import json
 from random import Random
 
 import pytest
-from event_jobs import FILE_SOURCE, write_partitions
-from kafka_jobs import format_options
+from event_jobs import FILE_SOURCE, ObservedJob, write_partitions
+from kafka_driver import Message
+from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_options
 from lockstep_command import read_committed_rows, run_lockstep
 
 PARTITION_COUNT = 3
@@ -68,3 +69,30 @@ def test_very_late_rows_match_as_in_the_reference(source_options, options, tmp_p
     run_lockstep(tmp_path, "run", "job.sql", "--batch-size=40", "--checkpoint-interval=20ms", *options)
     run_lockstep(tmp_path, "reference", "job.sql", "--output-directory", "expected")
     assert read_committed_rows(tmp_path / "output") == read_committed_rows(tmp_path / "expected")
+
+
+@pytest.mark.xdist_group("sharded_interval_join")
+def test_restored_expiration_keeps_a_late_row_from_matching(kafka, driver, tmp_path):
+    """Row 1 delays the timer of key 0, so row 2 stays cached. The timer of row 3 raises `expiration` beyond it."""
+    topic = create_topic(driver)
+    (tmp_path / "job.sql").write_text(f"""
+        CREATE TABLE events (id BIGINT, side INT, k INT, clock BIGINT, ms BIGINT, t AS TO_TIMESTAMP_LTZ(ms, 3),
+          WATERMARK FOR t AS TO_TIMESTAMP_LTZ(clock, 3))
+          WITH ({format_options(get_table_options(kafka, topic) | {"format": "csv"})});
+        CREATE TABLE results (x BIGINT, y BIGINT) WITH ({format_options(FILE_SINK)});
+        INSERT INTO results SELECT a.id, b.id FROM {format_join("FULL")};""")
+    assert "Resolve the late rows" in run_lockstep(tmp_path, "explain", "job.sql").stdout
+
+    def read_id_pairs():
+        rows = map(json.loads, read_committed_rows(tmp_path / "output").get("results", []))
+        return {(row["x"], row["y"]) for row in rows}
+
+    def run_until_row_count(lines, row_count):
+        driver.produce(topic, [Message(line) for line in lines])
+        with ObservedJob(tmp_path) as job:
+            job.wait_until(lambda: len(read_id_pairs()) >= row_count, f"{row_count} rows")
+            job.stop()
+
+    run_until_row_count(["1,1,0,0,100000", "2,1,0,0,10", "3,1,1,0,500", "4,2,0,1000,0"], 1)
+    run_until_row_count(["5,0,0,1000,10", "6,2,0,2000,0"], 2)
+    assert read_id_pairs() == {(None, 3), (5, None)}
