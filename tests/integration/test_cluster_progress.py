@@ -5,7 +5,7 @@ import json
 import re
 import socket
 import threading
-import time
+from datetime import datetime, timedelta
 
 import pytest
 from bounded_run import STALL_TIMEOUT_SECONDS, run_bounded
@@ -100,7 +100,7 @@ def test_hop_sum_without_a_key_finishes_on_seventeen_nodes(tmp_path):
 
 
 def test_checkpoint_does_not_wait_for_many_epochs_of_firing(tmp_path):
-    """An epoch fires at most `epoch_row_count` groups. The bound is 16 of 40 epochs, whatever the store's latency."""
+    """An epoch fires at most `epoch_row_count` groups. At most 16 of the 40 may end while a checkpoint waits."""
     epoch_row_count = 8192
     write_partitions(tmp_path / "input", [[f"{key},1" for key in range(40 * epoch_row_count)]])
     query = (
@@ -110,10 +110,14 @@ def test_checkpoint_does_not_wait_for_many_epochs_of_firing(tmp_path):
     )
     write_job(tmp_path, FILE_SOURCE | {"format": "csv"}, FILE_SINK, f"id INT, {COLUMNS}", "digest STRING", query)
     options = ["--parallelism=1", f"--batch-size={epoch_row_count}", "--checkpoint-interval=100ms"]
-    start_time = time.monotonic()
     log = run_lockstep(tmp_path, "run", "job.sql", "--log-level=debug", *options).stderr
-    epoch_ms = (time.monotonic() - start_time) * 1000 / 40
-    assert max(map(float, re.findall(r"was complete ([\d.]+) ms after its cut", log))) <= 16 * epoch_ms
+    end_times = list(map(datetime.fromisoformat, re.findall(r"\[(.+?)\].* and [1-9]\d* result bytes", log)))
+    epoch_counts = []
+    for time_text, delay_ms in re.findall(r"\[(.+?)\].* was complete ([\d.]+) ms after its cut", log):
+        snapshot_time = datetime.fromisoformat(time_text)
+        cut_time = snapshot_time - timedelta(milliseconds=float(delay_ms))
+        epoch_counts.append(sum(cut_time < end_time <= snapshot_time for end_time in end_times))
+    assert end_times and max(epoch_counts) <= 16
     assert len(read_file_rows(tmp_path)) == 40 * epoch_row_count
 
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import pytest
 from background_process import BackgroundProcess, RunningJob
@@ -369,9 +370,12 @@ STOP_OFFSET = "'scan.bounded.mode' = 'specific-offsets', 'scan.bounded.specific-
 
 
 @pytest.mark.parametrize(("old_options", "new_options"), [("", STOP_OFFSET), (STOP_OFFSET, "")], ids=["add", "remove"])
-def test_the_bounded_mode_is_fixed(old_options, new_options, job):
-    # In append order, a bounded table ends its last step only at its stop offset.
-    job.replace_sql(STARTUP_MODE, f"'scan.order' = 'watermark', {old_options}{STARTUP_MODE}")
+@pytest.mark.parametrize("order", ["append", "watermark"])
+def test_the_bounded_mode_is_fixed(order, old_options, new_options, job):
+    job.replace_sql(STARTUP_MODE, f"'scan.order' = '{order}', {old_options}{STARTUP_MODE}")
+    # In append order, a bounded table ends its last step only at its stop offset, so the input spans two ticks.
+    job.produce_until(140)
+    time.sleep(0.2)
     job.run_first_minutes()
     job.replace_sql(old_options + STARTUP_MODE, new_options + STARTUP_MODE)
     assert "option 'scan.bounded.mode' of table 'bid' cannot change" in job.read_refusal("--allow-changes")

@@ -127,7 +127,7 @@ def compress_zstd(content):
 
 @pytest.mark.parametrize(
     ("extension", "compress", "file_count", "padding_size"),
-    [("zst", compress_zstd, 300, 10000), ("gz", gzip.compress, 10000, 300)],
+    [("zst", compress_zstd, 300, 10000), ("gz", gzip.compress, 3000, 1000), ("gz", gzip.compress, 10000, 300)],
 )
 def test_compressed_files_stay_within_the_limit(extension, compress, file_count, padding_size, tmp_path):
     """All files span the same times, so they are read in turn."""
@@ -141,10 +141,11 @@ def test_compressed_files_stay_within_the_limit(extension, compress, file_count,
     assert count_committed_events(tmp_path) == file_count * line_count
 
 
-def test_full_disk_fails_the_job(tmp_path):
+@pytest.mark.parametrize(("name", "max_file_size"), [("interval_join", 100 << 20), ("top_n", 50 << 20)])
+def test_full_disk_fails_the_job(name, max_file_size, tmp_path):
     """The job inherits that Python ignores SIGXFSZ, so RLIMIT_FSIZE acts like a full disk."""
-    (tmp_path / "job.sql").write_text(format_large_state_job("top_n", 450000, KEY_SIZE))
-    result = run_with_resource_limit(tmp_path, f"--fsize={50 << 20}", "--checkpoint-interval=1h")
+    (tmp_path / "job.sql").write_text(format_large_state_job(name, 450000, KEY_SIZE))
+    result = run_with_resource_limit(tmp_path, f"--fsize={max_file_size}", "--checkpoint-interval=1h")
     assert result.returncode == FAILED_STATUS
     assert "cannot write the spill file" in result.stderr
 

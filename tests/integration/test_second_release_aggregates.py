@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import format_options
-from lockstep_command import read_committed_rows, run_lockstep
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_savepoints import SAVEPOINT_DIRECTORY, START_MS, get_file_sink, run_until_event
 
 EVENT_COUNT = 150_000
@@ -57,6 +57,8 @@ def get_archive_path(job_name):
 def test_unchanged_aggregate_resumes(job_name, tmp_path):
     subprocess.run(["tar", "--extract", "--file", get_archive_path(job_name)], cwd=tmp_path, check=True)
     write_job(tmp_path, job_name)
+    if job_name in OPTIONS_BY_JOB:
+        assert "--allow-changes" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
     run_lockstep(tmp_path, "run", "job.sql", *OPTIONS_BY_JOB.get(job_name, []))
     assert {int(row.split(b",")[0]) for row in read_committed_rows(tmp_path / "output")["totals"]} == {EVENT_COUNT}
 

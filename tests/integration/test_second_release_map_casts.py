@@ -10,8 +10,10 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import format_options
+from known_bugs import mark_known_bug
 from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
 from recorded_savepoints import SAVEPOINT_DIRECTORY, START_MS, get_file_sink, run_until_event
 
@@ -53,9 +55,10 @@ def test_equal_cast_maps_form_one_group(tmp_path):
     check_job(tmp_path, "cast-map-key")
 
 
-def test_equal_maps_form_one_group_across_the_upgrade(tmp_path):
-    subprocess.run(["tar", "--extract", "--file", get_archive_path("map-key")], cwd=tmp_path, check=True)
-    check_job(tmp_path, "map-key")
+@pytest.mark.parametrize("job_name", ["map-key", pytest.param("cast-map-key", marks=mark_known_bug(269))])
+def test_equal_maps_form_one_group_across_the_upgrade(job_name, tmp_path):
+    subprocess.run(["tar", "--extract", "--file", get_archive_path(job_name)], cwd=tmp_path, check=True)
+    check_job(tmp_path, job_name)
 
 
 def test_saved_keys_of_a_cast_map_are_not_resumed(tmp_path):
