@@ -27,11 +27,11 @@ copy the value into an operator, which has always truncated it. The fingerprint 
 | A JSON line of only whitespace; a surrogate in a CSV sink; an Avro enum as STRING | Kept. Flink fails, so there is no other result. |
 | `'csv.ignore-parse-errors' = 'false'` | Kept. Flink is wrong: it drops records although the option forbids that. |
 | Invalid UTF-8 in a raw string | Kept as an error. Flink would compare the invalid bytes and print replacements, and Lockstep's strings are valid UTF-8. |
-| A comparison sees `?` for an unpaired surrogate | Open, not attempted. It needs the marked column of `unpaired-surrogates.md` in filters, which changes the fingerprint of each query that compares JSON strings. |
+| A comparison sees `?` for an unpaired surrogate | Fixed for `=`, `<>` and IN in a query without an exchange, between fields or with a constant that has a `?`: they read the marked column of `unpaired-surrogates.md` (case `surrogates_in_equalities`, in which 12 queries differed). Open otherwise, since below a stateful operator that column changes the fingerprint of each query that compares JSON strings. |
 | The order of an Avro MAP's entries; a JSON field name with 0xFF | Open, not attempted. The first depends on the records that Flink's reader has decoded before. |
 | `\b` after over 30 combining marks; the system's time zones and Unicode data | Open, not attempted. |
 
 ## The tests
 
 `tests/integration/test_decoded_values.py`, the case `timestamp_sub_millisecond_nested`, which is recorded from Flink, and `avro_invalid_utf8` in `test_message_formats.py`, which runs Flink.
-All failed before the fix. `test_an_unpaired_surrogate_differs_from_a_question_mark` is expected to fail.
+All failed before the fix. `test_an_unpaired_surrogate_differs_from_a_question_mark` is expected to fail below a union.

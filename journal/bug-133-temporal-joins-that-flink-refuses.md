@@ -15,6 +15,9 @@ Of 56 joins run on Flink, it refuses three kinds:
 The fuzzer showed a fourth: Flink cannot plan a temporal join in a view below a window ("unexpected correlate variable"). The same query in a WITH clause has
 the same plan in Lockstep, so it stays accepted, and the fuzzer writes that spelling.
 
+Flink also refuses a VARCHAR column for a CHAR sink. Released jobs may use that, so it stays accepted. It gives the rows that Flink gives with a CAST,
+as `test_a_char_sink_gives_the_rows_of_the_casts_that_flink_requires` checks.
+
 Cost: the first kind needs its rewrite.
 
 ## Test

@@ -139,10 +139,10 @@ class JobCompiler {
     ValidateLegacyHops(settings_, *root);
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(checked_root, *sink.definition);
-    queries_.push_back({sink.definition, RestrictWindowEnds(GuardResultOverflows(output), window_end_bounds_), location,
-                        FormatVersion1Signature(*root, 0),
-                        is_check_in_identity ? output : KeepCopiedSurrogates(root, *sink.definition),
-                        std::move(ordered_key_columns)});
+    queries_.push_back(
+        {sink.definition, RestrictWindowEnds(GuardResultOverflows(KeepComparedSurrogates(output)), window_end_bounds_),
+         location, FormatVersion1Signature(*root, 0),
+         is_check_in_identity ? output : KeepCopiedSurrogates(root, *sink.definition), std::move(ordered_key_columns)});
   }
 
   OptionMap settings_;

@@ -1,6 +1,7 @@
 """Every recorded case gives Flink's output, or its kind of error, on both engines."""
 
 import json
+import re
 
 import pytest
 from lockstep_command import REFUSED_STATUS, prepare_job, read_committed_rows, run_lockstep
@@ -52,3 +53,13 @@ def test_run_matches_flink(case, options, tmp_path):
 @pytest.mark.parametrize("case", [case for case in CASES if "append_order" in case.name], ids=lambda case: case.name)
 def test_nodes_agree_on_the_steps_of_append_order(case, tmp_path):
     check_case(case, tmp_path, "run", "--nodes", 3, "--parallelism", 1)
+
+
+def test_a_char_sink_gives_the_rows_of_the_casts_that_flink_requires(tmp_path):
+    case = next(case for case in CASES if case.name == "varchar_cast_for_char_sink")
+    prepare_job(case, tmp_path)
+    sql, cast_count = re.subn(r"CAST\((\w) AS CHAR\(3\)\)", r"\1", (case / "job.sql").read_text())
+    assert cast_count == 2
+    (tmp_path / "implicit.sql").write_text(sql)
+    run_lockstep(tmp_path, "run", "implicit.sql")
+    assert read_committed_rows(tmp_path / "output") == read_expected_rows(case)

@@ -58,9 +58,11 @@ def test_invalid_utf8_in_a_header_is_replaced(kafka, driver, tmp_path):
     assert read_committed_rows(tmp_path / "output") == expected_rows
 
 
-@mark_known_bug(64)
-def test_an_unpaired_surrogate_differs_from_a_question_mark(tmp_path):
+@pytest.mark.parametrize(
+    "union", ["", pytest.param(" UNION ALL SELECT id FROM events WHERE id < 0", marks=mark_known_bug(64))]
+)
+def test_an_unpaired_surrogate_differs_from_a_question_mark(union, tmp_path):
     write_partitions(tmp_path / "input", [[r'{"id":0,"title":"\ud83d"}', '{"id":1,"title":"?"}']])
-    query = "SELECT id FROM events WHERE title = '?'"
+    query = "SELECT id FROM events WHERE title = '?'" + union
     run_job(write_job(tmp_path, FILE_SOURCE, FILE_SINK, "id INT, title STRING", query=query))
     assert read_file_ids(tmp_path) == [1]

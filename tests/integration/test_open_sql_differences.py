@@ -10,6 +10,7 @@ CASE_NAMES_BY_BUG = {
     107: ["lag_not_null_default_of_null_value"],
     249: ["not_null_overflow_in_join_condition"],
     307: ["average_of_key_under_having"],
+    313: ["union_input_distinct_from_itself", "anti_join_contradiction_in_case"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

@@ -116,17 +116,55 @@ LogicalNodePtr AppendMarkedColumns(const LogicalNodePtr& node, const std::vector
   return std::make_shared<LogicalNode>(std::move(result));
 }
 
+bool ReadsJsonObjects(const LogicalNode& root) {
+  const LogicalNode* leaf = &root;
+  while (!leaf->inputs.empty()) leaf = leaf->inputs[0].get();
+  return !OutputsSerializedRows(root) && UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table);
+}
+
+// Whether `call` is an equality of strings that would take a surrogate for a '?'.
+bool ConfusesSurrogates(const Expression& call) {
+  const auto is_field = [](const ExpressionPtr& operand) {
+    return IsColumn(*operand) || operand->function_name == "FIELD";
+  };
+  const auto has_question_mark = [](const ExpressionPtr& operand) {
+    const auto* text = std::get_if<std::string>(&operand->literal.data);
+    return text != nullptr && text->find('?') != std::string::npos;
+  };
+  const std::string& name = call.function_name;
+  return (name == "=" || name == "<>" || name == "IN") && call.arguments[0]->type.kind == TypeKind::kString &&
+         (std::ranges::any_of(call.arguments, has_question_mark) || std::ranges::all_of(call.arguments, is_field));
+}
+
+// See ReferToMarkedColumns.
+ExpressionPtr MarkComparedColumns(const ExpressionPtr& expression, size_t column_count,
+                                  std::vector<int>& marked_columns) {
+  auto copy = std::make_shared<Expression>(*expression);
+  const auto rewrite_argument = ConfusesSurrogates(*expression) ? ReferToMarkedColumns : MarkComparedColumns;
+  for (ExpressionPtr& argument : copy->arguments) argument = rewrite_argument(argument, column_count, marked_columns);
+  return copy;
+}
+
 }  // namespace
 
+LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
+  if (!std::holds_alternative<CalcNode>(root->operation) || !ReadsJsonObjects(*root)) return root;
+  auto node = std::make_shared<LogicalNode>(*root);
+  auto& calc = std::get<CalcNode>(node->operation);
+  const size_t column_count = node->inputs[0]->schema.size();
+  std::vector<int> marked_columns;
+  if (calc.filter) calc.filter = MarkComparedColumns(calc.filter, column_count, marked_columns);
+  for (ExpressionPtr& projection : calc.projections)
+    projection = MarkComparedColumns(projection, column_count, marked_columns);
+  node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
+  return marked_columns.empty() ? root : node;
+}
+
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink) {
-  if (OutputsSerializedRows(*root) || !UsesOnlyJson(sink) ||
+  if (!ReadsJsonObjects(*root) || !UsesOnlyJson(sink) ||
       std::ranges::none_of(sink.physical_columns, ContainsString, &Field::type)) {
     return root;
   }
-  const LogicalNode* leaf = root.get();
-  while (!leaf->inputs.empty()) leaf = leaf->inputs[0].get();
-  if (!UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table)) return root;
-
   const CalcView calc = ViewAsCalc(root);
   return MarkProjections({CalcNode{calc.filter, calc.projections}, {calc.input}, root->schema, root->location}, 0,
                          sink.physical_columns.size());

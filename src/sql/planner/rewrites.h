@@ -73,6 +73,10 @@ LogicalNodePtr PushFieldAccess(const LogicalNodePtr& node);
 // Makes the strings that a query only copies from a JSON table to the JSON `sink` keep their unpaired surrogates.
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink);
 
+// Makes the equalities of a query without an exchange tell an unpaired surrogate from '?'. Such a query has no state,
+// so this is no part of its identity.
+LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root);
+
 // Gives Flink's value for a DECIMAL overflow of a NOT NULL expression, or fails the job where that is a placeholder,
 // depends on Flink's plan or would change what an operator stores. Only an overflow shows it, so it changes neither a
 // query's identity nor the names of its state.

@@ -1,0 +1,33 @@
+-- Before a shuffle, an equality tells an unpaired surrogate from a question mark.
+CREATE TABLE t (id INT, a STRING, b STRING, r ROW<s STRING>, l ARRAY<STRING>, m MAP<STRING, STRING>)
+WITH ('connector'='filesystem', 'path'='input/t', 'format'='json');
+CREATE TABLE o0 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o0', 'format'='json');
+INSERT INTO o0 SELECT id FROM t WHERE a = '?';
+CREATE TABLE o1 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o1', 'format'='json');
+INSERT INTO o1 SELECT id FROM t WHERE a <> '?';
+CREATE TABLE o2 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o2', 'format'='json');
+INSERT INTO o2 SELECT id FROM t WHERE a = b;
+CREATE TABLE o3 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o3', 'format'='json');
+INSERT INTO o3 SELECT id FROM t WHERE a IN ('?', 'x');
+CREATE TABLE o4 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o4', 'format'='json');
+INSERT INTO o4 SELECT id FROM t WHERE a NOT IN ('?', 'x', 'y');
+CREATE TABLE o5 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o5', 'format'='json');
+INSERT INTO o5 SELECT id FROM t WHERE r.s = b;
+CREATE TABLE o6 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o6', 'format'='json');
+INSERT INTO o6 SELECT id FROM t WHERE l[1] = '?';
+CREATE TABLE o7 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o7', 'format'='json');
+INSERT INTO o7 SELECT id FROM t WHERE m['k'] = '?';
+CREATE TABLE o8 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o8', 'format'='json');
+INSERT INTO o8 SELECT id FROM t WHERE UPPER(a) = '?';
+CREATE TABLE o9 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o9', 'format'='json');
+INSERT INTO o9 SELECT id FROM t WHERE CONCAT(a, 'x') = '?x';
+CREATE TABLE o10 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o10', 'format'='json');
+INSERT INTO o10 SELECT id FROM t WHERE a || 'x' = '?x';
+CREATE TABLE o11 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o11', 'format'='json');
+INSERT INTO o11 SELECT id FROM t WHERE SUBSTRING(a, 1) = '?';
+CREATE TABLE o12 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o12', 'format'='json');
+INSERT INTO o12 SELECT id FROM t WHERE COALESCE(a, b) = '?';
+CREATE TABLE o13 (c0 STRING, c1 BOOLEAN) WITH ('connector'='filesystem', 'path'='output/o13', 'format'='json');
+INSERT INTO o13 SELECT a, a = '?' FROM t;
+CREATE TABLE o14 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o14', 'format'='json');
+INSERT INTO o14 SELECT id FROM t CROSS JOIN UNNEST(l) AS u (e) WHERE e = '?';
