@@ -27,6 +27,10 @@ REASONS = {
     "both TIMESTAMP and TIMESTAMP_LTZ constants": "range with TIMESTAMP and TIMESTAMP_LTZ bounds",
     "inside UNNEST, Flink reads": "implicit cast inside UNNEST",
     "equates a window bound": "constant window bound",
+    "temporal join is always NULL": "temporal join on a NULL key",
+    "has a redundant bound": "rounded literal beside a redundant bound",
+    "to 7 digits": "FLOAT constant of over 7 digits in a column",
+    "decides a CASE": "constant CASE in a JSON constructor",
     "legacy HOP loses rows": "legacy HOP in a zone that skips an hour",
 }
 
