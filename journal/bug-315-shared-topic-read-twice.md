@@ -1,0 +1,12 @@
+# Bug 315: `reconcile` tells consumers to discard its own row in a shared topic
+
+Found by the tester of the fixes to the operator's tools. It is a regression of 8d58fcb4; commits 256570b and 6cdd2df do not have it.
+
+**How it showed.** Both engines write one topic, and the two SQL files spell `properties.bootstrap.servers` differently. `reconcile --publish` writes a missing session once.
+The next command calls it repeated, exits with 1, and tells consumers to discard it as Flink's row.
+
+**Promise.** The documented cutover and rollback count each record once (VA16).
+
+**Cause.** `FlinkOutput::SharesDestination` compares the options as text, so the topic is read twice. `FindRepeatedPublications` takes the second reading of a published row for Flink's copy.
+
+**Test.** `test_a_published_row_in_a_shared_topic_is_not_repeated` in `tests/integration/test_handover_verdicts.py`.

@@ -1,0 +1,121 @@
+"""`reconcile`, `diff` and `reference --store` agree with the committed rows. Each test has a control case."""
+
+import json
+
+import pytest
+from background_process import RunningJob
+from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_event_job, write_partitions
+from kafka_driver import Message
+from kafka_jobs import FILE_SINK, create_topic, get_table_options, run_job, write_job
+from known_bugs import mark_known_bug
+from lockstep_command import REFUSED_STATUS, read_committed_rows, run_lockstep
+from refusable_jobs import run_for_status
+from test_handover import (
+    COLUMNS,
+    DIFFERENT_STATUS,
+    SESSIONS,
+    WINDOWS,
+    add_settings,
+    format_time,
+    make_row,
+    reconcile,
+    run_file_job,
+)
+from test_reconciled_sessions import list_event_counts, run_reconcile
+from test_stored_replays import produce_events, run_until_watermark
+
+pytestmark = pytest.mark.xdist_group("handover_verdicts")
+
+# The session of key 1 spans a rollback at 30, and fires at the record of key 2.
+FIRED_SESSION = [(27, 1), (29, 1), (32, 1), (38, 2)]
+
+
+@pytest.mark.parametrize("late_seconds", [33, pytest.param(31, marks=mark_known_bug(314))])
+def test_an_overlapping_session_of_both_engines_is_not_repeated(tmp_path, late_seconds):
+    flink_rows = [make_row(late_seconds, 39, 1, 2), make_row(38, 42, 2, 1)]
+    run_file_job(tmp_path, [*FIRED_SESSION, (35, 1), (late_seconds, 1)], flink_rows, until=30)
+    assert reconcile(tmp_path, 60, "--publish")[0] == [("published", make_row(27, 36, 1, 3))]
+    assert reconcile(tmp_path, 60, "--publish")[0] == []
+
+
+@pytest.mark.parametrize("late_seconds", [33, pytest.param(31, marks=mark_known_bug(320))])
+def test_an_overlapping_session_that_only_flink_has_loses_no_record(tmp_path, late_seconds):
+    """Flink's periodic watermark is still 37 at the last two records. The job's is 40, so it drops them."""
+    flink_rows = [make_row(late_seconds, 39, 1, 2), make_row(38, 45, 2, 2)]
+    run_file_job(tmp_path, [*FIRED_SESSION, (41, 2), (35, 1), (late_seconds, 1)], flink_rows, until=30)
+    status = run_reconcile(tmp_path, 60)
+    assert status in (DIFFERENT_STATUS, REFUSED_STATUS) or (status, list_event_counts(tmp_path)) == (0, [3])
+
+
+@pytest.mark.parametrize("flink_host", ["127.0.0.1", pytest.param("localhost", marks=mark_known_bug(315))])
+def test_a_published_row_in_a_shared_topic_is_not_repeated(kafka, driver, tmp_path, flink_host):
+    topic = create_topic(driver)
+    write_partitions(tmp_path / "input", [[format_event(28, 1)]])
+    write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, topic), EVENT_COLUMNS, COLUMNS, SESSIONS)
+    (tmp_path / "flink.sql").write_text((tmp_path / "job.sql").read_text().replace("127.0.0.1", flink_host))
+    add_settings(tmp_path / "job.sql", until=30)
+    run_job(tmp_path)
+    assert reconcile(tmp_path, 60, "--publish", flink="flink.sql")[0] == [("published", make_row(28, 32, 1, 1))]
+    assert len(driver.consume(topic)) == 1
+    assert reconcile(tmp_path, 60, "--publish", flink="flink.sql")[0] == []
+
+
+@pytest.mark.parametrize("value_fields", ["ALL", pytest.param("EXCEPT_KEY", marks=mark_known_bug(316))])
+def test_diff_explains_late_records_although_two_keys_have_equal_values(kafka, driver, tmp_path, value_fields):
+    """Flink keeps the records at 19, so its count of key 1 is the job's count of key 2."""
+    topic, flink_topic = create_topic(driver), create_topic(driver)
+    events = [(1, 3), (11, 1), (12, 2), (12, 2), (22, 3), (19, 1), (19, 2), (35, 3), (45, 3)]
+    write_partitions(tmp_path / "input", [[format_event(*event) for event in events]])
+    key_options = {"key.format": "json", "key.fields": "k", "value.fields-include": value_fields}
+    sink = get_table_options(kafka, topic) | key_options
+    run_job(write_job(tmp_path, FILE_SOURCE, sink, EVENT_COLUMNS, COLUMNS, WINDOWS))
+    for message in driver.consume(topic):
+        row = json.loads(message.value)
+        row["event_count"] += events.count((19, json.loads(message.key)["k"]))
+        driver.produce(flink_topic, [Message(json.dumps(row, separators=(",", ":")), key=message.key)])
+    (tmp_path / "flink.sql").write_text((tmp_path / "job.sql").read_text().replace(topic, flink_topic))
+    assert "late record" in run_lockstep(tmp_path, "diff", "job.sql", "flink.sql").stdout
+
+
+@pytest.mark.parametrize("has_logged_row", [False, pytest.param(True, marks=mark_known_bug(317))])
+def test_a_session_that_is_archived_after_a_pending_command_is_not_repeated(tmp_path, has_logged_row):
+    """Flink has committed the sessions of all keys, and only that of key 4 is not archived."""
+    events = [(27, 1), (29, 2), (32, 2), (35, 2), (40, 3), (50, 4)]
+    run_file_job(tmp_path, events, [make_row(27, 31, 1, 1)], until=30)
+    if has_logged_row:
+        assert reconcile(tmp_path, 32, "--publish", expected_status=DIFFERENT_STATUS)[1].startswith("pending")
+    (tmp_path / "flink/results/part-0000").unlink()
+    (tmp_path / "flink/results/part-0002").write_text(json.dumps(make_row(50, 54, 4, 1)) + "\n")
+    assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (REFUSED_STATUS, [])
+
+
+@pytest.mark.parametrize("is_relative", [False, pytest.param(True, marks=mark_known_bug(318))])
+def test_a_discarded_location_is_not_ignored(tmp_path, is_relative):
+    run_file_job(tmp_path, [(28, 1)], [make_row(28, 32, 1, 1)], until=30)
+    reconcile(tmp_path, 60, "--publish")
+    (tmp_path / "flink/results/part-0000").unlink()
+    location = "flink/results" if is_relative else (tmp_path / "flink/results").resolve()
+    options = ["--flink-until", format_time(60), "--publish", "--discard-flink-output", location]
+    status = run_for_status(tmp_path, "reconcile", "job.sql", "flink", *options)
+    assert (status, list_event_counts(tmp_path)) in [(0, [1]), (REFUSED_STATUS, [])]
+
+
+@pytest.mark.parametrize("skipped_offset", [2, pytest.param(1, marks=mark_known_bug(319))])
+def test_reference_reproduces_a_stateless_query_after_a_skip(kafka, driver, tmp_path, skipped_offset):
+    """The empty partition holds the window query back, while the stateless one writes the offsets 0 and 1."""
+    topic = create_topic(driver, 2, settings={"retention.ms": -1})
+    source = get_table_options(kafka, topic) | {"scan.order": "watermark", "scan.watermark.idle-timeout": "1 h"}
+    copy_query = ("copied", "k BIGINT", FILE_SINK | {"path": "output/copied"}, "SELECT k FROM events")
+    produce_events(driver, topic, [(1, 1), (2, 2)], partition=1)
+    write_event_job(tmp_path, source, other_queries=[copy_query])
+    with RunningJob(tmp_path) as job:
+        job.wait_until(lambda: len(read_committed_rows(tmp_path / "output").get("copied", [])) == 2, "the copies")
+        job.stop()
+    produce_events(driver, topic, [(3, 3), (11, 4)], partition=1)
+    produce_events(driver, topic, [(12, 5)])
+    source["scan.skip.records"] = f"{topic}-1:{skipped_offset}"
+    write_event_job(tmp_path, source, other_queries=[copy_query])
+    run_until_watermark(tmp_path, 11)
+    run_lockstep(tmp_path, "reference", "job.sql", "--store", ".lockstep", "--output-directory", "expected")
+    expected_rows = read_committed_rows(tmp_path / "expected")["copied"]
+    assert set(read_committed_rows(tmp_path / "output")["copied"]) <= set(expected_rows)
