@@ -42,6 +42,7 @@ every second, default indexes, and the reference for all 40 sinks. They do not r
 | 425440753 | Leader killed | 739 | `input_rate`, since the recorder was ready 14 s late. `store_size`, see below. |
 | 251248794 | One of 3 brokers paused for 5 s | 2,155 | `input_rate` (25 s) and `recovery_time` (27 s). `overrides` for 32 `raise_clock`, by a rule that is unchanged. |
 | 772588349 | Leader killed | 1,211 | None |
+| 593603622 | Leader killed, after the further fix of bug 102 (25545a6) | 850 | None |
 
 The 32 records were appended in the last second before the pause, and were still unreadable at their last sample, before or during it. Their steps lie within 300 ms of the
 pause's end, so they are probably right, and the samples were missing. Accepting a time without samples would excuse any raise during it, so the rule stays.
