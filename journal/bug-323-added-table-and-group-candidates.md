@@ -1,0 +1,12 @@
+# Bug 323: a job cannot gain a table at `group-offsets` while its group has a candidate
+
+Found by the tester of the fixes to the Kafka connector. Commit 1e524fc2, the fix of bug 36, introduced it; 6cdd2df accepts the edit. 256570b was not run.
+
+**How it showed.** Job B starts at the group offsets of job A, without `scan.group-offsets.predecessor`, and is stopped. An edit that adds a table with the same topic and
+group exits with 2: "the jobs of group ... have stopped at different offsets", one of which is B itself. The same edit of A is refused after a trial.
+
+**Promise.** A new table at `group-offsets` of a group to which the job commits starts where the job did (`docs/changing-jobs.md`).
+
+**Cause.** `InheritGroupStart` lists the partitions before it copies the job's own start offsets. The listing fails on the ambiguous offsets that the copy would replace.
+
+**Test.** The last one of `tests/integration/test_consumer_group_trials.py`.

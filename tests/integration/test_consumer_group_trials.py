@@ -1,0 +1,84 @@
+"""A trial with other tables than its job's neither moves that job's consumer group nor blocks an edit."""
+
+import pytest
+from background_process import RunningJob
+from kafka_jobs import (
+    BOUNDED,
+    FILE_SINK,
+    create_topic,
+    describe_group,
+    format_options,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    run_job,
+    write_job,
+)
+from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
+from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
+
+pytestmark = pytest.mark.xdist_group("shared_consumer_group")
+
+
+@pytest.fixture
+def source(kafka, driver):
+    """The options of a topic with the ids 0 to 9. Its group has the topic's name."""
+    topic = create_topic(driver)
+    driver.commit_offset(f"{topic}-other", topic, 0, 0)  # This creates the offsets topic.
+    driver.produce(topic, make_messages(range(10)))
+    group_options = {"properties.group.id": topic, "scan.group-offsets.create": "true"}
+    return get_table_options(kafka, topic) | GROUP_START | group_options
+
+
+def write_job_with_blackhole(directory, source, sink, discarded_table):
+    (directory / "job.sql").write_text(f"""
+        CREATE TABLE events (id INT) WITH ({format_options(source)});
+        CREATE TABLE results (id INT) WITH ({format_options(sink)});
+        CREATE TABLE others (id INT) WITH ({format_options(source)});
+        CREATE TABLE discarded (id INT) WITH ('connector' = 'blackhole');
+        BEGIN STATEMENT SET;
+        INSERT INTO results SELECT * FROM events;
+        INSERT INTO discarded SELECT * FROM {discarded_table};
+        END;""")
+
+
+def run_until_id(directory, sink_directory, last_id, *arguments):
+    with RunningJob(directory, *arguments) as job:
+        job.wait_until(lambda: last_id in read_file_ids(sink_directory), f"the id {last_id}")
+        job.stop()
+
+
+@mark_known_bug(322, is_deterministic=False)
+def test_a_successor_reads_the_topic_that_only_a_trial_has_read(source, driver, tmp_path):
+    source |= BOUNDED
+    run_job(write_job(tmp_path / "first", source))
+    added_topic = create_topic(driver)
+    driver.produce(source["topic"], make_messages(range(10, 20)))
+    driver.produce(added_topic, make_messages(range(20, 30)))
+    source["topic"] += f";{added_topic}"
+    run_job(write_job(tmp_path / "trial", source))
+    source[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "successor", source))[0]
+    run_job(write_job(tmp_path / "successor", source))
+    assert read_file_ids(tmp_path / "successor") == list(range(10, 30))
+
+
+@mark_known_bug(322, is_deterministic=False)
+def test_a_restored_trial_that_keeps_a_blackhole_sink_does_not_move_the_group(source, kafka, driver, tmp_path):
+    write_job_with_blackhole(tmp_path, source, FILE_SINK, "events")
+    run_until_id(tmp_path, tmp_path, 9)
+    run_lockstep(tmp_path, "savepoint", "create", "saved")
+    driver.produce(source["topic"], make_messages(range(10, 20)))
+    write_job_with_blackhole(tmp_path, source, FILE_SINK | {"path": "trial/output/results"}, "events")
+    run_until_id(tmp_path, tmp_path / "trial", 19, "--store", "new", "--from-savepoint", "saved", "--allow-changes")
+    assert describe_group(kafka, source["topic"]) == {0: (10, 10)}
+
+
+@mark_known_bug(323, is_deterministic=False)
+def test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table(source, driver, tmp_path):
+    run_job(write_job(tmp_path / "first", source | BOUNDED))
+    driver.produce(source["topic"], make_messages(range(10, 20)))
+    run_until_id(write_job(tmp_path, source), tmp_path, 19)
+    write_job_with_blackhole(tmp_path, source, FILE_SINK, "others")
+    driver.produce(source["topic"], make_messages([20]))
+    run_until_id(tmp_path, tmp_path, 20, "--allow-changes")
