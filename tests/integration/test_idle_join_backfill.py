@@ -1,6 +1,5 @@
 """A backfill with a live job's overrides skips the same windows of an idle table."""
 
-import pytest
 from background_process import RunningJob
 from event_jobs import format_event, write_two_table_job
 from kafka_driver import Message
