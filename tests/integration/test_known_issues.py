@@ -6,8 +6,8 @@ from pathlib import Path
 from lockstep_command import PROJECT_ROOT
 from test_open_sql_differences import CASE_NAMES_BY_BUG
 
-# These are defects of the tests themselves. Those of bug 109 are marked with bug 89, which makes them fail.
-BUGS_WITHOUT_TEST = {109, 110, 111, 112}
+# This is a defect of the tests themselves.
+BUGS_WITHOUT_TEST = {111}
 
 
 def list_marked_bugs():
