@@ -14,6 +14,8 @@ endif()
 set(LOCKSTEP_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 option(LOCKSTEP_BUILD_TESTS "Build the C++ tests" ON)
 
+# Asio's own detection depends on the order of includes, so one file would call free for a block from operator new.
+add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC=1)
 # A fused multiply-add rounds once where Flink rounds twice, so contraction would change DOUBLE results.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror -ffp-contract=off)
 # Clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.

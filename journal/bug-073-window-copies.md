@@ -45,5 +45,6 @@ The cost is the discarded calls, a pass over the string sizes of rows for sinks 
 
 **Not covered.** A reference subtree expands 2,048 rows at a time inside its operator. A call of an ordered operator ends only between order keys, so it has all rows of one record.
 An operator with several inputs of which one is ordered, a relay of the grid and a ring still merge a whole epoch in memory. Dividing their input needs a proof, for each such operator, that it accepts any cut.
+The paged heap of bug 89 takes the excess of these. Only the interval join has a test for that.
 
 **Test.** `test_row_expansion.py`. The cases with abrupt expansion ended with `std::bad_alloc` before.

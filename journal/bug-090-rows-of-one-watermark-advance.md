@@ -26,7 +26,12 @@ With 8 million rows, the total of a window join fell from the reported 720 MiB t
 
 **Cost.** The first query writes 1,392 MiB to the spill file instead of 520 MiB. No query took more CPU time.
 
-**Still open, and not attempted.** The state and the results of OVER with few keys, a large Top-N, very many open windows without a key, and an outer interval
-join that runs as one instance because an order-sensitive operator follows it.
+**OVER results.** `ARRAY_AGG` and `LISTAGG` built one result for each peer of a RANGE. Peers now share it, and the job of
+`test_results_of_over_stay_within_the_limit` takes 57 MiB instead of the reported 650.
+
+**State with few keys.** That of OVER, a large Top-N, very many open windows without a key, and an outer interval join that runs as one instance
+now goes to the paged heap of bug 89. Only OVER was measured.
+
+**Still open.** The peak RSS of paged state on a busy machine, and up to 2,048 different large results of OVER, which are built at once.
 
 **Test.** The three cases of `test_rows_of_one_watermark_advance_stay_within_the_limit` ended with `std::bad_alloc` before.

@@ -23,3 +23,11 @@ Both use the spill disk: a block for each open file, and a window for each decom
 ## The tests
 
 `test_avro_files_stay_within_the_limit` and `test_zstd_files_with_a_long_window_stay_within_the_limit` in `tests/integration/test_resource_bounds.py`, which failed before the fix.
+
+## Rolling and fan-in
+
+The store read the whole mapping of a rolled file, which made it resident. A thread now unmaps its pages every millisecond during that call. The job of `test_rolling_stays_within_the_limit` took 72 to 75 MiB in three runs. The test stays marked, since an overloaded machine can delay that thread. Streaming would need another interface in every store.
+
+Rows from other nodes now spill beyond the budget for rows in flight (`ReceiveQueue`, in the entry of bug 73). With 16 nodes the largest took 129 to 134 MiB in three runs, against the reported 173 to 196; with twice that budget it took 163. Only the cases with two nodes in `test_row_expansion.py` test it.
+
+The memory of finished jobs is still open, and was not attempted.

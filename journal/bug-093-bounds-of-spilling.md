@@ -13,5 +13,8 @@ The spill file of the first job now has 3.4 times the size of its state. With a 
 **Cost.** Small fragments are loaded more often: a Top-N of 2 million rows at 128 MiB wrote 1,217 MiB in 5.6 CPU-seconds, against 1,020 MiB in 4.6.
 These are single runs on a busy machine. No stored format changes.
 
-**Still open, and not attempted.** Temporal joins and large DISTINCT sets spill at the recommended limit, because spilling them takes several times their size.
-The versions of one key of a temporal join are loaded together, so that job peaks at 238 MiB, and did at 231 MiB before.
+**The recommended limit.** A temporal join spilled at an eighth of the state's budget, even if nothing else used it. Its first spill now waits until the
+budget is exceeded (`test_recommended_limit_avoids_spilling`). The test of hot keys therefore has a limit of 8 instead of 32 MiB, at which release 0.2.0 fails it too.
+
+**Still open.** A large DISTINCT set spills at a sixth of the budget. It takes three times its size while it doubles, so waiting for the whole budget would
+exceed the bound on RSS; that needs a set that grows in segments, which was not attempted. The waiting versions of a hot key go to the paged heap of bug 89.

@@ -9,8 +9,12 @@ MiB (199 MiB). Each figure is from one run. Both commits give the same rows.
 **Promise.** The RSS stays within 25% of the limit. `docs/memory.md` excepts the versions of one key, which are about 10 KB here, and a key
 is hot only from 256 versions on.
 
-**Cause.** Not traced. The job spills 1.4 GB for 40 MB of versions, which suggests that each epoch loads nearly all keys, since it has about
-as many rows as there are keys.
+**Cause.** The join checked its size only after a step of thousands of rows, which loaded nearly every spilled key. Loading built a `Row` for each
+version, and spilling one string of all of them.
+
+**Fix.** It also checks after each 1,024 rows of one side, loads straight into columns, and spills a MiB at a time. With a capped heap the three jobs
+now finish, at 115, 120 and 119 MiB. That with 1,009 keys takes 26 CPU-seconds instead of 12, and that with 5,003 no more than before. The case `20011`, which
+failed in one of six runs at 6cdd2df, fell from 131 to 114 MiB.
 
 **Test.** The case `5003` of `test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit` in
 `tests/integration/test_resource_bounds.py`.

@@ -1,5 +1,6 @@
-// Replaces operator new and delete, so that columns and frames are pooled (runtime/block_pool.h). The nothrow and the
-// aligned forms stay the allocator's. Sanitizers need their own operators.
+// Replaces operator new and delete, so that columns and frames are pooled (runtime/block_pool.h) and state that cannot
+// spill is paged (cli/heap_paging.h). The nothrow and the aligned forms stay the allocator's. Sanitizers need their own
+// operators.
 #ifdef LOCKSTEP_USES_JEMALLOC
 
 #include <jemalloc/jemalloc.h>
@@ -7,6 +8,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "cli/heap_paging.h"
 #include "cli/resident_memory.h"
 
 namespace {
@@ -24,6 +26,10 @@ constexpr size_t kMaxSmallCacheObjectSize = 2048;
 bool HasSmallCaches() { return lockstep::has_small_thread_caches.load(std::memory_order_relaxed); }
 bool BypassesCache(size_t size) { return HasSmallCaches() && size > kMaxSmallCacheObjectSize; }
 
+bool FreeIfPaged(void* pointer) {
+  return lockstep::global_paged_heap.load(std::memory_order_relaxed) != nullptr && lockstep::FreePagedBlock(pointer);
+}
+
 void FreeBlock(void* pointer, size_t size) {
   if (BlockPool::IsPooledSize(size)) return lockstep::global_block_pool.ReleaseBlock(pointer, size);
   if (BypassesCache(size)) return dallocx(pointer, MALLOCX_TCACHE_NONE);
@@ -38,19 +44,22 @@ void* operator new(size_t size) {
     if (pointer != nullptr) return pointer;
     size = BlockPool::GetBlockSize(size);
   }
+  if (lockstep::HeapPagingRequest::HasInstances() || size >= lockstep::kMinOversizedBlockBytes) [[unlikely]] {
+    if (void* pointer = lockstep::AllocateIfHeapIsFull(size)) return pointer;
+  }
   return ThrowIfNull(BypassesCache(size) ? mallocx(size, MALLOCX_TCACHE_NONE) : malloc(size));
 }
 
 void* operator new[](size_t size) { return operator new(size); }
 
 void operator delete(void* pointer) noexcept {
-  if (pointer == nullptr) return;
+  if (pointer == nullptr || FreeIfPaged(pointer)) return;
   FreeBlock(pointer, sallocx(pointer, 0));
 }
 
 // The size saves the allocator a lookup.
 void operator delete(void* pointer, size_t size) noexcept {
-  if (pointer == nullptr) return;
+  if (pointer == nullptr || FreeIfPaged(pointer)) return;
   FreeBlock(pointer, size);
 }
 

@@ -181,7 +181,7 @@ void RunNode(NodeConfiguration configuration) {
   SetProcessBufferManager(std::make_shared<BufferManager>(MemoryBudget(memory_limit).state,
                                                           CreateFileSpillDevice(configuration.spill_directory)));
   configuration.node.engine.buffer_manager = GetProcessBufferManager();
-  StartResidentMemoryControl(memory_limit);
+  StartResidentMemoryControl(memory_limit, configuration.spill_directory);
   DecompressorCache::GetProcessCache().SetMaxByteSize(memory_limit / kDecompressorShareDivisor);
   // Each worker may hold a window. Those of zstd's levels up to 19 have 8 MiB, and always stay in memory.
   const size_t max_window_size = memory_limit / kDecompressorShareDivisor / configuration.node.engine.parallelism;

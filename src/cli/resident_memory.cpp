@@ -10,6 +10,7 @@
 #include <string>
 #include <thread>
 
+#include "cli/heap_paging.h"
 #include "common/resident_bytes.h"
 
 #ifdef LOCKSTEP_USES_JEMALLOC
@@ -50,6 +51,7 @@ constexpr size_t kMinResidentLimit = size_t{128} << 20;
 constexpr size_t kMaxGrowthBytesPerMs = size_t{8} << 20;
 constexpr size_t kMinSampleIntervalMs = 4;
 constexpr size_t kMaxSampleIntervalMs = 500;
+constexpr size_t kPagingSampleIntervalMs = 1;  // Mapping cached pages is faster than filling new ones.
 
 void SetHugePages(bool is_enabled) { prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0); }
 
@@ -62,18 +64,23 @@ void ReleaseFreePages() {
 
 [[noreturn]] void ControlResidentMemory(size_t memory_limit) {
   for (auto trim_time = std::chrono::steady_clock::now();;) {
+    const bool is_paging_requested = HeapPagingRequest::HasInstances();
+    EvictPagedHeap();
     if (const auto now = std::chrono::steady_clock::now(); now - trim_time >= kBlockPoolTrimInterval) {
       trim_time = now;
       global_block_pool.FreeUnusedBlocks();
       FlushThreadCache();
       mallctl("arena.0.decay", nullptr, nullptr, nullptr, 0);
+      if (is_paging_requested && global_paged_heap != nullptr) ReleaseFreePages();
     }
     const size_t resident_bytes = ReadResidentBytes();
     if (memory_limit >= kMinHugePageLimit) SetHugePages(resident_bytes <= memory_limit / 2);
     if (resident_bytes > memory_limit) ReleaseFreePages();
     const size_t free_bytes = memory_limit - std::min(memory_limit, resident_bytes);
     std::this_thread::sleep_for(std::chrono::milliseconds(
-        std::clamp(free_bytes / kMaxGrowthBytesPerMs, kMinSampleIntervalMs, kMaxSampleIntervalMs)));
+        is_paging_requested
+            ? kPagingSampleIntervalMs
+            : std::clamp(free_bytes / kMaxGrowthBytesPerMs, kMinSampleIntervalMs, kMaxSampleIntervalMs)));
   }
 }
 
@@ -85,7 +92,8 @@ void FreePooledBlock(void* block) { dallocx(block, has_small_thread_caches ? MAL
 
 void ConfigureAllocator(size_t memory_limit) { SetHugePages(memory_limit >= kMinHugePageLimit); }
 
-void StartResidentMemoryControl(size_t memory_limit) {
+void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path& spill_directory) {
+  ConfigureHeapPaging(std::max(memory_limit, kMinResidentLimit), spill_directory, ReleaseFreePages);
   global_block_pool.ResetCapacity(std::min(memory_limit / kBlockPoolDivisor, kMaxBlockPoolBytes));
   std::thread(ControlResidentMemory, std::max(memory_limit, kMinResidentLimit)).detach();
 }
@@ -93,7 +101,7 @@ void StartResidentMemoryControl(size_t memory_limit) {
 void FlushThreadCache() {}
 void FreePooledBlock(void* block) { std::free(block); }
 void ConfigureAllocator(size_t /*memory_limit*/) {}
-void StartResidentMemoryControl(size_t /*memory_limit*/) {}
+void StartResidentMemoryControl(size_t /*memory_limit*/, const std::filesystem::path& /*spill_directory*/) {}
 #endif
 
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdlib>
+#include <filesystem>
 
 #include "runtime/block_pool.h"
 
@@ -28,8 +29,8 @@ void FlushThreadCache();
 // Call it before a node allocates its state.
 void ConfigureAllocator(size_t memory_limit);
 
-// Starts a thread that returns freed pages to the kernel when the process reaches `memory_limit`.
-// It runs until the process exits, so the process must not fork afterwards.
-void StartResidentMemoryControl(size_t memory_limit);
+// Starts a thread that returns freed pages to the kernel when the process reaches `memory_limit`, and evicts the paged
+// heap. It runs until the process exits, so the process must not fork afterwards.
+void StartResidentMemoryControl(size_t memory_limit, const std::filesystem::path& spill_directory);
 
 }  // namespace lockstep

@@ -54,6 +54,11 @@ class FileSpillDevice final : public SpillDevice {
     return {address, [size](void* mapping) { munmap(mapping, size); }};
   }
 
+  FileDescriptor ReleaseFile() {
+    CreateFileIfAbsent();
+    return std::move(file_);
+  }
+
  private:
   void CreateFileIfAbsent() {
     const std::lock_guard lock(creation_mutex_);
@@ -87,6 +92,10 @@ class FileSpillDevice final : public SpillDevice {
 
 std::unique_ptr<SpillDevice> CreateFileSpillDevice(std::filesystem::path directory) {
   return std::make_unique<FileSpillDevice>(std::move(directory));
+}
+
+FileDescriptor CreateSpillFile(std::filesystem::path directory) {
+  return FileSpillDevice(std::move(directory)).ReleaseFile();
 }
 
 std::shared_ptr<void> MapSpillMemory(std::filesystem::path directory, size_t size) {

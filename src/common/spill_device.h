@@ -6,6 +6,8 @@
 #include <span>
 #include <string_view>
 
+#include "common/file_descriptor.h"
+
 namespace lockstep {
 
 // A node's scratch disk, which the simulator replaces. Thread-safe for disjoint ranges. Both methods block. They throw
@@ -23,6 +25,9 @@ class SpillDevice {
 // Returns a file without a name, which is created by the first write and vanishes with the process. An empty
 // `directory` is the temporary one.
 std::unique_ptr<SpillDevice> CreateFileSpillDevice(std::filesystem::path directory);
+
+// Creates another such file at once. Throws as SpillDevice does.
+FileDescriptor CreateSpillFile(std::filesystem::path directory);
 
 // Maps another such file of `size` bytes. MADV_DONTNEED keeps their content. Throws as SpillDevice does.
 std::shared_ptr<void> MapSpillMemory(std::filesystem::path directory, size_t size);

@@ -80,6 +80,26 @@ def test_operator_spills_within_the_limit(name, operators, event_count, tmp_path
     verify_job(tmp_path)
 
 
+@pytest.mark.parametrize(("name", "operators", "event_count"), UNSPILLABLE_JOBS)
+def test_state_that_cannot_spill_is_paged(name, operators, event_count, tmp_path):
+    """The cap covers the memory that the kernel cannot reclaim. Each job needs several times as much."""
+    (tmp_path / "job.sql").write_text(format_large_state_job(name, event_count, KEY_SIZE))
+    options = ["--checkpoint-interval=2s", "--operators", operators]
+    result = run_with_resource_limit(tmp_path, f"--data={MAX_RESIDENT_BYTES}", *options)
+    assert result.returncode == 0, result.stderr
+    verify_job(tmp_path)
+
+
+def test_state_that_cannot_spill_is_restored_into_the_paged_heap(tmp_path):
+    (tmp_path / "job.sql").write_text(format_large_state_job("list_aggregate", 800000, KEY_SIZE))
+    with ObservedJob(tmp_path, "--memory-limit", "16GiB", "--batch-size", 2, "--checkpoint-interval", "500ms") as job:
+        job.wait_for_input(350000)
+        assert "Stopped" in job.stop()
+    result = run_with_resource_limit(tmp_path, f"--data={MAX_RESIDENT_BYTES}")
+    assert result.returncode == 0, result.stderr
+    verify_job(tmp_path)
+
+
 @pytest.mark.parametrize("name", ["tumble", "double_sum", "top_n"])
 def test_wide_computed_keys_stay_within_the_limit(name, tmp_path):
     (tmp_path / "job.sql").write_text(format_large_state_job(name, 100000, 3000))

@@ -91,7 +91,6 @@ def test_rows_of_one_watermark_advance_stay_within_the_limit(name, tmp_path):
     verify_job(tmp_path)
 
 
-@mark_known_bug(90, is_deterministic=False)
 def test_results_of_over_stay_within_the_limit(tmp_path):
     """The state has about 2 MiB, and no result exceeds 200 KB."""
     rows = ({"id": index % 4, "name": f"{index:020}", "ms": index // 5000} for index in range(20_000))
@@ -188,12 +187,12 @@ def test_temporal_join_does_not_spill_hot_keys_at_every_step(tmp_path):
     )
     job_path = write_bid_job(tmp_path, 150_000, query, format_options(FILE_SINK)) / "job.sql"
     job_path.write_text(job_path.read_text().replace("INTERVAL '4' SECOND", "INTERVAL '10' MINUTE"))
-    report = measure_job(tmp_path, "--memory-limit=32MiB")
+    report = measure_job(tmp_path, "--memory-limit=8MiB")
     assert 0 < report["spilled_bytes"] < 8 * report["peak_state_bytes"]
     verify_job(tmp_path)
 
 
-@pytest.mark.parametrize("key_count", [20011, pytest.param(5003, marks=mark_known_bug(289, is_deterministic=False))])
+@pytest.mark.parametrize("key_count", [20011, 5003])
 def test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit(key_count, tmp_path):
     """Each key has 20 or 80 versions that wait for the watermark."""
     query = (
@@ -208,12 +207,25 @@ def test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit(ke
     run_capped_job(tmp_path)
 
 
-@mark_known_bug(93, is_deterministic=False)
-def test_recommended_limit_avoids_spilling(tmp_path):
-    query = (
-        "SELECT a.bid_id, b.fraud_score FROM bid a JOIN last_loss FOR SYSTEM_TIME AS OF a.event_time b ON a.id = b.id"
-    )
-    write_bid_job(tmp_path, 300_000, query)
+@pytest.mark.parametrize(
+    ("event_count", "query"),
+    [
+        pytest.param(
+            300_000,
+            "SELECT a.bid_id, b.fraud_score FROM bid a "
+            "JOIN last_loss FOR SYSTEM_TIME AS OF a.event_time b ON a.id = b.id",
+            id="temporal_join",
+        ),
+        pytest.param(
+            2_000_000,
+            "SELECT SUM(DISTINCT bid_id) AS total FROM hourly GROUP BY window_start, window_end",
+            id="distinct_sum",
+            marks=mark_known_bug(93, is_deterministic=False),
+        ),
+    ],
+)
+def test_recommended_limit_avoids_spilling(event_count, query, tmp_path):
+    write_bid_job(tmp_path, event_count, query)
 
     def run_and_read_report(name, memory_limit):
         run_within_limit(tmp_path, "--store", name, "--report", f"{name}.json", memory_limit=memory_limit)

@@ -121,6 +121,18 @@ def test_abruptly_expanding_rows_stay_within_the_limit(name, node_count, tmp_pat
     verify_job(tmp_path)
 
 
+def test_abruptly_expanding_input_of_an_interval_join_is_paged(tmp_path):
+    query = (
+        "SELECT CAST(a.event_time AS TIMESTAMP(3)), a.bid_id + CHAR_LENGTH(a.note) FROM part a "
+        "JOIN (SELECT * FROM part WHERE note = '' AND MOD(bid_id, 100) = 0) b ON a.bid_id = b.bid_id "
+        "AND a.note <> b.note AND b.event_time BETWEEN a.event_time AND a.event_time + INTERVAL '1' SECOND"
+    )
+    (tmp_path / "job.sql").write_text(f"{SOURCE}{WIDE_PARTS}INSERT INTO results {query};\n")
+    result = run_with_resource_limit(tmp_path, f"--data={MAX_RESIDENT_BYTES}")
+    assert result.returncode == 0, result.stderr
+    verify_job(tmp_path)
+
+
 def test_sink_output_of_one_record_stays_within_the_limit(tmp_path):
     """The record becomes 300 MB of output."""
     payload_size, element_count = 100_000, 3000

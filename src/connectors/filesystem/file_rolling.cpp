@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <set>
 #include <system_error>
+#include <thread>
 
 #include "connectors/filesystem/file_commit_log.h"
 #include "connectors/filesystem/numbered_log.h"
@@ -21,6 +22,7 @@ constexpr const char* kRollPrefix = "_lockstep/roll-";
 // One record for each pending file, named by its checkpoint and a hash. The content is the file's key.
 constexpr std::string_view kPendingRecordPrefix = "_lockstep/unrolled/";
 constexpr std::string_view kChecksumPrefix = ".xxh";
+constexpr size_t kMaxResidentSpoolBytes = size_t{8} << 20;
 
 std::string GetPendingRecordKey(uint64_t checkpoint_id, const std::string& pending_key) {
   return fmt::format("{}{:012}-{:016x}", kPendingRecordPrefix, checkpoint_id,
@@ -50,6 +52,14 @@ std::vector<ObjectInfo> RemoveReplacedFiles(std::vector<ObjectInfo> files) {
     kept_files.push_back(std::move(file));
   }
   return kept_files;
+}
+
+// A store reads the whole mapping in one call, which would make all of it resident.
+void EvictMappedPages(const std::stop_token& stop_token, void* mapping, size_t size) {
+  while (!stop_token.stop_requested()) {
+    madvise(mapping, size, MADV_DONTNEED);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 struct RollState {
@@ -190,6 +200,8 @@ class FileRoller {
     void* const mapping = mmap(nullptr, size, PROT_READ, MAP_SHARED, fileno(spool.get()), 0);
     CheckSpool(mapping != MAP_FAILED);
     const absl::Cleanup unmap = [&] { munmap(mapping, size); };
+    const std::jthread evictor =
+        size > kMaxResidentSpoolBytes ? std::jthread(EvictMappedPages, mapping, size) : std::jthread();
     const std::string header = options_.format->GetFileHeader();
     const std::string_view parts[] = {header, {static_cast<const char*>(mapping), size}};
     const std::string key =

@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "native/over/over_accumulator.h"
@@ -146,8 +148,16 @@ class ConcatenatingAccumulator final : public RowQueueAccumulator<decltype(kAddU
     const auto* values = input.arguments->data<StringRef>();
     std::string text;
     size_t output_row = 0;
+    absl::flat_hash_map<std::pair<uint32_t, uint32_t>, size_t> output_rows_by_frame;  // By its first and last row.
     RunSteps(input, [&](const RowQueues& queues, const Queue& queue) {
       if (queue.size == 0) return results->SetNull(output_row++);
+      // The peers of a RANGE have one frame, and share its result.
+      const auto [first_peer, is_new] =
+          output_rows_by_frame.try_emplace(std::pair(queue.first_row, queue.last_row), output_row);
+      if (!is_new) {
+        results->mutable_data<StringRef>()[output_row++] = results->data<StringRef>()[first_peer->second];
+        return;
+      }
       text.clear();
       queues.VisitRows(queue, [&](uint32_t row) { text.append(delimiter_).append(values[row].view()); });
       if (text.size() > std::numeric_limits<int32_t>::max()) {

@@ -9,6 +9,7 @@ constexpr char kVersionPagesTag = 'v';
 constexpr char kTimedPagesTag = 't';
 
 constexpr size_t kTimedPageSize = 64 << 10;
+constexpr size_t kMaxBufferedRecordBytes = 1 << 20;
 constexpr size_t kPagesPerBlock = 16;
 constexpr size_t kPageOverhead = 256;  // The bytes that each page keeps in memory.
 
@@ -79,6 +80,7 @@ void SpilledJoinState::StoreVersions(const Batch& keys, const VersionTable::List
     }
     ByteWriter(records).WriteString(key);
     ByteWriter(records).WriteString(value);
+    if (records.size() >= kMaxBufferedRecordBytes) versions_.AddEntries(std::exchange(records, {}));
   }
   versions_.AddEntries(records);
   StoreTimedRows(/*has_left_rows=*/false, keys, std::move(timers));
@@ -86,14 +88,19 @@ void SpilledJoinState::StoreVersions(const Batch& keys, const VersionTable::List
 
 VersionTable::Listing SpilledJoinState::LoadVersions(const Batch& keys, uint32_t first_slot) {
   std::vector<uint32_t> slots;
-  std::vector<Row> entries;
+  std::vector<std::shared_ptr<Column>> columns;
+  columns.reserve(entry_types_.size());
+  for (const DataType& type : entry_types_) columns.push_back(std::make_shared<Column>(type));
   for (uint32_t row = 0; row < keys.row_count; ++row) {
     std::string key;
     EncodeRow(keys, row, key);
-    AppendRows(versions_.TakeValue(key).value_or(""), entries);
-    slots.resize(entries.size(), first_slot + row);
+    const std::string entries = versions_.TakeValue(key).value_or("");
+    for (ByteReader reader(entries); !reader.remaining().empty(); slots.push_back(first_slot + row)) {
+      const Value entry = ReadValue(reader);
+      for (size_t index = 0; index < columns.size(); ++index) columns[index]->AppendValue(entry.Get<Row>()[index]);
+    }
   }
-  return {std::move(slots), MakeBatch(entry_types_, entries).columns};
+  return {std::move(slots), {columns.begin(), columns.end()}};
 }
 
 void SpilledJoinState::StoreTimedRows(bool has_left_rows, const Batch& source,

@@ -47,10 +47,17 @@ class TemporalJoinComputation final : public SerialComputation {
         spilled_(pages, SelectElements(left_types_, GetJoinKeyColumns(join_.condition, kLeftSide)),
                  ListTypes(node, kLeftSide, 2, 1), ListTypes(node, kRightSide, 2, 0)) {}
 
-  size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& /*output*/) override {
+  size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
     ++call_count_;
     PreparedRows& prepared = prepared_rows_[side];
-    if (prepared.next_index == prepared.slots.size()) PrepareRows(side, input, row);
+    if (prepared.next_index == prepared.slots.size()) {
+      // One step can load every spilled key. A spill drops the prepared rows of both sides, so it requires progress.
+      if (prepared.next_index != 0 && spilled_.HasVersions() && GetResidentByteSize() > 2 * GetSpillThreshold()) {
+        EmitPairs(output);
+        SpillState();
+      }
+      PrepareRows(side, input, row);
+    }
     const uint32_t slot = prepared.slots[prepared.next_index];
     const auto stored_row = static_cast<uint32_t>(prepared.first_stored_row + prepared.next_index++);
     if (side == kLeftSide) {
@@ -91,11 +98,12 @@ class TemporalJoinComputation final : public SerialComputation {
         3 * versions_.CountEntries() + 2 * left_rows_.size() + kMinObsoleteCount) {
       RemoveObsoleteKeysAndVersions();
     }
-    // Hot keys are loaded again by the steps after each spill, so the state must have grown before the next one.
     max_loaded_bytes_ = std::max(max_loaded_bytes_, std::exchange(loaded_bytes_, 0));
-    if (GetResidentByteSize() >
-        std::max(buffer_manager_->GetTableLimit() / kTableLimitDivisor, kLoadedGrowthFactor * max_loaded_bytes_))
-      SpillState();
+    const bool is_memory_scarce =
+        spilled_.GetMetrics().page_bytes != 0 ||
+        buffer_manager_->GetReservedBytes(MemoryUse::kTables) > buffer_manager_->GetTableLimit() ||
+        GetResidentByteSize() > buffer_manager_->GetTableLimit();
+    if (is_memory_scarce && GetResidentByteSize() > GetSpillThreshold()) SpillState();
   }
 
   int64_t GetOutputWatermark() const override { return watermark_; }
@@ -159,6 +167,12 @@ class TemporalJoinComputation final : public SerialComputation {
   size_t GetResidentByteSize() const {
     return keys_.GetByteSize() + key_positions_.capacity() * sizeof(uint32_t) + left_rows_.GetByteSize() +
            left_timers_.GetByteSize() + versions_.GetByteSize();
+  }
+
+  // Hot keys are loaded again by the steps after each spill, so the state must have grown before the next one.
+  size_t GetSpillThreshold() const {
+    return std::max(buffer_manager_->GetTableLimit() / kTableLimitDivisor,
+                    kLoadedGrowthFactor * std::max(max_loaded_bytes_, loaded_bytes_));
   }
 
   KeyColumns SelectKeys(size_t side, const Batch& rows) const {

@@ -46,6 +46,8 @@ bool RingExecutor::StartInput(ShardSlot& slot) {
 void RingExecutor::StartMerge(ShardSlot& slot) {
   slot.is_running = true;
   auto merge = [this, &slot, runs = std::exchange(slot.queue.front().batches, {})]() mutable {
+    std::optional<HeapPagingRequest> paging_request;
+    if (std::ranges::any_of(runs, &RoutedBatch::is_spilled)) paging_request.emplace();
     return [this, &slot, batches = MergeByConsumer(context_.graph, std::move(runs))]() LOCKSTEP_IN_EVENT {
       slot.queue.front().batches = batches;
       slot.is_running = false;

@@ -5,6 +5,7 @@
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/input_merger.h"
 #include "runtime/execution/row_width.h"
+#include "runtime/spill/heap_paging_request.h"
 #include "types/allocation_limit.h"
 #include "types/record_error.h"
 
@@ -110,6 +111,8 @@ void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const
 }
 
 void Router::Relay(std::vector<RoutedBatch> batches) {
+  std::optional<HeapPagingRequest> paging_request;  // The whole epoch is merged at once.
+  if (std::ranges::any_of(batches, &RoutedBatch::is_spilled)) paging_request.emplace();
   for (RoutedBatch& batch : MergeByConsumer(graph_, std::move(batches))) {
     for (RoutingCursor cursor{batch.consumer(), batch.ReleaseRows()}; cursor.next_row < cursor.rows.row_count;) {
       SendToOperator(cursor.consumer, TakeEncodableSlice(cursor, context_.sizes.batch_row_count), 1);

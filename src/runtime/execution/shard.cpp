@@ -101,6 +101,9 @@ bool Shard::RestoreFragment(std::span<const ShardState<BlockLoader>* const> stat
   Fragment& fragment = fragments_.emplace_back(
       context_, KeyGroupRange{begin, std::min(states.back()->key_groups.end, key_groups_.end)}, is_resident);
   for (const ShardState<BlockLoader>* state : states) {
+    // The size of a block is unknown until it has been loaded.
+    std::optional<HeapPagingRequest> paging_request;
+    if (!fragment.IsDivisible() || state->key_groups.end - state->key_groups.begin == 1) paging_request.emplace();
     for (const BlockLoader& load_block : state->blocks) {
       fragment.RestoreBlock(load_block(), state->key_groups);
       if (!is_resident || !context_.SpillsByKey()) continue;
@@ -287,8 +290,10 @@ void Shard::ReleaseMemory(Duration now, OperatorOutput& output) {
   released_resident_bytes_ = usage_->resident_bytes;
   if (released_resident_bytes_ > std::max<size_t>(memory_.budget.state, MemoryBudget::kFixedBytes) &&
       !std::exchange(has_reported_excess_, true)) {
-    spdlog::warn("state {} has {} MiB that cannot spill, so the node may exceed --memory-limit; see docs/memory.md",
-                 context_.step.state_id, released_resident_bytes_ >> 20);
+    spdlog::warn(
+        "state {} has {} MiB that cannot spill, so the node pages its heap beyond --memory-limit, which is slow; see "
+        "docs/memory.md",
+        context_.step.state_id, released_resident_bytes_ >> 20);
   }
 }
 

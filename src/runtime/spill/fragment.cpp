@@ -73,7 +73,11 @@ void Fragment::RestoreStateBlock(const StateBlock& block) {
 
 // Pages would keep a divisible fragment from spilling its tables (Shard::IsSpillable).
 void Fragment::MoveHeldRowsToPages() {
-  if (operator_ && !IsDivisible()) operator_->MoveHeldRowsToPages(*context_->memory->pages);
+  if (!operator_ || IsDivisible()) return;
+  StateMemory& memory = *context_->memory;
+  operator_->MoveHeldRowsToPages(*memory.pages);
+  // Saving or emitting one value takes several copies of it.
+  if (GetTableBytes() > memory.budget.state / 2) memory.RequestHeapPaging();
 }
 
 void Fragment::Process(std::span<const Batch> inputs, OperatorOutput& output) {

@@ -32,6 +32,11 @@ StateMemory::StateMemory(const MemoryBudget& budget, int parallelism,
       snapshot_pages(std::make_shared<PageAllocator>(buffer_manager)),
       reservation_(buffer_manager, MemoryUse::kTables) {}
 
+void StateMemory::RequestHeapPaging() {
+  const MutexLock lock(mutex_);
+  if (!paging_request_) paging_request_.emplace();
+}
+
 StateMemory::ShardHandle StateMemory::AddShard() {
   const MutexLock lock(mutex_);
   return shards_.emplace(shards_.end());

@@ -3,9 +3,11 @@
 #include <atomic>
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "common/buffer_manager.h"
 #include "runtime/memory_budget.h"
+#include "runtime/spill/heap_paging_request.h"
 
 namespace lockstep {
 
@@ -29,6 +31,9 @@ class StateMemory {
   using ShardHandle = std::list<ShardUsage>::iterator;
 
   StateMemory(const MemoryBudget& budget, int parallelism, const std::shared_ptr<BufferManager>& buffer_manager);
+
+  // Says that this job has large state that it cannot spill, so that the process may page its heap until the job ends.
+  void RequestHeapPaging() ABSL_LOCKS_EXCLUDED(mutex_);
 
   // Shards that are over a lower limit spill in their next epoch.
   void SetLimit(size_t limit_bytes) { budget.SetLimit(limit_bytes); }
@@ -72,6 +77,7 @@ class StateMemory {
   std::atomic<size_t> loaded_count_ = 0;
   mutable Mutex mutex_;
   std::list<ShardUsage> shards_ ABSL_GUARDED_BY(mutex_);
+  std::optional<HeapPagingRequest> paging_request_ ABSL_GUARDED_BY(mutex_);
   MemoryReservation reservation_ ABSL_GUARDED_BY(mutex_);
 };
 
