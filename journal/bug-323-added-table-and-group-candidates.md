@@ -9,4 +9,4 @@ group exits with 2: "the jobs of group ... have stopped at different offsets", o
 
 **Cause.** `InheritGroupStart` lists the partitions before it copies the job's own start offsets. The listing fails on the ambiguous offsets that the copy would replace.
 
-**Test.** The last one of `tests/integration/test_consumer_group_trials.py`.
+**Test.** `test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table` in `tests/integration/test_consumer_group_trials.py`.

@@ -1,7 +1,10 @@
-"""A trial with other tables than its job's neither moves that job's consumer group nor blocks an edit."""
+"""A trial neither moves the consumer group of its job nor blocks an edit."""
+
+import threading
 
 import pytest
 from background_process import RunningJob
+from fault_proxies import run_kafka_proxy
 from kafka_jobs import (
     BOUNDED,
     FILE_SINK,
@@ -19,6 +22,8 @@ from lockstep_command import run_lockstep
 from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
+
+OFFSET_COMMIT = 8
 
 
 @pytest.fixture
@@ -82,3 +87,26 @@ def test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table(source, d
     write_job_with_blackhole(tmp_path, source, FILE_SINK, "others")
     driver.produce(source["topic"], make_messages([20]))
     run_until_id(tmp_path, tmp_path, 20, "--allow-changes")
+
+
+@mark_known_bug(324, is_deterministic=False)
+def test_a_running_trial_does_not_undo_the_last_commit_of_a_job(source, kafka, driver, tmp_path):
+    has_pending_commit, has_job_stopped = threading.Event(), threading.Event()
+
+    def delay_trial_commit(api_key, _frame, forward):
+        if api_key == OFFSET_COMMIT:
+            has_pending_commit.set()
+            has_job_stopped.wait(60)
+        return forward()
+
+    topic = source["topic"]
+    run_until_id(write_job(tmp_path, source), tmp_path, 9)
+    trial_source = source | {"properties.bootstrap.servers": kafka.get_bootstrap_servers("PROXY")}
+    with run_kafka_proxy(kafka, delay_trial_commit), RunningJob(write_job(tmp_path / "trial", trial_source)) as trial:
+        trial.wait_until(has_pending_commit.is_set, "the trial's commit")
+        driver.produce(topic, make_messages(range(10, 20)))
+        run_until_id(tmp_path, tmp_path, 19)
+        has_job_stopped.set()
+        trial.wait_for_checkpoints(3)
+        trial.stop()
+    assert describe_group(kafka, topic) == {0: (20, 0)}
