@@ -11,6 +11,11 @@ CASE_NAMES_BY_BUG = {
     249: ["not_null_overflow_in_join_condition"],
     307: ["average_of_key_under_having"],
     313: ["union_input_distinct_from_itself", "anti_join_contradiction_in_case"],
+    325: ["not_null_overflow_in_simplified_condition", "not_null_overflow_in_constructor"],
+    326: ["float_constants_of_eight_digits"],
+    327: ["not_null_overflow_below_shared_operator"],
+    328: ["surrogate_equality_above_unnest"],
+    330: ["surrogate_in_compared_function"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))
