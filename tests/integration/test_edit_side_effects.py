@@ -1,0 +1,100 @@
+"""Edits that affect the numbering of records, the identity of a sink, or where a condition is evaluated."""
+
+import re
+import subprocess
+
+import pytest
+from event_jobs import ObservedJob
+from kafka_jobs import read_file_ids, write_job
+from known_bugs import mark_known_bug
+from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
+from refusable_jobs import run_for_status
+from server_process import wait_until
+from test_adopted_state import preview_edit
+from test_file_input_edge_cases import CSV_SOURCE
+from test_hoisted_conditions import WINDOWS, format_query
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
+
+pytestmark = pytest.mark.xdist_group("edit_side_effects")
+
+
+@pytest.fixture
+def topic(kafka, driver):
+    return EventTopic(kafka, driver)
+
+
+@pytest.mark.parametrize(
+    "last_expression",
+    ["b", *(pytest.param(text, marks=mark_known_bug(331, is_deterministic=False)) for text in ["a", "b + 1"])],
+)
+def test_a_suggested_skip_hides_no_valid_record_after_another_edit(last_expression, tmp_path):
+    """A blank line follows each record. It is a row unless the job also reads the column `a`."""
+    ids = range(1, 300_001)
+    malformed_id = 150_000
+    (tmp_path / "input.csv").write_text("".join(f"1,{'x' if id_ == malformed_id else id_}\n\n" for id_ in ids))
+    skip_entries = []
+
+    def write_version(expression):
+        source = CSV_SOURCE | ({"scan.skip.records": ";".join(skip_entries)} if skip_entries else {})
+        write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
+        sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE others (a INT) WITH ('connector' = 'blackhole');"
+        (tmp_path / "job.sql").write_text(sql + f"INSERT INTO others SELECT {expression} FROM events")
+
+    write_version("a")
+    options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
+    wait_until(lambda: run_for_status(tmp_path, "run", "job.sql", *options) and read_file_ids(tmp_path), "a checkpoint")
+    command = [BINARY, "run", "job.sql", "--allow-changes", "--parallelism", "1", "--checkpoint-interval", "1h"]
+    for expression in ["b", last_expression, last_expression]:
+        write_version(expression)
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+        skip_entries += re.findall(r"add '(input\.csv:\d+)'", result.stderr)
+    assert result.returncode == 0, result.stderr
+    assert set(ids) - set(read_file_ids(tmp_path)) == {malformed_id}, skip_entries
+
+
+@pytest.mark.parametrize("has_hint", [False, pytest.param(True, marks=mark_known_bug(332))])
+def test_a_sink_keeps_its_query_under_a_new_declaration(has_hint, topic, tmp_path):
+    tables = topic.declare_table() + declare_sink("template")
+    if has_hint:
+        query = format_insert("template /*+ OPTIONS('path' = 'output/totals') */")
+    else:
+        query = declare_sink("earlier", "totals") + format_insert("earlier")
+    topic.produce_seconds(range(15))
+    run_until_window(tmp_path, tables + query, "totals", 0)
+    topic.produce_seconds(range(15, 25))
+    sql = tables + declare_sink("totals") + format_insert("totals")
+    run_until_window(tmp_path, sql, "totals", 10, "--allow-changes")
+    assert read_totals(tmp_path, "totals") == {0: 10, 10: 10}
+
+
+@pytest.mark.parametrize("is_added", [False, pytest.param(True, marks=mark_known_bug(333))])
+def test_a_later_record_that_fails_a_key_condition_can_be_skipped(is_added, topic, tmp_path):
+    def format_job(where, options=None):
+        return topic.declare_table(options=options) + declare_sink("totals") + format_insert("totals", where=where)
+
+    where = "WHERE CAST(k AS INT) > 0"
+    topic.produce_seconds(range(15), k="1")
+    run_until_window(tmp_path, format_job("" if is_added else where), "totals", 0)
+    topic.produce_seconds(range(15, 25), k="1")
+    run_until_window(tmp_path, format_job(where), "totals", 10, "--allow-changes")
+    topic.produce_seconds([25], k="x")
+    topic.produce_seconds(range(25, 35), k="1")
+    skip_entry = f"{topic.name}-0:25"
+    assert skip_entry in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    run_until_window(tmp_path, format_job(where, {"scan.skip.records": skip_entry}), "totals", 20)
+    assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 10}
+
+
+@pytest.mark.parametrize("table", ["events", pytest.param("united", marks=mark_known_bug(334))])
+def test_one_of_two_session_queries_can_gain_a_key_condition(table, topic, tmp_path):
+    window = WINDOWS["session"].replace("events", table)
+    sql = topic.declare_table()
+    sql += "CREATE VIEW united AS SELECT * FROM events UNION ALL SELECT * FROM events WHERE price = 2;"
+    sql += format_query("sums", window, "SUM(price)")
+    topic.produce_seconds(range(15))
+    (tmp_path / "job.sql").write_text(sql + format_query("maxima", window, "MAX(price)"))
+    with ObservedJob(tmp_path) as job:
+        job.wait_for_input(15)
+        job.stop()
+    sql += format_query("maxima", window, "MAX(price)", "HAVING k <> 'x'")
+    assert "'maxima' is edited" in preview_edit(tmp_path, sql)
