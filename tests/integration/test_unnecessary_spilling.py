@@ -1,0 +1,60 @@
+"""A job neither spills nor pages what fits into its memory limit."""
+
+import json
+
+from event_jobs import FILE_SOURCE, write_partitions
+from kafka_jobs import FILE_SINK, read_file_rows, write_job
+from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
+from test_memory_limit import run_with_resource_limit
+from test_resource_bounds import TIME_COLUMNS, write_bid_job
+
+
+def format_hourly_total(aggregate, rows_query):
+    return (
+        f"SELECT {aggregate} FROM TABLE(TUMBLE(({rows_query}), DESCRIPTOR(ts), INTERVAL '1' HOUR)) "
+        "GROUP BY window_start, window_end"
+    )
+
+
+@mark_known_bug(335, is_deterministic=False)
+def test_freed_intermediate_strings_cause_no_spill(tmp_path):
+    """The spill directory cannot be created, so any spill fails the job."""
+    row_count = 120_000
+    lines = [json.dumps({"ms": index, "message": "Some Text 12345 " * 40}) for index in range(row_count)]
+    write_partitions(tmp_path / "input", [lines[::2], lines[1::2]])
+    expression = "REPLACE(REPLACE(REPLACE(LOWER(message), 'some', 'more'), 'text', 'word'), ' ', '_')"
+    query = format_hourly_total("SUM(size)", f"SELECT ts, CHAR_LENGTH({expression}) AS size FROM events")
+    write_job(tmp_path, FILE_SOURCE, FILE_SINK, f"message STRING, {TIME_COLUMNS}", "total INT", query)
+    run_lockstep(tmp_path, "run", "job.sql", "--parallelism=2", "--memory-limit=256MiB", "--spill-directory=job.sql/x")
+    assert read_file_rows(tmp_path) == [{"total": row_count * 640}]
+
+
+@mark_known_bug(337, is_deterministic=False)
+def test_temporal_join_with_many_keys_is_not_reported_as_unspillable(tmp_path):
+    query = (
+        "WITH versions AS (SELECT bid_id, REPEAT(id, 25) AS note, event_time FROM bid "
+        "QUALIFY ROW_NUMBER() OVER (PARTITION BY bid_id ORDER BY event_time DESC) = 1) "
+        "SELECT a.bid_id, b.note FROM (SELECT * FROM bid WHERE MOD(bid_id, 100) = 0) a "
+        "JOIN versions FOR SYSTEM_TIME AS OF a.event_time b ON a.bid_id = b.bid_id"
+    )
+    write_bid_job(tmp_path, 300_000, query)
+    result = run_lockstep(tmp_path, "run", "job.sql", "--parallelism=1", "--memory-limit=256MiB")
+    assert "cannot spill" not in result.stderr
+
+
+@mark_known_bug(338, is_deterministic=False)
+def test_spilled_rows_do_not_copy_their_shared_strings(tmp_path):
+    """The input has 1 MB. Its unnested rows alternate between two strings."""
+    records = [{"ms": 0, "ids": [0], "notes": ["x", "y"]}] * 3000
+    records += [{"ms": 0, "ids": list(range(5000)), "notes": ["x" * 4000, "y" * 4000]}] * 20
+    write_partitions(tmp_path / "input", [list(map(json.dumps, records))])
+    query = format_hourly_total(
+        "CHAR_LENGTH(MAX(note)) + MAX(id)",
+        "SELECT ts, id, note FROM events CROSS JOIN UNNEST(ids) AS a (id) CROSS JOIN UNNEST(notes) AS b (note)",
+    )
+    columns = f"ids ARRAY<INT>, notes ARRAY<STRING>, {TIME_COLUMNS}"
+    write_job(tmp_path, FILE_SOURCE, FILE_SINK, columns, "total INT", query)
+    result = run_with_resource_limit(tmp_path, f"--fsize={100 << 20}")
+    assert result.returncode == 0, result.stderr
+    assert read_file_rows(tmp_path) == [{"total": 4000 + 4999}]
