@@ -5,15 +5,16 @@ import subprocess
 
 import pytest
 from event_jobs import ObservedJob
+from kafka_driver import Message
 from kafka_jobs import read_file_ids, write_job
 from known_bugs import mark_known_bug
-from lockstep_command import BINARY, FAILED_STATUS, run_lockstep
+from lockstep_command import BINARY, FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from refusable_jobs import run_for_status
 from server_process import wait_until
-from test_adopted_state import preview_edit
+from test_adopted_state import preview_edit, set_time_zone
 from test_file_input_edge_cases import CSV_SOURCE
 from test_hoisted_conditions import WINDOWS, format_query
-from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
+from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("edit_side_effects")
 
@@ -98,3 +99,28 @@ def test_one_of_two_session_queries_can_gain_a_key_condition(table, topic, tmp_p
         job.stop()
     sql += format_query("maxima", window, "MAX(price)", "HAVING k <> 'x'")
     assert "'maxima' is edited" in preview_edit(tmp_path, sql)
+
+
+@pytest.mark.parametrize("having", ["", pytest.param("HAVING k <> 'x'", marks=mark_known_bug(339))])
+def test_a_time_zone_change_splits_no_group_by_a_metadata_column(having, topic, driver, tmp_path):
+    def produce_seconds(seconds):
+        values = [f'{{"k":"a","ts":"2024-01-01 00:00:{second:02}"}}' for second in seconds]
+        driver.produce(topic.name, [Message(value, timestamp=START_MS) for value in values])
+
+    driver.change_topic_settings(topic.name, {"retention.ms": -1})
+    columns = "ts TIMESTAMP(3), sent_time TIMESTAMP(3) METADATA FROM 'timestamp'"
+    sql = topic.declare_table().replace("ts AS TO_TIMESTAMP_LTZ(ms, 3)", columns) + declare_sink("totals")
+    produce_seconds(range(5))
+    (tmp_path / "job.sql").write_text(sql + format_insert("totals", having=", sent_time"))
+    with ObservedJob(tmp_path) as job:
+        job.wait_for_input(5)
+        job.stop()
+    produce_seconds(range(5, 10))
+    for second in [15, 25]:
+        message = Message(f'{{"k":"a","ts":"2024-01-01 00:00:{second}"}}', timestamp=START_MS + 1000 * second)
+        driver.produce(topic.name, [message])
+    sql = set_time_zone("Europe/Paris", sql + format_insert("totals", having=f", sent_time {having}"))
+    (tmp_path / "job.sql").write_text(sql)
+    if run_for_status(tmp_path, "run", "job.sql", "--dry-run") != REFUSED_STATUS:
+        run_until_window(tmp_path, sql, "totals", 10, "--allow-changes")
+        assert read_totals(tmp_path, "totals").get(0, 10) == 10  # A replaced query omits that window.
