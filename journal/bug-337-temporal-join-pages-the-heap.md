@@ -3,7 +3,7 @@
 Found by the tester of the fixes to the engine. It is a regression of 92ba7b60: commits 256570b and 6cdd2df do not have it.
 
 **How it showed.** With one thread and `--memory-limit 256MiB`, a temporal join with one version for each of 300,000 keys warns that its state
-"cannot spill". With 3 million keys it paged 213 MiB and took 114 s, against 42 s and an RSS of 247 MiB at 6cdd2df. Those are single runs on an overloaded machine.
+"cannot spill". With 3 million keys it paged 213 MiB and took 114 and 97 s on an overloaded machine, against 42 and 41 s within the limit at 6cdd2df.
 
 **Promise.** The cold keys of a temporal join spill, and only state that cannot spill is paged (`docs/memory.md`).
 
