@@ -22,6 +22,7 @@ from fault_proxies import PRODUCE, run_kafka_proxy
 from kafka_driver import Message
 from kafka_jobs import (
     BOUNDED,
+    FILE_SINK,
     consume_ids,
     create_topic,
     format_options,
@@ -99,6 +100,27 @@ def test_silent_table_does_not_delay_the_recovery_of_another_query(kafka, driver
     driver.produce(topic, [Message(format_event(22))])
     with RunningJob(tmp_path):
         wait_for_row_count(tmp_path, 2, RECOVERY_TIMEOUT_SECONDS)
+
+
+def test_listing_timeouts_of_silent_tables_overlap(kafka, driver, is_proxy_silent, tmp_path):
+    """One listing after another would take 10 s for each table."""
+    table_count = 8
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages([1], 1))
+    options = format_options(get_table_options(kafka, topic, "PROXY"))
+    (tmp_path / "job.sql").write_text(
+        f"CREATE TABLE results (id INT) WITH ({format_options(FILE_SINK)});\n"
+        + "".join(
+            f"CREATE TABLE events{index} (id INT) WITH ({options});\n"
+            f"INSERT INTO results SELECT id FROM events{index};\n"
+            for index in range(table_count)
+        )
+    )
+    with RunningJob(tmp_path):
+        wait_for_row_count(tmp_path, table_count)
+    is_proxy_silent.set()
+    with RunningJob(tmp_path) as job:
+        wait_until(lambda: job.read_log().count("resuming with its known partitions") >= table_count, "the start", 60)
 
 
 def test_sink_commits_over_a_slow_link(kafka, driver, tmp_path):

@@ -46,7 +46,7 @@ PreparedJob PrepareJob(ObjectStore& store, const PlanProvider& plan_provider, Lo
                                              environment.GetMonotonicTime() - start_time);
   };
   open_monitors();  // They observe the other tables while the listing of one blocks.
-  UpdatePartitions(*job.plan, manifest);
+  UpdatePartitions(job.plan, manifest, environment);
   open_monitors();
   const bool has_new_manifest = manifest.SerializeAsString() != stored_bytes;
   if (has_new_manifest) WriteStoredMessage(store, new_key, manifest);

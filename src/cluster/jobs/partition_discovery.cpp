@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <map>
 
 #include "checkpoint/manifest.h"
@@ -10,6 +11,11 @@
 
 namespace lockstep {
 namespace {
+
+// The simulator cannot suspend a task on a future.
+constexpr Duration kListingPollInterval = std::chrono::milliseconds(2);
+
+using PendingListing = std::future<std::vector<PartitionInfo>>;
 
 // The end of a table's last partition has fired all its windows, so no partition can be added after that.
 bool CanGrow(const Source& source, const proto::Manifest& manifest, int table_index) {
@@ -133,22 +139,48 @@ void UpdateUnreadRecords(const Source& source, const proto::Manifest& manifest, 
     source.UpdateUnreadRecords(unread_offsets[index], partitions[index]);
 }
 
+// Returns by table index the listings that the job can start without. They run at once, so that their timeouts overlap.
+std::map<int, PendingListing> StartDeferrableListings(const std::shared_ptr<const PhysicalPlan>& plan,
+                                                      const proto::Manifest& manifest, Environment& environment) {
+  std::map<int, PendingListing> listings;
+  for (const auto& [table_index, source] : plan->connectors.sources) {
+    if (plan->connectors.sources.size() == 1 || !CanDeferListing(*source, manifest, table_index)) continue;
+    auto task = std::make_shared<std::packaged_task<std::vector<PartitionInfo>()>>(
+        [plan, table_index, known = GetPartitions(manifest, table_index)] {
+          return plan->connectors.ListPartitions(*plan->logical_plan.tables[table_index], known);
+        });
+    listings[table_index] = task->get_future();
+    environment.PostBlocking([task] { (*task)(); });
+  }
+  return listings;
+}
+
+std::vector<PartitionInfo> WaitForListing(PendingListing& listing, Environment& environment) {
+  while (listing.wait_for(Duration::zero()) != std::future_status::ready) environment.Sleep(kListingPollInterval);
+  return listing.get();
+}
+
 }  // namespace
 
-void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest) {
+void UpdatePartitions(const std::shared_ptr<const PhysicalPlan>& shared_plan, proto::Manifest& manifest,
+                      Environment& environment) {
   if (manifest.is_final()) return;
+  const PhysicalPlan& plan = *shared_plan;
+  std::map<int, PendingListing> listings = StartDeferrableListings(shared_plan, manifest, environment);
   for (const auto& [table_index, source] : plan.connectors.sources) {
     std::vector<PartitionInfo> known;
     if (manifest.checkpoint_id() > 0 || source->KeepsFirstListing()) known = GetPartitions(manifest, table_index);
     std::vector<PartitionInfo> partitions;
     try {
-      partitions = plan.connectors.ListPartitions(*plan.logical_plan.tables[table_index], known);
+      partitions = listings.contains(table_index)
+                       ? WaitForListing(listings.at(table_index), environment)
+                       : plan.connectors.ListPartitions(*plan.logical_plan.tables[table_index], known);
       if (!source->IsBounded()) {
         CheckUnboundedTable(*source, plan.logical_plan.tables[table_index]->name, manifest, table_index,
                             partitions.size() > known.size());
       }
     } catch (const TransientError& error) {
-      if (plan.connectors.sources.size() == 1 || !CanDeferListing(*source, manifest, table_index)) throw;
+      if (!listings.contains(table_index)) throw;
       spdlog::warn("table '{}' is unreachable; resuming with its known partitions: {}",
                    plan.logical_plan.tables[table_index]->name, error.what());
       continue;

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <memory>
+
 #include "checkpoint/checkpoint.pb.h"
+#include "common/environment.h"
 #include "physical/physical_plan.h"
 
 // All functions block, and pass on the exceptions of Source::ListPartitions.
 namespace lockstep {
 
 // Validates the partitions in `manifest`, and adds the new ones. A bounded table is fixed by its first checkpoint.
-void UpdatePartitions(const PhysicalPlan& plan, proto::Manifest& manifest);
+void UpdatePartitions(const std::shared_ptr<const PhysicalPlan>& shared_plan, proto::Manifest& manifest,
+                      Environment& environment);
 
 // Whether an unbounded table has partitions that `manifest` lacks.
 bool HasNewPartitions(const PhysicalPlan& plan, const proto::Manifest& manifest);
