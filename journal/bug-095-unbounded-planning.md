@@ -1,6 +1,6 @@
 # Bug 95: SQL within the stated limits exhausts memory or deposes every leader
 
-Found by the testers of the control plane and of the SQL, at commit 256570b. Two of its three causes are fixed.
+Found by the testers of the control plane and of the SQL, at commit 256570b. It had three causes.
 
 ## Constants of any size
 
@@ -17,14 +17,20 @@ A query with such a constant below a stateful operator has a new fingerprint. No
 COALESCE, GREATEST and LEAST recurse once for each argument and copy the rest, before the depth limit of 200 refuses the result. They
 now refuse over 2,000 arguments first.
 
-## 20,000 sinks: open
+## 20,000 sinks
 
 Several loops on the control thread are quadratic in the number of sinks, and outlast the lease of 2 s. Those of the sink claims, the
 marker baselines, the publisher and the completeness tracker are now linear. In the finder's script the other job then restarted 2 times
 in 45 s instead of 13 to 17. `FindQueryNodes` is the largest remaining one, but a trial build without its scan still had 4 restarts on a
 busy machine, for a reason that was not traced.
 
+Four more loops ran on the control thread: `ListRestoredNodes` at each start, and at each checkpoint the search for an ordered sink in `FinishCheckpoint`,
+`GetDestinationWatermark`, and the rotation after each marker. With those linear, the leader kept its term, but the test took 80 s on a busy machine. A profile put two thirds of its samples
+in `FindQueryNodes` and `ComputePlanIdentity`, on other threads. The search now starts at the query's sink, and the test takes about 20 s.
+
+Loops over integers remain quadratic for sinks with a destination id (`FindDestinationId`, `AddUnits`, `CommitRecorder`).
+
 ## Tests
 
 `test_planning_needs_bounded_memory` and `test_a_string_of_gigabytes_fails_the_job` fail without the fixes.
-`test_job_with_many_sinks_does_not_depose_the_leader` is an expected failure.
+`test_job_with_many_sinks_does_not_depose_the_leader` fails at commit 6cdd2df.

@@ -120,17 +120,19 @@ std::optional<std::string> FindTableDifference(const proto::PlanIdentity& saved,
 proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
   proto::PlanIdentity identity;
   identity.set_fingerprint_version(kFingerprintVersion);
+  const std::vector<const PhysicalNode*> sink_nodes = ListSinkNodes(plan);
   for (const Query& query : plan.logical_plan.queries) {
+    const PhysicalNode& sink_node = *sink_nodes[identity.queries_size()];
     auto& entry = *identity.add_queries();
     entry.set_sink_name(query.sink->name);
     entry.set_sink_index(query.sink->table_index);
     entry.set_fingerprint(ComputeFingerprint(*query.unfiltered_root));
     entry.set_state_fingerprint(ComputeStateFingerprint(*query.unfiltered_root));
-    entry.set_is_stateful(!ListQueryStateNames(plan, identity.queries_size() - 1).empty());
+    entry.set_is_stateful(!ListQueryStateNames(plan, sink_node).empty());
     for (const LogicalNode* scan : CollectScans(*query.root)) {
       entry.add_source_indexes(std::get<ScanNode>(scan->operation).table->table_index);
     }
-    for (const PhysicalNode* node : FindQueryNodes(plan, identity.queries_size() - 1)) {
+    for (const PhysicalNode* node : FindQueryNodes(plan, sink_node)) {
       const auto* source = std::get_if<SourceStep>(&node->step);
       if (source == nullptr || plan.pipelines[source->pipeline_index].is_ordered) continue;
       entry.add_unordered_source_indexes(source->table->table_index);
@@ -155,6 +157,7 @@ proto::PlanIdentity ComputePlanIdentity(const PhysicalPlan& plan) {
       *entry.mutable_source_layout() = ComputeSourceLayout(plan.logical_plan, *table);
     entry.set_has_append_order(plan.connectors.sources.contains(index) &&
                                plan.connectors.sources.at(index)->GetWatermarkOptions().order == ScanOrder::kAppend);
+    if (!plan.connectors.sources.contains(index)) continue;
     for (const PhysicalNode& node : plan.nodes) {
       const auto* source = std::get_if<SourceStep>(&node.step);
       if (source == nullptr || source->table->table_index != index) continue;

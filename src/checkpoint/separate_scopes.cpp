@@ -21,12 +21,13 @@ bool DependsOnOtherTables(const Source& source, size_t partition_count) {
 std::set<uint32_t> FindConflictingScopes(const PhysicalPlan& plan, const proto::Manifest& manifest) {
   std::map<int, std::set<uint32_t>> reading_scopes;  // This and the next are by table index.
   std::map<int, std::set<uint32_t>> combining_scopes;
+  const std::vector<const PhysicalNode*> sink_nodes = ListSinkNodes(plan);
   for (int query_index = 0; query_index < std::ssize(plan.logical_plan.queries); ++query_index) {
     const LogicalNode& root = *plan.logical_plan.queries[query_index].root;
     if (UsesAppendOrder(root, plan.connectors)) continue;
     const uint32_t scope = ComputeScanScope(root);
     const std::set<int> combined_tables = ListCombinedTables(root);
-    for (const PhysicalNode* node : FindQueryNodes(plan, query_index)) {
+    for (const PhysicalNode* node : FindQueryNodes(plan, *sink_nodes[query_index])) {
       const auto* source = std::get_if<SourceStep>(&node->step);
       if (source == nullptr || !plan.pipelines[source->pipeline_index].is_ordered) continue;
       const int table_index = source->table->table_index;

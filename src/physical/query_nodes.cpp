@@ -29,23 +29,37 @@ std::vector<StreamId> GetInputStreams(const PhysicalNode& node) {
   return streams;
 }
 
-std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int query_index) {
+std::vector<const PhysicalNode*> ListSinkNodes(const PhysicalPlan& plan) {
+  std::vector<const PhysicalNode*> sink_nodes(plan.logical_plan.queries.size());
+  for (const PhysicalNode& node : plan.nodes) {
+    if (const auto* sink = std::get_if<SinkStep>(&node.step)) sink_nodes.at(sink->query_index) = &node;
+  }
+  return sink_nodes;
+}
+
+std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, const PhysicalNode& sink_node) {
   std::vector<const PhysicalNode*> nodes;
-  std::set<int> producer_indexes;
-  for (auto index = static_cast<int>(plan.nodes.size()) - 1; index >= 0; --index) {
-    const PhysicalNode& node = plan.nodes[index];
-    const auto* sink = std::get_if<SinkStep>(&node.step);
-    if (sink != nullptr ? sink->query_index != query_index : !producer_indexes.contains(index)) continue;
-    nodes.push_back(&node);
-    for (const StreamId stream : GetInputStreams(node)) producer_indexes.insert(stream.node_index);
+  // A producer precedes its consumers in the plan.
+  for (std::set<const PhysicalNode*, std::greater<>> pending_nodes = {&sink_node}; !pending_nodes.empty();) {
+    nodes.push_back(pending_nodes.extract(pending_nodes.begin()).value());
+    for (const StreamId stream : GetInputStreams(*nodes.back()))
+      pending_nodes.insert(&plan.nodes.at(stream.node_index));
   }
   return nodes;
 }
 
-std::vector<StateName> ListQueryStateNames(const PhysicalPlan& plan, int query_index) {
+std::vector<const PhysicalNode*> FindQueryNodes(const PhysicalPlan& plan, int query_index) {
+  return FindQueryNodes(plan, *ListSinkNodes(plan).at(query_index));
+}
+
+std::vector<StateName> ListQueryStateNames(const PhysicalPlan& plan, const PhysicalNode& sink_node) {
   std::vector<StateName> names;
-  AppendInputStateNames(plan, *FindQueryNodes(plan, query_index).front(), names);
+  AppendInputStateNames(plan, sink_node, names);
   return names;
+}
+
+std::vector<StateName> ListQueryStateNames(const PhysicalPlan& plan, int query_index) {
+  return ListQueryStateNames(plan, *ListSinkNodes(plan).at(query_index));
 }
 
 bool HasSameStateLayouts(const PhysicalPlan& plan, const PhysicalPlan& other_plan, int query_index) {

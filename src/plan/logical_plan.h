@@ -233,12 +233,6 @@ struct LogicalPlan {
   std::map<std::string, TableOption> settings;  // From SET statements.
   WindowEndBounds window_end_bounds;            // Every query's root applies them.
   std::string sql;                              // It may contain secrets.
-
-  bool NeedsOrderedPublication(int sink_table_index) const {
-    return std::ranges::any_of(queries, [&](const Query& query) {
-      return query.NeedsOrderedPublication() && query.sink->table_index == sink_table_index;
-    });
-  }
 };
 
 inline const JoinCondition* FindJoinCondition(const LogicalNode& node) {

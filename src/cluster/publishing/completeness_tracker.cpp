@@ -27,13 +27,21 @@ std::vector<OutputGap> ListDestinationGaps(const PhysicalPlan& plan, const proto
   return gaps;
 }
 
-int64_t GetDestinationWatermark(const PhysicalPlan& plan, const proto::PendingCheckpoint& checkpoint,
-                                const std::set<int>& table_indexes) {
-  int64_t watermark = kMaxWatermark;
+// Returns the query indexes by the table index of their sink.
+std::map<int, std::vector<int>> GroupQueriesBySink(const PhysicalPlan& plan) {
+  std::map<int, std::vector<int>> sink_queries;
   const std::vector<Query>& queries = plan.logical_plan.queries;
-  for (int query = 0; query < std::ssize(queries); ++query) {
-    if (!table_indexes.contains(queries[query].sink->table_index)) continue;
-    watermark = std::min(watermark, checkpoint.query_watermarks(query));
+  for (int query = 0; query < std::ssize(queries); ++query)
+    sink_queries[queries[query].sink->table_index].push_back(query);
+  return sink_queries;
+}
+
+int64_t GetDestinationWatermark(const std::map<int, std::vector<int>>& sink_queries,
+                                const proto::PendingCheckpoint& checkpoint, const std::set<int>& table_indexes) {
+  int64_t watermark = kMaxWatermark;
+  for (const int table_index : table_indexes) {
+    for (const int query : sink_queries.at(table_index))
+      watermark = std::min(watermark, checkpoint.query_watermarks(query));
   }
   return watermark;
 }
@@ -44,7 +52,7 @@ int64_t GetDrainedWatermark(const PhysicalPlan& plan, const proto::JobRecord& jo
                             int table_index) {
   std::set<int> table_indexes = ListTablesOfDestination(job, table_index);
   std::erase_if(table_indexes, [&](int index) { return !plan.connectors.sinks.contains(index); });
-  return std::min(GetDestinationWatermark(plan, *manifest.pending().rbegin(), table_indexes),
+  return std::min(GetDestinationWatermark(GroupQueriesBySink(plan), *manifest.pending().rbegin(), table_indexes),
                   FindWatermarkLimit(ListDestinationGaps(plan, manifest.spec(), table_indexes)));
 }
 
@@ -53,6 +61,7 @@ CompletenessTracker::CompletenessTracker(NodeContext& context, std::shared_ptr<c
                                          std::shared_ptr<const proto::Manifest> manifest, Task on_progress,
                                          FailureHandler on_failure)
     : plan_(std::move(plan)),
+      sink_queries_(GroupQueriesBySink(*plan_)),
       job_id_(job.job_id()),
       history_(GetAttemptHistory(job, *manifest)),
       baselines_(ComputeMarkerBaselines(*plan_, job, *manifest)),
@@ -133,14 +142,15 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   if (checkpoint == pending.rend()) return;
   const std::pair position(checkpoint->checkpoint_id(), is_draining_ && published_id == manifest_->checkpoint_id());
   if (position <= sink.finalized_position) return;
-  const PublishedOutput output{.job_id = job_id_,
-                               .history = history_,
-                               .checkpoint_id = position.first,
-                               .watermark = GetDestinationWatermark(*plan_, *checkpoint, sink.shared_table_indexes),
-                               .watermark_limit = FindWatermarkLimit(sink.gaps),
-                               .wall_time_ms = environment_.GetWallTimeMs(),
-                               .is_last = position.second,
-                               .confirm_ownership = confirm_ownership_};
+  const PublishedOutput output{
+      .job_id = job_id_,
+      .history = history_,
+      .checkpoint_id = position.first,
+      .watermark = GetDestinationWatermark(sink_queries_, *checkpoint, sink.shared_table_indexes),
+      .watermark_limit = FindWatermarkLimit(sink.gaps),
+      .wall_time_ms = environment_.GetWallTimeMs(),
+      .is_last = position.second,
+      .confirm_ownership = confirm_ownership_};
   const CompletenessMarker marker{job_id_,           output.checkpoint_id,
                                   output.watermark,  sink.gaps,
                                   history_,          baselines_.at(sink.destination_id),
@@ -150,10 +160,10 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   const Task finish_write = [this, &sink] {
     sink.is_writing = false;
     // The other tables of the destination go first, in rotation.
-    for (size_t distance = 1; distance <= destinations_.size(); ++distance) {
-      Destination& next = destinations_[(&sink - destinations_.data() + distance) % destinations_.size()];
-      if (sink.shared_table_indexes.contains(next.destination_id)) UpdateMarker(next);
-    }
+    std::vector<int> table_indexes(sink.shared_table_indexes.begin(), sink.shared_table_indexes.end());
+    std::ranges::rotate(table_indexes, std::ranges::upper_bound(table_indexes, sink.destination_id));
+    for (const int table_index : table_indexes)
+      UpdateMarker(*std::ranges::lower_bound(destinations_, table_index, {}, &Destination::destination_id));
     on_progress_();
   };
   scope_.RunBlocking(

@@ -59,6 +59,7 @@ class CompletenessTracker {
   void UpdateMarker(Destination& sink);
 
   std::shared_ptr<const PhysicalPlan> plan_;
+  std::map<int, std::vector<int>> sink_queries_;  // Query indexes by table index.
   std::string job_id_;
   CheckpointHistory history_;
   std::map<int, MarkerBaseline> baselines_;  // By table index.

@@ -28,9 +28,10 @@ void CheckPositionsAreInherited(const PhysicalPlan& plan, const PhysicalNode& no
 std::set<const PhysicalNode*> ListRestoredNodes(const PhysicalPlan& plan, uint64_t checkpoint_id) {
   std::set<const PhysicalNode*> nodes;
   const std::vector<QueryStart>& starts = plan.options.query_starts;
+  const std::vector<const PhysicalNode*> sink_nodes = ListSinkNodes(plan);
   for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index) {
     if (checkpoint_id != 0 && !starts.empty() && starts.at(index).checkpoint_id == checkpoint_id) continue;
-    std::ranges::copy(FindQueryNodes(plan, index), std::inserter(nodes, nodes.end()));
+    std::ranges::copy(FindQueryNodes(plan, *sink_nodes[index]), std::inserter(nodes, nodes.end()));
   }
   return nodes;
 }
