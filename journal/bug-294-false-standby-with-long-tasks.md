@@ -11,4 +11,10 @@ member. With one job, no node goes into standby.
 **Cause.** `ThreadEnvironment::MeasureSpeed` counts multiplications per elapsed time. It used to wait for a free worker. Now
 `ReplaceOverdueThreads` starts it beside the overdue tasks, with which it shares the cores.
 
+**Fix.** A measuring thread scales its result to its share of the CPU time that the whole process got meanwhile, up to one core. A quota, other processes and a slower
+processor still lower the result; the node's own tasks do not. Waiting for a free worker again was rejected, since a task can run for minutes.
+
+**Cost.** A node that competes with other processes gets more CPU time if it has more runnable threads, and so measures as less slow.
+
 **Test.** `test_jobs_with_long_tasks_put_no_node_into_standby` in `tests/integration/test_operating_limits.py`.
+It fails at commit 6cdd2df.

@@ -9,6 +9,7 @@
 #include <semaphore.h>
 
 #include <algorithm>
+#include <ctime>
 #include <deque>
 #include <future>
 #include <list>
@@ -138,17 +139,30 @@ class ThreadPool {
   std::chrono::steady_clock::time_point update_time_ ABSL_GUARDED_BY(mutex_);
 };
 
-// Returns multiplications per nanosecond of elapsed time.
-double MeasureThreadSpeed(Duration duration) {
+Duration ReadCpuClock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Returns multiplications per nanosecond of elapsed time, as if the `thread_count` measuring threads had all CPU time
+// of the process. Overdue tasks run beside them, which makes the node busy but not slow.
+double MeasureThreadSpeed(Duration duration, int thread_count) {
   constexpr int kMultiplicationsPerStep = 10'000;
   const auto start_time = std::chrono::steady_clock::now();
+  const Duration thread_start_time = ReadCpuClock(CLOCK_THREAD_CPUTIME_ID);
+  const Duration process_start_time = ReadCpuClock(CLOCK_PROCESS_CPUTIME_ID);
   volatile uint64_t result = 1;  // Keeps the compiler from removing the loop.
   for (double count = kMultiplicationsPerStep;; count += kMultiplicationsPerStep) {
     uint64_t value = result;
     for (int index = 0; index < kMultiplicationsPerStep; ++index) value = (value ^ value >> 29) * 0x9e3779b97f4a7c15;
     result = value;
     const Duration elapsed_time = std::chrono::steady_clock::now() - start_time;
-    if (elapsed_time >= duration) return count / static_cast<double>(elapsed_time.count());
+    if (elapsed_time < duration) continue;
+    const Duration thread_time = std::max(ReadCpuClock(CLOCK_THREAD_CPUTIME_ID) - thread_start_time, Duration(1));
+    const Duration process_time = ReadCpuClock(CLOCK_PROCESS_CPUTIME_ID) - process_start_time;
+    const std::chrono::duration<double> available_time = std::min(process_time / thread_count, elapsed_time);
+    return count / static_cast<double>(elapsed_time.count()) * std::max(available_time / thread_time, 1.0);
   }
 }
 
@@ -236,7 +250,9 @@ double ThreadEnvironment::MeasureSpeed(Duration duration) {
   for (std::future<double>& speed : speeds) {
     auto promise = std::make_shared<std::promise<double>>();
     speed = promise->get_future();
-    PostCompute([promise, duration] { promise->set_value(MeasureThreadSpeed(duration)); });
+    PostCompute([promise, duration, thread_count = static_cast<int>(speeds.size())] {
+      promise->set_value(MeasureThreadSpeed(duration, thread_count));
+    });
   }
   double speed_sum = 0;
   for (std::future<double>& speed : speeds) speed_sum += speed.get();
