@@ -19,5 +19,10 @@ A standby still does not end with the job.
 **Test.** `test_job_whose_broker_only_one_node_reaches_leaves_other_jobs_their_nodes` in `tests/integration/test_leader_without_broker.py`.
 It was an expected failure before the fix.
 
-**Open case.** `test_job_whose_broker_only_the_leader_reaches_leaves_other_jobs_their_nodes` is an expected failure.
-Three of four nodes go into standby, and the other job rolls back three times.
+**Second fix.** The majority rule now holds for every node, also in a running attempt, whenever some active job does not wait for the same server. If all jobs wait for it,
+one success suffices, since no job loses by the move. A node in standby reads the log anyway, and returns once the job that needed the server is no longer active.
+
+**Cost.** Beside other jobs, a job whose broker most nodes cannot reach waits instead of running on the rest. If two jobs need the broker and one ends, the node may return
+and leave once more.
+
+**Tests.** `test_job_whose_broker_only_the_leader_reaches_leaves_other_jobs_their_nodes` and `test_standby_ends_with_the_job_that_needs_the_broker` fail at commit 6cdd2df.

@@ -11,4 +11,15 @@ on the same nodes every 23 s. If all requests of the follower hung, it was exclu
 **Cause.** `StoreProbe` only lists the log, and `LogWriter::IsStalled` watches only its small appends. An upload has no deadline but its retries, 48 of 10 s each by the code.
 `Leader::HandleReport` never acts on the leader's own `STORE_UNAVAILABLE`.
 
+**Fix.** 15 s after half of the nodes have saved their parts of a checkpoint, the leader has the nodes check their uploads every second. A node goes into standby, be it the
+leader, if one of its uploads has run for 15 s plus 1 s for each MiB in progress. The first condition keeps an outage of the store and its end from moving anything. The second spares a node that only
+has a large part. 15 s exceed the S3 client's timeout, so one lost request is retried first. A probe upload was rejected, since nothing says which sizes or keys fail.
+
+**Cost.** The node returns after 20 s, doubling up to 20 minutes, and each return with the fault stalls commits again. If one of several S3 servers hangs only on writes, for
+all nodes, those whose parts it would hold go into standby.
+
+**Open.** Commits resume after about 16 s, not 10 s. Nothing moves if more than half of the nodes have the fault, or if only the leader's manifests fail. A leader whose writes alone slow down
+gradually, and stay under 15 s, is not replaced.
+
 **Test.** `tests/integration/test_failed_uploads.py`.
+Its three cases fail at commit 6cdd2df.

@@ -11,4 +11,11 @@ the mount writable.
 **Cause.** `UnwritableVolumeError` is a `JobError`, and only `MountedStore` makes it transient (bug 170). A sink's store is not
 wrapped in one.
 
-**Test.** `test_job_continues_after_the_file_sink_was_read_only_on_a_follower` in `tests/integration/test_operating_limits.py`.
+**Fix.** A directory sink writes through `VolumeMonitor`, which makes the error transient. The sink is then down: output waits in the store, and the
+status has the error. Retries alone would leave the output waiting for a node whose mount stays read-only. So the monitor is also the sink's `ServerMonitor`,
+and the node goes into standby if others can write a temporary file in the directory. An unconditional standby, as for the spill disk, was rejected:
+a volume that is read-only everywhere would move all jobs to one node.
+
+**Cost.** A new job with a read-only sink fails after 60 s instead of at once, like one with an unreachable sink. The `EIO` path has no test.
+
+**Test.** `tests/integration/test_read_only_sink.py`. All its cases fail at commit 6cdd2df.

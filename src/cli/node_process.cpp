@@ -17,6 +17,7 @@
 #include "cluster/backoff.h"
 #include "cluster/node.h"
 #include "common/buffer_manager.h"
+#include "common/read_only_file_system.h"
 #include "connectors/filesystem/decompressor_cache.h"
 #include "runtime/memory_budget.h"
 #include "store/sharded_store.h"
@@ -180,6 +181,7 @@ void RunNode(NodeConfiguration configuration) {
   const size_t memory_limit = configuration.node.engine.memory_limit;
   SetProcessBufferManager(std::make_shared<BufferManager>(MemoryBudget(memory_limit).state,
                                                           CreateFileSpillDevice(configuration.spill_directory)));
+  configuration.node.has_read_only_spill_directory = IsOnReadOnlyFileSystem(configuration.spill_directory);
   configuration.node.engine.buffer_manager = GetProcessBufferManager();
   StartResidentMemoryControl(memory_limit, configuration.spill_directory);
   DecompressorCache::GetProcessCache().SetMaxByteSize(memory_limit / kDecompressorShareDivisor);

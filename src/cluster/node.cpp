@@ -23,6 +23,7 @@ proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoin
   member.set_address(endpoint.address);
   member.set_api_url(options.api_url);
   member.set_weight(options.weight);
+  member.set_has_read_only_spill_directory(options.has_read_only_spill_directory);
   return member;
 }
 
@@ -257,6 +258,7 @@ void Node::SendMetrics() {
 
 bool Node::HandleLogEntry(const proto::LogEntry& entry) {
   has_read_log_ = true;
+  standby_.HandleLogEntry(entry);
   const uint64_t run_id = context_.options.run_id;
   if (entry.run_id() != run_id) {
     Exit(DescribeFailure(
@@ -283,13 +285,16 @@ void Node::HandleProbeFailure(const proto::Failure& failure) {
 }
 
 void Node::HandleAttemptFailure(const proto::Failure& failure) {
+  // Only another attempt shows whether these work again. The page cache would answer a probe of the disk.
+  const auto presume_healthy = [](const Standby::HealthHandler& on_result) { on_result(true); };
+  if (failure.kind() == proto::Failure::STALLED_UPLOAD)
+    return standby_.Begin(Standby::Cause::kStalledUpload, failure.message(), presume_healthy);
   if (failure.kind() != proto::Failure::SPILL_DISK_ERROR) return;
   const Duration now = context_.environment.GetMonotonicTime();
   const bool is_repeated = std::exchange(spill_error_time_, now) > now - kRepeatedSpillErrorPeriod;
   if (!is_repeated || last_view_.members_size() < 2) return;
-  // The page cache would answer a probe of the disk, so only another attempt shows whether it works again.
   standby_.Begin(Standby::Cause::kFailedSpillDisk, fmt::format("its spill disk fails ({})", failure.message()),
-                 [](const Standby::HealthHandler& on_result) { on_result(true); });
+                 presume_healthy);
 }
 
 void Node::BecomeLeader(const proto::LogEntry& entry, uint64_t previous_term) {

@@ -48,6 +48,7 @@ struct NodeOptions {
   // A new leader starts the jobs as soon as this many nodes have joined; 0 if the number is unknown.
   int initial_node_count = 0;
   bool has_s3_store = false;
+  bool has_read_only_spill_directory = false;
   std::shared_ptr<const ServerMonitor> store_monitor;  // nullptr unless the store has several servers.
   int tree_min_node_count = 17;                        // From this size on, control messages pass through relays.
   size_t max_part_object_bytes = size_t{8} << 20;

@@ -11,7 +11,7 @@ class ServerMonitor {
  public:
   struct Address {
     std::string host;
-    int port = 0;
+    int port = 0;  // 0 if `host` is a directory.
   };
 
   virtual ~ServerMonitor() = default;
@@ -21,6 +21,11 @@ class ServerMonitor {
 
   // Whether the server answers on a new connection, each step within `timeout`. Blocks.
   virtual bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const = 0;
+
+  // As ProbeServer, but strict enough to show that another node's failed probe is that node's fault.
+  virtual bool IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const {
+    return ProbeServer(address, timeout);
+  }
 };
 
 }  // namespace lockstep

@@ -14,19 +14,9 @@
 namespace lockstep {
 namespace {
 
-// `directory` may be absent, or empty for the temporary directory.
-bool IsOnReadOnlyFileSystem(const std::filesystem::path& directory) {
-  std::error_code ignored_error;  // The creation of the file reports the cause.
-  std::filesystem::path path = directory.empty() ? std::filesystem::temp_directory_path(ignored_error)
-                                                 : std::filesystem::absolute(directory, ignored_error);
-  while (path.has_relative_path() && !std::filesystem::exists(path, ignored_error)) path = path.parent_path();
-  return access(path.c_str(), W_OK) != 0 && errno == EROFS;
-}
-
 class FileSpillDevice final : public SpillDevice {
  public:
-  explicit FileSpillDevice(std::filesystem::path directory)
-      : was_read_only_(IsOnReadOnlyFileSystem(directory)), directory_(std::move(directory)) {}
+  explicit FileSpillDevice(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   void Write(uint64_t offset, std::string_view bytes) override {
     CreateFileIfAbsent();
@@ -77,12 +67,11 @@ class FileSpillDevice final : public SpillDevice {
   [[noreturn]] void ThrowFileError(std::string_view operation, int error_number) const {
     const std::string message = fmt::format("cannot {} the spill file in {}: {}", operation, directory_.string(),
                                             std::generic_category().message(error_number));
-    // A file system becomes read-only after an I/O error. One that is so from the start is a configuration error.
-    if (error_number == EIO || (error_number == EROFS && !was_read_only_)) throw SpillDiskError("{}", message);
+    // A file system becomes read-only after an I/O error.
+    if (error_number == EIO || error_number == EROFS) throw SpillDiskError("{}", message);
     throw JobError("{}", message);
   }
 
-  const bool was_read_only_;   // At construction.
   std::mutex creation_mutex_;  // The other members are constant once the file is open.
   std::filesystem::path directory_;
   FileDescriptor file_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -19,6 +20,25 @@ constexpr int kTimeoutFactor = 2;
 // Longer than the pause before any retry. A server that is not called for this long is no longer needed.
 constexpr std::chrono::seconds kMaxCallPause{4};
 constexpr const char* kProbeKey = "probe/absent";
+// If a server delays any share of requests at random, this many are all fast on one node and all slow on another with a
+// probability of at most 4^-8.
+constexpr int kProbeRequestCount = 8;
+
+// The result tells whether the server has responded. A request cannot be cancelled, and its retries outlast a probe.
+std::future<bool> StartProbeRequest(std::shared_ptr<ObjectStore> server) {
+  std::packaged_task<bool()> request([server = std::move(server)] {
+    try {
+      server->Read(kProbeKey);
+      return true;
+    } catch (const std::exception& error) {
+      spdlog::debug("probing an S3 server: {}", error.what());
+      return false;
+    }
+  });
+  std::future<bool> has_response = request.get_future();
+  std::thread(std::move(request)).detach();
+  return has_response;
+}
 
 }  // namespace
 
@@ -120,15 +140,21 @@ std::optional<ServerMonitor::Address> StoreMonitor::FindSilentServer(std::chrono
 bool StoreMonitor::ProbeServer(const Address& address, std::chrono::milliseconds timeout) const {
   const std::shared_ptr<MonitoredServer> server = servers_.at(address.port - 1);
   const Clock::time_point start_time = Clock::now();
-  // A request cannot be cancelled, and its retries outlast `timeout`.
-  std::thread([server] {
-    try {
-      server->Read(kProbeKey);
-    } catch (const std::exception& error) {
-      spdlog::debug("probing an S3 server: {}", error.what());
-    }
-  }).detach();
+  for (int request_count = 1; request_count <= kProbeRequestCount; ++request_count) {
+    StartProbeRequest(server);
+    // The requests start within `timeout`, so that each has at least that long.
+    if (server->WaitForResponse(start_time, timeout * request_count / kProbeRequestCount)) return true;
+  }
   return server->WaitForResponse(start_time, kTimeoutFactor * timeout);
+}
+
+bool StoreMonitor::IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const {
+  for (int index = 0; index < kProbeRequestCount; ++index) {
+    std::future<bool> has_response = StartProbeRequest(servers_.at(address.port - 1));
+    if (has_response.wait_for(kTimeoutFactor * timeout) != std::future_status::ready || !has_response.get())
+      return false;
+  }
+  return true;
 }
 
 }  // namespace lockstep

@@ -21,6 +21,9 @@ class StoreMonitor final : public ServerMonitor {
   // Only calls that start during the probe count, since a slow server also responds to earlier ones.
   bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const override;
 
+  // Whether each of several consecutive requests gets its own response in time.
+  bool IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const override;
+
  private:
   class MonitoredServer;
 

@@ -35,6 +35,17 @@ def wait_for_checkpoints(directory, job_name, count, *options):
     wait_until(lambda: count_checkpoints() >= expected_count, f"{count} more checkpoints")
 
 
+def wait_for_checkpoints_while_running(directory, checkpoint_count):
+    expected_count = get_status(directory, "job").get("checkpoint_count", 0) + checkpoint_count
+
+    def has_continued():
+        status = get_status(directory, "job")
+        assert status["state"] == "running", status["error"]
+        return status.get("checkpoint_count", 0) >= expected_count
+
+    wait_until(has_continued, f"{checkpoint_count} more checkpoints")
+
+
 def submit_job(directory, path, *options, expected_status=0):
     arguments = ["submit", path, "--checkpoint-interval", "100ms", *options]
     return run_lockstep(directory, *arguments, expected_status=expected_status)

@@ -7,7 +7,6 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_nodes
 from event_jobs import count_committed_events, format_count_query, format_event, write_event_job, write_partitions
-from known_bugs import mark_known_bug
 from server_process import wait_until
 from tool_requirements import require_program
 
@@ -52,35 +51,42 @@ def build_failed_disk_library(directory, source):
     return library_path
 
 
+def run_spilling_job(directory, faulty_indexes, source):
+    """Returns the status of the job after its end."""
+
+    def get_job_state():
+        return get_status(directory, "job")["state"]
+
+    write_partitions(directory / "input", [[format_event(index / 1000, index) for index in range(EVENT_COUNT)]])
+    write_event_job(directory, query=format_count_query(window_seconds=3600))
+    faulty_environment = {"LD_PRELOAD": str(build_failed_disk_library(directory, source))}
+    (directory / "spill-files").mkdir()
+    with contextlib.ExitStack() as stack:
+        for index in range(NODE_COUNT):
+            arguments = ["node", "--parallelism", 1, "--memory-limit", "4MiB", "--spill-directory", "spill-files"]
+            environment = faulty_environment if index in faulty_indexes else None
+            stack.enter_context(BackgroundProcess(directory, *arguments, environment=environment))
+            wait_for_nodes(directory, index + 1)
+        submit_job(directory, "job.sql")
+        wait_until(lambda: get_job_state() in ("finished", "failed"), "the job's end", FINISH_TIMEOUT_SECONDS)
+        return get_status(directory, "job")
+
+
 @pytest.mark.parametrize(
     ("faulty_index", "source"),
     [
         pytest.param(0, FAILED_DISK_SOURCE, id="leader"),
         pytest.param(NODE_COUNT - 1, FAILED_DISK_SOURCE, id="follower"),
         pytest.param(NODE_COUNT - 1, READ_ONLY_DISK_SOURCE, id="read_only_follower"),
-        pytest.param(
-            NODE_COUNT - 1,
-            READ_ONLY_DISK_SOURCE + READ_ONLY_AT_START_SOURCE,
-            id="read_only_at_start",
-            marks=mark_known_bug(303),
-        ),
+        pytest.param(NODE_COUNT - 1, READ_ONLY_DISK_SOURCE + READ_ONLY_AT_START_SOURCE, id="read_only_at_start"),
     ],
 )
 def test_job_finishes_although_every_spill_write_of_one_node_fails(faulty_index, source, tmp_path):
-    def get_job_state():
-        return get_status(tmp_path, "job")["state"]
-
-    write_partitions(tmp_path / "input", [[format_event(index / 1000, index) for index in range(EVENT_COUNT)]])
-    write_event_job(tmp_path, query=format_count_query(window_seconds=3600))
-    faulty_environment = {"LD_PRELOAD": str(build_failed_disk_library(tmp_path, source))}
-    (tmp_path / "spill-files").mkdir()
-    with contextlib.ExitStack() as stack:
-        for index in range(NODE_COUNT):
-            arguments = ["node", "--parallelism", 1, "--memory-limit", "4MiB", "--spill-directory", "spill-files"]
-            environment = faulty_environment if index == faulty_index else None
-            stack.enter_context(BackgroundProcess(tmp_path, *arguments, environment=environment))
-            wait_for_nodes(tmp_path, index + 1)
-        submit_job(tmp_path, "job.sql")
-        wait_until(lambda: get_job_state() in ("finished", "failed"), "the job's end", FINISH_TIMEOUT_SECONDS)
-        assert get_job_state() == "finished"
+    assert run_spilling_job(tmp_path, [faulty_index], source)["state"] == "finished"
     assert count_committed_events(tmp_path) == EVENT_COUNT
+
+
+def test_job_fails_if_all_nodes_start_with_a_read_only_spill_directory(tmp_path):
+    status = run_spilling_job(tmp_path, range(NODE_COUNT), READ_ONLY_DISK_SOURCE + READ_ONLY_AT_START_SOURCE)
+    assert status["state"] == "failed"
+    assert "Read-only file system" in status["error"]

@@ -8,7 +8,6 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_s3_proxy
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET
 from server_process import wait_until
@@ -18,13 +17,13 @@ RECOVERY_TIMEOUT_SECONDS = 40
 
 
 @pytest.mark.xdist_group("failed_uploads")
-@mark_known_bug(263, is_deterministic=False)
-def test_job_continues_without_a_follower_whose_uploads_hang(minio, monkeypatch, tmp_path):
+@pytest.mark.parametrize(("faulty_index", "fault"), [(NODE_COUNT - 1, "hang"), (0, "hang"), (0, "lose_request")])
+def test_job_continues_without_a_node_whose_uploads_fail(faulty_index, fault, minio, monkeypatch, tmp_path):
     is_faulty = threading.Event()
     store_options = ["--store", f"s3://{BUCKET}/{uuid.uuid4().hex}"]
 
     def choose_fault(method, path):
-        return "hang" if is_faulty.is_set() and method == "PUT" and "/parts/" in path else None
+        return fault if is_faulty.is_set() and method == "PUT" and "/parts/" in path else None
 
     def count_checkpoints():
         return get_status(tmp_path, "job", *store_options).get("checkpoint_count", 0)
@@ -34,7 +33,7 @@ def test_job_continues_without_a_follower_whose_uploads_hang(minio, monkeypatch,
     with contextlib.ExitStack() as stack:
         proxy = stack.enter_context(run_s3_proxy(minio.port, choose_fault))
         for index in range(NODE_COUNT):
-            environment = minio.get_environment(proxy.server_port) if index == NODE_COUNT - 1 else None
+            environment = minio.get_environment(proxy.server_port) if index == faulty_index else None
             arguments = ["node", "--parallelism", 1, *store_options]
             stack.enter_context(BackgroundProcess(tmp_path, *arguments, environment=environment))
             wait_for_nodes(tmp_path, index + 1, *store_options)

@@ -10,8 +10,8 @@ from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_fo
 from fault_proxies import run_kafka_proxy
 from kafka_driver import KafkaDriver
 from kafka_jobs import create_topic, get_table_options, make_messages, read_file_ids, write_job
-from known_bugs import mark_known_bug
 from live_job import write_live_job
+from lockstep_command import run_lockstep
 from server_process import wait_until
 
 PARTITION_COUNT = 6
@@ -105,7 +105,6 @@ def test_job_whose_broker_only_one_node_reaches_leaves_other_jobs_their_nodes(ka
         assert len(get_status(tmp_path)["nodes"]) > 1
 
 
-@mark_known_bug(253, is_deterministic=False)
 @pytest.mark.xdist_group("leader_without_broker")
 def test_job_whose_broker_only_the_leader_reaches_leaves_other_jobs_their_nodes(kafka, driver, tmp_path):
     with run_job_with_blocked_nodes(kafka, driver, tmp_path, ["allowed-node"] + ["blocked-node"] * 3):
@@ -113,3 +112,11 @@ def test_job_whose_broker_only_the_leader_reaches_leaves_other_jobs_their_nodes(
         while time.monotonic() < deadline:
             assert len(get_status(tmp_path)["nodes"]) > 1
             time.sleep(1)
+
+
+@pytest.mark.xdist_group("leader_without_broker")
+def test_standby_ends_with_the_job_that_needs_the_broker(kafka, driver, tmp_path):
+    with run_job_with_blocked_nodes(kafka, driver, tmp_path, ["allowed-node", "blocked-node"]):
+        wait_until(lambda: "it alone cannot reach" in str(get_status(tmp_path)), "the standby")
+        run_lockstep(tmp_path, "stop", "job")
+        wait_for_nodes(tmp_path, 2)

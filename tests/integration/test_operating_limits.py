@@ -6,19 +6,17 @@ import json
 import os
 import re
 import signal
-import subprocess
 
-import background_process
 import pytest
 from background_process import RunningJob
 from bounded_run import run_bounded
-from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from cluster_client import start_node, submit_job, wait_for_checkpoints_while_running, wait_for_nodes
 from event_jobs import FILE_SOURCE, format_event, write_partitions
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, read_file_ids, run_job, write_job
 from known_bugs import mark_known_bug
 from live_job import write_live_job
-from lockstep_command import BINARY, FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from refusable_jobs import run_for_status, stop_job_when
 from server_process import wait_until
 from test_adopted_state import preview_edit
@@ -29,17 +27,6 @@ from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, ru
 pytestmark = pytest.mark.xdist_group("operating_limits")
 
 BLACKHOLE_SINK = {"connector": "blackhole"}
-
-
-def wait_for_checkpoints_while_running(directory, checkpoint_count):
-    expected_count = get_status(directory, "job").get("checkpoint_count", 0) + checkpoint_count
-
-    def has_continued():
-        status = get_status(directory, "job")
-        assert status["state"] == "running", status["error"]
-        return status.get("checkpoint_count", 0) >= expected_count
-
-    wait_until(has_continued, f"{checkpoint_count} more checkpoints")
 
 
 @pytest.mark.parametrize("other_key_count", [0, 20_000])
@@ -102,37 +89,6 @@ def test_an_unclosed_quote_does_not_block_a_large_csv_file(ignores_errors, tmp_p
     assert read_file_ids(tmp_path) == [0] + [2] * 70_000
 
 
-@mark_known_bug(292, is_deterministic=False)
-def test_job_continues_after_the_file_sink_was_read_only_on_a_follower(monkeypatch, tmp_path):
-    if subprocess.run("unshare -rm true", shell=True, capture_output=True).returncode != 0:
-        pytest.skip("mount namespaces are unavailable")
-    output_directory = tmp_path / "output"
-    output_directory.mkdir()
-    wrapper_path = tmp_path / "run-in-namespace"
-    mount_script = f'mount --bind "{output_directory}" "{output_directory}" && exec "{BINARY}" "$@"'
-    wrapper_path.write_text(f"#!/bin/sh\nexec unshare -rm sh -c '{mount_script}' sh \"$@\"\n")
-    wrapper_path.chmod(0o755)
-    write_live_job(tmp_path / "job.sql")
-    with start_node(tmp_path):
-        wait_for_nodes(tmp_path, 1)
-        monkeypatch.setattr(background_process, "BINARY", wrapper_path)
-        with start_node(tmp_path) as follower:
-
-            def remount_output(mode):
-                command = ["nsenter", "-t", str(follower.process.pid), "-U", "-m", "--preserve-credentials"]
-                command += ["mount", "-o", f"remount,bind,{mode}", output_directory]
-                # The remount fails while a file is open for writing.
-                wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, f"the mode {mode}")
-
-            wait_for_nodes(tmp_path, 2)
-            submit_job(tmp_path, "job.sql")
-            wait_for_checkpoints(tmp_path, "job", 5)
-            for mode in ["ro", "rw"]:
-                remount_output(mode)
-                wait_for_checkpoints_while_running(tmp_path, 30)
-
-
-@mark_known_bug(294, is_deterministic=False)
 def test_jobs_with_long_tasks_put_no_node_into_standby(tmp_path):
     """Each node has one core. One node reads the file of all five jobs."""
     write_partitions(tmp_path / "input", [[json.dumps({"id": str(index)}) for index in range(200_000)]])

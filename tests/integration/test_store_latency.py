@@ -9,7 +9,6 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import submit_job, wait_for_nodes
 from fault_proxies import run_s3_proxy
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET, MinioServer
 from server_process import wait_until
@@ -97,7 +96,6 @@ def test_job_commits_while_only_writes_are_slow(monkeypatch, tmp_path):
         wait_until(has_more_output, "more output", 120)
 
 
-@mark_known_bug(302, is_deterministic=False)
 def test_server_with_random_latency_for_all_nodes_puts_none_into_standby(monkeypatch, tmp_path):
     generator = random.Random(0)
 

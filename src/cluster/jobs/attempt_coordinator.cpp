@@ -12,6 +12,7 @@
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
+#include "cluster/publishing/upload_monitor.h"
 
 namespace lockstep {
 namespace {
@@ -30,6 +31,7 @@ constexpr Duration kPositionInterval = std::chrono::minutes(1);
 constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
 constexpr Duration kListingRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kUploadCheckInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -54,6 +56,7 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       is_draining_(job.manifest->is_final()),
       input_row_counts_{{context.environment.GetMonotonicTime(), 0}},
       timer_scope_(context.executor),
+      upload_check_scope_(context.executor),
       scope_(context.executor) {
   if (is_draining_) offset_committer_.CommitCheckpoint(job.manifest);
   ScheduleCheckpoint(is_restored_ ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
@@ -123,7 +126,22 @@ void AttemptCoordinator::BeginCheckpoint() {
 
 void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part) {
   parts_[node_index] = part;
-  if (std::ssize(parts_) == node_count_) ConfirmPartitions();
+  if (std::ssize(parts_) == node_count_) {
+    upload_check_scope_.Reset();
+    ConfirmPartitions();
+  } else if (std::ssize(parts_) == (node_count_ + 1) / 2) {
+    ScheduleUploadCheck(kUploadStallTimeout);
+  }
+}
+
+void AttemptCoordinator::ScheduleUploadCheck(Duration delay) {
+  upload_check_scope_.PostDelayed(delay, [this] {
+    ScheduleUploadCheck(kUploadCheckInterval);
+    proto::Command command;
+    command.set_attempt_id(attempt_id_);
+    command.mutable_check_uploads();
+    send_command_(command);
+  });
 }
 
 void AttemptCoordinator::ConfirmPartitions() {

@@ -62,6 +62,7 @@ class AttemptCoordinator {
   void ScheduleCheckpoint(Duration delay);
   void BeginCheckpoint();
   void HandlePart(int node_index, const proto::PartSaved& part);
+  void ScheduleUploadCheck(Duration delay);
   void ConfirmPartitions();
   void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
@@ -107,6 +108,7 @@ class AttemptCoordinator {
   std::deque<std::pair<Duration, uint64_t>> input_row_counts_;  // Recent samples with their times, oldest first.
 
   TaskScope timer_scope_;
+  TaskScope upload_check_scope_;
   TaskScope scope_;
 };
 

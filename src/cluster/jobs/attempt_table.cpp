@@ -70,6 +70,14 @@ std::map<std::string, std::shared_ptr<const PhysicalPlan>> AttemptTable::GetRunn
   return plans;
 }
 
+std::set<std::string> AttemptTable::ListJobNames() const {
+  std::set<std::string> names;
+  for (const auto& [name, job] : jobs_) {
+    if (job.runner != nullptr) names.insert(name);
+  }
+  return names;
+}
+
 void AttemptTable::HandleTick() {
   for (auto& [name, job] : jobs_) {
     if (job.runner != nullptr) job.runner->HandleTick();

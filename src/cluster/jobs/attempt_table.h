@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,7 @@ namespace lockstep {
 // The attempts that run on one node, at most one for each job. Use it on the executor.
 class AttemptTable {
  public:
-  // `on_failure` gets the first failure that an attempt has on this node.
+  // `on_failure` gets the first failure that an attempt has on this node, and STALLED_UPLOAD.
   AttemptTable(NodeContext& context, FailureHandler on_failure)
       : context_(context), on_failure_(std::move(on_failure)), scope_(context.executor) {}
   ~AttemptTable() { StopAll(); }
@@ -31,6 +32,8 @@ class AttemptTable {
 
   // By job name.
   std::map<std::string, std::shared_ptr<const PhysicalPlan>> GetRunningPlans() const;
+  // Also of the attempts that have no plan yet.
+  std::set<std::string> ListJobNames() const;
 
   void HandleTick();
   proto::SubtreeMetrics GetMetrics() const;

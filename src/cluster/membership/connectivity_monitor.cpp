@@ -17,7 +17,7 @@ constexpr int kMaxProbingPeerCount = 4;
 // The direct probe follows the indirect one and waits longer, so that a slow server does not fail only the direct one.
 constexpr milliseconds kIndirectProbeTimeout{500};
 constexpr milliseconds kDirectProbeTimeout{1000};
-// The server may be gone for good, or the job may no longer use it.
+// The server may be gone for good, or no longer have a partition of the job.
 constexpr Duration kMaxStandbyTime = std::chrono::minutes(10);
 
 std::map<int, std::shared_ptr<const ServerMonitor>> GetMonitors(const PhysicalPlan& plan) {
@@ -30,9 +30,10 @@ std::map<int, std::shared_ptr<const ServerMonitor>> GetMonitors(const PhysicalPl
   return monitors;
 }
 
-std::string DescribeServer(const proto::ServerProbe& probe) {
-  if (probe.job_name().empty()) return fmt::format("S3 server {} of the store", probe.port());
-  return fmt::format("{}:{}", probe.host(), probe.port());
+std::string DescribeLoss(const proto::ServerProbe& probe) {
+  if (probe.job_name().empty()) return fmt::format("it alone cannot reach S3 server {} of the store", probe.port());
+  if (probe.port() == 0) return fmt::format("it alone cannot write to {}", probe.host());
+  return fmt::format("it alone cannot reach {}:{}", probe.host(), probe.port());
 }
 
 void LogFailure(const proto::Failure& failure) { spdlog::warn("probing a server: {}", failure.message()); }
@@ -50,8 +51,10 @@ void ConnectivityMonitor::HandleTick(const proto::View& view) {
     probe.set_port(address->port);
     probes.push_back(std::move(probe));
   }
+  if (probes.empty()) return;
   // A server that is down for all nodes must not hide one that only this node has lost.
-  if (!probes.empty()) RequestIndirectProbe(view, probes[context_.random() % probes.size()]);
+  const proto::ServerProbe& probe = probes[context_.random() % probes.size()];
+  RequestIndirectProbe(view, probe, HasUnaffectedJob(probe, probes) ? kMaxProbingPeerCount : 1);
 }
 
 std::vector<ConnectivityMonitor::Target> ConnectivityMonitor::ListTargets() const {
@@ -74,33 +77,40 @@ std::vector<ConnectivityMonitor::Target> ConnectivityMonitor::ListTargets() cons
   return targets;
 }
 
-void ConnectivityMonitor::RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe) {
+void ConnectivityMonitor::RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe,
+                                               int max_peer_count) {
   pause_tick_count_ = kRequestPauseTicks;
-  peer_count_ = view.members_size() - 1;
+  const int peer_count = view.members_size() - 1;
+  const int probing_peer_count = std::min(peer_count, max_peer_count);
   successful_peer_ids_.clear();
   proto::ControlMessage request;
   request.set_view_id(view.view_id());
   *request.mutable_probe_server() = probe;
-  const auto first_index = static_cast<int>(context_.random() % peer_count_);
-  for (int offset = 0; offset < GetProbingPeerCount(probe); ++offset) {
-    int index = (first_index + offset) % peer_count_;
-    if (view.members(index).node_id() == context_.member.node_id()) index = peer_count_;
+  request.mutable_probe_server()->set_peer_count(probing_peer_count);
+  const auto first_index = static_cast<int>(context_.random() % peer_count);
+  for (int offset = 0; offset < probing_peer_count; ++offset) {
+    int index = (first_index + offset) % peer_count;
+    if (view.members(index).node_id() == context_.member.node_id()) index = peer_count;
     links_.SendControl(GetEndpoint(view.members(index)), request);
   }
 }
 
-// A leader's standby restarts all jobs. Successive leaders must not move them to the few nodes that one job can use.
-int ConnectivityMonitor::GetProbingPeerCount(const proto::ServerProbe& probe) const {
-  if (leader_ == nullptr || probe.manifest_key().empty()) return 1;
-  int job_count = 0;
-  leader_->VisitPlans([&](const proto::JobRecord&, const PhysicalPlan&) { ++job_count; });
-  return job_count > 1 ? std::min(peer_count_, kMaxProbingPeerCount) : 1;
+// A standby restarts all jobs. Those that do not wait for the server must not move to the few nodes that reach it.
+bool ConnectivityMonitor::HasUnaffectedJob(const proto::ServerProbe& probe,
+                                           const std::vector<proto::ServerProbe>& silent_servers) const {
+  if (probe.job_name().empty()) return false;
+  std::set<std::string> job_names = attempts_.ListJobNames();
+  if (leader_ != nullptr)
+    leader_->VisitPlans([&](const proto::JobRecord& record, const PhysicalPlan&) { job_names.insert(record.name()); });
+  for (const proto::ServerProbe& server : silent_servers) {
+    if (server.host() == probe.host() && server.port() == probe.port()) job_names.erase(server.job_name());
+  }
+  return !job_names.empty();
 }
 
 void ConnectivityMonitor::HandleProbeResponse(uint64_t sender_id, const proto::ServerProbe& probe) {
   std::set<uint64_t>& peer_ids = successful_peer_ids_[probe.SerializeAsString()];
-  const size_t majority_count = GetProbingPeerCount(probe) / 2 + 1;
-  if (peer_ids.insert(sender_id).second && peer_ids.size() == majority_count) ConfirmLoss(probe);
+  if (peer_ids.insert(sender_id).second && peer_ids.size() == probe.peer_count() / 2 + 1) ConfirmLoss(probe);
 }
 
 void ConnectivityMonitor::HandleMessage(const Endpoint& sender, const proto::ControlMessage& message) {
@@ -118,9 +128,9 @@ void ConnectivityMonitor::HandleProbeRequest(const Endpoint& sender, const proto
   scope_.RunBlocking(
       [monitor, probe, store = context_.store, plan_provider = context_.plan_provider] {
         const ServerMonitor::Address address{probe.host(), probe.port()};
-        if (monitor != nullptr) return monitor->ProbeServer(address, kIndirectProbeTimeout);
+        if (monitor != nullptr) return monitor->IsServerReliable(address, kIndirectProbeTimeout);
         const auto plan = plan_provider(ReadManifest(*store, probe.manifest_key()).spec());
-        return GetMonitors(*plan).at(probe.table_index())->ProbeServer(address, kIndirectProbeTimeout);
+        return GetMonitors(*plan).at(probe.table_index())->IsServerReliable(address, kIndirectProbeTimeout);
       },
       [this, sender, response](bool is_reached) {
         if (is_reached) links_.SendControl(sender, response);
@@ -141,9 +151,10 @@ void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {
         // Large uploads can delay the probe of an S3 server, so the response to an earlier call counts too.
         return is_healthy() || (is_store && !monitor->FindSilentServer(kMinSilence));
       },
-      [this, is_healthy, reason = "it alone cannot reach " + DescribeServer(probe)](bool is_reached) {
+      [this, is_healthy, probe](bool is_reached) {
         if (!is_reached)
-          standby_.Begin(Standby::Cause::kUnreachableServer, reason, standby_.CreateBlockingCheck(is_healthy));
+          standby_.Begin(Standby::Cause::kUnreachableServer, DescribeLoss(probe),
+                         standby_.CreateBlockingCheck(is_healthy), probe.job_name());
       },
       LogFailure);
 }

@@ -39,10 +39,10 @@ class ConnectivityMonitor {
   };
 
   std::vector<Target> ListTargets() const;
-  void RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe);
+  void RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe, int max_peer_count);
   void HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request);
   void HandleProbeResponse(uint64_t sender_id, const proto::ServerProbe& probe);
-  int GetProbingPeerCount(const proto::ServerProbe& probe) const;
+  bool HasUnaffectedJob(const proto::ServerProbe& probe, const std::vector<proto::ServerProbe>& silent_servers) const;
   void ConfirmLoss(const proto::ServerProbe& probe);
   std::shared_ptr<const ServerMonitor> FindMonitor(const proto::ServerProbe& probe) const;
 
@@ -52,7 +52,6 @@ class ConnectivityMonitor {
   PeerLinks& links_;
   Standby& standby_;
   int pause_tick_count_ = 0;
-  int peer_count_ = 0;  // In the view of the last request.
   // The peers that have reached a server since the last request, by serialized ServerProbe.
   std::map<std::string, std::set<uint64_t>> successful_peer_ids_;
   TaskScope scope_;

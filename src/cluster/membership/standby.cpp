@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "checkpoint/cluster_log.h"
+
 namespace lockstep {
 namespace {
 
@@ -22,11 +24,12 @@ Standby::HealthCheck Standby::CreateBlockingCheck(std::function<bool()> is_healt
   };
 }
 
-void Standby::Begin(Cause cause, std::string_view reason, HealthCheck check_health) {
+void Standby::Begin(Cause cause, std::string_view reason, HealthCheck check_health, std::string_view job_name) {
   if (is_active()) return;
   spdlog::warn("this node gives up its work for as long as {}", reason);
   cause_ = cause;
   reason_ = reason;
+  job_name_ = job_name;
   check_health_ = std::move(check_health);
   const bool is_repeated_failure =
       end_time_ && context_.environment.GetMonotonicTime() - *end_time_ < kRepeatedFailurePeriod;
@@ -42,6 +45,11 @@ void Standby::ScheduleCheck(int healthy_count) {
     const Task on_unhealthy = scope_.Guard([this] { ScheduleCheck(0); });
     check_health_([=](bool is_healthy) { is_healthy ? on_healthy() : on_unhealthy(); });
   });
+}
+
+void Standby::HandleLogEntry(const proto::LogEntry& entry) {
+  const auto needs_standby = [&](const proto::JobRecord& job) { return job.name() == job_name_ && IsJobActive(job); };
+  if (!job_name_.empty() && std::ranges::none_of(entry.jobs(), needs_standby)) End();
 }
 
 void Standby::End() {

@@ -20,7 +20,7 @@ class Standby {
   using HealthHandler = std::function<void(bool is_healthy)>;
   using HealthCheck = std::function<void(const HealthHandler& on_result)>;
 
-  enum class Cause { kSlowProcessor, kSlowNetwork, kUnreachableServer, kFailedSpillDisk };
+  enum class Cause { kSlowProcessor, kSlowNetwork, kUnreachableServer, kFailedSpillDisk, kStalledUpload };
 
   explicit Standby(NodeContext& context) : context_(context), scope_(context.executor) {}
 
@@ -33,9 +33,13 @@ class Standby {
   // `is_healthy` blocks, and may outlive the object.
   HealthCheck CreateBlockingCheck(std::function<bool()> is_healthy);
 
-  // Each does nothing if the node is already in that state.
-  void Begin(Cause cause, std::string_view reason, HealthCheck check_health);
+  // Each does nothing if the node is already in that state. `job_name` is set if only that job needs what the node
+  // lacks.
+  void Begin(Cause cause, std::string_view reason, HealthCheck check_health, std::string_view job_name = "");
   void End();
+
+  // Ends the standby if its job is no longer active.
+  void HandleLogEntry(const proto::LogEntry& entry);
 
  private:
   void ScheduleCheck(int healthy_count);
@@ -43,6 +47,7 @@ class Standby {
   NodeContext& context_;
   Cause cause_ = Cause::kSlowProcessor;
   std::string reason_;
+  std::string job_name_;
   HealthCheck check_health_;
   int required_healthy_count_ = 0;  // The consecutive checks that end the standby.
   std::optional<Duration> end_time_;

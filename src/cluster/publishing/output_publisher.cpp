@@ -202,7 +202,7 @@ void OutputPublisher::AddMetrics(proto::AttemptMetrics& metrics) const {
     std::string error = destination.failure_count > 0 ? destination.last_error : "";
     // A request to a server that hangs fails only after the client's timeout.
     if (const auto monitor = sink->GetServerMonitor(); monitor != nullptr && error.empty()) {
-      if (const auto address = monitor->FindSilentServer(kMinReportedDelay)) {
+      if (const auto address = monitor->FindSilentServer(kMinReportedDelay); address && address->port != 0) {
         error = fmt::format("server {}:{} does not respond", address->host, address->port);
       }
     }

@@ -12,9 +12,10 @@ constexpr size_t kMinFlushBytes = size_t{1} << 20;
 constexpr size_t kMaxUploadCount = 4;
 constexpr size_t kUploadShareDivisor = 64;  // Of the memory limit.
 
-std::unique_ptr<UploadQueue> CreateUploadQueue(const NodeContext& context, size_t memory_limit, size_t object_bytes) {
+std::unique_ptr<UploadQueue> CreateUploadQueue(std::shared_ptr<ObjectStore> store, Environment& environment,
+                                               size_t memory_limit, size_t object_bytes) {
   const size_t upload_count = std::min(memory_limit / kUploadShareDivisor / object_bytes, kMaxUploadCount);
-  return upload_count == 0 ? nullptr : std::make_unique<UploadQueue>(context.store, context.environment, upload_count);
+  return upload_count == 0 ? nullptr : std::make_unique<UploadQueue>(std::move(store), environment, upload_count);
 }
 
 void ValidateOutput(const PhysicalPlan& plan, const OutputBuffers& buffers) {
@@ -31,8 +32,10 @@ PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan>
     : plan_(std::move(plan)),
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
-      writer_(std::make_shared<PartWriter>(context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_,
-                                           CreateUploadQueue(context, memory_limit, flush_bytes_))),
+      upload_monitor_(std::make_shared<UploadMonitor>(context.store, context.environment)),
+      writer_(std::make_shared<PartWriter>(
+          upload_monitor_, job.job_id(), node_index, job.attempt_id(), flush_bytes_,
+          CreateUploadQueue(upload_monitor_, context.environment, memory_limit, flush_bytes_))),
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {

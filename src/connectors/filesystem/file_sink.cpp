@@ -16,7 +16,9 @@
 #include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
 #include "formats/avro/avro_container.h"
+#include "store/directory_store.h"
 #include "store/sharded_store.h"
+#include "store/volume_monitor.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -56,10 +58,13 @@ std::optional<FileCommit> CompleteCommitLog(ObjectStore& store, const std::strin
 
 class FileSink final : public Sink {
  public:
-  explicit FileSink(FileSinkOptions options)
+  explicit FileSink(FileSinkOptions options, std::shared_ptr<const ServerMonitor> volume_monitor = nullptr)
       : options_(std::make_shared<FileSinkOptions>(std::move(options))),
         description_(options_->description),
-        store_(options_->store) {}
+        store_(options_->store),
+        volume_monitor_(std::move(volume_monitor)) {}
+
+  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return volume_monitor_; }
 
   std::unique_ptr<SinkEncoder> CreateEncoder() const override {
     auto encoder = std::make_unique<LineSinkEncoder>(options_->format->CreateFileEncoder());
@@ -278,6 +283,7 @@ class FileSink final : public Sink {
   const std::shared_ptr<const FileSinkOptions> options_;
   const std::string& description_;
   const std::shared_ptr<ObjectStore>& store_;
+  const std::shared_ptr<const ServerMonitor> volume_monitor_;  // nullptr on S3.
 };
 
 }  // namespace
@@ -287,8 +293,14 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
   const std::string path = options.GetRequiredString("path");
   if (path.empty()) options.RefuseOption("path", "it is empty");
   std::shared_ptr<ObjectStore> store;
+  std::shared_ptr<VolumeMonitor> volume_monitor;
   try {
-    store = OpenObjectStore(path, context.working_directory);
+    if (const std::optional<std::filesystem::path> root = ParseDirectoryLocation(path)) {
+      volume_monitor = std::make_shared<VolumeMonitor>(context.working_directory / *root);
+      store = OpenDirectoryStore(context.working_directory / *root, volume_monitor);
+    } else {
+      store = OpenObjectStore(path);
+    }
   } catch (const PlanError& error) {
     options.RefuseOption("path", error.what());
   }
@@ -305,7 +317,7 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
       (sink_options.is_on_s3 ? kMaxS3KeySize - std::ssize(path)
                              : PATH_MAX - std::ssize(absolute(context.working_directory / path).native())) -
       kMaxFileNameSize;
-  return std::make_shared<FileSink>(std::move(sink_options));
+  return std::make_shared<FileSink>(std::move(sink_options), std::move(volume_monitor));
 }
 
 std::shared_ptr<const Sink> CreateFileSinkOnStore(OptionReader& options, std::shared_ptr<ObjectStore> store) {
