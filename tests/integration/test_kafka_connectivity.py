@@ -1,11 +1,13 @@
 """A node that alone loses Kafka gives up its work, and gets it back."""
 
+import random
 import threading
+import time
 from contextlib import ExitStack
 
 import pytest
 from background_process import BackgroundProcess
-from cluster_client import submit_job, wait_for_nodes
+from cluster_client import start_node, submit_job, wait_for_nodes
 from fault_proxies import run_kafka_proxy
 from kafka_driver import KafkaDriver
 from kafka_jobs import consume_ids, create_topic, get_table_options, make_messages, write_job
@@ -52,3 +54,23 @@ def test_node_that_alone_loses_the_broker_leaves_and_returns(victim_index, kafka
         is_connected.set()
         wait_for_nodes(tmp_path, 3)
         pass_ids(1200, 1800)
+
+
+@pytest.mark.xdist_group("kafka_connectivity")
+def test_broker_with_random_latency_for_all_nodes_puts_none_into_standby(kafka, driver, tmp_path):
+    generator = random.Random(0)
+    is_delayed = threading.Event()
+
+    def handle_request(_api_key, _frame, forward):
+        if is_delayed.is_set() and generator.random() < 0.5:
+            time.sleep(4)
+        return forward()
+
+    write_job(tmp_path, get_table_options(kafka, create_topic(driver, PARTITION_COUNT), "PROXY"))
+    with run_kafka_proxy(kafka, handle_request), ExitStack() as stack:
+        nodes = [stack.enter_context(start_node(tmp_path)) for _ in range(3)]
+        wait_for_nodes(tmp_path, len(nodes))
+        submit_job(tmp_path, "job.sql")
+        is_delayed.set()
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: any("alone cannot reach" in node.read_log() for node in nodes), "a standby", 25)

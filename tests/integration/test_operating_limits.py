@@ -90,7 +90,7 @@ def test_an_unclosed_quote_does_not_block_a_large_csv_file(ignores_errors, tmp_p
 
 
 def test_jobs_with_long_tasks_put_no_node_into_standby(tmp_path):
-    """Each node has one core. One node reads the file of all five jobs."""
+    """Each node has one core. One node reads the file of all 16 jobs."""
     write_partitions(tmp_path / "input", [[json.dumps({"id": str(index)}) for index in range(200_000)]])
     query = r"SELECT 1 FROM events WHERE REGEXP(SUBSTRING(MD5(id), 1, 19) || '!', '^(\w+\s?)+$')"
     write_job(tmp_path, FILE_SOURCE, BLACKHOLE_SINK, "id STRING", query=query)
@@ -106,7 +106,7 @@ def test_jobs_with_long_tasks_put_no_node_into_standby(tmp_path):
             finally:
                 os.sched_setaffinity(0, core_ids)
             wait_for_nodes(tmp_path, len(nodes))
-        for index in range(5):
+        for index in range(16):
             submit_job(tmp_path, "job.sql", "--name", f"job-{index}")
         with pytest.raises(TimeoutError):
             wait_until(lambda: "moving the work of node" in nodes[0].read_log(), "a standby", 25)

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+#include <future>
 #include <set>
 
 #include "connectors/kafka/client/metadata_resolver.h"
@@ -21,6 +23,20 @@ constexpr std::chrono::milliseconds kShortTimeout{5000};
 constexpr std::chrono::seconds kMaxCallPause{4};
 constexpr uint32_t kMaxResponseSize = 256 << 20;
 constexpr size_t kMaxCopiedRequestSize = 64 << 10;
+// An overloaded broker serves some connections at once and others late, so one says nothing about the node.
+constexpr int kProbeConnectionCount = 8;
+
+bool CanConnect(KafkaClientOptions options, const ServerMonitor::Address& address, std::chrono::milliseconds timeout) {
+  options.request_timeout = timeout;
+  options.sasl = {};  // Another node has chosen the address, so it gets no password.
+  ConnectionContext context(std::move(options));
+  try {
+    BrokerConnection(context, {address.host, address.port}, -1).Connect();
+    return true;
+  } catch (const TransientError&) {
+    return false;
+  }
+}
 
 }  // namespace
 
@@ -86,16 +102,17 @@ std::optional<ServerMonitor::Address> ConnectionContext::FindSilentServer(
 }
 
 bool ConnectionContext::ProbeServer(const Address& address, std::chrono::milliseconds timeout) const {
-  KafkaClientOptions options = options_;
-  options.request_timeout = timeout;
-  options.sasl = {};  // Another node has chosen the address, so it gets no password.
-  ConnectionContext context(std::move(options));
-  try {
-    BrokerConnection(context, {address.host, address.port}, -1).Connect();
-    return true;
-  } catch (const TransientError&) {
-    return false;
+  std::vector<std::future<bool>> results(kProbeConnectionCount);
+  for (std::future<bool>& result : results)
+    result = std::async(std::launch::async, CanConnect, options_, address, timeout);
+  return std::ranges::any_of(results, [](std::future<bool>& result) { return result.get(); });
+}
+
+bool ConnectionContext::IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const {
+  for (int index = 0; index < kProbeConnectionCount; ++index) {
+    if (!CanConnect(options_, address, timeout)) return false;
   }
+  return true;
 }
 
 void BrokerConnection::Call(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {

@@ -40,6 +40,7 @@ class ConnectionContext final : public ServerMonitor {
   void RecordUnmonitoredResponse(const BrokerAddress& address);
   std::optional<Address> FindSilentServer(std::chrono::milliseconds min_duration) const override;
   bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const override;
+  bool IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const override;
 
  private:
   struct BrokerActivity {
