@@ -27,6 +27,7 @@ busy machine, for a reason that was not traced.
 Four more loops ran on the control thread: `ListRestoredNodes` at each start, and at each checkpoint the search for an ordered sink in `FinishCheckpoint`,
 `GetDestinationWatermark`, and the rotation after each marker. With those linear, the leader kept its term, but the test took 80 s on a busy machine. A profile put two thirds of its samples
 in `FindQueryNodes` and `ComputePlanIdentity`, on other threads. The search now starts at the query's sink, and the test takes about 20 s.
+It then caught a new quadratic loop, for the repeatable watermarks in `ComputeMarkerBaselines`.
 
 Loops over integers remain quadratic for sinks with a destination id (`FindDestinationId`, `AddUnits`, `CommitRecorder`).
 

@@ -128,13 +128,16 @@ std::map<int, MarkerBaseline> ComputeMarkerBaselines(const PhysicalPlan& plan, c
       if (watermarks.contains(location)) baseline.watermark = std::max(baseline.watermark, watermarks.at(location));
     }
   }
+  std::map<uint64_t, int64_t> repeatable_watermarks;  // By location hash.
   for (const Query& query : plan.logical_plan.queries) {
     const int sink_index = query.sink->table_index;
-    const int64_t watermark = FindRepeatableWatermark(plan, *query.root, baselines.at(sink_index).watermark);
-    for (auto& [table_index, baseline] : baselines) {
-      if (locations.at(table_index) != locations.at(sink_index)) continue;
-      baseline.repeatable_watermark = std::min(baseline.repeatable_watermark, watermark);
-    }
+    int64_t& watermark = repeatable_watermarks.try_emplace(locations.at(sink_index), kMaxWatermark).first->second;
+    watermark = std::min(watermark, FindRepeatableWatermark(plan, *query.root, baselines.at(sink_index).watermark));
+  }
+  for (auto& [table_index, baseline] : baselines) {
+    const auto found = repeatable_watermarks.find(locations.at(table_index));
+    if (found == repeatable_watermarks.end()) continue;
+    baseline.repeatable_watermark = std::min(baseline.repeatable_watermark, found->second);
   }
   return baselines;
 }
