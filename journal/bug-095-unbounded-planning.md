@@ -17,7 +17,7 @@ A query with such a constant below a stateful operator has a new fingerprint. No
 COALESCE, GREATEST and LEAST recurse once for each argument and copy the rest, before the depth limit of 200 refuses the result. They
 now refuse over 2,000 arguments first.
 
-## 20,000 sinks
+## 20,000 sinks: partly open
 
 Several loops on the control thread are quadratic in the number of sinks, and outlast the lease of 2 s. Those of the sink claims, the
 marker baselines, the publisher and the completeness tracker are now linear. In the finder's script the other job then restarted 2 times
@@ -34,4 +34,5 @@ Loops over integers remain quadratic for sinks with a destination id (`FindDesti
 ## Tests
 
 `test_planning_needs_bounded_memory` and `test_a_string_of_gigabytes_fails_the_job` fail without the fixes.
-`test_job_with_many_sinks_does_not_depose_the_leader` fails at commit 6cdd2df.
+`test_job_with_many_sinks_does_not_depose_the_leader` fails at commit 6cdd2df. It passed in five of seven runs with the fixes, at load averages of 80 or more on 32 cores, and so keeps its mark.
+The two failures were not profiled.

@@ -15,6 +15,7 @@ from event_jobs import FILE_SOURCE, write_partitions
 from json_server import run_json_server
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, read_file_rows, write_job
+from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import run_lockstep
 from server_process import LOOPBACK_HOST, find_free_port, wait_until
@@ -120,6 +121,7 @@ def test_checkpoint_does_not_wait_for_many_epochs_of_firing(tmp_path):
     assert len(read_file_rows(tmp_path)) == 40 * epoch_row_count
 
 
+@mark_known_bug(95, is_deterministic=False)
 def test_job_with_many_sinks_does_not_depose_the_leader(tmp_path):
     source = (
         "CREATE TABLE bid (bidder_id BIGINT) WITH ('connector' = 'vireo-generator', 'scale' = '0.00002', "
