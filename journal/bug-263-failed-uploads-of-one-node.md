@@ -22,4 +22,4 @@ all nodes, those whose parts it would hold go into standby.
 gradually, and stay under 15 s, is not replaced.
 
 **Test.** `tests/integration/test_failed_uploads.py`.
-Its three cases fail at commit 6cdd2df.
+Its cases fail at commit 6cdd2df. The one for the limit of 10 s is still marked.

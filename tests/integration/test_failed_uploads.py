@@ -8,17 +8,31 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_s3_proxy
+from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET
 from server_process import wait_until
 
 NODE_COUNT = 3
 RECOVERY_TIMEOUT_SECONDS = 40
+PROMISED_TIMEOUT_SECONDS = 13  # 10 s for the recovery, and the rest for 20 checkpoints.
 
 
 @pytest.mark.xdist_group("failed_uploads")
-@pytest.mark.parametrize(("faulty_index", "fault"), [(NODE_COUNT - 1, "hang"), (0, "hang"), (0, "lose_request")])
-def test_job_continues_without_a_node_whose_uploads_fail(faulty_index, fault, minio, monkeypatch, tmp_path):
+@pytest.mark.parametrize(
+    ("faulty_index", "fault", "timeout_seconds"),
+    [
+        (NODE_COUNT - 1, "hang", RECOVERY_TIMEOUT_SECONDS),
+        (0, "hang", RECOVERY_TIMEOUT_SECONDS),
+        (0, "lose_request", RECOVERY_TIMEOUT_SECONDS),
+        pytest.param(
+            NODE_COUNT - 1, "hang", PROMISED_TIMEOUT_SECONDS, marks=mark_known_bug(263, is_deterministic=False)
+        ),
+    ],
+)
+def test_job_continues_without_a_node_whose_uploads_fail(
+    faulty_index, fault, timeout_seconds, minio, monkeypatch, tmp_path
+):
     is_faulty = threading.Event()
     store_options = ["--store", f"s3://{BUCKET}/{uuid.uuid4().hex}"]
 
@@ -43,4 +57,4 @@ def test_job_continues_without_a_node_whose_uploads_fail(faulty_index, fault, mi
 
         is_faulty.set()
         expected_count = count_checkpoints() + 20
-        wait_until(lambda: count_checkpoints() >= expected_count, "20 more checkpoints", RECOVERY_TIMEOUT_SECONDS)
+        wait_until(lambda: count_checkpoints() >= expected_count, "20 more checkpoints", timeout_seconds)
