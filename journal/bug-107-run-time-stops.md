@@ -2,10 +2,10 @@
 
 Found in the list of the fuzzers' declared stops.
 
-## Fixed
+## Attempted
 
 `REQUIRE_NOT_NULL` failed the job for an overflow of a NOT NULL DECIMAL under every call that is not DECIMAL. Flink handles that NULL normally in a condition, beside a nullable operand, in
-TRY_CAST, in a JSON constructor and in the sink's cast. There the call now passes it on. It stays in the plan, so that checkpoints resume. The case `not_null_overflow_values` failed before.
+TRY_CAST, in a JSON constructor and in the sink's cast. Passing it on there gave wrong rows where Flink rewrites the condition (bug 325), so it was undone.
 
 ## Kept
 

@@ -24,3 +24,6 @@ MAP_VALUES, so the saved key is restored and never matches again.
 **Fix.** An operator whose key or DISTINCT argument is a MAP, above a cast of one, has a new fingerprint. The upgrade then refuses the query as
 changed, before it writes a row, and the changelog has the step. Reordering the saved keys was not attempted, so such a query loses its open windows.
 `test_saved_keys_of_a_cast_map_are_not_resumed` shows the refusal; before it, the same command exited with 0 and two rows. The marked case remains for the lost windows.
+
+The refusal names the way that keeps them: the earlier release finishes those windows under `lockstep.window-end.until`, and a new job starts after that boundary.
+With that setting, release 0.2.0 kept the recorded state and wrote the count 150,000.

@@ -16,4 +16,8 @@ Found by the tester of the SQL fixes. It is a regression of d09acf90, the fix of
 **Cause.** `OverflowGuard::GuardValue` relaxes `REQUIRE_NOT_NULL` for every use but `kLost`. `ClassifyArgument` gives `kCondition` or `kKept` to these,
 although Flink simplifies a NOT NULL condition by two-valued logic, and writes placeholders into nested values too.
 
-**Test.** `not_null_overflow_in_simplified_condition` and `not_null_overflow_in_constructor` in `tests/open_bug_cases`.
+**Fix.** The relaxation is undone. `MayRewritePredicate` also guards the NOT NULL values without `REQUIRE_NOT_NULL`, such as aggregates, in those predicates, and the
+elements of ROW and ARRAY count as stored. Cost: the stops of bug 107 return.
+
+**Test.** `overflow_in_negated_test`, `overflow_in_tautology`, `overflow_in_compared_case` and `overflow_in_array` in `test_undetermined_values.py` failed before. They
+replace the two cases that expected Flink's wrong values.

@@ -10,4 +10,7 @@ FLOAT, and for `CAST(1 AS FLOAT) / 3` as the argument of MAX or the default of L
 **Cause.** Presumably `ReduceComputedFloat` misses them. It sees only the arguments of scalar calls and the outputs that are FLOAT already, and skips a
 constant that has an `original_literal`.
 
-**Test.** `float_constants_of_eight_digits` in `tests/open_bug_cases`.
+**Fix.** In part. `ReduceComputedFloat` now covers the cast of a string, the argument of an aggregate and the default of LAG. Cost: a query whose constant changes has
+another plan. The implicit casts of a sink or union were not attempted: there the plan no longer shows whether a literal was written or computed.
+
+**Test.** The case `float_constants_in_strings_and_aggregates` failed before. `float_constants_of_eight_digits` in `tests/open_bug_cases` shows the rest.

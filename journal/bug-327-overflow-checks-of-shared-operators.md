@@ -10,4 +10,6 @@ with `SUM(x)`, it silently omits the 7 that Flink adds. So it is with TUMBLE, SE
 **Cause.** No fingerprint covers `CalcNode::checks` or `omitted_fallback`, so both operators have one identity. `PhysicalPlanner::RegisterOperators` keeps only
 the first one's inputs.
 
-**Test.** `not_null_overflow_below_shared_operator` in `tests/open_bug_cases`.
+**Fix.** `ShareChecks` gives equal Calcs the union of their checks, so the job fails in any order of its queries.
+
+**Test.** `overflow_below_shared_aggregate` in `test_undetermined_values.py` failed before. It replaces the case that expected Flink's value.

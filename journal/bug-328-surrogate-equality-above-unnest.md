@@ -10,4 +10,6 @@ of SPLIT, of `ARRAY[]` or of ARRAY_DISTINCT. UNNEST of an array column gives Fli
 **Cause.** `KeepComparedSurrogates` takes both columns for fields of the table. But `AppendMarkedColumns` marks only copied strings, so one operand has the
 surrogate and the other `?`. It also rewrites only the top Calc, so bug 64 remains in a filter that moves below UNNEST or a window function.
 
-**Test.** `surrogate_equality_above_unnest` in `tests/open_bug_cases`.
+**Fix.** Several variable operands are marked only if all are unchanged fields of the record. The rewrite also covers IS DISTINCT FROM and the lower Calcs.
+
+**Test.** The cases `surrogate_equality_above_unnest` and `surrogates_compared_beside_unnest` failed before.

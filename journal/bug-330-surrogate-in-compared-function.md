@@ -10,4 +10,6 @@ REGEXP_REPLACE and REGEXP_EXTRACT. With the constant `'why'`, the job finishes.
 **Cause.** `MarkComparedColumns` calls `ReferToMarkedColumns`, which wraps each function of `LosesSurrogates` in `$REQUIRE_NO_SURROGATE`, as for a value that
 reaches the sink.
 
-**Test.** `surrogate_in_compared_function` in `tests/open_bug_cases`.
+**Fix.** An operand with such a function is no longer marked, so it sees `?` as before.
+
+**Test.** The case `surrogate_in_compared_function` failed before.

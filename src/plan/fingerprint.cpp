@@ -119,7 +119,8 @@ class OperationHasher {
 
  private:
   void AddAggregates(const std::vector<AggregateCall>& aggregates) {
-    for (const auto& [function, argument_column, filter_column, is_distinct, delimiter, result_type] : aggregates) {
+    for (const auto& [function, argument_column, filter_column, is_distinct, delimiter, result_type, key_replacement] :
+         aggregates) {
       builder_.Add(function, argument_column, filter_column, is_distinct, delimiter, result_type);
     }
   }

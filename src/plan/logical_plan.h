@@ -31,6 +31,9 @@ struct CalcNode {
   std::vector<ExpressionPtr> checks;
 };
 
+// Whether Flink's planner replaces the AVG of a BIGINT grouping key by the key.
+enum class KeyReplacement { kAbsent, kPresent, kUnknown };
+
 // UNION ALL of inputs with equal column types.
 struct UnionNode {};
 
@@ -72,6 +75,7 @@ struct AggregateCall {
   bool is_distinct = false;
   std::string delimiter;  // LISTAGG only.
   DataType result_type;
+  KeyReplacement key_replacement = KeyReplacement::kAbsent;  // Operators and fingerprints ignore it.
 };
 
 // Sections 3 to 5. Outputs the keys, the aggregates, window_start, window_end and window_time.

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <span>
 
 #include "plan/logical_plan.h"
@@ -230,6 +231,13 @@ std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_chec
   const auto format_input = [&](const LogicalNodePtr& input) {
     return FormatVersion1Signature(*input, start_checkpoint_id);
   };
+  // A Calc that exists only for its checks is no part of a saved plan.
+  const auto* calc = std::get_if<CalcNode>(&node.operation);
+  if (calc != nullptr && !calc->checks.empty() && !calc->filter &&
+      std::ranges::equal(calc->projections, std::views::iota(0, static_cast<int>(node.inputs[0]->schema.size())), {},
+                         &Expression::column_index)) {
+    return format_input(node.inputs[0]);
+  }
   return fmt::format("{} {{{}}}",
                      std::visit(NodePrinter(node, /*is_signature=*/true, start_checkpoint_id), node.operation),
                      FormatList(node.inputs, format_input));

@@ -105,6 +105,7 @@ class JobCompiler {
 
   LogicalPlan FinishPlan() {
     if (queries_.empty()) throw PlanError({1, 1}, "the job has no INSERT statement");
+    ShareChecks(queries_);
     return {catalog_.CollectDefinitions(), std::move(queries_), std::move(settings_), window_end_bounds_};
   }
 
@@ -139,10 +140,12 @@ class JobCompiler {
     ValidateLegacyHops(settings_, *root);
     ValidateStateRetention(settings_, *root);
     const LogicalNodePtr output = KeepCopiedSurrogates(checked_root, *sink.definition);
-    queries_.push_back(
-        {sink.definition, RestrictWindowEnds(GuardResultOverflows(KeepComparedSurrogates(output)), window_end_bounds_),
-         location, FormatVersion1Signature(*root, 0),
-         is_check_in_identity ? output : KeepCopiedSurrogates(root, *sink.definition), std::move(ordered_key_columns)});
+    queries_.push_back({sink.definition,
+                        RestrictWindowEnds(ReplaceKeyAverages(GuardResultOverflows(KeepComparedSurrogates(output))),
+                                           window_end_bounds_),
+                        location, FormatVersion1Signature(*root, 0),
+                        is_check_in_identity ? output : KeepCopiedSurrogates(root, *sink.definition),
+                        std::move(ordered_key_columns)});
   }
 
   OptionMap settings_;

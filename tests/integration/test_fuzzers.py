@@ -15,6 +15,8 @@ def run_fuzzer(link, job_count, worker_count, directory):
     result = subprocess.run(command, cwd=PROJECT_ROOT, capture_output=True, text=True, timeout=1200)
     assert result.returncode == 0, result.stdout + result.stderr
     rows = [line.split(maxsplit=1) for line in result.stdout.splitlines() if line.startswith(" ")]
+    # These jobs are small, so only a defect of the reference exceeds a limit.
+    assert link == "flink" or not any("over a limit" in name and int(count) for count, name in rows), result.stdout
     return {name: int(count) for count, name in rows}
 
 

@@ -7,15 +7,9 @@ from test_cases import check_case
 
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "open_bug_cases"
 CASE_NAMES_BY_BUG = {
-    107: ["lag_not_null_default_of_null_value"],
+    107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
-    307: ["average_of_key_under_having"],
-    313: ["union_input_distinct_from_itself", "anti_join_contradiction_in_case"],
-    325: ["not_null_overflow_in_simplified_condition", "not_null_overflow_in_constructor"],
     326: ["float_constants_of_eight_digits"],
-    327: ["not_null_overflow_below_shared_operator"],
-    328: ["surrogate_equality_above_unnest"],
-    330: ["surrogate_in_compared_function"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

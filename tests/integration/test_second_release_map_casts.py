@@ -64,7 +64,9 @@ def test_equal_maps_form_one_group_across_the_upgrade(job_name, tmp_path):
 def test_saved_keys_of_a_cast_map_are_not_resumed(tmp_path):
     subprocess.run(["tar", "--extract", "--file", get_archive_path("cast-map-key")], cwd=tmp_path, check=True)
     write_job(tmp_path, "cast-map-key")
-    assert "has changed" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
+    message = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
+    assert "has changed" in message
+    assert "lockstep.window-end.until" in message
     assert not read_committed_rows(tmp_path / "output")
 
 

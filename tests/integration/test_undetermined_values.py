@@ -17,12 +17,19 @@ ROLLUP_SUM = f"""
     SELECT SUM(COALESCE(score, 1E0)) FROM {WINDOWED} GROUP BY window_start, window_end, ROLLUP (id)"""
 # NOT NULL, and overflows for a word of four letters.
 NARROW_LENGTH = "CAST(CHAR_LENGTH(COALESCE(word, '')) * 30 AS DECIMAL(2, 0))"
+NARROW_QUANTITY = "CAST(COALESCE(qty, 0) AS DECIMAL(2, 0))"
 WINDOW_GROUPS = f"FROM {WINDOWED} GROUP BY window_start, window_end"
+WIDE_KEY_GROUPS = f"""FROM (SELECT qty * 4294967296 AS wide_key, window_start, window_end FROM {WINDOWED})
+    GROUP BY wide_key, window_start, window_end"""
 # Queries and their results for a word of one letter.
 OVERFLOW_QUERIES = {
     "beside_double": (f"SELECT {NARROW_LENGTH} * 1E0 FROM events", [30.0] * 2),
     "in_null_test": (f"SELECT id FROM events WHERE {NARROW_LENGTH} IS NOT NULL", [1] * 2),
     "in_distinctness": (f"SELECT 1 IS DISTINCT FROM {NARROW_LENGTH} FROM events", [True] * 2),
+    "in_negated_test": (f"SELECT id FROM events WHERE ({NARROW_LENGTH} > 50) IS NOT TRUE", [1] * 2),
+    "in_tautology": (f"SELECT id FROM events WHERE {NARROW_LENGTH} > 2 OR {NARROW_LENGTH} <= 2", [1] * 2),
+    "in_compared_case": (f"SELECT id FROM events WHERE CASE WHEN {NARROW_LENGTH} > 50 THEN 1 ELSE 0 END = 0", [1] * 2),
+    "in_array": (f"SELECT ARRAY[CAST({NARROW_LENGTH} AS INT)] FROM events", [[30]] * 2),
     "in_aggregate_argument": (f"SELECT SUM(COALESCE({NARROW_LENGTH}, 7)) {WINDOW_GROUPS}", [60]),
     "in_aggregate_result": (f"SELECT CAST(MAX({NARROW_LENGTH}) AS STRING) {WINDOW_GROUPS}", ["30"]),
     "below_over": (f"SELECT MAX(CAST({NARROW_LENGTH} AS INT)) OVER (ORDER BY ts) FROM events", [30]),
@@ -31,6 +38,31 @@ OVERFLOW_QUERIES = {
 QUERIES = {
     "unused_variance": (FILTERED_RANK, {"qty": 3}, [3], {"qty": 2**31 - 1}, "between 2147483647 and -1"),
     "grouping_sets": (ROLLUP_SUM, {"score": 1.5}, [3.0, 3.0], {"score": -0.0}, "cost estimates"),
+    "filtered_key_average": (
+        f"SELECT COUNT(*) {WIDE_KEY_GROUPS} HAVING AVG(wide_key) > 0",
+        {"qty": 1},
+        [2],
+        {"qty": 2**31 - 1},
+        "AVG of a grouping key",
+    ),
+    "key_average_below_aggregate": (
+        f"""SELECT MAX(average) FROM (
+              SELECT AVG(wide_key) AS average, window_start, window_end {WIDE_KEY_GROUPS} HAVING COUNT(*) > 1)
+            GROUP BY window_start, window_end""",
+        {"qty": 1},
+        [2**32],
+        {"qty": 2**31 - 1},
+        "AVG of a grouping key",
+    ),
+    "overflow_below_shared_aggregate": (
+        f"""SELECT TRY_CAST(SUM({NARROW_QUANTITY}) AS INT) {WINDOW_GROUPS};
+            CREATE TABLE totals WITH ('connector' = 'blackhole')
+            AS SELECT SUM(IFNULL({NARROW_QUANTITY}, CAST(7 AS DECIMAL(2, 0)))) {WINDOW_GROUPS}""",
+        {"qty": 30},
+        [60],
+        {"qty": 100},
+        "NOT NULL DECIMAL",
+    ),
     "filtered_zero": (
         "SELECT score FROM events WHERE score = 0 AND score < id",
         {"score": 0.0},

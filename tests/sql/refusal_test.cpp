@@ -50,6 +50,9 @@ TEST(Refusals, OperatorsThatFlinkMayReplace) {
       {format_join(
            "(SELECT * FROM (SELECT qty * 2 AS qty, window_start, window_end FROM tumbled_asks) WHERE qty IS NULL)", ""),
        "never true"},
+      {format_join("tumbled_asks", " AND CASE WHEN b.id = a.id THEN TRUE ELSE FALSE END AND b.id <> a.id"),
+       "never true"},
+      {format_join("tumbled_asks", " AND (b.id < a.id) IS TRUE AND b.id >= a.id"), "never true"},
       {format_join("(SELECT * FROM tumbled_asks WHERE qty IS NULL)", ""), "never true"},
       {format_join("(SELECT * FROM tumbled_asks WHERE id > 2 AND id < 1)", ""), "never true"},
       {format_join("(SELECT * FROM tumbled_asks WHERE id IN (1, 2) AND id > 2)", ""), "never true"},

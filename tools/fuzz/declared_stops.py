@@ -12,6 +12,7 @@ REASONS = {
     "iteration order of a hash table": "merged DISTINCT sum (section 14)",
     "NOT NULL DECIMAL expression overflows": "overflow of a NOT NULL DECIMAL",
     "depends on its cost estimates": "sum or average whose form Flink chooses by cost",
+    "AVG of a grouping key": "average that Flink may replace by its key",
     "merges partial results, which changes": "aggregate that Flink slices by cost",
     "may replace this -0.0": "-0.0 that passes several filters",
     "is never true": "join or union with a condition that is never true",

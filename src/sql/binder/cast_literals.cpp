@@ -31,11 +31,6 @@ bool ConvertsInPlanner(const std::string& function_name) {
   return kNames.contains(function_name) || function_name.starts_with("ARRAY");
 }
 
-ExpressionPtr ReduceComputedFloat(const ExpressionPtr& value) {
-  return IsLiteral(*value) && value->type.kind == TypeKind::kFloat && !value->original_literal ? ReduceLiteral(value)
-                                                                                               : value;
-}
-
 // Returns the literal that `filter` equates with `column`, or nullptr.
 ExpressionPtr FindEqualLiteral(const FilterRelation& filter, int column) {
   for (const ExpressionPtr& conjunct : filter.conjuncts) {
@@ -180,6 +175,11 @@ RelationPtr RecastBelowProjection(const RelationPtr& projection) {
 }
 
 }  // namespace
+
+ExpressionPtr ReduceComputedFloat(const ExpressionPtr& value) {
+  const bool is_cast_number = value->original_literal && value->original_literal->type.IsNumeric();
+  return IsLiteral(*value) && value->type.kind == TypeKind::kFloat && !is_cast_number ? ReduceLiteral(value) : value;
+}
 
 ExpressionPtr RecastLiteralColumn(RelationPtr& relation, int column, const DataType& type, bool is_merged) {
   if (!type.IsNumeric()) return nullptr;

@@ -33,4 +33,8 @@ ExpressionPtr KeepBoundDigits(const ExpressionPtr& call, const Expressions& argu
 // code converts those of the others, and sees the rounded value.
 Expressions RoundCastLiterals(const SyntaxExpression& call, Expressions arguments);
 
+// Applies ReduceLiteral to a FLOAT constant other than the cast of a numeric literal. Returns any other `value`
+// unchanged.
+ExpressionPtr ReduceComputedFloat(const ExpressionPtr& value);
+
 }  // namespace lockstep

@@ -2,6 +2,7 @@
 
 #include "expression/zone_conversion.h"
 #include "sql/binder/aggregate_binder.h"
+#include "sql/binder/cast_literals.h"
 #include "sql/binder/constraint_inference.h"
 #include "sql/binder/window_binder.h"
 #include "sql/relation/aggregate_term.h"
@@ -115,7 +116,7 @@ ExpressionPtr OverBinder::BindLag(const SyntaxExpression& call) {
       InferAggregateConstraints({.function = kLastValue, .argument = value}, /*may_be_empty=*/true);
   if (arguments.size() < 3) return AttachConstraints(lag, constraints);
 
-  ExpressionPtr fallback = binder_.Bind(*arguments[2]);
+  ExpressionPtr fallback = ReduceComputedFloat(binder_.Bind(*arguments[2]));
   constraints.is_not_null = fallback->constraints.is_not_null;
   constraints.is_length_enforced &=
       fallback->constraints.is_untyped_null ||

@@ -93,7 +93,8 @@ AggregateCall LowerAggregateTerm(const AggregateTerm& term, ExpressionSet& colum
           term.filter ? columns.FindOrAdd(term.filter) : -1,
           term.is_distinct,
           term.delimiter,
-          result_type};
+          result_type,
+          term.key_replacement};
 }
 
 ExpressionPtr SkipElementEncoding(const ExpressionPtr& column) {

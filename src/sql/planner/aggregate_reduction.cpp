@@ -20,7 +20,8 @@ enum class SinkCast { kAbsent, kPresent, kUnknown };
 struct Consumer {
   std::vector<int> forward_counts;  // For each column: the number of outputs that are that column, unchanged.
   double selectivity = 1;
-  std::set<int> operand_columns;  // Those that a filter or a computed output reads.
+  std::set<int> operand_columns;   // Those that a filter or a computed output reads.
+  std::set<int> filtered_columns;  // Those that a filter reads.
 
   SinkCast sink_cast = SinkCast::kAbsent;  // Also kAbsent if another operator precedes the sink.
   bool precedes_sink = false;
@@ -28,6 +29,10 @@ struct Consumer {
 
   void AddOperands(const Expression& expression) {
     for (const int column : CollectColumns(expression)) operand_columns.insert(column);
+  }
+
+  void AddFilteredColumns(const Expression& expression) {
+    for (const int column : CollectColumns(expression)) filtered_columns.insert(column);
   }
 };
 
@@ -107,8 +112,22 @@ bool EndsWithUnstableFilter(const Relation& relation) {
          EndsWithUnstableFilter(*relation.inputs[0]);
 }
 
+// Once the rewrite has replaced a call by a key, a filter on it moves below the aggregate and changes all estimates.
+// Without `needs_filtered_call` any filter counts, on which the accumulators of saved plans depend.
+bool MayMoveFilter(const AggregateRelation& aggregate, const Consumer& consumer, bool needs_filtered_call) {
+  auto column = static_cast<int>(aggregate.keys.size());
+  for (const AggregateTerm& term : aggregate.terms) {
+    const bool is_filtered =
+        needs_filtered_call ? consumer.filtered_columns.contains(column) : consumer.selectivity < 1;
+    if (is_filtered && ReadsKey(term, aggregate)) return true;
+    ++column;
+  }
+  return false;
+}
+
 // Returns the forms that Flink may choose.
-std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Consumer& consumer) {
+std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Consumer& consumer,
+                                              bool needs_filtered_call) {
   const auto& aggregate = std::get<AggregateRelation>(relation.operation);
   const auto list_forms = [&](FormPurpose purpose) {
     std::vector<AggregateForm> forms = ListAggregateForms(relation, purpose);
@@ -119,11 +138,7 @@ std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Co
   std::vector<AggregateForm> executed_forms = list_forms(FormPurpose::kExecution);
   LOCKSTEP_CHECK(forms.size() == executed_forms.size(), "{} forms have a cost, but {} can be executed", forms.size(),
                  executed_forms.size());
-  // Once the rewrite has replaced a call by a key, a filter on it moves below the aggregate and changes all estimates.
-  const bool may_move_filter =
-      consumer.selectivity < 1 &&
-      std::ranges::any_of(aggregate.terms, [&](const AggregateTerm& term) { return ReadsKey(term, aggregate); });
-  if (aggregate.may_keep_unused_terms || may_move_filter) return executed_forms;
+  if (aggregate.may_keep_unused_terms || MayMoveFilter(aggregate, consumer, needs_filtered_call)) return executed_forms;
 
   const bool is_plain = IsPlain(aggregate, relation.inputs[0]);
   const double weight = EstimateOutputRatio(aggregate) * consumer.selectivity;
@@ -159,10 +174,29 @@ bool HasUncertainSlicing(const AggregateRelation& aggregate, const RelationPtr& 
          std::ranges::any_of(aggregate.terms, reads_key) || !IsStateless(input);
 }
 
+// Sets AggregateTerm::key_replacement among `terms`, which are executed for the aggregate `relation`.
+void MarkKeyAverages(const Relation& relation, const Consumer& consumer, std::vector<AggregateTerm>& terms) {
+  const auto& aggregate = std::get<AggregateRelation>(relation.operation);
+  const auto is_key_average = [&](const AggregateTerm& term) {
+    return term.function == AggregateFunction::kAvg && !term.filter && term.argument->type.kind == TypeKind::kBigInt &&
+           ReadsKey(term, aggregate);
+  };
+  if (aggregate.expanded_key_count > 0 || std::ranges::none_of(terms, is_key_average)) return;
+  const std::vector<AggregateForm> forms = ListCandidateForms(relation, consumer, /*needs_filtered_call=*/true);
+  const auto keeps_average = [&](const AggregateForm& form) { return std::ranges::any_of(form.terms, is_key_average); };
+  if (std::ranges::all_of(forms, keeps_average)) return;
+  const KeyReplacement replacement =
+      std::ranges::any_of(forms, keeps_average) ? KeyReplacement::kUnknown : KeyReplacement::kPresent;
+  for (AggregateTerm& term : terms) {
+    if (is_key_average(term)) term.key_replacement = replacement;
+  }
+}
+
 RelationPtr ChooseAggregateForm(const Relation& relation, const RelationPtr& input, const Consumer& consumer) {
   AggregateRelation aggregate = std::get<AggregateRelation>(relation.operation);
-  const std::vector<AggregateForm> candidates = ListCandidateForms(relation, consumer);
+  const std::vector<AggregateForm> candidates = ListCandidateForms(relation, consumer, /*needs_filtered_call=*/false);
   AggregateForm form = CombineAggregateForms(aggregate, candidates);
+  MarkKeyAverages(relation, consumer, form.terms);
   ReplaceNullVariances(aggregate, *input, consumer, form.outputs);
   aggregate.has_uncertain_slicing |= HasUncertainSlicing(aggregate, input, candidates.size());
 
@@ -187,6 +221,7 @@ Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Co
     Consumer result = consumer;
     result.forward_counts.assign(input.columns.size(), 0);
     result.operand_columns.clear();
+    result.filtered_columns.clear();
     for (int i = 0; i < relation.column_count(); ++i) {
       const Expression& output = *project->expressions[i];
       if (result.sink_cast == SinkCast::kAbsent && consumer.precedes_sink && MayBeFixedLengthString(output)) {
@@ -194,6 +229,7 @@ Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Co
       }
       if (IsColumn(output)) result.forward_counts[output.column_index] += consumer.forward_counts[i];
       if (!IsColumn(output) || consumer.operand_columns.contains(i)) result.AddOperands(output);
+      if (consumer.filtered_columns.contains(i)) result.AddFilteredColumns(output);
     }
     return result;
   }
@@ -205,6 +241,7 @@ Consumer DeriveInputConsumer(const Relation& relation, const Relation& input, Co
                                         IsLiteral(*conjunct->arguments[1]);
       consumer.selectivity *= EstimateSelectivity(*conjunct);
       consumer.AddOperands(*conjunct);
+      consumer.AddFilteredColumns(*conjunct);
     }
     return consumer;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "sql/relation/condition_normalization.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
@@ -45,12 +46,21 @@ std::string DescribeOperand(const Expression& comparison, size_t index) {
   return ToString(operand.function_name == "CAST" ? *operand.arguments[0] : operand);
 }
 
-bool AreDisjointComparisons(const Expression& first, const Expression& second) {
+bool IsDistinctFromItself(const ExpressionPtr& condition) {
+  return condition->function_name == "IS DISTINCT FROM" && IsSelfDistinctnessTest(*condition);
+}
+
+// With `needs_negation`, two comparisons of the same two variables count only if one is the negation of the other.
+bool AreDisjointComparisons(const Expression& first, const Expression& second, bool needs_negation) {
   if (!IsComparison(first) || !IsComparison(second)) return false;
   for (const size_t index : {0, 1}) {
     if (DescribeOperand(first, 0) == DescribeOperand(second, index) &&
         DescribeOperand(first, 1) == DescribeOperand(second, 1 - index)) {
-      return (GetOutcomes(first.function_name, false) & GetOutcomes(second.function_name, index == 1)) == 0;
+      const int first_outcomes = GetOutcomes(first.function_name, false);
+      const int second_outcomes = GetOutcomes(second.function_name, index == 1);
+      const bool has_constant = IsLiteral(*first.arguments[0]) || IsLiteral(*first.arguments[1]);
+      return (first_outcomes & second_outcomes) == 0 &&
+             (!needs_negation || has_constant || (first_outcomes | second_outcomes) == 0b111);
     }
   }
   const Expressions bounds = {first.arguments[1], second.arguments[1]};
@@ -100,6 +110,17 @@ Expressions ForwardConjuncts(const Expressions& conjuncts, const Expressions& ou
   return result;
 }
 
+bool FindContradiction(const Expressions& conjuncts, bool needs_negation) {
+  if (std::ranges::any_of(conjuncts, IsNeverTrue) || std::ranges::any_of(conjuncts, IsDistinctFromItself)) return true;
+  const std::span<const ExpressionPtr> checked(conjuncts.data(), std::min(conjuncts.size(), kMaxConjunctCount));
+  return std::ranges::any_of(checked, [&](const ExpressionPtr& first) {
+    return std::ranges::any_of(checked, [&](const ExpressionPtr& second) {
+      return first != second &&
+             (ExcludesAllValues(*first, second) || AreDisjointComparisons(*first, *second, needs_negation));
+    });
+  });
+}
+
 }  // namespace
 
 Expressions CollectKnownConjuncts(const Relation& relation) {
@@ -119,19 +140,20 @@ bool IsNeverTrue(const ExpressionPtr& condition) {
   if (condition->function_name == "AND") return std::ranges::any_of(arguments, IsNeverTrue);
   if (condition->function_name == "OR") return std::ranges::all_of(arguments, IsNeverTrue);
   if (IsComparison(*condition) && std::ranges::any_of(arguments, IsNullLiteral)) return true;
+  // Flink inserts no implicit cast into that test, so its operands can still differ there.
+  if (IsDistinctFromItself(condition) && arguments[0]->function_name != "CAST") return true;
   if (!ReadsOnlyColumns(*condition, 0, 0) || CanFail(*condition)) return false;
   const Value value = EvaluateConstant(condition, {});
   return value.IsNull() || !value.Get<bool>();
 }
 
-bool HasContradiction(const Expressions& conjuncts) {
-  if (std::ranges::any_of(conjuncts, IsNeverTrue)) return true;
-  const std::span<const ExpressionPtr> checked(conjuncts.data(), std::min(conjuncts.size(), kMaxConjunctCount));
-  return std::ranges::any_of(checked, [&](const ExpressionPtr& first) {
-    return std::ranges::any_of(checked, [&](const ExpressionPtr& second) {
-      return first != second && (ExcludesAllValues(*first, second) || AreDisjointComparisons(*first, *second));
-    });
-  });
+bool HasContradiction(const Expressions& conjuncts) { return FindContradiction(conjuncts, /*needs_negation=*/false); }
+
+bool HasNormalizedContradiction(const Expressions& conjuncts, const RelationColumns& columns) {
+  Expressions normalized;
+  for (const ExpressionPtr& conjunct : conjuncts)
+    std::ranges::copy(NormalizeCondition(conjunct, columns), std::back_inserter(normalized));
+  return HasContradiction(conjuncts) || FindContradiction(normalized, /*needs_negation=*/true);
 }
 
 }  // namespace lockstep

@@ -4,7 +4,7 @@
 
 namespace lockstep {
 
-// Whether the constants in `condition` show that it is FALSE or NULL.
+// Whether the constants or equal operands in `condition` show that it is FALSE or NULL.
 bool IsNeverTrue(const ExpressionPtr& condition);
 
 // Returns conditions that hold for every row of `relation`, from its filters and constant columns.
@@ -12,5 +12,8 @@ Expressions CollectKnownConjuncts(const Relation& relation);
 
 // Whether no row can satisfy all of `conjuncts`, as far as a constant or two of them show it.
 bool HasContradiction(const Expressions& conjuncts);
+
+// Also includes the contradictions that Flink finds after NormalizeCondition over `columns`.
+bool HasNormalizedContradiction(const Expressions& conjuncts, const RelationColumns& columns);
 
 }  // namespace lockstep

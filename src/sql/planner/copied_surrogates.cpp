@@ -122,42 +122,63 @@ bool ReadsJsonObjects(const LogicalNode& root) {
   return !OutputsSerializedRows(root) && UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table);
 }
 
-// Whether `call` is an equality of strings that would take a surrogate for a '?'.
-bool ConfusesSurrogates(const Expression& call) {
-  const auto is_field = [](const ExpressionPtr& operand) {
-    return IsColumn(*operand) || operand->function_name == "FIELD";
-  };
+bool MayLoseSurrogates(const ExpressionPtr& value) {
+  return LosesSurrogates(*value) || std::ranges::any_of(value->arguments, MayLoseSurrogates);
+}
+
+// Whether `value`, an expression over `input`, is an unchanged part of the decoded record.
+bool IsDecodedField(const Expression& value, const LogicalNode& input) {
+  if (value.function_name == "FIELD") return IsDecodedField(*value.arguments[0], input);
+  if (!IsColumn(value) || input.inputs.empty()) return IsColumn(value);
+  const auto* calc = std::get_if<CalcNode>(&input.operation);
+  return IsDecodedField(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0]);
+}
+
+// Whether `call` is an equality of strings that would take a surrogate for a '?'. A computed column can lose its marks,
+// and would then differ from an identical field.
+bool ConfusesSurrogates(const Expression& call, const LogicalNode& input) {
+  const auto is_field = [&](const ExpressionPtr& operand) { return IsDecodedField(*operand, input); };
   const auto has_question_mark = [](const ExpressionPtr& operand) {
     const auto* text = std::get_if<std::string>(&operand->literal.data);
     return text != nullptr && text->find('?') != std::string::npos;
   };
   const std::string& name = call.function_name;
-  return (name == "=" || name == "<>" || name == "IN") && call.arguments[0]->type.kind == TypeKind::kString &&
-         (std::ranges::any_of(call.arguments, has_question_mark) || std::ranges::all_of(call.arguments, is_field));
+  const bool is_equality = name == "=" || name == "<>" || name == "IN" || name.ends_with(" DISTINCT FROM");
+  if (!is_equality || call.arguments[0]->type.kind != TypeKind::kString) return false;
+  Expressions variables = call.arguments;
+  const size_t literal_count =
+      std::erase_if(variables, [](const ExpressionPtr& operand) { return IsLiteral(*operand); });
+  if (literal_count > 0 && std::ranges::none_of(call.arguments, has_question_mark)) return false;
+  return variables.size() == 1 ? !MayLoseSurrogates(variables[0]) : std::ranges::all_of(variables, is_field);
 }
 
 // See ReferToMarkedColumns.
-ExpressionPtr MarkComparedColumns(const ExpressionPtr& expression, size_t column_count,
+ExpressionPtr MarkComparedColumns(const ExpressionPtr& expression, const LogicalNode& input,
                                   std::vector<int>& marked_columns) {
   auto copy = std::make_shared<Expression>(*expression);
-  const auto rewrite_argument = ConfusesSurrogates(*expression) ? ReferToMarkedColumns : MarkComparedColumns;
-  for (ExpressionPtr& argument : copy->arguments) argument = rewrite_argument(argument, column_count, marked_columns);
+  const bool needs_marks = ConfusesSurrogates(*expression, input);
+  for (ExpressionPtr& argument : copy->arguments) {
+    argument = needs_marks ? ReferToMarkedColumns(argument, input.schema.size(), marked_columns)
+                           : MarkComparedColumns(argument, input, marked_columns);
+  }
   return copy;
 }
 
 }  // namespace
 
 LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
-  if (!std::holds_alternative<CalcNode>(root->operation) || !ReadsJsonObjects(*root)) return root;
+  if (root->inputs.empty() || !ReadsJsonObjects(*root)) return root;
   auto node = std::make_shared<LogicalNode>(*root);
+  node->inputs[0] = KeepComparedSurrogates(node->inputs[0]);
+  if (!std::holds_alternative<CalcNode>(node->operation)) return node;
   auto& calc = std::get<CalcNode>(node->operation);
-  const size_t column_count = node->inputs[0]->schema.size();
+  const LogicalNode& input = *root->inputs[0];
   std::vector<int> marked_columns;
-  if (calc.filter) calc.filter = MarkComparedColumns(calc.filter, column_count, marked_columns);
+  if (calc.filter) calc.filter = MarkComparedColumns(calc.filter, input, marked_columns);
   for (ExpressionPtr& projection : calc.projections)
-    projection = MarkComparedColumns(projection, column_count, marked_columns);
+    projection = MarkComparedColumns(projection, input, marked_columns);
   node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
-  return marked_columns.empty() ? root : node;
+  return node;
 }
 
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink) {

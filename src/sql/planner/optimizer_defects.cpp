@@ -26,7 +26,8 @@ bool RejectsAllRows(const FilterRelation& filter, const Relation& input) {
   };
   Expressions conjuncts = filter.conjuncts;
   std::ranges::copy(CollectKnownConjuncts(input), std::back_inserter(conjuncts));
-  return HasContradiction(conjuncts) || std::ranges::any_of(filter.conjuncts, [&](const ExpressionPtr& conjunct) {
+  return HasNormalizedContradiction(conjuncts, input.columns) ||
+         std::ranges::any_of(filter.conjuncts, [&](const ExpressionPtr& conjunct) {
            return std::ranges::all_of(SplitOperands(conjunct, "OR"), is_false_null_test);
          });
 }
@@ -37,7 +38,9 @@ bool NeverMatches(const JoinRelation& join, const Relation& relation) {
   for (const ExpressionPtr& conjunct : CollectKnownConjuncts(*relation.inputs[1])) {
     conjuncts.push_back(ShiftColumns(conjunct, relation.inputs[0]->column_count()));
   }
-  return HasContradiction(conjuncts);
+  RelationColumns columns = relation.inputs[0]->columns;
+  std::ranges::copy(relation.inputs[1]->columns, std::back_inserter(columns));
+  return HasNormalizedContradiction(conjuncts, columns);
 }
 
 bool IsEmpty(const RelationPtr& relation) {

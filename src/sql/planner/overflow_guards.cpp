@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "expression/function_call.h"
 #include "expression/json_embedding.h"
@@ -41,9 +42,10 @@ bool CanExceedPrecision(const Expression& call) {
 
 // What the consumer of a value does with the NULL of an overflow.
 enum class NullUse {
-  kStored,     // It is written to a row in the value's own type.
-  kKept,       // Flink handles it like any NULL.
-  kCondition,  // As kKept, but Flink simplifies the tests for NULL.
+  kStored,      // It is written to a row in the value's own type.
+  kKept,        // Flink handles it like any NULL.
+  kCondition,   // As kKept, but Flink simplifies the tests for NULL.
+  kSimplified,  // As kLost for a NOT NULL DECIMAL, whose predicate Flink rewrites by two-valued logic.
   kLost,
 };
 
@@ -71,28 +73,21 @@ class OverflowGuard {
 
   ExpressionPtr GuardValue(const ExpressionPtr& value, NullUse use) {
     const ValueFacts facts = DeriveFacts(value);
-    if (value->function_name == "REQUIRE_NOT_NULL") {
-      const ExpressionPtr argument = GuardValue(value->arguments[0], NullUse::kKept);
-      if (use == NullUse::kLost) return ReplaceArguments(value, {argument});
-      // It remains a call that can fail, since the names of state depend on both.
-      const auto pass_value = [](std::optional<Int128> number) { return number; };
-      return FunctionCall{value->function_name, {argument}}.Bind(value->type, pass_value, kCanFail);
-    }
+    if (use == NullUse::kSimplified && IsDecimal(*value) && facts.is_declared_not_null) use = NullUse::kLost;
+    if (value->function_name == "REQUIRE_NOT_NULL")
+      return ReplaceArguments(value, {GuardValue(value->arguments[0], NullUse::kKept)});
     if (use == NullUse::kStored && value->constraints.is_not_null && HasPlaceholder(value->type)) use = NullUse::kLost;
     const bool is_required = use == NullUse::kLost && IsDecimal(*value);
     ExpressionPtr result = GuardArguments(value, is_required ? NullUse::kKept : use);
     if (!facts.may_overflow) return result;
     if (const ExpressionPtr& fallback = value->omitted_fallback) {
-      if (!may_change_values_ || fallback->literal.IsNull()) return AddGuard(result);
+      if (!may_change_values_ || fallback->literal.IsNull()) return RequireNoOverflow(result);
       auto nullable = std::make_shared<Expression>(*result);
       nullable->is_not_null = false;
       return MakeCall("IFNULL", {nullable, fallback});
     }
-    return is_required ? AddGuard(result) : result;
+    return is_required ? RequireNoOverflow(result) : result;
   }
-
-  // With `is_enabled` false, GuardValue keeps the text of an expression, and only relaxes its REQUIRE_NOT_NULL calls.
-  void EnableNewGuards(bool is_enabled) { adds_guards_ = is_enabled; }
 
  private:
   // Whether Flink's result is NULL if the argument at `index` is, at least for some rows.
@@ -110,7 +105,18 @@ class OverflowGuard {
     return copy;
   }
 
-  ExpressionPtr AddGuard(const ExpressionPtr& value) const { return adds_guards_ ? RequireNoOverflow(value) : value; }
+  // Whether Flink's planner may negate the argument at `index`, or reduce `call` to a constant or to that argument.
+  bool MayRewritePredicate(const Expression& call, size_t index, NullUse use) {
+    const std::string& name = call.function_name;
+    if (IsCaseCondition(call, index)) return is_in_predicate_;
+    if (name == "IS TRUE" || name == "IS FALSE") return use != NullUse::kCondition;
+    if (name == "IS NOT TRUE" || name == "IS NOT FALSE") return true;
+    if (use == NullUse::kLost) return false;
+    const auto may_overflow = [&](const ExpressionPtr& operand) { return DeriveFacts(operand).may_overflow; };
+    const bool merges_ranges = name == "OR" || (name == "AND" && use != NullUse::kCondition);
+    return name == "LIKE" || (merges_ranges && may_overflow(call.arguments[index]) &&
+                              std::ranges::count_if(call.arguments, may_overflow) > 1);
+  }
 
   NullUse ClassifyArgument(const Expression& call, size_t index, NullUse use) {
     using enum NullUse;
@@ -118,11 +124,13 @@ class OverflowGuard {
     const ExpressionPtr& argument = call.arguments[index];
     if (TestsNull(call)) {
       // Flink leaves only a direct test of a call as it is, and one whose call it cannot simplify.
-      const bool is_simplified = use == kCondition || call.overlooks_null || IsColumn(*argument) ||
-                                 argument->function_name == "REQUIRE_NOT_NULL";
+      const bool is_simplified = use == kCondition || use == kSimplified || call.overlooks_null ||
+                                 IsColumn(*argument) || argument->function_name == "REQUIRE_NOT_NULL";
       return is_simplified && DeriveFacts(argument).is_declared_not_null ? kLost : kKept;
     }
+    if (MayRewritePredicate(call, index, use)) return kSimplified;
     if (IsCaseCondition(call, index) || name.starts_with("IS ")) return kCondition;
+    if (name == "ARRAY" || name == "ROW") return kStored;
     if (name == "COALESCE" && call.overlooks_null && index == 0) return kLost;
     if (!PassesNull(call, index)) return kKept;
     // These checks and the rebuilt connectives have no constraints.
@@ -132,7 +140,7 @@ class OverflowGuard {
   }
 
   ExpressionPtr GuardFallback(const ExpressionPtr& first, const ExpressionPtr& fallback) {
-    if (!adds_guards_ || !DeriveFacts(fallback).may_overflow) return GuardValue(fallback, NullUse::kKept);
+    if (!DeriveFacts(fallback).may_overflow) return GuardValue(fallback, NullUse::kKept);
     return MakeCall("CASE", {MakeCall("IS NULL", {first}), GuardValue(fallback, NullUse::kLost),
                              GuardValue(fallback, NullUse::kKept)});
   }
@@ -143,16 +151,19 @@ class OverflowGuard {
         DeriveFacts(arguments[0]).may_overflow) {
       return GuardValue(arguments[0], use);
     }
+    const bool was_in_predicate =
+        std::exchange(is_in_predicate_, is_in_predicate_ || call->type.kind == TypeKind::kBoolean);
     for (size_t index = 0; index < arguments.size(); ++index) {
       const NullUse argument_use = ClassifyArgument(*call, index, use);
       const bool is_fallback = index == 1 && (call->function_name == "COALESCE" || call->function_name == "IFNULL");
       arguments[index] = is_fallback && argument_use == NullUse::kLost ? GuardFallback(arguments[0], arguments[1])
                                                                        : GuardValue(arguments[index], argument_use);
     }
+    is_in_predicate_ = was_in_predicate;
     // In the expansion of IS DISTINCT FROM, the test of the first operand must not skip the guard of the second.
     if (call->function_name == "AND" && arguments.size() == 2 &&
         (IsLiteral(*arguments[0]) || arguments[0]->function_name == "IS NULL") &&
-        arguments[1]->function_name == "IS NULL" && arguments[1] != call->arguments[1] && adds_guards_) {
+        arguments[1]->function_name == "IS NULL" && arguments[1] != call->arguments[1]) {
       std::swap(arguments[0], arguments[1]);
     }
     return ReplaceArguments(call, std::move(arguments));
@@ -160,7 +171,7 @@ class OverflowGuard {
 
   const ColumnFacts& columns_;
   bool may_change_values_;
-  bool adds_guards_ = true;
+  bool is_in_predicate_ = false;  // The call of GuardArguments, or one around it, is a BOOLEAN.
   std::map<const Expression*, ValueFacts> facts_;
 };
 
@@ -169,11 +180,9 @@ ColumnFacts GuardCalc(CalcNode& calc, const ColumnFacts& input_facts, bool feeds
   calc.checks.clear();
   OverflowGuard guard(input_facts, /*may_change_values=*/!feeds_state);
   const auto apply_guard = [&](ExpressionPtr& value, NullUse use, const ExpressionPtr& filter) {
-    guard.EnableNewGuards(true);
     const ExpressionPtr guarded = guard.GuardValue(value, use);
     if (guarded == value) return;
-    guard.EnableNewGuards(false);
-    value = feeds_state ? guard.GuardValue(value, use) : guarded;
+    if (!feeds_state) value = guarded;
     if (ToString(*guarded) == ToString(*value)) return;
     calc.checks.push_back(filter ? MakeCall("CASE", {filter, guarded}) : guarded);
   };

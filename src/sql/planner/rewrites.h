@@ -82,4 +82,11 @@ LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root);
 // query's identity nor the names of its state.
 LogicalNodePtr GuardResultOverflows(const LogicalNodePtr& root);
 
+// Applies AggregateCall::key_replacement to the result of GuardResultOverflows. If the replacement is unknown or would
+// change the name of a state, the job fails at an average that differs from its key.
+LogicalNodePtr ReplaceKeyAverages(const LogicalNodePtr& root);
+
+// Gives equal Calcs the union of their CalcNode::checks, since a shared operator executes the inputs of only one use.
+void ShareChecks(std::vector<Query>& queries);
+
 }  // namespace lockstep

@@ -32,6 +32,7 @@ struct AggregateTerm {
   // The nullability of the argument in Flink, if IsNotNull gives the opposite.
   std::optional<bool> is_argument_not_null;
   bool has_undeclared_null = false;  // Its type is NOT NULL in Flink, although its FILTER can make it NULL.
+  KeyReplacement key_replacement = KeyReplacement::kAbsent;
 
   DataType InferType() const;
 

@@ -76,6 +76,9 @@ ExpressionPtr Simplify(const ExpressionPtr& expression, bool is_condition, const
   if (IsComparison(call) && AreEqual(*call.arguments[0], *call.arguments[1])) {
     return SimplifySelfComparison(call, ignores_null);
   }
+  // Only NaN has another result without this rule.
+  if (IsSelfDistinctnessTest(call) && call.arguments[0]->type.IsFloatingPoint())
+    return MakeLiteral({call.function_name != "IS DISTINCT FROM"}, call.type);
   if (ExpressionPtr simplified = IsComparison(call) ? SimplifyComparisonWithCase(call) : nullptr) return simplified;
   if (ActsAsNegation(call, is_condition)) return MakeCall("NOT", call.arguments);
   if (kSimplifiedNames.contains(call.function_name)) {
@@ -90,6 +93,11 @@ ExpressionPtr Simplify(const ExpressionPtr& expression, bool is_condition, const
 bool IsComparison(const Expression& expression) {
   static const std::set<std::string_view> kNames = {"=", "<>", "<", "<=", ">", ">="};
   return kNames.contains(expression.function_name);
+}
+
+bool IsSelfDistinctnessTest(const Expression& expression) {
+  return expression.function_name.ends_with(" DISTINCT FROM") &&
+         AreEqual(*expression.arguments[0], *expression.arguments[1]);
 }
 
 bool ContainsPredicate(const Expression& expression) {

@@ -21,4 +21,7 @@ bool ContainsPredicate(const Expression& expression);
 
 bool IsComparison(const Expression& expression);
 
+// Whether `expression` is `x IS [NOT] DISTINCT FROM x`.
+bool IsSelfDistinctnessTest(const Expression& expression);
+
 }  // namespace lockstep

@@ -19,11 +19,3 @@ CREATE TABLE o7 (c0 DECIMAL(12, 2)) WITH ('connector'='filesystem', 'path'='outp
 INSERT INTO o7 SELECT SUM(CASE WHEN name <> 'anna' THEN COALESCE(CAST(CHAR_LENGTH(name) * 30 AS DECIMAL(4, 2)), 7) ELSE 1 END) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, window_end;
 CREATE TABLE o8 (c0 DOUBLE) WITH ('connector'='filesystem', 'path'='output/o8', 'format'='json');
 INSERT INTO o8 SELECT COALESCE(d, CAST(CHAR_LENGTH(name) * 30 AS DECIMAL(4, 2))) FROM t;
-CREATE TABLE o9 (c0 DOUBLE) WITH ('connector'='filesystem', 'path'='output/o9', 'format'='json');
-INSERT INTO o9 SELECT CAST(id * 30 AS DECIMAL(4, 2)) FROM t;
-CREATE TABLE o10 (c0 DOUBLE, c1 STRING, c2 BOOLEAN, c3 STRING) WITH ('connector'='filesystem', 'path'='output/o10', 'format'='json');
-INSERT INTO o10 SELECT CAST(id * 30 AS DECIMAL(4, 2)) * d, TRY_CAST(CAST(id * 30 AS DECIMAL(4, 2)) AS STRING), CAST(id * 30 AS DECIMAL(4, 2)) > m, JSON_OBJECT('a' VALUE CAST(id * 30 AS DECIMAL(4, 2))) FROM t;
-CREATE TABLE o11 (c0 INT) WITH ('connector'='filesystem', 'path'='output/o11', 'format'='json');
-INSERT INTO o11 SELECT CASE WHEN CAST(id * 30 AS DECIMAL(4, 2)) > 1 THEN 1 ELSE 0 END FROM t;
-CREATE TABLE o12 (c0 BIGINT) WITH ('connector'='filesystem', 'path'='output/o12', 'format'='json');
-INSERT INTO o12 SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) WHERE CAST(id * 30 AS DECIMAL(4, 2)) > 1 OR id = 4 GROUP BY window_start, window_end;

@@ -1,0 +1,80 @@
+#include <algorithm>
+#include <map>
+
+#include "sql/planner/calc.h"
+#include "sql/planner/rewrites.h"
+
+// Flink's planner can replace the average of a grouping key by the key. For BIGINT the two differ only if the sum
+// wraps.
+namespace lockstep {
+namespace {
+
+using ColumnReplacements = std::map<int, ExpressionPtr>;
+
+// With `feeds_state`, each replacement has the value of its column or fails.
+ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
+  ColumnReplacements replacements;
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  if (aggregate == nullptr) return replacements;
+  const std::vector<int>& keys = aggregate->key_columns;
+  const Expressions columns = MakeReferences(node);
+  int column = static_cast<int>(keys.size()) - 1;
+  for (const AggregateCall& call : aggregate->aggregates) {
+    const ExpressionPtr& average = columns[++column];
+    const auto key_column = std::ranges::find(keys, call.argument_column);
+    if (call.key_replacement == KeyReplacement::kAbsent || key_column == keys.end()) continue;
+    const ExpressionPtr& key = columns[key_column - keys.begin()];
+    replacements[column] =
+        call.key_replacement == KeyReplacement::kPresent && !feeds_state
+            ? key
+            : MakeAgreementCheck({average, key},
+                                 "the sum in the AVG of a grouping key exceeds 64 bits, and Flink's optimizer may "
+                                 "replace that call by the key; write CASE WHEN AVG(key) IS NOT NULL THEN key END");
+  }
+  return replacements;
+}
+
+// Unlike SubstituteColumns, it resolves no call again, which would undo GuardResultOverflows.
+ExpressionPtr ReplaceAverages(const ExpressionPtr& expression, const ColumnReplacements& replacements) {
+  if (!expression || expression->function_name.ends_with(" NULL")) return expression;
+  if (IsColumn(*expression) && replacements.contains(expression->column_index))
+    return replacements.at(expression->column_index);
+  auto copy = std::make_shared<Expression>(*expression);
+  for (ExpressionPtr& argument : copy->arguments) argument = ReplaceAverages(argument, replacements);
+  return copy->arguments == expression->arguments ? expression : copy;
+}
+
+void ReplaceAverages(CalcNode& calc, const ColumnReplacements& replacements, bool feeds_state) {
+  const auto replace_value = [&](ExpressionPtr& value, const ExpressionPtr& filter) {
+    const ExpressionPtr replaced = ReplaceAverages(value, replacements);
+    if (!feeds_state) value = replaced;
+    if (replaced != value) calc.checks.push_back(filter ? MakeCall("CASE", {filter, replaced}) : replaced);
+  };
+  replace_value(calc.filter, nullptr);
+  for (ExpressionPtr& projection : calc.projections) replace_value(projection, calc.filter);
+}
+
+LogicalNodePtr ReplaceNodeAverages(const LogicalNodePtr& root, bool feeds_state, bool feeds_calc) {
+  auto node = std::make_shared<LogicalNode>(*root);
+  if (!feeds_calc && !ListKeyAverages(*root, feeds_state).empty()) {
+    node->operation = CalcNode{nullptr, MakeReferences(*root)};
+    node->inputs = {root};
+  }
+  auto* calc = std::get_if<CalcNode>(&node->operation);
+  if (calc != nullptr) {
+    const ColumnReplacements replacements = ListKeyAverages(*node->inputs[0], feeds_state);
+    if (!replacements.empty()) ReplaceAverages(*calc, replacements, feeds_state);
+  }
+  const bool is_operator = calc == nullptr && !std::holds_alternative<UnionNode>(node->operation);
+  for (LogicalNodePtr& input : node->inputs)
+    input = ReplaceNodeAverages(input, feeds_state || is_operator, calc != nullptr);
+  return node;
+}
+
+}  // namespace
+
+LogicalNodePtr ReplaceKeyAverages(const LogicalNodePtr& root) {
+  return ReplaceNodeAverages(root, /*feeds_state=*/false, /*feeds_calc=*/false);
+}
+
+}  // namespace lockstep
