@@ -9,4 +9,7 @@ Found by the tester of the fixes to the operator's tools. It is a regression of 
 
 **Cause.** The group of such a sink is the whole window. `HasPayloadWithOtherAttributes` finds the count 2 on both sides under different keys, and prevents the replay.
 
+**Fix.** The replay encodes each matching row and compares its key and headers, so a wrong key is not explained by a late record either. The earlier condition only adds to the text of an unexplained difference.
+
 **Test.** `test_diff_explains_late_records_although_two_keys_have_equal_values` in `tests/integration/test_handover_verdicts.py`.
+It failed before the fix.

@@ -15,8 +15,9 @@ namespace {
 // Passes the rows of one query's scans to the replays of the groups to which they can contribute.
 class ReplayRouter {
  public:
-  explicit ReplayRouter(const SinkLayout& layout)
-      : plan_(layout), tracer_(layout, [this](const TracedRow& row) { RouteRow(row); }) {}
+  ReplayRouter(const SinkLayout& layout, const JobConnectors& connectors)
+      : plan_(layout, *connectors.sinks.at(layout.table->table_index)),
+        tracer_(layout, [this](const TracedRow& row) { RouteRow(row); }) {}
 
   InputTracer& tracer() { return tracer_; }
 
@@ -74,23 +75,21 @@ bool HasPayloadWithOtherAttributes(const RowGroup& group) {
 // Returns why the difference cannot be replayed, or nullptr.
 const char* FindReplayObstacle(const Difference& difference) {
   const SinkLayout& sink = *difference.sink;
-  if (HasPayloadWithOtherAttributes(difference.group)) return "the same value has another key or other headers";
   if (!sink.lineage.window) return "the sink has no columns that identify a window";
   if (!difference.group.window) return "the row is malformed or has no window";
   if (sink.query_indexes.size() > 1) return "several queries write to the sink";
   return CanTraceInput(sink) ? nullptr : "the sink's windows cannot be traced to the event times of its input";
 }
 
-}  // namespace
-
-void AttributeDifferences(const LogicalPlan& plan, const JobConnectors& connectors, ReferenceOptions options,
-                          std::vector<Difference>& differences) {
+void ReplayDifferences(const LogicalPlan& plan, const JobConnectors& connectors, ReferenceOptions options,
+                       std::vector<Difference>& differences) {
   std::map<int, ReplayRouter> routers;  // By query index.
   for (Difference& difference : differences) {
     if (const char* obstacle = FindReplayObstacle(difference)) {
       difference.attribution.evidence = obstacle;
     } else {
-      routers.try_emplace(difference.sink->query_indexes[0], *difference.sink).first->second.AddDifference(difference);
+      routers.try_emplace(difference.sink->query_indexes[0], *difference.sink, connectors)
+          .first->second.AddDifference(difference);
     }
   }
   if (routers.empty()) return;
@@ -102,6 +101,19 @@ void AttributeDifferences(const LogicalPlan& plan, const JobConnectors& connecto
     RunReference(plan, connectors, std::move(options), [](int /*query_index*/, const std::string& /*staged_bytes*/) {});
   });
   for (auto& [query_index, router] : routers) router.AttributeAll();
+}
+
+}  // namespace
+
+void AttributeDifferences(const LogicalPlan& plan, const JobConnectors& connectors, ReferenceOptions options,
+                          std::vector<Difference>& differences) {
+  ReplayDifferences(plan, connectors, std::move(options), differences);
+  for (Difference& difference : differences) {
+    if (difference.attribution.cause == DifferenceCause::kUnexplained &&
+        HasPayloadWithOtherAttributes(difference.group)) {
+      difference.attribution.evidence.insert(0, "the same value has another key or other headers; ");
+    }
+  }
 }
 
 }  // namespace lockstep

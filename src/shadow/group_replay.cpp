@@ -4,10 +4,12 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "reference/stateful_operator.h"
 #include "shadow/input_tracer.h"
+#include "shadow/session_handover.h"
 
 namespace lockstep {
 namespace {
@@ -44,7 +46,8 @@ double ComputeDistance(const Value& left, const Value& right) {
 
 }  // namespace
 
-ReplayPlan::ReplayPlan(const SinkLayout& sink_layout) : layout(sink_layout), candidate_root(layout.root) {
+ReplayPlan::ReplayPlan(const SinkLayout& sink_layout, const Sink& connector)
+    : layout(sink_layout), sink(connector), encoder(sink.CreateEncoder()), candidate_root(layout.root) {
   for (int column = 0; column < std::ssize(layout.root->schema); ++column) {
     sum_roundoffs.push_back(FindSumRoundoff(*layout.root, column));
   }
@@ -59,6 +62,13 @@ ReplayPlan::ReplayPlan(const SinkLayout& sink_layout) : layout(sink_layout), can
   Schema schema = node->inputs[0]->schema;
   schema.push_back({"rank", {.kind = TypeKind::kBigInt}});
   candidate_root = std::make_shared<LogicalNode>(*top_n, node->inputs, schema);
+}
+
+std::string ReplayPlan::FormatAttributes(const Row& row) const {
+  std::string text;
+  sink.ReadStagedWithAttributes(EncodeRows(*encoder, layout.root->schema, {row}),
+                                [&](std::string_view /*payload*/, std::string_view attributes) { text = attributes; });
+  return text;
 }
 
 GroupReplay::GroupReplay(const ReplayPlan& plan, const RowGroup& group)
@@ -186,11 +196,14 @@ bool GroupReplay::MatchesSide(const std::vector<Slot>& slots, int side, bool all
   if (slots.size() != group_.rows[side].size()) return false;
   std::vector<bool> is_filled(slots.size());
   std::set<size_t> used_ranks;
+  const bool has_attributes =
+      std::ranges::any_of(group_.rows | std::views::join, [](const SinkRow& row) { return !row.attributes.empty(); });
   return std::ranges::all_of(group_.rows[side], [&](const SinkRow& row) {
     for (size_t index = 0; index < slots.size(); ++index) {
       for (size_t tied = 0; !is_filled[index] && tied < slots[index].alternatives.size(); ++tied) {
         const std::optional<Row>& alternative = slots[index].alternatives[tied];
         if (!alternative || !MatchesRow(*alternative, row.values, allows_rounding)) continue;
+        if (has_attributes && plan_.FormatAttributes(*alternative) != row.attributes) continue;
         if (!used_ranks.insert(slots[index].first_rank + tied).second) continue;
         is_filled[index] = true;
         return true;

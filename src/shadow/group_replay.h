@@ -21,11 +21,16 @@ struct Attribution {
   std::vector<OrderKey> records;  // kLateRecord: the records that only one of the engines treated as late.
 };
 
-// What the replays of one sink share. `layout` must have a window and outlive it.
+// What the replays of one sink share. `layout` must have a window. It and `sink` must outlive the plan.
 struct ReplayPlan {
-  explicit ReplayPlan(const SinkLayout& sink_layout);
+  ReplayPlan(const SinkLayout& sink_layout, const Sink& connector);
+
+  // Returns SinkRow::attributes for an output row.
+  std::string FormatAttributes(const Row& row) const;
 
   const SinkLayout& layout;
+  const Sink& sink;
+  std::unique_ptr<SinkEncoder> encoder;
   // The Top-N or window deduplication that only calcs follow, or nullptr.
   const LogicalNode* selector = nullptr;
   WindowTopNNode ranking;  // The selector as a Top-N.
