@@ -9,4 +9,10 @@ padded rows as unexpected. The inner and left joins of the same jobs passed.
 
 **Cause,** inferred from the output. A row with a NULL window counts as within every range, but the reference starts at recorded positions, and so lacks the earlier ones.
 
+**Fix.** If an outer join can pad all of a sink's window columns, a range replays the whole input, so every row without a window is compared. `--until` had the same defect.
+Ignoring those rows was rejected: a lost one would have passed.
+
+**Cost.** Such a sink needs all its input, as one with an interval join does.
+
 **Test.** `tests/integration/test_verify_padded_windows.py`.
+It failed before the fix.

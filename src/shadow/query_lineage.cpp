@@ -224,6 +224,15 @@ double FindSumRoundoff(const LogicalNode& node, int column) {
   return roundoff;
 }
 
+bool CanPadColumn(const LogicalNode& node, int column) {
+  if (const JoinCondition* join = FindJoinCondition(node)) {
+    const bool is_left = column < GetColumnCount(*node.inputs[0]);
+    if (join->type == JoinType::kFull || join->type == (is_left ? JoinType::kRight : JoinType::kLeft)) return true;
+  }
+  return std::ranges::any_of(ListSourceColumns(node, column),
+                             [](const InputColumn& source) { return CanPadColumn(*source.node, source.column); });
+}
+
 bool IsCountColumn(const LogicalNode& node, int column) {
   if (const AggregateCall* call = FindAggregateCall(node, column)) return call->function == AggregateFunction::kCount;
   const std::vector<InputColumn> sources = ListSourceColumns(node, column);

@@ -43,6 +43,9 @@ bool IsQueryInput(const LogicalNode& node);
 // Returns the unit roundoff of the least precise floating-point SUM or AVG on which the output column depends, or 0.
 double FindSumRoundoff(const LogicalNode& node, int column);
 
+// Whether an outer join can pad the output column with NULL.
+bool CanPadColumn(const LogicalNode& node, int column);
+
 // Whether the output column is the result of a COUNT.
 bool IsCountColumn(const LogicalNode& node, int column);
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 
 #include "checkpoint/stored_message.h"
 #include "expression/function_call.h"
@@ -111,6 +112,13 @@ int64_t FindMinEventTime(const SinkLayout& layout, int64_t from) {
                   window.time_zone.ToInstant(local_time + kMillisPerDay) - kMillisPerDay);
 }
 
+// A row without a window belongs to every range, so it can depend on any part of the input.
+bool CanLackWindow(const SinkLayout& layout) {
+  const OutputWindowColumns& window = *layout.lineage.window;
+  return std::ranges::all_of(std::array{window.start_column, window.end_column, window.time_column},
+                             [&](int column) { return column < 0 || CanPadColumn(*layout.root, column); });
+}
+
 }  // namespace
 
 SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelection& selection) {
@@ -119,8 +127,10 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   if (!has_range && selection.sample_divisor == 1) return scope;
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, sink));
   if (has_range && !layout->lineage.window) return {.is_verifiable = false};
-  if (selection.from) scope.min_event_time = FindMinEventTime(*layout, *selection.from);
-  if (selection.until) scope.max_event_time = layout->lineage.window->spec.GetFireTime(*selection.until);
+  if (has_range && !CanLackWindow(*layout)) {
+    if (selection.from) scope.min_event_time = FindMinEventTime(*layout, *selection.from);
+    if (selection.until) scope.max_event_time = layout->lineage.window->spec.GetFireTime(*selection.until);
+  }
   if (!EmitsRowsAtOnce(*layout->root)) scope.max_watermark = scope.max_event_time;
   std::vector<int> key_columns;
   if (selection.sample_divisor > 1) key_columns = SampleQueries(*layout, selection.sample_divisor, plan, scope);

@@ -4,11 +4,9 @@ from background_process import RunningJob
 from event_jobs import format_event, verify_job, write_two_table_job
 from kafka_driver import Message
 from kafka_jobs import create_topic, get_table_options, read_file_rows
-from known_bugs import mark_known_bug
 from test_kafka_progress import COUNTS, format_join_query
 
 
-@mark_known_bug(329, is_deterministic=False)
 def test_range_omits_earlier_rows_whose_window_is_null(kafka, driver, tmp_path):
     topics = [create_topic(driver), create_topic(driver)]
     query = format_join_query(COUNTS).replace("LEFT JOIN", "FULL JOIN")
@@ -26,3 +24,4 @@ def test_range_omits_earlier_rows_whose_window_is_null(kafka, driver, tmp_path):
         run_minute(minute)
     verify_job(tmp_path)
     verify_job(tmp_path, "--from", "2024-01-01 00:01:55")
+    verify_job(tmp_path, "--until", "2024-01-01 00:00:10")
