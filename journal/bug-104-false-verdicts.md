@@ -12,3 +12,6 @@ Found by the review of the known issues and by the tester of edits. Each test be
 | `audit` counted a late record as accepted once its entry had expired. | The total was counted from the entries. | The positions of expired late and outlier records are kept, at a few bytes each, and `audit` reads them. A counter in the manifest was rejected: several nodes can drop one record, in different checkpoints. | `test_a_late_record_stays_in_the_totals_after_its_entry_has_expired` |
 
 The reports' other cases were fixed earlier: a session remainder of `reconcile`, reordered tables in `diff --store`, and the creation of a marker topic.
+
+**Open.** A skip, rename or expiry under an earlier release keeps its effect, because that release stored neither the earlier skips, nor why it marked a sink as changed, nor
+anything of an expired entry. The case `is_earlier_release` of the last test shows it, and is expected to fail.

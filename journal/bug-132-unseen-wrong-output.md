@@ -20,3 +20,8 @@ out: the broker or a NULL column can replace it with the time of publishing.
 - Take two runs with the same records and Kafka timestamps, in only one of which a producer delivers its records late. The override is right in that run and wrong
   in the other, and both leave the same topic, store and sink. Only the live job sees the difference, so only its own tests can check the decision.
 - Flink records no schedule. A value that a legal schedule gives is a legal result of Flink, whatever produced it. Lockstep's side must equal the canonical order in any case.
+
+`test_verify_detects_a_row_that_is_lost_to_an_idle_override` shows the first, and is expected to fail.
+
+**Rows of `reconcile`.** `verify` omitted a published row by its value alone. It now takes the key and headers from the staged messages in the earlier entries of the reconciliation log
+(`test_verify_compares_the_key_of_a_published_row` in `tests/integration/test_handover_verdicts.py`, which fails with 6cdd2df).

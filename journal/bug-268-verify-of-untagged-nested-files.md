@@ -13,6 +13,8 @@ for the inner sink. Two runs without the upgrade were equal.
 **Fix.** Nothing records which sink wrote an untagged file: both may have written the directory, and the commit log keeps only four entries. So if the inner directory
 was first claimed without a tag, `verify` compares the two sinks as one, under the outer one's name and up to the lower marker. Files of two formats are told apart by their extension.
 
-**Cost.** One more listing of the outer sink. `--sink` with only the inner sink still counts the outer one's untagged files in its directory.
+**Cost.** One more listing of the outer sink. `--sink` with only the inner sink verifies the outer one too.
+
+**Open.** A partitioned sink cannot be compared by window or key. So with a range, a sample or `lockstep.window-end.*`, the inner sink alone still counts the outer one's untagged files in its directory.
 
 **Test.** `tests/integration/test_nested_sink_verification.py` fails with 6cdd2df.

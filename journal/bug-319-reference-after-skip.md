@@ -8,4 +8,9 @@ Found by the tester of the fixes to the operator's tools. It is the rest of bug 
 
 **Cause.** Only `VerifyJob` calls `FindEffectiveSkips`.
 
+**Fix.** `reference --store` runs one pass for each group of queries with the same effective skips.
+
+**Cost.** After such a skip the input is read once per group, and the report's input counts are those of the largest pass.
+
 **Test.** `test_reference_reproduces_a_stateless_query_after_a_skip` in `tests/integration/test_handover_verdicts.py`.
+It failed before the fix.

@@ -6,6 +6,7 @@
 #include "audit/stored_job.h"
 #include "checkpoint/manifest.h"
 #include "connectors/record_skips.h"
+#include "connectors/scan_scope.h"
 
 namespace lockstep {
 namespace {
@@ -22,6 +23,12 @@ LogicalNodePtr ReplaceSkips(const LogicalNode& node, const std::map<int, std::st
 }
 
 }  // namespace
+
+uint32_t FindStoredScope(const proto::Manifest& manifest, const Query& query) {
+  const uint32_t scope = ComputeScanScope(*query.root);
+  const auto has_scope = [&](const proto::PartitionProgress& progress) { return GetScanScope(progress) == scope; };
+  return std::ranges::any_of(manifest.progress(), has_scope) ? scope : 0;
+}
 
 std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                               int query_index, uint32_t scope) {

@@ -9,6 +9,9 @@
 // A query that is ahead of another one may have consumed a record before 'scan.skip.records' listed it.
 namespace lockstep {
 
+// Returns the scope of the positions at which the query reads.
+uint32_t FindStoredScope(const proto::Manifest& manifest, const Query& query);
+
 // Returns, by table index, the value of that option under which the query has read its input, where that is not the
 // current one. `scope` is that of the query's positions.
 std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const proto::Manifest& manifest,

@@ -15,6 +15,12 @@ ReconciliationLog::ReconciliationLog(ObjectStore& store, const std::string& job_
   next_sequence_ = std::stoull(key.substr(key_prefix_.size())) + 1;
 }
 
+void ReconciliationLog::ScanEntries(const std::function<void(const proto::Reconciliation&)>& consume) const {
+  for (const ObjectInfo& object : store_.List(key_prefix_, "")) {
+    if (proto::Reconciliation entry; ReadStoredMessage(store_, object.key, entry)) consume(entry);
+  }
+}
+
 void ReconciliationLog::AppendEntry(const proto::Reconciliation& entry) {
   const std::string bytes = EncodeStoredMessage(entry);
   if (bytes == EncodeStoredMessage(last_entry_)) return;

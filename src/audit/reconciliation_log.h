@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "checkpoint/checkpoint.pb.h"
@@ -16,6 +17,9 @@ class ReconciliationLog {
   ReconciliationLog(ObjectStore& store, const std::string& job_id, int sink_index);
 
   const proto::Reconciliation& last_entry() const { return last_entry_; }
+
+  // Calls `consume` with every stored entry, from the oldest on.
+  void ScanEntries(const std::function<void(const proto::Reconciliation&)>& consume) const;
 
   // Does nothing if `entry` equals the last one. Throws JobError if another process has appended one since.
   void AppendEntry(const proto::Reconciliation& entry);

@@ -72,13 +72,28 @@ AttributedRowConsumer CreateSpoolWriter(RecordSpool& rows, SinkScope scope, std:
   };
 }
 
-// The job itself emits none of the rows that `reconcile` has published. Each is omitted once.
-AttributedRowConsumer OmitReconciledRows(const proto::Reconciliation& reconciliation, AttributedRowConsumer consume) {
-  const auto& published = reconciliation.published_rows();
+// The job itself emits none of the rows that `reconcile` has published. Each is omitted once. One with other
+// attributes goes to `consume_altered`, since its window may be outside the job's bounds.
+AttributedRowConsumer OmitReconciledRows(const ReconciliationLog& log, const Sink& sink, AttributedRowConsumer consume,
+                                         AttributedRowConsumer consume_altered) {
+  std::map<std::string, std::set<std::string, std::less<>>> staged_attributes;  // By payload.
+  if (sink.StoresAttributes()) {
+    log.ScanEntries([&](const proto::Reconciliation& entry) {
+      sink.ReadStagedWithAttributes(entry.staged_rows(), [&](std::string_view payload, std::string_view attributes) {
+        staged_attributes[std::string(payload)].emplace(attributes);
+      });
+    });
+  }
+  const auto& published = log.last_entry().published_rows();
   return [rows = std::multiset<std::string, std::less<>>(published.begin(), published.end()),
+          staged_attributes = std::move(staged_attributes), consume_altered = std::move(consume_altered),
           consume = std::move(consume)](std::string_view payload, std::string_view attributes) mutable {
     const auto found = rows.find(payload);
     if (found == rows.end()) return consume(payload, attributes);
+    const auto staged = staged_attributes.find(*found);
+    if (staged != staged_attributes.end() && !staged->second.contains(attributes)) {
+      return consume_altered(payload, attributes);
+    }
     rows.erase(found);
   };
 }
@@ -89,6 +104,24 @@ std::set<int> ListSinkTables(const PhysicalPlan& plan, const StoredJob& job, int
   return table_indexes;
 }
 
+// Returns the selected queries, and those of the sinks whose files cannot be told from a selected nested sink's own.
+// Such a sink is partitioned, so it cannot be compared by window or key.
+std::vector<int> ListComparedQueries(const PhysicalPlan& plan, const VerificationOptions& options) {
+  std::vector<int> query_indexes = options.query_indexes;
+  const std::vector<Query>& queries = plan.logical_plan.queries;
+  for (const int selected_index : options.query_indexes) {
+    const int table_index = queries[selected_index].sink->table_index;
+    const SinkScope scope = options.GetScope(table_index);
+    if (scope.is_ignored_row || !scope.is_verifiable) continue;
+    for (int index = 0; index < std::ssize(queries); ++index) {
+      if (std::ranges::count(query_indexes, index) != 0) continue;
+      const Sink& connector = *plan.connectors.sinks.at(queries[index].sink->table_index);
+      if (connector.FindSharedDirectory(*plan.connectors.sinks.at(table_index))) query_indexes.push_back(index);
+    }
+  }
+  return query_indexes;
+}
+
 // Tables with one destination are compared together, under the name of the first. So is a selected sink with the nested
 // ones whose files cannot be told from its own.
 std::map<int, SinkRows> GroupQueriesBySink(const PhysicalPlan& plan, const StoredJob& job,
@@ -96,7 +129,7 @@ std::map<int, SinkRows> GroupQueriesBySink(const PhysicalPlan& plan, const Store
   std::map<int, SinkRows> sinks;
   std::set<int> nested_indexes;
   const std::vector<Query>& queries = plan.logical_plan.queries;
-  for (const int query_index : options.query_indexes) {
+  for (const int query_index : ListComparedQueries(plan, options)) {
     std::set<int> table_indexes = ListSinkTables(plan, job, queries[query_index].sink->table_index);
     const Sink& connector = *plan.connectors.sinks.at(*table_indexes.begin());
     SinkRows& sink = sinks[*table_indexes.begin()];
@@ -180,8 +213,10 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
       }
       table_indexes.erase("");
       const ReconciliationLog log(store, job.record.job_id(), table_index);
-      ReadCommittedRows(plan.connectors, table_index, table_indexes,
-                        OmitReconciledRows(log.last_entry(), CreateSpoolWriter(sink.committed_rows, scope)));
+      ReadCommittedRows(
+          plan.connectors, table_index, table_indexes,
+          OmitReconciledRows(log, *plan.connectors.sinks.at(table_index), CreateSpoolWriter(sink.committed_rows, scope),
+                             CreateSpoolWriter(sink.committed_rows, {})));
     };
     reads.push_back(asio::post(threads, asio::use_future(read_rows)));
   }
@@ -276,13 +311,6 @@ struct ReplayPass {
 
   auto operator<=>(const ReplayPass& other) const = default;
 };
-
-// Returns the scope of the positions at which the query reads.
-uint32_t FindStoredScope(const proto::Manifest& manifest, const Query& query) {
-  const uint32_t scope = ComputeScanScope(*query.root);
-  const auto has_scope = [&](const proto::PartitionProgress& progress) { return GetScanScope(progress) == scope; };
-  return std::ranges::any_of(manifest.progress(), has_scope) ? scope : 0;
-}
 
 // Each pass maps its queries' indexes to their keys in `sinks`.
 std::map<ReplayPass, std::map<int, int>> GroupQueriesByPass(const PhysicalPlan& plan, const proto::Manifest& manifest,

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <memory>
 
+#include "audit/consumed_skips.h"
 #include "audit/replay_input.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/hinted_tables.h"
@@ -68,15 +69,54 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
   return report;
 }
 
+// Queries that have read their input under the same values of 'scan.skip.records'.
+struct ReferencePass {
+  std::vector<int> query_indexes;
+  JobConnectors connectors;
+};
+
+std::vector<ReferencePass> GroupQueriesBySkips(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                               const JobConnectors& connectors, const std::vector<int>& query_indexes) {
+  std::map<std::map<int, std::string>, std::vector<int>> groups;
+  for (const int index : query_indexes) {
+    const uint32_t scope = FindStoredScope(manifest, plan.logical_plan.queries[index]);
+    groups[FindEffectiveSkips(plan, manifest, index, scope)].push_back(index);
+  }
+  std::vector<ReferencePass> passes;
+  passes.reserve(groups.size());
+  for (const auto& [skips, indexes] : groups) {
+    passes.push_back({indexes, skips.empty() ? connectors : CreateConnectorsWithSkips(plan, skips)});
+  }
+  return passes;
+}
+
+// The input counts are those of the pass that reads the most.
+ReferenceResult RunPasses(const LogicalPlan& plan, const std::vector<ReferencePass>& passes, ReferenceOptions options,
+                          const StagedOutputConsumer& consume) {
+  ReferenceResult total;
+  for (const ReferencePass& pass : passes) {
+    options.query_indexes = pass.query_indexes;
+    ReferenceResult result = RunReference(plan, pass.connectors, options, consume);
+    total.input_row_count = std::max(total.input_row_count, result.input_row_count);
+    total.malformed_record_count = std::max(total.malformed_record_count, result.malformed_record_count);
+    std::erase_if(result.outliers,
+                  [&](const auto& outlier) { return std::ranges::count(total.outliers, outlier) != 0; });
+    total.outliers.insert(total.outliers.end(), result.outliers.begin(), result.outliers.end());
+    total.queries.merge(result.queries);
+  }
+  return total;
+}
+
 // Takes the partitions, their starts, the overrides and the start of each added query from the stored job.
-void ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job, ReferenceOptions& options) {
+std::vector<ReferencePass> ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job,
+                                           ReferenceOptions& options) {
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const StoredJob stored_job = ReadStoredJob(*store, arguments.job_name);
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, stored_job);
   options.overrides = ReadOverrides(*store, stored_job.record.job_id(), stored_job.manifest);
   options.start_positions = FindStartPositions(plan, stored_job.manifest.spec());
   ApplyHintedTables(stored_job.manifest.spec(), std::filesystem::current_path(), job.plan, job.connectors);
-  job.plan = std::move(plan.logical_plan);
+  job.plan = plan.logical_plan;
   for (const int query_index : options.query_indexes) {
     for (const auto& [index, table] : ListScannedTables(*job.plan.queries[query_index].root)) {
       if (options.inputs.contains(index)) continue;
@@ -85,6 +125,7 @@ void ReplayStoredJob(const ReferenceArguments& arguments, JobFile& job, Referenc
       });
     }
   }
+  return GroupQueriesBySkips(plan, stored_job.manifest, job.connectors, options.query_indexes);
 }
 
 void RunReferenceCommand(const ReferenceArguments& arguments) {
@@ -95,7 +136,8 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
   if (!arguments.override_path.empty()) {
     options.overrides = ReadOverrideFile(job.plan, arguments.override_path, job.connectors);
   }
-  if (!arguments.store.empty()) ReplayStoredJob(arguments, job, options);
+  std::vector<ReferencePass> passes = {{options.query_indexes, job.connectors}};
+  if (!arguments.store.empty()) passes = ReplayStoredJob(arguments, job, options);
 
   const auto get_sink = [&](int query_index) { return job.plan.queries[query_index].sink; };
   PublishingJob publishing_job;
@@ -105,7 +147,7 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
     if (!writer) writer = CreateWriter(job, *get_sink(query_index), arguments.output_directory, publishing_job);
   }
   const ReferenceResult result =
-      RunReference(job.plan, job.connectors, std::move(options), [&](int query_index, std::string staged_bytes) {
+      RunPasses(job.plan, passes, std::move(options), [&](int query_index, std::string staged_bytes) {
         writers.at(get_sink(query_index))->Write(std::move(staged_bytes));
       });
   for (const auto& [sink, writer] : writers) {

@@ -9,6 +9,7 @@ from background_process import RunningJob
 from event_jobs import FILE_SOURCE, format_event, read_audit, verify_job, write_event_job, write_partitions
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, make_messages, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import read_committed_rows, run_lockstep
 from refusable_jobs import run_until_unless_refused
 from test_handover import DIFFERENT_STATUS, format_time, make_row, reconcile, run_file_job
@@ -114,7 +115,23 @@ def test_a_range_is_replayed_from_before_its_outlier(kafka, driver, tmp_path, ou
     assert "verified: 1 committed rows" in verify_job(tmp_path, "--from", format_time(start_seconds))
 
 
-def test_a_late_record_stays_in_the_totals_after_its_entry_has_expired(kafka, driver, tmp_path, monkeypatch):
+@mark_known_bug(132)
+def test_verify_detects_a_row_that_is_lost_to_an_idle_override(kafka, driver, tmp_path):
+    """The topic, store and sink are those of a job that marks partition 1 idle although it has the record at 2."""
+    topic = create_topic(driver, 2, settings={"retention.ms": -1})
+    source = get_table_options(kafka, topic) | {"scan.order": "watermark", "scan.watermark.idle-timeout": "1 s"}
+    write_event_job(tmp_path, source)
+    produce_events(driver, topic, [(1, 0), (11, 0)])
+    run_until_watermark(tmp_path, 11)
+    produce_events(driver, topic, [(2, 1), (21, 1)], partition=1)
+    run_until_watermark(tmp_path, 21)
+    verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, pytest.param(True, marks=mark_known_bug(104))])
+def test_a_late_record_stays_in_the_totals_after_its_entry_has_expired(
+    kafka, driver, tmp_path, monkeypatch, is_earlier_release
+):
     require_program("cc")
     topic = create_topic(driver, settings={"retention.ms": -1})
     produce_events(driver, topic, [(1, 0), (11, 0), (2, 0), (3, 0), (21, 0)])
@@ -136,5 +153,7 @@ def test_a_late_record_stays_in_the_totals_after_its_entry_has_expired(kafka, dr
             job.wait_until(lambda: not any(path.exists() for path in segment_paths), "the expiry")
             job.wait_until(lambda: has_marker(tmp_path, 31), "the completeness marker")
             job.stop()
+    if is_earlier_release:
+        shutil.rmtree(tmp_path / ".lockstep/expired")  # Release 0.2.0 kept nothing of an expired entry.
     assert [record["offset"] for record in read_audit(tmp_path, "--records")] == [5]
     assert [(totals["late"], totals["accepted"]) for totals in read_audit(tmp_path, "--json")] == [(3, 4)]
