@@ -9,4 +9,10 @@ The next command calls it repeated, exits with 1, and tells consumers to discard
 
 **Cause.** `FlinkOutput::SharesDestination` compares the options as text, so the topic is read twice. `FindRepeatedPublications` takes the second reading of a published row for Flink's copy.
 
+**Fix.** Topics of one name are compared by topic id, and paths in canonical form. A directory argument is read without the files of the job's own sink.
+The id of a sink directory was rejected for this, because a copy has it too. `diff` refuses a shared sink by the same comparison.
+
+**Cost.** Two metadata requests. A dump of a shared sink cannot be told from a Flink output that repeats the published row, and brokers before Kafka 2.8 have no topic ids.
+
 **Test.** `test_a_published_row_in_a_shared_topic_is_not_repeated` in `tests/integration/test_handover_verdicts.py`.
+It failed before the fix.

@@ -9,4 +9,7 @@ archived. The next command publishes the boundary session again and exits with 0
 
 **Cause.** `ReadCommittedSessions` computes `min_flink_ends_` from the logged rows too, so Flink's output seems to start at the logged row.
 
+**Fix.** Only visible rows count for the start of Flink's output.
+
 **Test.** `test_a_session_that_is_archived_after_a_pending_command_is_not_repeated` in `tests/integration/test_handover_verdicts.py`.
+It failed before the fix.

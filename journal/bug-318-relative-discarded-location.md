@@ -9,4 +9,8 @@ and exits with 0, although the session is in neither engine's output. With the a
 
 **Cause.** The log has canonical paths. `DiscardOutput` compares the argument as text, and ignores a location that it does not find.
 
+**Fix.** The arguments of both options are normalized as the log's locations are, and a directory also stands for its sinks' subdirectories. A location in no entry of the
+selected sinks' logs is refused. Earlier entries count, so that the command can be repeated.
+
 **Test.** `test_a_discarded_location_is_not_ignored` in `tests/integration/test_handover_verdicts.py`.
+It failed before the fix.

@@ -5,13 +5,58 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/committed_files.h"
+#include "connectors/kafka/client/client_options.h"
+#include "connectors/kafka/client/kafka_client.h"
 #include "connectors/kafka/message_layout.h"
 #include "connectors/line_joiner.h"
 #include "plan/option_reader.h"
 
 namespace lockstep {
+namespace {
+
+// Flink creates a sink's directory with its first row.
+std::vector<std::filesystem::path> ListSinkFiles(const std::filesystem::path& directory) {
+  return is_directory(directory) ? ListCommittedFiles(directory) : std::vector<std::filesystem::path>();
+}
+
+RowScanner CreateFileScanner(const TableDefinition& sink, std::vector<std::filesystem::path> paths) {
+  RowScanner scan_lines = CreateLineScanner(std::move(paths));
+  OptionReader options(sink);
+  const std::shared_ptr<const Format> format = ReadMessageLayout(options).value.format;
+  if (!format->GetFileHeader().empty()) return scan_lines;
+  return [format, scan_lines](const TextConsumer& consume) { JoinRecordLines(*format, scan_lines, consume); };
+}
+
+std::optional<std::string> FindNormalizedPath(const TableDefinition& table) {
+  const std::optional<std::string> path = OptionReader(table).FindString("path");
+  if (!path) return std::nullopt;
+  std::string location = NormalizeLocation(path->starts_with("file:") ? path->substr(path->find(':') + 1) : *path);
+  while (location.ends_with('/')) location.pop_back();
+  return location;
+}
+
+// Different values of 'properties.bootstrap.servers' can name one cluster. Blocks.
+bool HaveSameTopic(const TableDefinition& left, const TableDefinition& right) {
+  OptionReader left_options(left);
+  OptionReader right_options(right);
+  const std::optional<std::string> topic = left_options.FindString("topic");
+  if (!topic || topic != right_options.FindString("topic")) return false;
+  constexpr const char* kServersKey = "properties.bootstrap.servers";
+  if (left_options.FindString(kServersKey) == right_options.FindString(kServersKey)) return true;
+  const auto find_topic = [&](OptionReader& options) {
+    return KafkaClient(
+               std::make_shared<ConnectionContext>(ReadKafkaClientOptions(options, std::filesystem::current_path())))
+        .FindTopic(*topic);
+  };
+  const std::optional<TopicMetadata> left_topic = find_topic(left_options);
+  const std::optional<TopicMetadata> right_topic = find_topic(right_options);
+  return left_topic && right_topic && left_topic->id == right_topic->id && left_topic->id != TopicMetadata().id;
+}
+
+}  // namespace
 
 FlinkOutput::FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>& sinks) : path_(std::move(path)) {
   if (!is_directory(path_)) {
@@ -27,14 +72,7 @@ FlinkOutput::FlinkOutput(std::filesystem::path path, const std::vector<TablePtr>
 
 RowScanner FlinkOutput::CreateScanner(const TableDefinition& sink) const {
   if (job_) return CreateSinkScanner(job_->connectors, GetSink(sink.name));
-  // Flink creates a sink's directory with its first row.
-  const std::filesystem::path directory = path_ / sink.name;
-  RowScanner scan_lines =
-      CreateLineScanner(is_directory(directory) ? ListCommittedFiles(directory) : std::vector<std::filesystem::path>());
-  OptionReader options(sink);
-  const std::shared_ptr<const Format> format = ReadMessageLayout(options).value.format;
-  if (!format->GetFileHeader().empty()) return scan_lines;
-  return [format, scan_lines](const TextConsumer& consume) { JoinRecordLines(*format, scan_lines, consume); };
+  return CreateFileScanner(sink, ListSinkFiles(path_ / sink.name));
 }
 
 const Sink* FlinkOutput::FindConnector(const TableDefinition& sink) const {
@@ -42,12 +80,21 @@ const Sink* FlinkOutput::FindConnector(const TableDefinition& sink) const {
 }
 
 bool FlinkOutput::SharesDestination(const TableDefinition& sink) const {
-  const auto get_destination = [](const TableDefinition& table) {
-    OptionReader options(table);
-    return std::array{options.FindString("path"), options.FindString("topic"),
-                      options.FindString("properties.bootstrap.servers")};
-  };
-  return job_ && get_destination(GetSink(sink.name)) == get_destination(sink);
+  if (!job_) return false;
+  const TableDefinition& flink_sink = GetSink(sink.name);
+  const std::optional<std::string> path = FindNormalizedPath(sink);
+  return (path && path == FindNormalizedPath(flink_sink)) || HaveSameTopic(sink, flink_sink);
+}
+
+RowScanner FlinkOutput::CreateScannerWithoutSink(const TableDefinition& sink) const {
+  if (job_) return SharesDestination(sink) ? CreateLineScanner({}) : CreateScanner(sink);
+  std::set<std::filesystem::path> own_paths;
+  if (const std::optional<std::string> path = FindNormalizedPath(sink)) {
+    for (const std::filesystem::path& file : ListSinkFiles(*path)) own_paths.insert(weakly_canonical(file));
+  }
+  std::vector<std::filesystem::path> paths = ListSinkFiles(path_ / sink.name);
+  std::erase_if(paths, [&](const std::filesystem::path& file) { return own_paths.contains(weakly_canonical(file)); });
+  return CreateFileScanner(sink, std::move(paths));
 }
 
 std::string FlinkOutput::GetLocation(const TableDefinition& sink) const {
@@ -59,8 +106,12 @@ std::string FlinkOutput::GetLocation(const TableDefinition& sink) const {
     }
     path = options.FindString("path").value_or(path);
   }
-  if (path.find("://") != std::string::npos) return path;
-  return (weakly_canonical(std::filesystem::absolute(path)) / "").parent_path();
+  return NormalizeLocation(path);
+}
+
+std::string NormalizeLocation(const std::string& location) {
+  if (location.empty() || location.find("://") != std::string::npos) return location;
+  return (weakly_canonical(std::filesystem::absolute(location)) / "").parent_path();
 }
 
 const TableDefinition& FlinkOutput::GetSink(const std::string& name) const {

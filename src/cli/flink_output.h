@@ -21,8 +21,11 @@ class FlinkOutput {
   // Returns the connector of Flink's sink with the name of `sink`, or nullptr if the output is a directory.
   const Sink* FindConnector(const TableDefinition& sink) const;
 
-  // Whether Flink writes to the path or topic of `sink`.
+  // Whether Flink writes to the path or topic of `sink`. Blocks.
   bool SharesDestination(const TableDefinition& sink) const;
+
+  // As CreateScanner, without the files or the topic of `sink` itself. Blocks.
+  RowScanner CreateScannerWithoutSink(const TableDefinition& sink) const;
 
   // Returns the absolute path, the URL or the topic from which CreateScanner reads.
   std::string GetLocation(const TableDefinition& sink) const;
@@ -33,6 +36,9 @@ class FlinkOutput {
   std::filesystem::path path_;
   std::optional<JobFile> job_;
 };
+
+// Returns a URL unchanged, and a path in canonical form.
+std::string NormalizeLocation(const std::string& location);
 
 RowScanner CreateSinkScanner(const JobConnectors& connectors, const TableDefinition& sink);
 

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <memory>
 #include <set>
 
@@ -96,7 +98,10 @@ class Reconciliation {
     std::erase_if(query_indexes, [&](int index) { return !FormsSessions(*plan_.logical_plan.queries[index].root); });
     const std::vector<TablePtr> sinks = ListReadableSinks(plan_.logical_plan, query_indexes);
     const FlinkOutput flink(arguments_.flink_path, sinks);
-    for (const TablePtr& sink : sinks) ReconcileSink(sink, flink);
+    const FlinkOutputDecisions decisions{
+        FindLoggedLocations("--keep-flink-output", arguments_.decisions.kept_locations, sinks),
+        FindLoggedLocations("--discard-flink-output", arguments_.decisions.discarded_locations, sinks)};
+    for (const TablePtr& sink : sinks) ReconcileSink(sink, flink, decisions);
     const char* verdict = pending_count_ > 0 ? "pending" : "reconciled";
     const bool is_different = repeated_count_ > 0 || (missing_count_ > 0 && !arguments_.publishes_rows);
     fmt::print("{}{}: {} rows {}, {} repeated, {} sessions pending\n", FormatTable(summary_),
@@ -123,7 +128,34 @@ class Reconciliation {
     }
   }
 
-  void ReconcileSink(const TablePtr& table, const FlinkOutput& flink) {
+  // Returns `locations` as the logs of `sinks` spell them. A directory also stands for its subdirectories SINK/.
+  std::vector<std::string> FindLoggedLocations(const char* option_name, const std::vector<std::string>& locations,
+                                               const std::vector<TablePtr>& sinks) const {
+    std::vector<std::string> found_locations;
+    for (const std::string& location : locations) {
+      const size_t earlier_count = found_locations.size();
+      std::set<std::string> logged_locations;
+      for (const TablePtr& sink : sinks) {
+        const std::set<std::string> spellings = {location, NormalizeLocation(location),
+                                                 NormalizeLocation(location + "/" + sink->name)};
+        const ReconciliationLog log(*store_, job_.record.job_id(), sink->table_index);
+        log.ScanEntries([&](const proto::Reconciliation& entry) {
+          for (const auto& output : entry.flink_outputs()) {
+            logged_locations.insert(output.location());
+            if (spellings.contains(output.location())) found_locations.push_back(output.location());
+          }
+        });
+      }
+      if (found_locations.size() != earlier_count) continue;
+      throw PlanError(
+          "{}: '{}' is not among the recorded locations of the selected sinks, which are [{}]. Give one of those, or "
+          "omit the option",
+          option_name, location, fmt::join(logged_locations, ", "));
+    }
+    return found_locations;
+  }
+
+  void ReconcileSink(const TablePtr& table, const FlinkOutput& flink, const FlinkOutputDecisions& decisions) {
     const Sink& sink = *plan_.connectors.sinks.at(table->table_index);
     const std::string& job_id = job_.record.job_id();
     // The marker is read first, so that the overrides cover it.
@@ -131,9 +163,8 @@ class Reconciliation {
     SessionHandover handover(plan_.logical_plan, plan_.connectors, table, *store_,
                              ReadStoredJob(*store_, arguments_.job_name), arguments_.queries.thread_count);
     std::vector<std::string> flink_rows;  // Those at a boundary.
-    const RowScanner scan_visible = [&, scan_flink = flink.CreateScanner(*table)](const auto& consume) {
+    const RowScanner scan_visible = [&, scan_flink = flink.CreateScannerWithoutSink(*table)](const auto& consume) {
       sink.ReadCommitted(consume);
-      if (flink.SharesDestination(*table)) return;
       scan_flink([&](std::string_view row) {
         const int64_t earlier_row_count = handover.boundary_row_count();
         consume(row);
@@ -143,9 +174,12 @@ class Reconciliation {
     ReconciliationLog log(*store_, job_id, table->table_index);
     if (arguments_.publishes_rows) PublishStagedRows(sink, ReadStoredJob(*store_, arguments_.job_name), log);
     const std::string flink_location = flink.GetLocation(*table);
-    proto::Reconciliation entry =
-        ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, arguments_.decisions);
-    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_visible, entry), job_watermark, flink_end_,
+    proto::Reconciliation entry = ResolveFlinkOutputs(log.last_entry(), flink_location, scan_visible, decisions);
+    const RowScanner scan_before_log = [&](const auto& consume) {
+      scan_visible(consume);
+      handover.EndVisibleRows();
+    };
+    const HandoverResult result = handover.Reconcile(AddLoggedRows(scan_before_log, entry), job_watermark, flink_end_,
                                                      entry, arguments_.trusts_session_columns);
     const std::string expiry_evidence =
         arguments_.trusts_flink_retention ? "" : handover.FindExpiryEvidence(result, flink.FindConnector(*table));

@@ -42,6 +42,10 @@ std::string FormatLocalTime(int64_t local_time) {
 
 bool AreRowsEquivalent(const Row& left, const Row& right) { return !KeyLess()(left, right) && !KeyLess()(right, left); }
 
+bool EnclosesSession(const TimeRange& outer, const TimeRange& inner) {
+  return outer.start <= inner.start && inner.end <= outer.end;
+}
+
 LogicalPlan RemoveWindowFilters(LogicalPlan plan) {
   for (Query& query : plan.queries) query.root = query.unfiltered_root;
   return plan;
@@ -82,14 +86,16 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
   result.has_passed_cutover =
       cutover != kMinWatermark && flink_end >= cutover && job_watermark >= GetWindowSpec().GetFireTime(cutover);
   FindSpanningSessions(result);
-  std::vector<Row> own_rows =
-      ComputeRows([&](const KeyState& key, int64_t time) { return HasRecord(key.spanning_sessions, time); });
+  std::vector<Row> own_rows = ComputeRows([&](const KeyState& key, const TracedRow& record) {
+    return HasRecord(key.spanning_sessions, record.local_time);
+  });
   for (const Row& row : own_rows) {
     keys_.at(SelectColumns(row, layout_.lineage.key_columns))
         .own_sessions.push_back(*FindRowWindow(*layout_.lineage.window, row));
   }
   GroupKeysByWrittenKey(own_rows);
   ReadCommittedSessions(scan_committed, result);
+  FindIndependentSessions();
 
   for (Row& row : own_rows) ClassifyRow(std::move(row), result);
   bool has_partial_session = false;
@@ -106,8 +112,12 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
       if (!is_complete || std::ranges::any_of(key.own_sessions, is_open_and_omitted)) ++result.pending_session_count;
     }
   }
-  const auto is_uncommitted = [&](const KeyState& key, int64_t time) {
-    return HasRecord(key.partial_sessions, time) && !HasRecord(key.foreign_sessions, time);
+  const auto is_uncommitted = [&](const KeyState& key, const TracedRow& record) {
+    const std::optional<TimeRange> own = FindOwnSession(key, record);
+    return own && std::ranges::count(key.partial_sessions, *own) != 0 &&
+           std::ranges::none_of(key.foreign_sessions, [&](const TimeRange& other) {
+             return HasRecord({other}, record.local_time) && HasOwnRecords(key, other, *own);
+           });
   };
   if (has_partial_session) std::ranges::move(ComputeRows(is_uncommitted), std::back_inserter(result.missing_rows));
   for (const Row& row : result.missing_rows) {
@@ -200,10 +210,10 @@ void SessionHandover::ReadInput(const std::function<void(const TracedRow&)>& con
 
 // Runs the query on some records of the keys that have a spanning session.
 std::vector<Row> SessionHandover::ComputeRows(
-    const std::function<bool(const KeyState&, int64_t local_time)>& includes_record) const {
+    const std::function<bool(const KeyState&, const TracedRow&)>& includes_record) const {
   return RunQuery([&](const TracedRow& row) {
     const auto key = keys_.find(row.key);
-    return key != keys_.end() && includes_record(key->second, row.local_time);
+    return key != keys_.end() && includes_record(key->second, row);
   });
 }
 
@@ -404,7 +414,7 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
     if (!written) throw JobError("a committed row of sink `{}` has no session: {}", layout_.table->name, payload);
     const Row written_key = SelectColumns(values, sink_layout_.lineage.key_columns);
     const TimeRange widest = GetWidestSession(*written);
-    if (!IsWithinBounds(*written) && !unmatched_published_payloads_.contains(payload)) {
+    if (!has_read_visible_rows_ && !IsWithinBounds(*written) && !unmatched_published_payloads_.contains(payload)) {
       const WindowEndBounds& bounds = plan_.window_end_bounds;
       const int64_t bound = written->end <= bounds.after ? bounds.after : bounds.until;
       int64_t& min_end = min_flink_ends_.try_emplace(bound, written->end).first->second;
@@ -428,14 +438,14 @@ void SessionHandover::ReadCommittedSessions(const RowScanner& scan_committed, Ha
     const auto own = std::ranges::find_if(key.own_sessions,
                                           [&](const TimeRange& session) { return IsWrittenAs(session, *written); });
     const TimeRange session = own != key.own_sessions.end() ? *own : widest;
+    const bool is_whole =
+        std::ranges::any_of(key.unmatched_rows, [&](const Row& row) { return AreRowsEquivalent(row, values); });
     if (const auto published = unmatched_published_payloads_.find(payload);
         published != unmatched_published_payloads_.end()) {
       unmatched_published_payloads_.erase(published);
-      const bool is_whole =
-          std::ranges::any_of(key.unmatched_rows, [&](const Row& row) { return AreRowsEquivalent(row, values); });
       key.published_sessions.push_back({session, std::string(payload), is_whole});
     } else if (!IsWithinBounds(*written) && !IsWithinBounds(session)) {
-      key.flink_rows.emplace_back(session, payload);
+      key.flink_rows.push_back({session, std::string(payload), values, is_whole});
     }
     if (own != key.own_sessions.end()) return key.committed_sessions.push_back(*own);
     key.foreign_sessions.push_back(GetWidestSession(*written));
@@ -503,6 +513,106 @@ TimeRange SessionHandover::GetWidestSession(const TimeRange& written) const {
   return {written.start, written.end + sink_layout_.lineage.window->end_unit_ms - 1};
 }
 
+std::optional<TimeRange> SessionHandover::FindOwnSession(const KeyState& key, const TracedRow& record) const {
+  std::optional<TimeRange> found;
+  for (const TimeRange& own : key.own_sessions) {
+    const bool has_fired = record.context.watermark >= GetWindowSpec().GetFireTime(own.end);
+    if (!has_fired && HasRecord({own}, record.local_time) && (!found || own.end < found->end)) found = own;
+  }
+  return found;
+}
+
+// A late record can extend a session back over one that has fired, so sessions that overlap may share no record.
+void SessionHandover::FindIndependentSessions() {
+  const auto is_ambiguous = [&](const FlinkRow& row, const TimeRange& own) {
+    return row.session != own && SharesRecords({row.session}, own);
+  };
+  std::map<Row, std::vector<TimeRange>, KeyLess> ambiguous_sessions;
+  for (const auto& [values, key] : keys_) {
+    for (const FlinkRow& row : key.flink_rows) {
+      if (std::ranges::none_of(key.own_sessions, [&](const TimeRange& own) { return is_ambiguous(row, own); }))
+        continue;
+      ambiguous_sessions[values].push_back(row.session);
+    }
+  }
+  if (ambiguous_sessions.empty()) return;
+  std::map<Row, std::vector<SessionRecord>, KeyLess> records_by_key;
+  OperatorTree canonical_tree(layout_.root, IsQueryInput);
+  ReadInput([&](const TracedRow& record) {
+    const auto entry = ambiguous_sessions.find(record.key);
+    if (entry == ambiguous_sessions.end()) return;
+    RowListCollector output;
+    AdvanceWatermark(canonical_tree, record.context.watermark, output);
+    canonical_tree.ProcessRow(record.input_index, record.values, output);
+    if (!HasRecord(entry->second, record.local_time)) return;
+    records_by_key[record.key].push_back(
+        {record, output.has_late_row ? std::nullopt : FindOwnSession(keys_.at(record.key), record)});
+  });
+  const std::unique_ptr<SinkEncoder> encoder = connectors_.sinks.at(layout_.table->table_index)->CreateEncoder();
+  for (const auto& [values, records] : records_by_key) {
+    KeyState& key = keys_.at(values);
+    for (const FlinkRow& row : key.flink_rows) {
+      for (const TimeRange& own : key.own_sessions) {
+        if (!is_ambiguous(row, own) || !IsRowIndependent(row, own, records, *encoder)) continue;
+        key.independent_sessions.emplace_back(row.session, own);
+      }
+    }
+  }
+}
+
+// Flink records no schedule. Unless the row's values show otherwise, it has kept the records of `own` in one session.
+bool SessionHandover::IsRowIndependent(const FlinkRow& row, const TimeRange& own,
+                                       const std::vector<SessionRecord>& records, SinkEncoder& encoder) {
+  std::vector<const TracedRow*> all_records;
+  std::vector<const TracedRow*> enclosed_records;  // Without those of the own sessions that the row overlaps in part.
+  std::vector<const TracedRow*> other_records;
+  for (const auto& [record, session] : records) {
+    if (!HasRecord({row.session}, record.local_time)) continue;
+    all_records.push_back(&record);
+    if (session && !EnclosesSession(row.session, *session)) continue;
+    enclosed_records.push_back(&record);
+    if (session == own) continue;
+    // Records that arrive after `own` has fired cannot form a session that ends by then.
+    if (row.session.end <= own.end && record.context.watermark >= GetWindowSpec().GetFireTime(own.end)) continue;
+    other_records.push_back(&record);
+  }
+  const RowMatch other_match = MatchFlinkRow(row, other_records, encoder);
+  if (other_match == RowMatch::kNone) return false;
+  const bool follows_from_others = other_match == RowMatch::kValues;
+  const bool follows_from_all = MatchFlinkRow(row, all_records, encoder) == RowMatch::kValues ||
+                                MatchFlinkRow(row, enclosed_records, encoder) == RowMatch::kValues;
+  return EnclosesSession(row.session, own) ? follows_from_others && !follows_from_all
+                                           : follows_from_others || !follows_from_all;
+}
+
+// Flink may have fired the session before any of the last records, so it also tries `records` without those.
+SessionHandover::RowMatch SessionHandover::MatchFlinkRow(const FlinkRow& row, std::vector<const TracedRow*> records,
+                                                         SinkEncoder& encoder) {
+  constexpr int kMaxTrialCount = 64;
+  const TimeRange written = *FindRowWindow(*sink_layout_.lineage.window, row.values);
+  RowMatch match = RowMatch::kNone;
+  for (int trial = 0; trial < kMaxTrialCount && !records.empty(); ++trial, records.pop_back()) {
+    OperatorTree tree(layout_.root, IsQueryInput);
+    RowListCollector output;
+    for (const TracedRow* record : records) tree.ProcessRow(record->input_index, record->values, output);
+    AdvanceWatermark(tree, kMaxWatermark, output);
+    for (const Row& computed : output.rows) {
+      if (!IsWrittenAs(*FindRowWindow(*layout_.lineage.window, computed), written)) continue;
+      if (AreRowsEquivalent(WriteAndReadRow(encoder, computed), row.values)) return RowMatch::kValues;
+      match = RowMatch::kBounds;
+    }
+    if (records.back()->context.watermark < GetWindowSpec().GetFireTime(written.end)) break;
+  }
+  return match;
+}
+
+bool SessionHandover::HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const {
+  const bool is_remainder = std::ranges::count(key.own_sessions, own) == 0;
+  return SharesRecords({committed}, own) && std::ranges::none_of(key.independent_sessions, [&](const auto& pair) {
+           return pair.first == committed && (is_remainder ? EnclosesSession(pair.second, own) : pair.second == own);
+         });
+}
+
 void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
   KeyState& key = keys_.at(SelectColumns(row, layout_.lineage.key_columns));
   const TimeRange session = *FindRowWindow(*layout_.lineage.window, row);
@@ -512,7 +622,7 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
     for (size_t index = 0; index < key.foreign_sessions.size(); ++index) {
       const TimeRange& other = key.foreign_sessions[index];
       const int64_t written_end = other.end - (sink_layout_.lineage.window->end_unit_ms - 1);
-      if (IsWithinBounds({other.start, written_end}) || !SharesRecords({other}, session)) continue;
+      if (IsWithinBounds({other.start, written_end}) || !HasOwnRecords(key, other, session)) continue;
       is_repeated = true;
       result.superseded_payloads.insert(key.foreign_payloads[index]);
     }
@@ -526,7 +636,8 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
   if (!IsComplete(spanning_session, session.end <= bounds.until ? bounds.after : bounds.until)) return;
   if (IsOmitted(session) && job_watermark_ < GetWindowSpec().GetFireTime(session.end)) return;
   if (std::ranges::count(key.committed_sessions, session) != 0) return;
-  if (SharesRecords(key.foreign_sessions, session)) {
+  if (std::ranges::any_of(key.foreign_sessions,
+                          [&](const TimeRange& other) { return HasOwnRecords(key, other, session); })) {
     key.partial_sessions.push_back(session);
   } else {
     result.missing_rows.push_back(std::move(row));
@@ -537,9 +648,10 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
 void SessionHandover::FindRepeatedPublications(const KeyState& key, HandoverResult& result) const {
   for (const auto& [session, payload, is_whole] : key.published_sessions) {
     bool is_repeated = false;
-    for (const auto& [flink_session, flink_payload] : key.flink_rows) {
+    for (const auto& [flink_session, flink_payload, flink_values, is_own_row] : key.flink_rows) {
       const bool is_enclosed = session.start < flink_session.start && flink_session.end < session.end;
-      if (!SharesRecords({flink_session}, session) || (is_enclosed && !is_whole)) continue;
+      if (!HasOwnRecords(key, flink_session, session) || (is_enclosed && !is_whole)) continue;
+      if (is_whole && is_own_row && session != flink_session) continue;
       is_repeated = true;
       result.superseded_payloads.insert(flink_payload);
     }

@@ -41,11 +41,14 @@ class SessionHandover {
 
   // Call it once. `scan_committed` gives the rows of both engines. The job has committed its windows that fire at or
   // before `job_watermark`, and Flink those that end at or before the local time `flink_end`. Blocks: it reads the
-  // input up to four times. Throws JobError if the input may lack records of a session at a boundary, and
+  // input up to five times. Throws JobError if the input may lack records of a session at a boundary, and
   // PlanError if the query is younger than a boundary or a row's key is ambiguous or unknown. Unless
   // `trusts_session_columns`, that includes the rows at a boundary that an edited query does not reproduce.
   HandoverResult Reconcile(const RowScanner& scan_committed, int64_t job_watermark, int64_t flink_end,
                            const proto::Reconciliation& log_entry, bool trusts_session_columns);
+
+  // `scan_committed` calls it before the rows that only the log has, which do not show where Flink's output starts.
+  void EndVisibleRows() { has_read_visible_rows_ = true; }
 
   // Returns why Flink's output may have lost rows with the records of `result.missing_rows`, or an empty string.
   // `flink_sink` is nullptr for a directory. Call it after Reconcile. Blocks.
@@ -70,6 +73,20 @@ class SessionHandover {
     bool is_whole = false;  // Otherwise it may lack the records of a row of Flink that it encloses.
   };
 
+  struct FlinkRow {
+    TimeRange session;
+    std::string payload;
+    Row values;
+    bool is_own_row = false;  // Lockstep computes the same row.
+  };
+
+  struct SessionRecord {
+    TracedRow record;
+    std::optional<TimeRange> own_session;  // Nothing if the job drops the record as late.
+  };
+
+  enum class RowMatch { kNone, kBounds, kValues };
+
   struct KeyState {
     std::vector<TimeRange> spanning_sessions;
     std::vector<TimeRange> own_sessions;  // Lockstep's, within the spanning ones.
@@ -79,11 +96,13 @@ class SessionHandover {
     std::vector<std::string> foreign_payloads;  // One for each of those.
     std::vector<TimeRange> partial_sessions;    // Own, uncommitted sessions that share records with a foreign one.
     std::vector<PublishedSession> published_sessions;  // The committed rows that earlier commands have published.
-    std::vector<std::pair<TimeRange, std::string>> flink_rows;  // The others that the job does not emit, with payloads.
+    std::vector<FlinkRow> flink_rows;                  // The others that the job does not emit.
+    // A session of Flink and an own one that overlap but share no record.
+    std::vector<std::pair<TimeRange, TimeRange>> independent_sessions;
   };
 
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
-  std::vector<Row> ComputeRows(const std::function<bool(const KeyState&, int64_t local_time)>& includes_record) const;
+  std::vector<Row> ComputeRows(const std::function<bool(const KeyState&, const TracedRow&)>& includes_record) const;
   std::vector<Row> RunQuery(const std::function<bool(const TracedRow&)>& includes_record) const;
   std::optional<TimeRange> FindExpiredSession(int64_t bound, int64_t min_end) const;
   Row DecodeCommittedRow(std::string_view payload);
@@ -106,6 +125,15 @@ class SessionHandover {
   // `written` are the bounds in a row of the sink, which may be truncated.
   bool IsWrittenAs(const TimeRange& session, const TimeRange& written) const;
   TimeRange GetWidestSession(const TimeRange& written) const;
+  // Returns the own session to which `record` belongs unless it is dropped as late.
+  std::optional<TimeRange> FindOwnSession(const KeyState& key, const TracedRow& record) const;
+  void FindIndependentSessions();
+  bool IsRowIndependent(const FlinkRow& row, const TimeRange& own, const std::vector<SessionRecord>& records,
+                        SinkEncoder& encoder);
+  // `records` are in the order of their arrival.
+  RowMatch MatchFlinkRow(const FlinkRow& row, std::vector<const TracedRow*> records, SinkEncoder& encoder);
+  // Whether the committed row with the bounds `committed` has records of the session `own`.
+  bool HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const;
   void ClassifyRow(Row row, HandoverResult& result);
   void FindRepeatedPublications(const KeyState& key, HandoverResult& result) const;
   bool IsComplete(const TimeRange& spanning_session, int64_t bound) const;
@@ -126,6 +154,7 @@ class SessionHandover {
   int64_t flink_end_ = kMinWatermark;
   bool is_cutover_reconciled_ = false;
   bool trusts_session_columns_ = false;
+  bool has_read_visible_rows_ = false;
   int64_t boundary_row_count_ = 0;
   std::map<int64_t, int64_t> min_flink_ends_;  // By bound: the least end of the committed rows on Flink's side of it.
   std::multiset<std::string, std::less<>> unmatched_published_payloads_;

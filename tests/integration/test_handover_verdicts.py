@@ -1,10 +1,11 @@
 """`reconcile`, `diff` and `reference --store` agree with the committed rows. Each test has a control case."""
 
+import dataclasses
 import json
 
 import pytest
 from background_process import RunningJob
-from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, write_event_job, write_partitions
+from event_jobs import EVENT_COLUMNS, FILE_SOURCE, format_event, verify_job, write_event_job, write_partitions
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, run_job, write_job
 from known_bugs import mark_known_bug
@@ -30,7 +31,7 @@ pytestmark = pytest.mark.xdist_group("handover_verdicts")
 FIRED_SESSION = [(27, 1), (29, 1), (32, 1), (38, 2)]
 
 
-@pytest.mark.parametrize("late_seconds", [33, pytest.param(31, marks=mark_known_bug(314))])
+@pytest.mark.parametrize("late_seconds", [33, 31])
 def test_an_overlapping_session_of_both_engines_is_not_repeated(tmp_path, late_seconds):
     flink_rows = [make_row(late_seconds, 39, 1, 2), make_row(38, 42, 2, 1)]
     run_file_job(tmp_path, [*FIRED_SESSION, (35, 1), (late_seconds, 1)], flink_rows, until=30)
@@ -38,16 +39,83 @@ def test_an_overlapping_session_of_both_engines_is_not_repeated(tmp_path, late_s
     assert reconcile(tmp_path, 60, "--publish")[0] == []
 
 
-@pytest.mark.parametrize("late_seconds", [33, pytest.param(31, marks=mark_known_bug(320))])
+@pytest.mark.parametrize("late_seconds", [33, 31])
 def test_an_overlapping_session_that_only_flink_has_loses_no_record(tmp_path, late_seconds):
     """Flink's periodic watermark is still 37 at the last two records. The job's is 40, so it drops them."""
     flink_rows = [make_row(late_seconds, 39, 1, 2), make_row(38, 45, 2, 2)]
     run_file_job(tmp_path, [*FIRED_SESSION, (41, 2), (35, 1), (late_seconds, 1)], flink_rows, until=30)
-    status = run_reconcile(tmp_path, 60)
-    assert status in (DIFFERENT_STATUS, REFUSED_STATUS) or (status, list_event_counts(tmp_path)) == (0, [3])
+    for _ in range(2):
+        assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [3])
 
 
-@pytest.mark.parametrize("flink_host", ["127.0.0.1", pytest.param("localhost", marks=mark_known_bug(315))])
+@pytest.mark.parametrize("event_count", [2, pytest.param(1, marks=mark_known_bug(320))])
+def test_an_enclosing_session_without_the_fired_one_loses_no_record(tmp_path, event_count):
+    """In Flink the record at 29 extends the first session before the rollback. The last two records form another."""
+    events = [(32, 1)] * event_count + [(50, 2), (29, 1), (33, 1), (32, 1)]
+    run_file_job(tmp_path, events, [make_row(32, 37, 1, 2)], until=30)
+    for _ in range(2):
+        assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [event_count])
+
+
+def test_an_enclosed_session_of_a_record_that_the_job_drops_is_not_repeated(tmp_path):
+    run_file_job(tmp_path, [(30, 1), (25, 1), (28, 1), (25, 1)], [make_row(25, 29, 1, 1)], after=30)
+    assert reconcile(tmp_path, 60, "--publish")[0] == []
+
+
+def test_an_overlapping_session_with_a_record_of_the_fired_one_repeats_none(tmp_path):
+    """Flink has dropped the records at 27 and 29, so its session has the one at 32."""
+    flink_rows = [make_row(31, 39, 1, 3), make_row(38, 45, 2, 2)]
+    run_file_job(tmp_path, [*FIRED_SESSION, (41, 2), (35, 1), (31, 1)], flink_rows, until=30)
+    for _ in range(2):
+        assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [2])
+
+
+def test_an_overlapping_session_that_only_flink_has_loses_no_record_at_a_cutover(tmp_path):
+    """The late record at 38 makes the maximal session span the cutover. Flink's output lacks the first session."""
+    events = [*FIRED_SESSION, (50, 2), (35, 1), (31, 1), (38, 1)]
+    run_file_job(tmp_path, events, [make_row(31, 39, 1, 2)], after=40)
+    assert reconcile(tmp_path, 60, "--publish")[0] == [("published", make_row(27, 36, 1, 3))]
+    assert reconcile(tmp_path, 60, "--publish")[0] == []
+
+
+@pytest.mark.parametrize(("start", "event_count", "is_repeated"), [(27, 3, False), (23, 4, False), (23, 5, True)])
+def test_an_overlap_at_a_cutover_is_repeated_only_with_a_shared_record(tmp_path, start, event_count, is_repeated):
+    """The job drops the record at 23. Only with five records does Flink's session have the one at 31."""
+    events = [(29, 3), (23, 1), *FIRED_SESSION, (35, 1), (31, 1)]
+    run_file_job(tmp_path, events, [make_row(29, 33, 3, 1), make_row(start, 36, 1, event_count)], after=37)
+    rows, _ = reconcile(tmp_path, 60, "--publish", expected_status=DIFFERENT_STATUS if is_repeated else 0)
+    assert rows == [("repeated", make_row(31, 39, 1, 2))] * is_repeated
+
+
+@pytest.mark.parametrize("flink", ["output", "link", "flink.sql"])
+def test_a_published_row_in_a_shared_directory_is_not_repeated(tmp_path, flink):
+    row = make_row(28, 32, 1, 1)
+    run_file_job(tmp_path, [(28, 1)], [], until=30)
+    (tmp_path / "link").symlink_to("output")
+    sql = (tmp_path / "job.sql").read_text()
+    (tmp_path / "flink.sql").write_text(sql.replace("output/results", f"file://{tmp_path}/link/results/"))
+    assert reconcile(tmp_path, 60, "--publish", flink=flink)[0] == [("published", row)]
+    assert reconcile(tmp_path, 60, "--publish", flink=flink)[0] == []
+    (tmp_path / "output/results/part-0000").write_text(json.dumps(row, separators=(",", ":")) + "\n")
+    assert reconcile(tmp_path, 60, flink=flink, expected_status=DIFFERENT_STATUS)[0] == [("repeated", row)]
+
+
+@pytest.mark.parametrize(("key", "expected_status"), [(1, 0), (2, DIFFERENT_STATUS)])
+def test_verify_compares_the_key_of_a_published_row(kafka, driver, tmp_path, key, expected_status):
+    topic = create_topic(driver)
+    write_partitions(tmp_path / "input", [[format_event(28, 1)]])
+    sink = get_table_options(kafka, topic) | {"key.format": "json", "key.fields": "k"}
+    write_job(tmp_path, FILE_SOURCE, sink, EVENT_COLUMNS, COLUMNS, SESSIONS)
+    add_settings(tmp_path / "job.sql", until=30)
+    run_job(tmp_path)
+    reconcile(tmp_path, 60, "--publish", flink="job.sql")
+    (message,) = driver.consume(topic)
+    (offset,) = driver.produce(topic, [dataclasses.replace(message, key=f'{{"k":{key}}}')])
+    driver.delete_records(topic, 0, offset)
+    verify_job(tmp_path, expected_status=expected_status)
+
+
+@pytest.mark.parametrize("flink_host", ["127.0.0.1", "localhost"])
 def test_a_published_row_in_a_shared_topic_is_not_repeated(kafka, driver, tmp_path, flink_host):
     topic = create_topic(driver)
     write_partitions(tmp_path / "input", [[format_event(28, 1)]])
@@ -60,7 +128,7 @@ def test_a_published_row_in_a_shared_topic_is_not_repeated(kafka, driver, tmp_pa
     assert reconcile(tmp_path, 60, "--publish", flink="flink.sql")[0] == []
 
 
-@pytest.mark.parametrize("value_fields", ["ALL", pytest.param("EXCEPT_KEY", marks=mark_known_bug(316))])
+@pytest.mark.parametrize("value_fields", ["ALL", "EXCEPT_KEY"])
 def test_diff_explains_late_records_although_two_keys_have_equal_values(kafka, driver, tmp_path, value_fields):
     """Flink keeps the records at 19, so its count of key 1 is the job's count of key 2."""
     topic, flink_topic = create_topic(driver), create_topic(driver)
@@ -77,7 +145,7 @@ def test_diff_explains_late_records_although_two_keys_have_equal_values(kafka, d
     assert "late record" in run_lockstep(tmp_path, "diff", "job.sql", "flink.sql").stdout
 
 
-@pytest.mark.parametrize("has_logged_row", [False, pytest.param(True, marks=mark_known_bug(317))])
+@pytest.mark.parametrize("has_logged_row", [False, True])
 def test_a_session_that_is_archived_after_a_pending_command_is_not_repeated(tmp_path, has_logged_row):
     """Flink has committed the sessions of all keys, and only that of key 4 is not archived."""
     events = [(27, 1), (29, 2), (32, 2), (35, 2), (40, 3), (50, 4)]
@@ -89,18 +157,17 @@ def test_a_session_that_is_archived_after_a_pending_command_is_not_repeated(tmp_
     assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (REFUSED_STATUS, [])
 
 
-@pytest.mark.parametrize("is_relative", [False, pytest.param(True, marks=mark_known_bug(318))])
-def test_a_discarded_location_is_not_ignored(tmp_path, is_relative):
+@pytest.mark.parametrize("location", ["{}/flink/results", "flink/results", "./flink/"])
+def test_a_discarded_location_is_not_ignored(tmp_path, location):
     run_file_job(tmp_path, [(28, 1)], [make_row(28, 32, 1, 1)], until=30)
     reconcile(tmp_path, 60, "--publish")
     (tmp_path / "flink/results/part-0000").unlink()
-    location = "flink/results" if is_relative else (tmp_path / "flink/results").resolve()
-    options = ["--flink-until", format_time(60), "--publish", "--discard-flink-output", location]
-    status = run_for_status(tmp_path, "reconcile", "job.sql", "flink", *options)
-    assert (status, list_event_counts(tmp_path)) in [(0, [1]), (REFUSED_STATUS, [])]
+    command = ["reconcile", "job.sql", "flink", "--flink-until", format_time(60), "--publish", "--discard-flink-output"]
+    assert (run_for_status(tmp_path, *command, "flink/unknown"), list_event_counts(tmp_path)) == (REFUSED_STATUS, [])
+    assert (run_for_status(tmp_path, *command, location.format(tmp_path)), list_event_counts(tmp_path)) == (0, [1])
 
 
-@pytest.mark.parametrize("skipped_offset", [2, pytest.param(1, marks=mark_known_bug(319))])
+@pytest.mark.parametrize("skipped_offset", [2, 1])
 def test_reference_reproduces_a_stateless_query_after_a_skip(kafka, driver, tmp_path, skipped_offset):
     """The empty partition holds the window query back, while the stateless one writes the offsets 0 and 1."""
     topic = create_topic(driver, 2, settings={"retention.ms": -1})
