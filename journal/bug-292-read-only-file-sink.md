@@ -16,6 +16,6 @@ status has the error. Retries alone would leave the output waiting for a node wh
 and the node goes into standby if others can write a temporary file in the directory. An unconditional standby, as for the spill disk, was rejected:
 a volume that is read-only everywhere would move all jobs to one node.
 
-**Cost.** A new job with a read-only sink fails after 60 s instead of at once, like one with an unreachable sink. The `EIO` path has no test.
+**Cost.** At first, a new sink that was read-only no longer failed its job at once; see bug 340. The `EIO` path has no test.
 
 **Test.** `tests/integration/test_read_only_sink.py`. All its cases fail at commit 6cdd2df.

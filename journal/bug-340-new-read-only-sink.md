@@ -9,4 +9,8 @@ With 6cdd2df it exits with 3 in under a second. If an edit adds that sink, no qu
 
 **Cause.** `VolumeMonitor::RunWrite` makes `EROFS` transient also for the first claim of a sink.
 
-**Test.** `test_submission_with_a_new_sink_on_a_read_only_volume_fails` in `tests/integration/test_fault_attribution.py`.
+**Fix.** `FileSink::Claim` makes the error fatal again if no checkpoint has the sink. Sinks that the job has claimed before still wait.
+
+**Cost.** As at 6cdd2df, a new sink fails the job even if it is read-only only on the leader, or only briefly.
+
+**Test.** It failed before the fix: `test_submission_with_a_new_sink_on_a_read_only_volume_fails` in `tests/integration/test_fault_attribution.py`.

@@ -87,7 +87,7 @@ class FileSink final : public Sink {
         description_);
   }
 
-  ClaimedDestination Claim(const SinkClaim& claim) const override {
+  ClaimedDestination Claim(const SinkClaim& claim) const override try {
     CheckStoreIsWhole(*store_);
     ClaimOwnership(claim);
     const std::optional<FileCommit> commit = CompleteCommitLog(*store_, claim.job_id);
@@ -110,6 +110,11 @@ class FileSink final : public Sink {
             .merged_format = directory.rolls_files ? options_->extension + options_->format->GetFileHeader() : "",
             .markers = {ReadFileMarker(*store_, claim.job_id)},
             .description = description_};
+  } catch (const TransientError& error) {
+    // An unwritable volume that the job has never written indicates a wrong path, which no retry corrects.
+    if (claim.is_new && volume_monitor_ != nullptr && volume_monitor_->FindSilentServer(/*min_duration=*/{}))
+      throw JobError("{}", error.what());
+    throw;
   }
 
   std::optional<uint64_t> ReadDestinationId() const override {
