@@ -25,6 +25,10 @@ constexpr uint32_t kMaxResponseSize = 256 << 20;
 constexpr size_t kMaxCopiedRequestSize = 64 << 10;
 // An overloaded broker serves some connections at once and others late, so one says nothing about the node.
 constexpr int kProbeConnectionCount = 8;
+// If all nodes' connections fail independently at any one rate, IsServerReliable succeeds and ProbeServer then fails
+// in at most 1 of 5,000 probes.
+constexpr int kReliabilityRoundCount = 8;
+constexpr int kConnectionsPerRound = 4;
 
 bool CanConnect(KafkaClientOptions options, const ServerMonitor::Address& address, std::chrono::milliseconds timeout) {
   options.request_timeout = timeout;
@@ -36,6 +40,15 @@ bool CanConnect(KafkaClientOptions options, const ServerMonitor::Address& addres
   } catch (const TransientError&) {
     return false;
   }
+}
+
+// Opens `connection_count` connections concurrently.
+int CountSuccessfulConnections(const KafkaClientOptions& options, const ServerMonitor::Address& address,
+                               std::chrono::milliseconds timeout, int connection_count) {
+  std::vector<std::future<bool>> results(connection_count);
+  for (std::future<bool>& result : results)
+    result = std::async(std::launch::async, CanConnect, options, address, timeout);
+  return static_cast<int>(std::ranges::count_if(results, [](std::future<bool>& result) { return result.get(); }));
 }
 
 }  // namespace
@@ -102,15 +115,13 @@ std::optional<ServerMonitor::Address> ConnectionContext::FindSilentServer(
 }
 
 bool ConnectionContext::ProbeServer(const Address& address, std::chrono::milliseconds timeout) const {
-  std::vector<std::future<bool>> results(kProbeConnectionCount);
-  for (std::future<bool>& result : results)
-    result = std::async(std::launch::async, CanConnect, options_, address, timeout);
-  return std::ranges::any_of(results, [](std::future<bool>& result) { return result.get(); });
+  return CountSuccessfulConnections(options_, address, timeout, kProbeConnectionCount) > kProbeConnectionCount / 2;
 }
 
 bool ConnectionContext::IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const {
-  for (int index = 0; index < kProbeConnectionCount; ++index) {
-    if (!CanConnect(options_, address, timeout)) return false;
+  for (int index = 0; index < kReliabilityRoundCount; ++index) {
+    if (CountSuccessfulConnections(options_, address, timeout, kConnectionsPerRound) < kConnectionsPerRound)
+      return false;
   }
   return true;
 }
