@@ -18,7 +18,9 @@ has a large part. 15 s exceed the S3 client's timeout, so one lost request is re
 **Cost.** The node returns after 20 s, doubling up to 20 minutes, and each return with the fault stalls commits again. If one of several S3 servers hangs only on writes, for
 all nodes, those whose parts it would hold go into standby.
 
-**Open.** Commits resume after about 16 s, not 10 s. Nothing moves if more than half of the nodes have the fault, or if only the leader's manifests fail. A leader whose writes alone slow down
+Bug 336 later narrowed the first condition to all nodes but one, of which one has uploaded data.
+
+**Open.** Commits resume after about 16 s, not 10 s. Nothing moves if several nodes have the fault, if no other node uploads data for the job, or if only the leader's manifests fail. A leader whose writes alone slow down
 gradually, and stay under 15 s, is not replaced.
 
 **Test.** `tests/integration/test_failed_uploads.py`.

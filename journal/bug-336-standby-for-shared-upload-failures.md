@@ -10,4 +10,14 @@ Found by the tester of the cluster's fixes. It is a regression of the fix of bug
 **Cause.** `AttemptCoordinator::HandlePart` takes the parts of half of the nodes as proof that the store works. That count includes nodes that had
 nothing to upload, and nodes whose upload succeeded by chance.
 
-**Test.** `test_uploads_that_hang_for_all_nodes_put_none_into_standby` in `tests/integration/test_fault_attribution.py`.
+**Fix, in part.** The check starts only when a single node's part is missing, and another node has uploaded data for that checkpoint. If another node's part took
+9 s or more in this attempt's last 10 minutes, the store counts as unreliable, and the delay is 90 s instead of 15 s.
+
+**Cost.** As at 6cdd2df, nothing moves if the faulty node is the only one with data, or if two nodes have the fault. A job whose parts always take 9 s waits for 90 s.
+
+**Open.** If one node's upload hangs twice in a row before any other node's has, the leader cannot distinguish that from a fault of the node. Each new attempt starts without
+that history, so random hangs can still move several nodes in turn. The check was kept, since those nodes return by themselves, whereas without it one faulty node stops all commits indefinitely.
+Trial uploads by the other nodes would give better evidence; they were not tried.
+
+**Test.** `test_uploads_that_hang_by_chance_put_no_node_into_standby`, whose second case is still marked. Its first case failed before the fix, as did
+`test_uploads_that_hang_for_all_nodes_put_none_into_standby` in `tests/integration/test_fault_attribution.py`.

@@ -1,6 +1,7 @@
 """The cluster distinguishes a fault of one node from a fault of a server and from a wrong configuration."""
 
 import contextlib
+import functools
 import random
 import subprocess
 import threading
@@ -29,7 +30,10 @@ ONE_PARTITION_SOURCE = {
 }
 
 
-@mark_known_bug(336, is_deterministic=False)
+def has_upload_standby(nodes):
+    return any("uploads to the store stall" in node.read_log() for node in nodes)
+
+
 def test_uploads_that_hang_for_all_nodes_put_none_into_standby(minio, monkeypatch, tmp_path):
     is_faulty = threading.Event()
     store_options = ["--store", f"s3://{BUCKET}/{uuid.uuid4().hex}"]
@@ -47,10 +51,43 @@ def test_uploads_that_hang_for_all_nodes_put_none_into_standby(minio, monkeypatc
         wait_for_checkpoints(tmp_path, "job", 5, *store_options)
         is_faulty.set()
         with pytest.raises(TimeoutError):
-            wait_until(lambda: any("uploads to the store stall" in node.read_log() for node in nodes), "a standby", 25)
+            wait_until(lambda: has_upload_standby(nodes), "a standby", 25)
 
 
-@mark_known_bug(340, is_deterministic=False)
+@pytest.mark.xdist_group("fault_attribution")
+@pytest.mark.parametrize(
+    "hang_counts", [(1, 3, 0), pytest.param((0, 3, 0), marks=mark_known_bug(336, is_deterministic=False))]
+)
+def test_uploads_that_hang_by_chance_put_no_node_into_standby(hang_counts, minio, monkeypatch, tmp_path):
+    """`hang_counts` has, for each node, the number of consecutive uploads that hang."""
+    remaining_counts = [0] * NODE_COUNT
+    store_options = ["--store", f"s3://{BUCKET}/{uuid.uuid4().hex}"]
+
+    def choose_fault(node_index, method, path):
+        if method != "PUT" or "/parts/" not in path or remaining_counts[node_index] <= 0:
+            return None
+        remaining_counts[node_index] -= 1
+        return "hang"
+
+    for name, value in minio.get_environment().items():
+        monkeypatch.setenv(name, value)
+    write_live_job(tmp_path / "job.sql")
+    with contextlib.ExitStack() as stack:
+        nodes = []
+        for index in range(NODE_COUNT):
+            proxy = stack.enter_context(run_s3_proxy(minio.port, functools.partial(choose_fault, index)))
+            environment = minio.get_environment(proxy.server_port)
+            arguments = ["node", "--parallelism", 1, *store_options]
+            nodes.append(stack.enter_context(BackgroundProcess(tmp_path, *arguments, environment=environment)))
+        wait_for_nodes(tmp_path, NODE_COUNT, *store_options)
+        submit_job(tmp_path, "job.sql", *store_options)
+        wait_for_checkpoints(tmp_path, "job", 2, *store_options)
+        remaining_counts[:] = hang_counts
+        wait_until(lambda: max(remaining_counts) <= 0 or has_upload_standby(nodes), "the last hanging upload", 90)
+        wait_for_checkpoints(tmp_path, "job", 2, *store_options)
+        assert not has_upload_standby(nodes)
+
+
 def test_submission_with_a_new_sink_on_a_read_only_volume_fails(monkeypatch, tmp_path):
     if subprocess.run("unshare -rm true", shell=True, capture_output=True).returncode != 0:
         pytest.skip("mount namespaces are unavailable")
@@ -66,7 +103,6 @@ def test_submission_with_a_new_sink_on_a_read_only_volume_fails(monkeypatch, tmp
         assert "Read-only file system" in submit_job(tmp_path, "job.sql", expected_status=FAILED_STATUS).stderr
 
 
-@mark_known_bug(341, is_deterministic=False)
 @pytest.mark.xdist_group("kafka_connectivity")
 def test_node_whose_requests_to_the_broker_often_hang_goes_into_standby(kafka, driver, tmp_path):
     generator = random.Random(0)

@@ -101,6 +101,7 @@ class AttemptCoordinator {
   Duration first_checkpoint_time_ = Duration::max();  // When it was saved.
   Duration next_position_time_ = Duration::min();
   Duration next_position_deletion_time_ = Duration::min();
+  std::map<int, Duration> late_part_times_;  // By node index: the arrival of its last part that took kLatePartDelay.
   uint64_t written_bytes_ = 0;
   CheckpointTiming last_checkpoint_;
 
