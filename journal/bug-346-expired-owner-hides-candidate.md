@@ -1,0 +1,12 @@
+# Bug 346: The expiry of the owner's offsets hides a candidate's
+
+Found by the second tester of the fixes to the tools and the Kafka connector. It is a regression of the fix of bug 324; 6cdd2df does not have it, and 256570b was not run.
+
+**Symptom.** With `offsets.retention.minutes` = 1, job A stops, and 35 s later job B continues it without naming it. After another 30 s job C names B, reads the topic from
+its start, and exits with 0. The test deletes the group instead of waiting.
+
+**Promise.** With `scan.group-offsets.predecessor`, `group-offsets` starts where that job stopped (`docs/kafka.md`).
+
+**Cause.** A candidate no longer commits to `GROUP`, whose retention therefore counts from A's last commit. Without offsets there, `FetchCommittedOffsets` reads no candidate's group.
+
+**Test.** `test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner` in `tests/integration/test_consumer_group_successors.py`.

@@ -1,0 +1,128 @@
+"""A job that starts at `group-offsets` continues where its predecessor stopped."""
+
+import subprocess
+
+import pytest
+from kafka_cluster import KafkaCluster, build_java_command
+from kafka_driver import KafkaDriver
+from kafka_jobs import (
+    BOUNDED,
+    create_topic,
+    format_options,
+    get_table_options,
+    make_messages,
+    read_file_ids,
+    run_job,
+    write_job,
+)
+from known_bugs import mark_known_bug
+from refusable_jobs import run_for_status
+from test_consumer_group_trials import run_until_id
+from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
+
+pytestmark = pytest.mark.xdist_group("shared_consumer_group")
+
+
+def create_source(kafka, driver):
+    """Returns a topic with the ids 0 to 9, and its table options. Its group has the topic's name."""
+    topic = create_topic(driver)
+    driver.commit_offset(f"{topic}-other", topic, 0, 0)  # This creates the offsets topic.
+    driver.produce(topic, make_messages(range(10)))
+    group_options = {"properties.group.id": topic, "scan.group-offsets.create": "true"}
+    return topic, get_table_options(kafka, topic) | GROUP_START | group_options
+
+
+def run_kafka_tool(kafka, class_name, *arguments):
+    command = build_java_command(f"org.apache.kafka.tools.{class_name}")
+    subprocess.run([*command, "--bootstrap-server", kafka.get_bootstrap_servers(), *arguments], check=True)
+
+
+def find_candidate_id(directory, source):
+    return run_for_job_ids(write_job(directory / "refused", source | BOUNDED))[1]
+
+
+@mark_known_bug(343, is_deterministic=False)
+@pytest.mark.parametrize("reset_policy", ["earliest", "latest"])
+def test_a_successor_continues_a_candidate_in_an_added_partition(reset_policy, kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    source |= BOUNDED
+    run_job(write_job(tmp_path / "first", source))
+    driver.grow_topic(topic, 2)
+    driver.produce(topic, make_messages(range(10, 20), 2))
+    run_job(write_job(tmp_path / "second", source))
+    driver.produce(topic, make_messages(range(20, 30), 2))
+    source |= {PREDECESSOR: find_candidate_id(tmp_path, source), "properties.auto.offset.reset": reset_policy}
+    run_job(write_job(tmp_path, source))
+    assert read_file_ids(tmp_path) == list(range(20, 30))
+
+
+@mark_known_bug(344, is_deterministic=False)
+def test_a_successor_continues_a_candidate_that_overlapped_the_owner(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    first_directory, second_directory = (write_job(tmp_path / name, source) for name in ("first", "second"))
+    run_until_id(first_directory, first_directory, 9)
+    driver.produce(topic, make_messages(range(10, 20)))
+    run_until_id(second_directory, second_directory, 19)
+    source[PREDECESSOR] = find_candidate_id(tmp_path, source)
+    run_until_id(first_directory, first_directory, 19)
+    driver.produce(topic, make_messages(range(20, 30)))
+    run_until_id(second_directory, second_directory, 29)
+    driver.produce(topic, make_messages([30]))
+    run_job(write_job(tmp_path, source | BOUNDED))
+    assert read_file_ids(tmp_path) == [30]
+
+
+@mark_known_bug(346, is_deterministic=False)
+def test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner(kafka, driver, tmp_path):
+    """Deleting the group replaces its expiry, since the least `offsets.retention.minutes` is 1."""
+    topic, source = create_source(kafka, driver)
+    source |= BOUNDED
+    run_job(write_job(tmp_path / "first", source))
+    driver.produce(topic, make_messages(range(10, 20)))
+    run_job(write_job(tmp_path / "second", source))
+    source[PREDECESSOR] = find_candidate_id(tmp_path, source)
+    run_kafka_tool(kafka, "consumer.group.ConsumerGroupCommand", "--delete", "--group", topic)
+    driver.produce(topic, make_messages([20]))
+    run_job(write_job(tmp_path, source))
+    assert read_file_ids(tmp_path) == [20]
+
+
+@mark_known_bug(347, is_deterministic=False)
+@pytest.mark.usefixtures("require_micromamba")
+def test_a_successor_repeats_no_record_without_access_to_the_candidate_groups(tmp_path):
+    settings = {
+        "authorizer.class.name": "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+        "allow.everyone.if.no.acl.found": "true",
+    }
+    with (
+        KafkaCluster(tmp_path / "kafka", settings=settings) as kafka,
+        KafkaDriver(kafka.get_bootstrap_servers()) as driver,
+    ):
+        topic, source = create_source(kafka, driver)
+        source |= BOUNDED
+        group_options = ["--group", f"{topic}.lockstep.", "--resource-pattern-type", "prefixed"]
+        run_kafka_tool(kafka, "AclCommand", "--add", "--deny-principal", "User:ANONYMOUS", *group_options)
+        run_job(write_job(tmp_path / "first", source))
+        driver.produce(topic, make_messages(range(10, 20)))
+        run_job(write_job(tmp_path / "second", source))
+        driver.produce(topic, make_messages([20]))
+        status = run_for_status(write_job(tmp_path, source), "run", "job.sql", "--parallelism", "2")
+    assert read_file_ids(tmp_path) == ([20] if status == 0 else [])
+
+
+@mark_known_bug(348, is_deterministic=False)
+def test_a_recurring_job_that_overwrites_the_offsets_of_one_table_is_no_trial(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    other_source = source | BOUNDED | {"topic": create_topic(driver), "scan.startup.mode": "earliest-offset"}
+    driver.produce(other_source["topic"], make_messages([100]))
+    source |= BOUNDED | {"scan.group-offsets.overwrite": "true"}
+    query = "SELECT * FROM events UNION ALL SELECT * FROM others"
+    for first_id in (0, 10, 20):
+        directory = write_job(tmp_path / str(first_id), source, query=query)
+        sql = (directory / "job.sql").read_text()
+        (directory / "job.sql").write_text(
+            f"CREATE TABLE others (id INT) WITH ({format_options(other_source)});\n{sql}"
+        )
+        run_job(directory)
+        assert read_file_ids(directory) == [*range(first_id, first_id + 10), 100]
+        driver.produce(topic, make_messages(range(first_id + 10, first_id + 20)))
