@@ -14,4 +14,5 @@ before the first step has been measured.
 step, so no row changes, and the checkpoint's own epoch still makes progress. The finder's script now measures 823 ms, or 5 epochs.
 
 **Test.** `test_checkpoint_does_not_wait_for_many_epochs_of_firing` fails without the fix. It first bounded the rows of one part file,
-which a slow disk also raises. It now applies the same 16 epochs to the time from a checkpoint's cut to its snapshot.
+which a slow disk also raises. It now counts the epochs with results that end between a checkpoint's cut and its snapshot, and requires 24 epochs
+of firing in all, so that one long epoch does not pass.

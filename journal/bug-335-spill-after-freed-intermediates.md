@@ -11,4 +11,8 @@ of 197 MiB, but with `--memory-limit 1GiB` it wrote to the spill file, and so fa
 **Cause.** `Router::TransformSlice` adds all that a transform allocated to `computed_bytes`, including intermediate columns that it has freed.
 `ShouldSpillRows` then spills the results, however narrow they are.
 
-**Test.** `test_freed_intermediate_strings_cause_no_spill` in `tests/integration/test_unnecessary_spilling.py`.
+**Fix.** `AllocationLimit` keeps a weak pointer to each block of strings. The router subtracts the blocks that are freed when the transform returns, and
+again once its result has been routed. Freed arrays of elements still count, since partitioning copies them. `ShouldSpillRows` can now become false
+again, so a cursor that has begun to send slices continues in slices. The cost is one weak pointer for each block.
+
+**Test, which failed before.** `test_freed_intermediate_strings_cause_no_spill` in `tests/integration/test_unnecessary_spilling.py`.

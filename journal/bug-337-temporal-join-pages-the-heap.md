@@ -10,4 +10,20 @@ Found by the tester of the fixes to the engine. It is a regression of 92ba7b60: 
 **Cause,** from reading the code. The join's first spill now waits until it exceeds the whole table limit. `Fragment::MoveHeldRowsToPages` requests
 paging at half of the state's budget, and that request lasts as long as the attempt. `Shard::ReleaseMemory` sees the same size, and logs the warning.
 
-**Test.** `test_temporal_join_with_many_keys_is_not_reported_as_unspillable` in `tests/integration/test_unnecessary_spilling.py`. It covers only the warning.
+**Fix, of the warning only.** Before the first spill of an operator with small groups that does not spill by key, the warning needs an excess in two
+successive releases.
+
+**Failed attempt.** The fragment dropped its paging request after the first spill. The case `5003` of the test of bug 289 then ended with `std::bad_alloc`
+in one of nine runs, against none of 22 without that change, and the slow run gained nothing.
+
+**Still open.** The slow run has a second cause. The index of spilled keys stays in memory, so from about a million keys
+on it exceeds half of the budget by itself; 6cdd2df logs the warning there too. With 3 million keys, one run of each on an overloaded machine:
+
+| Commit | CPU-seconds | Peak RSS | Paged |
+|---|---|---|---|
+| 6cdd2df, which has no paged heap | 56 | 258 MiB | 0 |
+| Without the attempt | 169 | 185 MiB | 150 MiB |
+| With it | 162 | 175 MiB | 150 MiB |
+
+**Test, which failed before.** `test_temporal_join_with_many_keys_is_not_reported_as_unspillable` in `tests/integration/test_unnecessary_spilling.py`.
+`test_temporal_join_with_many_keys_does_not_page_the_heap` is expected to fail.

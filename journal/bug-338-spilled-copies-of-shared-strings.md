@@ -11,4 +11,7 @@ Commit 6cdd2df wrote nothing, and took 0.2 s and 63 MiB.
 **Cause.** `WriteBatchWithSharedStrings` shares a string only between successive rows. These rows alternate, so `RoutedBatch::SpillRows` writes 4,000 bytes
 to free a reference of 16.
 
-**Test.** `test_spilled_rows_do_not_copy_their_shared_strings` in `tests/integration/test_unnecessary_spilling.py`.
+**Fix.** A row can refer to the string of any earlier row of its batch, in spilled rows and in frames. That costs a hash lookup for each row of a column
+whose strings average over 256 bytes. Checkpoints do not have this form. Each slice of a batch still has its own copy of the strings that it uses.
+
+**Test, which failed before.** `test_spilled_rows_do_not_copy_their_shared_strings` in `tests/integration/test_unnecessary_spilling.py`.

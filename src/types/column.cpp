@@ -84,6 +84,7 @@ void Column::GrowArena(size_t size) {
   const size_t byte_size = arena_free_size_ + kPadding;
   std::shared_ptr<std::byte> block(std::allocator<std::byte>().allocate(byte_size), SizedDeleter{byte_size});
   arena_cursor_ = reinterpret_cast<char*>(block.get());
+  AllocationLimit::RecordStringBlock(block, arena_free_size_);
   RetainBuffer(std::move(block));
 }
 

@@ -117,7 +117,9 @@ def test_checkpoint_does_not_wait_for_many_epochs_of_firing(tmp_path):
         snapshot_time = datetime.fromisoformat(time_text)
         cut_time = snapshot_time - timedelta(milliseconds=float(delay_ms))
         epoch_counts.append(sum(cut_time < end_time <= snapshot_time for end_time in end_times))
-    assert end_times and max(epoch_counts) <= 16
+    assert max(epoch_counts) <= 16
+    # No epoch may fire more than 16 steps either. A step hashes 78 MB, so its epoch exceeds the log's minimum of 40 ms.
+    assert len(re.findall(r"for 0 source rows and [1-9]\d* result bytes", log)) >= 40 - 16
     assert len(read_file_rows(tmp_path)) == 40 * epoch_row_count
 
 

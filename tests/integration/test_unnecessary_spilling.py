@@ -1,11 +1,14 @@
 """A job neither spills nor pages what fits into its memory limit."""
 
 import json
+import subprocess
+from pathlib import Path
 
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import FILE_SINK, read_file_rows, write_job
 from known_bugs import mark_known_bug
-from lockstep_command import run_lockstep
+from lockstep_command import BINARY, run_lockstep
+from server_process import wait_until
 from test_memory_limit import run_with_resource_limit
 from test_resource_bounds import TIME_COLUMNS, write_bid_job
 
@@ -17,7 +20,6 @@ def format_hourly_total(aggregate, rows_query):
     )
 
 
-@mark_known_bug(335, is_deterministic=False)
 def test_freed_intermediate_strings_cause_no_spill(tmp_path):
     """The spill directory cannot be created, so any spill fails the job."""
     row_count = 120_000
@@ -30,20 +32,35 @@ def test_freed_intermediate_strings_cause_no_spill(tmp_path):
     assert read_file_rows(tmp_path) == [{"total": row_count * 640}]
 
 
-@mark_known_bug(337, is_deterministic=False)
+TEMPORAL_JOIN_QUERY = (
+    "WITH versions AS (SELECT bid_id, REPEAT(id, 25) AS note, event_time FROM bid "
+    "QUALIFY ROW_NUMBER() OVER (PARTITION BY bid_id ORDER BY event_time DESC) = 1) "
+    "SELECT a.bid_id, b.note FROM (SELECT * FROM bid WHERE MOD(bid_id, 100) = 0) a "
+    "JOIN versions FOR SYSTEM_TIME AS OF a.event_time b ON a.bid_id = b.bid_id"
+)
+
+
 def test_temporal_join_with_many_keys_is_not_reported_as_unspillable(tmp_path):
-    query = (
-        "WITH versions AS (SELECT bid_id, REPEAT(id, 25) AS note, event_time FROM bid "
-        "QUALIFY ROW_NUMBER() OVER (PARTITION BY bid_id ORDER BY event_time DESC) = 1) "
-        "SELECT a.bid_id, b.note FROM (SELECT * FROM bid WHERE MOD(bid_id, 100) = 0) a "
-        "JOIN versions FOR SYSTEM_TIME AS OF a.event_time b ON a.bid_id = b.bid_id"
-    )
-    write_bid_job(tmp_path, 300_000, query)
+    write_bid_job(tmp_path, 300_000, TEMPORAL_JOIN_QUERY)
     result = run_lockstep(tmp_path, "run", "job.sql", "--parallelism=1", "--memory-limit=256MiB")
     assert "cannot spill" not in result.stderr
 
 
-@mark_known_bug(338, is_deterministic=False)
+@mark_known_bug(337, is_deterministic=False)
+def test_temporal_join_with_many_keys_does_not_page_the_heap(tmp_path):
+    """Without paging, this job peaks at 200 MiB. The paged heap is its only writable shared mapping."""
+    write_bid_job(tmp_path, 300_000, TEMPORAL_JOIN_QUERY)
+    (tmp_path / "job.sql").write_text((tmp_path / "job.sql").read_text().replace("'100 s'", "'500 s'"))
+    command = [BINARY, "run", "job.sql", "--parallelism=1", "--memory-limit=256MiB"]
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        try:
+            maps_path = Path(f"/proc/{process.pid}/maps")
+            wait_until(lambda: process.poll() is not None or " rw-s " in maps_path.read_text(), "an exit or paging")
+            assert process.poll() == 0
+        finally:
+            process.kill()
+
+
 def test_spilled_rows_do_not_copy_their_shared_strings(tmp_path):
     """The input has 1 MB. Its unnested rows alternate between two strings."""
     records = [{"ms": 0, "ids": [0], "notes": ["x", "y"]}] * 3000

@@ -1,5 +1,7 @@
 #include "runtime/exchange/batch_codec.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -23,8 +25,6 @@ constexpr size_t kWordSize = sizeof(uint64_t);
 constexpr size_t kStringCopySize = 48;
 // A column whose mean size is greater is searched for shared strings.
 constexpr size_t kMaxCopiedStringSize = 256;
-// In place of a size: the row has the string of the previous row.
-constexpr int64_t kSharedStringMarker = -1;
 
 static_assert(kLanePadding <= Column::kPadding && kStringCopySize <= Column::kPadding);
 
@@ -65,14 +65,14 @@ std::unique_ptr<int64_t[]> ReadLaneValues(ByteReader& reader, size_t count) {
 void ReadStrings(ByteReader& reader, std::span<StringRef> strings) {
   const auto sizes = ReadLaneValues(reader, strings.size());
   size_t total_size = 0;
-  const auto is_shared = [&](size_t row) { return sizes[row] == kSharedStringMarker && row != 0; };
+  const auto is_shared = [&](size_t row) { return sizes[row] < 0 && sizes[row] >= -static_cast<int64_t>(row); };
   for (size_t row = 0; row < strings.size(); ++row) {
     if (!is_shared(row)) total_size += sizes[row] = static_cast<uint32_t>(sizes[row]);
   }
   const char* cursor = reader.ReadBytes(total_size).data();
   for (size_t row = 0; row < strings.size(); ++row) {
     if (is_shared(row)) [[unlikely]] {
-      strings[row] = strings[row - 1];
+      strings[row] = strings[row - static_cast<size_t>(-sizes[row])];
       continue;
     }
     strings[row] = StringRef::FromPaddedText({cursor, static_cast<size_t>(sizes[row])});
@@ -159,19 +159,21 @@ class BatchWriter {
     output_.resize(output_.size() - kStringCopySize);
   }
 
+  // A size of -n means that the row has the string of the row n before it.
   void WriteSharedStrings(const StringRef* strings, std::span<int64_t> sizes) {
-    int64_t total_size = sizes[0];
-    for (size_t index = 1; index < count_; ++index) {
-      if (ShareBytes(strings[rows_[index]], strings[rows_[index - 1]])) {
-        sizes[index] = kSharedStringMarker;
-      } else {
-        total_size += sizes[index];
+    absl::flat_hash_map<std::pair<const void*, size_t>, size_t> last_indexes;  // By address and size.
+    int64_t total_size = 0;
+    for (size_t index = 0; index < count_; ++index) {
+      if (const StringRef& text = strings[rows_[index]]; !text.IsInline()) {
+        const auto [entry, is_new] = last_indexes.try_emplace({text.view().data(), text.size()}, index);
+        if (!is_new) sizes[index] = -static_cast<int64_t>(index - std::exchange(entry->second, index));
       }
+      total_size += std::max<int64_t>(sizes[index], 0);
     }
     WriteLane(sizes, output_);
     output_.reserve(output_.size() + total_size + Column::kPadding);
     for (size_t index = 0; index < count_; ++index) {
-      if (sizes[index] != kSharedStringMarker) output_ += strings[rows_[index]].view();
+      if (sizes[index] > 0) output_ += strings[rows_[index]].view();
     }
   }
 

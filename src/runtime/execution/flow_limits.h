@@ -25,7 +25,7 @@ struct FlowLimits {
 
   // Epochs are sized by past measurements. These bound them when rows abruptly expand, or many nodes send to one.
   size_t slice_bytes = 0;     // Of one call of a transform or an encoder, and of one task's frames and sink output.
-  size_t computed_bytes = 0;  // After a producer's transforms have allocated this in one step, its rows spill.
+  size_t computed_bytes = 0;  // After a producer's transforms retain this much in one step, its rows spill.
   size_t received_bytes = 0;  // Of other nodes' rows in unfinished epochs. Further ones spill.
 
   // If positive, reads precede the node's other work and continue for this many batches beyond the next epoch.

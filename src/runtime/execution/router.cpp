@@ -55,7 +55,8 @@ void Router::RouteSlices(RoutingCursor cursor) {
       TransformSlice(*transform->transform, cursor);
     } else if (const auto* sink = std::get_if<SinkStep>(&step)) {
       EncodeForSink(sink->query_index, TakeEncodableSlice(cursor, 1));
-    } else if (graph_.GetLayout(cursor.consumer.step_index).hop_count != 0 || ShouldSpillRows()) {
+    } else if (graph_.GetLayout(cursor.consumer.step_index).hop_count != 0 || ShouldSpillRows() ||
+               cursor.next_row != 0) {
       SendToOperator(cursor.consumer, TakeEncodableSlice(cursor, context_.sizes.batch_row_count), 0);
     } else {
       return SendToOperator(cursor.consumer, cursor.rows, 0);
@@ -70,10 +71,12 @@ void Router::TransformSlice(const Transform& transform, RoutingCursor& cursor) {
   const size_t row_count = std::min({cursor.slice_row_count, cursor.rows.row_count - cursor.next_row,
                                      max_bytes / sizeof(int64_t) / std::max<size_t>(expansion_factor, 1) + 1});
   Batch rows = CopySlice(cursor, row_count);
+  StringBlockList string_blocks;
   try {
     AllocationLimit limit(row_count, row_count == 1 ? SIZE_MAX : max_bytes);
     rows = transform.Apply(rows);
-    state_.computed_bytes += limit.allocated_bytes();
+    string_blocks = limit.TakeStringBlocks();
+    state_.computed_bytes += limit.allocated_bytes() - string_blocks.RemoveFreedBlocks();
     if (limit.allocated_bytes() < max_bytes / 4) cursor.slice_row_count = 2 * row_count;
   } catch (const AllocationLimitExceeded&) {
     cursor.slice_row_count = (row_count + 3) / 4;
@@ -83,6 +86,9 @@ void Router::TransformSlice(const Transform& transform, RoutingCursor& cursor) {
   const double expected_count = static_cast<double>(row_count) * static_cast<double>(expansion_factor);
   RouteRows({cursor.consumer.step_index}, rows,
             cursor.expansion * static_cast<double>(rows.row_count) / expected_count);
+  // Waiting rows share string blocks. They can have copies of the elements, so freed elements still count.
+  rows = {};
+  state_.computed_bytes -= string_blocks.RemoveFreedBlocks();
 }
 
 Batch Router::TakeEncodableSlice(RoutingCursor& cursor, size_t max_share_count) const {

@@ -49,6 +49,9 @@ class CountingOutput final : public OperatorOutput {
   size_t& row_count_;
 };
 
+// State with a greater mean size per group may consist of a few groups that cannot spill.
+constexpr size_t kMaxSmallGroupBytes = 64 << 10;
+
 }  // namespace
 
 Shard::Shard(const OperatorStep& step, OperatorContext operator_context, KeyGroupRange key_groups,
@@ -287,8 +290,13 @@ void Shard::ReleaseMemory(Duration now, OperatorOutput& output) {
     const bool is_first_split = fragments_.size() == 1 && table_bytes > GetMaxFragmentBytes();
     SpillFragment(largest, table_bytes * (is_first_split ? kFirstSpillGrowthFactor : 1), now);
   }
-  released_resident_bytes_ = usage_->resident_bytes;
-  if (released_resident_bytes_ > std::max<size_t>(memory_.budget.state, MemoryBudget::kFixedBytes) &&
+  const size_t previous_bytes = std::exchange(released_resident_bytes_, usage_->resident_bytes);
+  // An operator that spills itself learns of an excess only in its next call.
+  const bool may_spill_itself = !context_.SpillsByKey() && metrics_.page_bytes == 0 &&
+                                released_resident_bytes_ / kMaxSmallGroupBytes < metrics_.open_group_count;
+  const size_t unspillable_bytes =
+      may_spill_itself ? std::min(previous_bytes, released_resident_bytes_) : released_resident_bytes_;
+  if (unspillable_bytes > std::max<size_t>(memory_.budget.state, MemoryBudget::kFixedBytes) &&
       !std::exchange(has_reported_excess_, true)) {
     spdlog::warn(
         "state {} has {} MiB that cannot spill, so the node pages its heap beyond --memory-limit, which is slow; see "
