@@ -13,7 +13,7 @@ it (IN1). The limit of 64 MiB for a record is documented (FO8).
 **Cause.** `CsvSplitter::SkipRecord` ends an oversized record only after `kTextAfterQuote` (bug 255), and not after
 `kUnclosedQuote`.
 
-**Fix.** A record whose quotes take it beyond the limit ends with its first line, which is then malformed and can be ignored or skipped. Every later line is read, whereas
+**Fix.** A malformed record (bug 342) whose quotes take it beyond the limit ends with its first line, which is then malformed and can be ignored or skipped. Every later line is read, whereas
 Flink discards about 20 MB of them. No offset changes, since such a record always failed the job.
 
 **Test.** `test_an_unclosed_quote_does_not_block_a_large_csv_file` in `tests/integration/test_operating_limits.py`.

@@ -1,6 +1,7 @@
 """Repeated upsert keys, expired rows of Flink, failing key conditions, wide rows and faults of single nodes."""
 
 import contextlib
+import gzip
 import http.client
 import itertools
 import json
@@ -112,6 +113,18 @@ def sample_cpu_shares(nodes, is_stopped):
         (end_seconds[node_index] - start_seconds[node_index]) / (end_time - start_time)
         for (start_time, start_seconds), (end_time, end_seconds) in itertools.pairwise(samples)
     ]
+
+
+@pytest.mark.parametrize("file_name", ["events.csv", "events.csv.gz"])
+def test_the_inner_lines_of_an_oversized_csv_field_are_no_records(file_name, tmp_path):
+    content = b'0,valid\n1,"first\n' + (b"2," + b"x" * 1000 + b'""\n') * 70_000 + b'last"\n3,valid\n'
+    (tmp_path / "input").mkdir()
+    (tmp_path / "input" / file_name).write_bytes(gzip.compress(content, 1) if file_name.endswith(".gz") else content)
+    source = FILE_SOURCE | {"format": "csv", "csv.ignore-parse-errors": "true"}
+    write_job(tmp_path, source, FILE_SINK, "id INT, s STRING", query="SELECT id FROM events WHERE s <> ''")
+    error = run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    assert "offset 1 " in error
+    assert "larger than the limit of 64 MiB" in error
 
 
 def test_jobs_with_long_tasks_put_no_node_into_standby(tmp_path):

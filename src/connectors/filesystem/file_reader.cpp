@@ -5,6 +5,7 @@
 #include "connectors/filesystem/file_content.h"
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/spilled_records.h"
+#include "formats/lookahead_splitter.h"
 
 namespace lockstep {
 namespace {
@@ -24,7 +25,10 @@ class FileReader final : public PartitionReader {
         skips_(std::move(skips)),
         start_offset_(position.offset),
         start_token_(FileResumeToken::Parse(position.resume_token)),
-        cursor_(start_token_.cursor) {}
+        cursor_(start_token_.cursor) {
+    if (auto* lookahead_splitter = dynamic_cast<LookaheadSplitter*>(splitter_.get()))
+      lookahead_splitter->SetLookahead([this](size_t index) { return OpenLookahead(cursor_.position + index); });
+  }
 
   ReadResult Read(size_t max_bytes) override {
     try {
@@ -57,6 +61,15 @@ class FileReader final : public PartitionReader {
                      kMaxRecordSize >> 20);
     }
     return std::min(size * 2, kMaxRecordSize + 2);
+  }
+
+  LookaheadSplitter::ByteReader OpenLookahead(uint64_t position) const {
+    const std::shared_ptr<FileContent> content = OpenFileContent(file_->path);
+    return [content, position](std::span<char> output) mutable {
+      const size_t byte_count = content->Read(position, output);
+      position += byte_count;
+      return byte_count;
+    };
   }
 
   void ReadHeader() {

@@ -6,12 +6,13 @@
 #include "common/simd.h"
 #include "expression/utf8.h"
 #include "formats/csv/csv_scanner.h"
+#include "formats/lookahead_splitter.h"
 #include "formats/text/line_splitter.h"
 
 namespace lockstep {
 namespace {
 
-class CsvSplitter final : public LineSplitter {
+class CsvSplitter final : public LineSplitter, public LookaheadSplitter {
  public:
   CsvSplitter(CsvOptions options, bool keeps_blank_lines)
       : options_(std::move(options)), keeps_blank_lines_(keeps_blank_lines) {}
@@ -29,6 +30,8 @@ class CsvSplitter final : public LineSplitter {
   bool ReadsBlankLines() const override { return keeps_blank_lines_ && !options_.allows_comments; }
 
   void SetRecordNumbering(const RecordNumbering& numbering) override { numbering_ = numbering; }
+
+  void SetLookahead(ByteReaderFactory open_reader) override { open_reader_ = std::move(open_reader); }
 
   void RemoveUnnumberedRecords(int64_t first_offset, std::vector<Record>& records) const override {
     if (first_offset >= numbering_.min_blank_line_offset) return;
@@ -61,7 +64,7 @@ class CsvSplitter final : public LineSplitter {
     if (options_.allows_comments && FindSimpleLineFeeds(input, 1, line_feeds.data()) > 0) {
       input.remove_prefix(RemoveCarriageReturn(input.substr(0, line_feeds[0])).size());
     } else {
-      SkipRecord(input, is_file_end);
+      SkipRecord(input, record_start - bytes.data(), is_file_end);
     }
     // A final CR may be half of a CRLF.
     const bool is_complete = is_file_end || (!input.empty() && input != "\r");
@@ -137,12 +140,34 @@ class CsvSplitter final : public LineSplitter {
     return end;
   }
 
-  void SkipRecord(std::string_view& input, bool is_file_end) {
+  // Scans one record in blocks of whole lines. A line above kMaxRecordSize ends the scan without an error.
+  bool HasSyntaxError(const ByteReader& read_bytes) {
+    constexpr size_t kReadSize = 1 << 20;
+    for (std::string bytes; bytes.size() <= kMaxRecordSize;) {
+      const size_t kept_size = bytes.size();
+      bytes.resize(kept_size + kReadSize);
+      bytes.resize(kept_size + read_bytes(std::span(bytes).subspan(kept_size)));
+      std::string_view lines = bytes;
+      if (bytes.size() < kept_size + kReadSize) return SkipFields(lines) != CsvFieldEnd::kRecordEnd;
+      const size_t line_end = lines.substr(kept_size).find_last_of("\r\n");
+      if (line_end == std::string_view::npos) continue;
+      lines = lines.substr(0, kept_size + line_end + 1);
+      const CsvFieldEnd end = SkipFields(lines);
+      if (end != CsvFieldEnd::kUnclosedQuote || !options_.quote) return end == CsvFieldEnd::kTextAfterQuote;
+      bytes.replace(0, kept_size + line_end + 1, 1, *options_.quote);  // The next block continues the quoted field.
+    }
+    return false;
+  }
+
+  // `input` starts at `start_index` of the bytes of Split.
+  void SkipRecord(std::string_view& input, size_t start_index, bool is_file_end) {
     const size_t initial_size = input.size();
     const std::string_view record = input;
     const CsvFieldEnd first_end = SkipFields(input);
     if (initial_size - input.size() > kMaxRecordSize) {
-      // A quote is not closed within the limit, so the first line is a malformed record of its own.
+      // The inner lines of a valid record are no records, so the reader fails on its size.
+      if (!open_reader_ || !HasSyntaxError(open_reader_(start_index))) return;
+      // A quote is not closed, so the first line is a malformed record of its own.
       input = record.substr(std::min(record.find_first_of("\r\n"), record.size()));
       return;
     }
@@ -162,6 +187,7 @@ class CsvSplitter final : public LineSplitter {
   const CsvOptions options_;
   const bool keeps_blank_lines_;
   RecordNumbering numbering_;
+  ByteReaderFactory open_reader_;
   std::string field_text_;
 };
 
