@@ -11,4 +11,8 @@ record and suggests `input.csv:149999`. With both entries it finishes, and a val
 **Cause.** Another edit starts from the manifest before the change, whose descriptor does not count blank lines. `FileSource::UpdateUnreadRecords` then
 takes the entry for one of that earlier numbering.
 
+**Fix.** The descriptors of files outlast an edit that saved no checkpoint (`KeepRecordNumbering`), so a suggested offset keeps its meaning. They are restored only if the
+table has exactly the checkpoint's skip entries, which are of the earlier numbering. It costs nothing. A job without any checkpoint still lists and numbers its files again.
+
 **Test.** `test_a_suggested_skip_hides_no_valid_record_after_another_edit` in `tests/integration/test_edit_side_effects.py`. The control adds only the entry.
+The two cases with another edit failed before the fix.

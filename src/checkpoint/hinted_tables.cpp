@@ -1,7 +1,10 @@
 #include "checkpoint/hinted_tables.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
+#include "checkpoint/plan_identity.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -16,44 +19,59 @@ std::string_view FindBaseName(std::string_view name) {
   return has_digest ? name.substr(0, index) : "";
 }
 
-}  // namespace
+using Identity = proto::PlanIdentity;
+using NamesByIndex = std::map<int, std::string>;
 
-std::map<std::string, int> ListHintedTables(const LogicalPlan& plan) {
-  std::map<std::string, int> indexes;
-  for (const TablePtr& table : plan.tables) {
-    if (!FindBaseName(table->name).empty()) indexes[table->name] = table->table_index;
-  }
-  return indexes;
+bool IsRead(const Identity::Table& table) { return table.is_read_in_order() || table.is_read_without_order(); }
+
+// Returns the tables of `identity` that it only writes, and that `other` has neither by name nor by index.
+std::vector<Identity::Table> ListUnmatchedSinks(const Identity& identity, const Identity& other) {
+  std::vector<Identity::Table> sinks;
+  std::ranges::copy_if(identity.tables(), std::back_inserter(sinks), [&](const Identity::Table& table) {
+    return !IsRead(table) && FindSameTable(other, table) == nullptr &&
+           std::ranges::count(other.tables(), table.name(), &Identity::Table::name) == 0;
+  });
+  return sinks;
 }
 
-std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const proto::Manifest& manifest,
-                                                proto::JobSpec& spec) {
-  // Replayed overrides have been read with the indexes of `plan`.
-  if (manifest.checkpoint_id() == 0 || spec.replayed_overrides_hash() != 0) return std::nullopt;
-  const proto::Manifest& saved = manifest.has_before_change() ? manifest.before_change() : manifest;
-  std::map<int, std::string> names;  // By table index.
-  for (const proto::HintedTable& table : saved.spec().hinted_tables()) names[table.table_index()] = table.name();
-  for (const proto::PlanIdentity::Table& table : saved.identity().tables()) {
-    if (!FindBaseName(table.name()).empty()) names[table.table_index()] = table.name();
+// Pairs the removed sinks of `saved` with the new sinks of `plan` that have their locations.
+std::vector<std::pair<Identity::Table, Identity::Table>> MatchSinksByLocation(const Identity& saved,
+                                                                              const PhysicalPlan& plan) {
+  const Identity current = ComputePlanIdentity(plan);
+  std::vector<Identity::Table> new_sinks = ListUnmatchedSinks(current, saved);
+  std::vector<std::pair<Identity::Table, Identity::Table>> pairs;
+  for (const Identity::Table& sink : ListUnmatchedSinks(saved, current)) {
+    const auto successor = std::ranges::find(new_sinks, sink.location_hash(), &Identity::Table::location_hash);
+    if (successor == new_sinks.end()) continue;
+    pairs.emplace_back(sink, *successor);
+    new_sinks.erase(successor);
   }
-  const std::map<std::string, int> current_tables = ListHintedTables(plan.logical_plan);
-  std::vector<std::string> new_sink_names;
-  for (const auto& [index, sink] : plan.connectors.sinks) {
-    const std::string& name = plan.logical_plan.tables[index]->name;
-    const auto has_name = [&](const auto& entry) { return entry.second == name; };
-    if (current_tables.contains(name) && std::ranges::none_of(names, has_name)) new_sink_names.push_back(name);
-  }
-  // A sink with another hint or name is recognized by its index.
-  for (const proto::PlanIdentity::Table& table : saved.identity().tables()) {
-    const bool is_source = table.is_read_in_order() || table.is_read_without_order();
-    if (is_source || !names.contains(table.table_index()) || current_tables.contains(table.name()) ||
-        new_sink_names.empty())
+  return pairs;
+}
+
+// A sink that gains or loses its hint takes the saved sink's index. The table of `plan` with that index gets the sink's
+// in exchange, so that no other table moves. Returns whether `names` have changed.
+bool SwapSinkIndexes(const Identity& saved, const PhysicalPlan& plan, NamesByIndex& names) {
+  const std::map<std::string, int> reservable_tables = ListHintedTables(plan.logical_plan);
+  if (reservable_tables.empty()) return false;
+  std::set<int> swapped_indexes;
+  for (const auto& [sink, successor] : MatchSinksByLocation(saved, plan)) {
+    const int index = sink.table_index();
+    if (index >= std::ssize(plan.logical_plan.tables) || plan.connectors.sources.contains(index) ||
+        swapped_indexes.contains(index) || swapped_indexes.contains(successor.table_index()) ||
+        (!names.contains(index) && FindBaseName(successor.name()).empty()))
       continue;
-    auto successor = std::ranges::find(new_sink_names, FindBaseName(table.name()), FindBaseName);
-    if (successor == new_sink_names.end()) successor = new_sink_names.begin();
-    names[table.table_index()] = *successor;
-    new_sink_names.erase(successor);
+    const std::string& displaced_name = plan.logical_plan.tables[index]->name;
+    if (!reservable_tables.contains(displaced_name) || !reservable_tables.contains(successor.name())) continue;
+    names[index] = successor.name();
+    names[successor.table_index()] = displaced_name;
+    swapped_indexes.insert({index, successor.table_index()});
   }
+  return !swapped_indexes.empty();
+}
+
+// Records `names` in `spec`. Returns `plan` with their indexes, if it has others.
+std::optional<PhysicalPlan> ReserveIndexes(const PhysicalPlan& plan, const NamesByIndex& names, proto::JobSpec& spec) {
   spec.clear_hinted_tables();
   for (const auto& [index, name] : names) {
     proto::HintedTable& table = *spec.add_hinted_tables();
@@ -64,6 +82,70 @@ std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const 
   JobConnectors connectors = plan.connectors;
   if (!ApplyHintedTables(spec, spec.working_directory(), logical_plan, connectors)) return std::nullopt;
   return CreatePhysicalPlan(std::move(logical_plan), std::move(connectors), plan.options);
+}
+
+}  // namespace
+
+std::map<std::string, int> ListHintedTables(const LogicalPlan& plan) {
+  std::map<std::string, int> indexes;
+  if (std::ranges::all_of(plan.tables, [](const TablePtr& table) { return FindBaseName(table->name).empty(); }))
+    return indexes;
+  // SwapSinkIndexes also moves declared tables. A redeclared one is named after the first free index, and takes it
+  // again.
+  for (const TablePtr& table : plan.tables) {
+    if (!table->name.empty() && !table->name.ends_with(fmt::format("_{}", table->table_index)))
+      indexes[table->name] = table->table_index;
+  }
+  return indexes;
+}
+
+std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const proto::Manifest& manifest,
+                                                proto::JobSpec& spec) {
+  // Replayed overrides have been read with the indexes of `plan`.
+  if (manifest.checkpoint_id() == 0 || spec.replayed_overrides_hash() != 0) return std::nullopt;
+  const proto::Manifest& saved = manifest.has_before_change() ? manifest.before_change() : manifest;
+  NamesByIndex names;
+  for (const proto::HintedTable& table : saved.spec().hinted_tables()) names[table.table_index()] = table.name();
+  for (const proto::PlanIdentity::Table& table : saved.identity().tables()) {
+    if (!FindBaseName(table.name()).empty()) names[table.table_index()] = table.name();
+  }
+  std::set<std::string> current_tables;
+  for (const TablePtr& table : plan.logical_plan.tables) current_tables.insert(table->name);
+  std::vector<std::string> new_sink_names;
+  for (const auto& [index, sink] : plan.connectors.sinks) {
+    const std::string& name = plan.logical_plan.tables[index]->name;
+    const auto has_name = [&](const auto& entry) { return entry.second == name; };
+    if (!FindBaseName(name).empty() && std::ranges::none_of(names, has_name)) new_sink_names.push_back(name);
+  }
+  // A sink with another hint or name is recognized by its index.
+  for (const proto::PlanIdentity::Table& table : saved.identity().tables()) {
+    if (IsRead(table) || FindBaseName(table.name()).empty() || current_tables.contains(table.name()) ||
+        new_sink_names.empty())
+      continue;
+    auto successor = std::ranges::find(new_sink_names, FindBaseName(table.name()), FindBaseName);
+    if (successor == new_sink_names.end()) successor = new_sink_names.begin();
+    names[table.table_index()] = *successor;
+    new_sink_names.erase(successor);
+  }
+  // A declared sink with a reserved index keeps it under another name.
+  const auto is_undeclared = [&](const std::string& name) {
+    return FindBaseName(name).empty() && !current_tables.contains(name);
+  };
+  if (std::ranges::any_of(names | std::views::values, is_undeclared)) {
+    for (const auto& [sink, successor] : MatchSinksByLocation(saved.identity(), plan)) {
+      if (names.contains(sink.table_index()) && is_undeclared(sink.name()) &&
+          std::ranges::count(names | std::views::values, successor.name()) == 0)
+        names[sink.table_index()] = successor.name();
+    }
+    for (auto& [index, name] : names) {
+      if (!is_undeclared(name) || index >= std::ssize(plan.logical_plan.tables)) continue;
+      const std::string& new_name = plan.logical_plan.tables[index]->name;
+      if (std::ranges::count(names | std::views::values, new_name) == 0) name = new_name;
+    }
+  }
+  std::optional<PhysicalPlan> renumbered_plan = ReserveIndexes(plan, names, spec);
+  if (!SwapSinkIndexes(saved.identity(), renumbered_plan ? *renumbered_plan : plan, names)) return renumbered_plan;
+  return ReserveIndexes(plan, names, spec);
 }
 
 bool ApplyHintedTables(const proto::JobSpec& spec, const std::filesystem::path& working_directory, LogicalPlan& plan,

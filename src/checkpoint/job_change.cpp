@@ -10,7 +10,7 @@
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_change.h"
 #include "checkpoint/source_starts.h"
-#include "checkpoint/time_zone_change.h"
+#include "plan/option_reader.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -50,6 +50,22 @@ void CopyJobFields(const proto::Manifest& source, proto::Manifest& destination) 
     if (index == destination.pending_size()) destination.add_pending();
     *destination.mutable_pending(index)->mutable_query_watermarks() = source.pending(index).query_watermarks();
     *destination.mutable_pending(index)->mutable_skipped_sink_indexes() = source.pending(index).skipped_sink_indexes();
+  }
+}
+
+// A file's descriptor has the numbering of its records, in which the changed job may have suggested an entry of
+// 'scan.skip.records'. It therefore outlasts that change, unless `plan` has exactly the entries of the checkpoint.
+void KeepRecordNumbering(const PhysicalPlan& plan, proto::Manifest& manifest) {
+  for (proto::TablePartitions& saved : *manifest.mutable_before_change()->mutable_tables()) {
+    if (!plan.connectors.sources.contains(saved.table_index())) continue;
+    OptionReader options(*plan.logical_plan.tables[saved.table_index()]);
+    if (options.FindString("connector") != "filesystem" ||
+        (!saved.skipped_records().empty() && options.FindString("scan.skip.records") == saved.skipped_records()))
+      continue;
+    const auto changed =
+        std::ranges::find(manifest.tables(), saved.table_index(), &proto::TablePartitions::table_index);
+    if (changed != manifest.tables().end() && changed->partitions_size() == saved.partitions_size())
+      *saved.mutable_partitions() = changed->partitions();
   }
 }
 
@@ -105,7 +121,6 @@ class JobChange {
 
   ChangeReport Apply(proto::JobSpec spec, bool has_failed, const AuditReader& read_audit) {
     CheckWindowEndBounds();
-    CheckSourceTimesAreKept(plan_, current_, manifest_);
     const ProgressList saved_progress = manifest_.progress();
     ChangeTables(spec);
     ChangeReport report = ChangeQueries(plan_, saved_progress, has_failed, read_audit, spec, manifest_);
@@ -266,6 +281,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   const proto::PlanIdentity identity = ComputePlanIdentity(plan);
   SaveFirstListings(plan, manifest);
   if (manifest.has_before_change() && FindDifference(manifest.identity(), identity)) {
+    KeepRecordNumbering(plan, manifest);
     CopyJobFields(manifest.before_change(), manifest);
     manifest.clear_before_change();
   }

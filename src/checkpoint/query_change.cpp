@@ -15,6 +15,7 @@
 #include "checkpoint/sink_destinations.h"
 #include "checkpoint/sink_rename.h"
 #include "checkpoint/state_adoption.h"
+#include "checkpoint/time_zone_change.h"
 #include "connectors/gap_acknowledgement.h"
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
@@ -110,6 +111,7 @@ class QueryChanges {
         saved_indexes_(adoption_.saved_indexes) {}
 
   ChangeReport Apply() {
+    CheckSourceTimesAreKept(plan_, current_, saved_indexes_, manifest_);
     RecordEventTimeBounds();
     RemapOmittedWindows();
     RemapByQuery<int64_t>(saved_indexes_, kMinWatermark, *spec_.mutable_min_window_starts());

@@ -96,10 +96,11 @@ class StateAdopter {
     return entry != entries.end() ? entry->state_fingerprint() : saved_.queries(saved_index).state_fingerprint();
   }
 
-  // `hoistings` is by query index. The plan has no saved state names.
-  PhysicalPlan CreatePlan(const LogicalPlan& logical_plan, const std::vector<HoistedConditions>& hoistings) const {
+  // `hoistings` is by query index.
+  PhysicalPlan CreatePlan(const LogicalPlan& logical_plan, const std::vector<HoistedConditions>& hoistings,
+                          StateNames state_names = {}) const {
     PlannerOptions options = saved_options_;
-    options.state_names.clear();
+    options.state_names = std::move(state_names);
     options.query_starts.clear();
     for (int index = 0; index < std::ssize(hoistings); ++index) {
       options.query_starts.push_back({.checkpoint_id = GetSavedStart(result_.saved_indexes[index]).checkpoint_id,
@@ -261,7 +262,24 @@ class StateAdopter {
         if (key != earlier_key) result_.names.emplace(key, saved_names.at(earlier_key)).first->second.key = key;
       }
     }
-    return true;
+    std::ranges::copy_if(matched_indexes_, std::back_inserter(conflicting_indexes),
+                         [&](int index) { return hoistings_[index].key_mask != earlier_hoistings_[index].key_mask; });
+    if (conflicting_indexes.empty() || CanPlanAssignedNames()) return true;
+    result_.names.clear();
+    ResolveConflicts(conflicting_indexes);
+    return false;
+  }
+
+  // False if a key condition gives another input to one of the aggregates whose names demand one operator.
+  bool CanPlanAssignedNames() const {
+    StateNames names = result_.names;
+    names.insert(saved_options_.state_names.begin(), saved_options_.state_names.end());
+    try {
+      CreatePlan(plan_.logical_plan, hoistings_, std::move(names));
+      return true;
+    } catch (const PlanError&) {
+      return false;
+    }
   }
 
   void ResolveConflicts(const std::vector<int>& indexes) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checkpoint/plan_identity.h"
+#include "checkpoint/state_adoption.h"
 #include "checkpoint/stored_message.h"
 #include "expression/zone_conversion.h"
 #include "physical/node_properties.h"
@@ -79,15 +80,16 @@ bool HaveSameOffsets(const TimeZone& zone, const TimeZone& other_zone, int64_t f
 }
 
 void CheckSourceTimesAreKept(const PhysicalPlan& plan, const proto::PlanIdentity& current,
-                             const proto::Manifest& manifest) {
+                             const std::vector<int>& saved_indexes, const proto::Manifest& manifest) {
   const proto::PlanIdentity& saved = manifest.identity();
   if (GetZoneNameHash(saved) == GetZoneNameHash(current)) return;
   for (int index = 0; index < current.queries_size(); ++index) {
     const proto::PlanIdentity::Query& query = current.queries(index);
     if (!query.is_stateful() && !plan.connectors.sinks.at(query.sink_index())->NeedsWatermarks()) continue;
     const bool keeps_state =
-        query.is_stateful() && std::ranges::count(saved.queries(), query.state_fingerprint(),
-                                                  &proto::PlanIdentity::Query::state_fingerprint) != 0;
+        query.is_stateful() && (saved_indexes.at(index) != kNewQuery ||
+                                std::ranges::count(saved.queries(), query.state_fingerprint(),
+                                                   &proto::PlanIdentity::Query::state_fingerprint) != 0);
     for (const LogicalNode* node : CollectScans(*plan.logical_plan.queries[index].root)) {
       const auto& scan = std::get<ScanNode>(node->operation);
       const TableDefinition& table = *scan.table;

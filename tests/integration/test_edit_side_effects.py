@@ -24,10 +24,7 @@ def topic(kafka, driver):
     return EventTopic(kafka, driver)
 
 
-@pytest.mark.parametrize(
-    "last_expression",
-    ["b", *(pytest.param(text, marks=mark_known_bug(331, is_deterministic=False)) for text in ["a", "b + 1"])],
-)
+@pytest.mark.parametrize("last_expression", ["b", "a", "b + 1"])
 def test_a_suggested_skip_hides_no_valid_record_after_another_edit(last_expression, tmp_path):
     """A blank line follows each record. It is a row unless the job also reads the column `a`."""
     ids = range(1, 300_001)
@@ -53,7 +50,7 @@ def test_a_suggested_skip_hides_no_valid_record_after_another_edit(last_expressi
     assert set(ids) - set(read_file_ids(tmp_path)) == {malformed_id}, skip_entries
 
 
-@pytest.mark.parametrize("has_hint", [False, pytest.param(True, marks=mark_known_bug(332))])
+@pytest.mark.parametrize("has_hint", [False, True])
 def test_a_sink_keeps_its_query_under_a_new_declaration(has_hint, topic, tmp_path):
     tables = topic.declare_table() + declare_sink("template")
     if has_hint:
@@ -66,6 +63,19 @@ def test_a_sink_keeps_its_query_under_a_new_declaration(has_hint, topic, tmp_pat
     sql = tables + declare_sink("totals") + format_insert("totals")
     run_until_window(tmp_path, sql, "totals", 10, "--allow-changes")
     assert read_totals(tmp_path, "totals") == {0: 10, 10: 10}
+
+
+def test_a_sink_can_gain_and_lose_a_hint(topic, tmp_path):
+    """The sink `others` is declared last, and must keep its table index."""
+    hint = "/*+ OPTIONS('sink.parallelism' = '1') */"
+    topic.produce_seconds(range(5))
+    for index, sink in enumerate(["totals", f"totals {hint}", "totals", "renamed"]):
+        topic.produce_seconds(range(10 * index + 5, 10 * index + 15))
+        sql = topic.declare_table() + declare_sink(sink.split()[0], "totals") + declare_sink("others")
+        sql += format_insert(sink) + format_insert("others", total="SUM(price)")
+        sql = set_time_zone("Europe/London" if hint in sink else "UTC", sql)
+        run_until_window(tmp_path, sql, "totals", 10 * index, "--allow-changes", "--nodes", 1 + index % 2)
+    assert read_totals(tmp_path, "totals") == read_totals(tmp_path, "others") == {0: 10, 10: 10, 20: 10, 30: 10}
 
 
 @pytest.mark.parametrize("is_added", [False, pytest.param(True, marks=mark_known_bug(333))])
@@ -86,7 +96,7 @@ def test_a_later_record_that_fails_a_key_condition_can_be_skipped(is_added, topi
     assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 10}
 
 
-@pytest.mark.parametrize("table", ["events", pytest.param("united", marks=mark_known_bug(334))])
+@pytest.mark.parametrize("table", ["events", "united"])
 def test_one_of_two_session_queries_can_gain_a_key_condition(table, topic, tmp_path):
     window = WINDOWS["session"].replace("events", table)
     sql = topic.declare_table()
@@ -99,9 +109,15 @@ def test_one_of_two_session_queries_can_gain_a_key_condition(table, topic, tmp_p
         job.stop()
     sql += format_query("maxima", window, "MAX(price)", "HAVING k <> 'x'")
     assert "'maxima' is edited" in preview_edit(tmp_path, sql)
+    topic.produce_seconds([15], price=0)
+    topic.produce_seconds([16], k="x")
+    topic.produce_seconds([99])
+    run_until_window(tmp_path, sql, "sums", 22, "--allow-changes")
+    assert read_totals(tmp_path, "sums") == {21: 15, 22: 1}
+    assert read_totals(tmp_path, "maxima") == {21: 1}
 
 
-@pytest.mark.parametrize("having", ["", pytest.param("HAVING k <> 'x'", marks=mark_known_bug(339))])
+@pytest.mark.parametrize("having", ["", "HAVING k <> 'x'"])
 def test_a_time_zone_change_splits_no_group_by_a_metadata_column(having, topic, driver, tmp_path):
     def produce_seconds(seconds):
         values = [f'{{"k":"a","ts":"2024-01-01 00:00:{second:02}"}}' for second in seconds]
