@@ -43,7 +43,7 @@ VIEWS_BY_JOB = {
     "SELECT t, MAP['a', ms] FROM events WHERE height = 0",
 }
 SESSION_NAMES = ["session_ordered", "session_combined"]
-MEMORY_LIMITS_BY_JOB = {"resident-time-cast": "1GiB", "spilled-time-cast": "64KiB"}
+MEMORY_LIMITS_BY_JOB = {"resident-time-cast": "1GiB", "spilled-time-cast": "64KiB", "spilled-session-cast": "64KiB"}
 SINK_PREFIX = "nested-sinks"
 
 
@@ -69,10 +69,10 @@ def write_grouping_job(directory, job_name):
         GROUP BY window_start, window_end, {key};""")
 
 
-def write_time_cast_job(directory):
+def write_time_cast_job(directory, window=TUMBLE):
     """The upgrade replaces the query of `last_time`, because of its cast to TIME(3)."""
     recorded_savepoints.write_input(directory)
-    query = format_aggregate(TUMBLE, "COUNT(*), MAX(score), MAX(CAST(CAST(t AS TIME(3)) AS STRING))")
+    query = format_aggregate(window, "COUNT(*), MAX(score), MAX(CAST(CAST(t AS TIME(3)) AS STRING))")
     sql = recorded_savepoints.format_job([*SESSION_NAMES, "last_time"], queries=QUERIES | {"last_time": query})
     (directory / "job.sql").write_text(sql)
 
@@ -194,7 +194,7 @@ def record_archive(release, job_name, directory):
         write_grouping_job(directory, job_name)
         run_until_event(directory, 2 * FIRST_FILE_EVENT_COUNT)
     elif job_name in MEMORY_LIMITS_BY_JOB:
-        write_time_cast_job(directory)
+        write_time_cast_job(directory, recorded_savepoints.SESSION if "session" in job_name else TUMBLE)
         run_until_event(directory, 1000, "--memory-limit", MEMORY_LIMITS_BY_JOB[job_name])
     else:
         record_nested_sinks(directory)
