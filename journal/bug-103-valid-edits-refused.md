@@ -31,3 +31,8 @@ A change of `scan.order` was refused if any table had two scan modes. Only the q
 `test_scan_order_change.py` has that case, which fails at 6cdd2df. The remaining refusal names its remedy in docs/changing-jobs.md; without it a query would take another's positions.
 
 The refusals after a kill end with a clean stop, which they name, and so remain. Bug 279 narrowed the one for spilled state.
+
+## What remains
+
+`test_remaining_edit_limits.py` has three marked tests. A hinted job with `--overrides` cannot gain a sink. A hint cannot change in a view that precedes a CREATE TABLE
+statement. After a kill, `--dry-run` takes the job for a running one, and accepts an edit that the run refuses because of spilled input.

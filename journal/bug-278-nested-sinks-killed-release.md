@@ -20,3 +20,5 @@ record on another server, so stop such a job cleanly before the upgrade.
 **Test.** `test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish` in `tests/integration/test_upgrade_limits.py`. The test
 of bug 230 is its control.
 It now demands both files and exit status 0, also if 0.2.0 has written either. It fails at 6cdd2df.
+A marked test in `test_remaining_edit_limits.py` shows the failure with two servers. Its store, `colliding-sinks`, is the same job, recorded again until the key of the outer
+sink's file hashed to the second server. The test places the objects on the servers itself. With the files on different servers, the upgrade succeeded.

@@ -19,3 +19,4 @@ run of the earlier release.
 
 **Test.** `test_a_query_that_the_upgrade_replaces_does_not_block_the_others` in `tests/integration/test_upgrade_limits.py`.
 Its spilled case fails at 6cdd2df.
+A marked test in `test_remaining_edit_limits.py` shows the refusal for a member of the spilled operator.

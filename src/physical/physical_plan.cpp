@@ -34,7 +34,7 @@ struct AggregateGroup {
   AggregateInput input;
   std::vector<AggregateRequest> requests;
   std::vector<SharedOperator*> operators;
-  std::vector<ExpressionPtr> checks;  // Of its only stream.
+  std::vector<ExpressionPtr> checks;  // Of each of its streams.
 };
 
 bool ReadsColumn(const CalcNode& calc, int column) {
@@ -42,6 +42,19 @@ bool ReadsColumn(const CalcNode& calc, int column) {
     return expression && std::ranges::binary_search(CollectColumns(*expression), column);
   };
   return reads_column(calc.filter) || std::ranges::any_of(calc.projections, reads_column);
+}
+
+// Returns the checks of `node` if it is a native Calc that outputs its input unchanged.
+std::vector<ExpressionPtr> ListIdentityCalcChecks(const ReplacedNode& node) {
+  const auto* calc = std::get_if<CalcNode>(&node.logical->operation);
+  if (calc == nullptr || node.mode != ExecutionMode::kNative || calc->filter ||
+      calc->projections.size() != node.logical->inputs.front()->schema.size())
+    return {};
+  for (int column = 0; const ExpressionPtr& projection : calc->projections) {
+    if (projection->kind != Expression::Kind::kColumn || projection->column_index != column) return {};
+    ++column;
+  }
+  return calc->checks;
 }
 
 // Plans operators by ascending depth, so that all the aggregates over one stream are known together.
@@ -117,7 +130,7 @@ class PhysicalPlanner {
     for (AggregateGroup& group : groups) {
       group.input.column_signatures =
           builder_.GetColumnSignatures(group.input.streams.front(), *options_.signature_scheme);
-      group.input.streams.front() = builder_.AddChecks(group.input.streams.front(), group.checks);
+      for (StreamId& stream : group.input.streams) stream = builder_.AddChecks(stream, group.checks);
       const size_t first_node_index = plan_.nodes.size();
       const std::vector<StreamId> outputs =
           PlanAggregates(group.input, group.requests, plan_.nodes, options_.state_names);
@@ -183,7 +196,10 @@ class PhysicalPlanner {
   void AddAggregateRequest(SharedOperator& shared, std::vector<AggregateGroup>& groups) {
     const ReplacedNode& node = shared.node;
     const ReplacedNode& source = node.inputs.front();
-    const std::vector<StreamView> views = PlanViews(source, true);
+    std::vector<StreamView> views = PlanViews(source, true);
+    // These checks follow the grouping, because they would give the aggregate its own streams.
+    const auto union_checks = views.size() > 1 ? ListIdentityCalcChecks(source) : std::vector<ExpressionPtr>();
+    for (StreamView& branch : views) branch.checks.resize(branch.checks.size() - union_checks.size());
     const bool is_hoisted = views.size() == 1 && !node.needs_reordering;
     const StreamView view = is_hoisted ? views.front() : CreateStreamView({}, source.signature, source.logical->schema);
     AggregateSettings settings = AggregateSettings::Draw(options_.seed);
@@ -208,6 +224,7 @@ class PhysicalPlanner {
                                node.needs_ordered_output});
     group->operators.push_back(&shared);
     std::ranges::copy(view.checks, std::back_inserter(group->checks));
+    std::ranges::copy(union_checks, std::back_inserter(group->checks));
   }
 
   // Returns the views whose union is the node's output. `feeds_state` says whether a stateful node is above it.

@@ -58,6 +58,13 @@ Expressions ListGroupColumns(const LogicalNode& node) {
   return columns;
 }
 
+// Returns `calc` with all columns of `input` as its projections.
+LogicalNodePtr ProjectAllColumns(const LogicalNodePtr& input, CalcNode calc) {
+  for (int column = 0; column < std::ssize(input->schema); ++column)
+    calc.projections.push_back(MakeColumnReference(column, input->schema[column].type));
+  return std::make_shared<LogicalNode>(LogicalNode{std::move(calc), {input}, input->schema, input->location});
+}
+
 }  // namespace
 
 ExpressionPtr ExpressByKeys(const ExpressionPtr& expression, const Expressions& keys) {
@@ -77,11 +84,7 @@ ExpressionPtr ExpressByKeys(const ExpressionPtr& expression, const Expressions& 
 }
 
 LogicalNodePtr FilterOutput(const LogicalNodePtr& node, ExpressionPtr condition) {
-  if (!condition) return node;
-  CalcNode calc{std::move(condition)};
-  for (int column = 0; column < std::ssize(node->schema); ++column)
-    calc.projections.push_back(MakeColumnReference(column, node->schema[column].type));
-  return std::make_shared<LogicalNode>(LogicalNode{std::move(calc), {node}, node->schema, node->location});
+  return condition ? ProjectAllColumns(node, {.filter = std::move(condition)}) : node;
 }
 
 LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& selector, Expressions* hoisted_conditions) {
@@ -101,7 +104,16 @@ LogicalNodePtr HoistKeyConditions(const LogicalNodePtr& root, MaskSelector& sele
         return is_selected;
       });
   if (hoisted_conditions != nullptr) std::ranges::copy(conditions, std::back_inserter(*hoisted_conditions));
-  return FilterOutput(copy, CombineConjuncts(conditions));
+  const ExpressionPtr condition = CombineConjuncts(conditions);
+  if (condition && CanFail(*condition)) {
+    // A record must fail before a checkpoint covers it, so that the error names it and it can be skipped.
+    const Expressions columns = ListGroupColumns(*root);
+    const auto get_input = [&](const Expression& column) {
+      return MakeColumnReference(columns.at(column.column_index)->column_index, column.type, column.is_serialized);
+    };
+    copy->inputs.front() = ProjectAllColumns(copy->inputs.front(), {.checks = {ReplaceColumns(condition, get_input)}});
+  }
+  return FilterOutput(copy, condition);
 }
 
 ExpressionPtr LiftKeyConditions(const LogicalNode& node) {

@@ -7,13 +7,12 @@ import pytest
 from event_jobs import ObservedJob
 from kafka_driver import Message
 from kafka_jobs import read_file_ids, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import BINARY, FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from refusable_jobs import run_for_status
 from server_process import wait_until
 from test_adopted_state import preview_edit, set_time_zone
 from test_file_input_edge_cases import CSV_SOURCE
-from test_hoisted_conditions import WINDOWS, format_query
+from test_hoisted_conditions import CLOCK_QUERY, WINDOWS, format_query
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("edit_side_effects")
@@ -78,7 +77,7 @@ def test_a_sink_can_gain_and_lose_a_hint(topic, tmp_path):
     assert read_totals(tmp_path, "totals") == read_totals(tmp_path, "others") == {0: 10, 10: 10, 20: 10, 30: 10}
 
 
-@pytest.mark.parametrize("is_added", [False, pytest.param(True, marks=mark_known_bug(333))])
+@pytest.mark.parametrize("is_added", [False, True])
 def test_a_later_record_that_fails_a_key_condition_can_be_skipped(is_added, topic, tmp_path):
     def format_job(where, options=None):
         return topic.declare_table(options=options) + declare_sink("totals") + format_insert("totals", where=where)
@@ -94,6 +93,28 @@ def test_a_later_record_that_fails_a_key_condition_can_be_skipped(is_added, topi
     assert skip_entry in run_lockstep(tmp_path, "run", "job.sql", expected_status=FAILED_STATUS).stderr
     run_until_window(tmp_path, format_job(where, {"scan.skip.records": skip_entry}), "totals", 20)
     assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 10}
+
+
+@pytest.mark.parametrize("operators", ["native", "reference"])
+def test_a_key_condition_that_can_fail_splits_no_shared_operator(operators, topic, tmp_path):
+    def format_job(having, options=None):
+        window = WINDOWS["session"].replace("events", "united")
+        sql = topic.declare_table(options=options) + CLOCK_QUERY
+        sql += "CREATE VIEW united AS SELECT * FROM events WHERE price = 2 UNION ALL SELECT * FROM events;"
+        sql += format_query("sums", window, "SUM(10 / price)")
+        return sql + format_query("maxima", window, "MAX(10 / price)", having)
+
+    having = "HAVING CAST(k AS INT) > 0"
+    arguments = ["--allow-changes", "--operators", operators]
+    topic.produce_seconds(range(15), k="1")
+    run_until_window(tmp_path, format_job(""), "clock", 0, *arguments)
+    topic.produce_seconds([15], k="x")
+    topic.produce_seconds([99], k="1")
+    (tmp_path / "job.sql").write_text(format_job(having))
+    skip_entry = f"{topic.name}-0:15"
+    assert skip_entry in run_lockstep(tmp_path, "run", "job.sql", *arguments, expected_status=FAILED_STATUS).stderr
+    run_until_window(tmp_path, format_job(having, {"scan.skip.records": skip_entry}), "clock", 10, *arguments)
+    assert (read_totals(tmp_path, "sums"), read_totals(tmp_path, "maxima")) == ({20: 150}, {20: 10})
 
 
 @pytest.mark.parametrize("table", ["events", "united"])

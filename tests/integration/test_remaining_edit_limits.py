@@ -73,17 +73,15 @@ def test_a_time_zone_with_the_same_offset_keeps_an_upgraded_query_without_a_wate
 
 
 @mark_known_bug(278, is_deterministic=False)
-@pytest.mark.parametrize("server_count", [2, 3, 4])
-def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(
-    server_count, require_micromamba, tmp_path
-):
-    """The first server gets the recorded objects, and the second one the file of the inner sink."""
-    extract_archive(tmp_path, "0.2.0", "nested-sinks")
+def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(require_micromamba, tmp_path):
+    """The first server gets the recorded objects, and the second one the file of the inner sink. With the job id of
+    this recording, the hash of the outer sink's file also selects the second server."""
+    extract_archive(tmp_path, "0.2.0", "colliding-sinks")
     write_nested_sink_job(tmp_path)
     objects = json.loads((tmp_path / "objects.json").read_text())
     inner_path = f"{SINK_PREFIX}/dt=monday"
     with contextlib.ExitStack() as stack:
-        servers = [stack.enter_context(MinioServer(tmp_path / f"minio-{index}")) for index in range(server_count)]
+        servers = [stack.enter_context(MinioServer(tmp_path / f"minio-{index}")) for index in range(2)]
         for key, content in objects.items():
             upload_object(servers[0], key, content)
         for number, server in enumerate(servers, 1):
