@@ -46,7 +46,8 @@ void RefuseUnreachableOverCalls(const Expressions& values, int first_term, SqlLo
   if (std::ranges::none_of(values, has_call) || std::ranges::any_of(values, reaches_call)) return;
   throw PlanError(location,
                   "because of a constant condition, no output uses this aggregate with OVER, so Flink's optimizer "
-                  "may remove the operator and keep its late rows; remove it");
+                  "may remove the operator and keep its late rows; remove it, or keep its state by making the "
+                  "condition read that aggregate");
 }
 
 RelationPtr MakeOverProjection(ProjectRelation project, OverRelation over, const RelationPtr& input,
