@@ -1,6 +1,6 @@
 # Bug 85: An idle table stalls a window join of aggregates
 
-Found by the tester of the known limitations. The job lost no record, and emitted the windows when the table resumed.
+Found by the tester of the known limitations. It is open. The job loses no record, and emits the windows when the table resumes.
 
 ## Cause
 
@@ -13,9 +13,9 @@ without the idle aggregate, and later drops that aggregate's open windows as lat
 |---|---|
 | The idle scan follows all tables of its query | Rejected. The aggregate fires early and its rows match, where Flink's are padded. An aggregate that another query shares would lose records, as in bug 138. |
 | The runtime raises the watermark of the join's input | Not built. Every shard would need the skipped intervals, outside any operator's state. |
-| An operator between the aggregate and the join | Chosen. |
+| An operator between the aggregate and the join | Built in commit 88341b46, and undone. |
 
-## Fix
+## The attempt
 
 At each window join above it, the scan of an idle table gets a further watermark, which follows the join's active tables. `IdleJoinInputOperator` receives both
 watermarks, keeps the intervals in which the second was ahead, skips them in its output watermark, and drops the rows that fire in them. A serial subtree and the
@@ -27,17 +27,13 @@ the operator at the start of an attempt, if the table has an idle timeout or has
 The first version also covered a union of two tables' aggregates. It differed from the reference in 31 of 40 generated jobs: the active table's rows fire before the
 union's watermark, so their fire time does not tell whether they are late. Such joins are now left out, and 100 of 100 jobs agreed.
 
-## Cost
+It did not cover joins of sessions, interval and temporal joins of results, or watermark order. With an idle timeout, the results that entered the join passed one instance.
 
-If a table of such a join has an idle timeout, the results that enter the join pass one instance. As in Flink, the idle table's open windows are lost to the join, and
-`audit` lists them.
+## Why it was undone
 
-## What remains
-
-Other operators above a stateful one still wait for an idle table, without losing a record: joins of sessions, interval and temporal joins of results, operators over a union of
-results, and all of them in watermark order.
+A bounded backfill with the live job's overrides gave other rows than that job ([bug 321](bug-321-backfill-of-an-idle-join.md)), which is worse than a delay.
+Another attempt must keep an idle table from ending before the other tables of its joins, in the engine and in the reference.
 
 ## Tests
 
-The case `append_order_idle_window_join` is recorded from Flink. `test_idle_table_does_not_stall_a_window_join_of_aggregates[idle]` fails without the fix, and its case
-`idle-session` is expected to fail. `test_skipped_windows_of_an_idle_table_stay_skipped_without_the_idle_timeout` restarts the job on two nodes and verifies it.
+The open case `append_order_idle_window_join` is recorded from Flink. It and the idle cases of `test_idle_table_does_not_stall_a_window_join_of_aggregates` are expected to fail.

@@ -11,4 +11,9 @@ matches it. Both exit with 0, and `verify` accepts the live job. If the idle top
 **Cause.** A bounded table ends after its last record and its last override, here `idle`. Its watermark then becomes the maximum, and its aggregate fires before the join
 has passed that window. While joins waited for idle tables, an early end changed no row.
 
-**Test.** `tests/integration/test_idle_join_backfill.py`.
+**Fix.** That commit is undone, so a window join waits for an idle table again, and bug 85 is open.
+
+**Not built.** Deferring the end of an idle table until the other tables of its joins have ended. The engine and the reference each decide a table's end from that table alone,
+and a table can become idle and end in one step. The new rule would also have to be checkpointed.
+
+**Test.** `tests/integration/test_idle_join_backfill.py`, which fails with that commit.

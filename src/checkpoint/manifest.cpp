@@ -25,7 +25,6 @@ AppendProgress DecodeAppendProgress(const proto::AppendProgress& stored) {
                     table.delayed_step(),
                     table.recorded_delayed_step(),
                     table.next_step_number()};
-  progress.table->releases_joins = table.releases_joins();
   for (const auto& followed : table.followed_watermarks()) {
     progress.table->followed_watermarks.emplace(
         std::vector(followed.table_indexes().begin(), followed.table_indexes().end()), followed.watermark());
@@ -47,7 +46,6 @@ void EncodeAppendProgress(const AppendProgress& progress, proto::AppendProgress&
   table.set_is_idle(progress.table->is_idle);
   table.set_delayed_step(progress.table->delayed_step);
   table.set_recorded_delayed_step(progress.table->recorded_delayed_step);
-  table.set_releases_joins(progress.table->releases_joins);
   table.set_next_step_number(progress.table->next_step_number);
   for (const auto& [table_indexes, watermark] : progress.table->followed_watermarks) {
     auto& followed = *table.add_followed_watermarks();

@@ -63,10 +63,9 @@ void PlanSerialOperator(const ReplacedNode& node, const OperatorStreams& streams
   step.create_operator = [logical = node.logical, is_native = node.mode == ExecutionMode::kNative,
                           has_native_stages = node.has_native_stages, keeps_timer_order = node.needs_ordered_output,
                           row_input_count, streams, timer_input_indexes](const OperatorContext& context) {
-    return CreateSerialOperator(
-        is_native ? CreateSerialJoin(*logical, keeps_timer_order, context.pages)
-                  : CreateSerialSubtree(logical, has_native_stages, context.pages, streams.join_inputs),
-        row_input_count, CountPartitions(streams, context), timer_input_indexes);
+    return CreateSerialOperator(is_native ? CreateSerialJoin(*logical, keeps_timer_order, context.pages)
+                                          : CreateSerialSubtree(logical, has_native_stages, context.pages),
+                                row_input_count, CountPartitions(streams, context), timer_input_indexes);
   };
 }
 

@@ -5,7 +5,6 @@
 
 #include "physical/operator_replacement.h"
 #include "physical/stream_builder.h"
-#include "plan/idle_joins.h"
 
 namespace lockstep {
 
@@ -20,7 +19,6 @@ struct OperatorStreams {
   std::vector<std::vector<StreamId>> inputs;    // For each input, or for each scan of a reference subtree.
   std::map<int, StreamId> watermarks_by_table;  // For a serial operator.
   bool is_append_order = false;
-  std::vector<SkippableJoinInput> join_inputs;  // Of a serial subtree.
 };
 
 // Adds the operators of any stateful node except a native aggregate to `nodes`, and the transforms that precede its

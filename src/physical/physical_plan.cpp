@@ -4,13 +4,11 @@
 #include <set>
 
 #include "native/consumer_watermark.h"
-#include "native/idle_join_input.h"
 #include "native/timestamp_truncation.h"
 #include "native/unnest_transform.h"
 #include "native/window_assign_transform.h"
 #include "physical/aggregate_planner.h"
 #include "physical/condition_hoisting.h"
-#include "physical/join_watermarks.h"
 #include "physical/node_properties.h"
 #include "physical/operator_steps.h"
 #include "physical/pipeline_assignment.h"
@@ -111,9 +109,6 @@ class PhysicalPlanner {
       const ReplacedNode& node = shared->node;
       if (node.depth != depth) continue;
       operator_scans_ = IsAppendOrder(node) ? ListScanWatermarks(*node.logical) : std::vector<ScanWatermark>();
-      join_inputs_ = SelectJoinInputs(*node.logical, IsAppendOrder(node) ? options_.skippable_tables : std::set<int>());
-      operator_scans_ = node.mode == ExecutionMode::kReferenceSubtree ? AppendJoinScans(operator_scans_, join_inputs_)
-                                                                      : FollowJoins(operator_scans_, join_inputs_);
       operator_identity_ = GetOperatorIdentity(node);
       planned_scan_count_ = 0;
       if (node.mode == ExecutionMode::kNative && HasOperation<WindowAggregateNode>(*node.logical)) {
@@ -151,9 +146,7 @@ class PhysicalPlanner {
   OperatorStreams PlanOperatorStreams(const ReplacedNode& node) {
     OperatorStreams streams{.is_append_order = IsAppendOrder(node)};
     for (const ReplacedNode& input : node.inputs) streams.inputs.push_back(MaterializeViews(PlanViews(input, true)));
-    for (size_t index = 0; index < node.inputs.size(); ++index) SkipIdleWindows(node, index, streams.inputs[index]);
     if (!IsSerialOperator(node)) return streams;
-    streams.join_inputs = join_inputs_;
     for (const LogicalNode* scan : CollectScans(*node.logical)) {
       const StreamView view = PlanScan(*scan, node, true);
       const int table_index = std::get<ScanNode>(scan->operation).table->table_index;
@@ -161,36 +154,6 @@ class PhysicalPlanner {
       if (node.mode == ExecutionMode::kReferenceSubtree) streams.inputs.push_back({builder_.Materialize(view)});
     }
     return streams;
-  }
-
-  // Replaces `streams`, those of one input of `node`, if that is a join that can skip it.
-  void SkipIdleWindows(const ReplacedNode& node, size_t input_index, std::vector<StreamId>& streams) {
-    const LogicalNode& input = *node.logical->inputs[input_index];
-    const auto entry = std::ranges::find(join_inputs_, &input, &SkippableJoinInput::input);
-    if (entry == join_inputs_.end()) return;
-    const size_t scan_count = entry->scan_end - entry->scan_begin;
-    const std::vector<ScanWatermark> all_scans =
-        FollowJoins(ListScanWatermarks(*node.logical), {join_inputs_.begin(), entry});
-    const auto own_scans = std::span(all_scans).subspan(entry->scan_begin, scan_count);
-    const SkippableJoinInput whole_input{.scan_end = scan_count, .table_indexes = entry->table_indexes};
-    std::vector<ScanWatermark> join_scans =
-        std::exchange(operator_scans_, AppendJoinScans({own_scans.begin(), own_scans.end()}, {&whole_input, 1}));
-    const StreamId changes{PlanScan(*CollectScans(input).front(), node, true).stream.node_index,
-                           SourceStep::kWatermarkOutput};
-    operator_scans_ = std::move(join_scans);
-
-    const std::multiset<int>& query_indexes = operators_.at({operator_identity_, node.scan_mode}).query_indexes;
-    const StateName join_name = FindOrCreateStateName(options_.state_names, "", operator_identity_);
-    OperatorStep step{
-        .inputs = {{.streams = streams}, {.streams = {changes}, .is_ordered = true}},
-        .distribution = Distribution::kSingle,
-        .state_id = ComputeStateId(fmt::format("idle input {} of {}", input_index, join_name.state_id)),
-        .spills_itself = true,
-        .query_indexes = {{query_indexes.begin(), query_indexes.end()}},
-        .create_operator = [window = *FindAttachedWindow(*node.logical, input_index), scan_count](
-                               const OperatorContext&) { return CreateIdleJoinInputOperator(window, scan_count); }};
-    streams = {{static_cast<int>(plan_.nodes.size())}};
-    plan_.nodes.push_back({"Skip the windows of idle tables", std::move(step)});
   }
 
   void AddAggregateRequest(SharedOperator& shared, std::vector<AggregateGroup>& groups) {
@@ -328,7 +291,6 @@ class PhysicalPlanner {
   // Of the operator that is being planned.
   std::string operator_identity_;
   std::vector<ScanWatermark> operator_scans_;  // SourceStep::scans.
-  std::vector<SkippableJoinInput> join_inputs_;
   size_t planned_scan_count_ = 0;
 };
 
@@ -365,15 +327,11 @@ PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connecto
 
 std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const PhysicalPlan> plan,
                                                           std::vector<int> partition_counts,
-                                                          std::set<uint32_t> separate_scopes,
-                                                          std::set<int> released_tables) {
-  std::set<int> skippable_tables = ListSkippableTables(*plan, std::move(released_tables));
+                                                          std::set<uint32_t> separate_scopes) {
   const auto is_small = [&](const auto& source) { return partition_counts.at(source.first) <= 1; };
-  if (separate_scopes.empty() && skippable_tables.empty() && std::ranges::none_of(plan->connectors.sources, is_small))
-    return plan;
+  if (separate_scopes.empty() && std::ranges::none_of(plan->connectors.sources, is_small)) return plan;
   PlannerOptions options = plan->options;
   options.partition_counts = std::move(partition_counts);
-  options.skippable_tables = std::move(skippable_tables);
   options.separate_scopes = std::move(separate_scopes);
   auto adapted_plan = std::make_shared<PhysicalPlan>(CreatePhysicalPlan(plan->logical_plan, plan->connectors, options));
   adapted_plan->replayed_overrides = plan->replayed_overrides;

@@ -31,10 +31,6 @@ struct StreamId {
 struct ScanWatermark {
   int table_index = 0;
   std::vector<int> followed_tables;  // While its table is idle, it follows the active ones of these.
-  // Likewise for the tables of each SkippableJoinInput that the watermark has passed, once its table releases joins.
-  std::vector<std::vector<int>> joined_tables;
-  // If not -1, the entry is the watermark that this earlier scan has at a join, and changes directly after that scan's.
-  int base_scan_index = -1;
 
   auto operator<=>(const ScanWatermark& other) const = default;
 };
@@ -154,7 +150,6 @@ struct PlannerOptions {
   int64_t checkpoint_interval_ms = 10'000;  // It shapes only operators without state.
   std::vector<int> partition_counts;        // By table index, or empty if they are not known yet.
   std::set<uint32_t> separate_scopes;       // The queries of each of these scopes have a ScanMode of their own.
-  std::set<int> skippable_tables;           // The indexes of those that release joins, or may come to.
 };
 
 // The same job and options give the same plan on every node.
@@ -173,11 +168,10 @@ struct PhysicalPlan {
 PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connectors, const PlannerOptions& options);
 
 // Returns the plan that an engine runs, in which the queries that read a single partition, and those of each of
-// `separate_scopes`, have their own ScanMode. `released_tables` have released joins before the checkpoint.
+// `separate_scopes`, have their own ScanMode.
 std::shared_ptr<const PhysicalPlan> AdaptPlanToPartitions(std::shared_ptr<const PhysicalPlan> plan,
                                                           std::vector<int> partition_counts,
-                                                          std::set<uint32_t> separate_scopes,
-                                                          std::set<int> released_tables);
+                                                          std::set<uint32_t> separate_scopes);
 
 // The text of `lockstep explain`.
 std::string ExplainPlan(const PhysicalPlan& plan);

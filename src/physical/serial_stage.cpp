@@ -256,14 +256,6 @@ class ReferenceStage final : public SerialStage, private RowCollector {
 
 }  // namespace
 
-StepTrace MergeWatermarks(std::span<const StepTrace> inputs) {
-  StepTrace output{.initial_watermark = GetInitialWatermark(inputs)};
-  MergeTraces(
-      inputs, [](int64_t /*step*/, size_t /*input_index*/, uint32_t /*row*/) {},
-      [&](int64_t step, int64_t watermark) { output.RaiseWatermark(step, watermark); });
-  return output;
-}
-
 std::unique_ptr<SerialComputation> CreateSerialJoin(const LogicalNode& node, bool keeps_timer_order,
                                                     const std::shared_ptr<PageAllocator>& pages) {
   return HasOperation<TemporalJoinNode>(node) ? CreateTemporalJoin(node, keeps_timer_order, pages)

@@ -37,9 +37,6 @@ struct StepTrace {
   }
 };
 
-// Returns a trace without rows that has the least watermark of `inputs` at each step.
-StepTrace MergeWatermarks(std::span<const StepTrace> inputs);
-
 // Computes one node. Not thread-safe.
 class SerialStage {
  public:

@@ -12,18 +12,9 @@ constexpr size_t kMaxPendingStepCount = 2048;
 
 class SerialSubtree final : public SerialComputation {
  public:
-  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages,
-                std::span<const SkippableJoinInput> join_inputs)
+  SerialSubtree(const LogicalNodePtr& root, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages)
       : step_cost_(has_native_stages && HasOnlyNativeStages(*root) ? 0 : 1) {
     AddNode(root, has_native_stages, pages);
-    table_scan_count_ = scans_.size();
-    for (const SkippableJoinInput& input : join_inputs) {
-      Node& node = *std::ranges::find(nodes_, input.input, &Node::logical);
-      for (size_t index = input.scan_begin; index < input.scan_end; ++index) {
-        node.join_scan_indexes.push_back(scans_.size());
-        scans_.push_back({.table_index = -1});
-      }
-    }
   }
 
   size_t ProcessRow(size_t input_index, const Batch& input, uint32_t row, OperatorOutput& output) override {
@@ -47,8 +38,7 @@ class SerialSubtree final : public SerialComputation {
 
   size_t ProcessScanWatermark(size_t scan_index, int64_t watermark, int64_t /*min_watermark*/,
                               OperatorOutput& output) override {
-    // An earlier attempt has more join scans if an idle timeout was removed before it released a join.
-    if (scan_index < scans_.size()) scans_[scan_index].trace.RaiseWatermark(step_count_++, watermark);
+    scans_.at(scan_index).trace.RaiseWatermark(step_count_++, watermark);
     return FinishStep(output);
   }
 
@@ -63,23 +53,16 @@ class SerialSubtree final : public SerialComputation {
       if (nodes_[index].stage) {
         nodes_[index].stage->Snapshot(header, block_ids, writer);
       } else {
-        ByteWriter(header).Write(scans_[nodes_[index].scan_index].trace.initial_watermark);
+        ByteWriter(header).Write(GetWatermark(nodes_[index]));
         writer.Add(block_ids.GenerateId(), {header});
       }
-    }
-    for (size_t index = table_scan_count_; index < scans_.size(); ++index) {
-      std::string header = header_prefix;
-      ByteWriter(header).WriteVarint(nodes_.size() + index);
-      ByteWriter(header).Write(scans_[index].trace.initial_watermark);
-      writer.Add(block_ids.GenerateId(), {header});
     }
   }
 
   void Restore(ByteReader& header, const Batch& rows) override {
-    const size_t index = header.ReadVarint();
-    if (index < nodes_.size() && nodes_[index].stage) return nodes_[index].stage->Restore(header, rows);
-    const size_t scan_index = index < nodes_.size() ? nodes_[index].scan_index : index - nodes_.size();
-    if (scan_index < scans_.size()) scans_[scan_index].trace.initial_watermark = header.Read<int64_t>();
+    const Node& node = nodes_.at(header.ReadVarint());
+    if (node.stage) return node.stage->Restore(header, rows);
+    scans_[node.scan_index].trace.initial_watermark = header.Read<int64_t>();
   }
 
   OperatorMetrics GetMetrics() const override {
@@ -95,8 +78,6 @@ class SerialSubtree final : public SerialComputation {
     std::unique_ptr<SerialStage> stage;  // nullptr for a scan.
     std::vector<size_t> input_indexes;
     size_t scan_index = 0;
-    const LogicalNode* logical = nullptr;
-    std::vector<size_t> join_scan_indexes;  // Its output watermark is at least the minimum of these scans, if any.
   };
 
   // The pending steps of one scan.
@@ -109,7 +90,7 @@ class SerialSubtree final : public SerialComputation {
   };
 
   size_t AddNode(const LogicalNodePtr& logical, bool has_native_stages, const std::shared_ptr<PageAllocator>& pages) {
-    Node node{.scan_index = scans_.size(), .logical = logical.get()};
+    Node node{.scan_index = scans_.size()};
     for (const LogicalNodePtr& input : logical->inputs)
       node.input_indexes.push_back(AddNode(input, has_native_stages, pages));
     if (const auto* scan = std::get_if<ScanNode>(&logical->operation)) {
@@ -126,22 +107,7 @@ class SerialSubtree final : public SerialComputation {
     if (!node.stage) return scans_[node.scan_index].trace.initial_watermark;
     int64_t watermark = kMaxWatermark;
     for (const size_t index : node.input_indexes) watermark = std::min(watermark, GetWatermark(nodes_[index]));
-    return std::max(node.stage->GetOutputWatermark(watermark), MergeJoinScans(node).initial_watermark);
-  }
-
-  StepTrace MergeJoinScans(const Node& node) const {
-    std::vector<StepTrace> traces;
-    traces.reserve(node.join_scan_indexes.size());
-    for (const size_t index : node.join_scan_indexes) traces.push_back(scans_[index].trace);
-    return traces.empty() ? StepTrace{} : MergeWatermarks(traces);
-  }
-
-  static void ApplyMinWatermarks(const StepTrace& bound, StepTrace& trace) {
-    std::vector<StepTrace::WatermarkChange> changes;
-    std::ranges::merge(std::exchange(trace.watermark_changes, {}), bound.watermark_changes, std::back_inserter(changes),
-                       {}, &StepTrace::WatermarkChange::step, &StepTrace::WatermarkChange::step);
-    trace.initial_watermark = std::max(trace.initial_watermark, bound.initial_watermark);
-    for (const auto [step, watermark] : changes) trace.RaiseWatermark(step, watermark);
+    return node.stage->GetOutputWatermark(watermark);
   }
 
   size_t FinishStep(OperatorOutput& output) {
@@ -174,9 +140,7 @@ class SerialSubtree final : public SerialComputation {
     std::vector<StepTrace> inputs;
     inputs.reserve(node.input_indexes.size());
     for (const size_t index : node.input_indexes) inputs.push_back(RunNode(nodes_[index], report_late_row));
-    StepTrace output = node.stage->Run(inputs, report_late_row);
-    if (!node.join_scan_indexes.empty()) ApplyMinWatermarks(MergeJoinScans(node), output);
-    return output;
+    return node.stage->Run(inputs, report_late_row);
   }
 
   static ColumnPtr ComputeRowWatermarks(const StepTrace& trace) {
@@ -209,16 +173,14 @@ class SerialSubtree final : public SerialComputation {
   const size_t step_cost_;   // A step of a reference operator takes about as long as emitting a row.
   std::vector<Node> nodes_;  // Inputs precede their consumers.
   std::vector<Scan> scans_;
-  size_t table_scan_count_ = 0;  // The later `scans_` are the watermarks at joins.
   int64_t step_count_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<SerialComputation> CreateSerialSubtree(const LogicalNodePtr& root, bool has_native_stages,
-                                                       const std::shared_ptr<PageAllocator>& pages,
-                                                       std::span<const SkippableJoinInput> join_inputs) {
-  return std::make_unique<SerialSubtree>(root, has_native_stages, pages, join_inputs);
+                                                       const std::shared_ptr<PageAllocator>& pages) {
+  return std::make_unique<SerialSubtree>(root, has_native_stages, pages);
 }
 
 bool HasOnlyNativeStages(const LogicalNode& root) {

@@ -246,18 +246,6 @@ inline const JoinCondition* FindJoinCondition(const LogicalNode& node) {
   return join != nullptr ? &join->condition : nullptr;
 }
 
-// Returns the TUMBLE, HOP or CUMULATE window at whose end the node emits its results, or nullptr.
-inline const WindowSpec* FindFixedWindow(const LogicalNode& node) {
-  const WindowSpec* window = std::visit(
-      [](const auto& operation) -> const WindowSpec* {
-        if constexpr (requires { operation.window.spec; }) return &operation.window.spec;
-        if constexpr (requires { operation.left_window; }) return &operation.left_window.spec;
-        return nullptr;
-      },
-      node.operation);
-  return window != nullptr && window->kind != WindowKind::kSession ? window : nullptr;
-}
-
 // Returns the text that identified a subtree in fingerprint version 1, for a query that started at the checkpoint with
 // `start_checkpoint_id`. Only the migration of such checkpoints uses it; see plan/fingerprint.h.
 std::string FormatVersion1Signature(const LogicalNode& node, uint64_t start_checkpoint_id);

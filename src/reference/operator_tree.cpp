@@ -93,12 +93,6 @@ void OperatorTree::ProcessWatermark(int leaf_index, int64_t watermark, RowCollec
   EmitWatermark(leaf_node_indexes_[leaf_index], watermark, output);
 }
 
-void OperatorTree::RaiseOutputWatermark(const LogicalNode& node, int64_t watermark, RowCollector& output) {
-  const auto found = std::ranges::find(nodes_, &node, [](const Node& entry) { return entry.logical_node.get(); });
-  LOCKSTEP_CHECK(found != nodes_.end(), "the tree lacks the node {}", DescribeNode(node));
-  EmitWatermark(static_cast<int>(found - nodes_.begin()), watermark, output);
-}
-
 void OperatorTree::EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output) {
   const Node& node = nodes_[node_index];
   if (node.parent_index < 0) return output.Emit(std::move(row), firing);

@@ -35,9 +35,6 @@ class OperatorTree {
   // Does nothing unless `watermark` exceeds the leaf's previous one.
   void ProcessWatermark(int leaf_index, int64_t watermark, RowCollector& output);
 
-  // Raises the watermark that the parent of `node` has for it. The node's later rows can then be late.
-  void RaiseOutputWatermark(const LogicalNode& node, int64_t watermark, RowCollector& output);
-
   // The watermark that follows the rows that the root has emitted.
   int64_t GetOutputWatermark() const { return nodes_.front().output_watermark; }
 

@@ -29,10 +29,8 @@ struct TableProgress {
   int64_t delayed_step = kMinWatermark;           // See WatermarkOverride::Kind::kPassTable.
   int64_t recorded_delayed_step = kMinWatermark;  // Of the last such override.
   int64_t next_step_number = 0;
-  // By ScanWatermark::followed_tables or `joined_tables`: how far those tables have raised the table's scans while it
-  // was idle.
+  // By ScanWatermark::followed_tables: how far those tables have raised the table's scans while it was idle.
   std::map<std::vector<int>, int64_t> followed_watermarks;
-  bool releases_joins = false;  // See WatermarkOverride::Kind::kReleaseJoins.
 };
 
 struct AppendProgress {

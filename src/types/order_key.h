@@ -95,10 +95,6 @@ struct WatermarkOverride {
     kEndPartition,
     // In the record at `position`, a WATERMARK value up to `watermark` takes effect whatever its lead.
     kAcceptWatermark,
-    // Once the table becomes idle at the end of `step` or a later one, window joins no longer wait for its windows
-    // while
-    // it is idle (plan/idle_joins.h). It belongs to partition 0.
-    kReleaseJoins,
   };
 
   Kind kind = Kind::kAdvance;

@@ -1,16 +1,13 @@
-"""A backfill with a live job's overrides skips the same windows of an idle table."""
+"""A backfill with a live job's overrides has its rows of a window join with an idle table."""
 
-from background_process import RunningJob
-from event_jobs import format_event, write_two_table_job
+from event_jobs import ObservedJob, format_event, write_two_table_job
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, create_topic, get_table_options, read_file_rows
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from test_kafka_progress import COUNTS, format_join_query
 
 
-@mark_known_bug(321, is_deterministic=False)
-def test_a_bounded_backfill_skips_the_windows_of_a_table_that_stays_idle(kafka, driver, tmp_path):
+def test_a_bounded_backfill_has_the_live_rows_if_a_table_stays_idle(kafka, driver, tmp_path):
     topic, idle_topic = create_topic(driver), create_topic(driver)
 
     def write_join_job(directory, options):
@@ -24,11 +21,13 @@ def test_a_bounded_backfill_skips_the_windows_of_a_table_that_stays_idle(kafka, 
     messages = [Message(format_event(seconds)) for seconds in (2, 12, 22, 32)]
     driver.produce(topic, messages[:2])
     driver.produce(idle_topic, messages[:2])
-    with RunningJob(write_join_job(tmp_path, {})) as job:
+    with ObservedJob(write_join_job(tmp_path, {})) as job:
         job.wait_for_checkpoints(1)
-        job.wait_until(lambda: "release_joins" in export_overrides(), "the idle timeout")
+        job.wait_until(lambda: '"idle"' in export_overrides(), "the idle timeout")
         driver.produce(topic, messages[2:])
-        job.wait_until(lambda: len(read_file_rows(tmp_path)) == 3, "three windows")
+        job.wait_for_input(6)
+        job.wait_for_checkpoints(40)  # They take at least 4 s, in which the last step ends.
+        job.wait_until(lambda: read_file_rows(tmp_path), "the first window")
         job.stop()
     backfill_directory = write_join_job(tmp_path / "backfill", BOUNDED)
     (backfill_directory / "overrides.jsonl").write_text(export_overrides())

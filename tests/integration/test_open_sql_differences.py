@@ -7,6 +7,7 @@ from test_cases import check_case
 
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "open_bug_cases"
 CASE_NAMES_BY_BUG = {
+    85: ["append_order_idle_window_join"],
     107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
     326: ["float_constants_of_eight_digits"],

@@ -71,8 +71,6 @@ class AppendTimeline:
                 if kind == "pass_table":
                     fields["delayed_step"] = self.generate_step(random, progress + 0.2 * random.random())
                 entries.insert(round(progress * len(entries)), Override(fields))
-        if allows_idle_table and allows_idle_partition and partitions:
-            partitions[0].insert(0, Override({"kind": "release_joins", "step": None}))
         return replace(table, partitions=tuple(map(tuple, partitions)))
 
 

@@ -95,9 +95,6 @@ Assignment DecodeAssignment(const proto::StartAttempt& start, const proto::Manif
       assigned.push_back({std::move(partitions[index]), static_cast<int>(table.node_indexes(index))});
     }
   }
-  for (const proto::PartitionProgress& progress : manifest.progress()) {
-    if (progress.append().table().releases_joins()) assignment.released_tables.insert(progress.table_index());
-  }
   return assignment;
 }
 

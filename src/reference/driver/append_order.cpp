@@ -4,7 +4,6 @@
 #include <deque>
 #include <map>
 #include <tuple>
-#include <utility>
 
 #include "reference/driver/partition_clock.h"
 #include "reference/driver/watermark_order.h"
@@ -36,7 +35,6 @@ class TableSequence {
     for (TableScan::Partition& scan : table.partitions()) {
       for (const WatermarkOverride& entry : scan.overrides) {
         if (entry.AppliesAtStepEnd()) step_ends_[entry.step].push_back(entry);
-        if (entry.kind == Kind::kReleaseJoins) release_step_ = std::min(release_step_, entry.step);
       }
       Partition& partition = partitions_.emplace_back(Partition{scan, ReferenceClock(table.options(), scan.overrides)});
       partition.clock.Restore(scan.start.clock_ms, scan.start.tick_start_offset);
@@ -140,7 +138,7 @@ class TableSequence {
         partition.scan.watermark = kMaxWatermark;
       }
     }
-    const int64_t step = step_ends_.extract(step_ends_.begin()).key();
+    step_ends_.erase(step_ends_.begin());
 
     bool has_ended = queue_.empty() && step_ends_.empty();
     int64_t least_active = kMaxWatermark;
@@ -157,9 +155,7 @@ class TableSequence {
     }
     if (has_ended) return table_.EmitWatermark(kMaxWatermark);
     const bool is_idle = least_active == kMaxWatermark && greatest_idle;
-    const bool was_idle = std::exchange(is_idle_, is_idle);
-    releases_joins_ |= is_idle && !was_idle && step >= release_step_;
-    table_.EmitWatermark(is_idle ? *greatest_idle : least_active, is_idle, releases_joins_);
+    table_.EmitWatermark(is_idle ? *greatest_idle : least_active, is_idle);
   }
 
   TableScan& table_;
@@ -169,9 +165,6 @@ class TableSequence {
   std::multimap<std::tuple<int64_t, int64_t, int64_t>, int64_t>
       passes_;  // Delayed steps, by where they start to apply.
   int64_t delayed_step_ = kMinWatermark;
-  int64_t release_step_ = kMaxWatermark;  // Of the first kReleaseJoins.
-  bool is_idle_ = false;
-  bool releases_joins_ = false;
 };
 
 // Emits the rows that precede overrides of kind kStartAppendOrder, and leaves each partition at its override.

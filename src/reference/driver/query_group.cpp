@@ -6,7 +6,6 @@
 
 #include "connectors/scan_scope.h"
 #include "plan/fingerprint.h"
-#include "plan/idle_joins.h"
 #include "reference/driver/append_order.h"
 #include "reference/driver/watermark_order.h"
 #include "reference/operator_tree.h"
@@ -25,7 +24,6 @@ class QueryRunner final : public RowCollector {
         options_(job.options),
         consume_(job.consume),
         tree_(job.plan.queries[query_index].root),
-        join_inputs_(ListSkippableJoinInputs(*job.plan.queries[query_index].root)),
         encoder_(job.connectors.sinks.at(job.plan.queries[query_index].sink->table_index)->CreateEncoder()) {
     for (const Field& field : job.plan.queries[query_index].root->schema) output_types_.push_back(field.type);
     for (const LogicalNodePtr& leaf : tree_.leaves())
@@ -62,22 +60,19 @@ class QueryRunner final : public RowCollector {
   }
 
   // A scan of an idle table follows the active tables that reach the same stateful operator.
-  void UpdateTable(int table_index, int64_t table_watermark, bool is_idle, bool releases_joins) {
+  void UpdateTable(int table_index, int64_t table_watermark, bool is_idle) {
     for (Leaf& leaf : leaves_) {
       if (leaf.table_index != table_index) continue;
       leaf.table_watermark = table_watermark;
       leaf.is_idle = is_idle;
-      leaf.is_skipped_by_joins = is_idle && releases_joins;
     }
     for (int leaf_index = 0; leaf_index < std::ssize(leaves_); ++leaf_index) {
       Leaf& leaf = leaves_[leaf_index];
       const int64_t watermark =
           std::max(leaf.table_watermark, leaf.is_idle ? FindActiveWatermark(leaf_index) : kMinWatermark);
-      if (watermark > leaf.watermark) {
-        leaf.watermark = watermark;
-        ProcessWatermark([&] { tree_.ProcessWatermark(leaf_index, watermark, *this); });
-      }
-      UpdateJoinInputs(leaf_index);
+      if (watermark <= leaf.watermark) continue;
+      leaf.watermark = watermark;
+      ProcessWatermark(leaf_index, watermark);
     }
   }
 
@@ -98,39 +93,7 @@ class QueryRunner final : public RowCollector {
     int64_t table_watermark = kMinWatermark;
     bool is_idle = false;
     int64_t watermark = kMinWatermark;  // The last one that the operators have received.
-    bool is_skipped_by_joins = false;
-    std::map<const LogicalNode*, int64_t> join_watermarks;  // What it contributes to each join input above it.
   };
-
-  // Returns the least watermark of those tables that are not skipped, unless one of them has ended.
-  int64_t FindJoinWatermark(const std::vector<int>& table_indexes) const {
-    int64_t watermark = kMaxWatermark;
-    for (const Leaf& leaf : leaves_) {
-      if (leaf.is_skipped_by_joins || std::ranges::count(table_indexes, leaf.table_index) == 0) continue;
-      if (leaf.table_watermark == kMaxWatermark) return kMinWatermark;
-      watermark = std::min(watermark, leaf.table_watermark);
-    }
-    return watermark == kMaxWatermark ? kMinWatermark : watermark;
-  }
-
-  // At each window join above it, a skipped leaf follows the other tables of that join.
-  void UpdateJoinInputs(size_t leaf_index) {
-    Leaf& leaf = leaves_[leaf_index];
-    int64_t watermark = leaf.watermark;
-    for (const SkippableJoinInput& entry : join_inputs_) {
-      if (leaf_index < entry.scan_begin || leaf_index >= entry.scan_end) continue;
-      const auto get_watermark = [&](size_t index) -> int64_t& {
-        return leaves_[index].join_watermarks.try_emplace(entry.input, kMinWatermark).first->second;
-      };
-      if (leaf.is_skipped_by_joins) watermark = std::max(watermark, FindJoinWatermark(entry.table_indexes));
-      watermark = std::max(watermark, get_watermark(leaf_index));
-      if (std::exchange(get_watermark(leaf_index), watermark) == watermark) continue;
-      int64_t minimum = kMaxWatermark;
-      for (size_t index = entry.scan_begin; index < entry.scan_end; ++index)
-        minimum = std::min(minimum, get_watermark(index));
-      ProcessWatermark([&] { tree_.RaiseOutputWatermark(*entry.input, minimum, *this); });
-    }
-  }
 
   int64_t FindActiveWatermark(int leaf_index) const {
     int64_t watermark = kMaxWatermark;
@@ -140,10 +103,10 @@ class QueryRunner final : public RowCollector {
     return watermark == kMaxWatermark ? kMinWatermark : watermark;
   }
 
-  void ProcessWatermark(const std::function<void()>& raise_watermark) {
+  void ProcessWatermark(int leaf_index, int64_t watermark) {
     const int64_t earlier_watermark = tree_.GetOutputWatermark();
     row_count_before_watermark_ = result_.output_row_count;
-    raise_watermark();
+    tree_.ProcessWatermark(leaf_index, watermark, *this);
     const auto count_due_rows = [&](int64_t limit, int64_t& row_count) {
       if (earlier_watermark >= limit) return;
       row_count = tree_.GetOutputWatermark() <= limit ? result_.output_row_count : row_count_before_watermark_;
@@ -174,7 +137,6 @@ class QueryRunner final : public RowCollector {
   const ReferenceOptions& options_;
   const StagedOutputConsumer& consume_;
   OperatorTree tree_;
-  std::vector<SkippableJoinInput> join_inputs_;
   std::vector<Leaf> leaves_;
   std::unique_ptr<SinkEncoder> encoder_;
   std::vector<DataType> output_types_;
@@ -210,8 +172,8 @@ class TableFeed final : public TableScan::Consumer {
     }
   }
 
-  void ConsumeWatermark(int64_t watermark, bool is_idle, bool releases_joins) override {
-    for (const Scan& scan : scans_) scan.query->UpdateTable(table_index_, watermark, is_idle, releases_joins);
+  void ConsumeWatermark(int64_t watermark, bool is_idle) override {
+    for (const Scan& scan : scans_) scan.query->UpdateTable(table_index_, watermark, is_idle);
   }
 
   const std::vector<FieldPath>& fields() const { return fields_; }

@@ -40,9 +40,9 @@ std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
   return watermark;
 }
 
-void TableScan::EmitWatermark(int64_t watermark, bool is_idle, bool releases_joins) {
+void TableScan::EmitWatermark(int64_t watermark, bool is_idle) {
   watermark_ = std::max(watermark_, watermark);
-  consumer_.ConsumeWatermark(watermark_, is_idle, releases_joins);
+  consumer_.ConsumeWatermark(watermark_, is_idle);
 }
 
 int64_t TableScan::CountMalformedRecords() const {

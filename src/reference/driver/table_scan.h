@@ -19,7 +19,7 @@ class TableScan {
     // `origin.watermark` is that of the row's partition, before the row.
     virtual void ConsumeRow(const Row& row, const OrderKey& origin) = 0;
     // `watermark` never decreases.
-    virtual void ConsumeWatermark(int64_t watermark, bool is_idle, bool releases_joins) = 0;
+    virtual void ConsumeWatermark(int64_t watermark, bool is_idle) = 0;
   };
 
   struct Partition {
@@ -50,7 +50,7 @@ class TableScan {
   std::optional<int64_t> EmitNextRow(Partition& partition);
 
   // Raises the table's watermark to at least `watermark`.
-  void EmitWatermark(int64_t watermark, bool is_idle = false, bool releases_joins = false);
+  void EmitWatermark(int64_t watermark, bool is_idle = false);
 
   // The rows whose WATERMARK values append order has ignored.
   void ReportOutlier(const WatermarkOverride& outlier) { outliers_.push_back(outlier); }

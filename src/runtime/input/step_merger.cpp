@@ -1,7 +1,6 @@
 #include "runtime/input/step_merger.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "types/calendar.h"
 
@@ -49,15 +48,6 @@ std::vector<StepMerger> StepMerger::CreateAll(const DataflowGraph& graph,
   return mergers;
 }
 
-int64_t StepMerger::Output::GetWatermark() const {
-  int64_t watermark = scan_watermarks[update_order.back()];
-  for (size_t index = 1; index < update_order.size(); ++index) {
-    if (scans[update_order[index]].base_scan_index < 0)
-      watermark = std::min(watermark, scan_watermarks[update_order[index - 1]]);
-  }
-  return watermark;
-}
-
 void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
                            const std::vector<PartitionState>& restored_partitions) {
   const SourceStep& step = graph.GetStep<SourceStep>(source_index);
@@ -65,12 +55,6 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   Output& output = outputs_.emplace_back(Output{source_index, table_index, step.scans});
   if (output.scans.empty()) output.scans = {{table_index}};
   output.scan_watermarks.resize(output.scans.size(), kMinWatermark);
-  output.update_order.resize(output.scans.size());
-  std::iota(output.update_order.begin(), output.update_order.end(), 0);
-  std::ranges::stable_sort(output.update_order, {}, [&](size_t index) {
-    const int base_index = output.scans[index].base_scan_index;
-    return base_index < 0 ? index : static_cast<size_t>(base_index);
-  });
   output.has_rows = step.scans.empty() || graph.IsConsumed({source_index, SourceStep::kRowOutput});
   output.reports_changes = is_first_node_ && graph.IsConsumed({source_index, SourceStep::kWatermarkOutput});
   if (!step.scans.empty()) return;
@@ -83,19 +67,12 @@ void StepMerger::AddSource(const DataflowGraph& graph, int source_index,
   if (const TableProgress* progress = FindTableProgress(restored_partitions, table_index)) table.progress = *progress;
   next_step_number_ = std::max(next_step_number_, table.progress.next_step_number);
   replays_overrides_ = replayed_overrides.has_value();
-  if (!replays_overrides_) {
-    if (graph.plan().options.skippable_tables.contains(table_index)) table.release_step = kMinWatermark;
-    return;
-  }
+  if (!replays_overrides_) return;
   for (const auto& [partition_id, overrides] : *replayed_overrides) {
     if (GetTableIndex(partition_id) != table_index) continue;
     std::ranges::copy_if(overrides, std::back_inserter(table.replayed_passes), [](const WatermarkOverride& entry) {
       return entry.kind == WatermarkOverride::Kind::kPassTable;
     });
-    for (const WatermarkOverride& entry : overrides) {
-      if (entry.kind == WatermarkOverride::Kind::kReleaseJoins)
-        table.release_step = std::min(table.release_step, entry.step);
-    }
   }
   std::ranges::sort(table.replayed_passes, {}, GetFirstKey);
 }
@@ -151,7 +128,7 @@ void StepMerger::ApplyPlan(const EpochPlan& plan, std::map<int, TableEpoch>& epo
   // An operator that the job has gained since the checkpoint needs the restored watermarks.
   if (!std::exchange(has_started_, true)) UpdateOutputs(epochs);
   if (plan.consumes_input) MergeSteps(plan, epochs);
-  for (const Output& output : outputs_) watermarks[output.source_index] = output.GetWatermark();
+  for (const Output& output : outputs_) watermarks[output.source_index] = std::ranges::min(output.scan_watermarks);
 }
 
 void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& epochs) {
@@ -178,12 +155,12 @@ void StepMerger::MergeSteps(const EpochPlan& plan, std::map<int, TableEpoch>& ep
         RecordPass(table, key.step, epochs);
       step_numbers[key.table_index].push_back(next_step_number_++);
       for (Output& output : outputs_) {
-        if (output.table_index == key.table_index) output.step_watermarks.push_back(output.GetWatermark());
+        if (output.table_index == key.table_index)
+          output.step_watermarks.push_back(std::ranges::min(output.scan_watermarks));
       }
     } else if (summary->GetWatermark() > progress.watermark || summary->IsIdle() != progress.is_idle) {
       RecordPass(table, key.step, epochs);
       progress.watermark = std::max(progress.watermark, summary->GetWatermark());
-      if (summary->IsIdle() && !progress.is_idle) ReleaseJoins(table, key.step, epochs);
       progress.is_idle = summary->IsIdle();
       UpdateOutputs(epochs);
     }
@@ -238,45 +215,24 @@ void StepMerger::RecordPass(Table& table, int64_t step, std::map<int, TableEpoch
                                                   .delayed_step = progress.delayed_step});
 }
 
-// The override lets the earlier steps of a job replay as they ran, before it had such a join or this rule.
-void StepMerger::ReleaseJoins(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const {
-  if (step < table.release_step || std::exchange(table.progress.releases_joins, true) || !is_first_node_) return;
-  epochs[table.source_index].overrides.push_back({.kind = WatermarkOverride::Kind::kReleaseJoins,
-                                                  .partition_id = MakePartitionId(table.table_index, 0),
-                                                  .step = step});
-}
-
-int64_t StepMerger::FollowTables(int table_index, const std::vector<int>& followed_tables, bool is_at_join) {
-  const auto is_skipped = [&](const TableProgress& table) {
-    return table.is_idle && (!is_at_join || table.releases_joins);
-  };
-  TableProgress& progress = tables_.at(table_index).progress;
-  if (followed_tables.empty() || (is_at_join && !progress.releases_joins)) return kMinWatermark;
-  int64_t& followed = progress.followed_watermarks.try_emplace(followed_tables, kMinWatermark).first->second;
-  if (is_skipped(progress)) {
+int64_t StepMerger::UpdateScanWatermark(const ScanWatermark& scan) {
+  TableProgress& progress = tables_.at(scan.table_index).progress;
+  if (scan.followed_tables.empty()) return progress.watermark;
+  int64_t& followed = progress.followed_watermarks.try_emplace(scan.followed_tables, kMinWatermark).first->second;
+  if (progress.is_idle) {
     int64_t active_watermark = kMaxWatermark;
-    for (const int other_index : followed_tables) {
-      const TableProgress& other = tables_.at(other_index).progress;
-      // The idle table would hold back the rows of an ended one in the same input, and make them late.
-      if (is_at_join && other.watermark == kMaxWatermark) return followed;
-      if (!is_skipped(other)) active_watermark = std::min(active_watermark, other.watermark);
+    for (const int table_index : scan.followed_tables) {
+      const TableProgress& other = tables_.at(table_index).progress;
+      if (!other.is_idle) active_watermark = std::min(active_watermark, other.watermark);
     }
     if (active_watermark != kMaxWatermark) followed = std::max(followed, active_watermark);
   }
-  return followed;
-}
-
-int64_t StepMerger::UpdateScanWatermark(const ScanWatermark& scan) {
-  int64_t watermark = std::max(tables_.at(scan.table_index).progress.watermark,
-                               FollowTables(scan.table_index, scan.followed_tables, /*is_at_join=*/false));
-  for (const std::vector<int>& joined_tables : scan.joined_tables)
-    watermark = std::max(watermark, FollowTables(scan.table_index, joined_tables, /*is_at_join=*/true));
-  return watermark;
+  return std::max(progress.watermark, followed);
 }
 
 void StepMerger::UpdateOutputs(std::map<int, TableEpoch>& epochs) {
   for (Output& output : outputs_) {
-    for (const size_t index : output.update_order) {
+    for (size_t index = 0; index < output.scans.size(); ++index) {
       const int64_t watermark = UpdateScanWatermark(output.scans[index]);
       if (watermark == std::exchange(output.scan_watermarks[index], watermark)) continue;
       const int64_t step_number = next_step_number_++;  // Every node must count it.

@@ -37,7 +37,6 @@ class StepMerger {
     bool can_be_passed = false;
     TableProgress progress;
     std::deque<WatermarkOverride> replayed_passes;
-    int64_t release_step = kMaxWatermark;  // It releases joins if it becomes idle in this step or a later one.
   };
 
   // One SourceStep.
@@ -47,12 +46,8 @@ class StepMerger {
     std::vector<ScanWatermark> scans;
     bool has_rows = false;
     bool reports_changes = false;
-    std::vector<size_t> update_order;  // The indexes of `scans`.
     std::vector<int64_t> scan_watermarks;
     std::vector<int64_t> step_watermarks;  // Before each step of its table in the current plan.
-
-    // Returns the least watermark that a scan has after all its joins.
-    int64_t GetWatermark() const;
   };
 
   void AddSource(const DataflowGraph& graph, int source_index, const std::vector<PartitionState>& restored_partitions);
@@ -62,9 +57,6 @@ class StepMerger {
   void LabelSlices(const Table& table, std::span<const StepSummary> steps, std::span<const int64_t> step_numbers,
                    std::map<int, TableEpoch>& epochs) const;
   void RecordPass(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
-  void ReleaseJoins(Table& table, int64_t step, std::map<int, TableEpoch>& epochs) const;
-  // Returns how far `followed_tables` have raised the table's watermark.
-  int64_t FollowTables(int table_index, const std::vector<int>& followed_tables, bool is_at_join);
   int64_t UpdateScanWatermark(const ScanWatermark& scan);
   void UpdateOutputs(std::map<int, TableEpoch>& epochs);
 
