@@ -91,3 +91,4 @@ is left uncorrected, so that a backfill equals the live job.
 `test_arrival_order.py` has an open transaction with a backfill, a hidden marker, a paused broker and a start during an outage. All
 four failed before the first fix. `test_records_that_a_producer_delays_take_effect_together` and
 `test_a_transaction_takes_effect_at_its_commit_although_its_first_timestamp_is_wrong` fail with 6cdd2df.
+`test_delayed_records_take_effect_together_in_a_backlog` shows what remains, and is expected to fail.

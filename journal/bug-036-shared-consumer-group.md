@@ -43,3 +43,5 @@ that races with the owner's can undo it until the owner's next checkpoint. The o
 **Tests.** `test_a_trial_at_the_group_offsets_does_not_move_the_group_of_a_stopped_job` and the two tests after it fail with 6cdd2df.
 `test_each_successor_continues_after_its_predecessor` described the same history with the opposite result, and now sets the option. So does
 `test_a_job_that_starts_at_an_expired_group_offset_commits`.
+
+[Bug 324](bug-324-candidate-undoes-a-commit.md) moved the candidates into other groups. `test_a_trial_does_not_move_the_offsets_of_release_0_2_0` shows what remains, and is expected to fail.

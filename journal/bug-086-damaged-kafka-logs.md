@@ -48,3 +48,4 @@ where the job has stopped, as `scan.skip.deleted-topics` does for a recreated to
 the entry lists the successor from its start, and so reads the whole log.
 
 **Tests.** The two tests of small segments and `test_bounded_job_ends_with_its_windows_after_a_truncation` fail with 6cdd2df.
+The case `compact` of the first shows what remains, and is expected to fail.

@@ -12,4 +12,10 @@ Found by the tester of the fixes to the Kafka connector. It is the rest of bug 3
 **Cause.** Ownership is decided for each topic, so the trial owns a topic without offsets, and `FetchCommittedOffsets` takes the offset of an owner that is not the named
 predecessor. `IsRestoredIntoNewSinks` requires every sink to be new, also one that stores nothing.
 
-**Tests.** The first two of `tests/integration/test_consumer_group_trials.py`.
+**Fix.** A job that finds one of its topics owned by another Lockstep job records that owner in the group `GROUP.lockstep.JOB`. Offsets that such a job has created for
+another topic count as a candidate's, and the owner has none there. The next job decides that when it reads the offsets, so the topics may belong to different tables. `any` does not
+choose in that case, since the creator may be an earlier run of the recurring job. `print` and `blackhole` sinks no longer count as kept sinks.
+
+**Cost.** A restored job that has only such sinks is a possible trial. If two independent jobs share a group and a topic, the second one's successor must name it once.
+
+**Tests.** The first two of `tests/integration/test_consumer_group_trials.py` and `test_a_successor_reads_the_table_that_only_a_trial_has_read`, which failed before the fix.

@@ -9,4 +9,9 @@ group exits with 2: "the jobs of group ... have stopped at different offsets", o
 
 **Cause.** `InheritGroupStart` lists the partitions before it copies the job's own start offsets. The listing fails on the ambiguous offsets that the copy would replace.
 
+**Fix.** That listing ignores the candidates of the topics whose start offsets are copied.
+
+A recurring job with `'scan.group-offsets.predecessor' = 'any'` got the same error after a trial, because only its commits understood `any`. It now starts at the
+owner's offsets, which `test_a_recurring_job_reads_the_records_of_a_trial` shows. Both tests failed before the fix.
+
 **Test.** `test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table` in `tests/integration/test_consumer_group_trials.py`.

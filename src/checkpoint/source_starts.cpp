@@ -183,7 +183,7 @@ void InheritGroupStart(const TableDefinition& table, const Source& source, proto
   if (committed_partitions.empty()) return;
   std::vector<PartitionInfo> partitions;
   try {
-    partitions = source.ListPartitions({});
+    partitions = source.ListInheritingPartitions(committed_partitions);
   } catch (const JobError& error) {
     throw PlanError(table.location, "{}", error.what());
   }

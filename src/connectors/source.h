@@ -164,6 +164,12 @@ class Source {
   // unreachable, and JobError if a known partition was replaced or has disappeared.
   virtual std::vector<PartitionInfo> ListPartitions(const std::vector<PartitionInfo>& known) const = 0;
 
+  // As ListPartitions({}), for a caller that replaces the start offsets by those of `earlier_partitions`.
+  virtual std::vector<PartitionInfo> ListInheritingPartitions(
+      const std::vector<PartitionInfo>& /*earlier_partitions*/) const {
+    return ListPartitions({});
+  }
+
   // Returns the key of an option that had another value when `known` was listed, if the partitions show one.
   virtual std::optional<std::string> FindChangedOption(const std::vector<PartitionInfo>& /*known*/) const {
     return std::nullopt;

@@ -163,6 +163,17 @@ def test_records_that_a_producer_delays_take_effect_together(kafka, driver, tmp_
     verify_job(tmp_path)
 
 
+@mark_known_bug(34, is_deterministic=False)
+def test_delayed_records_take_effect_together_in_a_backlog(kafka, driver, tmp_path):
+    """The job is stopped when both records arrive. An uninterrupted Flink job reads them at once, and keeps both."""
+    topic = EventTopic(kafka, driver)
+    topic.produce_seconds([1, 12])
+    run_until_window(tmp_path, format_job(topic), "totals", 0)
+    driver.produce(topic.name, make_delayed_messages(), {"linger.ms": 1000})
+    run_until_window(tmp_path, format_job(topic), "totals", 10)
+    assert read_totals(tmp_path, "totals")[10] == 2
+
+
 def test_a_transaction_takes_effect_at_its_commit_although_its_first_timestamp_is_wrong(kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
     topic.produce_seconds([1])

@@ -1,5 +1,6 @@
 """A trial neither moves the consumer group of its job nor blocks an edit."""
 
+import re
 import threading
 
 import pytest
@@ -18,7 +19,7 @@ from kafka_jobs import (
     write_job,
 )
 from known_bugs import mark_known_bug
-from lockstep_command import run_lockstep
+from lockstep_command import FAILED_STATUS, run_lockstep
 from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
@@ -36,11 +37,11 @@ def source(kafka, driver):
     return get_table_options(kafka, topic) | GROUP_START | group_options
 
 
-def write_job_with_blackhole(directory, source, sink, discarded_table):
+def write_job_with_blackhole(directory, source, sink, discarded_table, other_source=None):
     (directory / "job.sql").write_text(f"""
         CREATE TABLE events (id INT) WITH ({format_options(source)});
         CREATE TABLE results (id INT) WITH ({format_options(sink)});
-        CREATE TABLE others (id INT) WITH ({format_options(source)});
+        CREATE TABLE others (id INT) WITH ({format_options(other_source or source)});
         CREATE TABLE discarded (id INT) WITH ('connector' = 'blackhole');
         BEGIN STATEMENT SET;
         INSERT INTO results SELECT * FROM events;
@@ -54,7 +55,6 @@ def run_until_id(directory, sink_directory, last_id, *arguments):
         job.stop()
 
 
-@mark_known_bug(322, is_deterministic=False)
 def test_a_successor_reads_the_topic_that_only_a_trial_has_read(source, driver, tmp_path):
     source |= BOUNDED
     run_job(write_job(tmp_path / "first", source))
@@ -68,7 +68,6 @@ def test_a_successor_reads_the_topic_that_only_a_trial_has_read(source, driver, 
     assert read_file_ids(tmp_path / "successor") == list(range(10, 30))
 
 
-@mark_known_bug(322, is_deterministic=False)
 def test_a_restored_trial_that_keeps_a_blackhole_sink_does_not_move_the_group(source, kafka, driver, tmp_path):
     write_job_with_blackhole(tmp_path, source, FILE_SINK, "events")
     run_until_id(tmp_path, tmp_path, 9)
@@ -79,7 +78,6 @@ def test_a_restored_trial_that_keeps_a_blackhole_sink_does_not_move_the_group(so
     assert describe_group(kafka, source["topic"]) == {0: (10, 10)}
 
 
-@mark_known_bug(323, is_deterministic=False)
 def test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table(source, driver, tmp_path):
     run_job(write_job(tmp_path / "first", source | BOUNDED))
     driver.produce(source["topic"], make_messages(range(10, 20)))
@@ -89,8 +87,8 @@ def test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table(source, d
     run_until_id(tmp_path, tmp_path, 20, "--allow-changes")
 
 
-@mark_known_bug(324, is_deterministic=False)
-def test_a_running_trial_does_not_undo_the_last_commit_of_a_job(source, kafka, driver, tmp_path):
+def run_during_trial_commit(source, kafka, driver, directory, ids):
+    """The job in `directory` reads `ids` and stops, while a proxy delays the first offset commit of a trial."""
     has_pending_commit, has_job_stopped = threading.Event(), threading.Event()
 
     def delay_trial_commit(api_key, _frame, forward):
@@ -99,14 +97,70 @@ def test_a_running_trial_does_not_undo_the_last_commit_of_a_job(source, kafka, d
             has_job_stopped.wait(60)
         return forward()
 
-    topic = source["topic"]
-    run_until_id(write_job(tmp_path, source), tmp_path, 9)
     trial_source = source | {"properties.bootstrap.servers": kafka.get_bootstrap_servers("PROXY")}
-    with run_kafka_proxy(kafka, delay_trial_commit), RunningJob(write_job(tmp_path / "trial", trial_source)) as trial:
+    with run_kafka_proxy(kafka, delay_trial_commit), RunningJob(write_job(directory / "trial", trial_source)) as trial:
         trial.wait_until(has_pending_commit.is_set, "the trial's commit")
-        driver.produce(topic, make_messages(range(10, 20)))
-        run_until_id(tmp_path, tmp_path, 19)
+        driver.produce(source["topic"], make_messages(ids))
+        run_until_id(directory, directory, ids[-1])
         has_job_stopped.set()
         trial.wait_for_checkpoints(3)
         trial.stop()
-    assert describe_group(kafka, topic) == {0: (20, 0)}
+
+
+def test_a_running_trial_does_not_undo_the_last_commit_of_a_job(source, kafka, driver, tmp_path):
+    run_until_id(write_job(tmp_path, source), tmp_path, 9)
+    run_during_trial_commit(source, kafka, driver, tmp_path, range(10, 20))
+    assert describe_group(kafka, source["topic"]) == {0: (20, 0)}
+
+
+def test_a_running_trial_does_not_undo_the_last_commit_of_another_candidate(source, kafka, driver, tmp_path):
+    run_job(write_job(tmp_path / "first", source | BOUNDED))
+    with RunningJob(write_job(tmp_path, source)) as job:
+        job.wait_for_checkpoints(1)
+        job.stop()
+    run_during_trial_commit(source, kafka, driver, tmp_path, range(10, 30))
+    driver.produce(source["topic"], make_messages([30]))
+    source |= BOUNDED
+    source[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "successor", source))[1]
+    run_job(write_job(tmp_path / "successor", source))
+    assert read_file_ids(tmp_path / "successor") == [30]
+
+
+def test_a_recurring_job_reads_the_records_of_a_trial(source, driver, tmp_path):
+    source |= BOUNDED
+    run_job(write_job(tmp_path / "first", source | {PREDECESSOR: "any"}))
+    driver.produce(source["topic"], make_messages(range(10, 20)))
+    run_job(write_job(tmp_path / "trial", source))
+    run_job(write_job(tmp_path / "second", source | {PREDECESSOR: "any"}))
+    assert read_file_ids(tmp_path / "second") == list(range(10, 20))
+
+
+@pytest.mark.parametrize("trial_startup_mode", ["group-offsets", "earliest-offset"])
+def test_a_successor_reads_the_table_that_only_a_trial_has_read(trial_startup_mode, source, driver, tmp_path):
+    source |= BOUNDED
+    run_job(write_job(tmp_path / "first", source))
+    added_topic = create_topic(driver)
+    driver.produce(added_topic, make_messages(range(20, 30)))
+
+    def write_two_topic_job(name, options):
+        directory = tmp_path / name
+        directory.mkdir(exist_ok=True)
+        added_source = source | options | {"topic": added_topic}
+        write_job_with_blackhole(directory, added_source, FILE_SINK, "others", source | options)
+        return directory
+
+    run_job(write_two_topic_job("trial", {"scan.startup.mode": trial_startup_mode}))
+    error = run_job(write_two_topic_job("successor", {PREDECESSOR: "any"}), FAILED_STATUS).stderr
+    run_job(write_two_topic_job("successor", {PREDECESSOR: re.search(r"job (\S+) without an offset", error)[1]}))
+    assert read_file_ids(tmp_path / "successor") == list(range(20, 30))
+    driver.produce(added_topic, make_messages([30]))
+    run_job(write_two_topic_job("third", {}))
+    assert read_file_ids(tmp_path / "third") == [30]
+
+
+@mark_known_bug(36, is_deterministic=False)
+def test_a_trial_does_not_move_the_offsets_of_release_0_2_0(source, kafka, driver, tmp_path):
+    topic = source["topic"]
+    driver.commit_offset(topic, topic, 0, 4, metadata="lockstep")  # That release wrote no job id.
+    run_job(write_job(tmp_path, source | BOUNDED))
+    assert describe_group(kafka, topic) == {0: (4, 6)}

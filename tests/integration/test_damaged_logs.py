@@ -20,6 +20,7 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS
 from server_process import wait_until
 from test_compacted_partial_commit import COMPACTION_SETTINGS
@@ -181,12 +182,17 @@ def test_gaps_between_the_fetches_of_a_compacted_topic_are_no_damage(kafka, driv
     assert [id_ for id_ in read_file_ids(tmp_path) if id_ % 2] == list(range(1, 60, 2))
 
 
-def test_corrupt_length_at_the_start_of_a_small_segment_fails_the_job(kafka, driver, tmp_path):
+@pytest.mark.parametrize(
+    "cleanup_policy", ["delete", pytest.param("compact", marks=mark_known_bug(86, is_deterministic=False))]
+)
+def test_corrupt_length_at_the_start_of_a_small_segment_fails_the_job(cleanup_policy, kafka, driver, tmp_path):
     """The first segment has no index entry, so the broker answers each of its offsets with the second."""
     topic = create_topic(driver, settings={"segment.bytes": 1 << 20})
     produce_damaged_batch(kafka, driver, topic, "length", [0, 1])
     for id_, padding_size in [(2, 3000), (3, (1 << 20) - 2000)]:
         driver.produce(topic, make_messages([id_], padding_size=padding_size), {"compression.type": "none"})
+    # The lag keeps the broker's cleaner away from the corrupt segment.
+    driver.change_topic_settings(topic, {"cleanup.policy": cleanup_policy, "min.compaction.lag.ms": "86400000"})
     source = get_table_options(kafka, topic) | BOUNDED
     remedy = run_for_remedy(write_job(tmp_path, source))
     assert remedy == {"scan.skip.records": f"{topic}-0:0-2"}

@@ -55,7 +55,8 @@ public class KafkaDriver {
       case "grow_topic" -> admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(number))).all().get();
       case "delete_records" -> admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset))).all().get();
       case "commit_offset" -> admin
-          .alterConsumerGroupOffsets(request.get("group").asText(), Map.of(partition, new OffsetAndMetadata(offset)))
+          .alterConsumerGroupOffsets(request.get("group").asText(),
+              Map.of(partition, new OffsetAndMetadata(offset, request.get("metadata").asText())))
           .all().get();
       case "describe_partitions" -> admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()
           .stream()

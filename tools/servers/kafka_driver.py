@@ -61,8 +61,8 @@ class KafkaDriver:
     def delete_records(self, topic: str, partition: int, before_offset: int) -> None:
         self._call("delete_records", topic, partition=partition, offset=before_offset)
 
-    def commit_offset(self, group: str, topic: str, partition: int, offset: int) -> None:
-        self._call("commit_offset", topic, group=group, partition=partition, offset=offset)
+    def commit_offset(self, group: str, topic: str, partition: int, offset: int, metadata: str = "") -> None:
+        self._call("commit_offset", topic, group=group, partition=partition, offset=offset, metadata=metadata)
 
     def describe_partitions(self, topic: str) -> list[dict[str, Any]]:
         """Returns each partition's "leader", which is -1 if it has none, and its "in_sync" replicas."""

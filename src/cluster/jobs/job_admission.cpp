@@ -158,10 +158,13 @@ proto::JobRecord ReserveRestoredJob(ObjectStore& store, const std::string& name,
   return record;
 }
 
+// A sink that stores nothing has no location that a trial would change.
 bool IsRestoredIntoNewSinks(const proto::JobRecord& record, const PhysicalPlan& plan, const proto::Manifest& manifest) {
   return !record.restored_manifest_key().empty() && manifest.checkpoint_id() == record.restored_checkpoint_id() &&
          std::ranges::all_of(plan.connectors.sinks, [&](const auto& entry) {
-           return std::ranges::count(manifest.new_sink_indexes(), entry.first) != 0;
+           const auto connector = OptionReader(*plan.logical_plan.tables[entry.first]).FindString("connector");
+           return connector == "print" || connector == "blackhole" ||
+                  std::ranges::count(manifest.new_sink_indexes(), entry.first) != 0;
          });
 }
 

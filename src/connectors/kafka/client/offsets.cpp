@@ -53,6 +53,38 @@ void RequestOffsets(BrokerConnection& leader, int32_t replica_id, const std::str
   });
 }
 
+// Requests the offsets of `topic`, or of all topics if it is nullptr.
+GroupOffsets RequestGroupOffsets(KafkaClient& client, const TopicMetadata* topic, const std::string& group_id) {
+  WireWriter request;
+  request.WriteString(group_id);
+  if (topic == nullptr) {
+    request.WriteInt8(/*null array*/ 0);
+  } else {
+    request.WriteLength(1).WriteString(topic->name).WriteLength(topic->leaders.size());
+    for (int32_t partition = 0; partition < std::ssize(topic->leaders); ++partition) request.WriteInt32(partition);
+    request.EndStruct();
+  }
+  request.WriteInt8(/*wait for pending commits*/ 1).EndStruct();
+  const std::string operation = fmt::format("reading the offsets of consumer group '{}'", group_id);
+  GroupOffsets offsets;
+  BrokerConnection& coordinator = client.GetConnection(client.FindCoordinator(CoordinatorKind::kGroup, group_id));
+  coordinator.Call(kOffsetFetchApi, request, [&](WireReader& response) {
+    response.ReadInt32();  // Throttle time.
+    response.ReadStructs([&] {
+      std::map<int32_t, GroupOffset>& topic_offsets = offsets[response.ReadString()];
+      response.ReadStructs([&] {
+        GroupOffset& value = topic_offsets[response.ReadInt32()];
+        value.offset = response.ReadInt64();
+        response.ReadInt32();  // Leader epoch.
+        value.metadata = response.ReadString();
+        CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
+      });
+    });
+    CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
+  });
+  return offsets;
+}
+
 }  // namespace
 
 std::vector<int64_t> ListOffsets(KafkaClient& client, const TopicMetadata& topic, int64_t timestamp) {
@@ -80,25 +112,17 @@ std::map<int32_t, int64_t> ListLogEndOffsets(BrokerConnection& leader, const std
 
 std::vector<int64_t> FetchGroupOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
                                        std::map<int32_t, std::string>* metadata_by_partition) {
-  WireWriter request;
-  request.WriteString(group_id).WriteLength(1).WriteString(topic.name).WriteLength(topic.leaders.size());
-  for (int32_t partition = 0; partition < std::ssize(topic.leaders); ++partition) request.WriteInt32(partition);
-  request.EndStruct().WriteInt8(/*wait for pending commits*/ 1).EndStruct();
-  const std::string operation = fmt::format("reading the offsets of consumer group '{}'", group_id);
+  GroupOffsets committed = RequestGroupOffsets(client, &topic, group_id);
   OffsetMap offsets;
-  BrokerConnection& coordinator = client.GetConnection(client.FindCoordinator(CoordinatorKind::kGroup, group_id));
-  coordinator.Call(kOffsetFetchApi, request, [&](WireReader& response) {
-    ReadPartitionOffsets(response, offsets, [&](int32_t partition) {
-      const int64_t offset = response.ReadInt64();
-      response.ReadInt32();  // Leader epoch.
-      const std::string metadata = response.ReadString();
-      if (offset >= 0 && metadata_by_partition != nullptr) (*metadata_by_partition)[partition] = metadata;
-      CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
-      return offset;
-    });
-    CheckKafkaError(KafkaError{response.ReadInt16()}, operation);
-  });
+  for (const auto& [partition, value] : committed[topic.name]) {
+    offsets[partition] = value.offset;
+    if (value.offset >= 0 && metadata_by_partition != nullptr) (*metadata_by_partition)[partition] = value.metadata;
+  }
   return OrderByPartition(offsets, topic);
+}
+
+GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_id) {
+  return RequestGroupOffsets(client, nullptr, group_id);
 }
 
 void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets) {

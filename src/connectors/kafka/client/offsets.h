@@ -32,6 +32,9 @@ struct GroupOffset {
 };
 using GroupOffsets = std::map<std::string, std::map<int32_t, GroupOffset>>;  // By topic and partition.
 
+// Returns the committed offsets of all topics.
+GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_id);
+
 // Commits without joining the group. The broker refuses that while the group has members.
 void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
+#include <set>
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/group_ownership.h"
@@ -84,7 +86,9 @@ class ConsumerOffsets final : public SourceOffsets {
         if (const auto topic = FindTopic(entry.first))
           AddTopicOffsets(job_id, *topic, entry.second, offsets_by_group, owner_id);
       }
-      for (const auto& [group_id, offsets] : offsets_by_group) CommitGroupOffsets(client_, group_id, offsets);
+      // The private group comes before the owner's, since a job that has become the owner no longer updates it.
+      for (const auto& [group_id, offsets] : std::views::reverse(offsets_by_group))
+        CommitGroupOffsets(client_, group_id, offsets);
       if (owner_id.empty()) return;
       throw JobError(
           "group '{0}' keeps the offsets of job {1}, since this job may be a trial; if it replaces that job, "
@@ -116,25 +120,59 @@ class ConsumerOffsets final : public SourceOffsets {
       group_id = GetSubstituteGroupId(group_id_);
       old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
     }
+    AddCandidates(client_, topic.name, group_id_, job_id, old_offsets, old_metadata);
+    const std::string old_owner_id = old_metadata.empty() ? "" : GetOwnerId(old_metadata.begin()->second);
+    const std::string private_group_id = GetPrivateGroupId(group_id_, job_id);
+    const auto make_private_offsets = [&](const std::string& topic_owner_id) {
+      std::map<int32_t, GroupOffset> offsets;
+      for (const auto& [partition, consumed] : ranges)
+        offsets[partition] = {consumed.offsets.end, MakeCommitMetadata(topic_owner_id)};
+      return offsets;
+    };
+    std::string new_owner_id = job_id;
     for (const auto& [partition, consumed] : ranges) {
       std::optional<PlannedCommit> commit = PlannedCommit{{consumed.offsets.end, MakeCommitMetadata(job_id)}};
       if (!overwrites_offsets_ && !old_metadata.empty()) {
         // The owner of the other partitions has read nothing of a new one.
-        const GroupOffset committed =
-            old_metadata.contains(partition)
-                ? GroupOffset{old_offsets.at(partition), old_metadata.at(partition)}
-                : GroupOffset{consumed.offsets.begin, RemoveCandidates(old_metadata.begin()->second)};
+        const GroupOffset committed{old_metadata.contains(partition) && old_offsets.at(partition) >= 0
+                                        ? old_offsets[partition]
+                                        : consumed.offsets.begin,
+                                    old_metadata.contains(partition) ? old_metadata.at(partition)
+                                                                     : RemoveCandidates(old_metadata.begin()->second)};
         commit = PlanCommit(job_id, predecessor_, consumed, committed);
       }
       if (!commit) {
+        std::string private_error;
+        try {
+          if (!old_owner_id.empty())
+            CommitGroupOffsets(client_, private_group_id, {{topic.name, make_private_offsets(old_owner_id)}});
+        } catch (const JobError& error) {
+          private_error = fmt::format(" ({})", error.what());
+        }
         throw JobError(
             "group '{}' has offsets of another consumer for topic '{}'; choose another 'properties.group.id', or set "
-            "'{}' = 'true' once that consumer has stopped",
-            group_id, topic.name, kOverwriteKey);
+            "'{}' = 'true' once that consumer has stopped{}",
+            group_id, topic.name, kOverwriteKey, private_error);
       }
-      offsets_by_group[group_id][topic.name][partition] = commit->value;
-      if (!commit->owner_id.empty()) owner_id = commit->owner_id;
+      const bool is_candidate = !commit->owner_id.empty();
+      offsets_by_group[is_candidate ? GetCandidateListGroupId(group_id_) : group_id][topic.name][partition] =
+          commit->value;
+      if (is_candidate) owner_id = new_owner_id = commit->owner_id;
     }
+    if (old_owner_id != job_id) owned_topics_.erase(topic.name);
+    if (new_owner_id != job_id || HasForeignOwnerEntry(job_id, topic.name)) {
+      offsets_by_group[private_group_id][topic.name] = make_private_offsets(new_owner_id);
+    }
+  }
+
+  // Returns whether the job's private group names another job as the owner of `topic_name`.
+  bool HasForeignOwnerEntry(const std::string& job_id, const std::string& topic_name) {
+    if (owned_topics_.contains(topic_name)) return false;
+    GroupOffsets offsets = FetchOffsetsIfPermitted(client_, GetPrivateGroupId(group_id_, job_id));
+    const auto names_other_job = [&](const auto& entry) { return GetOwnerId(entry.second.metadata) != job_id; };
+    if (std::ranges::any_of(offsets[topic_name], names_other_job)) return true;
+    owned_topics_.insert(topic_name);
+    return false;
   }
 
   const KafkaSkips skips_;
@@ -143,8 +181,9 @@ class ConsumerOffsets final : public SourceOffsets {
   const bool commits_offsets_;
   const bool overwrites_offsets_;
   const bool creates_offsets_;
-  std::mutex mutex_;  // Guards `client_`.
+  std::mutex mutex_;  // Guards the members below.
   KafkaClient client_;
+  std::set<std::string> owned_topics_;  // HasForeignOwnerEntry has returned false for them.
 };
 
 }  // namespace

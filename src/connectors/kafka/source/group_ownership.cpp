@@ -47,9 +47,16 @@ struct CommitMetadata {
     return text;
   }
 
+  void SetCandidate(const JobOffset& candidate) {
+    std::erase_if(candidates, [&](const JobOffset& other) { return other.job_id == candidate.job_id; });
+    candidates.push_back(candidate);
+  }
+
   // Returns the last owner or the candidate that `predecessor` names.
   std::optional<JobOffset> FindPredecessor(const std::string& predecessor, int64_t committed_offset) const {
-    if (!owner_ids.empty() && predecessor == owner_ids.back()) {
+    // If only a candidate has an offset, it may be an earlier run of the job that sets kAnyPredecessor.
+    const bool accepts_any_owner = predecessor == kAnyPredecessor && committed_offset >= 0;
+    if (!owner_ids.empty() && (predecessor == owner_ids.back() || accepts_any_owner)) {
       return JobOffset{owner_ids.back(), committed_offset};
     }
     const auto candidate = std::ranges::find(candidates, predecessor, &JobOffset::job_id);
@@ -61,10 +68,65 @@ bool AreCopiesOfOneJob(std::string_view first_id, std::string_view second_id) {
   return first_id.substr(0, first_id.find(kJobCopySeparator)) == second_id.substr(0, second_id.find(kJobCopySeparator));
 }
 
+// Returns the id of another job that owns a topic of `job_id`, or "" if there is none.
+std::string FetchForeignOwnerId(KafkaClient& client, const std::string& group_id, const std::string& job_id) {
+  for (const auto& [topic, offsets] : FetchOffsetsIfPermitted(client, GetPrivateGroupId(group_id, job_id))) {
+    for (const auto& [partition, committed] : offsets) {
+      if (std::string owner_id = GetOwnerId(committed.metadata); owner_id != job_id) return owner_id;
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
+GroupOffsets FetchOffsetsIfPermitted(KafkaClient& client, const std::string& group_id) {
+  try {
+    return FetchAllGroupOffsets(client, group_id);
+  } catch (const JobError&) {
+    return {};
+  }
+}
+
+std::string GetOwnerId(const std::string& metadata) {
+  const std::optional<CommitMetadata> parsed = CommitMetadata::Parse(metadata);
+  return parsed && !parsed->owner_ids.empty() ? parsed->owner_ids.back() : "";
+}
+
+void AddCandidates(KafkaClient& client, const std::string& topic_name, const std::string& group_id,
+                   const std::string& job_id, std::vector<int64_t>& offsets,
+                   std::map<int32_t, std::string>& metadata_by_partition) {
+  std::optional<GroupOffsets> candidate_lists;
+  std::map<std::string, std::string> foreign_owner_ids;  // By the job that has created an offset.
+  for (auto& [partition, text] : metadata_by_partition) {
+    std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
+    if (!metadata || metadata->owner_ids.empty() || metadata->owner_ids.back() == job_id) continue;
+    const JobOffset committer{metadata->owner_ids.back(), offsets.at(partition)};
+    bool is_created_by_trial = false;
+    if (metadata->owner_ids.size() == 1) {
+      const auto [entry, is_new] = foreign_owner_ids.try_emplace(committer.job_id);
+      if (is_new) entry->second = FetchForeignOwnerId(client, group_id, committer.job_id);
+      is_created_by_trial = !entry->second.empty();
+      if (is_created_by_trial) metadata->owner_ids = {entry->second};
+    }
+    if (!candidate_lists) candidate_lists = FetchOffsetsIfPermitted(client, GetCandidateListGroupId(group_id));
+    const GroupOffset& list = (*candidate_lists)[topic_name][partition];
+    // A list is obsolete once the owner or its offset has changed.
+    if (const std::optional<CommitMetadata> listed = CommitMetadata::Parse(list.metadata);
+        listed && listed->owner_ids == metadata->owner_ids &&
+        (is_created_by_trial || list.offset == committer.offset)) {
+      metadata->candidates = listed->candidates;
+    }
+    if (is_created_by_trial) {
+      metadata->SetCandidate(committer);
+      offsets[partition] = -1;
+    }
+    text = metadata->Format();
+  }
+}
+
 std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
-                                           const std::string& predecessor) {
+                                           const std::optional<std::string>& predecessor) {
   std::map<int32_t, std::string> metadata_by_partition;
   std::vector<int64_t> offsets = FetchGroupOffsets(client, topic, group_id, &metadata_by_partition);
   if (metadata_by_partition.empty()) {
@@ -74,11 +136,20 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
       return offsets;  // Without the permission to describe that group, no job has committed to it.
     }
   }
+  if (!predecessor) return offsets;
+  AddCandidates(client, topic.name, group_id, /*job_id=*/"", offsets, metadata_by_partition);
+  std::map<std::string, GroupOffsets> private_offsets;  // By candidate.
   for (const auto& [partition, text] : metadata_by_partition) {
-    const std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
+    std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
     if (!metadata || metadata->owner_ids.empty()) continue;
+    // A concurrent commit of another candidate may have restored an earlier offset in the list.
+    for (JobOffset& candidate : metadata->candidates) {
+      const auto [entry, is_new] = private_offsets.try_emplace(candidate.job_id);
+      if (is_new) entry->second = FetchOffsetsIfPermitted(client, GetPrivateGroupId(group_id, candidate.job_id));
+      candidate.offset = std::max(candidate.offset, entry->second[topic.name][partition].offset);
+    }
     int64_t& offset = offsets.at(partition);
-    if (const std::optional<JobOffset> selected = metadata->FindPredecessor(predecessor, offset)) {
+    if (const std::optional<JobOffset> selected = metadata->FindPredecessor(*predecessor, offset)) {
       offset = selected->offset;
       continue;
     }
@@ -88,9 +159,10 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
     }
     if (alternatives.empty()) continue;
     throw JobError(
-        "the jobs of group '{}' have stopped at different offsets of {}-{}: job {} at {}{}; set '{}' to the id of the "
+        "the jobs of group '{}' have stopped at different offsets of {}-{}: job {} {}{}; set '{}' to the id of the "
         "job that this one continues, which is the first if the others were trials",
-        group_id, topic.name, partition, metadata->owner_ids.back(), offset, alternatives, kPredecessorKey);
+        group_id, topic.name, partition, metadata->owner_ids.back(),
+        offset < 0 ? "without an offset" : fmt::format("at {}", offset), alternatives, kPredecessorKey);
   }
   return offsets;
 }
@@ -127,15 +199,13 @@ std::optional<PlannedCommit> PlanCommit(const std::string& job_id, const std::st
     if (!has_read_across && committed.offset != consumed.requested_start_offset) return std::nullopt;
     return commit_as_owner();
   }
-  const std::optional<JobOffset> selected =
-      metadata->FindPredecessor(predecessor == kAnyPredecessor ? owner_ids.back() : predecessor, committed.offset);
+  const std::optional<JobOffset> selected = metadata->FindPredecessor(predecessor, committed.offset);
   if (selected && continues_job(*selected)) {
     if (selected->job_id != owner_ids.back() && selected->job_id != job_id) owner_ids.push_back(selected->job_id);
     return commit_as_owner();
   }
   if (!continues_job({owner_ids.back(), committed.offset})) return std::nullopt;
-  std::erase_if(metadata->candidates, [&](const JobOffset& candidate) { return candidate.job_id == job_id; });
-  metadata->candidates.push_back({job_id, range.end});
+  metadata->SetCandidate({job_id, range.end});
   return PlannedCommit{{committed.offset, metadata->Format()}, owner_ids.back()};
 }
 

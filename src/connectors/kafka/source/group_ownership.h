@@ -16,14 +16,36 @@ namespace lockstep {
 inline std::string GetSubstituteGroupId(const std::string& group_id) { return group_id + ".lockstep"; }
 
 // Nothing distinguishes a trial from a successor, so a job moves another's offsets only if this option has that job's
-// id, or kAnyPredecessor. Otherwise it is a candidate, which records its own offset in the metadata.
+// id, or kAnyPredecessor. Otherwise it is a candidate, which commits to the two groups below.
 inline constexpr const char* kPredecessorKey = "scan.group-offsets.predecessor";
 inline constexpr const char* kAnyPredecessor = "any";
 
+// Kafka has no conditional commit, so a candidate that wrote to its owner's group could undo a commit of the owner.
+// This group has a copy of the owner's offset, whose metadata also lists the candidates.
+inline std::string GetCandidateListGroupId(const std::string& group_id) { return group_id + ".lockstep.candidates"; }
+
+// Returns the group that only `job_id` writes, while another job owns one of its topics. The metadata names that owner.
+inline std::string GetPrivateGroupId(const std::string& group_id, const std::string& job_id) {
+  return group_id + ".lockstep." + job_id;
+}
+
+// As FetchAllGroupOffsets, but returns no offsets without the permission to describe the group.
+GroupOffsets FetchOffsetsIfPermitted(KafkaClient& client, const std::string& group_id);
+
+// Adds the candidates to a topic's committed metadata, unless `job_id` owns it. If a possible trial has created the
+// topic's offsets, it becomes a candidate too, and `offsets` become -1. Blocks.
+void AddCandidates(KafkaClient& client, const std::string& topic_name, const std::string& group_id,
+                   const std::string& job_id, std::vector<int64_t>& offsets,
+                   std::map<int32_t, std::string>& metadata_by_partition);
+
+// Returns the id of the job that owns an offset with `metadata`, or "" if it names none.
+std::string GetOwnerId(const std::string& metadata);
+
 // As FetchGroupOffsets, but returns those of the substitute group if `group_id` has none, and those of a candidate that
-// is the `predecessor`. Throws JobError if candidates have other offsets and `predecessor` names no job. Blocks.
+// is the `predecessor`. Throws JobError if candidates have other offsets and `predecessor` names no job.
+// std::nullopt ignores the candidates. Blocks.
 std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
-                                           const std::string& predecessor);
+                                           const std::optional<std::string>& predecessor);
 
 // Returns the metadata of a commit that continues no other job's.
 std::string MakeCommitMetadata(const std::string& job_id);

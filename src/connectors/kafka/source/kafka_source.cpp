@@ -49,6 +49,15 @@ class KafkaSource final : public Source {
     return partitions;
   }
 
+  std::vector<PartitionInfo> ListInheritingPartitions(
+      const std::vector<PartitionInfo>& earlier_partitions) const override {
+    std::set<std::string> inherited_topics;
+    for (const PartitionInfo& info : earlier_partitions) inherited_topics.insert(KafkaPartition::FromInfo(info).topic);
+    std::vector<PartitionInfo> partitions;
+    RunListing([&](KafkaClient& client) { partitions = lister_.ListPartitions(client, {}, inherited_topics); });
+    return partitions;
+  }
+
   std::optional<std::string> FindExistingPartition(const std::vector<PartitionInfo>& ended_partitions) const override {
     std::optional<std::string> name;
     RunListing([&](KafkaClient& client) { name = lister_.FindExistingPartition(client, ended_partitions); });

@@ -134,8 +134,8 @@ PartitionLister::PartitionLister(OptionReader& options)
   discovers_partitions_ = options.GetDurationMs("scan.topic-partition-discovery.interval", 1) > 0;
 }
 
-std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client,
-                                                           const std::vector<PartitionInfo>& known) const {
+std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client, const std::vector<PartitionInfo>& known,
+                                                           const std::set<std::string>& inherited_topics) const {
   const ClusterMetadata metadata = FetchTableMetadata(client, known);
   const std::vector<TopicMetadata> topics = FindTopics(metadata);
   // Without a topic the table would end, and fire every open window.
@@ -148,7 +148,8 @@ std::vector<PartitionInfo> PartitionLister::ListPartitions(KafkaClient& client,
     throw JobError("topic '{}' does not exist{}", topics_.front(), remedy);
   }
   if (known.empty())
-    return AddTruncationSuccessors(ListFirstPartitions(client, topics), skips_, /*is_first_listing=*/true);
+    return AddTruncationSuccessors(ListFirstPartitions(client, topics, inherited_topics), skips_,
+                                   /*is_first_listing=*/true);
   for (const PartitionInfo& info : known) CheckTruncationEntry(KafkaPartition::FromInfo(info), skips_);
   KnownTopics known_topics = CheckKnownPartitions(metadata, known, skips_);
   std::vector<PartitionInfo> partitions = known;
@@ -190,7 +191,8 @@ std::optional<std::string> PartitionLister::FindExistingPartition(KafkaClient& c
 }
 
 std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(KafkaClient& client,
-                                                                const std::vector<TopicMetadata>& topics) const {
+                                                                const std::vector<TopicMetadata>& topics,
+                                                                const std::set<std::string>& inherited_topics) const {
   for (const std::string& name : topics_) {
     if (std::ranges::count(topics, name, &TopicMetadata::name) == 0 && !skips_.AllowsDeletion(name)) {
       throw JobError("topic '{}' does not exist", name);
@@ -198,10 +200,11 @@ std::vector<PartitionInfo> PartitionLister::ListFirstPartitions(KafkaClient& cli
   }
   std::vector<PartitionInfo> partitions;
   for (const TopicMetadata& topic : topics) {
-    const std::vector<int64_t> requested_offsets = ResolveOffsets(client, topic, start_);
+    const std::vector<int64_t> requested_offsets = ResolveOffsets(
+        client, topic, start_, inherited_topics.contains(topic.name) ? std::nullopt : std::optional(predecessor_));
     std::vector<int64_t> start_offsets = requested_offsets;
     ResetInvalidOffsets(client, topic, start_offsets);
-    const std::vector<int64_t> stop_offsets = stop_ ? ResolveOffsets(client, topic, *stop_)
+    const std::vector<int64_t> stop_offsets = stop_ ? ResolveOffsets(client, topic, *stop_, predecessor_)
                                                     : std::vector(start_offsets.size(), KafkaPartition::kNoStopOffset);
     for (int32_t index = 0; index < std::ssize(topic.leaders); ++index) {
       KafkaPartition partition{topic.name, topic.id, index, start_offsets[index], stop_offsets[index]};
@@ -262,7 +265,8 @@ void PartitionLister::ResetInvalidOffsets(KafkaClient& client, const TopicMetada
 }
 
 std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const TopicMetadata& topic,
-                                                     const OffsetSelection& selection) const {
+                                                     const OffsetSelection& selection,
+                                                     const std::optional<std::string>& predecessor) const {
   std::vector<int64_t> offsets(topic.leaders.size(), -1);
   std::vector<int64_t> fallback_offsets;
   if (selection.mode == Mode::kTimestamp) {
@@ -276,7 +280,7 @@ std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const 
   const bool has_unlisted_partitions =
       selection.mode == Mode::kSpecific && selection.specific_offsets.size() < offsets.size() && !group_id_.empty();
   if (selection.mode == Mode::kGroup || has_unlisted_partitions)
-    offsets = FetchCommittedOffsets(client, topic, group_id_, predecessor_);
+    offsets = FetchCommittedOffsets(client, topic, group_id_, predecessor);
   for (const auto& [partition, offset] : selection.specific_offsets) {
     if (partition >= std::ssize(offsets)) throw JobError("topic '{}' has no partition {}", topic.name, partition);
     offsets[partition] = offset;
