@@ -25,6 +25,7 @@ from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
 OFFSET_COMMIT = 8
+PRIVATE_GROUP_PATTERN = re.compile(rb"\.lockstep\.[0-9a-f]{16}")
 
 
 @pytest.fixture
@@ -91,8 +92,8 @@ def run_during_trial_commit(source, kafka, driver, directory, ids):
     """The job in `directory` reads `ids` and stops, while a proxy delays the first offset commit of a trial."""
     has_pending_commit, has_job_stopped = threading.Event(), threading.Event()
 
-    def delay_trial_commit(api_key, _frame, forward):
-        if api_key == OFFSET_COMMIT:
+    def delay_trial_commit(api_key, frame, forward):
+        if api_key == OFFSET_COMMIT and not PRIVATE_GROUP_PATTERN.search(frame):
             has_pending_commit.set()
             has_job_stopped.wait(60)
         return forward()
@@ -103,6 +104,7 @@ def run_during_trial_commit(source, kafka, driver, directory, ids):
         driver.produce(source["topic"], make_messages(ids))
         run_until_id(directory, directory, ids[-1])
         has_job_stopped.set()
+        trial.wait_until(lambda: ids[-1] in read_file_ids(directory / "trial"), "the trial's rows")
         trial.wait_for_checkpoints(3)
         trial.stop()
 
@@ -113,15 +115,18 @@ def test_a_running_trial_does_not_undo_the_last_commit_of_a_job(source, kafka, d
     assert describe_group(kafka, source["topic"]) == {0: (20, 0)}
 
 
-def test_a_running_trial_does_not_undo_the_last_commit_of_another_candidate(source, kafka, driver, tmp_path):
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=mark_known_bug(324, is_deterministic=False))])
+def test_a_running_trial_does_not_undo_the_last_commit_of_another_candidate(is_listed, source, kafka, driver, tmp_path):
     run_job(write_job(tmp_path / "first", source | BOUNDED))
-    with RunningJob(write_job(tmp_path, source)) as job:
-        job.wait_for_checkpoints(1)
-        job.stop()
+    write_job(tmp_path, source)
+    if is_listed:
+        with RunningJob(tmp_path) as job:
+            job.wait_for_checkpoints(1)
+            job.stop()
     run_during_trial_commit(source, kafka, driver, tmp_path, range(10, 30))
     driver.produce(source["topic"], make_messages([30]))
     source |= BOUNDED
-    source[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "successor", source))[1]
+    _first_id, source[PREDECESSOR], _trial_id = run_for_job_ids(write_job(tmp_path / "successor", source))
     run_job(write_job(tmp_path / "successor", source))
     assert read_file_ids(tmp_path / "successor") == [30]
 

@@ -26,6 +26,7 @@ OVERRIDE_KINDS = [
     "pass_table",
     "shift_timestamps",
     "end_partition",
+    "accept_watermark",
 ]
 STEP_INDEX_BITS = 14  # Of a step, below the tick.
 ROW_INDEX_BITS = 20  # Of a position, below the offset.
