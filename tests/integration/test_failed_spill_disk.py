@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from background_process import BackgroundProcess
-from cluster_client import get_status, wait_for_nodes
+from cluster_client import get_status, submit_job, wait_for_nodes
 from event_jobs import count_committed_events, format_count_query, format_event, write_event_job, write_partitions
 from refusable_jobs import run_for_status
 from server_process import wait_until
@@ -68,8 +68,11 @@ def run_spilling_job(directory, faulty_indexes, source):
             environment = faulty_environment if index in faulty_indexes else None
             stack.enter_context(BackgroundProcess(directory, *arguments, environment=environment))
             wait_for_nodes(directory, index + 1)
-        # The exit status depends on whether the job has failed before the command ends.
-        run_for_status(directory, "submit", "job.sql", "--checkpoint-interval", "100ms")
+        if len(faulty_indexes) < NODE_COUNT:
+            submit_job(directory, "job.sql")
+        else:
+            # The exit status depends on whether the job has failed before the command ends.
+            run_for_status(directory, "submit", "job.sql", "--checkpoint-interval", "100ms")
         wait_until(lambda: get_job_state() in ("finished", "failed"), "the job's end", FINISH_TIMEOUT_SECONDS)
         return get_status(directory, "job")
 
