@@ -23,6 +23,6 @@ It was an expected failure before the fix.
 one success suffices, since no job loses by the move. A node in standby reads the log anyway, and returns once the job that needed the server is no longer active.
 
 **Cost.** Beside other jobs, a job whose broker most nodes cannot reach waits instead of running on the rest. If two jobs need the broker and one ends, the node may return
-and leave once more.
+and leave once more. Bug 345 later limited the majority rule to brokers that the node has never reached.
 
 **Tests.** `test_job_whose_broker_only_the_leader_reaches_leaves_other_jobs_their_nodes` and `test_standby_ends_with_the_job_that_needs_the_broker` fail at commit 6cdd2df.

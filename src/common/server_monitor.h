@@ -19,6 +19,9 @@ class ServerMonitor {
   // Returns a server that this process keeps asking, and that has not answered for `min_duration`. Does not block.
   virtual std::optional<Address> FindSilentServer(std::chrono::milliseconds min_duration) const = 0;
 
+  // Whether the server is known to have answered a call. Does not block.
+  virtual bool HasEverResponded(const Address& /*address*/) const { return false; }
+
   // Whether the server answers on a new connection, each step within `timeout`. Blocks.
   virtual bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const = 0;
 

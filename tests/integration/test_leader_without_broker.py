@@ -78,11 +78,11 @@ def test_job_starts_although_it_was_submitted_to_a_leader_without_the_broker(kaf
 
 
 @contextlib.contextmanager
-def run_job_with_blocked_nodes(kafka, driver, directory, client_ids):
+def run_job_with_blocked_nodes(kafka, driver, directory, client_ids, is_blocked=lambda: True):
     """Submits a Kafka job beside a running job. The node with the first of `client_ids` is the leader."""
 
     def handle_request(_api_key, frame, forward):
-        return None if b"blocked-node" in frame else forward()
+        return None if is_blocked() and b"blocked-node" in frame else forward()
 
     topic = create_topic(driver, PARTITION_COUNT)
     write_job(directory, get_table_options(kafka, topic, "PROXY") | {"properties.client.id": "${env:CLIENT_ID}"})
@@ -95,7 +95,7 @@ def run_job_with_blocked_nodes(kafka, driver, directory, client_ids):
         submit_job(directory, "live.sql")
         wait_for_checkpoints(directory, "live", 1)
         stack.enter_context(BackgroundProcess(directory, "submit", "job.sql"))
-        yield
+        yield topic
 
 
 @pytest.mark.xdist_group("leader_without_broker")
@@ -120,3 +120,16 @@ def test_standby_ends_with_the_job_that_needs_the_broker(kafka, driver, tmp_path
         wait_until(lambda: "it alone cannot reach" in str(get_status(tmp_path)), "the standby")
         run_lockstep(tmp_path, "stop", "job")
         wait_for_nodes(tmp_path, 2)
+
+
+@pytest.mark.xdist_group("leader_without_broker")
+def test_running_job_continues_beside_another_after_most_nodes_lose_its_broker(kafka, driver, tmp_path):
+    is_blocked = threading.Event()
+    client_ids = ["allowed-node"] + ["blocked-node"] * 2
+    with run_job_with_blocked_nodes(kafka, driver, tmp_path, client_ids, is_blocked.is_set) as topic:
+        driver.produce(topic, make_messages(range(600), PARTITION_COUNT))
+        wait_until(lambda: read_file_ids(tmp_path) == list(range(600)), "600 rows")
+        is_blocked.set()
+        wait_for_nodes(tmp_path, 1)
+        driver.produce(topic, make_messages(range(600, 1200), PARTITION_COUNT))
+        wait_until(lambda: read_file_ids(tmp_path) == list(range(1200)), "1200 rows")

@@ -47,6 +47,7 @@ void ConnectivityMonitor::HandleTick(const proto::View& view) {
   for (auto& [probe, monitor] : ListTargets()) {
     const std::optional<ServerMonitor::Address> address = monitor->FindSilentServer(kMinSilence);
     if (!address) continue;
+    if (monitor->HasEverResponded(*address)) lost_servers_.emplace(address->host, address->port);
     probe.set_host(address->host);
     probe.set_port(address->port);
     probes.push_back(std::move(probe));
@@ -54,7 +55,8 @@ void ConnectivityMonitor::HandleTick(const proto::View& view) {
   if (probes.empty()) return;
   // A server that is down for all nodes must not hide one that only this node has lost.
   const proto::ServerProbe& probe = probes[context_.random() % probes.size()];
-  RequestIndirectProbe(view, probe, HasUnaffectedJob(probe, probes) ? kMaxProbingPeerCount : 1);
+  const bool needs_majority = !lost_servers_.contains({probe.host(), probe.port()}) && HasUnaffectedJob(probe, probes);
+  RequestIndirectProbe(view, probe, needs_majority ? kMaxProbingPeerCount : 1);
 }
 
 std::vector<ConnectivityMonitor::Target> ConnectivityMonitor::ListTargets() const {

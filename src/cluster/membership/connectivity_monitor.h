@@ -54,6 +54,8 @@ class ConnectivityMonitor {
   int pause_tick_count_ = 0;
   // The peers that have reached a server since the last request, by serialized ServerProbe.
   std::map<std::string, std::set<uint64_t>> successful_peer_ids_;
+  // Hosts and ports that became silent after they had answered this node. It outlasts the plans and their monitors.
+  std::set<std::pair<std::string, int>> lost_servers_;
   TaskScope scope_;
 };
 

@@ -91,6 +91,7 @@ void ConnectionContext::RecordCallEnd(const BrokerAddress& address, bool has_res
   BrokerActivity& activity = activities_[address];
   --activity.running_call_count;
   activity.last_call_end = Clock::now();
+  activity.has_ever_responded |= has_response;
   if (has_response) activity.silence_start.reset();
 }
 
@@ -98,6 +99,7 @@ void ConnectionContext::RecordUnmonitoredResponse(const BrokerAddress& address) 
   outages_.RecordResponse(address);
   const std::scoped_lock lock(mutex_);
   BrokerActivity& activity = activities_[address];
+  activity.has_ever_responded = true;
   if (activity.running_call_count == 0) activity.silence_start.reset();
 }
 
@@ -112,6 +114,12 @@ std::optional<ServerMonitor::Address> ConnectionContext::FindSilentServer(
     }
   }
   return std::nullopt;
+}
+
+bool ConnectionContext::HasEverResponded(const Address& address) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = activities_.find({address.host, address.port});
+  return entry != activities_.end() && entry->second.has_ever_responded;
 }
 
 bool ConnectionContext::ProbeServer(const Address& address, std::chrono::milliseconds timeout) const {

@@ -39,11 +39,13 @@ class ConnectionContext final : public ServerMonitor {
   // Ends the broker's silence, unless a call that RecordCallStart has announced still awaits its response.
   void RecordUnmonitoredResponse(const BrokerAddress& address);
   std::optional<Address> FindSilentServer(std::chrono::milliseconds min_duration) const override;
+  bool HasEverResponded(const Address& address) const override;
   bool ProbeServer(const Address& address, std::chrono::milliseconds timeout) const override;
   bool IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const override;
 
  private:
   struct BrokerActivity {
+    bool has_ever_responded = false;
     int running_call_count = 0;
     std::chrono::steady_clock::time_point last_call_end;
     std::optional<std::chrono::steady_clock::time_point> silence_start;  // Of the first call since the last response.
