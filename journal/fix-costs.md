@@ -1,7 +1,45 @@
 # What the bug fixes cost on the data path
 
-Two measurements compare the previous release, 256570b, with this release's bug fixes. The later one comes first. Their seeds
-differ, so compare figures only within one measurement.
+There are three measurements, and the latest comes first. It compares two commits of this release. The other two compare the
+previous release, 256570b, with this release's bug fixes. Their seeds differ, so compare figures only within one measurement.
+
+## From 6cdd2df7 to 544dca74
+
+The 91 commits were measured together, and fixes after 544dca74 were not measured. CPU is in CPU-seconds per million events. Each
+cell lists the 3 runs in their order, with the median in bold.
+
+| Measure | 6cdd2df7 | 544dca74 | Ratio of the medians |
+|---|---|---|---|
+| Kafka to Kafka, Lockstep CPU | 1.810, **1.898**, 2.048 | 1.831, 2.094, **1.893** | 1.00 |
+| Kafka to Kafka, broker CPU, including serving the producer | 7.88, **8.78**, 9.46 | 8.65, 9.70, **9.56** | 1.09 |
+| Kafka to Kafka, peak RSS, MB | 646, **649**, 661 | 639, 656, **646** | 1.00 |
+| Kafka to Kafka, p99 commit delay from when the input closes a window, s | 11.00, 10.86, **10.96** | **11.02**, 11.48, 10.88 | 1.01 |
+| Kafka to Kafka, p99 commit delay from when the busy partitions do, s | **19.05**, 19.03, 19.33 | **19.11**, 19.50, 19.07 | 1.00 |
+| Kafka to Kafka, delay of the hourly flush from the input's close, s | 2.27, 2.04, **2.22** | **2.26**, 2.79, 2.18 | 1.02 |
+| Vireo from files, CPU | 0.653, **0.605**, 0.587 | 0.574, **0.576**, 0.655 | 0.95 |
+| Vireo from files, wall time, s | 2.13, **2.04**, 1.94 | 1.90, **1.90**, 2.20 | 0.93 |
+| Vireo from files, peak RSS, MB | 411, **406**, 406 | 404, **403**, 403 | 0.99 |
+| Both commands, wall time, s | 61.6, **63.5**, 63.6 | 62.9, **66.6**, 71.9 | 1.05 |
+| Both commands, CPU time of the whole machine, s | 114.6, **127.5**, 131.1 | 123.2, **140.3**, 141.5 | 1.10 |
+| Both commands, wait of the virtual CPUs for the host's, s | 0.06, **0.14**, 6.47 | 0.12, **21.69**, 26.29 | |
+
+- The runs show no change in Lockstep's CPU time, from Kafka or from files. The runs of one commit differ by 11% to 14%, so they do
+  not exclude a cost of several percent. The worst run of both benchmarks is one of 544dca74.
+- The ranges of all commit delays overlap.
+- The medians of the broker's CPU time, of the whole machine's and of the total wall time lie above the ranges of 6cdd2df7, although
+  the ranges overlap. The cause was not investigated.
+- The host was contended in the last three runs, two of which are of 544dca74. In the first pair, which was not affected, the ratio
+  of Lockstep's CPU time is 1.01 from Kafka and 0.88 from files, and that of the broker's is 1.10.
+
+**The output from files was checked, and the output to Kafka was only counted.**
+
+- From files (12,004,201 events), all 1,027,777 rows in 40 sinks of each run equal those of the reference engine of 6cdd2df7.
+- From Kafka, every run reported 6,001,284 events, 215,685 output rows, 23,854 late rows and no recovery. The rows' values were not
+  compared with the reference. The producer was at most 0.06 s late.
+
+The commands are those of the next section with `--seed 615283`. The machine had 32 cores of AMD EPYC and 125 GiB of memory. The
+commits ran alternately, 6cdd2df7 first and without a warm-up, and every run exited with status 0. The scripts in `bench/` are the
+same in both commits.
 
 ## Up to c71afa74
 
