@@ -14,3 +14,4 @@ constant that has an `original_literal`.
 another plan. The implicit casts of a sink or union were not attempted: there the plan no longer shows whether a literal was written or computed.
 
 **Test.** The case `float_constants_in_strings_and_aggregates` failed before. `float_constants_of_eight_digits` in `tests/open_bug_cases` shows the rest.
+The open case `float_constant_beside_double` shows 8 digits for the cast of a string beside a DOUBLE in COALESCE, CASE and ARRAY.
