@@ -75,3 +75,21 @@ def test_spilled_rows_do_not_copy_their_shared_strings(tmp_path):
     result = run_with_resource_limit(tmp_path, f"--fsize={100 << 20}")
     assert result.returncode == 0, result.stderr
     assert read_file_rows(tmp_path) == [{"total": 4000 + 4999}]
+
+
+@mark_known_bug(350, is_deterministic=False)
+def test_slices_of_spilled_rows_do_not_copy_their_shared_strings(tmp_path):
+    """The input has 16 MB. Its unnested rows cycle through 1,000 strings."""
+    notes = [f"{index:04}" * 1000 for index in range(1000)]
+    records = [{"ms": 0, "ids": [0], "notes": ["x", "y"]}] * 3000
+    records += [{"ms": 0, "ids": list(range(400)), "notes": notes}] * 4
+    write_partitions(tmp_path / "input", [list(map(json.dumps, records))])
+    query = format_hourly_total(
+        "CHAR_LENGTH(MIN(note)) + MAX(id)",
+        "SELECT ts, id, note FROM events CROSS JOIN UNNEST(ids) AS a (id) CROSS JOIN UNNEST(notes) AS b (note)",
+    )
+    columns = f"ids ARRAY<INT>, notes ARRAY<STRING>, {TIME_COLUMNS}"
+    write_job(tmp_path, FILE_SOURCE, FILE_SINK, columns, "total INT", query)
+    result = run_with_resource_limit(tmp_path, f"--fsize={200 << 20}", memory_limit="256MiB")
+    assert result.returncode == 0, result.stderr
+    assert read_file_rows(tmp_path) == [{"total": 4000 + 399}]
