@@ -22,6 +22,6 @@ had kept the own session's records together.
 **Test.** `test_an_overlapping_session_that_only_flink_has_loses_no_record` in `tests/integration/test_handover_verdicts.py`.
 It failed before the fix.
 
-**Open.** Two schedules can give Flink the same row from different records, as with a COUNT alone, and the input and the rows are then the same too. The case with one record of
-`test_an_enclosing_session_without_the_fired_one_loses_no_record` shows it, and is expected to fail.
+**Limit.** Two schedules can give Flink the same row from different records, as with a COUNT alone, and the input and the rows are then the same too.
+Since [bug 349](bug-349-trial-limit-of-reconcile.md), a row that both sets give, or neither, makes the session undetermined, and nothing is published for it.
 In 83 of those random jobs the final version had no error with the identifying sums, against 19 with 6cdd2df. With COUNT it published the same rows, and 2 jobs had another exit status.

@@ -102,12 +102,13 @@ class Reconciliation {
         FindLoggedLocations("--keep-flink-output", arguments_.decisions.kept_locations, sinks),
         FindLoggedLocations("--discard-flink-output", arguments_.decisions.discarded_locations, sinks)};
     for (const TablePtr& sink : sinks) ReconcileSink(sink, flink, decisions);
-    const char* verdict = pending_count_ > 0 ? "pending" : "reconciled";
+    const char* complete_verdict = has_undetermined_row_ ? "undetermined" : "reconciled";
+    const char* verdict = pending_count_ > 0 ? "pending" : complete_verdict;
     const bool is_different = repeated_count_ > 0 || (missing_count_ > 0 && !arguments_.publishes_rows);
     fmt::print("{}{}: {} rows {}, {} repeated, {} sessions pending\n", FormatTable(summary_),
                is_different ? "different" : verdict, missing_count_, GetMissingLabel(), repeated_count_,
                pending_count_);
-    return !is_different && pending_count_ == 0;
+    return !is_different && pending_count_ == 0 && !has_undetermined_row_;
   }
 
  private:
@@ -123,7 +124,8 @@ class Reconciliation {
     scan_committed([&](std::string_view row) { entry.add_committed_rows(std::string(row)); });
     std::ranges::sort(*entry.mutable_committed_rows());
     entry.set_staged_rows(missing_bytes);
-    if (result.has_passed_cutover && result.cutover_skip_reason.empty() && result.pending_session_count == 0) {
+    if (result.has_passed_cutover && result.cutover_skip_reason.empty() && result.pending_session_count == 0 &&
+        result.undetermined_rows.empty()) {
       entry.set_is_cutover_reconciled(true);
     }
   }
@@ -212,6 +214,14 @@ class Reconciliation {
     for (const std::string& row : result.superseded_payloads) {
       fmt::print("{}: consumers must discard Flink's row {}\n", table->name, MakePrintable(row));
     }
+    for (const auto& [row, flink_payload] : result.undetermined_rows) {
+      print_rows("undetermined", EncodeRows(*sink.CreateEncoder(), schema, {row}));
+      fmt::print(
+          "{}: the input does not show whether Flink's row {} has records of that session, so this command publishes "
+          "nothing for it. Correct that key's result manually\n",
+          table->name, MakePrintable(flink_payload));
+      has_undetermined_row_ = true;
+    }
     if (!result.cutover_skip_reason.empty()) {
       const bool has_rollback = plan_.logical_plan.window_end_bounds.until != kMaxWatermark;
       fmt::print("{}: {}, because {}\n", table->name,
@@ -236,6 +246,7 @@ class Reconciliation {
   int64_t pending_count_ = 0;
   int64_t missing_count_ = 0;
   int64_t repeated_count_ = 0;
+  bool has_undetermined_row_ = false;
 };
 
 }  // namespace
@@ -270,7 +281,8 @@ void AddReconcileCommand(CLI::App& app) {
                    "None of Flink's rows at a boundary has expired or was archived");
   arguments->queries.AddTo(command);
   command.footer(
-      "The job may be running. Exit status 1 if a row is missing or repeated, or a session is still pending.\n\n"
+      "The job may be running. Exit status 1 if a row is missing or repeated, or a session is pending or "
+      "undetermined.\n\n"
       "Example:\n  lockstep reconcile job.sql flink.sql --flink-until '2027-01-06 12:00:00' --publish");
   command.callback([arguments] {
     RaiseOpenFileLimit();

@@ -553,57 +553,99 @@ void SessionHandover::FindIndependentSessions() {
     KeyState& key = keys_.at(values);
     for (const FlinkRow& row : key.flink_rows) {
       for (const TimeRange& own : key.own_sessions) {
-        if (!is_ambiguous(row, own) || !IsRowIndependent(row, own, records, *encoder)) continue;
-        key.independent_sessions.emplace_back(row.session, own);
+        if (!is_ambiguous(row, own)) continue;
+        const Overlap overlap = ClassifyOverlap(row, own, records, *encoder);
+        if (overlap != Overlap::kShared) key.independent_sessions.emplace_back(row.session, own);
+        if (overlap == Overlap::kUndetermined) key.undetermined_overlaps.emplace_back(own, row.payload);
       }
     }
   }
 }
 
-// Flink records no schedule. Unless the row's values show otherwise, it has kept the records of `own` in one session.
-bool SessionHandover::IsRowIndependent(const FlinkRow& row, const TimeRange& own,
-                                       const std::vector<SessionRecord>& records, SinkEncoder& encoder) {
-  std::vector<const TracedRow*> all_records;
-  std::vector<const TracedRow*> enclosed_records;  // Without those of the own sessions that the row overlaps in part.
-  std::vector<const TracedRow*> other_records;
-  for (const auto& [record, session] : records) {
-    if (!HasRecord({row.session}, record.local_time)) continue;
-    all_records.push_back(&record);
-    if (session && !EnclosesSession(row.session, *session)) continue;
-    enclosed_records.push_back(&record);
-    if (session == own) continue;
-    // Records that arrive after `own` has fired cannot form a session that ends by then.
-    if (row.session.end <= own.end && record.context.watermark >= GetWindowSpec().GetFireTime(own.end)) continue;
-    other_records.push_back(&record);
+// Flink records no schedule, so only the row's bounds and values can show whether it has records of `own`.
+SessionHandover::Overlap SessionHandover::ClassifyOverlap(const FlinkRow& row, const TimeRange& own,
+                                                          const std::vector<SessionRecord>& records,
+                                                          SinkEncoder& encoder) {
+  bool has_own_record = false;
+  bool follows_from_own = false;
+  RowMatch other_match = RowMatch::kNone;
+  // Flink's watermark can lag, so it may have kept the records that the job drops as late.
+  for (const bool includes_late_records : {true, false}) {
+    const TracedRow* first_own_record = nullptr;
+    std::vector<const TracedRow*> all_records;
+    std::vector<const TracedRow*> enclosed_records;  // Without those of the own sessions that the row overlaps in part.
+    std::vector<const TracedRow*> other_records;
+    for (const auto& [record, session] : records) {
+      if (!HasRecord({row.session}, record.local_time)) continue;
+      if (!session && !includes_late_records) {
+        // Flink drops a record at the row's last time only after it has fired the row.
+        if (record.local_time + GetWindowSpec().size >= row.session.end) break;
+        continue;
+      }
+      all_records.push_back(&record);
+      if (session == own && first_own_record == nullptr) first_own_record = &record;
+      if (session && !EnclosesSession(row.session, *session)) continue;
+      enclosed_records.push_back(&record);
+      if (session == own) continue;
+      // Records that arrive after `own` has fired cannot form a session that ends by then.
+      if (row.session.end <= own.end && record.context.watermark >= GetWindowSpec().GetFireTime(own.end)) continue;
+      other_records.push_back(&record);
+    }
+    other_match = std::max(other_match, MatchFlinkRow(row, other_records, /*min_record_count=*/1, encoder));
+    if (other_match == RowMatch::kNone) return Overlap::kShared;
+    const auto matches_with_own_record = [&](const std::vector<const TracedRow*>& candidates) {
+      const auto own_record = std::ranges::find(candidates, first_own_record);
+      return own_record != candidates.end() &&
+             MatchFlinkRow(row, candidates, own_record - candidates.begin() + 1, encoder) == RowMatch::kValues;
+    };
+    has_own_record = first_own_record != nullptr;
+    follows_from_own =
+        follows_from_own || matches_with_own_record(all_records) || matches_with_own_record(enclosed_records);
   }
-  const RowMatch other_match = MatchFlinkRow(row, other_records, encoder);
-  if (other_match == RowMatch::kNone) return false;
-  const bool follows_from_others = other_match == RowMatch::kValues;
-  const bool follows_from_all = MatchFlinkRow(row, all_records, encoder) == RowMatch::kValues ||
-                                MatchFlinkRow(row, enclosed_records, encoder) == RowMatch::kValues;
-  return EnclosesSession(row.session, own) ? follows_from_others && !follows_from_all
-                                           : follows_from_others || !follows_from_all;
+  const bool follows_from_others = other_match == RowMatch::kValues || !has_own_record;
+  if (follows_from_others == follows_from_own) return Overlap::kUndetermined;
+  return follows_from_others ? Overlap::kIndependent : Overlap::kShared;
 }
 
 // Flink may have fired the session before any of the last records, so it also tries `records` without those.
-SessionHandover::RowMatch SessionHandover::MatchFlinkRow(const FlinkRow& row, std::vector<const TracedRow*> records,
-                                                         SinkEncoder& encoder) {
-  constexpr int kMaxTrialCount = 64;
+SessionHandover::RowMatch SessionHandover::MatchFlinkRow(const FlinkRow& row,
+                                                         const std::vector<const TracedRow*>& records,
+                                                         int64_t min_record_count, SinkEncoder& encoder) {
   const TimeRange written = *FindRowWindow(*sink_layout_.lineage.window, row.values);
+  const int64_t fire_time = GetWindowSpec().GetFireTime(written.end);
+  int64_t min_prefix_size = std::ssize(records);
+  while (min_prefix_size > min_record_count && records[min_prefix_size - 1]->context.watermark >= fire_time) {
+    --min_prefix_size;
+  }
   RowMatch match = RowMatch::kNone;
-  for (int trial = 0; trial < kMaxTrialCount && !records.empty(); ++trial, records.pop_back()) {
-    OperatorTree tree(layout_.root, IsQueryInput);
+  OperatorTree prefix_tree(layout_.root, IsQueryInput);
+  int64_t prefix_size = 0;
+  for (const TracedRow* record : records) {
     RowListCollector output;
-    for (const TracedRow* record : records) tree.ProcessRow(record->input_index, record->values, output);
-    AdvanceWatermark(tree, kMaxWatermark, output);
+    prefix_tree.ProcessRow(record->input_index, record->values, output);
+    if (++prefix_size < min_prefix_size) continue;
+    // Firing clears the state, which the next prefix needs.
+    OperatorTree fired_tree(layout_.root, IsQueryInput);
+    prefix_tree.ExportState([&](const Value& entry) { fired_tree.ImportState(entry); });
+    AdvanceWatermark(fired_tree, kMaxWatermark, output);
     for (const Row& computed : output.rows) {
       if (!IsWrittenAs(*FindRowWindow(*layout_.lineage.window, computed), written)) continue;
       if (AreRowsEquivalent(WriteAndReadRow(encoder, computed), row.values)) return RowMatch::kValues;
       match = RowMatch::kBounds;
     }
-    if (records.back()->context.watermark < GetWindowSpec().GetFireTime(written.end)) break;
   }
   return match;
+}
+
+bool SessionHandover::ReportUndeterminedRow(const KeyState& key, const Row& row, HandoverResult& result) const {
+  const TimeRange session = *FindRowWindow(*layout_.lineage.window, row);
+  const auto overlap = std::ranges::find(key.undetermined_overlaps, session, &std::pair<TimeRange, std::string>::first);
+  if (overlap == key.undetermined_overlaps.end() ||
+      std::ranges::count(key.flink_rows, session, &FlinkRow::session) != 0) {
+    return false;
+  }
+  result.undetermined_rows.emplace_back(row, overlap->second).first.resize(sink_layout_.root->schema.size());
+  return true;
 }
 
 bool SessionHandover::HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const {
@@ -626,6 +668,7 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
       is_repeated = true;
       result.superseded_payloads.insert(key.foreign_payloads[index]);
     }
+    ReportUndeterminedRow(key, row, result);
     if (is_repeated) result.repeated_rows.push_back(std::move(row));
     return;
   }
@@ -635,6 +678,7 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
       session.end <= key.spanning_sessions.front().end ? key.spanning_sessions.front() : key.spanning_sessions.back();
   if (!IsComplete(spanning_session, session.end <= bounds.until ? bounds.after : bounds.until)) return;
   if (IsOmitted(session) && job_watermark_ < GetWindowSpec().GetFireTime(session.end)) return;
+  if (ReportUndeterminedRow(key, row, result)) return;
   if (std::ranges::count(key.committed_sessions, session) != 0) return;
   if (std::ranges::any_of(key.foreign_sessions,
                           [&](const TimeRange& other) { return HasOwnRecords(key, other, session); })) {

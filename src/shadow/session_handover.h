@@ -26,6 +26,8 @@ struct HandoverResult {
   std::set<std::string> superseded_payloads;  // Of the other engine's rows with which the repeated ones share records.
   std::vector<std::string>
       repeated_published_payloads;  // Of earlier commands, with records that Flink has committed too.
+  // The job's results that may or may not share records with a row of Flink, each with the payload of that row.
+  std::vector<std::pair<Row, std::string>> undetermined_rows;
   std::string cutover_skip_reason;  // Why the earlier boundary was not checked, or empty.
   bool has_passed_cutover = false;  // Both engines have committed the windows that end by then.
 };
@@ -85,7 +87,8 @@ class SessionHandover {
     std::optional<TimeRange> own_session;  // Nothing if the job drops the record as late.
   };
 
-  enum class RowMatch { kNone, kBounds, kValues };
+  enum class RowMatch { kNone, kBounds, kValues };  // In ascending order of strength.
+  enum class Overlap { kShared, kIndependent, kUndetermined };
 
   struct KeyState {
     std::vector<TimeRange> spanning_sessions;
@@ -97,8 +100,10 @@ class SessionHandover {
     std::vector<TimeRange> partial_sessions;    // Own, uncommitted sessions that share records with a foreign one.
     std::vector<PublishedSession> published_sessions;  // The committed rows that earlier commands have published.
     std::vector<FlinkRow> flink_rows;                  // The others that the job does not emit.
-    // A session of Flink and an own one that overlap but share no record.
+    // A session of Flink and an own one that overlap but are not known to share a record.
     std::vector<std::pair<TimeRange, TimeRange>> independent_sessions;
+    // Those of them that may share one: the own session, and the payload of Flink's row.
+    std::vector<std::pair<TimeRange, std::string>> undetermined_overlaps;
   };
 
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
@@ -128,10 +133,13 @@ class SessionHandover {
   // Returns the own session to which `record` belongs unless it is dropped as late.
   std::optional<TimeRange> FindOwnSession(const KeyState& key, const TracedRow& record) const;
   void FindIndependentSessions();
-  bool IsRowIndependent(const FlinkRow& row, const TimeRange& own, const std::vector<SessionRecord>& records,
-                        SinkEncoder& encoder);
-  // `records` are in the order of their arrival.
-  RowMatch MatchFlinkRow(const FlinkRow& row, std::vector<const TracedRow*> records, SinkEncoder& encoder);
+  Overlap ClassifyOverlap(const FlinkRow& row, const TimeRange& own, const std::vector<SessionRecord>& records,
+                          SinkEncoder& encoder);
+  // `records` are in the order of their arrival. Only prefixes of at least `min_record_count` records can match.
+  RowMatch MatchFlinkRow(const FlinkRow& row, const std::vector<const TracedRow*>& records, int64_t min_record_count,
+                         SinkEncoder& encoder);
+  // Returns whether it has added the own row `row` to `result.undetermined_rows`.
+  bool ReportUndeterminedRow(const KeyState& key, const Row& row, HandoverResult& result) const;
   // Whether the committed row with the bounds `committed` has records of the session `own`.
   bool HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const;
   void ClassifyRow(Row row, HandoverResult& result);

@@ -48,13 +48,12 @@ def test_an_overlapping_session_that_only_flink_has_loses_no_record(tmp_path, la
         assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [3])
 
 
-@pytest.mark.parametrize("event_count", [2, pytest.param(1, marks=mark_known_bug(320))])
-def test_an_enclosing_session_without_the_fired_one_loses_no_record(tmp_path, event_count):
+def test_an_enclosing_session_without_the_fired_one_loses_no_record(tmp_path):
     """In Flink the record at 29 extends the first session before the rollback. The last two records form another."""
-    events = [(32, 1)] * event_count + [(50, 2), (29, 1), (33, 1), (32, 1)]
+    events = [(32, 1), (32, 1), (50, 2), (29, 1), (33, 1), (32, 1)]
     run_file_job(tmp_path, events, [make_row(32, 37, 1, 2)], until=30)
     for _ in range(2):
-        assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [event_count])
+        assert (run_reconcile(tmp_path, 60), list_event_counts(tmp_path)) == (0, [2])
 
 
 def test_an_enclosed_session_of_a_record_that_the_job_drops_is_not_repeated(tmp_path):
@@ -126,6 +125,21 @@ def test_a_published_row_in_a_shared_topic_is_not_repeated(kafka, driver, tmp_pa
     assert reconcile(tmp_path, 60, "--publish", flink="flink.sql")[0] == [("published", make_row(28, 32, 1, 1))]
     assert len(driver.consume(topic)) == 1
     assert reconcile(tmp_path, 60, "--publish", flink="flink.sql")[0] == []
+
+
+@pytest.mark.parametrize("has_published_row", [False, pytest.param(True, marks=mark_known_bug(315))])
+def test_a_published_row_in_a_dump_of_a_shared_topic_is_not_repeated(kafka, driver, tmp_path, has_published_row):
+    topic = create_topic(driver)
+    write_partitions(tmp_path / "input", [[format_event(28, 1)]])
+    write_job(tmp_path, FILE_SOURCE, get_table_options(kafka, topic), EVENT_COLUMNS, COLUMNS, SESSIONS)
+    add_settings(tmp_path / "job.sql", until=30)
+    run_job(tmp_path)
+    write_partitions(tmp_path / "flink/results", [[]])
+    assert reconcile(tmp_path, 60, "--publish")[0] == [("published", make_row(28, 32, 1, 1))]
+    (message,) = driver.consume(topic)
+    if has_published_row:
+        (tmp_path / "flink/results/part-0000").write_text(message.value + "\n")
+    assert reconcile(tmp_path, 60, "--publish")[0] == []
 
 
 @pytest.mark.parametrize("value_fields", ["ALL", "EXCEPT_KEY"])
