@@ -12,7 +12,7 @@ Found by the tester of the fixes to the Kafka connector. The race came with comm
 **Fix.** Kafka has no conditional commit, so a candidate no longer writes to the owner's group. It lists itself in `GROUP.lockstep.candidates`, and a list counts only while the
 owner and its offset are unchanged. Candidates have the same race in that list, so each also commits to `GROUP.lockstep.JOB`, and the greater offset counts.
 
-**Cost.** Those groups need permissions. A concurrent commit can still remove a candidate from the list, until that candidate's next checkpoint. If it has none, no later job can continue from it.
+**Cost.** Those groups need permissions. A concurrent commit can still remove a candidate from the list, until that candidate's next checkpoint. If it has none, only a job that names it continues from it (bug 344).
 
 **Test.** `test_a_running_trial_does_not_undo_the_last_commit_of_a_job` in `tests/integration/test_consumer_group_trials.py` delays the trial's commit.
 The test after it does so for two candidates. Both failed before the fix.

@@ -9,4 +9,9 @@ Found by the second tester of the fixes to the tools and the Kafka connector. It
 
 **Cause.** B's offset of that partition is only in `GROUP.lockstep.candidates` and `GROUP.lockstep.JOB`. `AddCandidates` and `FetchCommittedOffsets` visit only the partitions of `GROUP`.
 
-**Test.** `test_a_successor_continues_a_candidate_in_an_added_partition` in `tests/integration/test_consumer_group_successors.py`.
+**Fix.** `AddCandidates` reads `GROUP.lockstep.JOB` of each listed candidate and of the named predecessor, for all partitions, both at the start and at each commit.
+The owner has no offset in an added partition, so naming it, or `any`, applies the reset policy there.
+
+**Cost.** Each commit of a job that is not the owner makes one more request for each candidate.
+
+**Test.** `test_a_successor_continues_a_candidate_in_an_added_partition` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.

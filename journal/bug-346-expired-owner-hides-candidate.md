@@ -9,4 +9,9 @@ its start, and exits with 0. The test deletes the group instead of waiting.
 
 **Cause.** A candidate no longer commits to `GROUP`, whose retention therefore counts from A's last commit. Without offsets there, `FetchCommittedOffsets` reads no candidate's group.
 
-**Test.** `test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner` in `tests/integration/test_consumer_group_successors.py`.
+**Fix.** If the group has no offsets, a starting job reads the candidate list and the named predecessor's group. The owner then has no offset, so a job that names no
+predecessor, or `any`, is refused while a candidate is listed.
+
+**Cost.** Deleting `GROUP` alone does not reset a job with candidates. Naming the former owner, as the error prints it, does.
+
+**Test.** `test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.

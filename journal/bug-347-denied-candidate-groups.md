@@ -9,4 +9,10 @@ repeats B's records and exits with 0. With access to all groups, C is refused un
 
 **Cause.** `FetchOffsetsIfPermitted` treats a denied candidate list as an empty one.
 
-**Test.** `test_a_successor_repeats_no_record_without_access_to_the_candidate_groups` in `tests/integration/test_consumer_group_successors.py`.
+**Fix.** A candidate whose commit to its own groups is denied lists itself in the metadata of the owner's group, as before the fix of bug 324. A job is refused if it names a
+predecessor that the group does not list and whose own group it may not describe. Refusing whenever the list is denied was rejected: B and C see the same offsets, so that would refuse both.
+
+**Cost.** Without the wider permission, a trial can still undo a concurrent commit of its job (bug 324), and owns the topic of a table that only it reads. Both remain under bug 324; the latter has a test that is expected to fail.
+In that case, a successor that names the owner is refused, and one that sets `any` skips the records of that topic.
+
+**Test.** `test_a_successor_repeats_no_record_without_access_to_the_candidate_groups` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.

@@ -9,4 +9,6 @@ with "the jobs of group ... have stopped at different offsets", although no tria
 
 **Cause.** An overwriting commit names one owner, and the first run still owns the other topic. So `AddCandidates` takes the second run's offsets as created by a trial.
 
-**Test.** `test_a_recurring_job_that_overwrites_the_offsets_of_one_table_is_no_trial` in `tests/integration/test_consumer_group_successors.py`.
+**Fix.** An overwriting commit names the owner `overwritten` before the job, so its offsets never count as created by a trial.
+
+**Test.** `test_a_recurring_job_that_overwrites_the_offsets_of_one_table_is_no_trial` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.

@@ -1,12 +1,14 @@
 """A job that starts at `group-offsets` continues where its predecessor stopped."""
 
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from kafka_cluster import KafkaCluster, build_java_command
 from kafka_driver import KafkaDriver
 from kafka_jobs import (
     BOUNDED,
+    FILE_SINK,
     create_topic,
     format_options,
     get_table_options,
@@ -16,8 +18,8 @@ from kafka_jobs import (
     write_job,
 )
 from known_bugs import mark_known_bug
-from refusable_jobs import run_for_status
-from test_consumer_group_trials import run_until_id
+from lockstep_command import FAILED_STATUS
+from test_consumer_group_trials import run_until_id, write_job_with_blackhole
 from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
@@ -41,7 +43,12 @@ def find_candidate_id(directory, source):
     return run_for_job_ids(write_job(directory / "refused", source | BOUNDED))[1]
 
 
-@mark_known_bug(343, is_deterministic=False)
+def assert_next_job_needs_no_predecessor(driver, directory, source):
+    driver.produce(source["topic"], make_messages([99]))
+    run_job(write_job(directory / "next", source | BOUNDED | {PREDECESSOR: None}))
+    assert read_file_ids(directory / "next") == [99]
+
+
 @pytest.mark.parametrize("reset_policy", ["earliest", "latest"])
 def test_a_successor_continues_a_candidate_in_an_added_partition(reset_policy, kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
@@ -54,9 +61,21 @@ def test_a_successor_continues_a_candidate_in_an_added_partition(reset_policy, k
     source |= {PREDECESSOR: find_candidate_id(tmp_path, source), "properties.auto.offset.reset": reset_policy}
     run_job(write_job(tmp_path, source))
     assert read_file_ids(tmp_path) == list(range(20, 30))
+    assert_next_job_needs_no_predecessor(driver, tmp_path, source)
 
 
-@mark_known_bug(344, is_deterministic=False)
+def test_a_recurring_job_reads_the_added_partition_that_only_a_trial_has_read(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    source |= BOUNDED
+    run_job(write_job(tmp_path / "first", source))
+    driver.grow_topic(topic, 2)
+    driver.produce(topic, make_messages(range(10, 20), 2))
+    run_job(write_job(tmp_path / "trial", source))
+    run_job(write_job(tmp_path, source | {PREDECESSOR: "any"}))
+    assert read_file_ids(tmp_path) == list(range(10, 20))
+    assert_next_job_needs_no_predecessor(driver, tmp_path, source)
+
+
 def test_a_successor_continues_a_candidate_that_overlapped_the_owner(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     first_directory, second_directory = (write_job(tmp_path / name, source) for name in ("first", "second"))
@@ -70,9 +89,9 @@ def test_a_successor_continues_a_candidate_that_overlapped_the_owner(kafka, driv
     driver.produce(topic, make_messages([30]))
     run_job(write_job(tmp_path, source | BOUNDED))
     assert read_file_ids(tmp_path) == [30]
+    assert_next_job_needs_no_predecessor(driver, tmp_path, source)
 
 
-@mark_known_bug(346, is_deterministic=False)
 def test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner(kafka, driver, tmp_path):
     """Deleting the group replaces its expiry, since the least `offsets.retention.minutes` is 1."""
     topic, source = create_source(kafka, driver)
@@ -83,13 +102,17 @@ def test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner(kafka, 
     source[PREDECESSOR] = find_candidate_id(tmp_path, source)
     run_kafka_tool(kafka, "consumer.group.ConsumerGroupCommand", "--delete", "--group", topic)
     driver.produce(topic, make_messages([20]))
+    for predecessor in (None, "any"):
+        directory = write_job(tmp_path / f"refused-{predecessor}", source | {PREDECESSOR: predecessor})
+        assert f"without an offset, job {source[PREDECESSOR]} at 20" in run_job(directory, FAILED_STATUS).stderr
     run_job(write_job(tmp_path, source))
     assert read_file_ids(tmp_path) == [20]
+    assert_next_job_needs_no_predecessor(driver, tmp_path, source)
 
 
-@mark_known_bug(347, is_deterministic=False)
-@pytest.mark.usefixtures("require_micromamba")
-def test_a_successor_repeats_no_record_without_access_to_the_candidate_groups(tmp_path):
+@contextmanager
+def run_kafka_without_candidate_groups(tmp_path):
+    """Yields a driver and the results of `create_source`, for a cluster that denies the candidates' groups."""
     settings = {
         "authorizer.class.name": "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
         "allow.everyone.if.no.acl.found": "true",
@@ -102,15 +125,44 @@ def test_a_successor_repeats_no_record_without_access_to_the_candidate_groups(tm
         source |= BOUNDED
         group_options = ["--group", f"{topic}.lockstep.", "--resource-pattern-type", "prefixed"]
         run_kafka_tool(kafka, "AclCommand", "--add", "--deny-principal", "User:ANONYMOUS", *group_options)
+        yield driver, topic, source
+
+
+@pytest.mark.usefixtures("require_micromamba")
+@pytest.mark.parametrize(
+    "has_own_table", [False, pytest.param(True, marks=mark_known_bug(324, is_deterministic=False))]
+)
+def test_a_successor_reads_the_added_topic_of_a_trial_without_access_to_the_candidate_groups(has_own_table, tmp_path):
+    with run_kafka_without_candidate_groups(tmp_path) as (driver, topic, source):
+        run_job(write_job(tmp_path / "first", source))
+        added_topic = create_topic(driver)
+        driver.produce(topic, make_messages(range(10, 20)))
+        driver.produce(added_topic, make_messages(range(20, 30)))
+        both_topics = source | {"topic": f"{topic};{added_topic}"}
+        trial_directory = write_job(tmp_path / "trial", both_topics)
+        if has_own_table:
+            write_job_with_blackhole(trial_directory, source, FILE_SINK, "others", source | {"topic": added_topic})
+        run_job(trial_directory)
+        both_topics[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "refused", source))[0]
+        run_job(write_job(tmp_path, both_topics))
+    assert read_file_ids(tmp_path) == list(range(10, 30))
+
+
+@pytest.mark.usefixtures("require_micromamba")
+def test_a_successor_repeats_no_record_without_access_to_the_candidate_groups(tmp_path):
+    with run_kafka_without_candidate_groups(tmp_path) as (driver, topic, source):
         run_job(write_job(tmp_path / "first", source))
         driver.produce(topic, make_messages(range(10, 20)))
         run_job(write_job(tmp_path / "second", source))
         driver.produce(topic, make_messages([20]))
-        status = run_for_status(write_job(tmp_path, source), "run", "job.sql", "--parallelism", "2")
-    assert read_file_ids(tmp_path) == ([20] if status == 0 else [])
+        run_job(write_job(tmp_path, source | {PREDECESSOR: find_candidate_id(tmp_path, source)}))
+        assert read_file_ids(tmp_path) == [20]
+        assert_next_job_needs_no_predecessor(driver, tmp_path, source)
+        unlisted_id = "0123456789abcdef"
+        directory = write_job(tmp_path / "unlisted", source | {PREDECESSOR: unlisted_id})
+        assert f"{topic}.lockstep.{unlisted_id}" in run_job(directory, FAILED_STATUS).stderr
 
 
-@mark_known_bug(348, is_deterministic=False)
 def test_a_recurring_job_that_overwrites_the_offsets_of_one_table_is_no_trial(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     other_source = source | BOUNDED | {"topic": create_topic(driver), "scan.startup.mode": "earliest-offset"}

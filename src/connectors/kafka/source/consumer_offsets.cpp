@@ -81,14 +81,20 @@ class ConsumerOffsets final : public SourceOffsets {
     const std::scoped_lock lock(mutex_);
     const auto commit_topics = [&](bool /*is_retry*/) {
       std::map<std::string, GroupOffsets> offsets_by_group;
+      std::map<std::string, GroupOffsets> fallback_offsets_by_group;
       std::string owner_id;
       for (const auto& [key, entry] : ranges_by_topic) {
         if (const auto topic = FindTopic(entry.first))
-          AddTopicOffsets(job_id, *topic, entry.second, offsets_by_group, owner_id);
+          AddTopicOffsets(job_id, *topic, entry.second, offsets_by_group, fallback_offsets_by_group, owner_id);
       }
-      // The private group comes before the owner's, since a job that has become the owner no longer updates it.
-      for (const auto& [group_id, offsets] : std::views::reverse(offsets_by_group))
-        CommitGroupOffsets(client_, group_id, offsets);
+      try {
+        // The private group comes before the owner's, since a job that has become the owner no longer updates it.
+        for (const auto& [group_id, offsets] : std::views::reverse(offsets_by_group))
+          CommitGroupOffsets(client_, group_id, offsets);
+      } catch (const JobError&) {
+        if (owner_id.empty()) throw;
+        CommitFallbackOffsets(job_id, owner_id, offsets_by_group, fallback_offsets_by_group);
+      }
       if (owner_id.empty()) return;
       throw JobError(
           "group '{0}' keeps the offsets of job {1}, since this job may be a trial; if it replaces that job, "
@@ -108,10 +114,31 @@ class ConsumerOffsets final : public SourceOffsets {
     return topic;
   }
 
+  // A candidate without the permission for its groups lists itself in the owner's group. That can undo a concurrent
+  // commit of the owner, but without an entry the next job would always repeat the candidate's records.
+  void CommitFallbackOffsets(const std::string& job_id, const std::string& owner_id,
+                             const std::map<std::string, GroupOffsets>& offsets_by_group,
+                             std::map<std::string, GroupOffsets>& fallback_offsets_by_group) {
+    for (auto& [group_id, offsets] : fallback_offsets_by_group) {
+      for (auto& [topic_name, topic_offsets] : offsets) {
+        for (auto& [partition, value] : topic_offsets) {
+          if (!value.metadata.empty()) continue;
+          const ConsumedRange consumed{
+              {value.offset, offsets_by_group.at(group_id).at(topic_name).at(partition).offset}};
+          if (const auto commit = PlanCommit(job_id, "", consumed, {value.offset, MakeCommitMetadata(owner_id)})) {
+            value = commit->value;
+          }
+        }
+      }
+      CommitGroupOffsets(client_, group_id, offsets);
+    }
+  }
+
   // Throws JobError if the group's offsets for `topic` belong to another consumer. Sets `owner_id` if the job is
-  // only a candidate.
+  // only a candidate. In `fallback_offsets_by_group`, a topic without offsets gets its start offsets and no metadata.
   void AddTopicOffsets(const std::string& job_id, const TopicMetadata& topic, const ConsumedRanges& ranges,
-                       std::map<std::string, GroupOffsets>& offsets_by_group, std::string& owner_id) {
+                       std::map<std::string, GroupOffsets>& offsets_by_group,
+                       std::map<std::string, GroupOffsets>& fallback_offsets_by_group, std::string& owner_id) {
     std::string group_id = group_id_;
     std::map<int32_t, std::string> old_metadata;
     std::vector<int64_t> old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
@@ -120,7 +147,7 @@ class ConsumerOffsets final : public SourceOffsets {
       group_id = GetSubstituteGroupId(group_id_);
       old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
     }
-    AddCandidates(client_, topic.name, group_id_, job_id, old_offsets, old_metadata);
+    AddCandidates(client_, topic.name, group_id_, job_id, predecessor_, old_offsets, old_metadata);
     const std::string old_owner_id = old_metadata.empty() ? "" : GetOwnerId(old_metadata.begin()->second);
     const std::string private_group_id = GetPrivateGroupId(group_id_, job_id);
     const auto make_private_offsets = [&](const std::string& topic_owner_id) {
@@ -131,7 +158,8 @@ class ConsumerOffsets final : public SourceOffsets {
     };
     std::string new_owner_id = job_id;
     for (const auto& [partition, consumed] : ranges) {
-      std::optional<PlannedCommit> commit = PlannedCommit{{consumed.offsets.end, MakeCommitMetadata(job_id)}};
+      std::optional<PlannedCommit> commit = PlannedCommit{
+          {consumed.offsets.end, overwrites_offsets_ ? MakeOverwriteMetadata(job_id) : MakeCommitMetadata(job_id)}};
       if (!overwrites_offsets_ && !old_metadata.empty()) {
         // The owner of the other partitions has read nothing of a new one.
         const GroupOffset committed{old_metadata.contains(partition) && old_offsets.at(partition) >= 0
@@ -157,6 +185,8 @@ class ConsumerOffsets final : public SourceOffsets {
       const bool is_candidate = !commit->owner_id.empty();
       offsets_by_group[is_candidate ? GetCandidateListGroupId(group_id_) : group_id][topic.name][partition] =
           commit->value;
+      fallback_offsets_by_group[group_id][topic.name][partition] =
+          old_metadata.empty() ? GroupOffset{consumed.offsets.begin, ""} : commit->value;
       if (is_candidate) owner_id = new_owner_id = commit->owner_id;
     }
     if (old_owner_id != job_id) owned_topics_.erase(topic.name);

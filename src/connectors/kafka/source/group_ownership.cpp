@@ -4,11 +4,14 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 
 namespace lockstep {
 namespace {
 
 constexpr const char* kMetadataPrefix = "lockstep";
+// The first owner of overwritten offsets, so that they do not count as created by a trial.
+constexpr const char* kOverwrittenOwnerId = "overwritten";
 constexpr size_t kMaxJobIdCount = 16;  // Brokers limit the metadata to 4,096 bytes by default.
 
 struct JobOffset {
@@ -52,6 +55,18 @@ struct CommitMetadata {
     candidates.push_back(candidate);
   }
 
+  // Keeps the greater offset if `candidate` is already listed.
+  void MergeCandidate(const JobOffset& candidate) {
+    const auto listed = std::ranges::find(candidates, candidate.job_id, &JobOffset::job_id);
+    if (listed == candidates.end()) {
+      candidates.push_back(candidate);
+    } else {
+      listed->offset = std::max(listed->offset, candidate.offset);
+    }
+  }
+
+  bool HasOwner(const std::string& job_id) const { return std::ranges::count(owner_ids, job_id) != 0; }
+
   // Returns the last owner or the candidate that `predecessor` names.
   std::optional<JobOffset> FindPredecessor(const std::string& predecessor, int64_t committed_offset) const {
     // If only a candidate has an offset, it may be an earlier run of the job that sets kAnyPredecessor.
@@ -78,6 +93,29 @@ std::string FetchForeignOwnerId(KafkaClient& client, const std::string& group_id
   return "";
 }
 
+bool IsJobId(const std::string& predecessor) { return !predecessor.empty() && predecessor != kAnyPredecessor; }
+
+// Adds the offsets in the private group of `candidate_id` to a topic's metadata. The candidate list may lack them or
+// have earlier ones. `requires_same_owner` skips those that the candidate committed under another owner.
+void AddPrivateOffsets(const std::string& candidate_id, const std::map<int32_t, GroupOffset>& private_offsets,
+                       bool requires_same_owner, std::map<int32_t, std::string>& metadata_by_partition) {
+  for (const auto& [partition, committed] : private_offsets) {
+    const std::string owner_id = GetOwnerId(committed.metadata);
+    if (owner_id == candidate_id) continue;  // An owner no longer updates its private group.
+    std::string text = committed.metadata;
+    if (metadata_by_partition.contains(partition)) {
+      text = metadata_by_partition[partition];
+    } else if (!metadata_by_partition.empty()) {
+      text = RemoveCandidates(metadata_by_partition.begin()->second);
+    }
+    std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
+    if (!metadata || metadata->owner_ids.empty() || metadata->HasOwner(candidate_id)) continue;
+    if (requires_same_owner && owner_id != metadata->owner_ids.back()) continue;
+    metadata->MergeCandidate({candidate_id, committed.offset});
+    metadata_by_partition[partition] = metadata->Format();
+  }
+}
+
 }  // namespace
 
 GroupOffsets FetchOffsetsIfPermitted(KafkaClient& client, const std::string& group_id) {
@@ -94,10 +132,11 @@ std::string GetOwnerId(const std::string& metadata) {
 }
 
 void AddCandidates(KafkaClient& client, const std::string& topic_name, const std::string& group_id,
-                   const std::string& job_id, std::vector<int64_t>& offsets,
+                   const std::string& job_id, const std::string& predecessor, std::vector<int64_t>& offsets,
                    std::map<int32_t, std::string>& metadata_by_partition) {
   std::optional<GroupOffsets> candidate_lists;
   std::map<std::string, std::string> foreign_owner_ids;  // By the job that has created an offset.
+  std::set<std::string> candidate_ids;
   for (auto& [partition, text] : metadata_by_partition) {
     std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
     if (!metadata || metadata->owner_ids.empty() || metadata->owner_ids.back() == job_id) continue;
@@ -115,14 +154,34 @@ void AddCandidates(KafkaClient& client, const std::string& topic_name, const std
     if (const std::optional<CommitMetadata> listed = CommitMetadata::Parse(list.metadata);
         listed && listed->owner_ids == metadata->owner_ids &&
         (is_created_by_trial || list.offset == committer.offset)) {
-      metadata->candidates = listed->candidates;
+      // The owner's group lists the candidates that have no permission for the candidate list.
+      for (const JobOffset& candidate : listed->candidates) metadata->MergeCandidate(candidate);
     }
     if (is_created_by_trial) {
       metadata->SetCandidate(committer);
       offsets[partition] = -1;
     }
+    for (const JobOffset& candidate : metadata->candidates) candidate_ids.insert(candidate.job_id);
     text = metadata->Format();
   }
+  // The owner's offsets expire before those of its candidates. A job that commits then becomes the owner.
+  if (metadata_by_partition.empty() && job_id.empty()) {
+    candidate_lists = FetchOffsetsIfPermitted(client, GetCandidateListGroupId(group_id));
+    for (const auto& [partition, list] : (*candidate_lists)[topic_name]) {
+      const CommitMetadata listed = CommitMetadata::Parse(list.metadata).value_or(CommitMetadata{});
+      for (const JobOffset& candidate : listed.candidates) candidate_ids.insert(candidate.job_id);
+      metadata_by_partition[partition] = list.metadata;
+    }
+  }
+  if (!candidate_lists) return;  // No other Lockstep job owns the topic.
+  if (IsJobId(predecessor)) candidate_ids.insert(predecessor);
+  for (const std::string& candidate_id : candidate_ids) {
+    AddPrivateOffsets(candidate_id,
+                      FetchOffsetsIfPermitted(client, GetPrivateGroupId(group_id, candidate_id))[topic_name],
+                      /*requires_same_owner=*/!job_id.empty(), metadata_by_partition);
+  }
+  // The topic may have grown since `offsets` were fetched.
+  std::erase_if(metadata_by_partition, [&](const auto& entry) { return entry.first >= std::ssize(offsets); });
 }
 
 std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
@@ -137,21 +196,23 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
     }
   }
   if (!predecessor) return offsets;
-  AddCandidates(client, topic.name, group_id, /*job_id=*/"", offsets, metadata_by_partition);
-  std::map<std::string, GroupOffsets> private_offsets;  // By candidate.
+  AddCandidates(client, topic.name, group_id, /*job_id=*/"", *predecessor, offsets, metadata_by_partition);
+  // This selects the owner also in the partitions that it has not read.
+  if (*predecessor == kAnyPredecessor && std::ranges::any_of(offsets, [](int64_t offset) { return offset >= 0; })) {
+    return offsets;
+  }
   for (const auto& [partition, text] : metadata_by_partition) {
     std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
     if (!metadata || metadata->owner_ids.empty()) continue;
-    // A concurrent commit of another candidate may have restored an earlier offset in the list.
-    for (JobOffset& candidate : metadata->candidates) {
-      const auto [entry, is_new] = private_offsets.try_emplace(candidate.job_id);
-      if (is_new) entry->second = FetchOffsetsIfPermitted(client, GetPrivateGroupId(group_id, candidate.job_id));
-      candidate.offset = std::max(candidate.offset, entry->second[topic.name][partition].offset);
-    }
     int64_t& offset = offsets.at(partition);
     if (const std::optional<JobOffset> selected = metadata->FindPredecessor(*predecessor, offset)) {
       offset = selected->offset;
       continue;
+    }
+    if (IsJobId(*predecessor) && !metadata->HasOwner(*predecessor) &&
+        partition == metadata_by_partition.begin()->first) {
+      // This throws JobError if a missing permission hides the predecessor's offsets.
+      FetchAllGroupOffsets(client, GetPrivateGroupId(group_id, *predecessor));
     }
     std::string alternatives;
     for (const JobOffset& candidate : metadata->candidates) {
@@ -168,6 +229,10 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
 }
 
 std::string MakeCommitMetadata(const std::string& job_id) { return CommitMetadata{{job_id}}.Format(); }
+
+std::string MakeOverwriteMetadata(const std::string& job_id) {
+  return CommitMetadata{{kOverwrittenOwnerId, job_id}}.Format();
+}
 
 std::string RemoveCandidates(const std::string& metadata) {
   const std::optional<CommitMetadata> parsed = CommitMetadata::Parse(metadata);

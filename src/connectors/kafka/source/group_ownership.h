@@ -33,9 +33,11 @@ inline std::string GetPrivateGroupId(const std::string& group_id, const std::str
 GroupOffsets FetchOffsetsIfPermitted(KafkaClient& client, const std::string& group_id);
 
 // Adds the candidates to a topic's committed metadata, unless `job_id` owns it. If a possible trial has created the
-// topic's offsets, it becomes a candidate too, and `offsets` become -1. Blocks.
+// topic's offsets, it becomes a candidate too, and `offsets` become -1. A `predecessor` with a private group is a
+// candidate even if it is not listed. Adds the partitions that only candidates have read. `job_id` is "" for a job
+// that resolves its start offsets. Blocks.
 void AddCandidates(KafkaClient& client, const std::string& topic_name, const std::string& group_id,
-                   const std::string& job_id, std::vector<int64_t>& offsets,
+                   const std::string& job_id, const std::string& predecessor, std::vector<int64_t>& offsets,
                    std::map<int32_t, std::string>& metadata_by_partition);
 
 // Returns the id of the job that owns an offset with `metadata`, or "" if it names none.
@@ -49,6 +51,9 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
 
 // Returns the metadata of a commit that continues no other job's.
 std::string MakeCommitMetadata(const std::string& job_id);
+
+// Returns the metadata of a commit that replaces any consumer's offset.
+std::string MakeOverwriteMetadata(const std::string& job_id);
 
 // Returns `metadata` without its candidates.
 std::string RemoveCandidates(const std::string& metadata);
