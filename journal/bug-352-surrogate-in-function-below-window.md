@@ -9,4 +9,6 @@ fails the job. So it does above UNNEST, also with REGEXP_REPLACE. With the const
 
 **Cause.** `MayLoseSurrogates` does not follow a column into the Calc below, where `MarkProjections` then adds `$REQUIRE_NO_SURROGATE`.
 
-**Test.** `surrogate_in_function_below_window` in `tests/open_bug_cases`.
+**Fix.** `MayLoseSurrogates` follows the same arguments and columns as the marking, into the nodes below. Such an operand stays unmarked and sees `?`, as in 256570b.
+
+**Test.** The case `surrogate_in_function_below_window` failed before.

@@ -9,4 +9,6 @@ Found by the second tester of the fixes to SQL and edits. It is a regression of 
 
 **Cause.** `DescribeOperand` ignores every CAST, including one that changes the value. `HasNormalizedContradiction` applies it to more conditions.
 
-**Test.** `satisfiable_condition_with_cast` in `tests/open_bug_cases`.
+**Fix.** `AreEquivalentOperands` ignores only a widening cast. An operand with any other cast equals only the same cast, so no further condition is refused.
+
+**Test.** The case `satisfiable_condition_with_cast` failed before.

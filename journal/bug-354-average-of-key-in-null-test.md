@@ -8,4 +8,7 @@ Found by the second tester of the fixes to SQL and edits. It is the rest of bug 
 
 **Cause.** `ReplaceAverages` skips the whole operand of a test for NULL, although NULLIF or CASE can make the result depend on the average's value.
 
-**Test.** `average_of_key_in_null_test` in `tests/open_bug_cases`.
+**Fix.** The operand is skipped only if its NULLs depend on no value. Cost: where Flink's choice is unknown or state follows, a wrapped sum in any other operand fails
+the job, as it does outside a test for NULL.
+
+**Test.** The case `average_of_key_in_null_test` failed before.

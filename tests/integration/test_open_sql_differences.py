@@ -11,9 +11,6 @@ CASE_NAMES_BY_BUG = {
     107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
     326: ["float_constant_beside_double", "float_constants_of_eight_digits"],
-    352: ["surrogate_in_function_below_window"],
-    353: ["satisfiable_condition_with_cast"],
-    354: ["average_of_key_in_null_test"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

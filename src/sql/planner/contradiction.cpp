@@ -40,10 +40,24 @@ int GetOutcomes(const std::string& name, bool is_mirrored) {
   return accepts(is_mirrored ? '>' : '<') << 2 | accepts('=') << 1 | accepts(is_mirrored ? '<' : '>');
 }
 
-// Only = and <> cast their operands.
-std::string DescribeOperand(const Expression& comparison, size_t index) {
-  const Expression& operand = *comparison.arguments[index];
-  return ToString(operand.function_name == "CAST" ? *operand.arguments[0] : operand);
+// Whether `operand` is a cast whose result can compare differently from its argument.
+bool IsLossyCast(const Expression& operand) {
+  if (operand.function_name != "CAST") return false;
+  const DataType& source = operand.arguments[0]->type;
+  const DataType& target = operand.type;
+  if (source.IsFloatingPoint() && target.IsFloatingPoint()) return target.kind == TypeKind::kFloat;
+  if (source.IsNumeric() && target.IsNumeric()) return FindCommonType(source, target) != target;
+  const bool is_timestamp = target.kind == TypeKind::kTimestamp || target.kind == TypeKind::kTimestampLtz;
+  return (source.kind != target.kind && !is_timestamp) || target.precision < source.precision;
+}
+
+// Only = and <> cast their operands, so a widening cast is ignored.
+bool AreEquivalentOperands(const Expression& first, const Expression& second) {
+  const auto describe_without_cast = [](const Expression& operand) {
+    return ToString(operand.function_name == "CAST" ? *operand.arguments[0] : operand);
+  };
+  if (IsLossyCast(first) || IsLossyCast(second)) return ToString(first) == ToString(second);
+  return describe_without_cast(first) == describe_without_cast(second);
 }
 
 bool IsDistinctFromItself(const ExpressionPtr& condition) {
@@ -54,8 +68,8 @@ bool IsDistinctFromItself(const ExpressionPtr& condition) {
 bool AreDisjointComparisons(const Expression& first, const Expression& second, bool needs_negation) {
   if (!IsComparison(first) || !IsComparison(second)) return false;
   for (const size_t index : {0, 1}) {
-    if (DescribeOperand(first, 0) == DescribeOperand(second, index) &&
-        DescribeOperand(first, 1) == DescribeOperand(second, 1 - index)) {
+    if (AreEquivalentOperands(*first.arguments[0], *second.arguments[index]) &&
+        AreEquivalentOperands(*first.arguments[1], *second.arguments[1 - index])) {
       const int first_outcomes = GetOutcomes(first.function_name, false);
       const int second_outcomes = GetOutcomes(second.function_name, index == 1);
       const bool has_constant = IsLiteral(*first.arguments[0]) || IsLiteral(*first.arguments[1]);

@@ -122,8 +122,17 @@ bool ReadsJsonObjects(const LogicalNode& root) {
   return !OutputsSerializedRows(root) && UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table);
 }
 
-bool MayLoseSurrogates(const ExpressionPtr& value) {
-  return LosesSurrogates(*value) || std::ranges::any_of(value->arguments, MayLoseSurrogates);
+// Whether marking `value`, an expression over `input`, would reach a function of LosesSurrogates.
+bool MayLoseSurrogates(const Expression& value, const LogicalNode& input) {
+  if (!ContainsString(value.type)) return false;
+  if (IsColumn(value) && !input.inputs.empty()) {
+    const auto* calc = std::get_if<CalcNode>(&input.operation);
+    return MayLoseSurrogates(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0]);
+  }
+  for (size_t index = 0; index < value.arguments.size(); ++index) {
+    if (IsCopiedArgument(value, index) && MayLoseSurrogates(*value.arguments[index], input)) return true;
+  }
+  return LosesSurrogates(value);
 }
 
 // Whether `value`, an expression over `input`, is an unchanged part of the decoded record.
@@ -149,7 +158,7 @@ bool ConfusesSurrogates(const Expression& call, const LogicalNode& input) {
   const size_t literal_count =
       std::erase_if(variables, [](const ExpressionPtr& operand) { return IsLiteral(*operand); });
   if (literal_count > 0 && std::ranges::none_of(call.arguments, has_question_mark)) return false;
-  return variables.size() == 1 ? !MayLoseSurrogates(variables[0]) : std::ranges::all_of(variables, is_field);
+  return variables.size() == 1 ? !MayLoseSurrogates(*variables[0], input) : std::ranges::all_of(variables, is_field);
 }
 
 // See ReferToMarkedColumns.

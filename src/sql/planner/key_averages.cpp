@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "sql/planner/calc.h"
 #include "sql/planner/rewrites.h"
@@ -34,9 +35,20 @@ ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
   return replacements;
 }
 
+// Whether `value` being NULL depends only on which columns are NULL, and not on their values.
+bool IsNullOnlyByPropagation(const ExpressionPtr& value) {
+  static const std::set<std::string_view> kNames = {"+", "-", "*", "NEGATE", "ABS", "CAST", "COALESCE", "IFNULL"};
+  if (IsColumn(*value) || IsLiteral(*value)) return true;
+  // A DECIMAL overflow is NULL.
+  return kNames.contains(value->function_name) && value->type.kind != TypeKind::kDecimal &&
+         std::ranges::all_of(value->arguments, IsNullOnlyByPropagation);
+}
+
 // Unlike SubstituteColumns, it resolves no call again, which would undo GuardResultOverflows.
 ExpressionPtr ReplaceAverages(const ExpressionPtr& expression, const ColumnReplacements& replacements) {
-  if (!expression || expression->function_name.ends_with(" NULL")) return expression;
+  if (!expression) return expression;
+  if (expression->function_name.ends_with(" NULL") && IsNullOnlyByPropagation(expression->arguments[0]))
+    return expression;
   if (IsColumn(*expression) && replacements.contains(expression->column_index))
     return replacements.at(expression->column_index);
   auto copy = std::make_shared<Expression>(*expression);
