@@ -1,0 +1,12 @@
+# Bug 360: a recurring job that overwrites offsets starts at its predecessor in every run
+
+Found by the third tester of the fixes. It is a regression of the fix of bug 344. 256570b and 6cdd2df lack the option.
+
+**Symptom.** A bounded job names a candidate as its predecessor and sets `scan.group-offsets.overwrite`. Its next run with the same SQL starts at the candidate's offsets again,
+repeats the first run's records and exits with 0. Before that fix, or without the predecessor in the second run, it continues the first run.
+
+**Promise.** `group-offsets` starts at the committed offsets, as in Flink. The named predecessor has already been replaced, so this needs at least a refusal.
+
+**Cause.** An overwriting commit drops the list of owners, so `AddPrivateOffsets` cannot see that the candidate has a successor.
+
+**Test.** `test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once` in `tests/integration/test_named_predecessors.py`.
