@@ -10,3 +10,13 @@ The original SQL with that entry then skips a valid record, and suggests another
 **Cause.** `KeepRecordNumbering` keeps the numbering of the reverted edit, in which the blank line has an offset. An entry does not identify its numbering.
 
 **Test.** `test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit` in `tests/integration/test_reverted_edits.py`.
+The case `a` failed before the fix. The case `b` shows what remains.
+
+**Fix, in part.** A further edit takes, for each renumbered file, the numbering under which the job has run with the file's entries: that of the checkpoint,
+or else that of the previous edit. Any other entries may be of either numbering, so the edit is refused before it changes anything. The user runs it with the
+previous entries, and adds the one that the job then suggests. That costs one more failed run, also for a file without blank lines. The sequence of bug 331 is
+refused too, as the store cannot tell it from this one. Its test now follows the remedy, and expects the same rows.
+
+**What remains.** An entry that was suggested under one numbering, and is first added in a run after the one that changed the numbering, still skips another record.
+Refusing to renumber the files of a failed job would also refuse the edit that repairs it. Renumbering only after the failed record would lose the rows of the blank lines
+before it. A complete fix needs an entry that names its numbering, which is new syntax. None of these three was built.

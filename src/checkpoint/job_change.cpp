@@ -10,8 +10,10 @@
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_change.h"
 #include "checkpoint/source_starts.h"
+#include "connectors/record_skips.h"
 #include "plan/option_reader.h"
 #include "plan/result_bounds.h"
+#include "types/order_key.h"
 
 namespace lockstep {
 namespace {
@@ -53,19 +55,36 @@ void CopyJobFields(const proto::Manifest& source, proto::Manifest& destination) 
   }
 }
 
-// A file's descriptor has the numbering of its records, in which the changed job may have suggested an entry of
-// 'scan.skip.records'. It therefore outlasts that change, unless `plan` has exactly the entries of the checkpoint.
+// A change without a checkpoint may have renumbered the records of a file, in its descriptor. The next change takes the
+// numbering under which the job has run with the file's entries of 'scan.skip.records'. Other entries are ambiguous.
 void KeepRecordNumbering(const PhysicalPlan& plan, proto::Manifest& manifest) {
   for (proto::TablePartitions& saved : *manifest.mutable_before_change()->mutable_tables()) {
     if (!plan.connectors.sources.contains(saved.table_index())) continue;
-    OptionReader options(*plan.logical_plan.tables[saved.table_index()]);
-    if (options.FindString("connector") != "filesystem" ||
-        (!saved.skipped_records().empty() && options.FindString("scan.skip.records") == saved.skipped_records()))
-      continue;
+    const TableDefinition& table = *plan.logical_plan.tables[saved.table_index()];
+    OptionReader options(table);
     const auto changed =
         std::ranges::find(manifest.tables(), saved.table_index(), &proto::TablePartitions::table_index);
-    if (changed != manifest.tables().end() && changed->partitions_size() == saved.partitions_size())
-      *saved.mutable_partitions() = changed->partitions();
+    if (options.FindString("connector") != "filesystem" || changed == manifest.tables().end() ||
+        changed->partitions_size() != saved.partitions_size())
+      continue;
+    const RecordSkips skips = RecordSkips::ReadOption(options);
+    const RecordSkips saved_skips = RecordSkips::Parse(saved.skipped_records()).value();
+    const RecordSkips changed_skips = RecordSkips::Parse(changed->skipped_records()).value();
+    for (int index = 0; index < saved.partitions_size(); ++index) {
+      const proto::Partition& partition = changed->partitions(index);
+      if (partition.SerializeAsString() == saved.partitions(index).SerializeAsString()) continue;
+      const RecordSkips::OffsetRanges ranges = skips.GetRangesBefore(partition.name(), kMaxOffset);
+      if (ranges == saved_skips.GetRangesBefore(partition.name(), kMaxOffset)) continue;
+      if (ranges != changed_skips.GetRangesBefore(partition.name(), kMaxOffset)) {
+        throw PlanError(table.location,
+                        "the option '{}' of table '{}' cannot change for '{}' together with this edit: the offsets are "
+                        "ambiguous, because the previous edit has given offsets to blank lines. To keep the job's "
+                        "state, run this edit with the option's previous value, '{}', and add only the entries that "
+                        "the job suggests afterwards",
+                        RecordSkips::kOptionKey, table.name, partition.name(), changed->skipped_records());
+      }
+      *saved.mutable_partitions(index) = partition;
+    }
   }
 }
 

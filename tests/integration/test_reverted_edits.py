@@ -15,9 +15,9 @@ from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, ru
 pytestmark = pytest.mark.xdist_group("reverted_edits")
 
 
-@mark_known_bug(351, is_deterministic=False)
-def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(tmp_path):
-    """The only blank line has an offset while the job reads one column."""
+@pytest.mark.parametrize("last_column", ["a", pytest.param("b", marks=mark_known_bug(351, is_deterministic=False))])
+def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(last_column, tmp_path):
+    """The only blank line has an offset while the job reads one column. With "b", the edit is not reverted."""
     ids = range(1, 300_001)
     malformed_id = 150_000
     special_lines = {malformed_id: "1,x\n", malformed_id - 1: f"\n1,{malformed_id - 1}\n"}
@@ -31,10 +31,13 @@ def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(tmp_path):
         (tmp_path / "job.sql").write_text(sql + f"INSERT INTO others SELECT {column} FROM events")
 
     def run_version(column):
-        """Returns the suggested entries of 'scan.skip.records'."""
+        """Returns the suggested entries of 'scan.skip.records'. Follows the remedy of a refusal."""
         write_version(column)
         command = [BINARY, "run", "job.sql", "--allow-changes", "--parallelism", "1", "--checkpoint-interval", "1h"]
         result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+        if skip_entries and "run this edit with the option's previous value, ''" in result.stderr:
+            skip_entries.clear()
+            return run_version(column)
         return re.findall(r"add '(input\.csv:\d+)'", result.stderr)
 
     write_version("a")
@@ -43,8 +46,8 @@ def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(tmp_path):
     original_entries = run_version("a")
     run_version("b")
     skip_entries += original_entries
-    skip_entries += run_version("a")
-    run_version("a")
+    skip_entries += run_version(last_column)
+    run_version(last_column)
     assert set(ids) - set(read_file_ids(tmp_path)) == {malformed_id}, skip_entries
 
 
