@@ -11,3 +11,7 @@ Under the name `sink_9`, the edit succeeds. An edit in which one sink loses a hi
 The cause of the second failure was not examined.
 
 **Test.** `test_a_sink_whose_name_ends_with_its_table_index_can_gain_a_hint` in `tests/integration/test_reverted_edits.py`.
+The case `other` failed before the fix. The case `sink` shows what remains.
+
+**Fix, in part.** A table counts as redeclared only if another table has its name without the suffix. It costs nothing. A job that declares both `sink` and
+`sink_1` still fails, as the plan does not tell the latter from a redeclared `sink`. The second failure was not attempted.

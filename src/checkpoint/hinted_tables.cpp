@@ -90,11 +90,15 @@ std::map<std::string, int> ListHintedTables(const LogicalPlan& plan) {
   std::map<std::string, int> indexes;
   if (std::ranges::all_of(plan.tables, [](const TablePtr& table) { return FindBaseName(table->name).empty(); }))
     return indexes;
-  // SwapSinkIndexes also moves declared tables. A redeclared one is named after the first free index, and takes it
-  // again.
+  // SwapSinkIndexes also moves declared tables. A redeclared one is named after an earlier table and the first free
+  // index, and takes that index again.
+  const auto is_redeclared = [&](const TableDefinition& table) {
+    const std::string suffix = fmt::format("_{}", table.table_index);
+    return table.name.ends_with(suffix) &&
+           std::ranges::any_of(plan.tables, [&](const TablePtr& other) { return other->name + suffix == table.name; });
+  };
   for (const TablePtr& table : plan.tables) {
-    if (!table->name.empty() && !table->name.ends_with(fmt::format("_{}", table->table_index)))
-      indexes[table->name] = table->table_index;
+    if (!table->name.empty() && !is_redeclared(*table)) indexes[table->name] = table->table_index;
   }
   return indexes;
 }

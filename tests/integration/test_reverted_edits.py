@@ -51,10 +51,10 @@ def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(last_colum
     assert set(ids) - set(read_file_ids(tmp_path)) == {malformed_id}, skip_entries
 
 
-@mark_known_bug(355)
-def test_a_sink_whose_name_ends_with_its_table_index_can_gain_a_hint(kafka, driver, tmp_path):
+@pytest.mark.parametrize("other_name", ["other", pytest.param("sink", marks=mark_known_bug(355))])
+def test_a_sink_whose_name_ends_with_its_table_index_can_gain_a_hint(other_name, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver)
-    tables = topic.declare_table() + declare_sink("sink_1")
+    tables = topic.declare_table() + declare_sink("sink_1") + declare_sink(other_name)
     topic.produce_seconds(range(15))
     run_until_window(tmp_path, tables + format_insert("sink_1"), "sink_1", 0)
     topic.produce_seconds(range(15, 25))
