@@ -1,4 +1,4 @@
-# Bug 358: a job that names a former owner skips records
+# Bug 358: A job that names a former owner skips records
 
 Found by the third tester of the fixes. It is a rest of bug 344. 256570b and 6cdd2df lack the option.
 

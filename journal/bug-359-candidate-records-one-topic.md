@@ -1,4 +1,4 @@
-# Bug 359: an overlapping candidate records only its first topic
+# Bug 359: An overlapping candidate records only its first topic
 
 Found by the third tester of the fixes. It is a rest of bug 344. 256570b and 6cdd2df lack the option.
 

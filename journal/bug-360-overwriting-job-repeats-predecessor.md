@@ -1,4 +1,4 @@
-# Bug 360: a recurring job that overwrites offsets starts at its predecessor in every run
+# Bug 360: A recurring job that overwrites offsets starts at its predecessor in every run
 
 Found by the third tester of the fixes. It is a regression of the fix of bug 344. 256570b and 6cdd2df lack the option.
 

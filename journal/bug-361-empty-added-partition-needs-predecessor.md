@@ -1,4 +1,4 @@
-# Bug 361: an empty added partition makes a job name its predecessor
+# Bug 361: An empty added partition makes a job name its predecessor
 
 Found by the third tester of the fixes. It is a regression of the fix of bug 343. 6cdd2df does not have it.
 
