@@ -9,4 +9,4 @@ starts at 20 and exits with 0. Without that trial it starts at 10.
 
 **Cause.** The metadata keeps no offset of a former owner, and `FetchCommittedOffsets` takes the last owner's without an error.
 
-**Test.** `test_a_successor_skips_no_record_of_a_trial_with_the_same_predecessor` in `tests/integration/test_named_predecessors.py`.
+**Test.** `test_a_successor_skips_no_record_of_a_trial_with_the_same_predecessor` in `tests/integration/test_job_start_offsets.py`.

@@ -9,4 +9,4 @@ repeats the first run's records and exits with 0. Before that fix, or without th
 
 **Cause.** An overwriting commit drops the list of owners, so `AddPrivateOffsets` cannot see that the candidate has a successor.
 
-**Test.** `test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once` in `tests/integration/test_named_predecessors.py`.
+**Test.** `test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once` in `tests/integration/test_job_start_offsets.py`.

@@ -9,4 +9,4 @@ Found by the third tester of the fixes. It is a regression of the fix of bug 343
 
 **Cause.** `FetchCommittedOffsets` compares the candidate's offset with -1, before the reset policy applies.
 
-**Test.** `test_an_empty_added_partition_requires_no_predecessor` in `tests/integration/test_named_predecessors.py`.
+**Test.** `test_an_empty_added_partition_requires_no_predecessor` in `tests/integration/test_job_start_offsets.py`.
