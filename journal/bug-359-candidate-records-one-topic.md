@@ -9,4 +9,6 @@ and exits with 0. Without A's last commit, it repeats nothing.
 
 **Cause.** `AddTopicOffsets` commits one topic to `GROUP.lockstep.JOB` and throws, so the loop never reaches the table's other topics.
 
+**Fix.** A conflict in one topic commits the offsets of all the table's topics to `GROUP.lockstep.JOB`, in one request.
+
 **Test.** `test_a_successor_continues_an_overlapping_candidate_in_both_topics` in `tests/integration/test_job_start_offsets.py`.

@@ -9,4 +9,8 @@ repeats the first run's records and exits with 0. Before that fix, or without th
 
 **Cause.** An overwriting commit drops the list of owners, so `AddPrivateOffsets` cannot see that the candidate has a successor.
 
+**Fix.** A new job is refused if the offsets were overwritten, and no longer list the owner that the predecessor's private group names. The error names the overwriting job.
+
+**Cost.** The second run must drop or change the option. If the predecessor commits again after the overwriting job, it counts as that job's candidate, and is continued.
+
 **Test.** `test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once` in `tests/integration/test_job_start_offsets.py`.

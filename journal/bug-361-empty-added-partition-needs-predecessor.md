@@ -9,4 +9,6 @@ Found by the third tester of the fixes. It is a regression of the fix of bug 343
 
 **Cause.** `FetchCommittedOffsets` compares the candidate's offset with -1, before the reset policy applies.
 
+**Fix.** Where the owner has no offset, the comparison uses the offset that the reset policy gives.
+
 **Test.** `test_an_empty_added_partition_requires_no_predecessor` in `tests/integration/test_job_start_offsets.py`.

@@ -1,5 +1,7 @@
 """A job that replaces another neither skips a valid record nor repeats one."""
 
+import re
+
 import pytest
 from kafka_jobs import BOUNDED, create_topic, make_messages, read_file_ids, run_job, write_job
 from known_bugs import mark_known_bug
@@ -13,12 +15,18 @@ from test_shared_consumer_group import PREDECESSOR, run_for_job_ids
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
 
-def assert_ids_unless_refused(directory, source, expected_ids):
-    status = run_for_status(write_job(directory, source), "run", "job.sql", "--parallelism", "2")
-    assert read_file_ids(directory) == (expected_ids if status == 0 else [])
+def assert_output_ids(directory, source, expected_ids):
+    run_job(write_job(directory, source))
+    assert read_file_ids(directory) == expected_ids
 
 
-@mark_known_bug(358, is_deterministic=False)
+def find_replacing_job_id(directory, source):
+    """Asserts that the job is refused, and returns the job that has replaced its predecessor."""
+    error = run_job(write_job(directory, source), FAILED_STATUS).stderr
+    assert read_file_ids(directory) == []
+    return re.search(rf"job (\S+) has already replaced job {source[PREDECESSOR]}", error)[1]
+
+
 def test_a_successor_skips_no_record_of_a_trial_with_the_same_predecessor(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     source |= BOUNDED
@@ -28,10 +36,11 @@ def test_a_successor_skips_no_record_of_a_trial_with_the_same_predecessor(kafka,
     source[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "second-trial", source))[0]
     run_job(write_job(tmp_path / "second-trial", source))
     driver.produce(topic, make_messages([20]))
-    assert_ids_unless_refused(tmp_path, source, list(range(10, 21)))
+    find_replacing_job_id(tmp_path, source)
+    source |= {"scan.startup.mode": "specific-offsets", "scan.startup.specific-offsets": "partition:0,offset:10"}
+    assert_output_ids(tmp_path, source, list(range(10, 21)))
 
 
-@mark_known_bug(359, is_deterministic=False)
 def test_a_successor_continues_an_overlapping_candidate_in_both_topics(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     other_topic = create_topic(driver)
@@ -46,10 +55,9 @@ def test_a_successor_continues_an_overlapping_candidate_in_both_topics(kafka, dr
         driver.produce(topic_name, make_messages([record_id]))
         run_until_id(candidate_directory, candidate_directory, record_id)
     driver.produce(topic, make_messages([13]))
-    assert_ids_unless_refused(tmp_path, source | BOUNDED, [13])
+    assert_output_ids(tmp_path, source | BOUNDED, [13])
 
 
-@mark_known_bug(360, is_deterministic=False)
 def test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     source |= BOUNDED
@@ -61,10 +69,10 @@ def test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once(
     run_job(write_job(tmp_path / "third", source))
     assert read_file_ids(tmp_path / "third") == [11]
     driver.produce(topic, make_messages([12]))
-    assert_ids_unless_refused(tmp_path, source, [12])
+    source[PREDECESSOR] = find_replacing_job_id(tmp_path, source)
+    assert_output_ids(tmp_path, source, [12])
 
 
-@mark_known_bug(361, is_deterministic=False)
 def test_an_empty_added_partition_requires_no_predecessor(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     source |= BOUNDED

@@ -98,6 +98,8 @@ def test_a_job_must_name_its_predecessor_after_a_possible_trial(predecessor_inde
 
     # A copy of the third job's SQL does not inherit its consent.
     driver.produce(topic, make_messages([30]))
+    assert "has already replaced" in run_job(write_job(tmp_path / "trial", source), FAILED_STATUS).stderr
+    del source[PREDECESSOR]
     assert PREDECESSOR in run_job(write_job(tmp_path / "trial", source)).stderr
     assert read_file_ids(tmp_path / "trial") == [30]
     assert len(run_for_job_ids(write_job(tmp_path / "fourth", source))) == 2

@@ -19,6 +19,14 @@ constexpr std::chrono::seconds kCommitRetryTimeout{3};
 
 using TopicKey = std::pair<std::string, TopicId>;         // A recreated topic has the name of its predecessor.
 using ConsumedRanges = std::map<int32_t, ConsumedRange>;  // By partition.
+using TableRanges = std::vector<std::pair<TopicMetadata, ConsumedRanges>>;
+
+std::map<int32_t, GroupOffset> MakePrivateOffsets(const ConsumedRanges& ranges, const std::string& owner_id) {
+  std::map<int32_t, GroupOffset> offsets;
+  for (const auto& [partition, consumed] : ranges)
+    offsets[partition] = {consumed.offsets.end, MakeCommitMetadata(owner_id)};
+  return offsets;
+}
 
 class ConsumerOffsets final : public SourceOffsets {
  public:
@@ -83,10 +91,12 @@ class ConsumerOffsets final : public SourceOffsets {
       std::map<std::string, GroupOffsets> offsets_by_group;
       std::map<std::string, GroupOffsets> fallback_offsets_by_group;
       std::string owner_id;
+      TableRanges table_ranges;
       for (const auto& [key, entry] : ranges_by_topic) {
-        if (const auto topic = FindTopic(entry.first))
-          AddTopicOffsets(job_id, *topic, entry.second, offsets_by_group, fallback_offsets_by_group, owner_id);
+        if (const auto topic = FindTopic(entry.first)) table_ranges.emplace_back(*topic, entry.second);
       }
+      for (const auto& [topic, ranges] : table_ranges)
+        AddTopicOffsets(job_id, topic, ranges, table_ranges, offsets_by_group, fallback_offsets_by_group, owner_id);
       try {
         // The private group comes before the owner's, since a job that has become the owner no longer updates it.
         for (const auto& [group_id, offsets] : std::views::reverse(offsets_by_group))
@@ -134,10 +144,18 @@ class ConsumerOffsets final : public SourceOffsets {
     }
   }
 
+  // A conflict in one topic prevents the commits of all the table's topics, so a successor needs the offsets of each.
+  void CommitPrivateOffsets(const std::string& job_id, const std::string& owner_id, const TableRanges& table_ranges) {
+    GroupOffsets offsets;
+    for (const auto& [topic, ranges] : table_ranges) offsets[topic.name] = MakePrivateOffsets(ranges, owner_id);
+    owned_topics_.clear();
+    CommitGroupOffsets(client_, GetPrivateGroupId(group_id_, job_id), offsets);
+  }
+
   // Throws JobError if the group's offsets for `topic` belong to another consumer. Sets `owner_id` if the job is
   // only a candidate. In `fallback_offsets_by_group`, a topic without offsets gets its start offsets and no metadata.
   void AddTopicOffsets(const std::string& job_id, const TopicMetadata& topic, const ConsumedRanges& ranges,
-                       std::map<std::string, GroupOffsets>& offsets_by_group,
+                       const TableRanges& table_ranges, std::map<std::string, GroupOffsets>& offsets_by_group,
                        std::map<std::string, GroupOffsets>& fallback_offsets_by_group, std::string& owner_id) {
     std::string group_id = group_id_;
     std::map<int32_t, std::string> old_metadata;
@@ -150,12 +168,6 @@ class ConsumerOffsets final : public SourceOffsets {
     AddCandidates(client_, topic.name, group_id_, job_id, predecessor_, old_offsets, old_metadata);
     const std::string old_owner_id = old_metadata.empty() ? "" : GetOwnerId(old_metadata.begin()->second);
     const std::string private_group_id = GetPrivateGroupId(group_id_, job_id);
-    const auto make_private_offsets = [&](const std::string& topic_owner_id) {
-      std::map<int32_t, GroupOffset> offsets;
-      for (const auto& [partition, consumed] : ranges)
-        offsets[partition] = {consumed.offsets.end, MakeCommitMetadata(topic_owner_id)};
-      return offsets;
-    };
     std::string new_owner_id = job_id;
     for (const auto& [partition, consumed] : ranges) {
       std::optional<PlannedCommit> commit = PlannedCommit{
@@ -172,8 +184,7 @@ class ConsumerOffsets final : public SourceOffsets {
       if (!commit) {
         std::string private_error;
         try {
-          if (!old_owner_id.empty())
-            CommitGroupOffsets(client_, private_group_id, {{topic.name, make_private_offsets(old_owner_id)}});
+          if (!old_owner_id.empty()) CommitPrivateOffsets(job_id, old_owner_id, table_ranges);
         } catch (const JobError& error) {
           private_error = fmt::format(" ({})", error.what());
         }
@@ -191,7 +202,7 @@ class ConsumerOffsets final : public SourceOffsets {
     }
     if (old_owner_id != job_id) owned_topics_.erase(topic.name);
     if (new_owner_id != job_id || HasForeignOwnerEntry(job_id, topic.name)) {
-      offsets_by_group[private_group_id][topic.name] = make_private_offsets(new_owner_id);
+      offsets_by_group[private_group_id][topic.name] = MakePrivateOffsets(ranges, new_owner_id);
     }
   }
 

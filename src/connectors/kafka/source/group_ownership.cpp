@@ -116,6 +116,27 @@ void AddPrivateOffsets(const std::string& candidate_id, const std::map<int32_t, 
   }
 }
 
+// Throws JobError if another job has taken the topic's offsets from `predecessor`. That job may have been a trial or an
+// earlier run of the starting job, so the start offsets are ambiguous.
+void CheckPredecessorIsNotReplaced(KafkaClient& client, const std::string& topic_name, const std::string& group_id,
+                                   const std::string& predecessor,
+                                   const std::map<int32_t, std::string>& metadata_by_partition) {
+  GroupOffsets private_offsets = FetchOffsetsIfPermitted(client, GetPrivateGroupId(group_id, predecessor));
+  for (const auto& [partition, text] : metadata_by_partition) {
+    const std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
+    if (!metadata || metadata->owner_ids.empty() || metadata->owner_ids.back() == predecessor) continue;
+    // An overwriting commit removes the earlier owners, including the one that a candidate's private group names.
+    const std::string earlier_owner_id = GetOwnerId(private_offsets[topic_name][partition].metadata);
+    const bool is_overwritten = metadata->HasOwner(kOverwrittenOwnerId) && !earlier_owner_id.empty() &&
+                                earlier_owner_id != predecessor && !metadata->HasOwner(earlier_owner_id);
+    if (!is_overwritten && !metadata->HasOwner(predecessor)) continue;
+    throw JobError(
+        "job {0} has already replaced job {1} in group '{2}' for topic '{3}'; set '{4}' = '{0}' to continue that job, "
+        "or remove the option for a trial; to read that job's records again, choose another 'scan.startup.mode'",
+        metadata->owner_ids.back(), predecessor, group_id, topic_name, kPredecessorKey);
+  }
+}
+
 }  // namespace
 
 GroupOffsets FetchOffsetsIfPermitted(KafkaClient& client, const std::string& group_id) {
@@ -185,7 +206,8 @@ void AddCandidates(KafkaClient& client, const std::string& topic_name, const std
 }
 
 std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
-                                           const std::optional<std::string>& predecessor) {
+                                           const std::optional<std::string>& predecessor,
+                                           const std::vector<int64_t>& reset_offsets) {
   std::map<int32_t, std::string> metadata_by_partition;
   std::vector<int64_t> offsets = FetchGroupOffsets(client, topic, group_id, &metadata_by_partition);
   if (metadata_by_partition.empty()) {
@@ -197,6 +219,9 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
   }
   if (!predecessor) return offsets;
   AddCandidates(client, topic.name, group_id, /*job_id=*/"", *predecessor, offsets, metadata_by_partition);
+  if (IsJobId(*predecessor)) {
+    CheckPredecessorIsNotReplaced(client, topic.name, group_id, *predecessor, metadata_by_partition);
+  }
   // This selects the owner also in the partitions that it has not read.
   if (*predecessor == kAnyPredecessor && std::ranges::any_of(offsets, [](int64_t offset) { return offset >= 0; })) {
     return offsets;
@@ -214,9 +239,11 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
       // This throws JobError if a missing permission hides the predecessor's offsets.
       FetchAllGroupOffsets(client, GetPrivateGroupId(group_id, *predecessor));
     }
+    const int64_t owner_offset = offset < 0 && !reset_offsets.empty() ? reset_offsets.at(partition) : offset;
     std::string alternatives;
     for (const JobOffset& candidate : metadata->candidates) {
-      if (candidate.offset != offset) alternatives += fmt::format(", job {} at {}", candidate.job_id, candidate.offset);
+      if (candidate.offset != owner_offset)
+        alternatives += fmt::format(", job {} at {}", candidate.job_id, candidate.offset);
     }
     if (alternatives.empty()) continue;
     throw JobError(

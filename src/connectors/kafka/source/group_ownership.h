@@ -44,10 +44,12 @@ void AddCandidates(KafkaClient& client, const std::string& topic_name, const std
 std::string GetOwnerId(const std::string& metadata);
 
 // As FetchGroupOffsets, but returns those of the substitute group if `group_id` has none, and those of a candidate that
-// is the `predecessor`. Throws JobError if candidates have other offsets and `predecessor` names no job.
-// std::nullopt ignores the candidates. Blocks.
+// is the `predecessor`. Throws JobError if candidates have other offsets and `predecessor` names no job, or if another
+// job has replaced `predecessor`. std::nullopt ignores the candidates. `reset_offsets` are those that the caller uses
+// for partitions without an offset, or empty. Blocks.
 std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetadata& topic, const std::string& group_id,
-                                           const std::optional<std::string>& predecessor);
+                                           const std::optional<std::string>& predecessor,
+                                           const std::vector<int64_t>& reset_offsets);
 
 // Returns the metadata of a commit that continues no other job's.
 std::string MakeCommitMetadata(const std::string& job_id);

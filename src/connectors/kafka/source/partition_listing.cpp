@@ -280,7 +280,7 @@ std::vector<int64_t> PartitionLister::ResolveOffsets(KafkaClient& client, const 
   const bool has_unlisted_partitions =
       selection.mode == Mode::kSpecific && selection.specific_offsets.size() < offsets.size() && !group_id_.empty();
   if (selection.mode == Mode::kGroup || has_unlisted_partitions)
-    offsets = FetchCommittedOffsets(client, topic, group_id_, predecessor);
+    offsets = FetchCommittedOffsets(client, topic, group_id_, predecessor, fallback_offsets);
   for (const auto& [partition, offset] : selection.specific_offsets) {
     if (partition >= std::ssize(offsets)) throw JobError("topic '{}' has no partition {}", topic.name, partition);
     offsets[partition] = offset;
