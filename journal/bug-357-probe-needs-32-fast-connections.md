@@ -14,4 +14,11 @@ Found by the second tester of the fixes to the cluster and the engine. It is a r
 
 **Cause.** `ConnectionContext::IsServerReliable` needs 32 of 32 connections to succeed, each step within 500 ms. One lost SYN packet costs 1 s.
 
-**Test.** `test_node_without_the_broker_goes_into_standby_although_a_few_connections_are_slow` in `tests/integration/test_missed_standby.py` is expected to fail.
+**Fix.** The other node opens 8 rounds of 8 connections and tolerates 9 failures, but no round without a success. To keep bug 302 fixed, the direct probe takes
+two more rounds if 1 to 4 of its first 8 connections succeed, and most of the 24 decide. By calculation, a wrong standby stays under 1 in 5,000 probes at the worst rate,
+and the other node's probe succeeds in 99.9% of the cases if 5% of its connections fail, in 90% at 10%, and in 50% at 15%. The runs with nftables were not repeated.
+
+**Cost.** A successful indirect probe opens twice as many connections, and each round with a slow one takes 500 ms. A partial loss, as in bug 341, is detected up to 2 s later,
+and by 46% of the probes instead of 64% if half of the connections fail.
+
+**Test.** `test_node_without_the_broker_goes_into_standby_although_a_few_connections_are_slow` in `tests/integration/test_missed_standby.py` failed before the fix.

@@ -86,7 +86,6 @@ def test_job_continues_after_the_uploads_of_its_only_node_with_data_stall(minio,
         wait_until(lambda: count_checkpoints() >= expected_count, "3 more checkpoints", RECOVERY_TIMEOUT_SECONDS)
 
 
-@mark_known_bug(357, is_deterministic=False)
 @pytest.mark.xdist_group("leader_without_broker")
 def test_node_without_the_broker_goes_into_standby_although_a_few_connections_are_slow(kafka, driver, tmp_path):
     """One in 20 connections of the other nodes takes 1 s, as after a lost SYN packet."""

@@ -23,7 +23,10 @@ void AttemptTable::StartAttempt(ViewChannel& channel, const proto::StartAttempt&
   StopRunner(job);
   DivideMemory(start.job_count());
   // A plan's connectors hold certificates and schema ids, which may have been replaced while the job was stopped.
-  if (std::exchange(job.admission_id, start.job().admission_id()) != start.job().admission_id()) job.compiled_plan = {};
+  if (std::exchange(job.admission_id, start.job().admission_id()) != start.job().admission_id()) {
+    job.compiled_plan = {};
+    job.has_published_before_join = start.published_checkpoint_id() > 0;
+  }
   job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan, on_failure_);
   const uint64_t attempt_id = start.job().attempt_id();
   for (EarlyFrame& frame : std::exchange(early_frames_[attempt_id], {})) {
@@ -76,6 +79,11 @@ std::set<std::string> AttemptTable::ListJobNames() const {
     if (job.runner != nullptr) names.insert(name);
   }
   return names;
+}
+
+bool AttemptTable::HasJoinedRunningJob(const std::string& job_name) const {
+  const auto job = jobs_.find(job_name);
+  return job != jobs_.end() && job->second.runner != nullptr && job->second.has_published_before_join;
 }
 
 void AttemptTable::HandleTick() {

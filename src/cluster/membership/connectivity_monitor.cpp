@@ -55,7 +55,9 @@ void ConnectivityMonitor::HandleTick(const proto::View& view) {
   if (probes.empty()) return;
   // A server that is down for all nodes must not hide one that only this node has lost.
   const proto::ServerProbe& probe = probes[context_.random() % probes.size()];
-  const bool needs_majority = !lost_servers_.contains({probe.host(), probe.port()}) && HasUnaffectedJob(probe, probes);
+  // The standby of a node that joined later leaves the other jobs the nodes on which this job was running.
+  const bool needs_majority = !lost_servers_.contains({probe.host(), probe.port()}) &&
+                              !attempts_.HasJoinedRunningJob(probe.job_name()) && HasUnaffectedJob(probe, probes);
   RequestIndirectProbe(view, probe, needs_majority ? kMaxProbingPeerCount : 1);
 }
 

@@ -28,7 +28,8 @@ constexpr int kProbeConnectionCount = 8;
 // If all nodes' connections fail independently at any one rate, IsServerReliable succeeds and ProbeServer then fails
 // in at most 1 of 5,000 probes.
 constexpr int kReliabilityRoundCount = 8;
-constexpr int kConnectionsPerRound = 4;
+constexpr int kMaxReliabilityFailureCount = 9;
+constexpr int kMaxProbeRoundCount = 3;
 
 bool CanConnect(KafkaClientOptions options, const ServerMonitor::Address& address, std::chrono::milliseconds timeout) {
   options.request_timeout = timeout;
@@ -123,13 +124,22 @@ bool ConnectionContext::HasEverResponded(const Address& address) const {
 }
 
 bool ConnectionContext::ProbeServer(const Address& address, std::chrono::milliseconds timeout) const {
-  return CountSuccessfulConnections(options_, address, timeout, kProbeConnectionCount) > kProbeConnectionCount / 2;
+  int success_count = CountSuccessfulConnections(options_, address, timeout, kProbeConnectionCount);
+  if (success_count == 0) return false;
+  if (success_count > kProbeConnectionCount / 2) return true;
+  // A partial failure needs more samples to be distinguished from the rate that IsServerReliable tolerates.
+  for (int index = 1; index < kMaxProbeRoundCount; ++index)
+    success_count += CountSuccessfulConnections(options_, address, timeout, kProbeConnectionCount);
+  return success_count > kMaxProbeRoundCount * kProbeConnectionCount / 2;
 }
 
 bool ConnectionContext::IsServerReliable(const Address& address, std::chrono::milliseconds timeout) const {
+  int failure_count = 0;
   for (int index = 0; index < kReliabilityRoundCount; ++index) {
-    if (CountSuccessfulConnections(options_, address, timeout, kConnectionsPerRound) < kConnectionsPerRound)
-      return false;
+    const int success_count = CountSuccessfulConnections(options_, address, timeout, kProbeConnectionCount);
+    failure_count += kProbeConnectionCount - success_count;
+    // A round without any success may be the start of an outage for all nodes.
+    if (success_count == 0 || failure_count > kMaxReliabilityFailureCount) return false;
   }
   return true;
 }
