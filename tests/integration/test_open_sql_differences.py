@@ -8,6 +8,7 @@ from test_cases import check_case
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "open_bug_cases"
 CASE_NAMES_BY_BUG = {
     85: ["append_order_idle_window_join"],
+    366: ["double_to_varchar_below_sink_cast"],
     107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
     326: ["float_constant_beside_double", "float_constants_of_eight_digits"],
