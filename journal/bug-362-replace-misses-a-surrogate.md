@@ -9,4 +9,7 @@ The row without a surrogate is right.
 
 **Cause.** `IsCopiedArgument` marks the surrogates of only the first argument, so the search string has `?` where the text has a mark.
 
-**Test.** `surrogate_in_replaced_string` and `surrogate_in_compared_replacement` in `tests/open_bug_cases`.
+**Fix.** `MarkStringArguments` marks the other strings of REPLACE, SPLIT_INDEX, TRANSLATE, OVERLAY, LPAD and RPAD wherever the text is marked. It runs after the plan's identity is taken,
+so fingerprints stay the same. Cost: the scan outputs more columns. A search string from a regular expression or `JSON_VALUE` stays unmarked.
+
+**Test.** `surrogate_in_replaced_string` and `surrogate_in_compared_replacement` in `tests/cases` failed before.

@@ -8,4 +8,7 @@ Found by the third tester of the fixes. It is the rest of bug 353. 256570b and 6
 
 **Cause.** `IsLossyCast` takes each cast to the common type as lossless, including one from BIGINT to DOUBLE.
 
-**Test.** `satisfiable_condition_with_double_cast` in `tests/open_bug_cases`.
+**Fix.** Two comparisons are not disjoint if only one rounds an exact operand to FLOAT or DOUBLE (`HasAdditionalRounding`). `IsLossyCast` is unchanged, because
+`n = x AND n < x` with a DOUBLE `x` rounds `n` in both comparisons.
+
+**Test.** `satisfiable_condition_with_double_cast` in `tests/cases` failed before.

@@ -9,4 +9,6 @@ So does `MOD(AVG(n), 2) IS NULL`. In the SELECT list both give Flink's rows.
 
 **Cause.** `IsNullOnlyByPropagation` rejects every DECIMAL and MOD, and the agreement check compares the averages instead of the results of the test.
 
-**Test.** `average_of_key_in_having_null_test` in `tests/open_bug_cases`.
+**Fix.** For a test for NULL, the agreement check compares the test's result for the averages with its result for the keys. Cost: the test is evaluated twice.
+
+**Test.** `average_of_key_in_having_null_test` in `tests/cases` failed before.

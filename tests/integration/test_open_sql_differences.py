@@ -12,13 +12,9 @@ CASE_NAMES_BY_BUG = {
     107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
     326: ["float_constant_beside_double", "float_constants_of_eight_digits"],
-    362: ["surrogate_in_compared_replacement", "surrogate_in_replaced_string"],
-    363: ["satisfiable_condition_with_double_cast"],
-    364: ["average_of_key_in_having_null_test"],
 }
-NON_STRICT_BUG_NUMBERS = {362, 363, 364}
 CASES = [
-    pytest.param(name, marks=mark_known_bug(bug_number, is_deterministic=bug_number not in NON_STRICT_BUG_NUMBERS))
+    pytest.param(name, marks=mark_known_bug(bug_number))
     for bug_number, names in CASE_NAMES_BY_BUG.items()
     for name in names
 ]

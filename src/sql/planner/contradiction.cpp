@@ -60,6 +60,19 @@ bool AreEquivalentOperands(const Expression& first, const Expression& second) {
   return describe_without_cast(first) == describe_without_cast(second);
 }
 
+// Whether `comparison` rounds an exact operand to a floating-point type that `other` does not compare in.
+bool HasAdditionalRounding(const Expression& comparison, const Expression& other) {
+  return std::ranges::any_of(comparison.arguments, [&](const ExpressionPtr& operand) {
+    if (operand->function_name != "CAST" || !operand->type.IsFloatingPoint()) return false;
+    const TypeKind source = operand->arguments[0]->type.kind;
+    const TypeKind target = operand->type.kind;
+    const bool can_round = source == TypeKind::kBigInt || source == TypeKind::kDecimal ||
+                           (source == TypeKind::kInt && target == TypeKind::kFloat);
+    return can_round && std::ranges::none_of(other.arguments,
+                                             [&](const ExpressionPtr& value) { return value->type.kind == target; });
+  });
+}
+
 bool IsDistinctFromItself(const ExpressionPtr& condition) {
   return condition->function_name == "IS DISTINCT FROM" && IsSelfDistinctnessTest(*condition);
 }
@@ -67,6 +80,7 @@ bool IsDistinctFromItself(const ExpressionPtr& condition) {
 // With `needs_negation`, two comparisons of the same two variables count only if one is the negation of the other.
 bool AreDisjointComparisons(const Expression& first, const Expression& second, bool needs_negation) {
   if (!IsComparison(first) || !IsComparison(second)) return false;
+  if (HasAdditionalRounding(first, second) || HasAdditionalRounding(second, first)) return false;
   for (const size_t index : {0, 1}) {
     if (AreEquivalentOperands(*first.arguments[0], *second.arguments[index]) &&
         AreEquivalentOperands(*first.arguments[1], *second.arguments[1 - index])) {

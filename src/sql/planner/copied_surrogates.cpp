@@ -173,21 +173,55 @@ ExpressionPtr MarkComparedColumns(const ExpressionPtr& expression, const Logical
   return copy;
 }
 
-}  // namespace
+// Whether `value`, an expression over `input`, copies a marked column.
+bool CopiesMarkedColumn(const Expression& value, const LogicalNode& input) {
+  if (!ContainsString(value.type)) return false;
+  if (IsColumn(value)) {
+    if (const auto* scan = std::get_if<ScanNode>(&input.operation))
+      return scan->fields.at(value.column_index).back() == kSurrogateMarker;
+    const auto* calc = std::get_if<CalcNode>(&input.operation);
+    return CopiesMarkedColumn(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0]);
+  }
+  for (size_t index = 0; index < value.arguments.size(); ++index) {
+    if (IsCopiedArgument(value, index) && CopiesMarkedColumn(*value.arguments[index], input)) return true;
+  }
+  return false;
+}
 
-LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
+// Marks each string that a function searches for or inserts in a marked string. See ReferToMarkedColumns.
+ExpressionPtr MarkStringArguments(const ExpressionPtr& expression, const LogicalNode& input,
+                                  std::vector<int>& marked_columns) {
+  static const std::set<std::string_view> kNames = {"LPAD", "OVERLAY", "REPLACE", "RPAD", "SPLIT_INDEX", "TRANSLATE"};
+  const Expressions& arguments = expression->arguments;
+  auto copy = std::make_shared<Expression>(*expression);
+  for (ExpressionPtr& argument : copy->arguments) argument = MarkStringArguments(argument, input, marked_columns);
+  if (!kNames.contains(expression->function_name) || !CopiesMarkedColumn(*arguments[0], input)) return copy;
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    if (MayLoseSurrogates(*arguments[index], input)) continue;
+    copy->arguments[index] = ReferToMarkedColumns(copy->arguments[index], input.schema.size(), marked_columns);
+  }
+  return copy;
+}
+
+// Applies `mark_columns` to the expressions of each Calc of a query without an exchange.
+LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkComparedColumns) mark_columns) {
   if (root->inputs.empty() || !ReadsJsonObjects(*root)) return root;
   auto node = std::make_shared<LogicalNode>(*root);
-  node->inputs[0] = KeepComparedSurrogates(node->inputs[0]);
+  node->inputs[0] = MarkCalcExpressions(node->inputs[0], mark_columns);
   if (!std::holds_alternative<CalcNode>(node->operation)) return node;
   auto& calc = std::get<CalcNode>(node->operation);
   const LogicalNode& input = *root->inputs[0];
   std::vector<int> marked_columns;
-  if (calc.filter) calc.filter = MarkComparedColumns(calc.filter, input, marked_columns);
-  for (ExpressionPtr& projection : calc.projections)
-    projection = MarkComparedColumns(projection, input, marked_columns);
+  if (calc.filter) calc.filter = mark_columns(calc.filter, input, marked_columns);
+  for (ExpressionPtr& projection : calc.projections) projection = mark_columns(projection, input, marked_columns);
   node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
   return node;
+}
+
+}  // namespace
+
+LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
+  return MarkCalcExpressions(MarkCalcExpressions(root, MarkComparedColumns), MarkStringArguments);
 }
 
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink) {

@@ -12,6 +12,10 @@ namespace {
 
 using ColumnReplacements = std::map<int, ExpressionPtr>;
 
+constexpr const char* kWrappedSumMessage =
+    "the sum in the AVG of a grouping key exceeds 64 bits, and Flink's optimizer may "
+    "replace that call by the key; write CASE WHEN AVG(key) IS NOT NULL THEN key END";
+
 // With `feeds_state`, each replacement has the value of its column or fails.
 ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
   ColumnReplacements replacements;
@@ -25,12 +29,9 @@ ColumnReplacements ListKeyAverages(const LogicalNode& node, bool feeds_state) {
     const auto key_column = std::ranges::find(keys, call.argument_column);
     if (call.key_replacement == KeyReplacement::kAbsent || key_column == keys.end()) continue;
     const ExpressionPtr& key = columns[key_column - keys.begin()];
-    replacements[column] =
-        call.key_replacement == KeyReplacement::kPresent && !feeds_state
-            ? key
-            : MakeAgreementCheck({average, key},
-                                 "the sum in the AVG of a grouping key exceeds 64 bits, and Flink's optimizer may "
-                                 "replace that call by the key; write CASE WHEN AVG(key) IS NOT NULL THEN key END");
+    replacements[column] = call.key_replacement == KeyReplacement::kPresent && !feeds_state
+                               ? key
+                               : MakeAgreementCheck({average, key}, kWrappedSumMessage);
   }
   return replacements;
 }
@@ -44,6 +45,14 @@ bool IsNullOnlyByPropagation(const ExpressionPtr& value) {
          std::ranges::all_of(value->arguments, IsNullOnlyByPropagation);
 }
 
+// Returns `replacements` with each agreement check reduced to its argument at `index`.
+ColumnReplacements SelectAlternative(ColumnReplacements replacements, size_t index) {
+  for (auto& [column, replacement] : replacements) {
+    if (!IsColumn(*replacement)) replacement = ExpressionPtr(replacement->arguments[index]);
+  }
+  return replacements;
+}
+
 // Unlike SubstituteColumns, it resolves no call again, which would undo GuardResultOverflows.
 ExpressionPtr ReplaceAverages(const ExpressionPtr& expression, const ColumnReplacements& replacements) {
   if (!expression) return expression;
@@ -53,7 +62,13 @@ ExpressionPtr ReplaceAverages(const ExpressionPtr& expression, const ColumnRepla
     return replacements.at(expression->column_index);
   auto copy = std::make_shared<Expression>(*expression);
   for (ExpressionPtr& argument : copy->arguments) argument = ReplaceAverages(argument, replacements);
-  return copy->arguments == expression->arguments ? expression : copy;
+  if (copy->arguments == expression->arguments) return expression;
+  const auto is_key = [](const auto& entry) { return IsColumn(*entry.second); };
+  if (!expression->function_name.ends_with(" NULL") || std::ranges::all_of(replacements, is_key)) return copy;
+  // A test for NULL can have the same result for the average and the key although they differ.
+  return MakeAgreementCheck({ReplaceAverages(expression, SelectAlternative(replacements, 0)),
+                             ReplaceAverages(expression, SelectAlternative(replacements, 1))},
+                            kWrappedSumMessage);
 }
 
 void ReplaceAverages(CalcNode& calc, const ColumnReplacements& replacements, bool feeds_state) {
