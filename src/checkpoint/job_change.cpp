@@ -284,6 +284,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
     RefuseFlinkSavepoint(plan.logical_plan);
     // Without a checkpoint, the manifest only fixes where the sources start.
     if (manifest.has_identity()) MigrateIdentity(plan, manifest);
+    CheckSkipsOfUnreadFiles(plan, manifest);
     SaveFirstListings(plan, manifest);
     proto::Manifest previous = std::exchange(manifest, {});
     manifest.mutable_first_listings()->Swap(previous.mutable_first_listings());
@@ -298,6 +299,7 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
                     manifest.checkpoint_id(), manifest.spec().replayed_overrides_hash() == 0 ? "no" : "other");
   }
   const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+  CheckSkipsOfUnreadFiles(plan, manifest);
   SaveFirstListings(plan, manifest);
   if (manifest.has_before_change() && FindDifference(manifest.identity(), identity)) {
     KeepRecordNumbering(plan, manifest);

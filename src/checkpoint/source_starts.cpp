@@ -3,15 +3,19 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/filesystem/file_source.h"
 #include "connectors/lost_input_error.h"
+#include "connectors/record_skips.h"
 #include "plan/option_class.h"
 #include "plan/original_pattern.h"
+#include "types/order_key.h"
 
 namespace lockstep {
 namespace {
@@ -198,6 +202,52 @@ void InheritGroupStart(const TableDefinition& table, const Source& source, proto
 }
 
 }  // namespace
+
+void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& manifest) {
+  using SavedTable = proto::PlanIdentity::Table;
+  const auto& saved_tables = manifest.identity().tables();
+  for (const auto& [table_index, source] : plan.connectors.sources) {
+    const TableDefinition& table = *plan.logical_plan.tables[table_index];
+    if (GetOption(table, "connector") != "filesystem" || GetOption(table, "format") != "csv" ||
+        GetOption(table, RecordSkips::kOptionKey).empty())
+      continue;
+    // Scans with different hints may share a name.
+    auto saved = std::ranges::find(saved_tables, table_index, &SavedTable::table_index);
+    if (saved == saved_tables.end() || saved->name() != table.name)
+      saved = std::ranges::find(saved_tables, table.name, &SavedTable::name);
+    if (saved == saved_tables.end() || !IsUnread(manifest, saved->table_index())) continue;
+    OptionReader options(table);
+    const RecordSkips skips = RecordSkips::ReadOption(options);
+    std::map<std::string, bool> had_offsets_by_name;
+    for (const PartitionInfo& partition : GetPartitions(manifest, saved->table_index())) {
+      if (skips.GetRangesBefore(partition.name, kMaxOffset).empty()) continue;
+      had_offsets_by_name[partition.name] =
+          saved->source_layout().reads_blank_lines() || HasBlankLineOffsets(partition);
+    }
+    if (had_offsets_by_name.empty()) continue;
+    const proto::PlanIdentity identity = ComputePlanIdentity(plan);
+    const bool reads_blank_lines = std::ranges::any_of(identity.tables(), [&](const SavedTable& current) {
+      return current.name() == table.name && current.source_layout().reads_blank_lines();
+    });
+    std::vector<PartitionInfo> partitions;
+    try {
+      partitions = source->ListPartitions({});
+    } catch (const JobError& error) {
+      throw PlanError(table.location, "{}", error.what());
+    }
+    for (const PartitionInfo& partition : partitions) {
+      const auto had_offsets = had_offsets_by_name.find(partition.name);
+      if (had_offsets == had_offsets_by_name.end() ||
+          had_offsets->second == (reads_blank_lines || HasBlankLineOffsets(partition)))
+        continue;
+      throw PlanError(table.location,
+                      "the entries for '{}' in the option '{}' of table '{}' are ambiguous, because blank lines have "
+                      "offsets in only one of this run and the previous run. No checkpoint has read the file: remove "
+                      "its entries, and add only those that the job suggests afterwards",
+                      partition.name, RecordSkips::kOptionKey, table.name);
+    }
+  }
+}
 
 void SaveFirstListings(const PhysicalPlan& plan, proto::Manifest& manifest) {
   for (const proto::TablePartitions& table : manifest.tables()) {

@@ -4,7 +4,6 @@ import re
 
 import pytest
 from kafka_jobs import BOUNDED, create_topic, make_messages, read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS
 from refusable_jobs import run_for_status
 from test_consumer_group_successors import create_source, find_candidate_id
@@ -84,7 +83,6 @@ def test_an_empty_added_partition_requires_no_predecessor(kafka, driver, tmp_pat
     assert read_file_ids(tmp_path) == [20]
 
 
-@mark_known_bug(365, is_deterministic=False)
 def test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoint(tmp_path):
     (tmp_path / "input.csv").write_text("1,1\n\n1,2\n1,x\n1,3\n")
     write_job(tmp_path, CSV_SOURCE, source_columns="a INT, b INT", query="SELECT a * b FROM events")
@@ -92,4 +90,9 @@ def test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoi
     source = CSV_SOURCE | {"scan.skip.records": "input.csv:2"}
     write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
     status = run_for_status(tmp_path, "run", "job.sql", "--allow-changes")
-    assert status == REFUSED_STATUS or {1, 2, 3} <= set(read_file_ids(tmp_path))
+    assert status == REFUSED_STATUS
+    write_job(tmp_path, CSV_SOURCE, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
+    assert "add 'input.csv:3'" in run_job(tmp_path, FAILED_STATUS).stderr
+    source = CSV_SOURCE | {"scan.skip.records": "input.csv:3"}
+    run_job(write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events"))
+    assert sorted(read_file_ids(tmp_path)) == [0, 1, 2, 3]

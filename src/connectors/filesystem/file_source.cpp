@@ -339,4 +339,8 @@ std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context) 
   return std::make_shared<FileSource>(context);
 }
 
+bool HasBlankLineOffsets(const PartitionInfo& partition) {
+  return ParseFilePartition({}, partition).second.includes_blank_lines;
+}
+
 }  // namespace lockstep

@@ -8,4 +8,7 @@ namespace lockstep {
 // indexed in the byte order of relative paths.
 std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context);
 
+// Whether the descriptor of the file gives offsets to blank lines because of the job's used columns.
+bool HasBlankLineOffsets(const PartitionInfo& partition);
+
 }  // namespace lockstep
