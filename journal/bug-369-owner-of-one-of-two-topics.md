@@ -1,0 +1,12 @@
+# Bug 369: The successor of a job that has lost one topic repeats the other
+
+Found by the fourth tester of the fixes. It is a rest of bug 359. 256570b and 6cdd2df lack the option `scan.group-offsets.predecessor`.
+
+**Symptom.** Jobs A and B of one group read one topic each. Job C replaces both with `any`, in one table. A runs again and takes its topic back, and C continues.
+Job D names C, repeats what C has read of B's topic since then, and exits with 0. Without A's second run, it repeats nothing.
+
+**Promise.** `docs/kafka.md`: `group-offsets` starts where the named predecessor stopped.
+
+**Cause.** After the conflict, C commits both topics only to `GROUP.lockstep.JOB`. It still owns B's topic, and `AddPrivateOffsets` ignores the private offsets of an owner.
+
+**Test.** `test_a_successor_continues_a_job_that_has_lost_one_of_its_topics` in `tests/integration/test_replacement_edge_cases.py`.
