@@ -10,12 +10,11 @@ The Kafka job had not committed its next 600 records after 35 s, in two of two r
 **Cause.** `ConnectivityMonitor::HandleTick` requires a majority for a broker that has never answered the node, also if the job has been running on other nodes.
 Each new node needs three successes from four peers, of which two reach the broker.
 
-**Fix.** One success suffices if the job had published a checkpoint before the node's first attempt of it. The standby of such a node leaves the other jobs
-the nodes on which the job was running. Nodes that were members at the submission, as in bug 253, still need the majority.
+**First fix.** One success sufficed if the job had published a checkpoint before the node's first attempt of it. Only the leader's memory had that fact. It was missing
+after a change of the leader, and until the nodes had reported the first publication. A new node that itself led had no attempt, and so always needed the majority.
 
-**Cost.** A restarted node counts as new, so a rolling restart can move all jobs to the few nodes that reach the broker of a job that has published.
+**Fix.** The majority rule holds only for the nodes of the first attempt since the job's admission, as in bug 253. The log tells any leader whether there has been one, since the admission clears `attempt_id`.
 
-**What remains.** A new leader knows of no published checkpoint until the next one. A node that joins in that interval still needs the majority; this was not run.
+**Cost.** A restarted node counts as new, so restarts can move all jobs to the few nodes that reach the broker of a job that has started. The others return when that job is stopped.
 
-**Test.** `test_running_job_continues_beside_another_after_nodes_without_its_broker_join` in `tests/integration/test_missed_standby.py` failed before the fix, and passed five of five runs with it.
-It keeps its mark, because it fails if the nodes join before the leader has received the reports of the first publication.
+**Tests.** `test_running_job_continues_beside_another_after_nodes_without_its_broker_join` and `test_job_continues_beside_another_after_a_restart_with_most_nodes_without_its_broker` in `tests/integration/test_missed_standby.py`.

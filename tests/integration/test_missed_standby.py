@@ -23,7 +23,6 @@ API_VERSIONS_KEY = 18
 RECOVERY_TIMEOUT_SECONDS = 35
 
 
-@mark_known_bug(356, is_deterministic=False)
 @pytest.mark.xdist_group("leader_without_broker")
 def test_running_job_continues_beside_another_after_nodes_without_its_broker_join(kafka, driver, tmp_path):
     has_blocked_request = threading.Event()
@@ -50,6 +49,33 @@ def test_running_job_continues_beside_another_after_nodes_without_its_broker_joi
         wait_until(has_blocked_request.is_set, "a request of a new node")
         driver.produce(topic, make_messages(range(600, 1200), PARTITION_COUNT))
         wait_until(lambda: read_file_ids(tmp_path) == list(range(1200)), "1200 rows", RECOVERY_TIMEOUT_SECONDS)
+
+
+@pytest.mark.xdist_group("leader_without_broker")
+@pytest.mark.parametrize("leader_client_id", ["allowed-node", "blocked-node"])
+def test_job_continues_beside_another_after_a_restart_with_most_nodes_without_its_broker(
+    leader_client_id, kafka, driver, tmp_path
+):
+    def handle_request(_api_key, frame, forward):
+        return None if b"blocked-node" in frame else forward()
+
+    topic = create_topic(driver, PARTITION_COUNT)
+    driver.produce(topic, make_messages(range(600), PARTITION_COUNT))
+    write_job(tmp_path, get_table_options(kafka, topic, "PROXY") | {"properties.client.id": "${env:CLIENT_ID}"})
+    write_live_job(tmp_path / "live.sql", output="live-output")
+    with run_kafka_proxy(kafka, handle_request), contextlib.ExitStack() as stack:
+        with start_client_node(tmp_path, "allowed-node"):
+            wait_for_nodes(tmp_path, 1)
+            submit_job(tmp_path, "live.sql")
+            submit_job(tmp_path, "job.sql")
+            wait_until(lambda: read_file_ids(tmp_path) == list(range(600)), "600 rows")
+        leader = stack.enter_context(start_client_node(tmp_path, leader_client_id))
+        wait_until(lambda: "leading" in leader.read_log(), "the new term")
+        for client_id in ["blocked-node"] * 3 + ["allowed-node"]:
+            stack.enter_context(start_client_node(tmp_path, client_id))
+        wait_until(lambda: leader.read_log().count("leading") > 1, "a view with the new nodes")
+        driver.produce(topic, make_messages(range(600, 1200), PARTITION_COUNT))
+        wait_until(lambda: read_file_ids(tmp_path) == list(range(1200)), "1200 rows", 90)
 
 
 @mark_known_bug(263, is_deterministic=False)

@@ -25,8 +25,9 @@ void AttemptTable::StartAttempt(ViewChannel& channel, const proto::StartAttempt&
   // A plan's connectors hold certificates and schema ids, which may have been replaced while the job was stopped.
   if (std::exchange(job.admission_id, start.job().admission_id()) != start.job().admission_id()) {
     job.compiled_plan = {};
-    job.has_published_before_join = start.published_checkpoint_id() > 0;
+    job.has_run_first_attempt = false;
   }
+  job.has_run_first_attempt |= start.is_first_attempt();
   job.runner = std::make_shared<AttemptRunner>(context_, channel, start, job.compiled_plan, on_failure_);
   const uint64_t attempt_id = start.job().attempt_id();
   for (EarlyFrame& frame : std::exchange(early_frames_[attempt_id], {})) {
@@ -81,9 +82,14 @@ std::set<std::string> AttemptTable::ListJobNames() const {
   return names;
 }
 
+bool AttemptTable::HasJoinedRunningJob(const proto::JobRecord& record) const {
+  const auto job = jobs_.find(record.name());
+  return record.attempt_id() != 0 && (job == jobs_.end() || job->second.admission_id != record.admission_id() || !job->second.has_run_first_attempt);
+}
+
 bool AttemptTable::HasJoinedRunningJob(const std::string& job_name) const {
   const auto job = jobs_.find(job_name);
-  return job != jobs_.end() && job->second.runner != nullptr && job->second.has_published_before_join;
+  return job != jobs_.end() && job->second.runner != nullptr && !job->second.has_run_first_attempt;
 }
 
 void AttemptTable::HandleTick() {

@@ -34,7 +34,9 @@ class AttemptTable {
   std::map<std::string, std::shared_ptr<const PhysicalPlan>> GetRunningPlans() const;
   // Also of the attempts that have no plan yet.
   std::set<std::string> ListJobNames() const;
-  // Whether the job had published a checkpoint before this node's first attempt of its current submission.
+  // Whether the job's current submission had its first attempt without this node.
+  bool HasJoinedRunningJob(const proto::JobRecord& record) const;
+  // Likewise, but false unless this node runs an attempt of the job.
   bool HasJoinedRunningJob(const std::string& job_name) const;
 
   void HandleTick();
@@ -48,7 +50,7 @@ class AttemptTable {
     CompiledPlan compiled_plan;
     uint64_t admission_id = 0;  // Of `compiled_plan`.
     int stopping_count = 0;     // The runner starts when earlier ones have freed their memory.
-    bool has_published_before_join = false;
+    bool has_run_first_attempt = false;  // Of `admission_id`.
   };
 
   struct EarlyFrame {

@@ -64,6 +64,7 @@ JobCoordinator::JobCoordinator(NodeContext& context, LogWriter& log, std::string
       job_{.name = std::move(name), .plan = std::move(running_plan)},
       creation_time_(context.environment.GetMonotonicTime()),
       needs_listing_(job_.plan == nullptr),
+      has_launched_attempt_(GetRecord().attempt_id() != 0),
       sink_claims_(context),
       attempt_scope_(context.executor),
       job_scope_(context.executor) {
@@ -171,6 +172,7 @@ void JobCoordinator::LaunchAttempt() {
   proto::StartAttempt& start = *command.mutable_start_attempt();
   *start.mutable_job() = GetRecord();
   start.set_published_checkpoint_id(published_checkpoint_id_);
+  start.set_is_first_attempt(!std::exchange(has_launched_attempt_, true));
   start.set_job_count(callbacks_.count_active_jobs());
   start.set_manifest(Compress(Codec::kZstd, job_.manifest->SerializeAsString()));
   AssignWork(*job_.plan, *job_.manifest, *view_, start);

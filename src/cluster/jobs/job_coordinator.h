@@ -84,6 +84,7 @@ class JobCoordinator {
   std::unique_ptr<AttemptCoordinator> attempt_;
   Duration creation_time_;
   bool needs_listing_;
+  bool has_launched_attempt_;  // Since the job's admission, also under an earlier leader.
   SinkClaims sink_claims_;
   EndedJobCollector collector_{context_};
   bool is_ending_ = false;

@@ -57,7 +57,7 @@ void ConnectivityMonitor::HandleTick(const proto::View& view) {
   const proto::ServerProbe& probe = probes[context_.random() % probes.size()];
   // The standby of a node that joined later leaves the other jobs the nodes on which this job was running.
   const bool needs_majority = !lost_servers_.contains({probe.host(), probe.port()}) &&
-                              !attempts_.HasJoinedRunningJob(probe.job_name()) && HasUnaffectedJob(probe, probes);
+                              !HasJoinedRunningJob(probe.job_name()) && HasUnaffectedJob(probe, probes);
   RequestIndirectProbe(view, probe, needs_majority ? kMaxProbingPeerCount : 1);
 }
 
@@ -97,6 +97,16 @@ void ConnectivityMonitor::RequestIndirectProbe(const proto::View& view, const pr
     if (view.members(index).node_id() == context_.member.node_id()) index = peer_count;
     links_.SendControl(GetEndpoint(view.members(index)), request);
   }
+}
+
+bool ConnectivityMonitor::HasJoinedRunningJob(const std::string& job_name) const {
+  bool has_joined = attempts_.HasJoinedRunningJob(job_name);
+  if (leader_ == nullptr) return has_joined;
+  // A leader that cannot reach the server starts no attempt.
+  leader_->VisitPlans([&](const proto::JobRecord& record, const PhysicalPlan&) {
+    has_joined |= record.name() == job_name && attempts_.HasJoinedRunningJob(record);
+  });
+  return has_joined;
 }
 
 // A standby restarts all jobs. Those that do not wait for the server must not move to the few nodes that reach it.

@@ -42,6 +42,7 @@ class ConnectivityMonitor {
   void RequestIndirectProbe(const proto::View& view, const proto::ServerProbe& probe, int max_peer_count);
   void HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request);
   void HandleProbeResponse(uint64_t sender_id, const proto::ServerProbe& probe);
+  bool HasJoinedRunningJob(const std::string& job_name) const;
   bool HasUnaffectedJob(const proto::ServerProbe& probe, const std::vector<proto::ServerProbe>& silent_servers) const;
   void ConfirmLoss(const proto::ServerProbe& probe);
   std::shared_ptr<const ServerMonitor> FindMonitor(const proto::ServerProbe& probe) const;
