@@ -11,7 +11,7 @@ on the same nodes every 23 s. If all requests of the follower hung, it was exclu
 **Cause.** `StoreProbe` only lists the log, and `LogWriter::IsStalled` watches only its small appends. An upload has no deadline but its retries, 48 of 10 s each by the code.
 `Leader::HandleReport` never acts on the leader's own `STORE_UNAVAILABLE`.
 
-**Fix.** 15 s after half of the nodes have saved their parts of a checkpoint, the leader has the nodes check their uploads every second. A node goes into standby, be it the
+**First fix.** 15 s after half of the nodes have saved their parts of a checkpoint, the leader has the nodes check their uploads every second. A node goes into standby, be it the
 leader, if one of its uploads has run for 15 s plus 1 s for each MiB in progress. The first condition keeps an outage of the store and its end from moving anything. The second spares a node that only
 has a large part. 15 s exceed the S3 client's timeout, so one lost request is retried first. A probe upload was rejected, since nothing says which sizes or keys fail.
 
@@ -20,8 +20,11 @@ all nodes, those whose parts it would hold go into standby.
 
 Bug 336 later narrowed the first condition to all nodes but one, of which one has uploaded data.
 
-**Open.** Commits resume after about 16 s, not 10 s. Nothing moves if several nodes have the fault, if no other node uploads data for the job, or if only the leader's manifests fail. A leader whose writes alone slow down
-gradually, and stay under 15 s, is not replaced.
+That left commits stopped for 16 s, and for good if several nodes had the fault, if no other node uploaded data for the job, or if only the leader's manifests failed.
 
-**Test.** `tests/integration/test_failed_uploads.py`.
-Its cases fail at commit 6cdd2df. The one for the limit of 10 s is still marked.
+**Fix.** The trial uploads of bug 336 need no other node's part, and cover manifests. They have the stalled upload's size and key prefix, which answers the objection to a probe.
+Their evidence does not depend on the client's retry, so a node leaves after about 5 s. It returns once its trials have succeeded for 20 s, or after 10 minutes.
+
+**Not covered.** A node whose uploads are slow but end within those 5 s keeps its work. Commits continue at that pace.
+
+**Tests.** `tests/integration/test_failed_uploads.py`, and `test_job_continues_after_the_uploads_of_its_only_node_with_data_stall` in `test_missed_standby.py`.

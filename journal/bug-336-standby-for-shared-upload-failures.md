@@ -10,14 +10,13 @@ Found by the tester of the cluster's fixes. It is a regression of the fix of bug
 **Cause.** `AttemptCoordinator::HandlePart` takes the parts of half of the nodes as proof that the store works. That count includes nodes that had
 nothing to upload, and nodes whose upload succeeded by chance.
 
-**Fix, in part.** The check starts only when a single node's part is missing, and another node has uploaded data for that checkpoint. If another node's part took
-9 s or more in this attempt's last 10 minutes, the store counts as unreliable, and the delay is 90 s instead of 15 s.
+**First fix.** The check started only when a single node's part was missing and another node had uploaded data, and waited for 90 s after a late part of another node. One upload that hung twice in a row
+still moved its node, and a faulty node stayed if it was the only one with data. The checkpoint's own uploads are too few to tell chance from a fault.
 
-**Cost.** As at 6cdd2df, nothing moves if the faulty node is the only one with data, or if two nodes have the fault. A job whose parts always take 9 s waits for 90 s.
+**Fix.** `UploadProber` replaces the leader's check. A node with a stalled upload asks a random member for 8 consecutive trial uploads with that size and key prefix, and so on the same server. If all succeed
+within the timeout, it starts 8 of its own, and goes into standby if none succeeds in twice that time and the upload still stalls. If uploads hang independently with probability p, one round has that
+outcome with probability (p(1-p))^8, at most 1 in 65,536. The timeout is a quarter of the upload's age, from 1 to 30 s.
 
-**Open.** If one node's upload hangs twice in a row before any other node's has, the leader cannot distinguish that from a fault of the node. Each new attempt starts without
-that history, so random hangs can still move several nodes in turn. The check was kept, since those nodes return by themselves, whereas without it one faulty node stops all commits indefinitely.
-Trial uploads by the other nodes would give better evidence; they were not tried.
+**Cost.** While an upload stalls, a peer writes and deletes up to 8 objects of its size each second. A peer with a stalled upload of its own makes no trial. Trials that hang block up to 10 threads of a node.
 
-**Test.** `test_uploads_that_hang_by_chance_put_no_node_into_standby`, whose second case is still marked. Its first case failed before the fix, as did
-`test_uploads_that_hang_for_all_nodes_put_none_into_standby` in `tests/integration/test_fault_attribution.py`.
+**Tests.** `test_uploads_that_hang_by_chance_put_no_node_into_standby` and `test_uploads_that_hang_for_all_nodes_put_none_into_standby` in `tests/integration/test_fault_attribution.py`.

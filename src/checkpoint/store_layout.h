@@ -15,6 +15,7 @@ inline constexpr int kOverrideDestination = -2;
 
 inline constexpr const char* kStoreIdKey = "store-id";
 inline constexpr std::string_view kLogPrefix = "log/";
+inline constexpr std::string_view kManifestDirectory = "manifests/";
 inline constexpr std::string_view kPartDirectory = "parts/";
 inline constexpr std::string_view kUnjoinedNodePrefix = "unjoined/";
 
@@ -25,7 +26,9 @@ inline std::string GetUnjoinedNodeKey(uint64_t term, uint64_t node_id) {
   return fmt::format("{}{:020}-{:016x}", kUnjoinedNodePrefix, term, node_id);
 }
 
-inline std::string GetManifestPrefix(std::string_view job_id) { return fmt::format("manifests/{}-", job_id); }
+inline std::string GetManifestPrefix(std::string_view job_id) {
+  return fmt::format("{}{}-", kManifestDirectory, job_id);
+}
 
 // `manifest_id` comes from the log's counter. The random `nonce` separates writers that took the same id.
 inline std::string GetManifestKey(std::string_view job_id, uint64_t manifest_id, uint64_t nonce) {

@@ -31,11 +31,12 @@ proto::Member DescribeMember(const NodeOptions& options, const Endpoint& endpoin
 
 Node::Node(const NodeOptions& options, Environment& environment, Transport& transport,
            std::shared_ptr<ObjectStore> store, PlanProvider plan_provider, uint64_t seed, ExitHandler on_exit)
-    : context_{options,
+    : upload_monitor_(std::make_shared<UploadMonitor>(CreateRetryingStore(store, environment), environment)),
+      context_{options,
                DescribeMember(options, transport.GetLocalEndpoint()),
                environment,
                std::make_shared<SerialExecutor>(environment),
-               CreateRetryingStore(std::move(store), environment),
+               upload_monitor_,
                std::move(plan_provider),
                std::mt19937_64(seed)},
       on_exit_(std::move(on_exit)),
@@ -50,6 +51,7 @@ Node::Node(const NodeOptions& options, Environment& environment, Transport& tran
       speed_monitor_(context_, standby_, [this](proto::Report report) { SendReport(std::move(report)); }),
       attempts_(context_, [this](const proto::Failure& failure) { HandleAttemptFailure(failure); }),
       connectivity_monitor_(context_, attempts_, leader_, links_, standby_),
+      upload_prober_(context_, *upload_monitor_, std::move(store), links_, standby_),
       network_monitor_(context_, last_view_, links_, standby_,
                        {[this](bool is_paused) { attempts_.SetInputPaused(is_paused); },
                         [this] { return GetEndpoint(election_.GetJoinContact()); }}),
@@ -138,6 +140,8 @@ void Node::HandleViewMessage(const Endpoint& sender, const proto::ControlMessage
     child_metrics_[sender.node_id] = message.metrics();
   } else if (message.has_probe_server() || message.has_server_reached()) {
     connectivity_monitor_.HandleMessage(sender, message);
+  } else if (message.has_probe_uploads() || message.has_uploads_succeeded()) {
+    upload_prober_.HandleMessage(sender, message);
   } else if (message.has_abandon_view()) {
     // The leader has ended its term. Only its children compete at first; the winner's view then reaches the others.
     const bool is_leader = sender.node_id == last_view_.members(0).node_id();
@@ -208,6 +212,7 @@ void Node::HandleTick() {
   if (channel_ != nullptr) {
     attempts_.HandleTick();
     connectivity_monitor_.HandleTick(last_view_);
+    upload_prober_.HandleTick(last_view_);
     network_monitor_.HandleTick();
     if (leader_ == nullptr) {
       store_probe_.HandleTick(election_.log_sequence(), channel_->node_count(), election_.append_delay_ms());
@@ -285,14 +290,12 @@ void Node::HandleProbeFailure(const proto::Failure& failure) {
 }
 
 void Node::HandleAttemptFailure(const proto::Failure& failure) {
-  // Only another attempt shows whether these work again. The page cache would answer a probe of the disk.
-  const auto presume_healthy = [](const Standby::HealthHandler& on_result) { on_result(true); };
-  if (failure.kind() == proto::Failure::STALLED_UPLOAD)
-    return standby_.Begin(Standby::Cause::kStalledUpload, failure.message(), presume_healthy);
   if (failure.kind() != proto::Failure::SPILL_DISK_ERROR) return;
   const Duration now = context_.environment.GetMonotonicTime();
   const bool is_repeated = std::exchange(spill_error_time_, now) > now - kRepeatedSpillErrorPeriod;
   if (!is_repeated || last_view_.members_size() < 2) return;
+  // Only another attempt shows whether the disk works again. The page cache would answer a probe.
+  const auto presume_healthy = [](const Standby::HealthHandler& on_result) { on_result(true); };
   standby_.Begin(Standby::Cause::kFailedSpillDisk, fmt::format("its spill disk fails ({})", failure.message()),
                  presume_healthy);
 }

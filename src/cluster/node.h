@@ -13,6 +13,7 @@
 #include "cluster/membership/network_monitor.h"
 #include "cluster/membership/speed_monitor.h"
 #include "cluster/membership/store_probe.h"
+#include "cluster/membership/upload_prober.h"
 #include "cluster/transport/peer_links.h"
 #include "cluster/transport/view_channel.h"
 
@@ -87,6 +88,7 @@ class Node final : private TransportListener, private LeaderHost {
   void EndRun(const proto::JobRecord& record);
   void Exit(const std::optional<proto::Failure>& failure);
 
+  std::shared_ptr<UploadMonitor> upload_monitor_;
   NodeContext context_;
   ExitHandler on_exit_;
   PeerLinks links_;
@@ -98,6 +100,7 @@ class Node final : private TransportListener, private LeaderHost {
   AttemptTable attempts_;
   std::unique_ptr<Leader> leader_;
   ConnectivityMonitor connectivity_monitor_;
+  UploadProber upload_prober_;
   proto::View last_view_;
   proto::Failure store_failure_;
   NetworkMonitor network_monitor_;

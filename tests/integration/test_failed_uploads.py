@@ -8,36 +8,35 @@ import pytest
 from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_s3_proxy
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET
 from server_process import wait_until
 
 NODE_COUNT = 3
 RECOVERY_TIMEOUT_SECONDS = 40
-PROMISED_TIMEOUT_SECONDS = 13  # 10 s for the recovery, and the rest for 20 checkpoints.
+PROMISED_TIMEOUT_SECONDS = 10
 
 
 @pytest.mark.xdist_group("failed_uploads")
 @pytest.mark.parametrize(
-    ("faulty_index", "fault", "timeout_seconds"),
+    ("faulty_indexes", "directory", "fault", "timeout_seconds"),
     [
-        (NODE_COUNT - 1, "hang", RECOVERY_TIMEOUT_SECONDS),
-        (0, "hang", RECOVERY_TIMEOUT_SECONDS),
-        (0, "lose_request", RECOVERY_TIMEOUT_SECONDS),
-        pytest.param(
-            NODE_COUNT - 1, "hang", PROMISED_TIMEOUT_SECONDS, marks=mark_known_bug(263, is_deterministic=False)
-        ),
+        ([NODE_COUNT - 1], "parts", "hang", RECOVERY_TIMEOUT_SECONDS),
+        ([0], "parts", "hang", RECOVERY_TIMEOUT_SECONDS),
+        ([0], "parts", "lose_request", RECOVERY_TIMEOUT_SECONDS),
+        ([NODE_COUNT - 1], "parts", "hang", PROMISED_TIMEOUT_SECONDS),
+        ([1, 2], "parts", "hang", RECOVERY_TIMEOUT_SECONDS),
+        ([0], "manifests", "hang", RECOVERY_TIMEOUT_SECONDS),
     ],
 )
 def test_job_continues_without_a_node_whose_uploads_fail(
-    faulty_index, fault, timeout_seconds, minio, monkeypatch, tmp_path
+    faulty_indexes, directory, fault, timeout_seconds, minio, monkeypatch, tmp_path
 ):
     is_faulty = threading.Event()
     store_options = ["--store", f"s3://{BUCKET}/{uuid.uuid4().hex}"]
 
     def choose_fault(method, path):
-        return fault if is_faulty.is_set() and method == "PUT" and "/parts/" in path else None
+        return fault if is_faulty.is_set() and method == "PUT" and f"/{directory}/" in path else None
 
     def count_checkpoints():
         return get_status(tmp_path, "job", *store_options).get("checkpoint_count", 0)
@@ -47,7 +46,7 @@ def test_job_continues_without_a_node_whose_uploads_fail(
     with contextlib.ExitStack() as stack:
         proxy = stack.enter_context(run_s3_proxy(minio.port, choose_fault))
         for index in range(NODE_COUNT):
-            environment = minio.get_environment(proxy.server_port) if index == faulty_index else None
+            environment = minio.get_environment(proxy.server_port) if index in faulty_indexes else None
             arguments = ["node", "--parallelism", 1, *store_options]
             stack.enter_context(BackgroundProcess(tmp_path, *arguments, environment=environment))
             wait_for_nodes(tmp_path, index + 1, *store_options)
@@ -56,5 +55,7 @@ def test_job_continues_without_a_node_whose_uploads_fail(
         wait_for_checkpoints(tmp_path, "job", 2, *store_options)
 
         is_faulty.set()
-        expected_count = count_checkpoints() + 20
-        wait_until(lambda: count_checkpoints() >= expected_count, "20 more checkpoints", timeout_seconds)
+        initial_count = count_checkpoints()
+        # One checkpoint may have been uploaded before the fault.
+        wait_until(lambda: count_checkpoints() >= initial_count + 2, "2 more checkpoints", timeout_seconds)
+        wait_until(lambda: count_checkpoints() >= initial_count + 20, "20 more checkpoints", RECOVERY_TIMEOUT_SECONDS)

@@ -14,7 +14,6 @@ from background_process import BackgroundProcess
 from cluster_client import start_node, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_kafka_proxy, run_s3_proxy
 from kafka_jobs import create_topic, get_table_options, write_job
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from lockstep_command import BINARY, FAILED_STATUS
 from minio_server import BUCKET
@@ -55,9 +54,7 @@ def test_uploads_that_hang_for_all_nodes_put_none_into_standby(minio, monkeypatc
 
 
 @pytest.mark.xdist_group("fault_attribution")
-@pytest.mark.parametrize(
-    "hang_counts", [(1, 3, 0), pytest.param((0, 3, 0), marks=mark_known_bug(336, is_deterministic=False))]
-)
+@pytest.mark.parametrize("hang_counts", [(1, 3, 0), (0, 3, 0)])
 def test_uploads_that_hang_by_chance_put_no_node_into_standby(hang_counts, minio, monkeypatch, tmp_path):
     """`hang_counts` has, for each node, the number of consecutive uploads that hang."""
     remaining_counts = [0] * NODE_COUNT

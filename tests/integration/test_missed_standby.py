@@ -12,7 +12,6 @@ from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_kafka_proxy, run_s3_proxy
 from kafka_jobs import create_topic, get_table_options, make_messages, read_file_ids, write_job
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET
 from server_process import wait_until
@@ -78,7 +77,6 @@ def test_job_continues_beside_another_after_a_restart_with_most_nodes_without_it
         wait_until(lambda: read_file_ids(tmp_path) == list(range(1200)), "1200 rows", 90)
 
 
-@mark_known_bug(263, is_deterministic=False)
 @pytest.mark.xdist_group("fault_attribution")
 def test_job_continues_after_the_uploads_of_its_only_node_with_data_stall(minio, monkeypatch, tmp_path):
     is_faulty = threading.Event()

@@ -12,7 +12,6 @@
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/checkpoint_builder.h"
 #include "cluster/jobs/partition_discovery.h"
-#include "cluster/publishing/upload_monitor.h"
 
 namespace lockstep {
 namespace {
@@ -31,10 +30,6 @@ constexpr Duration kPositionInterval = std::chrono::minutes(1);
 constexpr Duration kPositionDeletionInterval = std::chrono::hours(1);
 constexpr Duration kRateWindow = std::chrono::seconds(10);
 constexpr Duration kListingRetryDelay = std::chrono::milliseconds(500);
-constexpr Duration kUploadCheckInterval = std::chrono::seconds(1);
-constexpr Duration kLatePartDelay = std::chrono::seconds(9);  // Just under the S3 client's timeout.
-constexpr Duration kLatePartRetention = std::chrono::minutes(10);
-constexpr Duration kUnreliableStoreStallTimeout = std::chrono::seconds(90);
 
 }  // namespace
 
@@ -59,7 +54,6 @@ AttemptCoordinator::AttemptCoordinator(NodeContext& context, LogWriter& log, Loa
       is_draining_(job.manifest->is_final()),
       input_row_counts_{{context.environment.GetMonotonicTime(), 0}},
       timer_scope_(context.executor),
-      upload_check_scope_(context.executor),
       scope_(context.executor) {
   if (is_draining_) offset_committer_.CommitCheckpoint(job.manifest);
   ScheduleCheckpoint(is_restored_ ? std::min(GetInterval(), kFirstOutputTimeout) : GetInterval());
@@ -129,29 +123,7 @@ void AttemptCoordinator::BeginCheckpoint() {
 
 void AttemptCoordinator::HandlePart(int node_index, const proto::PartSaved& part) {
   parts_[node_index] = part;
-  const Duration now = context_.environment.GetMonotonicTime();
-  if (part.written_bytes() > 0 && now - checkpoint_start_time_ >= kLatePartDelay) late_part_times_[node_index] = now;
-  if (std::ssize(parts_) == node_count_) {
-    upload_check_scope_.Reset();
-    ConfirmPartitions();
-  } else if (std::ssize(parts_) == node_count_ - 1) {
-    // Only an upload shows that the store works, and a late one of another node suggests that it is unreliable.
-    if (std::ranges::none_of(parts_, [](const auto& entry) { return entry.second.written_bytes() > 0; })) return;
-    const bool is_store_unreliable = std::ranges::any_of(late_part_times_, [&](const auto& entry) {
-      return parts_.contains(entry.first) && now - entry.second < kLatePartRetention;
-    });
-    ScheduleUploadCheck(is_store_unreliable ? kUnreliableStoreStallTimeout : kUploadStallTimeout);
-  }
-}
-
-void AttemptCoordinator::ScheduleUploadCheck(Duration delay) {
-  upload_check_scope_.PostDelayed(delay, [this] {
-    ScheduleUploadCheck(kUploadCheckInterval);
-    proto::Command command;
-    command.set_attempt_id(attempt_id_);
-    command.mutable_check_uploads();
-    send_command_(command);
-  });
+  if (std::ssize(parts_) == node_count_) ConfirmPartitions();
 }
 
 void AttemptCoordinator::ConfirmPartitions() {

@@ -62,7 +62,6 @@ class AttemptCoordinator {
   void ScheduleCheckpoint(Duration delay);
   void BeginCheckpoint();
   void HandlePart(int node_index, const proto::PartSaved& part);
-  void ScheduleUploadCheck(Duration delay);
   void ConfirmPartitions();
   void WriteManifest(std::shared_ptr<const proto::Manifest> manifest, uint64_t released_id);
   void FinishCheckpoint(uint64_t released_checkpoint_id);
@@ -101,7 +100,6 @@ class AttemptCoordinator {
   Duration first_checkpoint_time_ = Duration::max();  // When it was saved.
   Duration next_position_time_ = Duration::min();
   Duration next_position_deletion_time_ = Duration::min();
-  std::map<int, Duration> late_part_times_;  // By node index: the arrival of its last part that took kLatePartDelay.
   uint64_t written_bytes_ = 0;
   CheckpointTiming last_checkpoint_;
 
@@ -109,7 +107,6 @@ class AttemptCoordinator {
   std::deque<std::pair<Duration, uint64_t>> input_row_counts_;  // Recent samples with their times, oldest first.
 
   TaskScope timer_scope_;
-  TaskScope upload_check_scope_;
   TaskScope scope_;
 };
 

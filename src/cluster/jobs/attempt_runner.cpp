@@ -203,20 +203,7 @@ void AttemptRunner::HandleCommand(const proto::Command& command) {
     RequestCheckpoint(command.request_checkpoint());
   } else if (command.has_request_checkpoint()) {
     early_request_ = command.request_checkpoint();
-  } else if (command.has_check_uploads()) {
-    CheckUploads();
   }
-}
-
-void AttemptRunner::CheckUploads() {
-  if (!stager_ || !stager_->HasStalledUpload()) return;
-  // One of several servers may be down for all nodes, and the others' parts may be on the rest.
-  const std::shared_ptr<const ServerMonitor>& monitor = context_.options.store_monitor;
-  if (monitor != nullptr && monitor->FindSilentServer(std::chrono::seconds(1))) return;
-  proto::Failure failure;
-  failure.set_kind(proto::Failure::STALLED_UPLOAD);
-  failure.set_message("its uploads to the store stall while those of other nodes succeed");
-  on_failure_(failure);
 }
 
 void AttemptRunner::ReceiveFrame(int node_index, std::string frame) {

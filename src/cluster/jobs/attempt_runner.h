@@ -28,8 +28,7 @@ struct CompiledPlan {
 // Use it on the executor. `channel` must stay valid until Stop.
 class AttemptRunner final : public EngineHost, public std::enable_shared_from_this<AttemptRunner> {
  public:
-  // `previous_plan` saves a compilation if the job has not changed. `on_failure` gets the failure that is reported, and
-  // STALLED_UPLOAD.
+  // `previous_plan` saves a compilation if the job has not changed. `on_failure` gets the failure that is reported.
   AttemptRunner(NodeContext& context, ViewChannel& channel, proto::StartAttempt start, CompiledPlan previous_plan,
                 FailureHandler on_failure);
 
@@ -69,7 +68,6 @@ class AttemptRunner final : public EngineHost, public std::enable_shared_from_th
   void SendPublishProgress();
   void ReportFirstOutput();
   void UpdateBackpressure();
-  void CheckUploads();
   void Fail(const proto::Failure& failure);
   void SendReport(proto::Report report);
   size_t GetMemoryLimit() const;

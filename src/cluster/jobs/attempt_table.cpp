@@ -84,7 +84,8 @@ std::set<std::string> AttemptTable::ListJobNames() const {
 
 bool AttemptTable::HasJoinedRunningJob(const proto::JobRecord& record) const {
   const auto job = jobs_.find(record.name());
-  return record.attempt_id() != 0 && (job == jobs_.end() || job->second.admission_id != record.admission_id() || !job->second.has_run_first_attempt);
+  return record.attempt_id() != 0 && (job == jobs_.end() || job->second.admission_id != record.admission_id() ||
+                                      !job->second.has_run_first_attempt);
 }
 
 bool AttemptTable::HasJoinedRunningJob(const std::string& job_name) const {

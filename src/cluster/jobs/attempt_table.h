@@ -13,7 +13,7 @@ namespace lockstep {
 // The attempts that run on one node, at most one for each job. Use it on the executor.
 class AttemptTable {
  public:
-  // `on_failure` gets the first failure that an attempt has on this node, and STALLED_UPLOAD.
+  // `on_failure` gets the first failure that an attempt has on this node.
   AttemptTable(NodeContext& context, FailureHandler on_failure)
       : context_(context), on_failure_(std::move(on_failure)), scope_(context.executor) {}
   ~AttemptTable() { StopAll(); }
@@ -48,8 +48,8 @@ class AttemptTable {
   struct Job {
     std::shared_ptr<AttemptRunner> runner;
     CompiledPlan compiled_plan;
-    uint64_t admission_id = 0;  // Of `compiled_plan`.
-    int stopping_count = 0;     // The runner starts when earlier ones have freed their memory.
+    uint64_t admission_id = 0;           // Of `compiled_plan`.
+    int stopping_count = 0;              // The runner starts when earlier ones have freed their memory.
     bool has_run_first_attempt = false;  // Of `admission_id`.
   };
 

@@ -17,8 +17,6 @@ constexpr int kMaxProbingPeerCount = 4;
 // The direct probe follows the indirect one and waits longer, so that a slow server does not fail only the direct one.
 constexpr milliseconds kIndirectProbeTimeout{500};
 constexpr milliseconds kDirectProbeTimeout{1000};
-// The server may be gone for good, or no longer have a partition of the job.
-constexpr Duration kMaxStandbyTime = std::chrono::minutes(10);
 
 std::map<int, std::shared_ptr<const ServerMonitor>> GetMonitors(const PhysicalPlan& plan) {
   std::map<int, std::shared_ptr<const ServerMonitor>> monitors;
@@ -156,7 +154,7 @@ void ConnectivityMonitor::ConfirmLoss(const proto::ServerProbe& probe) {
   const std::shared_ptr<const ServerMonitor> monitor = FindMonitor(probe);
   if (monitor == nullptr) return;
   const auto is_healthy = [monitor, probe, &environment = context_.environment,
-                           deadline = context_.environment.GetMonotonicTime() + kMaxStandbyTime] {
+                           deadline = context_.environment.GetMonotonicTime() + kMaxProbedStandbyTime] {
     return environment.GetMonotonicTime() > deadline ||
            monitor->ProbeServer({probe.host(), probe.port()}, kDirectProbeTimeout);
   };

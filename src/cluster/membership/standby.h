@@ -13,6 +13,10 @@ namespace lockstep {
 inline constexpr double kStandbySpeed = 0.3;
 inline constexpr double kReturnSpeed = 0.45;
 
+// After this time a failing probe no longer keeps a node in standby. The server may be gone for good, be slow for all
+// nodes, or no longer have a partition of the job.
+inline constexpr Duration kMaxProbedStandbyTime = std::chrono::minutes(10);
+
 // A node in standby is alive but would hold the jobs back. It leaves its view, and joins no other
 // until it has been healthy for some time. Use it on the executor.
 class Standby {

@@ -32,10 +32,9 @@ PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan>
     : plan_(std::move(plan)),
       flush_bytes_(std::min(context.options.max_part_object_bytes,
                             std::max(memory_limit / kMemoryShareDivisor, kMinFlushBytes))),
-      upload_monitor_(std::make_shared<UploadMonitor>(context.store, context.environment)),
       writer_(std::make_shared<PartWriter>(
-          upload_monitor_, job.job_id(), node_index, job.attempt_id(), flush_bytes_,
-          CreateUploadQueue(upload_monitor_, context.environment, memory_limit, flush_bytes_))),
+          context.store, job.job_id(), node_index, job.attempt_id(), flush_bytes_,
+          CreateUploadQueue(context.store, context.environment, memory_limit, flush_bytes_))),
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {

@@ -7,7 +7,6 @@
 
 #include "checkpoint/part_writer.h"
 #include "cluster/node_context.h"
-#include "cluster/publishing/upload_monitor.h"
 
 namespace lockstep {
 
@@ -29,7 +28,6 @@ class PartStager {
 
   // Whether the store is too slow for the rate of output.
   bool IsFull() const;
-  bool HasStalledUpload() const { return upload_monitor_->HasStalledUpload(); }
 
  private:
   struct CheckpointOutput {
@@ -45,7 +43,6 @@ class PartStager {
 
   std::shared_ptr<const PhysicalPlan> plan_;
   size_t flush_bytes_;
-  std::shared_ptr<UploadMonitor> upload_monitor_;
   std::shared_ptr<PartWriter> writer_;
   Callbacks callbacks_;
   std::map<uint64_t, CheckpointOutput> outputs_;  // By checkpoint id.

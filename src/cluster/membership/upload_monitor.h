@@ -9,17 +9,20 @@
 
 namespace lockstep {
 
-// Exceeds the S3 client's timeout, so that the retry of one lost request can succeed first.
-inline constexpr Duration kUploadStallTimeout = std::chrono::seconds(15);
+struct RunningUpload {
+  std::string key;
+  Duration start_time;
+  size_t byte_count = 0;
+};
 
-// Forwards calls to a store, and observes how long its creates take. Thread-safe.
+// Forwards calls to a store, and observes how long the creates of parts and manifests take. Thread-safe.
 class UploadMonitor final : public ObjectStore {
  public:
   UploadMonitor(std::shared_ptr<ObjectStore> store, const Environment& environment)
       : store_(std::move(store)), environment_(environment) {}
 
-  // Whether a create has run for kUploadStallTimeout longer than a slow link needs for all running ones.
-  bool HasStalledUpload() const;
+  // Returns the uploads that have run for `min_delay` longer than a slow link needs for all running ones.
+  std::vector<RunningUpload> ListStalledUploads(Duration min_delay) const;
 
   bool Create(const std::string& key, std::span<const std::string_view> parts) override;
   std::optional<std::string> Read(const std::string& key) override { return store_->Read(key); }
@@ -32,15 +35,10 @@ class UploadMonitor final : public ObjectStore {
   void Delete(const std::string& key) override { store_->Delete(key); }
 
  private:
-  struct RunningUpload {
-    Duration start_time;
-    size_t byte_count = 0;
-  };
-
   const std::shared_ptr<ObjectStore> store_;
   const Environment& environment_;
-  mutable std::mutex mutex_;          // Guards the member below.
-  std::list<RunningUpload> uploads_;  // The oldest first.
+  mutable std::mutex mutex_;  // Guards the member below.
+  std::list<RunningUpload> uploads_;
 };
 
 }  // namespace lockstep

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/membership/standby.h"
+#include "cluster/membership/upload_monitor.h"
+#include "cluster/transport/peer_links.h"
+
+namespace lockstep {
+
+// Puts the node into standby if one of its uploads stalls, and trial uploads of the same size and key prefix then all
+// succeed on another member and all fail on this node. A fault of the store moves nothing. Use it on the executor.
+class UploadProber {
+ public:
+  // `trial_store` is the node's store without `monitor` and without retries.
+  UploadProber(NodeContext& context, const UploadMonitor& monitor, std::shared_ptr<ObjectStore> trial_store,
+               PeerLinks& links, Standby& standby)
+      : context_(context),
+        monitor_(monitor),
+        trial_store_(std::move(trial_store)),
+        links_(links),
+        standby_(standby),
+        scope_(context.executor) {}
+
+  void HandleTick(const proto::View& view);
+
+  // Takes `probe_uploads` and `uploads_succeeded`.
+  void HandleMessage(const Endpoint& sender, const proto::ControlMessage& message);
+
+ private:
+  using ResultHandler = std::function<void(bool has_succeeded)>;
+
+  void HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request);
+  void ConfirmFault(const proto::UploadProbe& probe, int step_index);
+  void BeginStandby(const proto::UploadProbe& probe);
+  bool IsStalled(const proto::UploadProbe& probe) const;
+  // Succeeds if each of `trial_count` trials succeeds within the probe's timeout.
+  void RunConsecutiveTrials(const proto::UploadProbe& probe, int trial_count, const ResultHandler& on_result);
+  void RunTrial(const proto::UploadProbe& probe, const ResultHandler& on_result);
+
+  NodeContext& context_;
+  const UploadMonitor& monitor_;
+  std::shared_ptr<ObjectStore> trial_store_;
+  PeerLinks& links_;
+  Standby& standby_;
+  int pause_tick_count_ = 0;
+  bool is_confirming_ = false;
+  bool has_successful_trial_ = false;  // In the last confirmation.
+  // A request cannot be cancelled, so these two bound the threads that trials block.
+  bool is_serving_request_ = false;
+  int confirmation_trial_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace lockstep
