@@ -81,6 +81,13 @@ class ShardedStore final : public ObjectStore {
     }
   }
 
+  size_t GetServerIndex(std::string_view key) const {
+    if (const std::optional<size_t> index = FindServerIndex(key)) return *index;
+    // A sink's files are named ...-SHARD-N.FORMAT. Other keys, such as those of probes, go to any server.
+    if (key.starts_with("part-")) return GetShardServerIndex(ParseShardIndex(key, key.rfind('-')));
+    return XXH3_64bits(key.data(), key.size()) % servers_.size();
+  }
+
  private:
   size_t GetShardServerIndex(uint64_t shard_index) const { return 1 + shard_index % (servers_.size() - 1); }
 
@@ -88,17 +95,12 @@ class ShardedStore final : public ObjectStore {
   std::optional<size_t> FindServerIndex(std::string_view prefix) const {
     const std::string_view directory = prefix.substr(0, prefix.find('/') + 1);
     if (std::ranges::count(kLeaderDirectories, directory) != 0) return 0;
+    // A sink reaches the markers of a sink in one of its partitions.
+    if (prefix.find("/_lockstep/") != std::string_view::npos) return 0;
     // A node's parts and trails are under DIRECTORY/JOB-SHARD/.
     const size_t end = prefix.find('/', directory.size());
     if (end == std::string_view::npos) return std::nullopt;
     return GetShardServerIndex(ParseShardIndex(prefix, end));
-  }
-
-  size_t GetServerIndex(std::string_view key) const {
-    if (const std::optional<size_t> index = FindServerIndex(key)) return *index;
-    // A sink's files are named ...-SHARD-N.FORMAT. Other keys, such as those of probes, go to any server.
-    if (key.starts_with("part-")) return GetShardServerIndex(ParseShardIndex(key, key.rfind('-')));
-    return XXH3_64bits(key.data(), key.size()) % servers_.size();
   }
 
   ObjectStore& GetServer(std::string_view key) { return servers_.VerifyServer(GetServerIndex(key)); }
@@ -121,6 +123,11 @@ std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<Obje
 std::shared_ptr<const ServerMonitor> GetStoreMonitor(const ObjectStore& store) {
   const auto* sharded_store = dynamic_cast<const ShardedStore*>(&store);
   return sharded_store != nullptr ? sharded_store->monitor() : nullptr;
+}
+
+size_t GetKeyServerIndex(const ObjectStore& store, std::string_view key) {
+  const auto* sharded_store = dynamic_cast<const ShardedStore*>(&store);
+  return sharded_store != nullptr ? sharded_store->GetServerIndex(key) : 0;
 }
 
 void CheckUnconfirmedServers(ObjectStore& store, const std::function<std::vector<std::string>()>& list_required_keys) {

@@ -17,6 +17,9 @@ std::shared_ptr<ObjectStore> CreateShardedStore(std::vector<std::shared_ptr<Obje
 // Returns nullptr unless `store` is a sharded store.
 std::shared_ptr<const ServerMonitor> GetStoreMonitor(const ObjectStore& store);
 
+// Returns 0 unless `store` is a sharded store.
+size_t GetKeyServerIndex(const ObjectStore& store, std::string_view key);
+
 // Call it before the first write. Release 0.2.0 recorded only the servers that it accessed, so only the objects that
 // must exist tell an unused server from a replaced one. If `store` has such a server, it calls `list_required_keys`,
 // and throws JobError if one belongs there.

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "store/sharded_store.h"
 
 namespace lockstep {
 namespace {
@@ -14,7 +15,8 @@ namespace {
 constexpr std::string_view kRollingSuffix = " rolling";
 constexpr std::string_view kTaggedSuffix = " tagged";
 constexpr const char* kTagStartKey = "_lockstep/tagged-from";
-// Followed by a hash of a file's key. The content is the directory's path below that of the sink that has the file.
+// Followed by a hash of a file's key and server index. The content is the directory's path below that of the sink that
+// has the file.
 constexpr const char* kFileWriterPrefix = "_lockstep/writer-";
 
 DirectoryIdentity ParseDirectoryIdentity(const std::string& text) {
@@ -85,8 +87,9 @@ std::string ResolveSharedFileKey(ObjectStore& store, const std::string& key, uin
     const std::optional<std::string> tag_start = store.Read(path + kTagStartKey);
     if (!tag_start || checkpoint_id >= std::stoull(*tag_start)) continue;
     const std::string inner_key = key.substr(path.size());
-    const std::string writer_key =
-        fmt::format("{}{}{:016x}", path, kFileWriterPrefix, XXH3_64bits(inner_key.data(), inner_key.size()));
+    // The sinks may choose different servers, where their files do not collide and neither sees the other's.
+    const uint64_t file_hash = XXH3_64bits_withSeed(inner_key.data(), inner_key.size(), GetKeyServerIndex(store, key));
+    const std::string writer_key = fmt::format("{}{}{:016x}", path, kFileWriterPrefix, file_hash);
     if (!HasOtherContent(store, key, parts) && ReadOrCreateObject(store, writer_key, "/" + path) == "/" + path) break;
     const DirectoryIdentity directory = ParseDirectoryIdentity(store.Read(path + kDirectoryIdentityKey).value_or(""));
     return std::string(key).insert(key.find('.', name_index), FormatFileTag(directory));
