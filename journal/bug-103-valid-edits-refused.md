@@ -32,7 +32,13 @@ A change of `scan.order` was refused if any table had two scan modes. Only the q
 
 The refusals after a kill end with a clean stop, which they name, and so remain. Bug 279 narrowed the one for spilled state.
 
+## Overrides and views
+
+Overrides refer only to sources, so a job with `--overrides` now takes the reserved indexes if no source moves. A new hint in a view shifted the tables that are declared after the
+view; `AppendHintedSources` now gives it an index after all tables. Both tests are in `test_remaining_edit_limits.py`, and fail at 652afa5.
+
 ## What remains
 
-`test_remaining_edit_limits.py` has three marked tests. A hinted job with `--overrides` cannot gain a sink. A hint cannot change in a view that precedes a CREATE TABLE
-statement. After a kill, `--dry-run` takes the job for a running one, and accepts an edit that the run refuses because of spilled input.
+That file has two marked cases. A job with a hinted source and `--overrides` cannot gain a table before that hint: the overrides are read and hashed by index before the store
+is opened. After a kill, `--dry-run` takes the job for a running one, and accepts an edit that the run refuses because of spilled input. The store does not tell the two apart,
+and refusing both would refuse the preview for every running job that spills.

@@ -27,3 +27,6 @@ changed, before it writes a row, and the changelog has the step. Reordering the 
 
 The refusal names the way that keeps them: the earlier release finishes those windows under `lockstep.window-end.until`, and a new job starts after that boundary.
 With that setting, release 0.2.0 kept the recorded state and wrote the count 150,000.
+
+**Considered for the rest, not built.** Reordering the saved keys moves groups to other key groups, and can make two keys equal. Their sessions or order-sensitive aggregates
+cannot be merged without the rows. Keeping the earlier cast for an upgraded query would keep bug 235 in all its later windows.

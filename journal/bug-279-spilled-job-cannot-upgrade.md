@@ -20,3 +20,7 @@ run of the earlier release.
 **Test.** `test_a_query_that_the_upgrade_replaces_does_not_block_the_others` in `tests/integration/test_upgrade_limits.py`.
 Its spilled case fails at 6cdd2df.
 A marked test in `test_remaining_edit_limits.py` shows the refusal for a member of the spilled operator.
+
+**Considered for the rest, not built.** The log's columns follow the members' order, and members share equal expressions. A replaced member's expressions are not in the
+checkpoint, so equal column types prove nothing: `(a, b)` and `(b, a)` would silently swap a kept member's arguments. Only members before the first replaced one, without filters,
+have known columns. Converting the log for that case alone would leave the refusal for all others, and would risk wrong sums where there is now a remedy that keeps the state.

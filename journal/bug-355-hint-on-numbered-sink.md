@@ -8,10 +8,10 @@ Under the name `sink_9`, the edit succeeds. An edit in which one sink loses a hi
 **Promise.** A query keeps its state when the name of its sink or a harmless option changes (docs/changing-jobs.md).
 
 **Cause.** `ListHintedTables` takes a name that ends with `_` and the table index for a redeclared table, so `SwapSinkIndexes` does not move it.
-The cause of the second failure was not examined.
+In the second failure, the index of the sink that lost its hint went to any new hinted sink, whatever its location.
 
 **Test.** `test_a_sink_whose_name_ends_with_its_table_index_can_gain_a_hint` in `tests/integration/test_reverted_edits.py`.
-The case `other` failed before the fix. The case `sink` shows what remains.
+Its case `sink` and `test_a_hint_can_move_to_another_sink_and_back` fail at 652afa5.
 
-**Fix, in part.** A table counts as redeclared only if another table has its name without the suffix. It costs nothing. A job that declares both `sink` and
-`sink_1` still fails, as the plan does not tell the latter from a redeclared `sink`. The second failure was not attempted.
+**Fix.** The catalog marks a redeclared table in its definition. A first fix, which looked for another table with the name without the suffix, failed for a job with both
+`sink` and `sink_1`. A removed hinted sink now passes its index to a hinted sink of another table only if their locations do not contradict that. Neither costs anything.

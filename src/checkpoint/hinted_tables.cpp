@@ -49,6 +49,48 @@ std::vector<std::pair<Identity::Table, Identity::Table>> MatchSinksByLocation(co
   return pairs;
 }
 
+// Returns the name of the new sink of `plan` that has the location of the removed `sink`. Otherwise it returns the
+// first of `candidate_names` that continues no other removed sink, or an empty string.
+std::string FindRenamedSink(const Identity& saved, const Identity::Table& sink, const PhysicalPlan& plan,
+                            std::vector<std::string> candidate_names) {
+  const Identity current = ComputePlanIdentity(plan);
+  const auto is_missing_sink = [](const Identity& identity, const Identity::Table& table) {
+    return !IsRead(table) && std::ranges::count(identity.tables(), table.name(), &Identity::Table::name) == 0;
+  };
+  std::string declared_name;
+  for (const Identity::Table& table : current.tables()) {
+    if (!is_missing_sink(saved, table)) continue;
+    const auto is_predecessor = [&](const Identity::Table& other) {
+      return is_missing_sink(current, other) && other.location_hash() == table.location_hash();
+    };
+    if (table.location_hash() == sink.location_hash()) {
+      if (std::ranges::count(candidate_names, table.name()) != 0) return table.name();
+      declared_name = table.name();
+    } else if (std::ranges::any_of(saved.tables(), is_predecessor)) {
+      std::erase(candidate_names, table.name());
+    }
+  }
+  return !declared_name.empty() || candidate_names.empty() ? declared_name : candidate_names.front();
+}
+
+// A new hint in a view shifts the tables that are declared after the view. If `plan` has moved a saved table, its new
+// hinted sources get indexes after all tables. Returns whether `names` have changed.
+bool AppendHintedSources(const Identity& saved, const PhysicalPlan& plan, NamesByIndex& names) {
+  const std::vector<TablePtr>& tables = plan.logical_plan.tables;
+  const auto has_moved = [&](const Identity::Table& table) {
+    const auto same = std::ranges::find(tables, table.name(), &TableDefinition::name);
+    return same != tables.end() && (*same)->table_index > table.table_index();
+  };
+  if (std::ranges::none_of(saved.tables(), has_moved)) return false;
+  int next_index = static_cast<int>(tables.size());
+  for (const TablePtr& table : tables) {
+    if (!FindBaseName(table->name).empty() && !names.contains(table->table_index) &&
+        !plan.connectors.sinks.contains(table->table_index))
+      names[next_index++] = table->name;
+  }
+  return next_index > std::ssize(tables);
+}
+
 // A sink that gains or loses its hint takes the saved sink's index. The table of `plan` with that index gets the sink's
 // in exchange, so that no other table moves. Returns whether `names` have changed.
 bool SwapSinkIndexes(const Identity& saved, const PhysicalPlan& plan, NamesByIndex& names) {
@@ -92,21 +134,15 @@ std::map<std::string, int> ListHintedTables(const LogicalPlan& plan) {
     return indexes;
   // SwapSinkIndexes also moves declared tables. A redeclared one is named after an earlier table and the first free
   // index, and takes that index again.
-  const auto is_redeclared = [&](const TableDefinition& table) {
-    const std::string suffix = fmt::format("_{}", table.table_index);
-    return table.name.ends_with(suffix) &&
-           std::ranges::any_of(plan.tables, [&](const TablePtr& other) { return other->name + suffix == table.name; });
-  };
   for (const TablePtr& table : plan.tables) {
-    if (!table->name.empty() && !is_redeclared(*table)) indexes[table->name] = table->table_index;
+    if (!table->name.empty() && !table->is_redeclared) indexes[table->name] = table->table_index;
   }
   return indexes;
 }
 
 std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                                 proto::JobSpec& spec) {
-  // Replayed overrides have been read with the indexes of `plan`.
-  if (manifest.checkpoint_id() == 0 || spec.replayed_overrides_hash() != 0) return std::nullopt;
+  if (manifest.checkpoint_id() == 0) return std::nullopt;
   const proto::Manifest& saved = manifest.has_before_change() ? manifest.before_change() : manifest;
   NamesByIndex names;
   for (const proto::HintedTable& table : saved.spec().hinted_tables()) names[table.table_index()] = table.name();
@@ -127,7 +163,10 @@ std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const 
         new_sink_names.empty())
       continue;
     auto successor = std::ranges::find(new_sink_names, FindBaseName(table.name()), FindBaseName);
-    if (successor == new_sink_names.end()) successor = new_sink_names.begin();
+    if (successor == new_sink_names.end()) {
+      successor = std::ranges::find(new_sink_names, FindRenamedSink(saved.identity(), table, plan, new_sink_names));
+      if (successor == new_sink_names.end()) continue;
+    }
     names[table.table_index()] = *successor;
     new_sink_names.erase(successor);
   }
@@ -148,8 +187,19 @@ std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const 
     }
   }
   std::optional<PhysicalPlan> renumbered_plan = ReserveIndexes(plan, names, spec);
-  if (!SwapSinkIndexes(saved.identity(), renumbered_plan ? *renumbered_plan : plan, names)) return renumbered_plan;
-  return ReserveIndexes(plan, names, spec);
+  if (AppendHintedSources(saved.identity(), renumbered_plan ? *renumbered_plan : plan, names))
+    renumbered_plan = ReserveIndexes(plan, names, spec);
+  if (SwapSinkIndexes(saved.identity(), renumbered_plan ? *renumbered_plan : plan, names))
+    renumbered_plan = ReserveIndexes(plan, names, spec);
+  // Replayed overrides have been read with the source indexes of `plan`.
+  const auto keeps_index = [&](int index) {
+    return renumbered_plan->logical_plan.tables.at(index)->name == plan.logical_plan.tables[index]->name;
+  };
+  if (!renumbered_plan || spec.replayed_overrides_hash() == 0 ||
+      std::ranges::all_of(plan.connectors.sources | std::views::keys, keeps_index))
+    return renumbered_plan;
+  spec.clear_hinted_tables();
+  return std::nullopt;
 }
 
 bool ApplyHintedTables(const proto::JobSpec& spec, const std::filesystem::path& working_directory, LogicalPlan& plan,

@@ -33,8 +33,9 @@ struct TableDefinition {
   std::vector<MetadataColumn> metadata_columns;
   ExpressionPtr watermark;  // A timestamp over the stored row, or nullptr.
   std::map<std::string, TableOption> options;
-  TimeZone time_zone;        // The job's zone.
-  ExpressionPtr event_time;  // Over the stored row; nullptr without a watermark.
+  TimeZone time_zone;          // The job's zone.
+  ExpressionPtr event_time;    // Over the stored row; nullptr without a watermark.
+  bool is_redeclared = false;  // It reuses the name of a dropped or hidden table, so `name` has a suffix.
 };
 
 using TablePtr = std::shared_ptr<const TableDefinition>;

@@ -6,7 +6,7 @@ import re
 
 import pytest
 from known_bugs import mark_known_bug
-from lockstep_command import run_lockstep
+from lockstep_command import REFUSED_STATUS, run_lockstep
 from minio_server import MinioServer
 from recorded_savepoints import SESSION
 from refusable_jobs import run_for_status
@@ -21,7 +21,7 @@ from test_upgrade_limits import (
     write_nested_sink_job,
     write_time_cast_job,
 )
-from tumble_jobs import EventTopic, declare_sink, format_insert, run_until_window
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("remaining_edit_limits")
 
@@ -31,28 +31,50 @@ def topic(kafka, driver):
     return EventTopic(kafka, driver)
 
 
-@mark_known_bug(103)
-def test_a_hinted_job_with_overrides_can_gain_a_sink(kafka, driver, tmp_path):
+@pytest.mark.parametrize(
+    "source",
+    ["events", pytest.param("hinted", marks=mark_known_bug(103))],
+)
+def test_a_hinted_job_with_overrides_can_gain_a_sink(source, kafka, driver, tmp_path):
     topic = EventTopic(kafka, driver, 2)
     override = {"kind": "idle", "step": {"tick": 0, "index": 0}, "table": "events", "partition": 1, "offset": 0}
     (tmp_path / "overrides.jsonl").write_text(json.dumps(override) + "\n")
     tables = topic.declare_table() + declare_sink("totals")
     query = format_insert("totals /*+ OPTIONS('sink.parallelism' = '1') */")
+    if source == "hinted":
+        query += "CREATE VIEW hinted AS SELECT * FROM events /*+ OPTIONS('scan.watermark.idle-timeout' = '1 h') */;"
+        tables += declare_sink("others")
+        query += format_insert("others", source)
     for partition in range(2):
         topic.produce_seconds(range(15), partition)
     run_until_window(tmp_path, tables + query, "totals", 0, "--overrides", "overrides.jsonl")
     (tmp_path / "job.sql").write_text(tables + declare_sink("added") + query + format_insert("added"))
     run_lockstep(tmp_path, "run", "job.sql", "--dry-run", "--overrides", "overrides.jsonl")
+    sql = (tmp_path / "job.sql").read_text()
+    for seconds, flags in [(range(15, 35), ["--allow-changes"]), (range(35, 45), [])]:
+        topic.produce_seconds(seconds)
+        run_until_window(tmp_path, sql, "added", seconds.stop - 15, "--overrides", "overrides.jsonl", *flags)
+    totals = read_totals(tmp_path, "totals")
+    assert totals[10] >= totals[20] == totals[30] == 10  # The records of the idle partition may be late.
+    assert read_totals(tmp_path, "added") == {20: 10, 30: 10}
 
 
-@mark_known_bug(103)
 def test_a_hint_can_change_in_a_view_that_precedes_the_sinks(topic, tmp_path):
     sql = topic.declare_table()
     sql += "CREATE VIEW hinted AS SELECT * FROM events /*+ OPTIONS('scan.watermark.idle-timeout' = '1 h') */;"
-    sql += declare_sink("totals") + format_insert("totals", "hinted")
+    sql += declare_sink("totals") + declare_sink("others") + format_insert("others") + format_insert("totals", "hinted")
     topic.produce_seconds(range(15))
     run_until_window(tmp_path, sql, "totals", 0)
-    assert "The query of 'totals'" in preview_edit(tmp_path, sql.replace("'1 h'", "'2 h'"))
+    sql = sql.replace("'1 h'", "'2 h'")
+    # Another hint gives another table, which is read from its start.
+    assert "Give it a new sink" in preview_edit(tmp_path, sql, expected_status=REFUSED_STATUS)
+    sql = sql.replace(format_insert("totals", "hinted"), declare_sink("added") + format_insert("added", "hinted"))
+    topic.produce_seconds(range(15, 25))
+    run_until_window(tmp_path, sql, "added", 10, "--allow-changes")
+    topic.produce_seconds(range(25, 35))
+    for name in ["added", "others"]:
+        run_until_window(tmp_path, sql, name, 20)
+        assert read_totals(tmp_path, name) == {0: 10, 10: 10, 20: 10}
 
 
 @mark_known_bug(103, is_deterministic=False)
@@ -72,11 +94,14 @@ def test_a_time_zone_with_the_same_offset_keeps_an_upgraded_query_without_a_wate
     assert "'totals' is edited" in preview_edit(tmp_path, set_time_zone("Europe/London", sql))
 
 
-@mark_known_bug(278, is_deterministic=False)
-def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(require_micromamba, tmp_path):
-    """The first server gets the recorded objects, and the second one the file of the inner sink. With the job id of
-    this recording, the hash of the outer sink's file also selects the second server."""
-    extract_archive(tmp_path, "0.2.0", "colliding-sinks")
+@pytest.mark.parametrize("published_id", [None, 1, -1])
+@pytest.mark.parametrize(("job_name", "outer_server_index"), [("colliding-sinks", 1), ("nested-sinks", 0)])
+def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(
+    job_name, outer_server_index, published_id, require_micromamba, tmp_path
+):
+    """The first server gets the recorded objects. The inner sink's file, with the id -1, belongs on the second one, and
+    the recorded job id decides about the outer sink's. Release 0.2.0 has written the file with `published_id`."""
+    extract_archive(tmp_path, "0.2.0", job_name)
     write_nested_sink_job(tmp_path)
     objects = json.loads((tmp_path / "objects.json").read_text())
     inner_path = f"{SINK_PREFIX}/dt=monday"
@@ -88,7 +113,9 @@ def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_re
             for path in [SINK_PREFIX, inner_path]:
                 upload_object(server, f"{path}/_lockstep/server", f"server {number} of {len(servers)}")
         job_id = objects[f"{SINK_PREFIX}/_lockstep/job"]
-        upload_object(servers[1], f"{inner_path}/part-{job_id}-{1:012}-0-0.json", '{"id":-1}\n')
+        if published_id:
+            key = f"{inner_path}/part-{job_id}-{1:012}-0-0.json"
+            upload_object(servers[outer_server_index if published_id == 1 else 1], key, f'{{"id":{published_id}}}\n')
         endpoints = ",".join(server.get_environment()["AWS_ENDPOINT_URL_S3"] for server in servers)
         environment = servers[0].get_environment() | {"AWS_ENDPOINT_URL_S3": endpoints}
         assert run_for_status(tmp_path, "run", "job.sql", environment=environment) == 0

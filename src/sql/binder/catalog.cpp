@@ -143,12 +143,13 @@ bool Catalog::IsNameFree(const SyntaxName& name, CreateMode mode) const {
 // Signatures identify a table by its name, so a table that reuses a dropped or hidden one's name gets a suffix.
 const BoundTable& Catalog::AddTable(CreateTableStatement statement) {
   while (min_free_index_ < std::ssize(definitions_) && definitions_[min_free_index_]) ++min_free_index_;
+  const bool is_redeclared = tables_by_unique_name_.contains(statement.name.text);
   while (tables_by_unique_name_.contains(statement.name.text))
     statement.name.text += fmt::format("_{}", min_free_index_);
   const auto reserved = reserved_indexes_.find(statement.name.text);
   const int table_index = reserved != reserved_indexes_.end() ? reserved->second : min_free_index_;
-  const BoundTable& table =
-      *tables_.emplace_back(std::make_unique<BoundTable>(BindTable(std::move(statement), table_index, time_zone_)));
+  const BoundTable& table = *tables_.emplace_back(
+      std::make_unique<BoundTable>(BindTable(std::move(statement), table_index, is_redeclared, time_zone_)));
   tables_by_unique_name_[table.definition->name] = &table;
   (table_index < std::ssize(definitions_) ? definitions_[table_index] : definitions_.emplace_back()) = table.definition;
   ChargeSize(table.relation->size + std::ssize(table.statement.options), table.definition->location);

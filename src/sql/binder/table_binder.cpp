@@ -204,15 +204,18 @@ bool StoresNullability(const CreateTableStatement& statement) {
   return !statement.query || HasFormat(statement, "avro");
 }
 
-BoundTable BindTable(CreateTableStatement statement, int table_index, const TimeZone& time_zone) {
+BoundTable BindTable(CreateTableStatement statement, int table_index, bool is_redeclared, const TimeZone& time_zone) {
   ValidateColumns(statement);
   // To Flink every TIME(p) is TIME(0). Only the CSV decoder depends on the precision.
   if (HasFormat(statement, "csv")) {
     for (ColumnSyntax& column : statement.columns) RemoveTimePrecision(column.type.type);
   }
   const SqlLocation location = statement.name.location;
-  const auto table = std::make_shared<TableDefinition>(TableDefinition{
-      .name = statement.name.text, .table_index = table_index, .location = location, .time_zone = time_zone});
+  const auto table = std::make_shared<TableDefinition>(TableDefinition{.name = statement.name.text,
+                                                                       .table_index = table_index,
+                                                                       .location = location,
+                                                                       .time_zone = time_zone,
+                                                                       .is_redeclared = is_redeclared});
   for (const auto& [key, option] : statement.options) {
     table->options[key] = {ExpandEnvironmentVariables(key, option), option.location};
   }

@@ -20,6 +20,6 @@ CreateTableStatement ApplyLikeClause(CreateTableStatement statement, const Creat
 bool StoresNullability(const CreateTableStatement& statement);
 
 // Also replaces each ${env:NAME} in an option value with that environment variable.
-BoundTable BindTable(CreateTableStatement statement, int table_index, const TimeZone& time_zone);
+BoundTable BindTable(CreateTableStatement statement, int table_index, bool is_redeclared, const TimeZone& time_zone);
 
 }  // namespace lockstep
