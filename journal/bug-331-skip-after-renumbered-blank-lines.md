@@ -17,4 +17,4 @@ table has exactly the checkpoint's skip entries, which are of the earlier number
 **Test.** `test_a_suggested_skip_hides_no_valid_record_after_another_edit` in `tests/integration/test_edit_side_effects.py`. The control adds only the entry.
 The two cases with another edit failed before the fix.
 
-Bug 351 narrows this fix: an edit that also changes the entries of a renumbered file is refused.
+The fix of bug 351 replaces this one: an entry names its numbering.

@@ -10,13 +10,19 @@ The original SQL with that entry then skips a valid record, and suggests another
 **Cause.** `KeepRecordNumbering` keeps the numbering of the reverted edit, in which the blank line has an offset. An entry does not identify its numbering.
 
 **Test.** `test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit` in `tests/integration/test_reverted_edits.py`.
-The case `a` failed before the fix. The case `b` shows what remains.
+Its case `b` fails at 652afa5. `test_csv_skip_numbering.py` has each kind of suggestion, random entries in four numberings, and a changed entry of a consumed record.
 
-**Fix, in part.** A further edit takes, for each renumbered file, the numbering under which the job has run with the file's entries: that of the checkpoint,
-or else that of the previous edit. Any other entries may be of either numbering, so the edit is refused before it changes anything. The user runs it with the
-previous entries, and adds the one that the job then suggests. That costs one more failed run, also for a file without blank lines. The sequence of bug 331 is
-refused too, as the store cannot tell it from this one. Its test now follows the remedy, and expects the same rows.
+**Failed attempts.** The fixes of bugs 331 and 365, and the first one of this bug, inferred an entry's numbering from the run in which it appeared, and refused where that was
+unclear. No such rule is complete, since a user can add an entry any number of runs later. Refusing to renumber a failed job's files would refuse the edit that repairs it.
+Renumbering only after the failed record would lose the rows of earlier blank lines.
 
-**What remains.** An entry that was suggested under one numbering, and is first added in a run after the one that changed the numbering, still skips another record.
-Refusing to renumber the files of a failed job would also refuse the edit that repairs it. Renumbering only after the failed record would lose the rows of the blank lines
-before it. A complete fix needs an entry that names its numbering, which is new syntax. None of these three was built.
+**Fix.** The entry names its numbering. `a.csv:7` always has that of release 0.2.0. Where the used columns give blank lines offsets, errors suggest
+`a.csv/blank-lines-from-5:7`. `ConvertSkips` turns an entry of another numbering into the job's, by counting the file's records in both. The reader, the check of consumed
+offsets and the replay all use it. `KeepRecordNumbering` and the refusals for used columns are gone.
+
+Suggesting plain entries only was not built: each failure and each later start would read the file again, and no entry could list a blank line.
+
+**Cost.** A new form of the partition name. With an entry of another numbering, each reader of the file first reads it up to that entry.
+
+**Not covered.** As in 0.2.0, a plain entry depends on `ignore-parse-errors` and on whether the table declares one column. Both are fixed once the job has a checkpoint, and
+`CheckSkipsOfUnreadFiles` still refuses their change together with entries before that.

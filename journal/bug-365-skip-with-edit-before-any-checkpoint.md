@@ -22,3 +22,5 @@ listing if the same edit renames the table, or if the previous run ended before 
 
 **Test.** `test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoint` in `tests/integration/test_job_start_offsets.py`.
 It follows the remedy to the complete output, and fails at 6cdd2df.
+
+The fix of bug 351 replaces the refusal for an edit of the used columns, so the test now expects the complete output at once.

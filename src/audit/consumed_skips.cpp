@@ -5,6 +5,7 @@
 
 #include "audit/stored_job.h"
 #include "checkpoint/manifest.h"
+#include "connectors/filesystem/file_source.h"
 #include "connectors/record_skips.h"
 #include "connectors/scan_scope.h"
 
@@ -37,14 +38,21 @@ std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const pr
   const bool is_ordered = !IsUnordered(plan, query_index);
   std::map<int, std::string> texts;
   for (const proto::TablePartitions& table : manifest.tables()) {
+    const auto source = plan.connectors.sources.find(table.table_index());
+    if (source == plan.connectors.sources.end()) continue;
     RecordSkips skips = RecordSkips::Parse(table.skipped_records()).value();
+    const std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index());
     for (const proto::EarlierSkips& earlier : table.earlier_skips() | std::views::reverse) {
       if (earlier.is_ordered() != is_ordered || (is_ordered && earlier.scope() != scope) ||
           earlier.checkpoint_id() <= start_checkpoint_id) {
         continue;
       }
-      skips.ReplaceRangesBefore(table.partitions(earlier.partition_index()).name(), earlier.end_offset(),
-                                RecordSkips::Parse(earlier.skipped_records()).value());
+      const PartitionInfo& partition = partitions.at(earlier.partition_index());
+      RecordSkips earlier_skips = RecordSkips::Parse(earlier.skipped_records()).value();
+      ConvertFileSkips(*source->second, earlier.partition_index(), partition, earlier_skips);
+      ConvertFileSkips(*source->second, earlier.partition_index(), partition, skips);
+      skips.ReplaceRangesBefore(GetSkipName(*plan.logical_plan.tables.at(table.table_index()), partition),
+                                earlier.end_offset(), earlier_skips);
       texts[table.table_index()] = skips.FormatOption();
     }
   }

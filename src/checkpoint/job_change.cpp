@@ -10,8 +10,6 @@
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/sink_change.h"
 #include "checkpoint/source_starts.h"
-#include "connectors/record_skips.h"
-#include "plan/option_reader.h"
 #include "plan/result_bounds.h"
 #include "types/order_key.h"
 
@@ -52,39 +50,6 @@ void CopyJobFields(const proto::Manifest& source, proto::Manifest& destination) 
     if (index == destination.pending_size()) destination.add_pending();
     *destination.mutable_pending(index)->mutable_query_watermarks() = source.pending(index).query_watermarks();
     *destination.mutable_pending(index)->mutable_skipped_sink_indexes() = source.pending(index).skipped_sink_indexes();
-  }
-}
-
-// A change without a checkpoint may have renumbered the records of a file, in its descriptor. The next change takes the
-// numbering under which the job has run with the file's entries of 'scan.skip.records'. Other entries are ambiguous.
-void KeepRecordNumbering(const PhysicalPlan& plan, proto::Manifest& manifest) {
-  for (proto::TablePartitions& saved : *manifest.mutable_before_change()->mutable_tables()) {
-    if (!plan.connectors.sources.contains(saved.table_index())) continue;
-    const TableDefinition& table = *plan.logical_plan.tables[saved.table_index()];
-    OptionReader options(table);
-    const auto changed =
-        std::ranges::find(manifest.tables(), saved.table_index(), &proto::TablePartitions::table_index);
-    if (options.FindString("connector") != "filesystem" || changed == manifest.tables().end() ||
-        changed->partitions_size() != saved.partitions_size())
-      continue;
-    const RecordSkips skips = RecordSkips::ReadOption(options);
-    const RecordSkips saved_skips = RecordSkips::Parse(saved.skipped_records()).value();
-    const RecordSkips changed_skips = RecordSkips::Parse(changed->skipped_records()).value();
-    for (int index = 0; index < saved.partitions_size(); ++index) {
-      const proto::Partition& partition = changed->partitions(index);
-      if (partition.SerializeAsString() == saved.partitions(index).SerializeAsString()) continue;
-      const RecordSkips::OffsetRanges ranges = skips.GetRangesBefore(partition.name(), kMaxOffset);
-      if (ranges == saved_skips.GetRangesBefore(partition.name(), kMaxOffset)) continue;
-      if (ranges != changed_skips.GetRangesBefore(partition.name(), kMaxOffset)) {
-        throw PlanError(table.location,
-                        "the option '{}' of table '{}' cannot change for '{}' together with this edit: the offsets are "
-                        "ambiguous, because the previous edit has given offsets to blank lines. To keep the job's "
-                        "state, run this edit with the option's previous value, '{}', and add only the entries that "
-                        "the job suggests afterwards",
-                        RecordSkips::kOptionKey, table.name, partition.name(), changed->skipped_records());
-      }
-      *saved.mutable_partitions(index) = partition;
-    }
   }
 }
 
@@ -302,7 +267,6 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
   CheckSkipsOfUnreadFiles(plan, manifest);
   SaveFirstListings(plan, manifest);
   if (manifest.has_before_change() && FindDifference(manifest.identity(), identity)) {
-    KeepRecordNumbering(plan, manifest);
     CopyJobFields(manifest.before_change(), manifest);
     manifest.clear_before_change();
   }

@@ -3,14 +3,12 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
-#include <map>
 #include <thread>
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
-#include "connectors/filesystem/file_source.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/record_skips.h"
 #include "plan/option_class.h"
@@ -218,28 +216,13 @@ void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& ma
     if (saved == saved_tables.end() || !IsUnread(manifest, saved->table_index())) continue;
     OptionReader options(table);
     const RecordSkips skips = RecordSkips::ReadOption(options);
-    std::map<std::string, bool> had_offsets_by_name;
-    for (const PartitionInfo& partition : GetPartitions(manifest, saved->table_index())) {
-      if (skips.GetRangesBefore(partition.name, kMaxOffset).empty()) continue;
-      had_offsets_by_name[partition.name] =
-          saved->source_layout().reads_blank_lines() || HasBlankLineOffsets(partition);
-    }
-    if (had_offsets_by_name.empty()) continue;
     const proto::PlanIdentity identity = ComputePlanIdentity(plan);
     const bool reads_blank_lines = std::ranges::any_of(identity.tables(), [&](const SavedTable& current) {
       return current.name() == table.name && current.source_layout().reads_blank_lines();
     });
-    std::vector<PartitionInfo> partitions;
-    try {
-      partitions = source->ListPartitions({});
-    } catch (const JobError& error) {
-      throw PlanError(table.location, "{}", error.what());
-    }
-    for (const PartitionInfo& partition : partitions) {
-      const auto had_offsets = had_offsets_by_name.find(partition.name);
-      if (had_offsets == had_offsets_by_name.end() ||
-          had_offsets->second == (reads_blank_lines || HasBlankLineOffsets(partition)))
-        continue;
+    if (reads_blank_lines == saved->source_layout().reads_blank_lines()) continue;
+    for (const PartitionInfo& partition : GetPartitions(manifest, saved->table_index())) {
+      if (skips.GetRangesBefore(partition.name, kMaxOffset).empty()) continue;
       throw PlanError(table.location,
                       "the entries for '{}' in the option '{}' of table '{}' are ambiguous, because blank lines have "
                       "offsets in only one of this run and the previous run. No checkpoint has read the file: remove "

@@ -10,8 +10,8 @@
 // A source's start, such as 'latest-offset', is resolved once: no change of the job's queries resolves it again.
 namespace lockstep {
 
-// Precedes a change. Files that the checkpoint has not read are listed and numbered again. Blocks, and throws PlanError
-// if that changes whether blank lines have offsets in a file with entries in 'scan.skip.records'.
+// Precedes a change. Throws PlanError if the format of a table that the checkpoint has not read starts or ceases to
+// count blank lines, and an entry of 'scan.skip.records' names no numbering (connectors/filesystem/file_skips.h).
 void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& manifest);
 
 // Precedes a change. Adds to the manifest's `first_listings` those of the sources that its checkpoint has not read.

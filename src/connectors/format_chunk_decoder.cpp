@@ -39,7 +39,7 @@ DecodedRows FormatChunkDecoder::Decode(const RecordChunk& chunk) {
   const std::string name = GetPartitionName(chunk);
   std::vector<Record> storage;
   std::vector<MalformedRecord> skipped_records;
-  DecodedRows decoded = decoder_->Decode(skips_.FilterRecords(name, chunk.records, storage, skipped_records));
+  DecodedRows decoded = decoder_->Decode(GetSkips(chunk).FilterRecords(name, chunk.records, storage, skipped_records));
   for (const MalformedRecord& record : decoded.malformed_records) CheckMalformedRecord(chunk, record);
   if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !ignores_parse_errors_) {
     ThrowMalformedRecord(*table_, chunk.partition_index, name, DescribeRecord(chunk, record->offset), *record);

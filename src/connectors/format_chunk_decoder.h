@@ -24,6 +24,7 @@ class FormatChunkDecoder : public ChunkDecoder {
   const TableDefinition& table() const { return *table_; }
 
   virtual std::string GetPartitionName(const RecordChunk& chunk) const = 0;
+  virtual const RecordSkips& GetSkips(const RecordChunk& /*chunk*/) const { return skips_; }
 
   // Returns text for the error about the record at `offset`, such as "topic-3" or "file a.json, line 7".
   virtual std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const = 0;

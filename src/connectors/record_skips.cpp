@@ -106,6 +106,31 @@ RecordSkips::OffsetRanges RecordSkips::GetRangesBefore(const std::string& partit
   return result;
 }
 
+std::vector<std::string> RecordSkips::ListPartitionNames(const std::string& prefix) const {
+  std::vector<std::string> names;
+  for (auto entry = ranges_by_partition_.lower_bound(prefix);
+       entry != ranges_by_partition_.end() && entry->first.starts_with(prefix); ++entry)
+    names.push_back(entry->first);
+  return names;
+}
+
+void RecordSkips::AddRange(const std::string& partition_name, int64_t begin, int64_t end) {
+  if (begin >= end) return;
+  OffsetRanges& ranges = ranges_by_partition_[partition_name];
+  auto range = ranges.upper_bound(begin);
+  if (range != ranges.begin() && std::prev(range)->second >= begin) --range;
+  for (; range != ranges.end() && range->first <= end; range = ranges.erase(range)) {
+    begin = std::min(begin, range->first);
+    end = std::max(end, range->second);
+  }
+  ranges[begin] = end;
+}
+
+RecordSkips::OffsetRanges RecordSkips::ExtractRanges(const std::string& partition_name) {
+  auto entry = ranges_by_partition_.extract(partition_name);
+  return entry ? std::move(entry.mapped()) : OffsetRanges{};
+}
+
 void RecordSkips::ReplaceRangesBefore(const std::string& partition_name, int64_t end_offset, const RecordSkips& other) {
   OffsetRanges ranges = other.GetRangesBefore(partition_name, end_offset);
   for (const auto& [begin, end] : ranges_by_partition_[partition_name]) {
@@ -125,9 +150,10 @@ std::string RecordSkips::FormatOption() const {
 std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_name, std::span<const Record> records,
                                                    std::vector<Record>& storage,
                                                    std::vector<MalformedRecord>& skipped_records) const {
-  if (records.empty()) return records;
-  const OffsetRanges ranges = GetRangesBefore(partition_name, records.back().offset + 1);
-  if (ranges.empty() || ranges.rbegin()->second <= records.front().offset) return records;
+  const auto ranges = ranges_by_partition_.find(partition_name);
+  if (records.empty() || ranges == ranges_by_partition_.end()) return records;
+  const auto next_range = ranges->second.upper_bound(records.back().offset);
+  if (next_range == ranges->second.begin() || std::prev(next_range)->second <= records.front().offset) return records;
   storage.clear();
   for (const Record& record : records) {
     if (FindNextOffset(partition_name, record.offset) == record.offset) {

@@ -31,6 +31,14 @@ class RecordSkips {
   // Returns the skipped offsets below `end_offset`.
   OffsetRanges GetRangesBefore(const std::string& partition_name, int64_t end_offset) const;
 
+  std::vector<std::string> ListPartitionNames(const std::string& prefix) const;
+
+  // Also skips the offsets from `begin` to before `end`.
+  void AddRange(const std::string& partition_name, int64_t begin, int64_t end);
+
+  // Removes and returns the partition's ranges.
+  OffsetRanges ExtractRanges(const std::string& partition_name);
+
   // Takes the partition's skipped offsets below `end_offset` from `other`.
   void ReplaceRangesBefore(const std::string& partition_name, int64_t end_offset, const RecordSkips& other);
 

@@ -120,6 +120,8 @@ class RecordSplitter {
   // Whether the table's declaration makes a blank line a record, which has an offset.
   virtual bool ReadsBlankLines() const { return false; }
 
+  virtual bool IsBlankLine(std::string_view /*payload*/) const { return false; }
+
   virtual void SetRecordNumbering(const RecordNumbering& /*numbering*/) {}
 
   // Removes the results of Split that RecordNumbering gives no offset. The first of the others has `first_offset`.

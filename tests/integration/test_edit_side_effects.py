@@ -45,15 +45,10 @@ def test_a_suggested_skip_hides_no_valid_record_after_another_edit(last_expressi
     def run_version(expression):
         write_version(expression)
         result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
-        skip_entries.extend(re.findall(r"add '(input\.csv:\d+)'", result.stderr))
+        skip_entries.extend(re.findall(r"add '(input\.csv\S*:\d+)'", result.stderr))
         return result
 
     run_version("b")
-    result = run_version(last_expression)
-    if result.returncode == REFUSED_STATUS:
-        assert last_expression != "b" and "run this edit with the option's previous value, ''" in result.stderr
-        skip_entries.clear()
-        run_version(last_expression)
     result = run_version(last_expression)
     assert result.returncode == 0, result.stderr
     assert set(ids) - set(read_file_ids(tmp_path)) == {malformed_id}, skip_entries

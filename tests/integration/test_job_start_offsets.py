@@ -4,7 +4,7 @@ import re
 
 import pytest
 from kafka_jobs import BOUNDED, create_topic, make_messages, read_file_ids, run_job, write_job
-from lockstep_command import FAILED_STATUS, REFUSED_STATUS
+from lockstep_command import FAILED_STATUS
 from refusable_jobs import run_for_status
 from test_consumer_group_successors import create_source, find_candidate_id
 from test_consumer_group_trials import run_until_id
@@ -89,10 +89,5 @@ def test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoi
     assert "add 'input.csv:2'" in run_job(tmp_path, FAILED_STATUS).stderr
     source = CSV_SOURCE | {"scan.skip.records": "input.csv:2"}
     write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
-    status = run_for_status(tmp_path, "run", "job.sql", "--allow-changes")
-    assert status == REFUSED_STATUS
-    write_job(tmp_path, CSV_SOURCE, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
-    assert "add 'input.csv:3'" in run_job(tmp_path, FAILED_STATUS).stderr
-    source = CSV_SOURCE | {"scan.skip.records": "input.csv:3"}
-    run_job(write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events"))
+    assert run_for_status(tmp_path, "run", "job.sql", "--allow-changes") == 0
     assert sorted(read_file_ids(tmp_path)) == [0, 1, 2, 3]

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checkpoint/manifest.h"
+#include "connectors/filesystem/file_source.h"
 #include "connectors/record_skips.h"
 #include "types/record_error.h"
 
@@ -29,14 +30,22 @@ bool AwaitsFirstOrderedRead(const proto::Manifest& manifest, int table_index) {
          std::ranges::none_of(manifest.progress(), is_ordered_position);
 }
 
-void UpdateRecordSkips(const TableDefinition& definition, const std::map<int, int64_t>& unread_offsets,
-                       const proto::Manifest& manifest, proto::TablePartitions& table) {
+void UpdateRecordSkips(const TableDefinition& definition, const Source& source,
+                       const std::map<int, int64_t>& unread_offsets, const proto::Manifest& manifest,
+                       proto::TablePartitions& table) {
   const std::string text = OptionReader(definition).FindString(RecordSkips::kOptionKey).value_or("");
   if (text == table.skipped_records()) return;
-  const RecordSkips saved_skips = RecordSkips::Parse(table.skipped_records()).value();
-  const RecordSkips skips = RecordSkips::Parse(text).value();
+  RecordSkips saved_skips = RecordSkips::Parse(table.skipped_records()).value();
+  RecordSkips skips = RecordSkips::Parse(text).value();
+  const std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index());
+  for (const proto::PartitionProgress& progress : manifest.progress()) {
+    if (progress.table_index() != table.table_index()) continue;
+    const int index = progress.partition_index();
+    ConvertFileSkips(source, index, partitions.at(index), saved_skips);
+    ConvertFileSkips(source, index, partitions.at(index), skips);
+  }
   for (const auto& [partition_index, offset] : unread_offsets) {
-    const std::string& name = table.partitions(partition_index).name();
+    const std::string name = GetSkipName(definition, partitions.at(partition_index));
     if (skips.GetRangesBefore(name, offset) == saved_skips.GetRangesBefore(name, offset)) continue;
     throw JobError(
         "the option '{}' of table '{}' has changed for '{}' below offset {}, which the job has already consumed. Keep "
@@ -45,7 +54,7 @@ void UpdateRecordSkips(const TableDefinition& definition, const std::map<int, in
   }
   for (const proto::PartitionProgress& progress : manifest.progress()) {
     if (progress.table_index() != table.table_index()) continue;
-    const std::string& name = table.partitions(progress.partition_index()).name();
+    const std::string name = GetSkipName(definition, partitions.at(progress.partition_index()));
     const int64_t offset = GetUnreadOffset(progress);
     if (skips.GetRangesBefore(name, offset) == saved_skips.GetRangesBefore(name, offset)) continue;
     proto::EarlierSkips& earlier = *table.add_earlier_skips();
@@ -97,7 +106,8 @@ void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) 
       skip.set_record_count(range.second - range.first);
     }
     if (AwaitsFirstOrderedRead(manifest, table.table_index())) unread_offsets.clear();
-    UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), unread_offsets, manifest, table);
+    UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), *source->second, unread_offsets, manifest,
+                      table);
   }
 }
 
@@ -112,9 +122,11 @@ std::exception_ptr LocateRecordError(const std::exception_ptr& error, const Logi
     if (table == tables.end() || partition_index >= table->partitions_size()) return error;
     const std::string& table_name = plan.tables.at(table_index)->name;
     const std::string& partition_name = table->partitions(partition_index).name();
-    return std::make_exception_ptr(JobError(
-        "table '{}', partition {}, offset {} ({}): {}. {}", table_name, partition_index, cause.offset(), partition_name,
-        cause.what(), DescribeSkipRemedy(table_name, partition_name, cause.offset(), cause.offset())));
+    const std::string skip_name = GetSkipName(
+        *plan.tables.at(table_index), {partition_name, table->partitions(partition_index).connector_descriptor()});
+    return std::make_exception_ptr(JobError("table '{}', partition {}, offset {} ({}): {}. {}", table_name,
+                                            partition_index, cause.offset(), partition_name, cause.what(),
+                                            DescribeSkipRemedy(table_name, skip_name, cause.offset(), cause.offset())));
   } catch (...) {
     return error;
   }

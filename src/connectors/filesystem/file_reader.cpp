@@ -17,12 +17,11 @@ constexpr size_t kVerificationReadSize = 256 << 10;
 class FileReader final : public PartitionReader {
  public:
   FileReader(std::string table_name, int partition_index, InputFile file, std::unique_ptr<RecordSplitter> splitter,
-             std::shared_ptr<const RecordSkips> skips, const ReadPosition& position)
+             const ReadPosition& position)
       : table_name_(std::move(table_name)),
         partition_index_(partition_index),
         file_(std::make_shared<InputFile>(std::move(file))),
         splitter_(std::move(splitter)),
-        skips_(std::move(skips)),
         start_offset_(position.offset),
         start_token_(FileResumeToken::Parse(position.resume_token)),
         cursor_(start_token_.cursor) {
@@ -164,7 +163,7 @@ class FileReader final : public PartitionReader {
   // What follows the last complete record of a truncated file is one record, which must be skipped.
   void AddTruncatedRecord(FileChunk& chunk) const {
     if (cursor_.offset + 1 < start_offset_) ThrowChanged();
-    if (skips_->FindNextOffset(file_->partition_name, cursor_.offset) == cursor_.offset) {
+    if (file_->skips->FindNextOffset(file_->partition_name, cursor_.offset) == cursor_.offset) {
       if (cursor_.offset < start_offset_) ThrowChanged();
       throw JobError("{}. Restore the file, or give up its rest, which counts as one record. {}",
                      content_->IsTruncated() ? "the compressed file is truncated"
@@ -173,6 +172,7 @@ class FileReader final : public PartitionReader {
                      DescribeSkipRemedy(table_name_, file_->partition_name, cursor_.offset, cursor_.offset));
     }
     chunk.records.push_back({.payload = chunk.bytes});
+    chunk.is_truncated = true;
   }
 
   // Sets the offsets of the records after the cursor and `chunk_token_`, and drops the records that were consumed.
@@ -210,7 +210,6 @@ class FileReader final : public PartitionReader {
   const int partition_index_;
   const std::shared_ptr<const InputFile> file_;
   const std::unique_ptr<RecordSplitter> splitter_;
-  const std::shared_ptr<const RecordSkips> skips_;
   const int64_t start_offset_;
   const FileResumeToken start_token_;
   RecordHasher consumed_record_hasher_;  // From the cursor of `start_token_`.
@@ -233,10 +232,9 @@ int64_t FileChunk::FindLine(int64_t offset) const {
 
 std::unique_ptr<PartitionReader> CreateFileReader(std::string table_name, int partition_index, InputFile file,
                                                   std::unique_ptr<RecordSplitter> splitter,
-                                                  std::shared_ptr<const RecordSkips> skips,
                                                   const ReadPosition& position) {
   return std::make_unique<FileReader>(std::move(table_name), partition_index, std::move(file), std::move(splitter),
-                                      std::move(skips), position);
+                                      position);
 }
 
 }  // namespace lockstep

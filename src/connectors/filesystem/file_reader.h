@@ -12,10 +12,11 @@ namespace lockstep {
 
 // A file as the job first saw it.
 struct InputFile {
-  std::string partition_name;
+  std::string partition_name;  // In `skips` (file_skips.h).
   std::string path;  // A std::filesystem::path takes about 500 bytes, and a table can have thousands of open files.
   int64_t size = 0;
   int64_t modification_time_ms = 0;
+  std::shared_ptr<const RecordSkips> skips;
 };
 
 struct FileChunk : RecordChunk {
@@ -27,17 +28,17 @@ struct FileChunk : RecordChunk {
   ChunkBuffer buffer;
   std::string_view bytes;  // In `buffer`.
   int64_t preceding_line_count = 0;
-  std::string storage;  // Of the splitter.
+  bool is_truncated = false;  // Its only record is the rest of a truncated file.
+  std::string storage;        // Of the splitter.
 };
 
 // The reader returns FileChunk. A record's offset is its index in the file.
 //
 // It throws JobError if the file has changed before `position`. A change at or after it is accepted, so that a
-// malformed record can be corrected. A truncated file throws too, unless `skips` has the offset after its last complete
-// record. Performs no I/O until the first read.
+// malformed record can be corrected. A truncated file throws too, unless its `skips` have the offset after its last
+// complete record. Performs no I/O until the first read.
 std::unique_ptr<PartitionReader> CreateFileReader(std::string table_name, int partition_index, InputFile file,
                                                   std::unique_ptr<RecordSplitter> splitter,
-                                                  std::shared_ptr<const RecordSkips> skips,
                                                   const ReadPosition& position);
 
 }  // namespace lockstep

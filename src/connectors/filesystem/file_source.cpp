@@ -10,6 +10,7 @@
 #include "connectors/filesystem/archive_session.h"
 #include "connectors/filesystem/file_reader.h"
 #include "connectors/filesystem/file_resume_token.h"
+#include "connectors/filesystem/file_skips.h"
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/pattern_option.h"
 #include "expression/row_evaluator.h"
@@ -67,19 +68,35 @@ Value GetFileMetadata(const InputFile& file, const std::string& key) {
 // release 0.2.0, the RecordNumbering.
 std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::path& root,
                                                          const PartitionInfo& partition) {
-  InputFile file{.partition_name = partition.name, .path = ResolveFileName(root, partition.name)};
+  InputFile file{.path = ResolveFileName(root, partition.name)};
   RecordNumbering numbering;
   std::istringstream(partition.descriptor) >> file.size >> file.modification_time_ms >>
       numbering.continues_after_syntax_error >> numbering.includes_blank_lines >> numbering.min_blank_line_offset;
+  file.partition_name = FormatSkipName(partition.name, numbering);
   return {std::move(file), numbering};
 }
 
+// Opens its reader in the first read, which may block and throw.
+class DeferredReader final : public PartitionReader {
+ public:
+  explicit DeferredReader(std::function<std::unique_ptr<PartitionReader>()> open_reader)
+      : open_reader_(std::move(open_reader)) {}
+
+  ReadResult Read(size_t max_bytes) override {
+    if (!reader_) reader_ = open_reader_();
+    return reader_->Read(max_bytes);
+  }
+
+ private:
+  const std::function<std::unique_ptr<PartitionReader>()> open_reader_;
+  std::unique_ptr<PartitionReader> reader_;
+};
+
 class FileChunkDecoder final : public FormatChunkDecoder {
  public:
-  FileChunkDecoder(TablePtr table, std::shared_ptr<const Format> format, RecordSkips skips,
-                   const std::vector<FieldPath>& fields, const DecodeOptions& decode_options)
-      : FormatChunkDecoder(std::move(table), *format, std::move(skips), fields,
-                           AddEventTimeCheck(decode_options, this)),
+  FileChunkDecoder(TablePtr table, std::shared_ptr<const Format> format, const std::vector<FieldPath>& fields,
+                   const DecodeOptions& decode_options)
+      : FormatChunkDecoder(std::move(table), *format, {}, fields, AddEventTimeCheck(decode_options, this)),
         format_(std::move(format)) {}
 
   DecodedRows Decode(const RecordChunk& chunk) override {
@@ -108,6 +125,10 @@ class FileChunkDecoder final : public FormatChunkDecoder {
 
   std::string GetPartitionName(const RecordChunk& chunk) const override {
     return static_cast<const FileChunk&>(chunk).file->partition_name;
+  }
+
+  const RecordSkips& GetSkips(const RecordChunk& chunk) const override {
+    return *static_cast<const FileChunk&>(chunk).file->skips;
   }
 
   std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const override {
@@ -150,7 +171,7 @@ class FileSource final : public Source {
     }
     options.GetChoice("source.report-statistics", {"ALL", "NONE"});
     path_pattern_ = FindPatternOption(options, "source.path.regex-pattern");
-    skips_ = RecordSkips::ReadOption(options);
+    skips_ = std::make_shared<RecordSkips>(RecordSkips::ReadOption(options));
     ValidateMetadata(*table_);
     if (watermark_options_.order == ScanOrder::kAppend) archive_fields_ = ReadArchiveFields(options);
   }
@@ -185,8 +206,8 @@ class FileSource final : public Source {
   }
 
   void UpdateUnreadRecords(int64_t unread_offset, PartitionInfo& partition) const override {
-    // The entries of 'scan.skip.records' keep their meaning.
-    const RecordSkips::OffsetRanges ranges = skips_.GetRangesBefore(partition.name, kMaxOffset);
+    // The entries of 'scan.skip.records' with the file's plain name then need no conversion.
+    const RecordSkips::OffsetRanges ranges = skips_->GetRangesBefore(partition.name, kMaxOffset);
     UpdateRecordNumbering(std::max(unread_offset, ranges.empty() ? 0 : ranges.rbegin()->second), partition);
   }
 
@@ -197,22 +218,26 @@ class FileSource final : public Source {
         (!prefix || prefix->change_time_ns == ReadChangeTime(GetPath(partition.name)))) {
       return end.offset;
     }
-    const auto reader = Session(*this).OpenPartition(partition_index, partition, end, nullptr);
+    Session session(*this);
+    const auto reader = session.OpenPartition(partition_index, partition, end, nullptr);
     int64_t end_offset = end.offset;
     while (const auto chunk = reader->Read(size_t{1} << 20).chunk) end_offset = chunk->next_offset;
-    if (skips_.FindNextOffset(partition.name, end.offset) >= end_offset) return end_offset;
+    RecordSkips skips = SelectFileSkips(*skips_, partition.name);
+    ConvertPartitionSkips(partition_index, partition, skips);
+    const std::string skip_name = GetSkipName(*table_, partition);
+    if (skips.FindNextOffset(skip_name, end.offset) >= end_offset) return end_offset;
     throw JobError(
         "table '{}', partition {}, offset {} (file {}): {} records were appended after the job had read the file to "
         "its end, and can no longer take effect. {}",
         table_->name, partition_index, end.offset, GetPath(partition.name).string(), end_offset - end.offset,
-        DescribeSkipRemedy(table_->name, partition.name, end.offset, end_offset - 1));
+        DescribeSkipRemedy(table_->name, skip_name, end.offset, end_offset - 1));
   }
 
   std::optional<std::string> MigrateEndToken(int partition_index, const PartitionInfo& partition,
                                              const ReadPosition& end) const override {
     if (end.offset == 0 || FileResumeToken::Parse(end.resume_token).prefix) return std::nullopt;
-    const auto reader =
-        Session(*this).OpenPartition(partition_index, partition, {end.resume_token, end.offset - 1}, nullptr);
+    Session session(*this);
+    const auto reader = session.OpenPartition(partition_index, partition, {end.resume_token, end.offset - 1}, nullptr);
     const auto chunk = reader->Read(size_t{1} << 20).chunk;
     return chunk ? std::optional(chunk->resume_token) : std::nullopt;
   }
@@ -220,39 +245,57 @@ class FileSource final : public Source {
   std::unique_ptr<SourceSession> OpenSession(size_t /*max_buffered_bytes*/) const override {
     auto session = std::make_unique<Session>(*this);
     if (archive_fields_.empty()) return session;
-    return OpenArchiveSession(
-        std::move(session), [table = table_, format = format_, skips = skips_, fields = archive_fields_] {
-          const DecodeOptions options{DecodeMode::kFast};
-          return TimestampDecoders{std::make_unique<FileChunkDecoder>(table, format, skips, fields, options),
-                                   format->CreateDecoder(fields, options)};
-        });
+    return OpenArchiveSession(std::move(session), [table = table_, format = format_, fields = archive_fields_] {
+      const DecodeOptions options{DecodeMode::kFast};
+      return TimestampDecoders{std::make_unique<FileChunkDecoder>(table, format, fields, options),
+                               format->CreateDecoder(fields, options)};
+    });
   }
 
   std::unique_ptr<ChunkDecoder> CreateDecoder(const std::vector<FieldPath>& fields,
                                               const DecodeOptions& decode_options) const override {
     DecodeOptions options = decode_options;
     options.used_columns = used_columns_;
-    return std::make_unique<FileChunkDecoder>(table_, format_, skips_, fields, options);
+    return std::make_unique<FileChunkDecoder>(table_, format_, fields, options);
+  }
+
+  void ConvertPartitionSkips(int partition_index, const PartitionInfo& partition, RecordSkips& skips) const {
+    Session(*this).ConvertPartitionSkips(partition_index, partition, skips);
   }
 
  private:
   class Session final : public SourceSession {
    public:
     explicit Session(const FileSource& source)
-        : table_name_(source.table_->name),
-          root_(source.root_),
-          format_(source.format_),
-          skips_(std::make_shared<RecordSkips>(source.skips_)) {}
+        : table_name_(source.table_->name), root_(source.root_), format_(source.format_), skips_(source.skips_) {}
 
     std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                    const ReadPosition& position, Task /*on_readable*/) override {
-      auto [file, numbering] = ParseFilePartition(root_, partition);
-      std::unique_ptr<RecordSplitter> splitter = format_->CreateSplitter();
-      splitter->SetRecordNumbering(numbering);
-      return CreateFileReader(table_name_, partition_index, std::move(file), std::move(splitter), skips_, position);
+      if (!NeedsSkipConversion(*skips_, partition.name, ParseFilePartition({}, partition).second))
+        return CreateReader(partition_index, partition, position, skips_);
+      return std::make_unique<DeferredReader>([=, this] {
+        const auto skips = std::make_shared<RecordSkips>(SelectFileSkips(*skips_, partition.name));
+        ConvertPartitionSkips(partition_index, partition, *skips);
+        return CreateReader(partition_index, partition, position, skips);
+      });
+    }
+
+    void ConvertPartitionSkips(int partition_index, const PartitionInfo& partition, RecordSkips& skips) const {
+      const auto [file, numbering] = ParseFilePartition(root_, partition);
+      ConvertSkips(table_name_, partition_index, partition.name, file, *format_, numbering, skips);
     }
 
    private:
+    std::unique_ptr<PartitionReader> CreateReader(int partition_index, const PartitionInfo& partition,
+                                                  const ReadPosition& position,
+                                                  std::shared_ptr<const RecordSkips> skips) const {
+      auto [file, numbering] = ParseFilePartition(root_, partition);
+      file.skips = std::move(skips);
+      std::unique_ptr<RecordSplitter> splitter = format_->CreateSplitter();
+      splitter->SetRecordNumbering(numbering);
+      return CreateFileReader(table_name_, partition_index, std::move(file), std::move(splitter), position);
+    }
+
     std::string table_name_;
     std::filesystem::path root_;
     std::shared_ptr<const Format> format_;
@@ -265,13 +308,14 @@ class FileSource final : public Source {
   void UpdateRecordNumbering(int64_t min_offset, PartitionInfo& partition) const {
     const auto is_physical = [&](int index) { return index < std::ssize(table_->physical_columns); };
     if (!has_optional_blank_lines_ || std::ranges::count_if(used_columns_, is_physical) > 1) return;
-    const auto [file, numbering] = ParseFilePartition(root_, partition);
+    auto [file, numbering] = ParseFilePartition(root_, partition);
     if (numbering.includes_blank_lines) return;
+    file.skips = std::make_shared<RecordSkips>();
     const std::string padding(Record::kPadding, '\0');
     FileChunk chunk;
     chunk.file = std::make_shared<InputFile>(file);
     chunk.records = {{.payload = std::string_view(padding).substr(0, 0)}};
-    FileChunkDecoder decoder(table_, format_, {}, {}, {.mode = DecodeMode::kPlain, .used_columns = used_columns_});
+    FileChunkDecoder decoder(table_, format_, {}, {.mode = DecodeMode::kPlain, .used_columns = used_columns_});
     if (decoder.Decode(chunk).rows.row_count == 0) return;
     partition.descriptor = fmt::format("{} {} {:d} 1 {}", file.size, file.modification_time_ms,
                                        numbering.continues_after_syntax_error, min_offset);
@@ -329,7 +373,7 @@ class FileSource final : public Source {
   std::shared_ptr<const Format> format_;
   bool has_optional_blank_lines_ = false;  // The used columns decide whether blank lines are records.
   std::optional<JavaRegex> path_pattern_;
-  RecordSkips skips_;
+  std::shared_ptr<const RecordSkips> skips_;
   std::vector<FieldPath> archive_fields_;  // Empty unless the table is in append order.
 };
 
@@ -339,8 +383,14 @@ std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context) 
   return std::make_shared<FileSource>(context);
 }
 
-bool HasBlankLineOffsets(const PartitionInfo& partition) {
-  return ParseFilePartition({}, partition).second.includes_blank_lines;
+std::string GetSkipName(const TableDefinition& table, const PartitionInfo& partition) {
+  if (OptionReader(table).FindString("connector") != "filesystem") return partition.name;
+  return ParseFilePartition({}, partition).first.partition_name;
+}
+
+void ConvertFileSkips(const Source& source, int partition_index, const PartitionInfo& partition, RecordSkips& skips) {
+  if (const auto* file_source = dynamic_cast<const FileSource*>(&source))
+    file_source->ConvertPartitionSkips(partition_index, partition, skips);
 }
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "connectors/connector_context.h"
+#include "connectors/record_skips.h"
 
 namespace lockstep {
 
@@ -8,7 +9,10 @@ namespace lockstep {
 // indexed in the byte order of relative paths.
 std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context);
 
-// Whether the descriptor of the file gives offsets to blank lines because of the job's used columns.
-bool HasBlankLineOffsets(const PartitionInfo& partition);
+// Returns the name under which 'scan.skip.records' lists the offsets of `partition`, for a table of any connector.
+std::string GetSkipName(const TableDefinition& table, const PartitionInfo& partition);
+
+// Moves all entries for `partition` to that name, if `source` reads files. See ConvertSkips in file_skips.h.
+void ConvertFileSkips(const Source& source, int partition_index, const PartitionInfo& partition, RecordSkips& skips);
 
 }  // namespace lockstep

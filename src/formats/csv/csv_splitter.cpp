@@ -29,6 +29,8 @@ class CsvSplitter final : public LineSplitter, public LookaheadSplitter {
 
   bool ReadsBlankLines() const override { return keeps_blank_lines_ && !options_.allows_comments; }
 
+  bool IsBlankLine(std::string_view payload) const override { return IsBlankCsvLine(options_, payload); }
+
   void SetRecordNumbering(const RecordNumbering& numbering) override { numbering_ = numbering; }
 
   void SetLookahead(ByteReaderFactory open_reader) override { open_reader_ = std::move(open_reader); }
