@@ -44,4 +44,17 @@ that races with the owner's can undo it until the owner's next checkpoint. The o
 `test_each_successor_continues_after_its_predecessor` described the same history with the opposite result, and now sets the option. So does
 `test_a_job_that_starts_at_an_expired_group_offset_commits`.
 
-[Bug 324](bug-324-candidate-undoes-a-commit.md) moved the candidates into other groups. `test_a_trial_does_not_move_the_offsets_of_release_0_2_0` shows what remains, and is expected to fail.
+[Bug 324](bug-324-candidate-undoes-a-commit.md) moved the candidates into other groups.
+
+## The offsets of release 0.2.0
+
+The brokers cannot tell the upgraded job from a trial, but the checkpoint can: the partition descriptors of that release are shorter.
+
+**Fix.** Offsets without an id belong to the owner `unnamed`. A job that has read across them takes them only if it has such a descriptor and was not restored into new sinks, or if it sets a predecessor.
+Any other is a candidate. A flag in the job record would also work, but needs a new field in savepoints and in the connectors' interface.
+
+**Cost.** The first new job after an upgrade needs the option too. Once a job has replaced `unnamed`, a predecessor that the group does not list is refused, since it may be that job.
+Two jobs of release 0.2.0 with one group still cannot be told apart, and the first to be upgraded takes it.
+
+**Tests.** `test_a_trial_does_not_move_the_offsets_of_release_0_2_0` and `test_a_job_chooses_between_release_0_2_0_and_a_candidate` fail with 652afa5. With a job of the real 256570b,
+a trial, a restored trial and a backfill left the group unchanged. The job then took it, both when resumed and when restored from its savepoint.

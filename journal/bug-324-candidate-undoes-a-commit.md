@@ -12,8 +12,26 @@ Found by the tester of the fixes to the Kafka connector. The race came with comm
 **Fix.** Kafka has no conditional commit, so a candidate no longer writes to the owner's group. It lists itself in `GROUP.lockstep.candidates`, and a list counts only while the
 owner and its offset are unchanged. Candidates have the same race in that list, so each also commits to `GROUP.lockstep.JOB`, and the greater offset counts.
 
-**Cost.** Those groups need permissions. A concurrent commit can still remove a candidate from the list, until that candidate's next checkpoint. If it has none, only a job that names it continues from it (bug 344).
+**Cost.** Those groups need permissions.
 
 **Test.** `test_a_running_trial_does_not_undo_the_last_commit_of_a_job` in `tests/integration/test_consumer_group_trials.py` delays the trial's commit.
 The test after it does so for two candidates. Both failed before the fix.
-Its case with a candidate that is not yet listed is expected to fail.
+
+## A candidate that the list has lost
+
+A concurrent commit can remove a candidate from the list, and one that has stopped never enters it again.
+
+**Fix.** A candidate's private group, which has one writer, also records the owner's offset. A job that names no predecessor finds those groups with ListGroups, and counts the ones that
+match the present owner and offsets. It does so only if the list has an entry for the topic, which the removing commit leaves. Brokers list the groups that a client may describe, so no new permission is needed.
+Spreading the list over several groups by a hash was rejected, since it only makes the race rarer.
+
+**Cost.** Such a start needs an answer from every broker, and one request for each private group. The case `is_listed=False` of the second test fails with 652afa5.
+
+## Without access to the prefix `GROUP.lockstep.`
+
+**Narrowed.** If the private group is denied, an entry as a candidate in another topic's metadata now shows that a trial has created a topic's offsets. The case `has_own_table` of
+`test_a_successor_reads_the_added_topic_of_a_trial_without_access_to_the_candidate_groups` fails with 652afa5.
+
+**Still open.** A backfill has no such entry, and the owner's next commit removes a trial's. `test_a_recurring_job_reads_the_added_table_of_a_backfill_without_access_to_the_candidate_groups`
+is expected to fail. The trial can also undo a commit: if it may write only its owner's offset, it either writes that unconditionally or leaves no trace, which was bug 347.
+Refusing such a job would also refuse the ordinary successor of a user whose ACLs date from release 0.2.0.

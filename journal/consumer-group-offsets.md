@@ -19,6 +19,38 @@ predecessor's offsets and never commit, and the third job would repeat the secon
 
 Both cases lost or repeated records, and [bug 36](bug-036-shared-consumer-group.md) has replaced these two decisions.
 
+## The invariants of ownership
+
+Four fixes in a row had each broken another sequence of jobs, so the fixes of bugs 368, 369, 324 and 36 began with these rules.
+
+1. A job that names job P starts at P's last commit in every partition that P has read, or is refused.
+2. After a commit without a warning, a job that names that job or `any` is not refused, and starts there. One that names none starts there or is refused.
+3. A new job with neither `predecessor` nor `overwrite` changes no existing offset of `GROUP` or `GROUP.lockstep`.
+
+Rule 1 rests on two properties of the stored data:
+
+- No commit of Lockstep forgets an owner without a trace. The id stays among the owners, or as `!ID`, or a full list or `unnamed` shows that an id is missing.
+- An entry of `GROUP.lockstep.P` that names another job is P's last commit, even if P owns that topic.
+
+A throwaway program linked the real `consumer_offsets.cpp` and `group_ownership.cpp` with groups in memory, and enumerated all sequences of up to four steps by three jobs.
+A step starts a job or resumes one. A new job reads one or both of two topics, names no job, `any` or an earlier one, and sets `create`, `overwrite` or neither.
+A resumed job has new records, has none, or now sets `any`.
+
+| The group begins with | Sequences at 652afa5 | Wrong starts | Breaches of rule 3 | Both, after the fixes |
+|---|---|---|---|---|
+| No offsets | 141,529 | 101,143 | 0 | 0 |
+| Flink's | 150,691 | 42,553 | 0 | 0 |
+| Those of release 0.2.0 | 15,298 | 10,338 | 392 | 0 |
+
+The enumeration found three faults in the first versions of the fixes:
+
+- A trial with `create` hid its owner's offsets in `GROUP.lockstep`, and the owner then counted as having none.
+- A job named the real id of an overwritten job of release 0.2.0.
+- The creator of a topic's offsets lost another topic, and its new owner's private offsets were ignored.
+
+The model has one partition per topic, one table per job, atomic commits and no expiry. Tests with real brokers cover added partitions, a second table, delayed commits and expiry.
+Rule 1 excludes a job whose table has a topic with Flink's offsets: it commits nothing, and has a warning.
+
 ## The backlog
 
 The nodes' estimates came from fetch responses, and a partition that is ahead of the cut is not fetched: the page showed 0 with

@@ -19,10 +19,16 @@ from kafka_jobs import (
 )
 from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS
+from refusable_jobs import run_for_status
 from test_consumer_group_trials import run_until_id, write_job_with_blackhole
 from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
+
+AUTHORIZER_SETTINGS = {
+    "authorizer.class.name": "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+    "allow.everyone.if.no.acl.found": "true",
+}
 
 
 def create_source(kafka, driver):
@@ -113,12 +119,8 @@ def test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner(kafka, 
 @contextmanager
 def run_kafka_without_candidate_groups(tmp_path):
     """Yields a driver and the results of `create_source`, for a cluster that denies the candidates' groups."""
-    settings = {
-        "authorizer.class.name": "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-        "allow.everyone.if.no.acl.found": "true",
-    }
     with (
-        KafkaCluster(tmp_path / "kafka", settings=settings) as kafka,
+        KafkaCluster(tmp_path / "kafka", settings=AUTHORIZER_SETTINGS) as kafka,
         KafkaDriver(kafka.get_bootstrap_servers()) as driver,
     ):
         topic, source = create_source(kafka, driver)
@@ -129,9 +131,7 @@ def run_kafka_without_candidate_groups(tmp_path):
 
 
 @pytest.mark.usefixtures("require_micromamba")
-@pytest.mark.parametrize(
-    "has_own_table", [False, pytest.param(True, marks=mark_known_bug(324, is_deterministic=False))]
-)
+@pytest.mark.parametrize("has_own_table", [False, True])
 def test_a_successor_reads_the_added_topic_of_a_trial_without_access_to_the_candidate_groups(has_own_table, tmp_path):
     with run_kafka_without_candidate_groups(tmp_path) as (driver, topic, source):
         run_job(write_job(tmp_path / "first", source))
@@ -146,6 +146,22 @@ def test_a_successor_reads_the_added_topic_of_a_trial_without_access_to_the_cand
         both_topics[PREDECESSOR] = run_for_job_ids(write_job(tmp_path / "refused", source))[0]
         run_job(write_job(tmp_path, both_topics))
     assert read_file_ids(tmp_path) == list(range(10, 30))
+
+
+@pytest.mark.usefixtures("require_micromamba")
+@mark_known_bug(324, is_deterministic=False)
+def test_a_recurring_job_reads_the_added_table_of_a_backfill_without_access_to_the_candidate_groups(tmp_path):
+    with run_kafka_without_candidate_groups(tmp_path) as (driver, topic, source):
+        run_job(write_job(tmp_path / "first", source))
+        added_topic = create_topic(driver)
+        driver.produce(added_topic, make_messages(range(20, 30)))
+        backfill = source | {"scan.startup.mode": "earliest-offset"}
+        directory = write_job(tmp_path / "backfill", backfill)
+        write_job_with_blackhole(directory, backfill, FILE_SINK, "others", backfill | {"topic": added_topic})
+        run_job(directory)
+        write_job(tmp_path, source | {"topic": f"{topic};{added_topic}", PREDECESSOR: "any"})
+        status = run_for_status(tmp_path, "run", "job.sql", "--parallelism", "2")
+    assert read_file_ids(tmp_path) == (list(range(20, 30)) if status == 0 else [])
 
 
 @pytest.mark.usefixtures("require_micromamba")

@@ -18,7 +18,6 @@ from kafka_jobs import (
     run_job,
     write_job,
 )
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, run_lockstep
 from test_shared_consumer_group import GROUP_START, PREDECESSOR, run_for_job_ids
 
@@ -115,7 +114,7 @@ def test_a_running_trial_does_not_undo_the_last_commit_of_a_job(source, kafka, d
     assert describe_group(kafka, source["topic"]) == {0: (20, 0)}
 
 
-@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=mark_known_bug(324, is_deterministic=False))])
+@pytest.mark.parametrize("is_listed", [True, False])
 def test_a_running_trial_does_not_undo_the_last_commit_of_another_candidate(is_listed, source, kafka, driver, tmp_path):
     run_job(write_job(tmp_path / "first", source | BOUNDED))
     write_job(tmp_path, source)
@@ -163,7 +162,6 @@ def test_a_successor_reads_the_table_that_only_a_trial_has_read(trial_startup_mo
     assert read_file_ids(tmp_path / "third") == [30]
 
 
-@mark_known_bug(36, is_deterministic=False)
 def test_a_trial_does_not_move_the_offsets_of_release_0_2_0(source, kafka, driver, tmp_path):
     topic = source["topic"]
     driver.commit_offset(topic, topic, 0, 4, metadata="lockstep")  # That release wrote no job id.

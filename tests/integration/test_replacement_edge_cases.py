@@ -33,7 +33,6 @@ def test_replace_matches_a_surrogate_in_computed_arguments(expression, text, exp
     assert read_file_rows(tmp_path) == [{"s": expected_text}]
 
 
-@mark_known_bug(368, is_deterministic=False)
 def test_a_successor_skips_no_record_of_an_overwriting_trial(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     source |= BOUNDED
@@ -48,7 +47,6 @@ def test_a_successor_skips_no_record_of_an_overwriting_trial(kafka, driver, tmp_
     assert read_file_ids(tmp_path) == (list(range(10, 21)) if status == 0 else [])
 
 
-@mark_known_bug(369, is_deterministic=False)
 def test_a_successor_continues_a_job_that_has_lost_one_of_its_topics(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     other_topic = create_topic(driver)

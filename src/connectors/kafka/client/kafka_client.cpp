@@ -16,9 +16,12 @@ BrokerConnection& KafkaClient::GetConnection(const BrokerAddress& address) {
   return connections_.try_emplace(address, *context_, address, cancellation_descriptor_).first->second;
 }
 
+std::vector<BrokerAddress> KafkaClient::ListBrokers() {
+  return context_->GetMetadataResolver().FetchMetadata(WriteBrokerListRequest(), cancellation_descriptor_).brokers;
+}
+
 void KafkaClient::CallAnyBroker(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response) {
-  const std::vector<BrokerAddress> brokers =
-      context_->GetMetadataResolver().FetchMetadata(WriteBrokerListRequest(), cancellation_descriptor_).brokers;
+  const std::vector<BrokerAddress> brokers = ListBrokers();
   for (size_t index = 0;; ++index) {
     try {
       return GetConnection(brokers.at(index)).Call(api, request, parse_response);

@@ -29,7 +29,10 @@ class KafkaClient {
 
   BrokerConnection& GetConnection(const BrokerAddress& address);
 
-  // Looks up the brokers, and tries each in turn. One that the controller has fenced is left out or comes last.
+  // A broker that the controller has fenced is left out or comes last.
+  std::vector<BrokerAddress> ListBrokers();
+
+  // Tries each result of ListBrokers in turn.
   void CallAnyBroker(const KafkaApi& api, const WireWriter& request, const ResponseParser& parse_response);
 
   // Returns what several brokers confirm (MetadataResolver), for every topic if `topics` is empty.

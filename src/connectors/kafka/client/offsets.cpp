@@ -125,6 +125,23 @@ GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_
   return RequestGroupOffsets(client, nullptr, group_id);
 }
 
+std::set<std::string> ListGroupIds(KafkaClient& client, const std::string& prefix) {
+  std::set<std::string> group_ids;
+  for (const BrokerAddress& broker : client.ListBrokers()) {
+    client.GetConnection(broker).Call(kListGroupsApi, WireWriter(), [&](WireReader& response) {
+      response.ReadInt32();  // Throttle time.
+      CheckKafkaError(KafkaError{response.ReadInt16()}, "listing the consumer groups");
+      response.ReadStructs([&] {
+        if (std::string group_id = response.ReadString(); group_id.starts_with(prefix)) {
+          group_ids.insert(std::move(group_id));
+        }
+        response.ReadString();  // Protocol type.
+      });
+    });
+  }
+  return group_ids;
+}
+
 void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets) {
   WireWriter request;
   request.WriteString(group_id).WriteInt32(/*generation*/ -1).WriteString(/*member id*/ "");

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,9 @@ using GroupOffsets = std::map<std::string, std::map<int32_t, GroupOffset>>;  // 
 
 // Returns the committed offsets of all topics.
 GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_id);
+
+// Returns the ids that start with `prefix`, of the groups that the client may describe. Asks every broker.
+std::set<std::string> ListGroupIds(KafkaClient& client, const std::string& prefix);
 
 // Commits without joining the group. The broker refuses that while the group has members.
 void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets);

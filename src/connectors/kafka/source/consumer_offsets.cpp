@@ -59,16 +59,17 @@ class ConsumerOffsets final : public SourceOffsets {
 
   void CopyStartOffsets(const std::vector<PartitionInfo>& earlier_partitions,
                         std::vector<PartitionInfo>& partitions) const override {
-    std::map<std::tuple<std::string, TopicId, int32_t>, int64_t> start_offsets;
+    std::map<std::tuple<std::string, TopicId, int32_t>, KafkaPartition> earlier_by_key;
     for (const PartitionInfo& info : earlier_partitions) {
       const KafkaPartition earlier = KafkaPartition::FromInfo(info);
-      start_offsets.try_emplace({earlier.topic, earlier.topic_id, earlier.partition}, earlier.start_offset);
+      earlier_by_key.try_emplace({earlier.topic, earlier.topic_id, earlier.partition}, earlier);
     }
     for (PartitionInfo& info : partitions) {
       KafkaPartition partition = KafkaPartition::FromInfo(info);
-      const auto found = start_offsets.find({partition.topic, partition.topic_id, partition.partition});
-      if (found == start_offsets.end()) continue;
-      partition.start_offset = std::max(found->second, partition.truncation_offset);
+      const auto found = earlier_by_key.find({partition.topic, partition.topic_id, partition.partition});
+      if (found == earlier_by_key.end()) continue;
+      partition.start_offset = std::max(found->second.start_offset, partition.truncation_offset);
+      partition.has_legacy_start = found->second.has_legacy_start;
       info = partition.ToInfo();
     }
   }
@@ -77,14 +78,18 @@ class ConsumerOffsets final : public SourceOffsets {
                      const std::vector<int64_t>& next_offsets) override {
     if (!commits_offsets_) return;
     std::map<TopicKey, std::pair<KafkaPartition, ConsumedRanges>> ranges_by_topic;
+    std::set<std::string> legacy_topics;
     for (size_t index = 0; index < partitions.size(); ++index) {
       const KafkaPartition partition = KafkaPartition::FromInfo(partitions[index]);
       auto& [any_partition, ranges] = ranges_by_topic[{partition.topic, partition.topic_id}];
       any_partition = partition;
+      // A partition that was added after the upgrade follows its topic's first ones.
+      if (partition.has_legacy_start) legacy_topics.insert(partition.topic);
       ranges[partition.partition] = {
           {partition.start_offset,
            std::max(partition.start_offset, std::min(next_offsets.at(index), partition.stop_offset))},
-          partition.requested_start_offset};
+          partition.requested_start_offset,
+          legacy_topics.contains(partition.topic)};
     }
     const std::scoped_lock lock(mutex_);
     const auto commit_topics = [&](bool /*is_retry*/) {
@@ -165,14 +170,24 @@ class ConsumerOffsets final : public SourceOffsets {
       group_id = GetSubstituteGroupId(group_id_);
       old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
     }
+    std::string substitute_metadata;
+    if (old_metadata.empty() && creates_offsets_) {
+      const auto hidden_offsets = FetchOffsetsIfPermitted(client_, GetSubstituteGroupId(group_id_))[topic.name];
+      if (!hidden_offsets.empty()) substitute_metadata = hidden_offsets.begin()->second.metadata;
+    }
     AddCandidates(client_, topic.name, group_id_, job_id, predecessor_, old_offsets, old_metadata);
     const std::string old_owner_id = old_metadata.empty() ? "" : GetOwnerId(old_metadata.begin()->second);
     const std::string private_group_id = GetPrivateGroupId(group_id_, job_id);
     std::string new_owner_id = job_id;
+    std::map<int32_t, int64_t> owner_offsets;  // By partition, where the job is a candidate.
     for (const auto& [partition, consumed] : ranges) {
-      std::optional<PlannedCommit> commit = PlannedCommit{
-          {consumed.offsets.end, overwrites_offsets_ ? MakeOverwriteMetadata(job_id) : MakeCommitMetadata(job_id)}};
-      if (!overwrites_offsets_ && !old_metadata.empty()) {
+      std::optional<PlannedCommit> commit;
+      if (overwrites_offsets_) {
+        const std::string& metadata = old_metadata.empty() ? substitute_metadata : old_metadata.begin()->second;
+        commit = PlannedCommit{{consumed.offsets.end, MakeOverwriteMetadata(job_id, metadata)}};
+      } else if (old_metadata.empty()) {
+        commit = PlannedCommit{{consumed.offsets.end, MakeCreationMetadata(job_id, predecessor_, substitute_metadata)}};
+      } else {
         // The owner of the other partitions has read nothing of a new one.
         const GroupOffset committed{old_metadata.contains(partition) && old_offsets.at(partition) >= 0
                                         ? old_offsets[partition]
@@ -198,11 +213,17 @@ class ConsumerOffsets final : public SourceOffsets {
           commit->value;
       fallback_offsets_by_group[group_id][topic.name][partition] =
           old_metadata.empty() ? GroupOffset{consumed.offsets.begin, ""} : commit->value;
-      if (is_candidate) owner_id = new_owner_id = commit->owner_id;
+      if (!is_candidate) continue;
+      owner_id = new_owner_id = commit->owner_id;
+      owner_offsets[partition] = commit->value.offset;
     }
     if (old_owner_id != job_id) owned_topics_.erase(topic.name);
     if (new_owner_id != job_id || HasForeignOwnerEntry(job_id, topic.name)) {
-      offsets_by_group[private_group_id][topic.name] = MakePrivateOffsets(ranges, new_owner_id);
+      std::map<int32_t, GroupOffset>& private_offsets = offsets_by_group[private_group_id][topic.name];
+      private_offsets = MakePrivateOffsets(ranges, new_owner_id);
+      for (const auto& [partition, owner_offset] : owner_offsets) {
+        private_offsets[partition].metadata = MakeCandidateMetadata(new_owner_id, owner_offset);
+      }
     }
   }
 

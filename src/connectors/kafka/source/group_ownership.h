@@ -34,8 +34,9 @@ GroupOffsets FetchOffsetsIfPermitted(KafkaClient& client, const std::string& gro
 
 // Adds the candidates to a topic's committed metadata, unless `job_id` owns it. If a possible trial has created the
 // topic's offsets, it becomes a candidate too, and `offsets` become -1. A `predecessor` with a private group is a
-// candidate even if it is not listed. Adds the partitions that only candidates have read. `job_id` is "" for a job
-// that resolves its start offsets. Blocks.
+// candidate even if it is not listed. Adds the partitions that only candidates have read. Then advances `offsets` to
+// those that the owner has committed only to its private group. `job_id` is "" for a job that resolves its start
+// offsets. Blocks.
 void AddCandidates(KafkaClient& client, const std::string& topic_name, const std::string& group_id,
                    const std::string& job_id, const std::string& predecessor, std::vector<int64_t>& offsets,
                    std::map<int32_t, std::string>& metadata_by_partition);
@@ -54,8 +55,16 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
 // Returns the metadata of a commit that continues no other job's.
 std::string MakeCommitMetadata(const std::string& job_id);
 
-// Returns the metadata of a commit that replaces any consumer's offset.
-std::string MakeOverwriteMetadata(const std::string& job_id);
+// Returns the metadata of a commit that replaces any consumer's offset, whose metadata is `old_metadata`.
+std::string MakeOverwriteMetadata(const std::string& job_id, const std::string& old_metadata);
+
+// Returns the metadata of a group's first commit for a topic. It hides an offset of the substitute group with
+// `substitute_metadata`, which is "" if there is none.
+std::string MakeCreationMetadata(const std::string& job_id, const std::string& predecessor,
+                                 const std::string& substitute_metadata);
+
+// Returns the metadata in the private group of a candidate that continues `owner_id` at `owner_offset`.
+std::string MakeCandidateMetadata(const std::string& owner_id, int64_t owner_offset);
 
 // Returns `metadata` without its candidates.
 std::string RemoveCandidates(const std::string& metadata);
@@ -63,6 +72,7 @@ std::string RemoveCandidates(const std::string& metadata);
 struct ConsumedRange {
   OffsetRange offsets;
   int64_t requested_start_offset = -1;  // See KafkaPartition.
+  bool has_legacy_start = false;        // Of any partition of the topic. See KafkaPartition.
 };
 
 struct PlannedCommit {

@@ -18,7 +18,8 @@ KafkaPartition KafkaPartition::FromInfo(const PartitionInfo& info) {
   }
   KafkaPartition partition{std::string(reader.ReadString()), reader.Read<TopicId>(), reader.Read<int32_t>(),
                            reader.Read<int64_t>(), reader.Read<int64_t>()};
-  if (reader.remaining().empty()) return partition;  // Up to release 0.2.0.
+  partition.has_legacy_start = reader.remaining().empty();
+  if (partition.has_legacy_start) return partition;
   partition.generation = reader.Read<int32_t>();
   partition.start_leader_epoch = reader.Read<int32_t>();
   if (reader.remaining().empty()) return partition;
@@ -26,6 +27,8 @@ KafkaPartition KafkaPartition::FromInfo(const PartitionInfo& info) {
   partition.truncation_offset = reader.Read<int64_t>();
   if (reader.remaining().empty()) return partition;
   partition.requested_start_offset = reader.Read<int64_t>();
+  if (reader.remaining().empty()) return partition;
+  partition.has_legacy_start = reader.Read<uint8_t>() != 0;
   return partition;
 }
 
@@ -45,10 +48,11 @@ PartitionInfo KafkaPartition::ToInfo() const {
   writer.Write(stop_offset);
   writer.Write(generation);
   writer.Write(start_leader_epoch);
-  if (truncation_count == 0 && requested_start_offset < 0) return info;
+  if (truncation_count == 0 && requested_start_offset < 0 && !has_legacy_start) return info;
   writer.Write(truncation_count);
   writer.Write(truncation_offset);
-  if (requested_start_offset >= 0) writer.Write(requested_start_offset);
+  if (requested_start_offset >= 0 || has_legacy_start) writer.Write(requested_start_offset);
+  if (has_legacy_start) writer.Write<uint8_t>(1);
   return info;
 }
 

@@ -26,6 +26,8 @@ struct KafkaPartition {
   int64_t truncation_offset = 0;
   // The out-of-range offset that 'properties.auto.offset.reset' replaced by `start_offset`, or -1.
   int64_t requested_start_offset = -1;
+  // Whether a release up to 0.2.0 resolved `start_offset`, so that the job may have committed offsets without its id.
+  bool has_legacy_start = false;
 
   static KafkaPartition FromInfo(const PartitionInfo& info);
   PartitionInfo ToInfo() const;
