@@ -22,5 +22,12 @@ that Flink never committed it. A topic's start offset above 0 shows that rows ha
 **Still open.** A directory keeps no trace of a deleted file. If Flink has no session between the boundary rows and the boundary or `--flink-until`, a directory without
 those rows equals one that never had them. Recording the rows in a command without `--publish` was rejected: that command must write nothing, and rows can expire before it too.
 
+**No rule can decide it.** Take two histories with the same input, store and arguments. In one, Flink never committed the session, and it must be published. In the other, Flink committed it
+and the file was deleted, so it must not be. The command reads the same bytes in both, so it is wrong in one unless it refuses both.
+
+That refusal was tried: a directory had to have a row that ends before the missing session, on its side of the boundary. The open case passed, but 20 other tests of the 36 that were run
+failed, among them the plain cutover and the plain rollback. After a rollback the boundary sessions are Flink's first rows, so the command of release 0.2.0 would need
+`--trust-flink-retention` as a rule, which also turns off the checks that have evidence. It was not kept.
+
 **Tests.** The last two of `tests/integration/test_reconcile_after_retention.py`; their refused cases fail with 6cdd2df.
 `test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check` in `tests/integration/test_operating_limits.py` shows the open case.

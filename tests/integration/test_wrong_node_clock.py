@@ -9,10 +9,13 @@ from background_process import BackgroundProcess
 from bounded_run import STALL_TIMEOUT_SECONDS
 from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
 from event_jobs import format_event, write_event_job
-from kafka_driver import Message
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver, Message
 from kafka_jobs import FILE_SINK, consume_ids, create_topic, get_table_options, make_messages, read_file_ids, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from server_process import wait_until
+from test_consumer_group_successors import AUTHORIZER_SETTINGS, run_kafka_tool
 from tool_requirements import require_program
 
 pytestmark = pytest.mark.xdist_group("wrong_node_clock")
@@ -83,6 +86,34 @@ def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink(kafka, driver, tmp_p
             submit_job(tmp_path, "job.sql")
             driver.produce(topics[0], make_messages(range(row_count), partition_count))
             wait_until(has_all_rows, f"{row_count} rows")
+
+
+@pytest.mark.usefixtures("require_micromamba")
+@pytest.mark.parametrize("timestamp_type", ["LogAppendTime", pytest.param("CreateTime", marks=mark_known_bug(370))])
+def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs(timestamp_type, tmp_path):
+    with (
+        KafkaCluster(tmp_path / "kafka", settings=AUTHORIZER_SETTINGS) as kafka,
+        KafkaDriver(kafka.get_bootstrap_servers()) as driver,
+    ):
+        topics = [create_topic(driver) for _ in range(2)]
+        marker_topic = f"_lockstep.{topics[1]}"
+        settings = {"cleanup.policy": "compact", "message.timestamp.type": timestamp_type}
+        driver.create_topic(marker_topic, settings=settings)
+        for option, operation in (("--allow-principal", "All"), ("--deny-principal", "AlterConfigs")):
+            arguments = [option, "User:ANONYMOUS", "--operation", operation, "--topic", marker_topic]
+            run_kafka_tool(kafka, "AclCommand", "--add", *arguments)
+        driver.produce(topics[0], make_messages([0]))
+        write_job(tmp_path, *(get_table_options(kafka, topic) for topic in topics))
+
+        def has_row():
+            status = get_status(tmp_path, "job")
+            assert status["state"] != "failed", status["error"]
+            return consume_ids(driver, topics[1]) == [0]
+
+        with start_node_with_clock_offset(tmp_path, 2 * HOUR_SECONDS):
+            wait_for_nodes(tmp_path, 1)
+            submit_job(tmp_path, "job.sql")
+            wait_until(has_row, "the row")
 
 
 def test_node_whose_clock_is_behind_writes_current_kafka_timestamps(kafka, driver, tmp_path):
