@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import FILE_SINK, read_file_rows, write_job
 from known_bugs import mark_known_bug
@@ -77,19 +78,22 @@ def test_spilled_rows_do_not_copy_their_shared_strings(tmp_path):
     assert read_file_rows(tmp_path) == [{"total": 4000 + 4999}]
 
 
-@mark_known_bug(350, is_deterministic=False)
-def test_slices_of_spilled_rows_do_not_copy_their_shared_strings(tmp_path):
-    """The input has 16 MB. Its unnested rows cycle through 1,000 strings."""
-    notes = [f"{index:04}" * 1000 for index in range(1000)]
+@pytest.mark.parametrize(
+    ("note_size", "id_aggregate", "node_count"),
+    [(4000, "MAX", 1), (200, "MAX", 1), (1000, "LAST_VALUE", 3)],
+)
+def test_slices_of_spilled_rows_do_not_copy_their_shared_strings(note_size, id_aggregate, node_count, tmp_path):
+    """The input has up to 16 MB. Its unnested rows cycle through 1,000 strings. LAST_VALUE has no combiner."""
+    notes = [f"{index:04}" * (note_size // 4) for index in range(1000)]
     records = [{"ms": 0, "ids": [0], "notes": ["x", "y"]}] * 3000
     records += [{"ms": 0, "ids": list(range(400)), "notes": notes}] * 4
     write_partitions(tmp_path / "input", [list(map(json.dumps, records))])
     query = format_hourly_total(
-        "CHAR_LENGTH(MIN(note)) + MAX(id)",
+        f"CHAR_LENGTH(MIN(note)) + {id_aggregate}(id)",
         "SELECT ts, id, note FROM events CROSS JOIN UNNEST(ids) AS a (id) CROSS JOIN UNNEST(notes) AS b (note)",
     )
     columns = f"ids ARRAY<INT>, notes ARRAY<STRING>, {TIME_COLUMNS}"
     write_job(tmp_path, FILE_SOURCE, FILE_SINK, columns, "total INT", query)
-    result = run_with_resource_limit(tmp_path, f"--fsize={200 << 20}", memory_limit="256MiB")
+    result = run_with_resource_limit(tmp_path, f"--fsize={100 << 20}", f"--nodes={node_count}", memory_limit="256MiB")
     assert result.returncode == 0, result.stderr
-    assert read_file_rows(tmp_path) == [{"total": 4000 + 399}]
+    assert read_file_rows(tmp_path) == [{"total": note_size + 399}]

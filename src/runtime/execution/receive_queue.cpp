@@ -21,7 +21,7 @@ void ReceiveQueue::DeliverFrames() {
     if (resident_bytes_ > limits_.received_bytes && !std::ranges::all_of(frame.batches, &RoutedBatch::is_spilled)) {
       frame.is_spilling = true;
       return scheduler_.ScheduleBlocking([this, &frame]() -> Task {
-        for (RoutedBatch& batch : frame.batches) batch.SpillRows(pages_);
+        for (RoutedBatch& batch : frame.batches) batch.SpillRows(row_spiller_);
         return [this, &frame]() LOCKSTEP_IN_EVENT {
           frame.is_spilling = false;
           DeliverFrames();

@@ -19,8 +19,8 @@ class ReceiveQueue {
   using DeliverFunction = std::function<void(std::span<RoutedBatch> batches)>;
 
   // All references must outlive it.
-  ReceiveQueue(const FlowLimits& limits, PageAllocator& pages, TaskScheduler& scheduler)
-      : limits_(limits), pages_(pages), scheduler_(scheduler) {}
+  ReceiveQueue(const FlowLimits& limits, RowSpiller& row_spiller, TaskScheduler& scheduler)
+      : limits_(limits), row_spiller_(row_spiller), scheduler_(scheduler) {}
 
   // Calls `deliver` with `batches`, in this event or a later one.
   void AddFrame(std::vector<RoutedBatch> batches, DeliverFunction deliver) LOCKSTEP_IN_EVENT;
@@ -37,7 +37,7 @@ class ReceiveQueue {
   void DeliverFrames() LOCKSTEP_IN_EVENT;
 
   const FlowLimits& limits_ LOCKSTEP_CONTROL_STATE;
-  PageAllocator& pages_;
+  RowSpiller& row_spiller_;
   TaskScheduler& scheduler_;
   std::deque<QueuedFrame> frames_ LOCKSTEP_CONTROL_STATE;
   std::map<uint64_t, size_t> epoch_bytes_ LOCKSTEP_CONTROL_STATE;  // The parts of `resident_bytes_`, by epoch number.

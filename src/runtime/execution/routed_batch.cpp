@@ -44,6 +44,23 @@ std::vector<OrderRun> ReadRuns(ByteReader& reader) {
   return runs;
 }
 
+// Returns the parts of `encoded_rows` that are strings of at least RowSpiller::kMinStringSize, in ascending order.
+std::vector<std::string_view> ListLongStrings(const EncodedBuffer& buffer, std::string_view encoded_rows) {
+  static_assert(RowSpiller::kMinStringSize > StringRef::kInlineCapacity);
+  ByteReader reader(encoded_rows);
+  const Batch rows = buffer.ReadBatch(reader);
+  std::vector<std::string_view> strings;
+  for (const ColumnPtr& column : rows.columns) {
+    if (column->storage() != Storage::kString) continue;
+    for (const StringRef& text : std::span(column->data<StringRef>(), rows.row_count)) {
+      if (text.size() >= RowSpiller::kMinStringSize && (strings.empty() || text.data() >= strings.back().end())) {
+        strings.push_back(text.view());
+      }
+    }
+  }
+  return strings;
+}
+
 }  // namespace
 
 RoutedBatch::RoutedBatch(Header header, Batch rows, std::vector<OrderRun> runs)
@@ -81,11 +98,17 @@ RoutedBatch RoutedBatch::Parse(const EncodedBuffer& buffer, ByteReader& reader) 
   return batch;
 }
 
-void RoutedBatch::SpillRows(PageAllocator& pages) {
-  LOCKSTEP_CHECK(!page_ && rows_.row_count != 0, "a batch for step {} is not resident", header_.consumer.step_index);
+void RoutedBatch::SpillRows(RowSpiller& row_spiller) {
+  LOCKSTEP_CHECK(!spilled_rows_ && rows_.row_count != 0, "a batch for step {} is not resident",
+                 header_.consumer.step_index);
   std::string bytes;
   if (!buffer_) WriteBatchWithSharedStrings(rows_, MakeRowRange(0, rows_.row_count), bytes);
-  page_ = pages.CreateSpilledPage(buffer_ ? encoded_rows_ : bytes);
+  std::vector<std::string_view> strings;
+  if (std::max(bytes.size(), encoded_rows_.size()) >= rows_.row_count * RowSpiller::kMinStringSize) {
+    if (!buffer_) encoded_rows_ = buffer_.emplace(std::exchange(bytes, {})).bytes();
+    strings = ListLongStrings(*buffer_, encoded_rows_);
+  }
+  spilled_rows_ = std::make_shared<SpilledRows>(row_spiller.SpillBytes(buffer_ ? encoded_rows_ : bytes, strings));
   rows_ = {.row_count = rows_.row_count};
   encoded_rows_ = {};
   buffer_.reset();
@@ -99,7 +122,7 @@ Batch RoutedBatch::ReleaseRows() {
 
 Batch RoutedBatch::ReleaseRowsWithoutRunColumns() {
   LOCKSTEP_CHECK(rows_.row_count != 0, "a batch for step {} was released twice", header_.consumer.step_index);
-  if (page_) encoded_rows_ = buffer_.emplace(std::exchange(page_, nullptr)->Read()).bytes();
+  if (spilled_rows_) encoded_rows_ = buffer_.emplace(std::exchange(spilled_rows_, nullptr)->ReadBytes()).bytes();
   if (buffer_) {
     ByteReader reader(encoded_rows_);
     rows_ = buffer_->ReadBatch(reader);

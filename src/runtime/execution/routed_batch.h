@@ -7,10 +7,10 @@
 #include <string>
 #include <string_view>
 
-#include "common/buffer_manager.h"
 #include "runtime/exchange/batch_codec.h"
 #include "runtime/exchange/order_runs.h"
 #include "runtime/execution/dataflow_graph.h"
+#include "runtime/spill/row_spiller.h"
 
 namespace lockstep {
 
@@ -40,14 +40,15 @@ class RoutedBatch {
   std::span<const OrderRun> runs() const { return runs_; }
   size_t row_count() const { return rows_.row_count; }
   const OrderKey& first_key() const { return first_key_; }  // The default key if the rows have no order keys.
-  size_t encoded_size() const { return page_ ? page_->size() : encoded_rows_.size(); }  // 0 for rows in columns.
-  bool is_spilled() const { return page_ != nullptr; }
+  // 0 for rows in columns.
+  size_t encoded_size() const { return spilled_rows_ ? spilled_rows_->byte_count : encoded_rows_.size(); }
+  bool is_spilled() const { return spilled_rows_ != nullptr; }
 
   // The row count, or more for wide rows that take memory only once they are decoded.
   size_t GetWeightedRowCount() const { return std::max(row_count(), encoded_size() / kBytesPerWeightedRow); }
 
   // Moves the rows to the spill file. It blocks, and so does releasing them.
-  void SpillRows(PageAllocator& pages);
+  void SpillRows(RowSpiller& row_spiller);
 
   // These return the rows, decoding them if necessary, and release their memory here. Call one of them, once.
   Batch ReleaseRows();
@@ -61,10 +62,10 @@ class RoutedBatch {
   Header header_;
   OrderKey first_key_;
   std::vector<OrderRun> runs_;
-  Batch rows_;  // Has only its row count while `buffer_` or `page_` is set.
+  Batch rows_;  // Has only its row count while `buffer_` or `spilled_rows_` is set.
   std::optional<EncodedBuffer> buffer_;
   std::string_view encoded_rows_;
-  PagePtr page_;
+  std::shared_ptr<const SpilledRows> spilled_rows_;
 };
 
 }  // namespace lockstep

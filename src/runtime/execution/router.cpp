@@ -212,7 +212,7 @@ void Router::KeepBatch(const Target& target, Batch batch, std::vector<OrderRun> 
       std::min(target.hop_index + 1, graph_.GetLayout(target.consumer.step_index).hop_count);
   output_.local_batches.emplace_back(RoutedBatch(CreateHeader(target), std::move(batch), std::move(runs)),
                                      passed_hop_count);
-  if (ShouldSpillRows()) output_.local_batches.back().first.SpillRows(context_.pages);
+  if (ShouldSpillRows()) output_.local_batches.back().first.SpillRows(context_.row_spiller);
 }
 
 }  // namespace lockstep

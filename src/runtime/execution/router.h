@@ -59,7 +59,7 @@ class Router {
     const ShardMap& shard_map;
     const ExchangeSizes& sizes;
     FlowLimits limits;
-    PageAllocator& pages;
+    RowSpiller& row_spiller;
     uint64_t epoch_number;
     const std::map<int, WatermarkSpan>& spans;  // By source index.
   };
@@ -79,7 +79,7 @@ class Router {
   size_t max_row_bytes() const { return max_row_bytes_; }
   size_t routed_bytes() const { return routed_bytes_; }  // An estimate of what sinks and operators have got.
 
-  PageAllocator& pages() const { return context_.pages; }
+  RowSpiller& row_spiller() const { return context_.row_spiller; }
 
   // For a producer with several steps in one epoch. `counter` must be valid until no rows are deferred.
   void SetSequenceCounter(uint64_t& counter) { state_.producer_sequence_number = &counter; }

@@ -15,7 +15,7 @@ RowExchange::RowExchange(const DataflowGraph& graph, const Topology& topology, c
       topology_(topology),
       sizes_(options.batch_size),
       limits_(limits),
-      pages_(std::make_shared<PageAllocator>(options.buffer_manager)),
+      row_spiller_(std::make_unique<RowSpiller>(options.buffer_manager)),
       scheduler_(scheduler),
       host_(host),
       encoders_(options.parallelism),
@@ -27,7 +27,7 @@ RowExchange::RowExchange(const DataflowGraph& graph, const Topology& topology, c
                   host.SendFrame(target_node, std::move(frame));
                 }),
       shard_map_(std::make_shared<ShardMap>(topology, graph.plan().nodes.size())),
-      receive_queue_(limits, *pages_, scheduler) {
+      receive_queue_(limits, *row_spiller_, scheduler) {
   for (SinkEncoders& encoders : encoders_) encoders.resize(graph.plan().logical_plan.queries.size());
 }
 
@@ -50,8 +50,9 @@ void RowExchange::ScheduleUrgentRouting(Epoch& epoch, RouteFunction route) {
 Task RowExchange::RunRouting(const RoutingPtr& routing, SinkEncoders& encoders, const RouteFunction& route) {
   RoutedOutput output;
   const Epoch& epoch = routing->epoch;
-  Router router({graph_, topology_, *routing->shard_map, sizes_, routing->limits, *pages_, epoch.number, epoch.spans},
-                encoders, routing->state, output);
+  Router router(
+      {graph_, topology_, *routing->shard_map, sizes_, routing->limits, *row_spiller_, epoch.number, epoch.spans},
+      encoders, routing->state, output);
   if (route) {
     routing->completion = route(router);
   } else {

@@ -75,7 +75,7 @@ class RowExchange {
   const Topology& topology_;
   const ExchangeSizes sizes_;
   const FlowLimits& limits_ LOCKSTEP_CONTROL_STATE;
-  const std::shared_ptr<PageAllocator> pages_;  // For rows in flight, which do not count as spilled state.
+  const std::unique_ptr<RowSpiller> row_spiller_;
   TaskScheduler& scheduler_;
   EngineHost& host_;
   std::vector<SinkEncoders> encoders_;  // By worker index.

@@ -37,7 +37,7 @@ std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& pla
   router.SetSequenceCounter(next_sequence_number_);
   RoutingOutput output(router, operator_index_);
   if (!batches.empty()) {
-    if (step_.distribution == Distribution::kHash) RemoveForeignRows(batches, router.pages());
+    if (step_.distribution == Distribution::kHash) RemoveForeignRows(batches, router.row_spiller());
     // Input that did not fit into memory may not fit as state either.
     const bool has_spilled_input = std::ranges::any_of(batches, &RoutedBatch::is_spilled);
     // An ordered input can be divided only between order keys, and only if it is the only input.
@@ -57,7 +57,7 @@ std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& pla
 }
 
 // A sender partitions by wider ranges until it learns of a split.
-void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches, PageAllocator& pages) const {
+void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches, RowSpiller& row_spiller) const {
   for (RoutedBatch& batch : batches) {
     const OperatorInput& input = step_.inputs[batch.consumer().input_index];
     if (batch.header().key_groups == key_groups_) continue;
@@ -65,7 +65,7 @@ void ShardRunner::RemoveForeignRows(std::vector<RoutedBatch>& batches, PageAlloc
     Batch rows = FilterByKeyGroup(batch.ReleaseRows(), input.key_columns, key_groups_);
     if (rows.row_count == 0) continue;
     batch = RoutedBatch(batch.header(), std::move(rows));
-    if (was_spilled) batch.SpillRows(pages);
+    if (was_spilled) batch.SpillRows(row_spiller);
   }
   std::erase_if(batches, [](const RoutedBatch& batch) { return batch.row_count() == 0; });
 }

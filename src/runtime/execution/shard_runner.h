@@ -35,7 +35,7 @@ class ShardRunner {
   RestoredState ReleaseState(Duration now);
 
  private:
-  void RemoveForeignRows(std::vector<RoutedBatch>& batches, PageAllocator& pages) const;
+  void RemoveForeignRows(std::vector<RoutedBatch>& batches, RowSpiller& row_spiller) const;
 
   const OperatorStep& step_;
   const int operator_index_;
