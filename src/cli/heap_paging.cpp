@@ -21,6 +21,8 @@ constexpr size_t kSampleIntervalBytes = size_t{1} << 20;
 // The program's code, which the kernel counts together with the pages of the paged heap.
 constexpr size_t kProgramBytes = size_t{28} << 20;
 constexpr size_t kMappedShareDivisor = 8;  // Of the memory limit.
+// A block is resident only once it has been written, so several may be missing from a sample.
+constexpr size_t kUnwrittenBlockCount = 4;
 
 struct PagingState {
   const size_t memory_limit;
@@ -69,13 +71,13 @@ bool ExceedsHeapLimit(PagingState& state, size_t size) {
   if (unsampled_bytes < kSampleIntervalBytes) return state.is_heap_full;
   unsampled_bytes = 0;
   size_t free_bytes = MeasureFreeHeapBytes(state);
-  if (size > free_bytes && !state.is_heap_full) {
+  // Freed pages stay resident for minutes, and must not make the heap appear full.
+  if (size > free_bytes / kUnwrittenBlockCount && !state.is_heap_full) {
     state.release_free_pages();
     free_bytes = MeasureFreeHeapBytes(state);
   }
   state.is_heap_full = free_bytes == 0;
-  // A block is resident only once it has been written, so several may be missing from the sample.
-  return size > free_bytes / 4;
+  return size > free_bytes / kUnwrittenBlockCount;
 }
 
 PagedHeap& FindOrCreateHeap(PagingState& state) {

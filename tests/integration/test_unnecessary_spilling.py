@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import FILE_SINK, read_file_rows, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import BINARY, run_lockstep
 from server_process import wait_until
 from test_memory_limit import run_with_resource_limit
@@ -47,7 +46,6 @@ def test_temporal_join_with_many_keys_is_not_reported_as_unspillable(tmp_path):
     assert "cannot spill" not in result.stderr
 
 
-@mark_known_bug(337, is_deterministic=False)
 def test_temporal_join_with_many_keys_does_not_page_the_heap(tmp_path):
     """Without paging, this job peaks at 200 MiB. The paged heap is its only writable shared mapping."""
     write_bid_job(tmp_path, 300_000, TEMPORAL_JOIN_QUERY)
