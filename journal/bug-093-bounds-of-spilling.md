@@ -16,5 +16,16 @@ These are single runs on a busy machine. No stored format changes.
 **The recommended limit.** A temporal join spilled at an eighth of the state's budget, even if nothing else used it. Its first spill now waits until the
 budget is exceeded (`test_recommended_limit_avoids_spilling`). The test of hot keys therefore has a limit of 8 instead of 32 MiB, at which release 0.2.0 fails it too.
 
-**Still open.** A large DISTINCT set spills at a sixth of the budget. It takes three times its size while it doubles, so waiting for the whole budget would
-exceed the bound on RSS; that needs a set that grows in segments, which was not attempted. The waiting versions of a hot key go to the paged heap of bug 89.
+**Still open.** A large DISTINCT set spills at a sixth of the budget, because it takes three times its size while it doubles. The waiting versions of a hot key go to
+the paged heap of bug 89.
+
+**Failed attempts.**
+
+- Until the first spill, a set could take the whole budget. Of four jobs near the recommended limit, two still spilled, and the other two paged the heap, which is worse.
+  A set is one block, and a block of a quarter of the limit is always paged. Segments alone would not suffice: snapshots and partial aggregates need the set as one string.
+- Runs became ordinary pages, which spill only when the budget is exceeded. None of those four jobs spilled or paged. But a set forgets the values of its runs, so values that
+  recur are stored again: with 700,000 values in 4 million rows, 12 MiB of state became 35 MiB at a limit of 128 MiB, and still spilled. The RSS of a job that must spill
+  rose from about 101 to 128 MiB, and one case of `test_distinct_set_of_over_two_gibibytes_spills_at_a_large_limit` exceeded its bound. Comparing each new run with the
+  resident ones was not tried: it would scan up to the whole budget for each sixth of it that the input fills.
+
+Two cases of `test_recommended_limit_avoids_spilling` are expected to fail, one of them with recurring values.

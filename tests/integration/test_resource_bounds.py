@@ -13,7 +13,7 @@ from kafka_jobs import FILE_SINK, create_topic, format_options, get_table_option
 from known_bugs import mark_known_bug
 from large_state_jobs import SOURCE
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
-from test_memory_limit import run_capped_job
+from test_memory_limit import compress_zstd, run_capped_job
 
 MEMORY_LIMIT = 128 << 20
 BLACKHOLE_SINK = {"connector": "blackhole"}
@@ -58,6 +58,16 @@ def link_input_files(directory, content, file_count, extension):
     (directory / "input").mkdir()
     for index in range(file_count):
         (directory / "input" / f"part-{index:05}.{extension}").hardlink_to(directory / "content")
+
+
+@pytest.mark.parametrize(("memory_limit", "expected_status"), [(512 << 20, FAILED_STATUS), (2 << 30, 0)])
+def test_decompressors_get_three_percent_of_the_limit(memory_limit, expected_status, tmp_path):
+    """These take about 30 MiB. Files that lose theirs need the spill directory, which cannot be created."""
+    lines = "".join(format_event(second) + " " * 10000 + "\n" for second in range(1500))
+    link_input_files(tmp_path, compress_zstd(lines.encode()), 12, "json.zst")
+    options = ["--spill-directory=job.sql/x", "--batch-size=50", "--parallelism=1", f"--memory-limit={memory_limit}"]
+    result = run_lockstep(write_event_job(tmp_path), "run", "job.sql", *options, expected_status=expected_status)
+    assert expected_status == 0 or "spill file" in result.stderr
 
 
 def test_job_finishes_under_tiny_limits(tmp_path):
@@ -220,6 +230,12 @@ def test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit(ke
             2_000_000,
             "SELECT SUM(DISTINCT bid_id) AS total FROM hourly GROUP BY window_start, window_end",
             id="distinct_sum",
+            marks=mark_known_bug(93, is_deterministic=False),
+        ),
+        pytest.param(
+            4_000_000,
+            "SELECT SUM(DISTINCT MOD(bid_id, 700000)) AS total FROM hourly GROUP BY window_start, window_end",
+            id="repeated_distinct_values",
             marks=mark_known_bug(93, is_deterministic=False),
         ),
     ],
