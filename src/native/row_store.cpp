@@ -82,7 +82,7 @@ size_t CopyStrings(Column& column, size_t first_row) {
   for (const StringRef& text : texts) byte_size += text.IsInline() ? 0 : text.size();
   if (byte_size == 0) return 0;
   constexpr size_t kPrefetchDistance = 16;
-  char* target = column.AllocateString(byte_size);
+  char* target = column.PrependString(byte_size);
   for (size_t index = 0; index < texts.size(); ++index) {
     if (index + kPrefetchDistance < texts.size()) texts[index + kPrefetchDistance].Prefetch();
     if (texts[index].IsInline()) continue;

@@ -229,7 +229,7 @@ void KeyCodec::AppendElement(std::vector<T>& elements, size_t slot, const T& ele
 void KeyCodec::AppendLongString(KeyField& field, size_t slot, const StringRef& text) {
   if (text.IsInline()) return AppendElement(field.long_strings, slot, text);
   if (!string_arena_) string_arena_ = std::make_unique<Column>(DataType{TypeKind::kBytes});
-  char* bytes = string_arena_->AllocateString(text.size());
+  char* bytes = string_arena_->PrependString(text.size());
   std::memcpy(bytes, text.data(), text.size());
   byte_size_ += text.size();
   AppendElement(field.long_strings, slot, StringRef({bytes, text.size()}));

@@ -57,7 +57,8 @@ class ValueSet {
   std::string_view bytes() const { return {heap_bytes_ ? heap_bytes_.get() : inline_bytes_.data(), byte_size_}; }
 
   // If the set is large and `padding` bytes after bytes() are readable, returns an owner that keeps bytes() valid and
-  // unchanged whatever happens to the set. Otherwise returns nullptr.
+  // unchanged whatever happens to the set. Otherwise returns nullptr. Insertions write to the padding, so other
+  // threads must not read it.
   std::shared_ptr<const void> ShareBytes(size_t padding) const {
     return byte_size_ >= kMinSharedSize && byte_size_ + padding <= GetCapacity(byte_size_) ? heap_bytes_ : nullptr;
   }

@@ -97,6 +97,14 @@ class Column {
     return std::exchange(arena_cursor_, arena_cursor_ + size);
   }
 
+  // The same, but the room precedes the strings of earlier calls instead of overlapping their padding. So other threads
+  // may read those strings meanwhile. From then on, no writer of this column may store past its room.
+  char* PrependString(size_t size) {
+    if (size > arena_free_size_) GrowArena(size);
+    arena_free_size_ -= size;
+    return arena_cursor_ + arena_free_size_;
+  }
+
   // Copies `text`. Like a write through mutable_data, it leaves the NULL flag as it is.
   void SetString(size_t row, std::string_view text) {
     if (text.size() > StringRef::kInlineCapacity) {

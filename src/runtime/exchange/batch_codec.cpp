@@ -147,13 +147,13 @@ class BatchWriter {
     const Rows rows = rows_;
     for (size_t index = 0; index < rows.size(); ++index) {
       strings[rows[std::min<size_t>(index + kPrefetchDistance, rows.size() - 1)]].Prefetch();
-      // Fixed-size copies avoid a call for each string; columns are padded.
+      // A fixed-size copy avoids a call; columns are padded. A long string can be a ValueSet that is still growing.
       const std::string_view text = strings[rows[index]].view();
-      size_t offset = 0;
-      do {
-        std::memcpy(cursor + offset, text.data() + offset, kStringCopySize);
-        offset += kStringCopySize;
-      } while (offset < text.size());
+      if (text.size() <= kStringCopySize) {
+        std::memcpy(cursor, text.data(), kStringCopySize);
+      } else {
+        std::memcpy(cursor, text.data(), text.size());
+      }
       cursor += text.size();
     }
     output_.resize(output_.size() - kStringCopySize);
