@@ -2,8 +2,7 @@
 
 **Found by** the tester who read the project's records: the commits of these fixes changed no test.
 
-**Method.** Each fix was reverted alone in a build of today's code, behind an environment variable. The test named here fails on that
-build and passes without the variable.
+**Method.** Each fix was reverted alone in a build of today's code. The test named here fails on that build and passes with the fix.
 
 | Fix | Test | With the fix reverted |
 |---|---|---|
@@ -18,11 +17,16 @@ build and passes without the variable.
 | A node without Kafka blocked its hand-over (b9700eb) | `simulation_lost_broker`, which now requires the node to leave without a checkpoint | 12 of 20 schedules fail; none did before. |
 | Retries after a wrong clock (0ab8d4c) | `test_request_with_a_rejected_time_is_not_retried` | The request is repeated. Only the part in the S3 client was reverted. |
 | One row per epoch under a tiny limit (f2e8c7d) | `EpochSizeTest.TinyMemoryLimitLeavesSeveralRowsInAnEpoch` | 1,978 epochs instead of 289 |
+| The date parser read past a literal (73150a6) | `AvroTest.SchemaAndMessagesEqualFlinks` under AddressSanitizer | A global buffer overflow |
+| Writes after a finished snapshot's reads (6dc8850) | `ChangeLogTest.UnpinOrdersWritesAfterTheReadsOfAFinishedSnapshot` under ThreadSanitizer | A race in 3 of 3 runs. `PinnedSlots::is_complete_` has replaced that code, so its loads were made relaxed. |
+| An exception shared between threads (5298485) | The cases of `test_run_matches_flink` that fail at run time, under ThreadSanitizer | 5 of 14 fail |
+| The decompressors' share (07a521f) | `test_decompressors_get_three_percent_of_the_limit` | Its case of 512 MiB fails |
+| The shares of epochs and snapshots (526b438) | `MemoryBudgetTest.SharesStayWithinTheDocumentedPercentages` | Both comparisons fail |
 
 The late parts of departed nodes (384b9b0) have a new fix and test in [bug 102](bug-102-obsolete-objects-in-the-store.md).
 
-**Still without a test that is known to fail.** The three fixes that sanitizers prompted (73150a6, 6dc8850, 5298485) and the memory shares of 526b438 were not
-reverted. With the decompressors' share of 07a521f reverted, the case of 10,000 gzip files passed in the one run that was tried.
+The two tests of shares check the documented percentages, not the RSS: with 07a521f reverted, the case of 10,000 gzip files passed in the one run that was tried.
+Commit 526b438 also lowered the RSS at which freed pages are returned by a 32nd of the limit, which no test covers.
 
 The endless search for a cut (095a643) cannot be reverted: `KeySamples` replaced the search, and computes no spans.
 `FindsACutAmongRanksWhoseDifferenceExceedsInt64` gives it the same input.
