@@ -1,11 +1,12 @@
 """Short seeded runs of the differential fuzzers."""
 
+import importlib
 import os
 import subprocess
 import sys
 
 import pytest
-from lockstep_command import PROJECT_ROOT
+from lockstep_command import BINARY, PROJECT_ROOT
 
 
 def run_fuzzer(link, job_count, worker_count, directory):
@@ -39,21 +40,74 @@ def test_reference_matches_flink(tmp_path):
     assert counts["jobs that emit rows"] >= 45
 
 
-@pytest.mark.parametrize(("signal_name", "expected_text"), [("XFSZ", "0 differences"), ("SEGV", "1 differences")])
-def test_a_limit_of_the_fuzzer_is_no_crash(signal_name, expected_text, tmp_path):
-    engine = tmp_path / "engine"
-    engine.write_text(f"#!/bin/sh\nulimit -c 0\nkill -{signal_name} $$\n")
-    engine.chmod(0o755)
-    options = ["--jobs=1", "--workers=1", "--first-seed=0", "--shrink-timeout=0", f"--failure-directory={tmp_path}"]
+def run_fuzzer_with_scripts(directory, scripts, *arguments):
+    """Returns the fuzzer's output. `scripts` has the shell code that replaces `engine` and `simulate`."""
+    for name, script in scripts.items():
+        (directory / name).write_text(f"#!/bin/sh\n{script}\n")
+        (directory / name).chmod(0o755)
+    options = ["--first-seed=0", "--shrink-timeout=0", f"--failure-directory={directory}"]
     result = subprocess.run(
-        [sys.executable, "-m", "tools.fuzz", "native", *options],
+        [sys.executable, "-m", "tools.fuzz", *arguments, *options],
         cwd=PROJECT_ROOT,
-        env={**os.environ, "LOCKSTEP_BINARY": str(engine)},
+        env={**os.environ, "LOCKSTEP_BINARY": str(directory / "engine")},
         capture_output=True,
         text=True,
         timeout=300,
     )
-    assert expected_text in result.stdout, result.stdout + result.stderr
+    return result.stdout + result.stderr
+
+
+@pytest.mark.parametrize(("signal_name", "expected_text"), [("XFSZ", "0 differences"), ("SEGV", "1 differences")])
+def test_a_limit_of_the_fuzzer_is_no_crash(signal_name, expected_text, tmp_path):
+    scripts = {"engine": f"ulimit -c 0\nkill -{signal_name} $$"}
+    assert expected_text in run_fuzzer_with_scripts(tmp_path, scripts, "native", "--jobs=1", "--workers=1")
+
+
+def test_early_stop_leaves_no_engine_running(tmp_path):
+    """The first engine holds a lock and sleeps. All others wait for that, and then refuse their job."""
+    script = f"""cd {tmp_path}
+mkdir first 2>/dev/null && exec 9>lock && flock 9 && touch locked && exec sleep 100
+until [ -e locked ]; do sleep 0.1; done
+exit 2"""
+    output = run_fuzzer_with_scripts(
+        tmp_path, {"engine": script}, "native", "--jobs=2", "--workers=2", "--max-seconds=0"
+    )
+    assert "0 differences in 1 jobs" in output
+    subprocess.run(["flock", "--timeout=20", tmp_path / "lock", "true"], check=True)
+
+
+@pytest.mark.parametrize(
+    ("violation", "difference_count"),
+    [
+        ("the live job has failed: this query depends on its cost estimates", 0),
+        ("the bounded job has failed: this query depends on its cost estimates", 1),
+        ("the live job has failed: another error", 1),
+    ],
+)
+def test_only_a_declared_stop_on_live_input_is_no_difference(violation, difference_count, tmp_path):
+    scripts = {"engine": f'exec {BINARY} "$@"', "simulate": f"echo {violation}; exit 1"}
+    output = run_fuzzer_with_scripts(tmp_path, scripts, "simulation", "--jobs=1", "--workers=1")
+    assert f"{difference_count} differences in 1 jobs" in output
+
+
+def test_crash_before_a_planned_kill_is_a_difference(monkeypatch, tmp_path):
+    """A real process could be killed before it crashes, so the runs that await a kill are replaced."""
+    monkeypatch.syspath_prepend(PROJECT_ROOT)
+    links = importlib.import_module("tools.fuzz.links")
+    monkeypatch.setattr(links, "run_process", lambda case, command, timeout: (66, "sanitizer report"))
+
+    def reports_crash(seed):
+        job = links.generate_job(seed, allows_overrides=False, uses_append_order=False)
+        job.write_case(tmp_path / str(seed))
+        difference = links.NativeLink().check_case(tmp_path / str(seed), job).difference
+        return difference is not None and "sanitizer report" in difference.description
+
+    assert any(map(reports_crash, range(20)))
+
+
+def test_whole_output_of_a_crash_is_reported(tmp_path):
+    scripts = {"engine": "echo first stack frame; seq 2000; exit 66"}
+    assert "first stack frame" in run_fuzzer_with_scripts(tmp_path, scripts, "native", "--jobs=1", "--workers=1")
 
 
 def run_life_cycle_fuzzer(directory, *options):

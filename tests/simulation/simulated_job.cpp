@@ -142,7 +142,9 @@ void SimulatedJob::CheckOutcome() {
   if (record_.state() == proto::JobRecord::FAILED) {
     const bool is_lockstep_error =
         record_.error().starts_with("internal error") || record_.error().starts_with("store object");
-    if (expected_rows || is_lockstep_error) RecordViolation("the job has failed: " + record_.error());
+    if (expected_rows || is_lockstep_error) {
+      RecordViolation(fmt::format("the {} job has failed: {}", is_live_ ? "live" : "bounded", record_.error()));
+    }
     return;
   }
   if (!expected_rows) return RecordViolation("the job has finished, but the reference fails");

@@ -17,10 +17,13 @@ PROJECT_ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LOCKSTEP_BINARY", PROJECT_ROOT / "build" / "lockstep")).resolve()
 TIMEOUT_SECONDS = 120
 EXIT_STATUSES = {0: FINISHED, 2: REFUSED, 3: FAILED}
+# An early stop terminates the workers at any point, so the kernel must end the engines that they have started.
+KILL_WITH_PARENT_PREFIX = ("setpriv", "--pdeathsig=KILL")
 
 
 def run_process(case: Path, command: Sequence[str | Path], timeout: float) -> tuple[int | None, str]:
     """Returns the exit status and the output. The status is None if the process and its children were killed."""
+    command = [*KILL_WITH_PARENT_PREFIX, *command]
     with subprocess.Popen(
         command, cwd=case, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, start_new_session=True
     ) as process:
@@ -45,7 +48,7 @@ def run_lockstep(case: Path, arguments: Sequence[str], output_name: str) -> tupl
     exit_status, output = run_process(case, [BINARY, *arguments, "job.sql", "--report=report.json"], TIMEOUT_SECONDS)
     status = classify_exit(exit_status, output)
     if status != FINISHED:
-        return Outcome(status, f"exit status {exit_status}: {output[-1500:]}"), {}
+        return Outcome(status, f"exit status {exit_status}: {output if status == CRASHED else output[-1500:]}"), {}
     report = json.loads((case / "report.json").read_text())
     return Outcome(status, rows=read_sink_directories(case / output_name)), report
 
@@ -76,7 +79,7 @@ class FlinkOracle:
         options = "-Xmx2g -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:ActiveProcessorCount=2"
         options += f" -Doracle.timeoutSeconds={TIMEOUT_SECONDS}"
         return subprocess.Popen(
-            [PROJECT_ROOT / "tools" / "flink-oracle" / "run", "--stdin", "--repeat", "1"],
+            [*KILL_WITH_PARENT_PREFIX, PROJECT_ROOT / "tools" / "flink-oracle" / "run", "--stdin", "--repeat", "1"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             env={**os.environ, "ORACLE_JAVA_OPTIONS": options},

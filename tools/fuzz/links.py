@@ -9,7 +9,7 @@ from typing import Any, Protocol
 
 from .audit import find_audit_difference
 from .declared_stops import find_declared_reason
-from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, run_lockstep, run_process, run_reference
+from .engines import BINARY, TIMEOUT_SECONDS, FlinkOracle, classify_exit, run_lockstep, run_process, run_reference
 from .generator import generate_job
 from .job import Job, Output, write_json_lines
 from .outcome import CRASHED, FAILED, FINISHED, OVER_LIMIT, REFUSED, Difference, Outcome, compare_outcomes
@@ -138,12 +138,17 @@ class NativeLink:
             plan_options.append("--overrides=overrides.jsonl")
             counts["jobs with overrides"] += 1
         commands = []
+        report: dict[str, Any] = {}
         for _ in range(random.choice((0, 0, 0, 0, 1, 3))):
             commands.append(["run", *plan_options, *generate_run_options(random), "--checkpoint-interval=1ms"])
-            exit_status, _ = run_process(case, [BINARY, *commands[-1], "job.sql"], timeout=random.uniform(0.02, 0.12))
+            exit_status, output = run_process(case, [BINARY, *commands[-1], "job.sql"], random.uniform(0.02, 0.12))
             counts["kills"] += exit_status is None
-        commands.append(["run", *plan_options, *generate_run_options(random)])
-        actual, report = run_lockstep(case, commands[-1], "output")
+            if classify_exit(exit_status, output) == CRASHED:
+                actual = Outcome(CRASHED, f"exit status {exit_status}: {output}")
+                break
+        else:
+            commands.append(["run", *plan_options, *generate_run_options(random)])
+            actual, report = run_lockstep(case, commands[-1], "output")
 
         difference = compare_outcomes(expected, actual)
         counts.update(f"{query['mode']} queries" for query in report.get("queries", []))
@@ -171,6 +176,11 @@ class SimulationLink(NativeLink):
             return CaseResult(None, outcome, report)
         arguments = f"--seed={job.seed} --count=1 ."
         exit_status, output = run_process(case, [BINARY.with_name("simulate"), *arguments.split()], TIMEOUT_SECONDS)
+        # An override can cause a declared stop by making rows late. The reference cannot replay that override, because
+        # a failed job does not store those after its last checkpoint.
+        live_failure = re.search(r"the live job has failed: (?!internal error).*", output)
+        if live_failure and (reason := find_declared_reason(live_failure[0])):
+            return CaseResult(None, outcome, report, Counter([f"jobs failed on live input only: {reason}"]))
         if exit_status != 0:
             return CaseResult(Difference("simulation failed", f"{output}\n  simulate {arguments}"), outcome, report)
         totals = re.findall(r"(\d+) (faults|recoveries|checkpoints)", output)
