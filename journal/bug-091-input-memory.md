@@ -30,4 +30,11 @@ The store read the whole mapping of a rolled file, which made it resident. A thr
 
 Rows from other nodes now spill beyond the budget for rows in flight (`ReceiveQueue`, in the entry of bug 73). With 16 nodes the largest took 129 to 134 MiB in three runs, against the reported 173 to 196; with twice that budget it took 163. Only the cases with two nodes in `test_row_expansion.py` test it.
 
-The memory of finished jobs is still open, and was not attempted.
+## Finished jobs
+
+Every node kept the plan of each job that it had run, the leader also its manifest and chart samples, and a new leader compiled all finished jobs at once. After 120 Vireo jobs a node had 339 MiB, with a limit of 128.
+
+A node now drops the plan when the job ends. The leader keeps a `CheckpointSummary` of a finished job, and compiles its plan again for each request of the plan's graph. A new leader summarizes four jobs at a time.
+Only the last 8 ended jobs keep their samples. `tests/integration/test_finished_job_memory.py` failed before the fix.
+
+The leader still keeps the plans of stopped and failed jobs, because it polls their backlog through their connectors.

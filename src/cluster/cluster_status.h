@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/control.pb.h"
+#include "cluster/jobs/checkpoint_summary.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {
@@ -21,6 +23,9 @@ struct JobStatus {
   // Both are nullptr until this leader has loaded them.
   std::shared_ptr<const PhysicalPlan> plan;
   std::shared_ptr<const proto::Manifest> manifest;
+  // These two replace them once the job has finished, since a cluster lists its finished jobs for good.
+  std::shared_ptr<const CheckpointSummary> final_summary;
+  std::function<std::shared_ptr<const PhysicalPlan>()> compile_plan;  // Blocks, and may throw. Thread-safe.
   bool has_attempt = false;
   std::string last_failure;  // Of an attempt, since the last checkpoint.
   CheckpointTiming last_checkpoint;

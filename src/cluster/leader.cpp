@@ -21,6 +21,7 @@ constexpr Duration kReplacementTimeout = std::chrono::milliseconds(2500);
 // Beyond this many joining nodes, further ones join through them.
 constexpr size_t kMaxDirectJoinCount = 8;
 constexpr int kMaxJoinContactCount = 32;
+constexpr int kMaxLoadingJobCount = 4;  // Each holds a plan in memory.
 constexpr int kMaxLostNodeCount = 16;
 constexpr int64_t kLostNodeRetentionMs = 3'600'000;
 
@@ -153,6 +154,7 @@ void Leader::UpdateMonitoring() {
   for (proto::JobRecord& record : *log_.entry().mutable_jobs()) {
     monitors_.try_emplace(record.name(), context_).first->second.HandleTick(GetCoordinatorStatus(record), record);
   }
+  LoadFinishedJobs();
   const auto is_obsolete = [this](const proto::LostNode& node) {
     // A node that leaves is a member until the view has changed.
     return (!is_changing_view_ && membership_.Contains(node.member().node_id())) ||
@@ -160,6 +162,17 @@ void Leader::UpdateMonitoring() {
   };
   auto& lost_nodes = *log_.entry().mutable_lost_nodes();
   lost_nodes.erase(std::remove_if(lost_nodes.begin(), lost_nodes.end(), is_obsolete), lost_nodes.end());
+}
+
+void Leader::LoadFinishedJobs() {
+  auto loading_count = std::ranges::count_if(monitors_, [](const auto& item) { return item.second.IsLoadingJob(); });
+  // A client most likely waits for one of the latest jobs.
+  for (int index = log_.entry().jobs_size() - 1; index >= 0 && loading_count < kMaxLoadingJobCount; --index) {
+    const proto::JobRecord& record = log_.entry().jobs(index);
+    if (record.state() != proto::JobRecord::FINISHED || jobs_.contains(record.name())) continue;
+    JobMonitor& monitor = monitors_.try_emplace(record.name(), context_).first->second;
+    if (monitor.LoadFinishedJob(record, [this] { LoadFinishedJobs(); })) ++loading_count;
+  }
 }
 
 void Leader::HandleTick() {

@@ -72,6 +72,7 @@ class Leader {
  private:
   JobStatus GetCoordinatorStatus(const proto::JobRecord& record) const;
   void UpdateMonitoring();
+  void LoadFinishedJobs();
   void AddCoordinator(const std::string& name);
   void StartSubmittedJob(const proto::JobRecord& record);
   void AddJoinContacts();

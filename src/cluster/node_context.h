@@ -38,6 +38,11 @@ inline int GetTimeoutFactor(size_t node_count) {
 // Compiles a job. Blocks, and may be called from several threads. Throws PlanError.
 using PlanProvider = std::function<std::shared_ptr<const PhysicalPlan>(const proto::JobSpec& spec)>;
 
+// Drops the reference on a blocking thread, since a connector may wait for its client's threads when it is destroyed.
+inline void ReleasePlan(Environment& environment, std::shared_ptr<const PhysicalPlan> plan) {
+  environment.PostBlocking([plan = std::move(plan)] {});
+}
+
 struct NodeOptions {
   std::string api_url;
   double weight = 1;  // The node's share of partitions and key groups, relative to the other nodes.

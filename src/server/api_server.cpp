@@ -106,7 +106,8 @@ Reply ReadJob(Node& node, const std::string& name) {
     Reply reply = QueryStatus(node, [&](const ClusterStatus& status) {
       for (const JobStatus& job : status.jobs) {
         if (job.record.name() != name) continue;
-        is_loading = job.manifest == nullptr && !IsJobActive(job.record) && job.last_failure.empty();
+        is_loading = job.manifest == nullptr && job.final_summary == nullptr && !IsJobActive(job.record) &&
+                     job.last_failure.empty();
         return Reply{200, FormatJobStatus(job)};
       }
       return MakeErrorReply(404, fmt::format("the cluster has no job '{}'", name));

@@ -7,7 +7,6 @@
 
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
-#include "cluster/publishing/completeness_tracker.h"
 
 namespace lockstep {
 namespace {
@@ -36,36 +35,35 @@ Json FormatPartition(const JobStatus& status, int64_t partition_id, int64_t wate
           {"watermark", FormatWatermark(watermark)}};
 }
 
-Json FormatQuery(const JobStatus& status, int index) {
-  const TableDefinition& sink = *status.plan->logical_plan.queries[index].sink;
-  const proto::JobStatistics& statistics = status.manifest->statistics();
-  Json query = {{"sink", sink.name},
-                {"mode", status.plan->query_reports[index].is_native ? "native" : "reference"},
+Json FormatQuery(const JobStatus& status, const CheckpointSummary& checkpoint, int index) {
+  const QuerySummary& summary = checkpoint.queries[index];
+  const proto::JobStatistics& statistics = checkpoint.statistics;
+  Json query = {{"sink", summary.sink_name},
+                {"mode", summary.is_native ? "native" : "reference"},
                 {"output_rows", GetCount(statistics.output_row_counts(), index)},
                 {"late_rows", GetCount(statistics.late_row_counts(), index)}};
   if (index < status.metrics.queries_size()) {
     const proto::AttemptMetrics::Query& metrics = status.metrics.queries(index);
-    const int64_t complete_watermark = status.complete_watermarks.at(sink.table_index);
+    const int64_t complete_watermark = status.complete_watermarks.at(summary.sink_index);
     // The metrics can be older than the last checkpoint.
     query["watermark"] = FormatWatermark(std::max(metrics.watermark(), complete_watermark));
     query["complete_watermark"] = FormatWatermark(complete_watermark);
     query["publish_delay_seconds"] = 0;
     for (const auto& delayed : status.metrics.delayed_sinks()) {
-      if (delayed.table_index() == sink.table_index) query["publish_delay_seconds"] = ToSeconds(delayed.delay_ns());
+      if (delayed.table_index() == summary.sink_index) query["publish_delay_seconds"] = ToSeconds(delayed.delay_ns());
     }
     query["state_bytes"] = metrics.state_bytes();
     query["busy_seconds"] = ToSeconds(metrics.busy_time_ns());
-  } else if (status.record.is_drained() && !status.manifest->pending().empty()) {
-    query["watermark"] = FormatWatermark(status.manifest->pending().rbegin()->query_watermarks(index));
-    query["complete_watermark"] =
-        FormatWatermark(GetDrainedWatermark(*status.plan, status.record, *status.manifest, sink.table_index));
+  } else if (summary.watermark) {
+    query["watermark"] = FormatWatermark(*summary.watermark);
+    query["complete_watermark"] = FormatWatermark(summary.complete_watermark);
   }
   return query;
 }
 
 // Null if the backlog is unknown. A node's estimate is as old as its last read, so the servers' end offsets come first.
 Json FormatUnreadRecords(const JobStatus& status) {
-  if (status.manifest->is_final()) return 0;
+  if (status.final_summary != nullptr || status.manifest->is_final()) return 0;
   uint64_t record_count = 0;
   bool needs_estimate = false;
   for (const auto& [table_index, source] : status.plan->connectors.sources) {
@@ -138,9 +136,9 @@ Json FormatAttempt(const JobStatus& status) {
   return attempt;
 }
 
-void AddCheckpointedFigures(const JobStatus& status, Json& job) {
-  const proto::JobStatistics& statistics = status.manifest->statistics();
-  const InputCounts input = CountInput(*status.manifest);
+void AddCheckpointedFigures(const JobStatus& status, const CheckpointSummary& checkpoint, Json& job) {
+  const proto::JobStatistics& statistics = checkpoint.statistics;
+  const InputCounts& input = checkpoint.input;
   job.update({{"input_events", input.row_count},
               {"unread_records", FormatUnreadRecords(status)},
               {"malformed_records", input.malformed_record_count},
@@ -152,10 +150,10 @@ void AddCheckpointedFigures(const JobStatus& status, Json& job) {
               {"peak_open_groups", statistics.peak_open_group_count()},
               {"peak_state_bytes", statistics.peak_state_bytes()},
               {"spilled_bytes", statistics.spilled_bytes()},
-              {"checkpoint_count", status.manifest->checkpoint_id()},
+              {"checkpoint_count", checkpoint.checkpoint_id},
               {"max_barrier_delay_ms", ToMilliseconds(statistics.max_barrier_delay_ns())}});
-  for (int index = 0; index < std::ssize(status.plan->logical_plan.queries); ++index) {
-    job["queries"].push_back(FormatQuery(status, index));
+  for (int index = 0; index < std::ssize(checkpoint.queries); ++index) {
+    job["queries"].push_back(FormatQuery(status, checkpoint, index));
   }
 }
 
@@ -173,7 +171,11 @@ Json FormatJobStatus(const JobStatus& status) {
               {"warnings", FormatWarnings(status)},
               {"recovery_count", record.recovery_count()},
               {"attempt", status.has_attempt ? FormatAttempt(status) : Json()}};
-  if (status.manifest != nullptr) AddCheckpointedFigures(status, job);
+  if (status.final_summary != nullptr) {
+    AddCheckpointedFigures(status, *status.final_summary, job);
+  } else if (status.manifest != nullptr) {
+    AddCheckpointedFigures(status, SummarizeCheckpoint(*status.plan, record, *status.manifest), job);
+  }
   return job;
 }
 

@@ -9,6 +9,7 @@ void AttemptTable::HandleCommand(ViewChannel& channel, const proto::Command& com
   if (!command.has_end_attempt()) return job->runner->HandleCommand(command);
   StopRunner(*job);
   job->compiled_plan.outage_monitors.clear();
+  if (command.end_attempt().ends_job()) ReleasePlan(context_.environment, std::exchange(job->compiled_plan, {}).plan);
   DivideMemory(std::ranges::count_if(jobs_, [](const auto& item) { return item.second.runner != nullptr; }));
 }
 

@@ -203,7 +203,7 @@ void JobCoordinator::EndAttempt() {
   published_checkpoint_id_ = GetPublishedCheckpointId();
   proto::Command command;
   command.set_attempt_id(std::exchange(attempt_, nullptr)->attempt_id());
-  command.mutable_end_attempt();
+  command.mutable_end_attempt()->set_ends_job(is_ending_);
   if (view_) callbacks_.send_command(command);
 }
 
@@ -322,6 +322,12 @@ void JobCoordinator::EndJob(proto::JobRecord::State state, const std::string& er
 void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
   const Task announce_end = [this] {
     has_ended_ = true;
+    if (GetRecord().state() == proto::JobRecord::FINISHED) {
+      final_summary_ =
+          std::make_shared<const CheckpointSummary>(SummarizeCheckpoint(*job_.plan, GetRecord(), *job_.manifest));
+      job_.manifest = saved_manifest_ = nullptr;
+      ReleasePlan(context_.environment, std::move(job_.plan));
+    }
     callbacks_.on_ended();
   };
   if (GetRecord().state() == proto::JobRecord::STOPPED) {
@@ -341,7 +347,8 @@ void JobCoordinator::FinishEnding(uint64_t next_attempt_id) {
 }
 
 JobStatus JobCoordinator::GetStatus() const {
-  JobStatus status{.record = GetRecord(), .manifest = job_.manifest, .last_failure = last_failure_};
+  JobStatus status{
+      .record = GetRecord(), .manifest = job_.manifest, .final_summary = final_summary_, .last_failure = last_failure_};
   // A checkpoint and a state are reported once they are durable.
   if (saved_manifest_ != nullptr && !has_ended_) status.manifest = saved_manifest_;
   if (status.manifest != nullptr) status.plan = job_.plan;

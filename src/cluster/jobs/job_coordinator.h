@@ -27,7 +27,8 @@ class JobCoordinator {
                  std::shared_ptr<const PhysicalPlan> running_plan, Callbacks callbacks);
 
   bool has_ended() const { return has_ended_; }
-  const std::shared_ptr<const PhysicalPlan>& plan() const { return job_.plan; }  // nullptr until it is compiled.
+  // nullptr until it is compiled, and after the job has finished.
+  const std::shared_ptr<const PhysicalPlan>& plan() const { return job_.plan; }
 
   // Runs DeleteUnreferencedManifests in the background. The job's record must be durable.
   void CollectManifests(uint64_t next_id);
@@ -79,7 +80,8 @@ class JobCoordinator {
   LogWriter& log_;
   Callbacks callbacks_;
   LoadedJob job_;
-  std::shared_ptr<const proto::Manifest> saved_manifest_;  // `job_.manifest` is set before the log has it.
+  std::shared_ptr<const proto::Manifest> saved_manifest_;   // `job_.manifest` is set before the log has it.
+  std::shared_ptr<const CheckpointSummary> final_summary_;  // Replaces the plan and the manifests.
   std::optional<proto::View> view_;
   std::unique_ptr<AttemptCoordinator> attempt_;
   Duration creation_time_;

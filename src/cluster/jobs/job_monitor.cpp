@@ -16,6 +16,7 @@ constexpr Duration kMaxPollInterval = std::chrono::seconds(30);
 }  // namespace
 
 void JobMonitor::HandleTick(JobStatus status, proto::JobRecord& record) {
+  if (status.record.state() == proto::JobRecord::FINISHED) return;
   if (status.has_all_metrics) RecordWatermarks(status, record);
   AddStoredJob(status);
   if (status.manifest == nullptr) {
@@ -50,6 +51,29 @@ void JobMonitor::LoadEndedJob(const std::string& manifest_key) {
       },
       [this](auto job) { std::tie(stored_plan_, stored_manifest_) = std::move(job); },
       CreateFailureHandler(load_poll_, kInactivePollInterval));
+}
+
+bool JobMonitor::LoadFinishedJob(const proto::JobRecord& record, const Task& on_done) {
+  if (!BeginPoll(load_poll_)) return false;
+  scope_.RunBlocking(
+      [store = context_.store, plan_provider = context_.plan_provider, record] {
+        const proto::Manifest manifest = ReadManifest(*store, record.manifest_key());
+        return std::make_shared<const CheckpointSummary>(
+            SummarizeCheckpoint(*plan_provider(manifest.spec()), record, manifest));
+      },
+      [this, on_done](std::shared_ptr<const CheckpointSummary> summary) {
+        final_summary_ = std::move(summary);
+        on_done();
+      },
+      [this, on_done](const proto::Failure& failure) {
+        CreateFailureHandler(load_poll_, kInactivePollInterval)(failure);
+        on_done();
+      });
+  return true;
+}
+
+bool JobMonitor::IsLoadingJob() const {
+  return load_poll_.next_time == Duration::max() && final_summary_ == nullptr && stored_manifest_ == nullptr;
 }
 
 void JobMonitor::PollOffsets(const JobStatus& status) {
@@ -110,6 +134,14 @@ void JobMonitor::RecordReplay(const proto::AttemptMetrics::SlowestPartition& slo
 
 void JobMonitor::AddStoredJob(JobStatus& status) const {
   if (status.manifest != nullptr) return;
+  if (status.final_summary == nullptr) status.final_summary = final_summary_;
+  if (status.final_summary != nullptr) {
+    status.compile_plan = [store = context_.store, plan_provider = context_.plan_provider,
+                           key = status.record.manifest_key()] {
+      return plan_provider(ReadManifest(*store, key).spec());
+    };
+    return;
+  }
   status.plan = stored_plan_;
   status.manifest = stored_manifest_;
   if (stored_manifest_ == nullptr && !load_poll_.error.empty()) {

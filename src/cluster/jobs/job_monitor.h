@@ -23,6 +23,11 @@ class JobMonitor {
 
   void AddFigures(JobStatus& status) const;
 
+  // Starts to load the figures of a job that finished before this term, unless it has them, is loading them or has
+  // recently failed to. Returns whether it has started; `on_done` then runs after a success or a failure.
+  bool LoadFinishedJob(const proto::JobRecord& record, const Task& on_done);
+  bool IsLoadingJob() const;
+
  private:
   // A request that is repeated, one at a time.
   struct Poll {
@@ -49,6 +54,7 @@ class JobMonitor {
   Poll load_poll_;
   std::shared_ptr<const PhysicalPlan> stored_plan_;
   std::shared_ptr<const proto::Manifest> stored_manifest_;
+  std::shared_ptr<const CheckpointSummary> final_summary_;
   std::map<int, Table> tables_;                             // By table index.
   std::map<int, proto::WatermarkAdvance> replay_advances_;  // Of the tables that are behind their recorded watermark.
   std::set<int> idle_table_indexes_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/cluster_log.h"
 #include "server/monitoring/event_time.h"
 
 namespace lockstep {
@@ -44,8 +45,12 @@ void AppendBounded(Json value, size_t max_count, std::deque<Json>& values) {
 void JobHistory::AddSamples(const ClusterStatus& status, int64_t wall_time_ms) {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, Series> previous_series = std::exchange(series_, {});
+  std::multimap<int64_t, std::string> ended_job_ids;  // By the time of their last sample.
   for (const JobStatus& job : status.jobs) {
+    if (!job.has_attempt && !previous_series.contains(job.record.job_id())) continue;
     Series& series = series_[job.record.job_id()] = std::move(previous_series[job.record.job_id()]);
+    if (!IsJobActive(job.record) && !series.samples.empty())
+      ended_job_ids.emplace(series.samples.back()["time"].get<int64_t>(), job.record.job_id());
     if (!job.has_attempt) continue;
     AppendBounded(FormatSample(job, wall_time_ms), kMaxSampleCount, series.samples);
     const CheckpointTiming& timing = job.last_checkpoint;
@@ -57,6 +62,7 @@ void JobHistory::AddSamples(const ClusterStatus& status, int64_t wall_time_ms) {
                    {"written_bytes", timing.written_bytes}},
                   kMaxCheckpointCount, series.checkpoints);
   }
+  while (ended_job_ids.size() > kMaxEndedJobCount) series_.erase(ended_job_ids.extract(ended_job_ids.begin()).mapped());
 }
 
 Json JobHistory::FormatHistory(const std::string& job_id) const {

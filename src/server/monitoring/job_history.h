@@ -16,6 +16,7 @@ class JobHistory {
  public:
   static constexpr size_t kMaxSampleCount = 600;
   static constexpr size_t kMaxCheckpointCount = 60;
+  static constexpr size_t kMaxEndedJobCount = 8;  // Those with the latest samples keep them.
 
   // Adds a sample of every job that has an attempt, and forgets the jobs that `status` lacks.
   void AddSamples(const ClusterStatus& status, int64_t wall_time_ms);

@@ -78,6 +78,16 @@ MonitoringResponse ReportClusterMetrics(const NodeStatus& status) {
   return MakeMetricsResponse(FormatClusterMetrics(*status.cluster, GetWallTimeMs()));
 }
 
+MonitoringResponse ReportPlan(const JobStatus& job) {
+  try {
+    const std::shared_ptr<const PhysicalPlan> plan = job.compile_plan ? job.compile_plan() : job.plan;
+    return MakeJsonResponse(200, plan != nullptr ? FormatPlanGraph(*plan) : Json{{"steps", Json::array()}});
+  } catch (const std::runtime_error& error) {
+    // The status page still shows the job's figures.
+    return MakeJsonResponse(200, {{"steps", Json::array()}, {"error", error.what()}});
+  }
+}
+
 }  // namespace
 
 MonitoringEndpoints::MonitoringEndpoints(Node& node) : node_(node) {
@@ -121,9 +131,7 @@ MonitoringResponse MonitoringEndpoints::ReadJobDocument(const ClusterStatus& clu
                                                         const std::string& document_name) const {
   const auto job = std::ranges::find(cluster.jobs, job_name, [](const JobStatus& job) { return job.record.name(); });
   if (job == cluster.jobs.end()) return MakeErrorResponse(404, fmt::format("the cluster has no job '{}'", job_name));
-  if (document_name == "plan") {
-    return MakeJsonResponse(200, job->plan != nullptr ? FormatPlanGraph(*job->plan) : Json{{"steps", Json::array()}});
-  }
+  if (document_name == "plan") return ReportPlan(*job);
   Json history = history_.FormatHistory(job->record.job_id());
   history["time"] = GetWallTimeMs();
   return MakeJsonResponse(200, history);

@@ -1,0 +1,22 @@
+#include "cluster/jobs/checkpoint_summary.h"
+
+#include "cluster/publishing/completeness_tracker.h"
+
+namespace lockstep {
+
+CheckpointSummary SummarizeCheckpoint(const PhysicalPlan& plan, const proto::JobRecord& record,
+                                      const proto::Manifest& manifest) {
+  CheckpointSummary summary{manifest.checkpoint_id(), CountInput(manifest), manifest.statistics()};
+  for (int index = 0; index < std::ssize(plan.logical_plan.queries); ++index) {
+    const TableDefinition& sink = *plan.logical_plan.queries[index].sink;
+    QuerySummary query{sink.name, sink.table_index, plan.query_reports[index].is_native};
+    if (record.is_drained() && !manifest.pending().empty()) {
+      query.watermark = manifest.pending().rbegin()->query_watermarks(index);
+      query.complete_watermark = GetDrainedWatermark(plan, record, manifest, sink.table_index);
+    }
+    summary.queries.push_back(std::move(query));
+  }
+  return summary;
+}
+
+}  // namespace lockstep

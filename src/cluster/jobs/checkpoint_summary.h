@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "checkpoint/manifest.h"
+#include "physical/physical_plan.h"
+
+namespace lockstep {
+
+struct QuerySummary {
+  std::string sink_name;
+  int sink_index = 0;
+  bool is_native = true;
+  // Both are set if all output of the checkpoint is published.
+  std::optional<int64_t> watermark;
+  int64_t complete_watermark = kMinWatermark;
+};
+
+// What the status reports of a job's last checkpoint. It is far smaller than the plan and the manifest.
+struct CheckpointSummary {
+  uint64_t checkpoint_id = 0;
+  InputCounts input;
+  proto::JobStatistics statistics;
+  std::vector<QuerySummary> queries;
+};
+
+CheckpointSummary SummarizeCheckpoint(const PhysicalPlan& plan, const proto::JobRecord& record,
+                                      const proto::Manifest& manifest);
+
+}  // namespace lockstep
