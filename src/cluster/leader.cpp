@@ -118,12 +118,22 @@ void Leader::HandleReport(const proto::Report& report) {
 
 void Leader::HandleUnreachableNode(uint64_t reporter_id, uint64_t suspect_id, bool is_link_closed) {
   if (reporter_id == suspect_id || !membership_.Contains(reporter_id) || !membership_.Contains(suspect_id)) return;
+  // The children of a failed relay abandon the view, and so time out although they are healthy.
+  if (!is_link_closed && HasExcludedParent(suspect_id)) return;
   const bool may_return =
       is_link_closed && view_ && GetControlTree(*view_).group_count() > 1 && membership_.joining_count() == 0;
   // A very large cluster always waits, so that failures share a restart: each restart's load could cause the next.
   if (may_return || GetTimeoutFactor(membership_.members().size()) > 1) WaitForReplacement();
   ExcludeNode(membership_.ChooseFaultyNode(reporter_id, suspect_id),
               fmt::format("node {:016x} cannot reach node {:016x}", reporter_id, suspect_id));
+}
+
+bool Leader::HasExcludedParent(uint64_t node_id) const {
+  for (int index = 1; view_ && index < view_->members_size(); ++index) {
+    if (view_->members(index).node_id() == node_id)
+      return !membership_.Contains(view_->members(GetControlTree(*view_).GetParent(index)).node_id());
+  }
+  return false;
 }
 
 void Leader::ExcludeNode(uint64_t node_id, std::string_view reason) {

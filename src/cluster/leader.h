@@ -76,6 +76,7 @@ class Leader {
   void AddCoordinator(const std::string& name);
   void StartSubmittedJob(const proto::JobRecord& record);
   void AddJoinContacts();
+  bool HasExcludedParent(uint64_t node_id) const;  // In the control tree of `view_`.
   void ExcludeNode(uint64_t node_id, std::string_view reason);
   void RescaleAfterCheckpoint();
   void Rescale(bool is_planned);
