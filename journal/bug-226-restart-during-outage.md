@@ -18,4 +18,11 @@ checkpoint. It is then in the state of a job that was running when the outage be
 **Open for sinks.** The leader could adopt the recorded claim, since publishers check the owner and the history again. That was rejected. If the store is a stale copy, the unreachable sink may be the only
 one that shows it. The copy would write to the other sinks first, and then neither it nor the current store could resume. Today it is refused before it writes.
 
+**Failed attempt for sinks.** That option was built later: after a transient failure of a claim, an unchanged job adopted the recorded claims of the sinks that had not answered. The case `sink` then passed.
+But a stale copy of the store wrote its checkpoint 3 to the file sink, and the current store was then refused with "has output of checkpoint 3 on branch ..., from which this job's checkpoint does not descend".
+`test_stale_store_writes_nothing_while_the_only_sink_that_shows_it_is_unreachable` fails with that change and passes without it.
+
+No rule can separate the two cases. If the current store has published only to the unreachable sink since the copy was made, the copy sees the same store and the same reachable sinks as a legitimate restart.
+Recording each checkpoint in every sink would separate them only if no sink may publish while another is down, which is the same stall without a restart. Running without publishing is safe, but commits no row either.
+
 **Test.** `tests/integration/test_restart_during_outage.py`. Its cases `watermark_order` and `stateless` fail at commit 897b4eb, and `sink` is still marked.
