@@ -1,0 +1,14 @@
+# Bug 377: A deposed leader rewinds the consumer group
+
+Found by the tester of the cluster's history. 256570b has it.
+
+**Symptom.** The leader of two nodes is paused while it commits a checkpoint's offsets. The other node takes over and reads ten more records, and
+`stop` succeeds. When the first node continues, it commits its old offsets. A successor at `group-offsets` that names the job then repeats the ten
+records and exits with 0. No log and no status has a warning. If the paused node is killed instead, nothing is repeated.
+
+**Promises.** CK8 and KS8. `docs/kafka.md`: `group-offsets` starts where the named predecessor stopped.
+
+**Cause.** `OffsetCommitter` passes no ownership check to `ConsumerOffsets::CommitOffsets`. `PlanCommit` lets a job lower its own offsets, since the
+metadata has no checkpoint id. By the code, such a commit also takes the group back from a successor that already runs.
+
+**Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/test_last_offset_commit.py`. Its proxy only selects the time of the signal.

@@ -1,0 +1,89 @@
+"""A successor starts where its predecessor has stopped, whatever has happened to that job's offset commits."""
+
+import signal
+import threading
+import time
+
+import pytest
+from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from fault_proxies import run_kafka_proxy
+from kafka_jobs import BOUNDED, make_messages, read_file_ids, write_job
+from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
+from refusable_jobs import run_for_status
+from server_process import wait_until
+from test_consumer_group_successors import create_source
+from test_job_start_offsets import assert_output_ids
+from test_shared_consumer_group import PREDECESSOR
+
+pytestmark = pytest.mark.xdist_group("shared_consumer_group")
+
+OFFSET_FETCH = 9  # Kafka's API key.
+COMMIT_DELAY_SECONDS = 8  # The time that a delayed or repeated commit gets to finish.
+
+
+def write_proxied_job(directory, kafka, source):
+    write_job(directory, source | {"properties.bootstrap.servers": kafka.get_bootstrap_servers("PROXY")})
+
+
+def assert_successor_repeats_no_record(directory, driver, source):
+    assert read_file_ids(directory) == list(range(20))
+    time.sleep(COMMIT_DELAY_SECONDS)
+    driver.produce(source["topic"], make_messages([20]))
+    job = get_status(directory, "job")
+    print(job)
+    assert_output_ids(directory / "successor", source | BOUNDED | {PREDECESSOR: job["id"]}, [20])
+
+
+@pytest.mark.parametrize(
+    "last_signal", [signal.SIGKILL, pytest.param(signal.SIGCONT, marks=mark_known_bug(377, is_deterministic=False))]
+)
+def test_a_deposed_leader_does_not_rewind_the_group(last_signal, kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    should_pause, is_paused = threading.Event(), threading.Event()
+
+    def handle_request(api_key, _frame, forward):
+        if api_key == OFFSET_FETCH and should_pause.is_set() and not is_paused.is_set():
+            leader.process.send_signal(signal.SIGSTOP)
+            is_paused.set()
+        return forward()
+
+    with run_kafka_proxy(kafka, handle_request), start_node(tmp_path) as leader:
+        wait_for_nodes(tmp_path, 1)
+        with start_node(tmp_path):
+            wait_for_nodes(tmp_path, 2)
+            submit_job(tmp_path, "job.sql")
+            wait_until(lambda: 9 in read_file_ids(tmp_path), "the id 9")
+            wait_for_checkpoints(tmp_path, "job", 2)
+            should_pause.set()
+            wait_until(is_paused.is_set, "an offset commit")
+            driver.produce(topic, make_messages(range(10, 20)))
+            wait_until(lambda: 19 in read_file_ids(tmp_path), "the id 19")
+            run_lockstep(tmp_path, "stop", "job")
+            leader.process.send_signal(last_signal)
+            assert_successor_repeats_no_record(tmp_path, driver, source)
+
+
+@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=mark_known_bug(378, is_deterministic=False))])
+def test_a_stop_during_a_broker_outage_commits_its_offsets(has_outage, kafka, driver, tmp_path):
+    """It also passes if the stop fails, since the operator then resumes the job and stops it again."""
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    is_down = threading.Event()
+    with (
+        run_kafka_proxy(kafka, lambda _key, _frame, forward: None if is_down.is_set() else forward()),
+        start_node(tmp_path),
+    ):
+        wait_for_nodes(tmp_path, 1)
+        run_lockstep(tmp_path, "submit", "job.sql", "--checkpoint-interval", "1h")
+        driver.produce(topic, make_messages(range(10, 20)))
+        wait_until(lambda: (get_status(tmp_path, "job")["attempt"] or {}).get("input_events") == 20, "20 records")
+        if has_outage:
+            is_down.set()
+        if run_for_status(tmp_path, "stop", "job") != 0:
+            assert has_outage
+            return
+        time.sleep(COMMIT_DELAY_SECONDS * has_outage)
+        is_down.clear()
+        assert_successor_repeats_no_record(tmp_path, driver, source)
