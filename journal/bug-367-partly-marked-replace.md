@@ -10,4 +10,10 @@ An inner SPLIT_INDEX and a nested replacement string also differ. `REPLACE(COALE
 **Cause.** `MarkStringArguments` visits the inner call before the outer one marks that call's first argument, so `x` stays unmarked.
 In the COALESCE, `CopiesMarkedColumn` accepts any marked operand, although the selected one has lost its marks in the cast.
 
-**Test.** `test_replace_matches_a_surrogate_in_computed_arguments` in `tests/integration/test_replacement_edge_cases.py`.
+**Fix.** The outer call, and the upper Calc, are marked first. The COALESCE was right to accept any operand; the cast was wrong to lose the marks. Flink returns a string that fits
+into VARCHAR(n) as it is, so even a plain copy into a VARCHAR(50) column of the sink had `?` for the surrogate. `KeepCastSurrogates` now makes that cast a copy that replaces surrogates only
+if it truncates. It is no part of a query's identity. Cost, not timed: in a query without an exchange on JSON, the cast copies its string.
+
+The remainder belongs to bug 64: a cast to CHAR(n) of exactly n characters, and a search string from a regular expression or `JSON_VALUE`, still have `?`.
+
+**Test.** The case `surrogates_in_casts_and_nested_calls`, and `test_replace_matches_a_surrogate_in_computed_arguments` in `tests/integration/test_replacement_edge_cases.py`.

@@ -139,12 +139,11 @@ class JobCompiler {
     ValidateClockChanges(*root);
     ValidateLegacyHops(settings_, *root);
     ValidateStateRetention(settings_, *root);
-    const LogicalNodePtr output = KeepCopiedSurrogates(checked_root, *sink.definition);
+    const LogicalNodePtr output = KeepCopiedSurrogates(KeepCastSurrogates(checked_root), *sink.definition);
     queries_.push_back({sink.definition,
                         RestrictWindowEnds(ReplaceKeyAverages(GuardResultOverflows(KeepComparedSurrogates(output))),
                                            window_end_bounds_),
-                        location, FormatVersion1Signature(*root, 0),
-                        is_check_in_identity ? output : KeepCopiedSurrogates(root, *sink.definition),
+                        location, FormatVersion1Signature(*root, 0), KeepCopiedSurrogates(root, *sink.definition),
                         std::move(ordered_key_columns)});
   }
 

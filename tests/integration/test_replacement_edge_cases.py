@@ -15,7 +15,6 @@ from test_shared_consumer_group import PREDECESSOR, run_for_job_ids
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
 
-@mark_known_bug(367, is_deterministic=False)
 @pytest.mark.parametrize(
     ("expression", "text", "expected_text"),
     [

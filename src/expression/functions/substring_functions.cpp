@@ -30,6 +30,21 @@ ExpressionPtr ResolveAffix(FunctionCall& call) {
   return call.Bind(TypeKind::kString, call.name == "LEFT" ? GetPrefix : GetSuffix);
 }
 
+// Flink's cast to VARCHAR(n) returns a string that fits as it is, and serializes one that it truncates. That replaces
+// each unpaired surrogate, which `text` has in WTF-8.
+void AppendVarcharCast(std::string_view text, int64_t max_length, std::string& output) {
+  std::string_view prefix = GetPrefix(text, max_length);
+  if (prefix.size() == text.size() || prefix.find('\xED') == std::string_view::npos) {
+    output += prefix;
+    return;
+  }
+  while (!prefix.empty()) {
+    const std::string_view code_point = ConsumeCodePoint(prefix);
+    const bool is_surrogate = code_point >= "\xED\xA0" && code_point < "\xEE";
+    output += is_surrogate ? "?" : code_point;
+  }
+}
+
 std::string_view Trim(std::string_view text, std::string_view characters, bool trims_start, bool trims_end) {
   const auto is_trimmed = [&](std::string_view code_point) {
     return characters.find(code_point) != std::string_view::npos;
@@ -110,6 +125,7 @@ void RegisterSubstringFunctions(FunctionRegistry& registry) {
   registry["CHAR_LENGTH"] = registry["CHARACTER_LENGTH"] = CreateResolver({kString}, TypeKind::kInt, CountCodePoints);
   registry["SUBSTRING"] = registry["SUBSTR"] = ResolveSubstring;
   registry["LEFT"] = registry["RIGHT"] = ResolveAffix;
+  registry["$CAST_VARCHAR"] = CreateResolver({kString, kInt}, TypeKind::kString, AppendVarcharCast);
   registry["TRIM"] = ResolveTrim;
   registry["LTRIM"] = registry["RTRIM"] = registry["BTRIM"] = ResolveOneSidedTrim;
   registry["POSITION"] = registry["LOCATE"] = registry["INSTR"] = ResolveLocate;

@@ -26,8 +26,8 @@ bool ContainsString(const DataType& type) {
 bool IsCopiedArgument(const Expression& call, size_t index) {
   static const std::set<std::string_view> kCopiesAll = {"CASE", "COALESCE", "IFNULL", "ROW", "||", "GREATEST", "LEAST"};
   static const std::set<std::string_view> kCopiesFirst = {
-      "FIELD",   "ITEM",   "$ENFORCE_NOT_NULL", "LOWER",       "UPPER",    "INITCAP", "LPAD", "RPAD",
-      "OVERLAY", "REPEAT", "REPLACE",           "SPLIT_INDEX", "TRANSLATE"};
+      "FIELD",   "ITEM",   "$ENFORCE_NOT_NULL", "LOWER",       "UPPER",     "INITCAP",      "LPAD", "RPAD",
+      "OVERLAY", "REPEAT", "REPLACE",           "SPLIT_INDEX", "TRANSLATE", "$CAST_VARCHAR"};
   return kCopiesAll.contains(call.function_name) || (index == 0 && kCopiesFirst.contains(call.function_name));
 }
 
@@ -177,6 +177,7 @@ ExpressionPtr MarkComparedColumns(const ExpressionPtr& expression, const Logical
 bool CopiesMarkedColumn(const Expression& value, const LogicalNode& input) {
   if (!ContainsString(value.type)) return false;
   if (IsColumn(value)) {
+    if (value.column_index >= std::ssize(input.schema)) return true;  // AppendMarkedColumns has yet to add it.
     if (const auto* scan = std::get_if<ScanNode>(&input.operation))
       return scan->fields.at(value.column_index).back() == kSurrogateMarker;
     const auto* calc = std::get_if<CalcNode>(&input.operation);
@@ -188,18 +189,47 @@ bool CopiesMarkedColumn(const Expression& value, const LogicalNode& input) {
   return false;
 }
 
+// Whether `call` searches for its other strings in the first, or inserts them.
+bool TakesStringArguments(const Expression& call) {
+  static const std::set<std::string_view> kNames = {"LPAD", "OVERLAY", "REPLACE", "RPAD", "SPLIT_INDEX", "TRANSLATE"};
+  return kNames.contains(call.function_name);
+}
+
+// Returns the length to which `value` casts a string, or an unbounded one if it is no such cast.
+DeclaredLength GetCastLength(const Expression& value) {
+  return value.function_name == "LEFT" ? value.arguments[1]->constraints.length : DeclaredLength{};
+}
+
 // Marks each string that a function searches for or inserts in a marked string. See ReferToMarkedColumns.
 ExpressionPtr MarkStringArguments(const ExpressionPtr& expression, const LogicalNode& input,
                                   std::vector<int>& marked_columns) {
-  static const std::set<std::string_view> kNames = {"LPAD", "OVERLAY", "REPLACE", "RPAD", "SPLIT_INDEX", "TRANSLATE"};
   const Expressions& arguments = expression->arguments;
   auto copy = std::make_shared<Expression>(*expression);
-  for (ExpressionPtr& argument : copy->arguments) argument = MarkStringArguments(argument, input, marked_columns);
-  if (!kNames.contains(expression->function_name) || !CopiesMarkedColumn(*arguments[0], input)) return copy;
-  for (size_t index = 1; index < arguments.size(); ++index) {
+  const bool needs_marks = TakesStringArguments(*expression) && CopiesMarkedColumn(*arguments[0], input);
+  for (size_t index = 1; needs_marks && index < arguments.size(); ++index) {
     if (MayLoseSurrogates(*arguments[index], input)) continue;
     copy->arguments[index] = ReferToMarkedColumns(copy->arguments[index], input.schema.size(), marked_columns);
   }
+  // The inner calls come last, because the loop above can mark their first argument.
+  for (ExpressionPtr& argument : copy->arguments) argument = MarkStringArguments(argument, input, marked_columns);
+  return copy;
+}
+
+// Replaces each LEFT that represents a cast to VARCHAR(n) with the call that can copy a marked string.
+ExpressionPtr ReplaceVarcharCasts(const ExpressionPtr& expression, const LogicalNode& input,
+                                  std::vector<int>& marked_columns) {
+  const auto stays_unmarked = [&](const ExpressionPtr& argument) {
+    return MayLoseSurrogates(*argument, input) || GetCastLength(*argument).is_fixed;
+  };
+  // A marked text would not match an unmarked search string.
+  if (TakesStringArguments(*expression) && std::ranges::any_of(expression->arguments, stays_unmarked))
+    return expression;
+  auto copy = std::make_shared<Expression>(*expression);
+  for (ExpressionPtr& argument : copy->arguments) argument = ReplaceVarcharCasts(argument, input, marked_columns);
+  const DeclaredLength length = GetCastLength(*copy);
+  if (length == DeclaredLength{} || length.is_fixed || MayLoseSurrogates(*copy->arguments[0], input)) return copy;
+  copy->function_name = "$CAST_VARCHAR";
+  copy->kernel = MakeCall(copy->function_name, {MakeColumnReference(0, copy->type), copy->arguments[1]})->kernel;
   return copy;
 }
 
@@ -207,18 +237,20 @@ ExpressionPtr MarkStringArguments(const ExpressionPtr& expression, const Logical
 LogicalNodePtr MarkCalcExpressions(const LogicalNodePtr& root, decltype(&MarkComparedColumns) mark_columns) {
   if (root->inputs.empty() || !ReadsJsonObjects(*root)) return root;
   auto node = std::make_shared<LogicalNode>(*root);
-  node->inputs[0] = MarkCalcExpressions(node->inputs[0], mark_columns);
-  if (!std::holds_alternative<CalcNode>(node->operation)) return node;
-  auto& calc = std::get<CalcNode>(node->operation);
-  const LogicalNode& input = *root->inputs[0];
   std::vector<int> marked_columns;
-  if (calc.filter) calc.filter = mark_columns(calc.filter, input, marked_columns);
-  for (ExpressionPtr& projection : calc.projections) projection = mark_columns(projection, input, marked_columns);
-  node->inputs[0] = AppendMarkedColumns(node->inputs[0], marked_columns);
+  if (auto* calc = std::get_if<CalcNode>(&node->operation)) {
+    const LogicalNode& input = *root->inputs[0];
+    if (calc->filter) calc->filter = mark_columns(calc->filter, input, marked_columns);
+    for (ExpressionPtr& projection : calc->projections) projection = mark_columns(projection, input, marked_columns);
+  }
+  // The input comes last, because its new marked columns can have calls too.
+  node->inputs[0] = MarkCalcExpressions(AppendMarkedColumns(node->inputs[0], marked_columns), mark_columns);
   return node;
 }
 
 }  // namespace
+
+LogicalNodePtr KeepCastSurrogates(const LogicalNodePtr& root) { return MarkCalcExpressions(root, ReplaceVarcharCasts); }
 
 LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root) {
   return MarkCalcExpressions(MarkCalcExpressions(root, MarkComparedColumns), MarkStringArguments);

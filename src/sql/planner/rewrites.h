@@ -73,6 +73,10 @@ LogicalNodePtr PushFieldAccess(const LogicalNodePtr& node);
 // Makes the strings that a query only copies from a JSON table to the JSON `sink` keep their unpaired surrogates.
 LogicalNodePtr KeepCopiedSurrogates(const LogicalNodePtr& root, const TableDefinition& sink);
 
+// Prepares the casts to VARCHAR(n) of a query without an exchange, so that KeepCopiedSurrogates and
+// KeepComparedSurrogates take them for copies. This is no part of the query's identity.
+LogicalNodePtr KeepCastSurrogates(const LogicalNodePtr& root);
+
 // Makes the equalities of a query without an exchange tell an unpaired surrogate from '?'. Such a query has no state,
 // so this is no part of its identity.
 LogicalNodePtr KeepComparedSurrogates(const LogicalNodePtr& root);
