@@ -13,5 +13,9 @@ constant that has an `original_literal`.
 **Fix.** In part. `ReduceComputedFloat` now covers the cast of a string, the argument of an aggregate and the default of LAG. Cost: a query whose constant changes has
 another plan. The implicit casts of a sink or union were not attempted: there the plan no longer shows whether a literal was written or computed.
 
+Flink reduces the cast of a string literal before any call around it. `ReduceParsedLiteral` now does so when the cast is bound. Of 81 probes, 47 differed
+before and 12 do now. One of those is new: in `CAST('1.2345678' AS FLOAT) * 1E0`, Flink keeps 8 digits, presumably because it removes the factor first. The others are computed constants that a sink,
+a union or CASE converts to FLOAT, integer literals in a union, and the text of `CAST('-0.0' AS FLOAT)`, which is `0.0` in Flink. Removing that sign in the binder was undone: it changed the plan of a job whose rows are right.
+
 **Test.** The case `float_constants_in_strings_and_aggregates` failed before. `float_constants_of_eight_digits` in `tests/open_bug_cases` shows the rest.
-The open case `float_constant_beside_double` shows 8 digits for the cast of a string beside a DOUBLE in COALESCE, CASE and ARRAY.
+The cases `float_constant_beside_double` and `float_constants_parsed_from_strings` failed before `ReduceParsedLiteral`.

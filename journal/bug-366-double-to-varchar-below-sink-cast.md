@@ -6,9 +6,18 @@
 in Lockstep. Without the column `k`, both give `1.00`. They also agree for BIGINT, for DECIMAL, and for `SUBSTRING(CAST(d AS STRING), 1, 4)`.
 The first seed has the cast in a branch of a CASE whose type is STRING.
 
-**Cause,** inferred from those nine queries and not from Flink's source: below another cast to STRING, such as the one that a sink or a CASE adds,
-Flink's optimizer removes the cast of a DOUBLE to VARCHAR(n). `CastWithLengths` and `OmitBranchCasts` have no such rule.
+**Cause.** Calcite's `RexSimplify.simplifyCast` removes a lossless cast below another cast. `RexUtil.isLosslessCast` adds the scale to a number's length, and a FLOAT or
+DOUBLE has no scale, so Flink takes its cast to any length for lossless. The outer cast can also be to a number: `CAST(CAST(f AS STRING) AS DOUBLE)` is
+`0.10000000149011612` in Flink, and was `0.1`. The padding of a CHAR is removed only below another CHAR. CASE, `=`, `<>`, NULLIF, ARRAY, MAP, a union and a sink add such casts.
+IF, IFNULL, IN, `<`, TRY_CAST and a COALESCE of a nullable value do not.
 
-**Open.** No fix was attempted. It would change plans, so it needs an upgrade step.
+**Fix.** `TypeConstraints::is_number_text` follows the inner cast as far as Flink merges projections. The binder marks each outer cast, and `MergePendingCasts` removes the
+inner one once both are in one expression. The marks are in no fingerprint. Cost: a query with such a pair of casts has another plan.
 
-**Test.** `tests/open_bug_cases/double_to_varchar_below_sink_cast`.
+**Failed attempts.** Merging in the binder refused `SELECT CAST(x AS STRING) ... GROUP BY x`, since the key no longer matched. A column that a filter equates with a literal must lose
+its mark, because Flink replaces it first.
+
+**Still open.** The inner cast of a computed constant, which the binder has folded, one in all branches of a CASE, a key of GROUP BY that HAVING equates with a longer string, and one below a TRY_CAST from STRING to STRING. Casts of exact numbers keep their plans: `CAST(CAST(n AS STRING) AS TINYINT)`
+fails the job where Flink wraps around.
+
+**Test.** The cases `double_to_varchar_below_sink_cast` and `double_to_varchar_below_other_casts` failed before. `double_to_varchar_in_simplified_case` in `tests/open_bug_cases` shows the rest.

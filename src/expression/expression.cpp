@@ -75,6 +75,13 @@ void InsertColumns(const Expression& expression, std::set<int>& column_indexes) 
   for (const ExpressionPtr& argument : expression.arguments) InsertColumns(*argument, column_indexes);
 }
 
+ExpressionPtr KeepPendingCast(const Expression& column, const ExpressionPtr& replacement) {
+  if (!column.pending_cast_length) return replacement;
+  auto copy = std::make_shared<Expression>(*replacement);
+  copy->pending_cast_length = column.pending_cast_length;
+  return copy;
+}
+
 }  // namespace
 
 ExpressionPtr MakeColumnReference(int column_index, DataType type, bool is_serialized, bool is_not_null) {
@@ -124,7 +131,7 @@ std::vector<int> CollectColumns(const Expression& expression) {
 ExpressionPtr ReplaceColumns(const ExpressionPtr& expression,
                              const std::function<ExpressionPtr(const Expression& column)>& get_replacement) {
   if (expression->kind == Expression::Kind::kColumn)
-    return KeepOmittedFallback(*expression, get_replacement(*expression));
+    return KeepOmittedFallback(*expression, KeepPendingCast(*expression, get_replacement(*expression)));
   if (expression->kind == Expression::Kind::kLiteral) return expression;
   auto copy = std::make_shared<Expression>(*expression);
   copy->node_count = 1;

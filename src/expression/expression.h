@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,8 @@ struct Expression {
   bool overlooks_null = false;
   // The second argument of an IFNULL around it that `is_not_null` has removed, or a NULL literal if that is no literal.
   ExpressionPtr omitted_fallback;
+  // Flink casts this value to its type with this length, and may merge that cast with one behind a column.
+  std::optional<DeclaredLength> pending_cast_length;
   size_t node_count = 1;
 };
 

@@ -9,6 +9,7 @@ TypeConstraints FindCommonConstraints(const TypeConstraints& left, const TypeCon
     TypeConstraints common = left.is_untyped_null ? right : left;
     common.is_not_null = false;
     common.operand_length.reset();
+    common.is_number_text = false;
     return common;
   }
   TypeConstraints common{.is_not_null = left.is_not_null && right.is_not_null,

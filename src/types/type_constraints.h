@@ -31,10 +31,15 @@ struct TypeConstraints {
   bool is_untyped_null = false;
   // The length before a widening cast, which Flink removes below another cast.
   std::optional<DeclaredLength> operand_length;
+  bool is_number_text = false;          // It is the cast of a FLOAT or DOUBLE, which a later cast can reach.
   std::vector<TypeConstraints> fields;  // In the order of DataType::fields, or empty if no field has a constraint.
 
   TypeConstraints GetField(size_t index) const { return index < fields.size() ? fields[index] : TypeConstraints{}; }
   DeclaredLength GetCastSourceLength() const { return operand_length.value_or(length); }
+  // Whether Flink removes the cast of `is_number_text` below one to `target`. It keeps the padding of a CHAR.
+  bool MergesWithCast(const DeclaredLength& target) const {
+    return is_number_text && (target.is_fixed || !length.is_fixed);
+  }
 };
 
 // Returns the constraints of the common type, as of the branches of a CASE or a UNION ALL.

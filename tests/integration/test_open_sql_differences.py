@@ -8,10 +8,10 @@ from test_cases import check_case
 CASES_DIRECTORY = PROJECT_ROOT / "tests" / "open_bug_cases"
 CASE_NAMES_BY_BUG = {
     85: ["append_order_idle_window_join"],
-    366: ["double_to_varchar_below_sink_cast"],
+    366: ["double_to_varchar_in_simplified_case"],
     107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
-    326: ["float_constant_beside_double", "float_constants_of_eight_digits"],
+    326: ["float_constants_of_eight_digits"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

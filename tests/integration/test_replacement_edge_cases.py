@@ -5,7 +5,6 @@ import re
 
 import pytest
 from kafka_jobs import BOUNDED, create_topic, make_messages, read_file_ids, read_file_rows, run_job, write_job
-from known_bugs import mark_known_bug
 from refusable_jobs import run_for_status
 from test_consumer_group_successors import create_source
 from test_consumer_group_trials import run_until_id

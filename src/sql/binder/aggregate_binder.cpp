@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/binder/cast_literals.h"
+#include "sql/relation/number_text_casts.h"
 
 namespace lockstep {
 namespace {
@@ -88,7 +89,7 @@ AggregateTerm BindAggregateCall(const SyntaxExpression& call, const ExpressionBi
   }
   const bool is_star = arguments[0]->kind == SyntaxExpression::Kind::kStar && arguments[0]->names.empty();
   if (is_star && term.function == AggregateFunction::kCount && !term.is_distinct) return term;
-  term.argument = ReduceComputedFloat(binder.Bind(*arguments[0]));
+  term.argument = ReduceComputedFloat(WrapPendingColumn(MergePendingCasts(binder.Bind(*arguments[0]))));
   if (call.ignores_nulls) term.array_form = ArrayForm::kIgnoresNulls;
   if (!AcceptsArgumentType(term, term.argument->type)) {
     throw PlanError(call.location, "{} does not accept {}", name, term.argument->type.ToString());

@@ -100,6 +100,7 @@ std::optional<TypeConstraints> InferSelectedResult(const std::string& name, cons
   const Expressions results = name == "CASE" ? FindReachableBranches({.arguments = arguments}).results : arguments;
   if (results.size() == 1 || (name == "COALESCE" && HasNotNullType(results[0]))) {
     common.operand_length = results[0]->constraints.GetCastSourceLength();
+    common.is_number_text = results[0]->constraints.MergesWithCast(common.length);
     common.is_length_enforced = results[0]->constraints.is_length_enforced;
   }
   return common;
@@ -158,6 +159,8 @@ TypeConstraints InferCastConstraints(const SyntaxExpression& cast, const Express
       argument.type == cast.cast_type.type && source.GetCastSourceLength().FitsInto(constraints.length);
   constraints.is_length_enforced = !is_omitted || source.is_length_enforced;
   if (is_omitted && cast.function_name == "CAST") constraints.operand_length = source.GetCastSourceLength();
+  constraints.is_number_text = cast.function_name == "CAST" && cast.cast_type.type.kind == TypeKind::kString &&
+                               (argument.type.IsFloatingPoint() || source.MergesWithCast(constraints.length));
   return constraints;
 }
 

@@ -1,5 +1,6 @@
 #include "sql/binder/expression_binder.h"
 
+#include <cmath>
 #include <set>
 
 #include "expression/function_call.h"
@@ -9,6 +10,7 @@
 #include "sql/binder/constraint_inference.h"
 #include "sql/binder/length_cast.h"
 #include "sql/binder/window_binder.h"
+#include "sql/relation/number_text_casts.h"
 #include "sql/relation/undeclared_nulls.h"
 #include "types/decimal.h"
 
@@ -56,6 +58,23 @@ ExpressionPtr MarkExplicitConversion(const ExpressionPtr& expression, const Expr
   return copy;
 }
 
+// Applies MarkPendingCast to the strings among `arguments` that Flink's planner casts to a common type. `result`
+// has the constraints of the call.
+Expressions MarkArgumentCasts(const std::string& name, Expressions arguments, TypeConstraints result) {
+  const bool is_equality = name == "=" || name == "<>";
+  if (is_equality) result = FindCommonConstraints(arguments[0]->constraints, arguments[1]->constraints);
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    ExpressionPtr& value = arguments[index];
+    if (name == "ARRAY" || name == "MAP") {
+      value = MarkPendingCast(value, value->constraints, result.GetField(name == "MAP" ? index % 2 : 0).length);
+    } else if (is_equality || name == "CASE" || (name == "COALESCE" && index == 0 && result.is_number_text)) {
+      value = MarkPendingCast(value, value->constraints, result.length);
+      if (is_equality) value = WrapPendingColumn(value);
+    }
+  }
+  return arguments;
+}
+
 // Returns `arguments` after the conversions and simplifications that depend on their constraints. `result` has those of
 // the call.
 Expressions ConvertArguments(const SyntaxExpression& call, Expressions arguments, const TypeConstraints& result) {
@@ -88,7 +107,7 @@ Expressions ConvertArguments(const SyntaxExpression& call, Expressions arguments
       value = CastWithLengths(AttachConstraints(value, {}), value->type, result);
     }
   }
-  return arguments;
+  return MarkArgumentCasts(name, std::move(arguments), result);
 }
 
 void RefuseImplicitArrayCasts(const std::string& name, const Expressions& arguments, const DataType& result_type) {
@@ -113,6 +132,10 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
     if (Expressions converted = ConvertArguments(syntax, arguments, constraints); converted != arguments) {
       call = MakeCall(name, std::move(converted), time_zone);
     }
+    if (name == "NULLIF") {
+      if (const Expressions operands = MarkArgumentCasts("=", arguments, {}); operands != arguments)
+        call = MakeCall("CASE", {MakeCall("=", operands, time_zone), MakeLiteral({}, {}), arguments[0]}, time_zone);
+    }
     if (name == "FLOOR" || name == "CEIL" || name == "CEILING" || name == "TRIM")
       call = MarkExplicitConversion(call, arguments);
     auto result = std::make_shared<Expression>(*call);
@@ -132,6 +155,14 @@ ExpressionPtr TruncateTimeLiteral(const Expression& literal, int precision) {
   auto result = std::make_shared<Expression>(literal);
   result->literal = {literal.literal.Get<int64_t>() / unit * unit};
   return result;
+}
+
+// Flink reduces the cast of a string literal to FLOAT or DOUBLE before any call around it, to a decimal number.
+ExpressionPtr ReduceParsedLiteral(const ExpressionPtr& literal) {
+  if (!std::isfinite(literal->literal.Get<double>())) return literal;
+  auto result = std::make_shared<Expression>(*literal);
+  result->original_literal = MakeLiteral(result->literal, result->type);
+  return result->type.kind == TypeKind::kFloat ? ReduceLiteral(result) : result;
 }
 
 }  // namespace
@@ -197,12 +228,15 @@ ExpressionPtr ExpressionBinder::BindCast(const SyntaxExpression& syntax) const {
   } else if (cast != argument && syntax.function_name == "CAST") {
     cast = MarkExplicitConversion(cast, {argument});
   }
+  if (syntax.function_name == "CAST")
+    cast = MarkPendingCast(cast, argument->constraints, syntax.cast_type.GetConstraints().length);
   auto result = std::make_shared<Expression>(*cast);
   result->constraints = InferCastConstraints(syntax, *argument);
   // Flink negates a comparison of NOT NULL operands, which changes its result for NaN.
   if (syntax.function_name == "TRY_CAST" && result->type.IsFloatingPoint()) result->is_not_null = false;
   result->original_literal = FindOriginalLiteral(syntax, argument, *result);
-  return result;
+  const bool parses_literal = result->original_literal && result->original_literal->type.kind == TypeKind::kString;
+  return parses_literal ? ReduceParsedLiteral(result) : result;
 }
 
 ExpressionPtr ExpressionBinder::BindCall(const SyntaxExpression& syntax) const {

@@ -1,11 +1,13 @@
 #include "sql/binder/insert_binder.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "common/nearest_name.h"
 #include "sql/binder/cast_literals.h"
 #include "sql/binder/length_cast.h"
+#include "sql/relation/number_text_casts.h"
 
 namespace lockstep {
 namespace {
@@ -78,6 +80,7 @@ SinkInput BindSinkColumns(RelationPtr query, const BoundTable& sink, const std::
   ProjectRelation project;
   bool has_cast = false;
   std::set<int> cast_columns;
+  std::map<int, ExpressionPtr> pending_casts;
   for (const ColumnSyntax::Kind kind : {ColumnSyntax::Kind::kPhysical, ColumnSyntax::Kind::kMetadata}) {
     for (size_t i = 0; i < targets.size(); ++i) {
       if (targets[i]->kind != kind) continue;
@@ -89,11 +92,14 @@ SinkInput BindSinkColumns(RelationPtr query, const BoundTable& sink, const std::
       const TypeConstraints constraints = targets[i]->type.GetConstraints();
       const bool needs_cast = !CanOmitCast(*source, targets[i]->type.type, constraints);
       has_cast |= needs_cast;
-      if (needs_cast || source->constraints.length != constraints.length)
-        cast_columns.insert(static_cast<int>(project.names.size()) - 1);
+      if (!needs_cast && source->constraints.length == constraints.length) continue;
+      const int column = static_cast<int>(project.names.size()) - 1;
+      cast_columns.insert(column);
+      pending_casts[column] = MarkPendingCast(project.expressions.back(), source->constraints, constraints.length);
     }
   }
   if (!has_cast) cast_columns.clear();
+  for (const int column : cast_columns) project.expressions[column] = pending_casts[column];
   return {MakeRelation(std::move(project), {std::move(query)}, location), std::move(cast_columns)};
 }
 

@@ -4,11 +4,10 @@
 #include "expression/map_order.h"
 #include "expression/row_evaluator.h"
 #include "sql/relation/expression_rewrite.h"
+#include "sql/relation/number_text_casts.h"
 
 namespace lockstep {
 namespace {
-
-constexpr int kMaxPaddedLength = 65535;
 
 // Flink trusts a declared length, and omits the cast from a string that is declared to fit. If the string is known to
 // fit, the cast changes no value, and stays because saved plans have it.
@@ -19,15 +18,7 @@ ExpressionPtr FitStringLength(ExpressionPtr text, const TypeConstraints& source,
     return text;
   }
   if (is_bytes) throw PlanError("a cast to BINARY(n) or VARBINARY(n) is not supported; use BYTES");
-  // Its constraints tell this cast from a call of LEFT, for OmitBranchCasts.
-  const ExpressionPtr length =
-      AttachConstraints(MakeLiteral({int64_t{target.max_length}}, {TypeKind::kInt}), {.length = target});
-  if (target.is_fixed) {
-    if (target.max_length > kMaxPaddedLength)
-      throw PlanError("a cast to CHAR(n) is limited to n = {}", kMaxPaddedLength);
-    text = MakeCall("||", {text, MakeCall("REPEAT", {MakeStringLiteral(" "), length})});
-  }
-  return MakeCall("LEFT", {text, length});
+  return MakeLengthCast(std::move(text), target);
 }
 
 ExpressionPtr FitLengths(const ExpressionPtr& value, const TypeConstraints& source, const TypeConstraints& target) {

@@ -9,6 +9,7 @@
 #include "sql/binder/versioned_table.h"
 #include "sql/binder/window_binder.h"
 #include "sql/planner/contradiction.h"
+#include "sql/relation/number_text_casts.h"
 #include "sql/relation/predicate_simplification.h"
 
 namespace lockstep {
@@ -137,6 +138,7 @@ RelationPtr QueryBinder::BindUnion(const std::vector<SyntaxQueryPtr>& inputs, Sq
     }
   }
   if (relations.size() == 1) return relations[0];
+  const RelationColumns union_columns = MakeRelation(UnionRelation{}, relations, location)->columns;
   for (RelationPtr& relation : relations) {
     ProjectRelation project = MakeIdentityProjection(*relation);
     for (size_t i = 0; i < types.size(); ++i) {
@@ -145,6 +147,8 @@ RelationPtr QueryBinder::BindUnion(const std::vector<SyntaxQueryPtr>& inputs, Sq
         project.expressions[i] = reference;
       project.expressions[i] = AttachConstraints(MakeCast(project.expressions[i], types[i], catalog_.time_zone()),
                                                  relation->columns[i].constraints);
+      project.expressions[i] = MarkPendingCast(project.expressions[i], relation->columns[i].constraints,
+                                               union_columns[i].constraints.length);
     }
     relation = MakeRelation(std::move(project), {relation}, relation->location);
   }

@@ -142,6 +142,7 @@ class SelectBinder {
       project.names.push_back(output.name);
       constraints.push_back(output.expression->constraints);
       if (IsCastBelowOperator(*project.expressions.back())) constraints.back().operand_length.reset();
+      constraints.back().is_number_text &= !HidesNumberCast(*project.expressions.back());
     }
     if (over_.relation()) ApplyOver(qualify, project);
     auto result =
@@ -157,6 +158,12 @@ class SelectBinder {
     return rank_ || select_.is_distinct ||
            (grouping_.IsAggregating() && IsColumn(output) && output.column_index < relation_->column_count() &&
             relation_->columns[output.column_index].constraints.operand_length);
+  }
+
+  // Whether a later cast of `output` cannot reach its cast of a number. See TypeConstraints::is_number_text.
+  bool HidesNumberCast(const Expression& output) const {
+    return rank_ || (IsColumn(output) && output.column_index < relation_->column_count() &&
+                     !relation_->columns[output.column_index].constraints.is_number_text);
   }
 
   ExpressionPtr BindOutputTerm(const SyntaxExpression& syntax) {

@@ -5,6 +5,7 @@
 
 #include "expression/row_evaluator.h"
 #include "sql/plan_limits.h"
+#include "sql/relation/number_text_casts.h"
 
 namespace lockstep {
 namespace {
@@ -40,7 +41,7 @@ ExpressionPtr SubstituteColumns(const ExpressionPtr& expression, const Expressio
   ExpressionPtr result =
       ReplaceColumns(expression, [&](const Expression& column) { return replacements.at(column.column_index); });
   MeasureExpression(*result, location);
-  return result;
+  return MergePendingCasts(result);
 }
 
 ExpressionPtr RenumberColumns(const ExpressionPtr& expression, const std::function<int(int)>& get_new_index) {

@@ -5,6 +5,7 @@
 #include "expression/constant_conditions.h"
 #include "expression/function_call.h"
 #include "sql/relation/condition_normalization.h"
+#include "sql/relation/number_text_casts.h"
 #include "sql/relation/undeclared_nulls.h"
 
 namespace lockstep {
@@ -15,6 +16,8 @@ namespace {
 ExpressionPtr ExtractInputs(const ExpressionPtr& expression, int input_count, int first_term, ExpressionSet& inputs) {
   if (ReadsOnlyColumns(*expression, 0, 0)) return expression;
   if (IsColumn(*expression)) {
+    if (expression->pending_cast_length && expression->column_index < input_count)
+      return MakeColumnReference(inputs.FindOrAdd(WrapPendingColumn(expression)), expression->type);
     return expression->column_index < input_count ? expression : ShiftColumns(expression, first_term - input_count);
   }
   // As a column, the result of a JSON constructor would become a string in an enclosing one.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sql/plan_limits.h"
+#include "sql/relation/number_text_casts.h"
 
 namespace lockstep {
 namespace {
@@ -23,14 +24,28 @@ class ColumnDeriver {
     return columns;
   }
 
-  RelationColumns operator()(const FilterRelation& /*filter*/) const { return inputs_[0]->columns; }
+  RelationColumns operator()(const FilterRelation& filter) const {
+    RelationColumns columns = inputs_[0]->columns;
+    // Flink replaces a column that equals a literal before a later cast reaches it.
+    for (const ExpressionPtr& conjunct : filter.conjuncts) {
+      for (size_t index = 0; index < 2 && conjunct->function_name == "="; ++index) {
+        const Expression& operand = *conjunct->arguments[index];
+        if (IsColumn(operand) && IsLiteral(*conjunct->arguments[1 - index]))
+          columns.at(operand.column_index).constraints.is_number_text = false;
+      }
+    }
+    return columns;
+  }
 
   RelationColumns operator()(const UnionRelation& /*union_relation*/) const {
     RelationColumns columns = inputs_[0]->columns;
     for (const RelationPtr& input : inputs_) {
       for (size_t i = 0; i < columns.size(); ++i) {
         columns[i].is_not_null &= input->columns[i].is_not_null;
-        columns[i].constraints = FindCommonConstraints(columns[i].constraints, input->columns[i].constraints);
+        TypeConstraints& common = columns[i].constraints;
+        const bool has_number_text = common.is_number_text || input->columns[i].constraints.is_number_text;
+        common = FindCommonConstraints(common, input->columns[i].constraints);
+        common.is_number_text = has_number_text;
       }
     }
     return columns;
@@ -102,7 +117,10 @@ class ColumnDeriver {
   }
 
   static RelationColumns AppendWindowColumns(RelationColumns columns, const Expression& time) {
-    for (RelationColumn& column : columns) column.constraints.operand_length.reset();
+    for (RelationColumn& column : columns) {
+      column.constraints.operand_length.reset();
+      column.constraints.is_number_text = false;
+    }
     for (const Field& field : MakeWindowColumns(time.type.kind))
       columns.push_back({field.name, field.type, true, {.is_not_null = true}});
     return columns;
@@ -131,8 +149,9 @@ RelationPtr MakeRelation(RelationOperation operation, std::vector<RelationPtr> i
     throw PlanError(location, "with its views expanded, the query exceeds the limit of {} nested operators",
                     kMaxPlanDepth);
   }
-  for (const ExpressionPtr* expression : CollectExpressions(relation.operation)) {
+  for (ExpressionPtr* expression : CollectExpressions(relation.operation)) {
     add_size(MeasureExpression(**expression, location));
+    *expression = MergePendingCasts(*expression);
   }
   relation.columns = std::visit(ColumnDeriver(relation.inputs), relation.operation);
   add_size(1);

@@ -1,0 +1,31 @@
+-- Flink removes the cast of a FLOAT or DOUBLE to a string below another cast of its planner.
+CREATE TABLE t (id INT, d DOUBLE, f FLOAT, dn DOUBLE NOT NULL, n BIGINT, m DECIMAL(10, 3), s STRING, v VARCHAR(3), b BOOLEAN, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
+WITH ('connector'='filesystem', 'path'='input/t', 'format'='json');
+CREATE TABLE o0 (c0 STRING, c1 STRING, c2 STRING, c3 STRING, c4 STRING) WITH ('connector'='filesystem', 'path'='output/o0', 'format'='json');
+INSERT INTO o0 SELECT CAST(CAST(d AS VARCHAR(4)) AS STRING), TRY_CAST(CAST(d AS VARCHAR(4)) AS STRING), CAST(CAST(d AS CHAR(5)) AS STRING), CAST(CAST(d AS CHAR(5)) AS CHAR(7)), CAST(CAST(CAST(d AS VARCHAR(4)) AS VARCHAR(2)) AS VARCHAR(5)) FROM t;
+CREATE TABLE o1 (c0 DOUBLE, c1 DOUBLE, c2 DOUBLE, c3 DECIMAL(20, 10), c4 INT) WITH ('connector'='filesystem', 'path'='output/o1', 'format'='json');
+INSERT INTO o1 SELECT CAST(CAST(d AS VARCHAR(4)) AS DOUBLE), CAST(CAST(d AS CHAR(5)) AS DOUBLE), CAST(CAST(f AS STRING) AS DOUBLE), CAST(CAST(f AS STRING) AS DECIMAL(20, 10)), CAST(CAST(d * 1E8 AS STRING) AS INT) FROM t;
+CREATE TABLE o2 (c0 STRING, c1 STRING, c2 STRING, c3 STRING, c4 STRING, c5 STRING) WITH ('connector'='filesystem', 'path'='output/o2', 'format'='json');
+INSERT INTO o2 SELECT CASE WHEN id <> 2 THEN CAST(d AS VARCHAR(4)) ELSE s END, CASE WHEN id <> 2 THEN CAST(d AS VARCHAR(4)) ELSE 'abcde' END, IF(id <> 2, CAST(d AS VARCHAR(4)), s), COALESCE(CAST(d AS VARCHAR(4)), s), COALESCE(CAST(dn AS VARCHAR(4)), s), NULLIF(CAST(d AS VARCHAR(4)), '1.0051') FROM t;
+CREATE TABLE o3 (c0 ARRAY<STRING>, c1 MAP<STRING, STRING>, c2 BOOLEAN, c3 BOOLEAN, c4 BOOLEAN) WITH ('connector'='filesystem', 'path'='output/o3', 'format'='json');
+INSERT INTO o3 SELECT ARRAY[CAST(d AS VARCHAR(4)), s], MAP['a', CAST(d AS VARCHAR(4)), 'b', s], CAST(d AS VARCHAR(4)) = '1.0051', CAST(d AS VARCHAR(4)) = '1.00', CAST(d AS VARCHAR(4)) IN ('1.0051', '2.5') FROM t;
+CREATE TABLE o4 (c0 BIGINT, c1 VARCHAR(5), c2 STRING, c3 STRING, c4 STRING) WITH ('connector'='filesystem', 'path'='output/o4', 'format'='json');
+INSERT INTO o4 SELECT id, CAST(d AS VARCHAR(4)), CASE WHEN TRUE THEN CAST(d AS VARCHAR(4)) ELSE v END, CASE WHEN id <> 2 THEN CAST(d AS VARCHAR(4)) END, IFNULL(CAST(dn AS VARCHAR(4)), s) FROM t;
+CREATE TABLE o5 (c0 STRING) WITH ('connector'='filesystem', 'path'='output/o5', 'format'='json');
+INSERT INTO o5 SELECT CAST(d AS VARCHAR(4)) FROM t UNION ALL SELECT s FROM t;
+CREATE TABLE o6 (c0 BIGINT, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o6', 'format'='json');
+INSERT INTO o6 SELECT id, CAST(d AS VARCHAR(4)) FROM t UNION ALL SELECT id, CAST(d AS CHAR(5)) FROM t;
+CREATE TABLE o7 (c0 BIGINT, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o7', 'format'='json');
+INSERT INTO o7 SELECT id, x FROM (SELECT id, CAST(d AS VARCHAR(4)) x FROM t) WHERE x <> '2.5';
+CREATE TABLE o8 (c0 BIGINT, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o8', 'format'='json');
+INSERT INTO o8 SELECT id, x FROM (SELECT id, CAST(d AS VARCHAR(4)) x FROM t) WHERE x = '1.00';
+CREATE TABLE o9 (c0 STRING) WITH ('connector'='filesystem', 'path'='output/o9', 'format'='json');
+INSERT INTO o9 SELECT CAST(CAST(d AS VARCHAR(4)) AS STRING) FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, window_end, CAST(d AS VARCHAR(4));
+CREATE TABLE o10 (c0 STRING, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o10', 'format'='json');
+INSERT INTO o10 SELECT MIN(x), MIN(CAST(x AS STRING)) FROM (SELECT window_start, window_end, CAST(d AS VARCHAR(4)) x FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE))) GROUP BY window_start, window_end;
+CREATE TABLE o11 (c0 BIGINT, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o11', 'format'='json');
+INSERT INTO o11 SELECT MAX(id) OVER (ORDER BY ts), CAST(d AS VARCHAR(4)) FROM t;
+CREATE TABLE o12 (c0 BIGINT, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o12', 'format'='json');
+INSERT INTO o12 SELECT a.id, x FROM (SELECT id, ts, CAST(d AS VARCHAR(4)) x FROM t) a JOIN (SELECT ts, CAST(d AS STRING) y FROM t) c ON x = y AND a.ts = c.ts;
+CREATE TABLE o13 (c0 BIGINT, c1 STRING) WITH ('connector'='filesystem', 'path'='output/o13', 'format'='json');
+INSERT INTO o13 SELECT id, x FROM (SELECT id, CAST(d AS VARCHAR(4)) x, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) r FROM t) WHERE r = 1;
