@@ -24,7 +24,7 @@ Both cases lost or repeated records, and [bug 36](bug-036-shared-consumer-group.
 Four fixes in a row had each broken another sequence of jobs, so the fixes of bugs 368, 369, 324 and 36 began with these rules.
 
 1. A job that names job P starts at P's last commit in every partition that P has read, or is refused.
-2. After a commit without a warning, a job that names that job or `any` is not refused, and starts there. One that names none starts there or is refused.
+2. After a commit without a warning, a job that names that job is not refused, and starts there. One with `any` or no predecessor starts there, or is refused because of a candidate.
 3. A new job with neither `predecessor` nor `overwrite` changes no existing offset of `GROUP` or `GROUP.lockstep`.
 
 Rule 1 rests on two properties of the stored data:

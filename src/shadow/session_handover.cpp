@@ -97,10 +97,18 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
   ReadCommittedSessions(scan_committed, result);
   FindIndependentSessions();
 
-  for (Row& row : own_rows) ClassifyRow(std::move(row), result);
+  // The job's rows decide which of Flink's are superseded, and only the others can have the remaining records.
+  const auto unemitted_rows = std::ranges::stable_partition(
+      own_rows, [&](const Row& row) { return IsEmittedByJob(*FindRowWindow(*layout_.lineage.window, row)); });
+  for (Row& row : std::ranges::subrange(own_rows.begin(), unemitted_rows.begin())) ClassifyRow(std::move(row), result);
+  for (auto& [values, key] : keys_) {
+    FindRepeatedPublications(key, result);
+    RemoveSupersededRows(key);
+    result.superseded_payloads.insert(key.superseded_payloads.begin(), key.superseded_payloads.end());
+  }
+  for (Row& row : unemitted_rows) ClassifyRow(std::move(row), result);
   bool has_partial_session = false;
   for (const auto& [values, key] : keys_) {
-    FindRepeatedPublications(key, result);
     has_partial_session |= !key.partial_sessions.empty();
     for (const TimeRange& session : key.spanning_sessions) {
       ++result.spanning_session_count;
@@ -666,7 +674,7 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
       const int64_t written_end = other.end - (sink_layout_.lineage.window->end_unit_ms - 1);
       if (IsWithinBounds({other.start, written_end}) || !HasOwnRecords(key, other, session)) continue;
       is_repeated = true;
-      result.superseded_payloads.insert(key.foreign_payloads[index]);
+      key.superseded_payloads.insert(key.foreign_payloads[index]);
     }
     ReportUndeterminedRow(key, row, result);
     if (is_repeated) result.repeated_rows.push_back(std::move(row));
@@ -689,7 +697,7 @@ void SessionHandover::ClassifyRow(Row row, HandoverResult& result) {
 }
 
 // A command with a wrong location of Flink's rows, or with too late a `flink_end`, publishes records of Flink.
-void SessionHandover::FindRepeatedPublications(const KeyState& key, HandoverResult& result) const {
+void SessionHandover::FindRepeatedPublications(KeyState& key, HandoverResult& result) const {
   for (const auto& [session, payload, is_whole] : key.published_sessions) {
     bool is_repeated = false;
     for (const auto& [flink_session, flink_payload, flink_values, is_own_row] : key.flink_rows) {
@@ -697,9 +705,26 @@ void SessionHandover::FindRepeatedPublications(const KeyState& key, HandoverResu
       if (!HasOwnRecords(key, flink_session, session) || (is_enclosed && !is_whole)) continue;
       if (is_whole && is_own_row && session != flink_session) continue;
       is_repeated = true;
-      result.superseded_payloads.insert(flink_payload);
+      key.superseded_payloads.insert(flink_payload);
     }
     if (is_repeated) result.repeated_published_payloads.push_back(payload);
+  }
+}
+
+// Consumers discard these rows, so they do not count as committed. A published row can have the same payload, and
+// stays.
+void SessionHandover::RemoveSupersededRows(KeyState& key) {
+  for (const FlinkRow& row : key.flink_rows) {
+    if (!key.superseded_payloads.contains(row.payload)) continue;
+    if (const auto foreign = std::ranges::find(key.foreign_payloads, row.payload);
+        foreign != key.foreign_payloads.end()) {
+      key.foreign_sessions.erase(key.foreign_sessions.begin() + (foreign - key.foreign_payloads.begin()));
+      key.foreign_payloads.erase(foreign);
+      continue;
+    }
+    const auto committed = std::ranges::find(key.committed_sessions, row.session);
+    LOCKSTEP_CHECK(committed != key.committed_sessions.end(), "Flink's row {} has no committed session", row.payload);
+    key.committed_sessions.erase(committed);
   }
 }
 

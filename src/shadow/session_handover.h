@@ -104,6 +104,7 @@ class SessionHandover {
     std::vector<std::pair<TimeRange, TimeRange>> independent_sessions;
     // Those of them that may share one: the own session, and the payload of Flink's row.
     std::vector<std::pair<TimeRange, std::string>> undetermined_overlaps;
+    std::set<std::string> superseded_payloads;  // This key's part of HandoverResult::superseded_payloads.
   };
 
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
@@ -143,7 +144,8 @@ class SessionHandover {
   // Whether the committed row with the bounds `committed` has records of the session `own`.
   bool HasOwnRecords(const KeyState& key, const TimeRange& committed, const TimeRange& own) const;
   void ClassifyRow(Row row, HandoverResult& result);
-  void FindRepeatedPublications(const KeyState& key, HandoverResult& result) const;
+  void FindRepeatedPublications(KeyState& key, HandoverResult& result) const;
+  static void RemoveSupersededRows(KeyState& key);
   bool IsComplete(const TimeRange& spanning_session, int64_t bound) const;
   bool IsWithinBounds(const TimeRange& session) const;
   bool SharesRecords(const std::vector<TimeRange>& sessions, const TimeRange& session) const;

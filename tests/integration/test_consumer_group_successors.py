@@ -73,7 +73,7 @@ def test_a_successor_continues_a_candidate_in_an_added_partition(reset_policy, k
 def test_a_recurring_job_reads_the_added_partition_that_only_a_trial_has_read(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     source |= BOUNDED
-    run_job(write_job(tmp_path / "first", source))
+    run_job(write_job(tmp_path / "first", source | {PREDECESSOR: "any"}))
     driver.grow_topic(topic, 2)
     driver.produce(topic, make_messages(range(10, 20), 2))
     run_job(write_job(tmp_path / "trial", source))

@@ -77,3 +77,15 @@ def test_a_job_chooses_between_release_0_2_0_and_a_candidate(predecessor_index, 
     assert_output_ids(tmp_path, source, list(range(first_id, 11)))
     assert describe_group(kafka, topic) == {0: (11, 0)}
     assert_next_job_needs_no_predecessor(driver, tmp_path, source)
+
+
+@pytest.mark.parametrize("metadata", ["lockstep", "lockstep first"])
+def test_a_recurring_job_does_not_repeat_its_last_run_without_a_predecessor(metadata, kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    source |= BOUNDED
+    driver.commit_offset(topic, topic, 0, 4, metadata=metadata)
+    assert_output_ids(tmp_path / "second", source, list(range(4, 10)))
+    _owner_id, second_id = run_for_job_ids(write_job(tmp_path / "refused", source | {PREDECESSOR: "any"}))
+    for record_id, predecessor in enumerate((second_id, "any", "any"), 10):
+        driver.produce(topic, make_messages([record_id]))
+        assert_output_ids(tmp_path / str(record_id), source | {PREDECESSOR: predecessor}, [record_id])

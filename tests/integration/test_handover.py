@@ -99,6 +99,20 @@ def test_session_that_only_flink_split_is_reported_as_repeated(tmp_path):
     assert rows == [("repeated", make_row(20, 37, 1, 6))]
 
 
+@pytest.mark.parametrize("has_earlier_row", [False, True])
+def test_the_other_records_of_a_discarded_row_of_flink_are_published(tmp_path, has_earlier_row):
+    """Flink's last row has the record at 25, with which the job's second session begins."""
+    flink_rows = [make_row(20, 24, 1, 1), make_row(22, 29, 1, 2)] if has_earlier_row else [make_row(20, 29, 1, 3)]
+    run_file_job(tmp_path, [(20, 1), (22, 1), (28, 2), (25, 1), (28, 1)], flink_rows, after=30)
+    repeated_row = make_row(25, 32, 1, 2)
+    missing_row = make_row(22, 26, 1, 1) if has_earlier_row else make_row(20, 26, 1, 2)
+    rows, _ = reconcile(tmp_path, 30, "--publish", expected_status=DIFFERENT_STATUS)
+    assert rows == [("published", missing_row), ("repeated", repeated_row)]
+    reconcile(tmp_path, 30, "--publish", expected_status=DIFFERENT_STATUS)
+    committed_rows = sorted(read_file_rows(tmp_path), key=lambda row: row["window_start"])
+    assert committed_rows == [missing_row, repeated_row, make_row(28, 32, 2, 1)]
+
+
 def test_rollback_publishes_only_the_records_that_flink_has_not_committed(tmp_path):
     """Flink dropped the record at 29, and so began a session after the boundary."""
     run_file_job(tmp_path, [(time, 1) for time in (24, 26, 29, 32, 34)], [make_row(32, 38, 1, 2)], until=30)

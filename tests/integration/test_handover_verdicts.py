@@ -83,7 +83,8 @@ def test_an_overlap_at_a_cutover_is_repeated_only_with_a_shared_record(tmp_path,
     events = [(29, 3), (23, 1), *FIRED_SESSION, (35, 1), (31, 1)]
     run_file_job(tmp_path, events, [make_row(29, 33, 3, 1), make_row(start, 36, 1, event_count)], after=37)
     rows, _ = reconcile(tmp_path, 60, "--publish", expected_status=DIFFERENT_STATUS if is_repeated else 0)
-    assert rows == [("repeated", make_row(31, 39, 1, 2))] * is_repeated
+    # Consumers discard Flink's row if it is repeated, and it also has the records of the first session.
+    assert rows == [("published", make_row(27, 36, 1, 3)), ("repeated", make_row(31, 39, 1, 2))] * is_repeated
 
 
 @pytest.mark.parametrize("flink", ["output", "link", "flink.sql"])

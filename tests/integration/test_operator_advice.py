@@ -22,7 +22,7 @@ SEPARATE_ROWS = ['"2024-01-01 00:08:40","2024-01-01 00:09:20",a,3', '"2024-01-01
 MERGED_ROWS = ['"2024-01-01 00:08:40","2024-01-01 00:09:45",a,4']
 
 
-@pytest.mark.parametrize("flink_rows", [SEPARATE_ROWS, pytest.param(MERGED_ROWS, marks=mark_known_bug(371))])
+@pytest.mark.parametrize("flink_rows", [SEPARATE_ROWS, MERGED_ROWS])
 def test_discarding_a_printed_row_of_flink_loses_no_record(flink_rows, kafka, driver, tmp_path):
     """The job's sessions of key "a" have the seconds 520 to 530, and 555 and 580. Flink's idle timeout splits off 580.
 
@@ -51,7 +51,6 @@ def test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job(tmp_path):
     assert "scan.startup" in run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
 
 
-@mark_known_bug(373)
 def test_a_recurring_job_that_sets_any_after_its_refusal_is_warned_of_repeated_records(kafka, driver, tmp_path):
     topic, source = create_source(kafka, driver)
     source |= BOUNDED
@@ -60,5 +59,6 @@ def test_a_recurring_job_that_sets_any_after_its_refusal_is_warned_of_repeated_r
     run_job(write_job(tmp_path / "second", source))
     driver.produce(topic, make_messages(range(20, 30)))
     messages = run_job(write_job(tmp_path / "refused", source), FAILED_STATUS).stderr
-    messages += run_job(write_job(tmp_path, source | {PREDECESSOR: "any"})).stderr
-    assert read_file_ids(tmp_path) == list(range(20, 30)) or "'any'" in messages
+    messages += run_job(write_job(tmp_path, source | {PREDECESSOR: "any"}), FAILED_STATUS).stderr
+    assert read_file_ids(tmp_path) == []
+    assert messages.count("names its last run once, and then sets 'any'") == 2

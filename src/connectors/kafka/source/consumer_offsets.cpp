@@ -209,6 +209,9 @@ class ConsumerOffsets final : public SourceOffsets {
             group_id, topic.name, kOverwriteKey, private_error);
       }
       const bool is_candidate = !commit->owner_id.empty();
+      if (!is_candidate && predecessor_ == kAnyPredecessor) {
+        commit->value.metadata = MarkOwnerAsRecurring(commit->value.metadata);
+      }
       offsets_by_group[is_candidate ? GetCandidateListGroupId(group_id_) : group_id][topic.name][partition] =
           commit->value;
       fallback_offsets_by_group[group_id][topic.name][partition] =

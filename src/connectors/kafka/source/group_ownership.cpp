@@ -15,6 +15,7 @@ constexpr const char* kOverwrittenOwnerId = "overwritten";
 // The owner of the offsets of release 0.2.0, whose metadata has no job id.
 constexpr const char* kUnnamedOwnerId = "unnamed";
 constexpr char kRemovedOwnerPrefix = '!';
+constexpr const char* kRecurringFlag = "*";
 constexpr size_t kMaxJobIdCount = 16;  // Brokers limit the metadata to 4,096 bytes by default.
 
 struct JobOffset {
@@ -22,12 +23,13 @@ struct JobOffset {
   int64_t offset = 0;
 };
 
-// The text is "lockstep OWNER... !REMOVED_OWNER... CANDIDATE=OFFSET...". The lists are oldest first.
+// The text is "lockstep OWNER... !REMOVED_OWNER... [*] CANDIDATE=OFFSET...". The lists are oldest first.
 struct CommitMetadata {
   std::vector<std::string> owner_ids;  // Each has succeeded the previous one.
   // They have lost the offset to a job that does not continue them, and cannot take it back.
   std::vector<std::string> removed_owner_ids;
   std::vector<JobOffset> candidates;  // In a private group, the owner instead.
+  bool is_recurring = false;          // See MarkOwnerAsRecurring.
 
   // Returns std::nullopt for the metadata of another consumer.
   static std::optional<CommitMetadata> Parse(const std::string& text) {
@@ -38,6 +40,8 @@ struct CommitMetadata {
       const std::pair<std::string, std::string> parts = absl::StrSplit(word, '=');
       if (int64_t offset = 0; absl::SimpleAtoi(parts.second, &offset)) {
         metadata.candidates.push_back({parts.first, offset});
+      } else if (word == kRecurringFlag) {
+        metadata.is_recurring = true;
       } else if (word.starts_with(kRemovedOwnerPrefix)) {
         metadata.removed_owner_ids.push_back(word.substr(1));
       } else {
@@ -54,6 +58,7 @@ struct CommitMetadata {
       text += ' ' + id;
     for (const std::string& id : std::span(removed_owner_ids).last(std::min(removed_owner_ids.size(), kMaxJobIdCount)))
       text += fmt::format(" {}{}", kRemovedOwnerPrefix, id);
+    if (is_recurring) text += fmt::format(" {}", kRecurringFlag);
     for (const JobOffset& candidate : std::span(candidates).last(std::min(candidates.size(), kMaxJobIdCount))) {
       text += fmt::format(" {}={}", candidate.job_id, candidate.offset);
     }
@@ -113,6 +118,7 @@ std::string ReplaceOwners(const std::string& old_metadata, std::vector<std::stri
   CommitMetadata metadata = CommitMetadata::Parse(old_metadata).value_or(CommitMetadata{});
   metadata.SetOwners(std::move(owner_ids));
   metadata.candidates.clear();
+  metadata.is_recurring = false;
   return metadata.Format();
 }
 
@@ -336,26 +342,31 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
     }
   }
   if (!predecessor) return offsets;
-  AddCandidates(client, topic.name, group_id, /*job_id=*/"", *predecessor, offsets, metadata_by_partition);
-  if (IsJobId(*predecessor)) {
-    CheckPredecessorIsNotReplaced(client, topic.name, group_id, *predecessor, metadata_by_partition);
+  // Unless the owner has set kAnyPredecessor too, a candidate may be the last run before that option was added.
+  const bool has_recurring_owner = std::ranges::any_of(metadata_by_partition, [](const auto& entry) {
+    return CommitMetadata::Parse(entry.second).value_or(CommitMetadata{}).is_recurring;
+  });
+  const std::string selector = *predecessor == kAnyPredecessor && !has_recurring_owner ? "" : *predecessor;
+  AddCandidates(client, topic.name, group_id, /*job_id=*/"", selector, offsets, metadata_by_partition);
+  if (IsJobId(selector)) {
+    CheckPredecessorIsNotReplaced(client, topic.name, group_id, selector, metadata_by_partition);
   }
   // This selects the owner also in the partitions that it has not read.
-  if (*predecessor == kAnyPredecessor && std::ranges::any_of(offsets, [](int64_t offset) { return offset >= 0; })) {
+  if (selector == kAnyPredecessor && std::ranges::any_of(offsets, [](int64_t offset) { return offset >= 0; })) {
     return offsets;
   }
   for (const auto& [partition, text] : metadata_by_partition) {
     std::optional<CommitMetadata> metadata = CommitMetadata::Parse(text);
     if (!metadata) continue;
     int64_t& offset = offsets.at(partition);
-    if (const std::optional<JobOffset> selected = metadata->FindPredecessor(*predecessor, offset)) {
+    if (const std::optional<JobOffset> selected = metadata->FindPredecessor(selector, offset)) {
       offset = selected->offset;
       continue;
     }
-    if (IsJobId(*predecessor) && metadata->owner_ids.back() != kUnnamedOwnerId &&
+    if (IsJobId(selector) && metadata->owner_ids.back() != kUnnamedOwnerId &&
         partition == metadata_by_partition.begin()->first) {
       // This throws JobError if a missing permission hides the predecessor's offsets.
-      FetchAllGroupOffsets(client, GetPrivateGroupId(group_id, *predecessor));
+      FetchAllGroupOffsets(client, GetPrivateGroupId(group_id, selector));
     }
     const int64_t owner_offset = offset < 0 && !reset_offsets.empty() ? reset_offsets.at(partition) : offset;
     std::string alternatives;
@@ -366,7 +377,8 @@ std::vector<int64_t> FetchCommittedOffsets(KafkaClient& client, const TopicMetad
     if (alternatives.empty()) continue;
     throw JobError(
         "the jobs of group '{}' have stopped at different offsets of {}-{}: job {} {}{}; set '{}' to the id of the "
-        "job that this one continues, which is the first if the others were trials",
+        "job that this one continues, which is the first if the others were trials. A recurring job names its "
+        "last run once, and then sets 'any'",
         group_id, topic.name, partition, metadata->owner_ids.back(),
         offset < 0 ? "without an offset" : fmt::format("at {}", offset), alternatives, kPredecessorKey);
   }
@@ -387,6 +399,12 @@ std::string MakeCreationMetadata(const std::string& job_id, const std::string& p
 
 std::string MakeCandidateMetadata(const std::string& owner_id, int64_t owner_offset) {
   return CommitMetadata{.owner_ids = {owner_id}, .candidates = {{owner_id, owner_offset}}}.Format();
+}
+
+std::string MarkOwnerAsRecurring(const std::string& metadata) {
+  CommitMetadata parsed = CommitMetadata::Parse(metadata).value();
+  parsed.is_recurring = true;
+  return parsed.Format();
 }
 
 std::string RemoveCandidates(const std::string& metadata) {

@@ -66,6 +66,10 @@ std::string MakeCreationMetadata(const std::string& job_id, const std::string& p
 // Returns the metadata in the private group of a candidate that continues `owner_id` at `owner_offset`.
 std::string MakeCandidateMetadata(const std::string& owner_id, int64_t owner_offset);
 
+// Returns an owner's `metadata` with the flag that it has set kAnyPredecessor. Its candidates are then no earlier runs
+// of a recurring job, so the next run may ignore them.
+std::string MarkOwnerAsRecurring(const std::string& metadata);
+
 // Returns `metadata` without its candidates.
 std::string RemoveCandidates(const std::string& metadata);
 
