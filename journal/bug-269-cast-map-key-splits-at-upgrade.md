@@ -25,8 +25,7 @@ MAP_VALUES, so the saved key is restored and never matches again.
 changed, before it writes a row, and the changelog has the step. Reordering the saved keys was not attempted, so such a query loses its open windows.
 `test_saved_keys_of_a_cast_map_are_not_resumed` shows the refusal; before it, the same command exited with 0 and two rows. The marked case remains for the lost windows.
 
-The refusal names the way that keeps them: the earlier release finishes those windows under `lockstep.window-end.until`, and a new job starts after that boundary.
-With that setting, release 0.2.0 kept the recorded state and wrote the count 150,000.
+The refusal names the way that keeps them: a new job computes them from the input (bug 372).
 
 **Considered for the rest, not built.** Reordering the saved keys moves groups to other key groups, and can make two keys equal. Their sessions or order-sensitive aggregates
 cannot be merged without the rows. Keeping the earlier cast for an upgraded query would keep bug 235 in all its later windows.

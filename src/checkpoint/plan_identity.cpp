@@ -310,8 +310,10 @@ void CheckJobMatchesManifest(const PhysicalPlan& plan, const proto::Manifest& ma
         manifest.checkpoint_id(), *difference,
         has_redefined_state
             ? ". If only the release has changed, the state depends on cast maps or nested timestamps, which now have "
-              "other values. To keep the open windows, finish them in the earlier release with "
-              "'lockstep.window-end.until', and start a new job with 'lockstep.window-end.after'"
+              "other values. To lose no window, remove that query after a clean stop, and run it in a new job with a "
+              "new sink and consumer group. Set 'lockstep.window-end.after' to the end of its last committed window, "
+              "and a 'scan.startup.mode' that reads all later windows in full; 'group-offsets' does not "
+              "(docs/migration.md)"
             : "");
   }
 }

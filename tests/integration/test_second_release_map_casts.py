@@ -66,7 +66,7 @@ def test_saved_keys_of_a_cast_map_are_not_resumed(tmp_path):
     write_job(tmp_path, "cast-map-key")
     message = run_lockstep(tmp_path, "run", "job.sql", expected_status=REFUSED_STATUS).stderr
     assert "has changed" in message
-    assert "lockstep.window-end.until" in message
+    assert all(step in message for step in ["last committed window", "lockstep.window-end.after", "scan.startup.mode"])
     assert not read_committed_rows(tmp_path / "output")
 
 
