@@ -12,6 +12,8 @@ CASE_NAMES_BY_BUG = {
     107: ["lag_not_null_default_of_null_value", "not_null_overflow_that_flink_keeps"],
     249: ["not_null_overflow_in_join_condition"],
     326: ["float_constants_of_eight_digits"],
+    379: ["null_test_of_decimal_sample_variance"],
+    380: ["in_list_exceeds_decimal_precision"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

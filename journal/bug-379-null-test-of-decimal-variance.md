@@ -1,0 +1,14 @@
+# Bug 379: A test for NULL of a DECIMAL sample deviation gives other rows than Flink
+
+Found by the tester of billing queries. Release 0.2.0 has it too.
+
+**How it showed.** `amount` is a NOT NULL DECIMAL, and an account has one row in a window. `HAVING STDDEV_SAMP(amount) IS NOT NULL` keeps
+that account in Flink and drops it in Lockstep. `CASE WHEN deviation IS NULL THEN 0 ELSE deviation END` is NULL in Flink and 0 in Lockstep.
+The engines agree for a nullable column, and under COALESCE and IFNULL.
+
+**Promise.** Committed rows equal Flink's (docs/equality.md).
+
+**Cause.** Flink declares the result NOT NULL and removes the test. `ReplaceNullVariances` (aggregate_reduction.cpp) refuses such a use for
+other types, but skips DECIMAL first.
+
+**Test.** The case `null_test_of_decimal_sample_variance`.
