@@ -1,0 +1,13 @@
+# Bug 381: The check of a key's average keeps an unchanged job from upgrading
+
+Found by the tester of upgrades and the operator's tools, in 1 of 950 generated jobs that release 0.2.0 started and this release resumed. It comes from the fix of bug 307.
+
+**How it showed.** A window aggregate with AVG and an unused COUNT of its BIGINT key feeds a window join, below a temporal join. The store of 0.2.0 is refused
+with "was taken with other operators", also with `--allow-changes`. The job resumes with MAX in place of AVG, or without the COUNT.
+
+**Promise.** Checkpoints of both releases open in every later one (ED2). The changelog has no step for it.
+
+**Cause,** from reading the code: `ReplaceNodeAverages` inserts a Calc for its check. That keeps the query's fingerprint, but changes the shape of the reference subtree,
+and so the name of its state.
+
+**Test.** `test_an_unchanged_reference_subtree_resumes` in `tests/integration/test_second_release_key_averages.py`.
