@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from kafka_driver import Message
 from lockstep_command import BINARY, PROJECT_ROOT
 
 
@@ -132,3 +133,23 @@ def test_life_cycles_with_spilled_state_and_avro_sinks_lose_no_row(tmp_path):
     report = run_life_cycle_fuzzer(tmp_path, "--sequences=24", "--profiles", "spill", "avro")
     for count_name in ("edit accepted: query order", "edit accepted: codec", "edit accepted: destination"):
         assert count_name in report
+
+
+def test_life_cycle_reader_sees_exactly_the_rows_below_the_high_watermark(driver, monkeypatch):
+    topic = "life-cycle-open-transaction"
+    monkeypatch.syspath_prepend(PROJECT_ROOT)
+    endpoints = importlib.import_module("tools.lifecycle_fuzz.endpoints")
+
+    def produce_total(total, settings=None):
+        driver.produce(topic, [Message(f"1,0,2020-01-01 00:00:00,2020-01-01 00:00:01,{total}", 1)], settings)
+
+    driver.create_topic(topic, partition_count=2)
+    driver.create_topic(f"_lockstep.{topic}")
+    open_transaction = {"transactional.id": topic, "transaction.timeout.ms": 600_000}
+    produce_total(1, open_transaction)
+    produce_total(2)
+    snapshot = endpoints.read_topic(driver, topic)
+    produce_total(3)
+    driver.produce(topic, [], open_transaction, "abort")
+    assert snapshot.rows == []
+    assert [row.total for row in endpoints.read_rows_below(driver, topic, snapshot.high_watermarks)] == [2]

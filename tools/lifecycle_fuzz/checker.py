@@ -96,6 +96,7 @@ class Snapshot(NamedTuple):
 
     marker: Marker
     rows: list[Row]
+    high_watermarks: Sequence[int] = ()  # Of a topic's partitions, after the marker was read and before the rows.
 
 
 def is_window_due(row: Row, query: Query, second: float) -> bool:

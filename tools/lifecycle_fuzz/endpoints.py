@@ -3,10 +3,13 @@
 import csv
 import datetime
 import json
+import operator
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 from kafka_driver import KafkaDriver, Message
+from server_process import wait_until
 
 from .avro_files import read_avro_rows
 from .checker import PARTITION_COUNT, Event, Marker, Row, Snapshot, ViolationError
@@ -46,6 +49,10 @@ def parse_row(fields: list[Any], directory_name: str = "") -> Row:
     return Row(int(fields[0]), int(fields[1]), parse_second(fields[2]), parse_second(fields[3]), int(fields[4]))
 
 
+def parse_message(message: Message) -> Row:
+    return parse_row(split_line(message.value or ""))
+
+
 def parse_marker(text: str) -> Marker:
     fields = json.loads(text)
     watermarks = fields["watermark"], fields.get("output_watermark", fields["watermark"])
@@ -70,8 +77,22 @@ def read_topic(driver: KafkaDriver, topic: str) -> Snapshot:
             if marker.is_behind(markers.get(message.key, marker)):
                 raise ViolationError("marker moved backward", f"{message.key} at offset {message.offset}")
             markers[message.key] = marker
-    rows = [parse_row(split_line(message.value or "")) for message in driver.consume(topic)]
-    return Snapshot(Marker(*map(max, zip(Marker(), *markers.values(), strict=True))), rows)
+    high_watermarks = driver.list_end_offsets(topic, "read_uncommitted")
+    rows = list(map(parse_message, driver.consume(topic)))
+    return Snapshot(Marker(*map(max, zip(Marker(), *markers.values(), strict=True))), rows, high_watermarks)
+
+
+def read_rows_below(driver: KafkaDriver, topic: str, end_offsets: Sequence[int]) -> list[Row]:
+    """Waits for the open transactions below `end_offsets`, which hide the committed rows after them."""
+    wait_until(
+        lambda: all(map(operator.ge, driver.list_end_offsets(topic, "read_committed"), end_offsets)),
+        f"the open transactions of {topic} to end",
+    )
+    return [
+        parse_message(message)
+        for message in driver.consume(topic)
+        if message.offset is not None and message.offset < end_offsets[message.partition or 0]
+    ]
 
 
 def read_destination(driver: KafkaDriver, directory: Path, destination: Destination) -> Snapshot:

@@ -24,7 +24,7 @@ from .checker import (
     find_missing_rows,
 )
 from .edits import JobGenerator, Profile
-from .endpoints import MAX_MESSAGE_BYTES, encode_event, read_destination
+from .endpoints import MAX_MESSAGE_BYTES, encode_event, read_destination, read_rows_below
 from .job import Destination, Job, Query, format_job
 from .job_process import JobProcess
 
@@ -278,7 +278,16 @@ class LifecycleSequence:
     def _read_rows(self, destination: Destination) -> list[Row]:
         snapshot = read_destination(self._driver, self._directory, destination)
         check_rows(snapshot.rows, self._versions[destination], self._events)
-        check_completeness(snapshot, self._versions[destination], self._events)
+        try:
+            check_completeness(snapshot, self._versions[destination], self._events)
+        except ViolationError:
+            if not snapshot.high_watermarks:
+                raise
+            # A marker covers the rows below the high watermarks. Waiting for them at every read would let the
+            # transaction of each killed process time out before the restart.
+            rows = read_rows_below(self._driver, destination.name, snapshot.high_watermarks)
+            check_completeness(snapshot._replace(rows=rows), self._versions[destination], self._events)
+            self.counts["reads behind an open transaction"] += 1
         check_progress(self._snapshots.get(destination, snapshot), snapshot, self._versions[destination])
         self._snapshots[destination] = snapshot
         return snapshot.rows

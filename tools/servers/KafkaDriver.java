@@ -63,6 +63,7 @@ public class KafkaDriver {
           .map(info -> Map.of("leader", info.leader() == null ? -1 : info.leader().id(),
               "in_sync", info.isr().stream().map(Node::id).toList()))
           .toList();
+      case "list_end_offsets" -> listEndOffsets(topic, request);
       case "produce" -> produce(topic, request);
       case "consume" -> consume(topic, request);
       default -> throw new IllegalArgumentException("unknown operation " + request.get("operation"));
@@ -131,15 +132,31 @@ public class KafkaDriver {
     return offsets;
   }
 
+  private KafkaConsumer<String, String> createConsumer(JsonNode request) {
+    Map<String, Object> settings = readClientSettings(request);
+    settings.putAll(Map.of("key.deserializer", StringDeserializer.class, "value.deserializer", StringDeserializer.class));
+    return new KafkaConsumer<>(settings);
+  }
+
+  private static List<TopicPartition> listPartitions(KafkaConsumer<String, String> consumer, String topic) {
+    return consumer.partitionsFor(topic).stream().map(info -> info.partition()).sorted()
+        .map(index -> new TopicPartition(topic, index)).toList();
+  }
+
+  private List<Long> listEndOffsets(String topic, JsonNode request) {
+    try (var consumer = createConsumer(request)) {
+      var partitions = listPartitions(consumer, topic);
+      return partitions.stream().map(consumer.endOffsets(partitions)::get).toList();
+    }
+  }
+
   /** Reads what is visible now. With a path, it writes the values there as lines instead of returning messages. */
   private List<Map<String, Object>> consume(String topic, JsonNode request) throws IOException {
     List<Map<String, Object>> messages = new ArrayList<>();
     String path = request.get("path").textValue();
-    Map<String, Object> settings = readClientSettings(request);
-    settings.putAll(Map.of("key.deserializer", StringDeserializer.class, "value.deserializer", StringDeserializer.class));
-    try (var consumer = new KafkaConsumer<String, String>(settings);
+    try (var consumer = createConsumer(request);
         Writer file = path == null ? null : Files.newBufferedWriter(Path.of(path))) {
-      var partitions = consumer.partitionsFor(topic).stream().map(info -> new TopicPartition(topic, info.partition())).toList();
+      var partitions = listPartitions(consumer, topic);
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);

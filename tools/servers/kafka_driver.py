@@ -68,6 +68,11 @@ class KafkaDriver:
         """Returns each partition's "leader", which is -1 if it has none, and its "in_sync" replicas."""
         return list(self._call("describe_partitions", topic))
 
+    def list_end_offsets(self, topic: str, isolation_level: str) -> list[int]:
+        """Returns each partition's last stable offset for "read_committed", and otherwise its high watermark."""
+        settings = {"isolation.level": isolation_level, "allow.auto.create.topics": False}
+        return list(self._call("list_end_offsets", topic, settings=settings))
+
     def produce(
         self,
         topic: str,
