@@ -1,0 +1,10 @@
+# Bug 384: spilled rows copy long strings that lie among many short ones
+
+Found by the tester of the fixes to spilling. It remains from [bug 350](bug-350-slices-copy-shared-strings.md).
+
+**How it showed.** Two UNNESTs repeat 25 strings of 2,000 bytes and 975 empty ones 8,000 times. That record of 100 KB writes 380 MiB to the spill file, although
+docs/memory.md says that such strings are shared. With strings of 4,000 bytes it writes 26 MiB. The rows are right unless the disk fills, which fails the job.
+
+**Cause,** from reading the code. `RoutedBatch::SpillRows` searches a batch for long strings only if it has at least 64 encoded bytes for each row.
+
+**Test.** One case of `test_long_strings_among_empty_ones_are_shared` in `tests/integration/test_spilled_string_copies.py` is expected to fail.
