@@ -11,4 +11,12 @@ records and exits with 0. No log and no status has a warning. If the paused node
 **Cause.** `OffsetCommitter` passes no ownership check to `ConsumerOffsets::CommitOffsets`. `PlanCommit` lets a job lower its own offsets, since the
 metadata has no checkpoint id. By the code, such a commit also takes the group back from a successor that already runs.
 
-**Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/test_last_offset_commit.py`. Its proxy only selects the time of the signal.
+**Fix.** Each OffsetCommit request directly follows a read of the log that confirms the attempt. A read that has taken over 1 s is repeated, since the node may have been paused during it.
+Never lowering the job's own offset was rejected: the paused node has read the group before its pause, and a restored savepoint must lower it.
+
+**Cost.** One more read of the store for each commit.
+
+**Still open.** A request that is delayed after that check, by the network or by a pause just then, still rewinds the group if it arrives after the job's last commit. Kafka fences a commit only
+for a member of the group or a transactional producer. Joining would block Flink's commits, and a transactional id needs a permission that a source lacks. The case with a delayed request is expected to fail.
+
+**Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/test_last_offset_commit.py`. In the fixed case, its proxy only selects the time of the signal.

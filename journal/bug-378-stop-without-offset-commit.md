@@ -11,4 +11,9 @@ Found by the tester of the cluster's history. 256570b has it.
 **Cause.** `AttemptCoordinator::CheckDrained` waits only until the commit has failed or has taken 5 s. `OffsetCommitter` and its error end with the
 attempt. By the code, the last commit of a bounded job has the same defect.
 
+**Fix.** `OffsetCommitter` retries a transient failure, and the job is not drained until its last commit has succeeded or was refused. A stop that outlasts its timeout exits with 3, as it does
+for unpublished output. Retrying after the job's end was rejected: `run` exits then, and a successor could start first.
+
+**Cost.** A bounded job waits for its group's coordinator, and a stop is not clean without it. `'properties.commit.offsets.on.checkpoint' = 'false'` avoids both.
+
 **Test.** `test_a_stop_during_a_broker_outage_commits_its_offsets` in `tests/integration/test_last_offset_commit.py`.

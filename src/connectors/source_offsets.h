@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -30,8 +31,10 @@ class SourceOffsets {
 
   // Tells the servers, if the table asks for that, that the job's checkpoint covers the records before `next_offsets`.
   // In a copy of a job that may be a trial, `job_id` continues with kJobCopySeparator and an id of the copy.
+  // `confirm_ownership` runs before each write, and prevents it by throwing.
   virtual void CommitOffsets(const std::string& job_id, const std::vector<PartitionInfo>& partitions,
-                             const std::vector<int64_t>& next_offsets) = 0;
+                             const std::vector<int64_t>& next_offsets,
+                             const std::function<void()>& confirm_ownership) = 0;
 };
 
 }  // namespace lockstep

@@ -38,7 +38,8 @@ struct InterruptibleOffsets final : SourceOffsets {
     return {{0, 0}};
   }
   void CopyStartOffsets(const std::vector<PartitionInfo>&, std::vector<PartitionInfo>&) const override {}
-  void CommitOffsets(const std::string&, const std::vector<PartitionInfo>&, const std::vector<int64_t>&) override {}
+  void CommitOffsets(const std::string&, const std::vector<PartitionInfo>&, const std::vector<int64_t>&,
+                     const std::function<void()>&) override {}
 
   bool is_down = false;
 };

@@ -10,7 +10,6 @@ from fault_proxies import run_kafka_proxy
 from kafka_jobs import BOUNDED, make_messages, read_file_ids, write_job
 from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
-from refusable_jobs import run_for_status
 from server_process import wait_until
 from test_consumer_group_successors import create_source
 from test_job_start_offsets import assert_output_ids
@@ -18,7 +17,7 @@ from test_shared_consumer_group import PREDECESSOR
 
 pytestmark = pytest.mark.xdist_group("shared_consumer_group")
 
-OFFSET_FETCH = 9  # Kafka's API key.
+OFFSET_COMMIT, OFFSET_FETCH = 8, 9  # Kafka's API keys.
 COMMIT_DELAY_SECONDS = 8  # The time that a delayed or repeated commit gets to finish.
 
 
@@ -36,17 +35,25 @@ def assert_successor_repeats_no_record(directory, driver, source):
 
 
 @pytest.mark.parametrize(
-    "last_signal", [signal.SIGKILL, pytest.param(signal.SIGCONT, marks=mark_known_bug(377, is_deterministic=False))]
+    ("paused_api_key", "last_signal"),
+    [
+        (OFFSET_FETCH, signal.SIGKILL),
+        (OFFSET_FETCH, signal.SIGCONT),
+        pytest.param(OFFSET_COMMIT, signal.SIGCONT, marks=mark_known_bug(377, is_deterministic=False)),
+    ],
 )
-def test_a_deposed_leader_does_not_rewind_the_group(last_signal, kafka, driver, tmp_path):
+def test_a_deposed_leader_does_not_rewind_the_group(paused_api_key, last_signal, kafka, driver, tmp_path):
+    """With OFFSET_COMMIT, the proxy also delays that request until the job has stopped."""
     topic, source = create_source(kafka, driver)
     write_proxied_job(tmp_path, kafka, source)
-    should_pause, is_paused = threading.Event(), threading.Event()
+    should_pause, is_paused, has_stopped = (threading.Event() for _ in range(3))
 
     def handle_request(api_key, _frame, forward):
-        if api_key == OFFSET_FETCH and should_pause.is_set() and not is_paused.is_set():
+        if api_key == paused_api_key and should_pause.is_set() and not is_paused.is_set():
             leader.process.send_signal(signal.SIGSTOP)
             is_paused.set()
+            if api_key == OFFSET_COMMIT:
+                has_stopped.wait(60)
         return forward()
 
     with run_kafka_proxy(kafka, handle_request), start_node(tmp_path) as leader:
@@ -61,13 +68,13 @@ def test_a_deposed_leader_does_not_rewind_the_group(last_signal, kafka, driver, 
             driver.produce(topic, make_messages(range(10, 20)))
             wait_until(lambda: 19 in read_file_ids(tmp_path), "the id 19")
             run_lockstep(tmp_path, "stop", "job")
+            has_stopped.set()
             leader.process.send_signal(last_signal)
             assert_successor_repeats_no_record(tmp_path, driver, source)
 
 
-@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=mark_known_bug(378, is_deterministic=False))])
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_a_stop_during_a_broker_outage_commits_its_offsets(has_outage, kafka, driver, tmp_path):
-    """It also passes if the stop fails, since the operator then resumes the job and stops it again."""
     topic, source = create_source(kafka, driver)
     write_proxied_job(tmp_path, kafka, source)
     is_down = threading.Event()
@@ -81,9 +88,6 @@ def test_a_stop_during_a_broker_outage_commits_its_offsets(has_outage, kafka, dr
         wait_until(lambda: (get_status(tmp_path, "job")["attempt"] or {}).get("input_events") == 20, "20 records")
         if has_outage:
             is_down.set()
-        if run_for_status(tmp_path, "stop", "job") != 0:
-            assert has_outage
-            return
-        time.sleep(COMMIT_DELAY_SECONDS * has_outage)
-        is_down.clear()
+            threading.Timer(COMMIT_DELAY_SECONDS, is_down.clear).start()
+        run_lockstep(tmp_path, "stop", "job")
         assert_successor_repeats_no_record(tmp_path, driver, source)

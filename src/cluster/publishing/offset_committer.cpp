@@ -5,19 +5,31 @@
 #include <algorithm>
 
 #include "checkpoint/manifest.h"
+#include "cluster/publishing/ownership_check.h"
 
 namespace lockstep {
 namespace {
 
-constexpr Duration kCommitWaitTimeout = std::chrono::seconds(5);
+constexpr Duration kCommitRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxConfirmationAge = std::chrono::seconds(1);  // Less than the leader's lease.
+
+// The servers do not fence a commit, so a confirmation during which the node may have been paused is repeated.
+Task CreateRecentOwnershipCheck(NodeContext& context, const proto::JobRecord& job) {
+  return [confirm_ownership = CreateOwnershipCheck(context.store, context.environment, job),
+          &environment = context.environment] {
+    const Duration start_time = environment.GetMonotonicTime();
+    confirm_ownership();
+    if (environment.GetMonotonicTime() - start_time > kMaxConfirmationAge) confirm_ownership();
+  };
+}
 
 }  // namespace
 
 OffsetCommitter::OffsetCommitter(NodeContext& context, const PhysicalPlan& plan, const proto::JobRecord& job,
                                  Task on_progress)
     : job_id_(job.offset_committer_id().empty() ? job.job_id() : job.offset_committer_id()),
+      confirm_ownership_(CreateRecentOwnershipCheck(context, job)),
       on_progress_(std::move(on_progress)),
-      timeout_scope_(context.executor),
       scope_(context.executor) {
   // A replay has the SQL of a live job, and must not rewind that job's group.
   if (plan.replayed_overrides) return;
@@ -29,41 +41,46 @@ OffsetCommitter::OffsetCommitter(NodeContext& context, const PhysicalPlan& plan,
 }
 
 void OffsetCommitter::CommitCheckpoint(const std::shared_ptr<const proto::Manifest>& manifest) {
-  if (tables_.empty()) return;
   for (auto& [table_index, table] : tables_) {
     table.next_manifest = manifest;
     StartCommit(table_index);
   }
-  has_timed_out_ = false;
-  timeout_scope_.Reset();
-  timeout_scope_.PostDelayed(kCommitWaitTimeout, [this] {
-    has_timed_out_ = true;
-    on_progress_();
-  });
 }
 
 void OffsetCommitter::StartCommit(int table_index) {
   Table& table = tables_.at(table_index);
   if (table.is_committing || table.next_manifest == nullptr) return;
   table.is_committing = true;
-  const auto finish_commit = [this, table_index, &table](const std::string& error) {
+  const auto set_error = [&table](const std::string& error) {
     if (!error.empty() && error != table.error)
       spdlog::warn("table '{}': offsets are not committed: {}", table.name, error);
     table.error = error;
+  };
+  const auto finish_commit = [this, table_index, &table] {
     table.is_committing = false;
     StartCommit(table_index);
     on_progress_();
   };
+  const std::shared_ptr<const proto::Manifest> manifest = std::exchange(table.next_manifest, nullptr);
   scope_.RunBlocking(
-      [job_id = job_id_, offsets = table.offsets, manifest = std::exchange(table.next_manifest, nullptr), table_index] {
-        offsets->CommitOffsets(job_id, GetPartitions(*manifest, table_index), GetResumeOffsets(*manifest, table_index));
+      [job_id = job_id_, offsets = table.offsets, manifest, table_index, confirm_ownership = confirm_ownership_] {
+        offsets->CommitOffsets(job_id, GetPartitions(*manifest, table_index), GetResumeOffsets(*manifest, table_index),
+                               confirm_ownership);
       },
-      [finish_commit] { finish_commit(""); },
-      [finish_commit](const proto::Failure& failure) { finish_commit(failure.message()); });
+      [set_error, finish_commit] {
+        set_error("");
+        finish_commit();
+      },
+      [this, &table, manifest, set_error, finish_commit](const proto::Failure& failure) {
+        set_error(failure.message());
+        if (!IsTransient(failure)) return finish_commit();
+        if (table.next_manifest == nullptr) table.next_manifest = manifest;
+        scope_.PostDelayed(kCommitRetryDelay, finish_commit);
+      });
 }
 
 bool OffsetCommitter::IsPending() const {
-  return !has_timed_out_ && std::ranges::any_of(tables_, [](const auto& item) { return item.second.is_committing; });
+  return std::ranges::any_of(tables_, [](const auto& item) { return item.second.is_committing; });
 }
 
 std::map<int, std::string> OffsetCommitter::GetErrors() const {

@@ -142,7 +142,8 @@ std::set<std::string> ListGroupIds(KafkaClient& client, const std::string& prefi
   return group_ids;
 }
 
-void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets) {
+void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets,
+                        const std::function<void()>& confirm_ownership) {
   WireWriter request;
   request.WriteString(group_id).WriteInt32(/*generation*/ -1).WriteString(/*member id*/ "");
   request.WriteInt8(/*null instance id*/ 0).WriteLength(offsets.size());
@@ -158,6 +159,7 @@ void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const 
     request.EndStruct();
   }
   BrokerConnection& coordinator = client.GetConnection(client.FindCoordinator(CoordinatorKind::kGroup, group_id));
+  confirm_ownership();
   coordinator.Call(kOffsetCommitApi, request.EndStruct(), [&](WireReader& response) {
     response.ReadInt32();  // Throttle time.
     response.ReadStructs([&] {

@@ -40,6 +40,8 @@ GroupOffsets FetchAllGroupOffsets(KafkaClient& client, const std::string& group_
 std::set<std::string> ListGroupIds(KafkaClient& client, const std::string& prefix);
 
 // Commits without joining the group. The broker refuses that while the group has members.
-void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets);
+// `confirm_ownership` runs between the lookup of the coordinator and the request, and prevents that by throwing.
+void CommitGroupOffsets(KafkaClient& client, const std::string& group_id, const GroupOffsets& offsets,
+                        const std::function<void()>& confirm_ownership);
 
 }  // namespace lockstep

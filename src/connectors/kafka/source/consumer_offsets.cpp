@@ -75,7 +75,8 @@ class ConsumerOffsets final : public SourceOffsets {
   }
 
   void CommitOffsets(const std::string& job_id, const std::vector<PartitionInfo>& partitions,
-                     const std::vector<int64_t>& next_offsets) override {
+                     const std::vector<int64_t>& next_offsets,
+                     const std::function<void()>& confirm_ownership) override {
     if (!commits_offsets_) return;
     std::map<TopicKey, std::pair<KafkaPartition, ConsumedRanges>> ranges_by_topic;
     std::set<std::string> legacy_topics;
@@ -101,14 +102,15 @@ class ConsumerOffsets final : public SourceOffsets {
         if (const auto topic = FindTopic(entry.first)) table_ranges.emplace_back(*topic, entry.second);
       }
       for (const auto& [topic, ranges] : table_ranges)
-        AddTopicOffsets(job_id, topic, ranges, table_ranges, offsets_by_group, fallback_offsets_by_group, owner_id);
+        AddTopicOffsets(job_id, topic, ranges, table_ranges, offsets_by_group, fallback_offsets_by_group, owner_id,
+                        confirm_ownership);
       try {
         // The private group comes before the owner's, since a job that has become the owner no longer updates it.
         for (const auto& [group_id, offsets] : std::views::reverse(offsets_by_group))
-          CommitGroupOffsets(client_, group_id, offsets);
+          CommitGroupOffsets(client_, group_id, offsets, confirm_ownership);
       } catch (const JobError&) {
         if (owner_id.empty()) throw;
-        CommitFallbackOffsets(job_id, owner_id, offsets_by_group, fallback_offsets_by_group);
+        CommitFallbackOffsets(job_id, owner_id, offsets_by_group, fallback_offsets_by_group, confirm_ownership);
       }
       if (owner_id.empty()) return;
       throw JobError(
@@ -133,7 +135,8 @@ class ConsumerOffsets final : public SourceOffsets {
   // commit of the owner, but without an entry the next job would always repeat the candidate's records.
   void CommitFallbackOffsets(const std::string& job_id, const std::string& owner_id,
                              const std::map<std::string, GroupOffsets>& offsets_by_group,
-                             std::map<std::string, GroupOffsets>& fallback_offsets_by_group) {
+                             std::map<std::string, GroupOffsets>& fallback_offsets_by_group,
+                             const std::function<void()>& confirm_ownership) {
     for (auto& [group_id, offsets] : fallback_offsets_by_group) {
       for (auto& [topic_name, topic_offsets] : offsets) {
         for (auto& [partition, value] : topic_offsets) {
@@ -145,23 +148,25 @@ class ConsumerOffsets final : public SourceOffsets {
           }
         }
       }
-      CommitGroupOffsets(client_, group_id, offsets);
+      CommitGroupOffsets(client_, group_id, offsets, confirm_ownership);
     }
   }
 
   // A conflict in one topic prevents the commits of all the table's topics, so a successor needs the offsets of each.
-  void CommitPrivateOffsets(const std::string& job_id, const std::string& owner_id, const TableRanges& table_ranges) {
+  void CommitPrivateOffsets(const std::string& job_id, const std::string& owner_id, const TableRanges& table_ranges,
+                            const std::function<void()>& confirm_ownership) {
     GroupOffsets offsets;
     for (const auto& [topic, ranges] : table_ranges) offsets[topic.name] = MakePrivateOffsets(ranges, owner_id);
     owned_topics_.clear();
-    CommitGroupOffsets(client_, GetPrivateGroupId(group_id_, job_id), offsets);
+    CommitGroupOffsets(client_, GetPrivateGroupId(group_id_, job_id), offsets, confirm_ownership);
   }
 
   // Throws JobError if the group's offsets for `topic` belong to another consumer. Sets `owner_id` if the job is
   // only a candidate. In `fallback_offsets_by_group`, a topic without offsets gets its start offsets and no metadata.
   void AddTopicOffsets(const std::string& job_id, const TopicMetadata& topic, const ConsumedRanges& ranges,
                        const TableRanges& table_ranges, std::map<std::string, GroupOffsets>& offsets_by_group,
-                       std::map<std::string, GroupOffsets>& fallback_offsets_by_group, std::string& owner_id) {
+                       std::map<std::string, GroupOffsets>& fallback_offsets_by_group, std::string& owner_id,
+                       const std::function<void()>& confirm_ownership) {
     std::string group_id = group_id_;
     std::map<int32_t, std::string> old_metadata;
     std::vector<int64_t> old_offsets = FetchGroupOffsets(client_, topic, group_id, &old_metadata);
@@ -199,7 +204,7 @@ class ConsumerOffsets final : public SourceOffsets {
       if (!commit) {
         std::string private_error;
         try {
-          if (!old_owner_id.empty()) CommitPrivateOffsets(job_id, old_owner_id, table_ranges);
+          if (!old_owner_id.empty()) CommitPrivateOffsets(job_id, old_owner_id, table_ranges, confirm_ownership);
         } catch (const JobError& error) {
           private_error = fmt::format(" ({})", error.what());
         }
