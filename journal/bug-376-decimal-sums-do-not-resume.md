@@ -20,6 +20,19 @@ A checkpoint of release 0.2.0 resumes unless the changelog has an upgrade step. 
 `DependsOnForm` (aggregate_forms.cpp) is true for such a SUM, because its forms differ after an overflow of 38 digits. So `IsArgumentNotNull` uses
 the corrected nullability, which adds or removes the SUM0 and COUNT accumulators that only the check for that overflow reads.
 
+## Fix
+
+Two rules return to the accumulators of release 0.2.0.
+
+- `NeedsExactNullability` bounds the digits of a summand through projections and earlier sums. With at most 30, an overflow takes over 10^8 of the largest values, so the sum counts as
+  independent of its nullability, like one of 18 digits.
+- `ListCandidateForms` keeps the saved forms if they include every form that Flink may choose, as for IF. Cost: such a query again computes the second sum, and fails at an overflow.
+
+Of the tester's 1,899 jobs that release 0.2.0 runs, 15 more resume and none fewer. The 49 that do not were not all classified; many have other causes.
+
+Still open: a summand of over 30 digits that only Flink takes for NOT NULL, such as an unbounded OVER sum. The saved state lacks the sum that detects a wrong value after an overflow,
+so the query stays refused. TRY_CAST of that value to its own type keeps the state.
+
 ## Test
 
-`test_unchanged_decimal_sum_resumes`. Its job with CASE instead of IF passes, and all its jobs pass with release 0.2.0.
+`test_unchanged_decimal_sum_resumes`. Only its job with CASE passed before the fix.

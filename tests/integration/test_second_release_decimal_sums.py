@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 from event_jobs import FILE_SOURCE, write_partitions
 from kafka_jobs import format_options
-from known_bugs import mark_known_bug
 from lockstep_command import read_committed_rows, run_lockstep
 from recorded_savepoints import SAVEPOINT_DIRECTORY, START_MS, get_file_sink, run_until_event
 
@@ -34,6 +33,7 @@ def format_hourly_sum(argument):
 CHARGES_BY_JOB = {
     "case": format_hourly_sum("CASE WHEN region = 'EU' THEN price ELSE 0 END"),
     "if": format_hourly_sum("IF(region = 'EU', price, 0)"),
+    "wide-if": format_hourly_sum("IF(region = 'EU', price * price, 0)"),
     "truncate": format_hourly_sum("TRUNCATE(price * quantity, 2)"),
     "over": "SELECT account, t, price * LEAST(quantity, SUM(quantity) OVER (PARTITION BY account ORDER BY t)) "
     "AS charge FROM events",
@@ -63,9 +63,7 @@ def get_archive_path(job_name):
     return SAVEPOINT_DIRECTORY / f"identity-0.2.0-decimal-sum-{job_name}.tar.xz"
 
 
-@pytest.mark.parametrize(
-    "job_name", [name if name == "case" else pytest.param(name, marks=mark_known_bug(376)) for name in CHARGES_BY_JOB]
-)
+@pytest.mark.parametrize("job_name", CHARGES_BY_JOB)
 def test_unchanged_decimal_sum_resumes(job_name, tmp_path):
     subprocess.run(["tar", "--extract", "--file", get_archive_path(job_name)], cwd=tmp_path, check=True)
     write_job(tmp_path, job_name)

@@ -1,6 +1,10 @@
 #include "sql/planner/aggregate_forms.h"
 
 #include <algorithm>
+#include <set>
+
+#include "expression/numeric_conversion.h"
+#include "types/decimal.h"
 
 namespace lockstep {
 namespace {
@@ -11,12 +15,79 @@ bool TriggersRewrite(const AggregateTerm& term) {
 
 bool DependsOnForm(const AggregateTerm& term);
 
+// Bounds the digits before the decimal point of a number. A SUM counts as one of its summands, so that the bound of a
+// sum of sums depends on the total row count.
+class DigitEstimator {
+ public:
+  // `value` reads the columns of `input`.
+  int EstimateDigits(const Expression& value, const Relation& input) {
+    static const std::set<std::string_view> kBoundedByArguments = {"CASE",   "CAST",  "COALESCE", "GREATEST",
+                                                                   "IFNULL", "LEAST", "ROUND",    "TRUNCATE"};
+    if (!value.type.IsInteger() && value.type.kind != TypeKind::kDecimal) return kMaxDecimalPrecision;
+    const DataType type = ToDecimalType(value.type);
+    const int declared_count = type.precision - type.scale;
+    if (--remaining_steps_ < 0) return declared_count;
+    if (IsColumn(value)) return std::min(declared_count, EstimateColumnDigits(input, value.column_index));
+    const bool is_product = value.function_name == "*";
+    if (!is_product && !kBoundedByArguments.contains(value.function_name)) return declared_count;
+    int digit_count = 0;
+    for (const ExpressionPtr& argument : value.arguments) {
+      if (argument->type.kind == TypeKind::kBoolean) continue;
+      const int argument_count = IsZeroOrNull(argument) ? 0 : EstimateDigits(*argument, input);
+      digit_count = is_product ? digit_count + argument_count : std::max(digit_count, argument_count);
+    }
+    return std::min(declared_count, digit_count);
+  }
+
+ private:
+  static bool IsZeroOrNull(const ExpressionPtr& value) {
+    const auto* decimal = std::get_if<Int128>(&value->literal.data);
+    return IsLiteral(*value) && (value->literal.IsNull() || (decimal != nullptr && *decimal == 0));
+  }
+
+  int EstimateColumnDigits(const Relation& relation, int column) {
+    const RelationOperation& operation = relation.operation;
+    if (const auto* project = std::get_if<ProjectRelation>(&operation))
+      return EstimateDigits(*project->expressions.at(column), *relation.inputs[0]);
+    if (const auto* aggregate = std::get_if<AggregateRelation>(&operation)) {
+      const auto index = column - std::ssize(aggregate->keys);
+      if (index < 0 || aggregate->terms.at(index).function != AggregateFunction::kSum) return kMaxDecimalPrecision;
+      return EstimateDigits(*aggregate->terms[index].argument, *relation.inputs[0]);
+    }
+    if (std::holds_alternative<UnionRelation>(operation)) return kMaxDecimalPrecision;
+    // The other operators begin with the columns of their inputs.
+    for (const RelationPtr& input : relation.inputs) {
+      if (column < input->column_count()) return EstimateDigits(*input->MakeReference(column), *input);
+      column -= input->column_count();
+    }
+    return kMaxDecimalPrecision;
+  }
+
+  int remaining_steps_ = 1000;  // Nested views can expand exponentially.
+};
+
+// Whether `term` needs Flink's nullability instead of the one in saved plans. The forms of a DECIMAL sum differ only
+// after an overflow, which takes over 10^8 of the largest values of kMaxSummandPrecision digits.
+bool NeedsExactNullability(const AggregateTerm& term, const Relation& input, WideSumNullability wide_sums) {
+  constexpr int kMaxSummandPrecision = 30;
+  if (!DependsOnForm(term)) return false;
+  const DataType& type = term.argument->type;
+  if (term.function != AggregateFunction::kSum || term.is_rewritten || type.kind != TypeKind::kDecimal) return true;
+  return wide_sums == WideSumNullability::kExact &&
+         DigitEstimator().EstimateDigits(*term.argument, input) + type.scale > kMaxSummandPrecision;
+}
+
 // Applies the rewrite once.
 class TermReducer {
  public:
-  TermReducer(const AggregateRelation& aggregate, const RelationColumns& input_columns, FormPurpose purpose)
-      : input_columns_(input_columns),
-        has_exact_cost_(purpose == FormPurpose::kCostEstimate && std::ranges::any_of(aggregate.terms, DependsOnForm)) {
+  TermReducer(const AggregateRelation& aggregate, const Relation& input, FormPurpose purpose,
+              WideSumNullability wide_sums)
+      : input_(input),
+        wide_sums_(wide_sums),
+        has_exact_cost_(purpose == FormPurpose::kCostEstimate &&
+                        std::ranges::any_of(aggregate.terms, [&](const AggregateTerm& term) {
+                          return NeedsExactNullability(term, input, wide_sums);
+                        })) {
     for (const ExpressionPtr& key : aggregate.keys) {
       if (aggregate.expanded_key_count == 0) key_indexes_.emplace(ToString(*key), replacements_.size());
       replacements_.push_back(MakeColumnReference(static_cast<int>(replacements_.size()), key->type));
@@ -37,8 +108,10 @@ class TermReducer {
  private:
   // `argument` is that of `term`, or its square. Flink's nullability matters only if the form can change a value.
   bool IsArgumentNotNull(const AggregateTerm& term, const Expression& argument) const {
-    const bool is_not_null = IsNotNull(argument, input_columns_);
-    return has_exact_cost_ || DependsOnForm(term) ? term.is_argument_not_null.value_or(is_not_null) : is_not_null;
+    const bool is_not_null = IsNotNull(argument, input_.columns);
+    return has_exact_cost_ || NeedsExactNullability(term, input_, wide_sums_)
+               ? term.is_argument_not_null.value_or(is_not_null)
+               : is_not_null;
   }
 
   ExpressionPtr ReduceTerm(const AggregateTerm& term) {
@@ -87,7 +160,8 @@ class TermReducer {
     return MakeColumnReference(key_count_ + entry->second, term.InferType());
   }
 
-  const RelationColumns& input_columns_;
+  const Relation& input_;
+  WideSumNullability wide_sums_;
   bool has_exact_cost_;
   int key_count_ = 0;
   std::map<std::string, int> key_indexes_;
@@ -141,14 +215,15 @@ ExpressionPtr RequireSameValue(Expressions candidates) {
 
 }  // namespace
 
-std::vector<AggregateForm> ListAggregateForms(const Relation& relation, FormPurpose purpose) {
+std::vector<AggregateForm> ListAggregateForms(const Relation& relation, FormPurpose purpose,
+                                              WideSumNullability wide_sums) {
   const auto& aggregate = std::get<AggregateRelation>(relation.operation);
   Expressions outputs = MakeIdentityProjection(relation).expressions;
   outputs.resize(aggregate.keys.size() + aggregate.terms.size());
   std::vector<AggregateForm> forms = {{aggregate.terms, std::move(outputs)}};
   while (std::ranges::any_of(forms.back().terms, TriggersRewrite)) {
     forms.push_back(
-        TermReducer(aggregate, relation.inputs[0]->columns, purpose).Reduce(forms.back(), relation.location));
+        TermReducer(aggregate, *relation.inputs[0], purpose, wide_sums).Reduce(forms.back(), relation.location));
   }
   return forms;
 }

@@ -18,8 +18,12 @@ struct AggregateForm {
 // calls whose value depends on the form, so that the others keep the accumulators of saved plans.
 enum class FormPurpose { kCostEstimate, kExecution };
 
+// The nullability of the argument of a DECIMAL sum that may overflow: Flink's, or the one in saved plans.
+enum class WideSumNullability { kExact, kSaved };
+
 // Returns the written form of `relation`, which is an aggregate, and then the result of each rewrite.
-std::vector<AggregateForm> ListAggregateForms(const Relation& relation, FormPurpose purpose);
+std::vector<AggregateForm> ListAggregateForms(const Relation& relation, FormPurpose purpose,
+                                              WideSumNullability wide_sums);
 
 // Returns a form that computes the first of `candidates`, and fails the job at a value that differs in another.
 AggregateForm CombineAggregateForms(const AggregateRelation& aggregate, const std::vector<AggregateForm>& candidates);

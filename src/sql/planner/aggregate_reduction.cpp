@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "sql/planner/aggregate_forms.h"
@@ -125,12 +126,12 @@ bool MayMoveFilter(const AggregateRelation& aggregate, const Consumer& consumer,
   return false;
 }
 
-// Returns the forms that Flink may choose.
-std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Consumer& consumer,
-                                              bool needs_filtered_call) {
+// Returns the forms that can be the cheapest, by their index among those without a variance.
+std::map<size_t, AggregateForm> FindCheapestForms(const Relation& relation, const Consumer& consumer,
+                                                  bool needs_filtered_call, WideSumNullability wide_sums) {
   const auto& aggregate = std::get<AggregateRelation>(relation.operation);
   const auto list_forms = [&](FormPurpose purpose) {
-    std::vector<AggregateForm> forms = ListAggregateForms(relation, purpose);
+    std::vector<AggregateForm> forms = ListAggregateForms(relation, purpose, wide_sums);
     std::erase_if(forms, [](const AggregateForm& form) { return HasVariance(form.terms); });
     return forms;
   };
@@ -138,7 +139,8 @@ std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Co
   std::vector<AggregateForm> executed_forms = list_forms(FormPurpose::kExecution);
   LOCKSTEP_CHECK(forms.size() == executed_forms.size(), "{} forms have a cost, but {} can be executed", forms.size(),
                  executed_forms.size());
-  if (aggregate.may_keep_unused_terms || MayMoveFilter(aggregate, consumer, needs_filtered_call)) return executed_forms;
+  const bool has_unknown_cost =
+      aggregate.may_keep_unused_terms || MayMoveFilter(aggregate, consumer, needs_filtered_call);
 
   const bool is_plain = IsPlain(aggregate, relation.inputs[0]);
   const double weight = EstimateOutputRatio(aggregate) * consumer.selectivity;
@@ -152,12 +154,25 @@ std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Co
       return saving > 0 || (saving == 0 && is_plain && &form < &other);
     });
   };
-  std::vector<AggregateForm> candidates;
+  std::map<size_t, AggregateForm> candidates;
   for (size_t index = 0; index < forms.size(); ++index) {
-    if ((index == 0 && EndsWithUnstableFilter(*relation.inputs[0])) ||
+    if (has_unknown_cost || (index == 0 && EndsWithUnstableFilter(*relation.inputs[0])) ||
         std::ranges::none_of(forms, [&](const AggregateForm& other) { return is_preferred(other, forms[index]); }))
-      candidates.push_back(std::move(executed_forms[index]));
+      candidates.emplace(index, std::move(executed_forms[index]));
   }
+  return candidates;
+}
+
+// Returns the forms that Flink may choose, or those of saved plans if they include these and the first form.
+std::vector<AggregateForm> ListCandidateForms(const Relation& relation, const Consumer& consumer,
+                                              bool needs_filtered_call) {
+  const auto exact_forms = FindCheapestForms(relation, consumer, needs_filtered_call, WideSumNullability::kExact);
+  const auto saved_forms = FindCheapestForms(relation, consumer, needs_filtered_call, WideSumNullability::kSaved);
+  const bool keeps_saved_forms = saved_forms.contains(0) && std::ranges::all_of(exact_forms, [&](const auto& entry) {
+                                   return saved_forms.contains(entry.first);
+                                 });
+  std::vector<AggregateForm> candidates;
+  for (const auto& [index, form] : keeps_saved_forms ? saved_forms : exact_forms) candidates.push_back(form);
   return candidates;
 }
 
