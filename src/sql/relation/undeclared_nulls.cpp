@@ -1,8 +1,10 @@
 #include "sql/relation/undeclared_nulls.h"
 
 #include <algorithm>
+#include <set>
 
 #include "expression/constant_conditions.h"
+#include "sql/relation/condition_normalization.h"
 #include "sql/relation/expression_rewrite.h"
 
 namespace lockstep {
@@ -87,6 +89,19 @@ bool OverlooksNull(const Expression& call, size_t index, UndeclaredNull::Cause c
   return false;
 }
 
+// Flink moves a test for NULL of `value` into the operands of arithmetic and into the results of a CASE. Refuses a
+// lookup that it reaches through a CASE.
+void RefuseLookupsInTestedCase(const Expression& value, bool is_in_case) {
+  static const std::set<std::string_view> kStrictCalls = {"+", "-", "*", "/", "NEGATE", "CAST"};
+  if (is_in_case && value.undeclared_null.cause == kMissingElement) RefuseValue(value);
+  if (IsCase(value)) {
+    for (const ExpressionPtr& result : FindReachableBranches(value).results)
+      RefuseLookupsInTestedCase(*result, /*is_in_case=*/true);
+  } else if (kStrictCalls.contains(value.function_name)) {
+    for (const ExpressionPtr& argument : value.arguments) RefuseLookupsInTestedCase(*argument, is_in_case);
+  }
+}
+
 // `cast_columns` is nullptr unless the rows of `node` go to the sink.
 void RefuseInNode(const LogicalNode& node, const std::set<int>* cast_columns) {
   for (const LogicalNodePtr& input : node.inputs) {
@@ -135,6 +150,8 @@ UndeclaredNull::Cause FindUndeclaredNullCause(const std::string& function_name, 
 }
 
 void RefuseUndeclaredNullArguments(const Expression& call) {
+  if (call.function_name == "IS NULL" || call.function_name == "IS NOT NULL")
+    RefuseLookupsInTestedCase(*call.arguments[0], /*is_in_case=*/false);
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     const Expression* value = call.arguments[index].get();
     while (TestsNull(call) && value->function_name == "CAST") value = value->arguments[0].get();
