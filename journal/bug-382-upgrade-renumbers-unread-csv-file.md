@@ -1,0 +1,13 @@
+# Bug 382: The upgrade renumbers a CSV file that no checkpoint has read
+
+Found by the tester of the fixes to edits and files. Commit 652afa5 has it too; release 0.2.0 commits every row.
+
+**How it showed.** A record has text after a closing quote, and then a quoted line break. Release 0.2.0 fails on it twice before its first checkpoint, and suggests
+`input.csv:1` and `input.csv:2`. Resumed on the same store with both entries, the current version also skips the next, valid record. It exits with 0, and `verify` passes.
+
+**Promise.** Existing jobs keep their rules for CSV offsets (CHANGELOG.md), and a resumed job loses no input.
+
+**Cause.** The job reads the file with `continues_after_syntax_error`, as a new job does, so the two lines are one record. An entry names only the blank lines of its
+numbering, and `CheckSkipsOfUnreadFiles` does not compare this rule. Whether the store has an earlier listing of the file was not examined.
+
+**Test.** `test_entries_that_the_second_release_suggested_skip_no_valid_record` in `tests/integration/test_skips_before_first_checkpoint.py`. It passes with release 0.2.0.

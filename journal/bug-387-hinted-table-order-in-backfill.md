@@ -1,0 +1,15 @@
+# Bug 387: A backfill orders a hinted table differently from the edited job
+
+Found by the tester of the fixes to edits and files. Release 0.2.0 refuses these edits.
+
+**How it showed.** An edit adds a view with an `OPTIONS` hint before the sinks, a table after them, and `FIRST_VALUE` over the union of the two. For equal event times, the job
+commits the new table's value. `run --overrides` of the same SQL commits the hinted table's. `verify` passes, as it takes the indexes from the store.
+
+The values also differ if the hint exists and the edit declares the table before it. Commit 652afa5 has only that case, and refuses the first.
+
+**Promise.** A backfill with the job's overrides gives the live job's rows (docs/equality.md, docs/migration.md).
+
+**Cause.** The table index is part of the canonical order. `ReserveHintedTables` and `AppendHintedSources` give the sources another order than the SQL does, and the exported
+overrides do not record it.
+
+**Test.** `tests/integration/test_hinted_table_order.py`. Its control starts with the final SQL.
