@@ -1,0 +1,10 @@
+# Bug 393: a SUM of IF beside a DOUBLE sum does not resume
+
+Found by the tester of the fixes to casts. It is a remainder of bug 376.
+
+**How it showed.** With a NOT NULL DOUBLE `dn`, release 0.2.0 has Flink's rows for `SUM(IF(b, 1, 0)), SUM(dn)` under ROLLUP or below a second window. The unchanged job is refused at the upgrade
+as another job, and the changelog names only a floating-point SUM of IF. TRUNCATE of a NOT NULL DECIMAL has the same effect. CASE for IF, or TRY_CAST around TRUNCATE, keeps the state.
+
+**Cause,** from the code and `explain`: `has_exact_cost_` applies Flink's nullability to all terms, also for `WideSumNullability::kSaved`. So the plan loses the SUM0 accumulators of its check.
+
+**Test.** `test_sum_of_if_beside_double_sum_resumes`.

@@ -1,0 +1,16 @@
+"""The archive has the SQL, input, store and output of a job that release 0.2.0 ran to its end."""
+
+import subprocess
+
+from known_bugs import mark_known_bug
+from lockstep_command import read_committed_rows, run_lockstep
+from recorded_savepoints import SAVEPOINT_DIRECTORY
+
+
+@mark_known_bug(393, is_deterministic=True)
+def test_sum_of_if_beside_double_sum_resumes(tmp_path):
+    archive_path = SAVEPOINT_DIRECTORY / "identity-0.2.0-sum-beside-double-sum.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive_path], cwd=tmp_path, check=True)
+    expected_rows = read_committed_rows(tmp_path / "output")
+    run_lockstep(tmp_path, "run", "job.sql")
+    assert read_committed_rows(tmp_path / "output") == expected_rows
