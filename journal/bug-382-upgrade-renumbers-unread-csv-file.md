@@ -11,3 +11,12 @@ Found by the tester of the fixes to edits and files. Commit 652afa5 has it too; 
 numbering, and `CheckSkipsOfUnreadFiles` does not compare this rule. Whether the store has an earlier listing of the file was not examined.
 
 **Test.** `test_entries_that_the_second_release_suggested_skip_no_valid_record` in `tests/integration/test_skips_before_first_checkpoint.py`. It passes with release 0.2.0.
+
+**Fix.** The store has the earlier listing, but each admission discarded it. `RecordCsvHistories` now notes in the job's spec that an earlier release listed the table, and
+every later first listing of it keeps that release's record boundaries. A renamed or copied table inherits the note by its location. The test fails at 652afa5.
+
+**Not built.** Converting entries between the two rules: one record of the new rule is several of the old, and every suggestion would need a longer name.
+
+**Cost.** Such a table keeps bug 220, as one with a checkpoint does. With `ignore-parse-errors` it gets the new rule, since its plain entries are refused (bug 383).
+
+**Not covered.** A new store has no history, so entries of 0.2.0 at or after such a record still list other records there. The changelog tells users to check them.

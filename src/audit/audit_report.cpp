@@ -10,6 +10,7 @@
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/expired_audit.h"
 #include "checkpoint/manifest.h"
+#include "connectors/filesystem/file_source.h"
 #include "connectors/line_staging.h"
 
 namespace lockstep {
@@ -54,9 +55,16 @@ std::vector<Json> ListAppendedSkips(const proto::Manifest& manifest, const Logic
 std::map<int64_t, PartitionTotals> CountPartitionRecords(const proto::Manifest& manifest, const LogicalPlan& plan) {
   std::map<int64_t, PartitionTotals> totals;
   for (const proto::TablePartitions& table : manifest.tables()) {
+    const TableDefinition& definition = *plan.tables.at(table.table_index());
+    const bool reads_blank_lines = std::ranges::any_of(manifest.identity().tables(), [&](const auto& saved) {
+      return saved.table_index() == table.table_index() && saved.source_layout().reads_blank_lines();
+    });
+    const std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index());
     for (int index = 0; index < table.partitions_size(); ++index) {
-      totals[MakePartitionId(table.table_index(), index)] = {plan.tables.at(table.table_index())->name, index,
-                                                             table.partitions(index).name()};
+      // The name and an offset of the audit trail form an entry of 'scan.skip.records'.
+      totals[MakePartitionId(table.table_index(), index)] = {
+          definition.name, index,
+          reads_blank_lines ? partitions[index].name : GetSkipName(definition, partitions[index])};
     }
   }
   // Of two pipelines that read a partition, the one that is ahead counts.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/csv_history.h"
 #include "checkpoint/identity_migration.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
@@ -245,6 +246,7 @@ class JobChange {
 ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, bool is_drained, bool has_failed,
                                 const AuditReader& read_audit, proto::Manifest& manifest) {
   RecordFileHeaders(plan, spec);
+  RecordCsvHistories(plan, manifest, spec);
   if (manifest.checkpoint_id() == 0) {
     RefuseFlinkSavepoint(plan.logical_plan);
     // Without a checkpoint, the manifest only fixes where the sources start.

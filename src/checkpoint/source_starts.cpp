@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <thread>
 
+#include "checkpoint/csv_history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/filesystem/file_skips.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/record_skips.h"
 #include "plan/option_class.h"
@@ -134,11 +136,6 @@ const proto::Manifest& GetCheckpointedJob(const proto::Manifest& manifest) {
   return manifest.has_before_change() ? manifest.before_change() : manifest;
 }
 
-bool IsUnread(const proto::Manifest& manifest, int table_index) {
-  return manifest.checkpoint_id() == 0 || std::ranges::count(GetCheckpointedJob(manifest).tables(), table_index,
-                                                             &proto::TablePartitions::table_index) == 0;
-}
-
 // The job's commits outlast a table and a change of its group, so no entry is ever removed.
 void RecordGroups(const PhysicalPlan& plan, proto::Manifest& manifest) {
   auto& listings = *manifest.mutable_spec()->mutable_group_listings();
@@ -199,16 +196,33 @@ void InheritGroupStart(const TableDefinition& table, const Source& source, proto
   SetPartitions(manifest, table.table_index, partitions);
 }
 
+// Returns an option that decides which lines of a CSV file are records, and differs from the saved one.
+std::optional<std::string> FindChangedSplitOption(const proto::PlanIdentity::Table& saved,
+                                                  const TableDefinition& table) {
+  for (const char* key :
+       {"csv.allow-comments", "csv.disable-quote-character", "csv.escape-character", "csv.quote-character"}) {
+    const auto option = std::ranges::find(saved.options(), key, &proto::PlanIdentity::Option::key);
+    const bool was_set = option != saved.options().end();
+    if (was_set != table.options.contains(key) ||
+        (was_set && option->value_hash() != ComputeChecksum(GetOptionIdentity(table, key))))
+      return key;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+bool IsUnread(const proto::Manifest& manifest, int table_index) {
+  return manifest.checkpoint_id() == 0 || std::ranges::count(GetCheckpointedJob(manifest).tables(), table_index,
+                                                             &proto::TablePartitions::table_index) == 0;
+}
 
 void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& manifest) {
   using SavedTable = proto::PlanIdentity::Table;
   const auto& saved_tables = manifest.identity().tables();
   for (const auto& [table_index, source] : plan.connectors.sources) {
     const TableDefinition& table = *plan.logical_plan.tables[table_index];
-    if (GetOption(table, "connector") != "filesystem" || GetOption(table, "format") != "csv" ||
-        GetOption(table, RecordSkips::kOptionKey).empty())
-      continue;
+    if (!IsCsvFileTable(table) || GetOption(table, RecordSkips::kOptionKey).empty()) continue;
     // Scans with different hints may share a name.
     auto saved = std::ranges::find(saved_tables, table_index, &SavedTable::table_index);
     if (saved == saved_tables.end() || saved->name() != table.name)
@@ -220,8 +234,17 @@ void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& ma
     const bool reads_blank_lines = std::ranges::any_of(identity.tables(), [&](const SavedTable& current) {
       return current.name() == table.name && current.source_layout().reads_blank_lines();
     });
-    if (reads_blank_lines == saved->source_layout().reads_blank_lines()) continue;
+    const std::optional<std::string> changed_key = FindChangedSplitOption(*saved, table);
     for (const PartitionInfo& partition : GetPartitions(manifest, saved->table_index())) {
+      if (changed_key && !SelectFileSkips(skips, partition.name).FormatOption().empty()) {
+        throw PlanError(table.location,
+                        "the entries for '{}' in the option '{}' of table '{}' are ambiguous, because the change of "
+                        "'{}' can shift offsets. No checkpoint has read the file: remove its entries, and add only "
+                        "those that the job suggests afterwards. If the entries are meant for the new value, rename "
+                        "the table",
+                        partition.name, RecordSkips::kOptionKey, table.name, *changed_key);
+      }
+      if (reads_blank_lines == saved->source_layout().reads_blank_lines()) continue;
       if (skips.GetRangesBefore(partition.name, kMaxOffset).empty()) continue;
       throw PlanError(table.location,
                       "the entries for '{}' in the option '{}' of table '{}' are ambiguous, because blank lines have "

@@ -62,7 +62,10 @@ def test_records_appended_to_a_finished_file_fail_the_job(tmp_path):
         job.wait_until(lambda: read_file_ids(tmp_path), "the first window")
         job.stop()
     append_lines(tmp_path, "short", [event_count] * 3)
-    assert "add 'short:10-12' to the option 'scan.skip.records'" in run_job(tmp_path, FAILED_STATUS).stderr
+    assert (
+        "add 'short/blank-lines-from-0:10-12' to the option 'scan.skip.records'"
+        in run_job(tmp_path, FAILED_STATUS).stderr
+    )
     run_job(write_job(tmp_path, source | {"scan.skip.records": "short:10-12"}, FILE_SINK, columns, query=query))
     assert sum(read_file_ids(tmp_path)) == event_count
     run_lockstep(tmp_path, "verify", "job.sql")

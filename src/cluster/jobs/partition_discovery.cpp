@@ -6,6 +6,7 @@
 #include <future>
 #include <map>
 
+#include "checkpoint/csv_history.h"
 #include "checkpoint/manifest.h"
 #include "cluster/jobs/input_validation.h"
 
@@ -191,6 +192,7 @@ void UpdatePartitions(const std::shared_ptr<const PhysicalPlan>& shared_plan, pr
                    partitions.back().name);
       partitions.resize(known.size());
     }
+    if (known.empty()) ApplyCsvHistory(manifest, *plan.logical_plan.tables[table_index], partitions);
     if (source->IsBounded()) UpdateUnreadRecords(*source, manifest, table_index, partitions);
     SetPartitions(manifest, table_index, partitions);
   }

@@ -41,6 +41,8 @@ std::string FormatSkipName(const std::string& file_name, const RecordNumbering& 
   return fmt::format("{}{}{}", file_name, kNumberingInfix, numbering.min_blank_line_offset);
 }
 
+bool NamesNumbering(const std::string& skip_name) { return skip_name.find(kNumberingInfix) != std::string::npos; }
+
 RecordSkips SelectFileSkips(const RecordSkips& skips, const std::string& file_name) {
   RecordSkips file_skips;
   for (const auto& [name, min_offset] : ListNumberings(skips, file_name))

@@ -12,6 +12,8 @@ namespace lockstep {
 // Returns the partition name of the entries that have `numbering`.
 std::string FormatSkipName(const std::string& file_name, const RecordNumbering& numbering);
 
+bool NamesNumbering(const std::string& skip_name);
+
 // Returns the entries for the file, in all numberings.
 RecordSkips SelectFileSkips(const RecordSkips& skips, const std::string& file_name);
 

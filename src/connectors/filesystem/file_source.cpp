@@ -76,6 +76,11 @@ std::pair<InputFile, RecordNumbering> ParseFilePartition(const std::filesystem::
   return {std::move(file), numbering};
 }
 
+std::string FormatDescriptor(const InputFile& file, const RecordNumbering& numbering) {
+  return fmt::format("{} {} {:d} {:d} {}", file.size, file.modification_time_ms, numbering.continues_after_syntax_error,
+                     numbering.includes_blank_lines, numbering.min_blank_line_offset);
+}
+
 // Opens its reader in the first read, which may block and throw.
 class DeferredReader final : public PartitionReader {
  public:
@@ -165,7 +170,8 @@ class FileSource final : public Source {
     OptionReader& options = context.options;
     const std::string format_name = options.GetRequiredString("format");
     format_ = CreateFormat(format_name, format_name + ".", table_->physical_columns, options);
-    has_optional_blank_lines_ = format_name == "csv" && !format_->CreateSplitter()->ReadsBlankLines();
+    is_csv_ = format_name == "csv";
+    has_optional_blank_lines_ = is_csv_ && !format_->CreateSplitter()->ReadsBlankLines();
     if (options.FindString("source.monitor-interval")) {
       options.RefuseOption("source.monitor-interval", "a filesystem table is bounded; use Kafka for continuous input");
     }
@@ -185,8 +191,10 @@ class FileSource final : public Source {
     if (known.empty()) {
       std::vector<PartitionInfo> partitions;
       partitions.reserve(names.size());
+      // A suggested entry names the blank lines also if the format counts them, since its options may still change.
+      const std::string numbering = fmt::format(" 1 {:d}", is_csv_ && !has_optional_blank_lines_);
       for (const std::string& name : names) {
-        partitions.emplace_back(DescribeFile(name)).descriptor += " 1 0";
+        partitions.emplace_back(DescribeFile(name)).descriptor += numbering;
         UpdateRecordNumbering(0, partitions.back());
       }
       return partitions;
@@ -317,8 +325,8 @@ class FileSource final : public Source {
     chunk.records = {{.payload = std::string_view(padding).substr(0, 0)}};
     FileChunkDecoder decoder(table_, format_, {}, {.mode = DecodeMode::kPlain, .used_columns = used_columns_});
     if (decoder.Decode(chunk).rows.row_count == 0) return;
-    partition.descriptor = fmt::format("{} {} {:d} 1 {}", file.size, file.modification_time_ms,
-                                       numbering.continues_after_syntax_error, min_offset);
+    partition.descriptor =
+        FormatDescriptor(file, {numbering.continues_after_syntax_error, /*includes_blank_lines=*/true, min_offset});
   }
 
   bool MatchesPathPattern(const std::filesystem::path& path) const {
@@ -371,6 +379,7 @@ class FileSource final : public Source {
   std::vector<int> used_columns_;
   const WatermarkOptions watermark_options_;
   std::shared_ptr<const Format> format_;
+  bool is_csv_ = false;
   bool has_optional_blank_lines_ = false;  // The used columns decide whether blank lines are records.
   std::optional<JavaRegex> path_pattern_;
   std::shared_ptr<const RecordSkips> skips_;
@@ -386,6 +395,12 @@ std::shared_ptr<const Source> CreateFileSource(const ConnectorContext& context) 
 std::string GetSkipName(const TableDefinition& table, const PartitionInfo& partition) {
   if (OptionReader(table).FindString("connector") != "filesystem") return partition.name;
   return ParseFilePartition({}, partition).first.partition_name;
+}
+
+void SetLegacyRecordBoundaries(PartitionInfo& partition) {
+  auto [file, numbering] = ParseFilePartition({}, partition);
+  numbering.continues_after_syntax_error = false;
+  partition.descriptor = FormatDescriptor(file, numbering);
 }
 
 void ConvertFileSkips(const Source& source, int partition_index, const PartitionInfo& partition, RecordSkips& skips) {
