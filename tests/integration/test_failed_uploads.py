@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 import uuid
 
 import pytest
@@ -15,6 +16,7 @@ from server_process import wait_until
 NODE_COUNT = 3
 RECOVERY_TIMEOUT_SECONDS = 40
 PROMISED_TIMEOUT_SECONDS = 10
+CHECKPOINTS_TIMEOUT_SECONDS = 3  # For 20 checkpoints after the recovery.
 
 
 @pytest.mark.xdist_group("failed_uploads")
@@ -56,6 +58,7 @@ def test_job_continues_without_a_node_whose_uploads_fail(
 
         is_faulty.set()
         initial_count = count_checkpoints()
+        deadline = time.monotonic() + min(timeout_seconds + CHECKPOINTS_TIMEOUT_SECONDS, RECOVERY_TIMEOUT_SECONDS)
         # One checkpoint may have been uploaded before the fault.
         wait_until(lambda: count_checkpoints() >= initial_count + 2, "2 more checkpoints", timeout_seconds)
-        wait_until(lambda: count_checkpoints() >= initial_count + 20, "20 more checkpoints", RECOVERY_TIMEOUT_SECONDS)
+        wait_until(lambda: count_checkpoints() >= initial_count + 20, "20 checkpoints", deadline - time.monotonic())
