@@ -12,3 +12,9 @@ The engines agree for a nullable column, and under COALESCE and IFNULL.
 other types, but skips DECIMAL first.
 
 **Test.** The case `null_test_of_decimal_sample_variance`.
+
+**Fix.** `MarkNotNullVariance` marks the divisor, and `GuardResultOverflows` replaces the test by Flink's constant after the plan's identity is fixed, so a
+job keeps its state. A refusal would have stopped jobs of 0.2.0. Cost: below another stateful operator, a group of one row fails the job.
+
+**Open.** `(deviation > 1) IS NOT TRUE` and `IS DISTINCT FROM` keep the group that Flink drops: `negated_test_of_decimal_sample_variance`. Declaring the value
+NOT NULL for every guard was rejected, because ordinary filters with OR would then fail.

@@ -11,3 +11,13 @@ expression overflows". The error suggests skipping that record. Without the 200,
 operands that may overflow, so each row that reaches such a constant fails.
 
 **Test.** The case `in_list_exceeds_decimal_precision`.
+
+**Fix, for conditions.** In a WHERE, a HAVING or the condition of a CASE outside a predicate, NULL and FALSE act alike, and such a constant forms no range.
+`HasOperandOverflow` no longer counts it there. OR chains and BETWEEN with integers cast no constant, and were not affected.
+
+**Open.** As a BOOLEAN result or under a negation, Flink's value depends on whether the operand is declared NOT NULL. Lockstep fails the job, or gives NULL
+for Flink's FALSE with one such constant: `selected_in_list_exceeds_decimal_precision` and `not_null_in_list_exceeds_decimal_precision`. NOT IN fails
+the job, as in 0.2.0; Flink drops every row.
+
+**Failed attempt.** Omitting the guard for a nullable operand gave Flink's rows for nullable columns. But the logical plan has lost the NOT NULL of a source
+column, so failures became wrong rows for those. The binder would have to record it in the comparison.

@@ -64,6 +64,16 @@ double ComputeCost(const AggregateForm& form, const Consumer& consumer, double e
   return cost;
 }
 
+// Declares the NULL in the divisor of the sample variance `value` NOT NULL, by which GuardResultOverflows finds it.
+// Rewrites keep a literal, and its constraints are no part of the plan's identity.
+ExpressionPtr MarkNotNullVariance(const ExpressionPtr& value) {
+  auto copy = std::make_shared<Expression>(*value);
+  copy->constraints.is_not_null |=
+      IsLiteral(*value) && value->literal.IsNull() && value->type.kind == TypeKind::kBigInt;
+  for (ExpressionPtr& argument : copy->arguments) argument = MarkNotNullVariance(argument);
+  return copy;
+}
+
 // Flink types the sample variance of a NOT NULL argument as NOT NULL, and so outputs -1 instead of NULL for one row,
 // unless it casts the value for the sink first. What another expression makes of it depends on the generated code.
 void ReplaceNullVariances(const AggregateRelation& aggregate, const Relation& input, const Consumer& consumer,
@@ -73,7 +83,10 @@ void ReplaceNullVariances(const AggregateRelation& aggregate, const Relation& in
     ExpressionPtr& output = outputs[++column];
     if (!term.variance || !term.variance->is_sample || term.filter || !HasNotNullArgument(term, input.columns))
       continue;
-    if (output->type.kind == TypeKind::kDecimal) continue;
+    if (output->type.kind == TypeKind::kDecimal) {
+      output = MarkNotNullVariance(output);
+      continue;
+    }
     if (consumer.operand_columns.contains(column) || consumer.sink_cast == SinkCast::kUnknown) {
       throw PlanError(term.location,
                       "Flink computes wrong values from the sample variance of a NOT NULL argument for a group of one "

@@ -18,6 +18,8 @@ namespace {
 struct ValueFacts {
   bool is_declared_not_null = false;
   bool may_overflow = false;  // It can be NULL because of an overflow.
+  // It is computed from a sample variance and NULL for a group of one row, although Flink declares it NOT NULL.
+  bool is_not_null_variance = false;
 };
 
 using ColumnFacts = std::vector<ValueFacts>;
@@ -38,6 +40,24 @@ bool CanExceedPrecision(const Expression& call) {
   const DataType source = ToDecimalType(argument_type);
   const int carry_digit_count = source.scale > call.type.scale ? 1 : 0;
   return source.precision - source.scale + carry_digit_count > call.type.precision - call.type.scale;
+}
+
+// If `call` equates a value with a literal whose cast to DECIMAL overflows, as IN can, returns that value.
+ExpressionPtr FindOverflowingCandidateOperand(const Expression& call) {
+  for (size_t index = 0; call.function_name == "=" && index < 2; ++index) {
+    const Expression& candidate = *call.arguments[index];
+    if (IsDecimal(candidate) && candidate.function_name == "CAST" && IsLiteral(*candidate.arguments[0]))
+      return call.arguments[1 - index];
+  }
+  return nullptr;
+}
+
+// Whether `value` is the divisor in the sample variance of a NOT NULL DECIMAL. See MarkNotNullVariance.
+bool IsNotNullVarianceDivisor(const Expression& value) {
+  if (value.function_name != "CASE") return false;
+  const Expression& result = *value.arguments[1];
+  return IsLiteral(result) && result.literal.IsNull() && result.type.kind == TypeKind::kBigInt &&
+         result.constraints.is_not_null;
 }
 
 // What the consumer of a value does with the NULL of an overflow.
@@ -68,10 +88,13 @@ class OverflowGuard {
     for (size_t index = 0; index < value->arguments.size(); ++index) {
       facts.may_overflow |= PassesNull(*value, index) && DeriveFacts(value->arguments[index]).may_overflow;
     }
+    facts.is_not_null_variance = IsNotNullVariance(*value);
     return facts_[value.get()] = facts;
   }
 
   ExpressionPtr GuardValue(const ExpressionPtr& value, NullUse use) {
+    if (value->function_name.ends_with(" NULL") && DeriveFacts(value->arguments[0]).is_not_null_variance)
+      return RemoveNullTest(value);
     const ValueFacts facts = DeriveFacts(value);
     if (use == NullUse::kSimplified && IsDecimal(*value) && facts.is_declared_not_null) use = NullUse::kLost;
     if (value->function_name == "REQUIRE_NOT_NULL")
@@ -90,6 +113,36 @@ class OverflowGuard {
   }
 
  private:
+  bool IsDeclaredNotNull(const ExpressionPtr& value) {
+    return value->is_not_null || value->constraints.is_not_null || DeriveFacts(value).is_declared_not_null;
+  }
+
+  // Whether `condition` can be NULL because of an overflow other than that of a candidate, which forms no range.
+  bool HasOperandOverflow(const ExpressionPtr& condition) {
+    if (condition->function_name == "AND" || condition->function_name == "OR")
+      return std::ranges::any_of(condition->arguments, [&](const auto& term) { return HasOperandOverflow(term); });
+    const ExpressionPtr operand = FindOverflowingCandidateOperand(*condition);
+    return DeriveFacts(operand ? operand : condition).may_overflow;
+  }
+
+  bool IsNotNullVariance(const Expression& call) {
+    static const std::set<std::string_view> kStrictFunctions = {
+        "+", "-", "*", "/", "ABS", "CAST", "NEGATE", "POWER", "ROUND", "REQUIRE_NOT_NULL", "$REQUIRE_SAME"};
+    if (IsNotNullVarianceDivisor(call.function_name == "/" ? *call.arguments[1] : call)) return true;
+    const auto is_variance = [&](const ExpressionPtr& value) { return DeriveFacts(value).is_not_null_variance; };
+    const auto is_not_null = [&](const ExpressionPtr& value) { return is_variance(value) || IsDeclaredNotNull(value); };
+    return kStrictFunctions.contains(call.function_name) && std::ranges::any_of(call.arguments, is_variance) &&
+           std::ranges::all_of(call.arguments, is_not_null);
+  }
+
+  ExpressionPtr RemoveNullTest(const ExpressionPtr& test) const {
+    ExpressionPtr result = MakeLiteral({test->function_name == "IS NOT NULL"}, test->type);
+    if (may_change_values_) return result;
+    return MakeAgreementCheck({test, result},
+                              "Flink removes a test for NULL of the sample variance of a NOT NULL argument, although "
+                              "it is NULL for a group of one row; remove the test, or write COUNT(*) > 1");
+  }
+
   // Whether Flink's result is NULL if the argument at `index` is, at least for some rows.
   static bool PassesNull(const Expression& call, size_t index) {
     const std::string& name = call.function_name;
@@ -112,7 +165,9 @@ class OverflowGuard {
     if (name == "IS TRUE" || name == "IS FALSE") return use != NullUse::kCondition;
     if (name == "IS NOT TRUE" || name == "IS NOT FALSE") return true;
     if (use == NullUse::kLost) return false;
-    const auto may_overflow = [&](const ExpressionPtr& operand) { return DeriveFacts(operand).may_overflow; };
+    const auto may_overflow = [&](const ExpressionPtr& operand) {
+      return use == NullUse::kCondition ? HasOperandOverflow(operand) : DeriveFacts(operand).may_overflow;
+    };
     const bool merges_ranges = name == "OR" || (name == "AND" && use != NullUse::kCondition);
     return name == "LIKE" || (merges_ranges && may_overflow(call.arguments[index]) &&
                               std::ranges::count_if(call.arguments, may_overflow) > 1);
