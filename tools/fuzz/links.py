@@ -179,7 +179,7 @@ class SimulationLink(NativeLink):
         # An override can cause a declared stop by making rows late. The reference cannot replay that override, because
         # a failed job does not store those after its last checkpoint.
         live_failure = re.search(r"the live job has failed: (?!internal error).*", output)
-        if live_failure and (reason := find_declared_reason(live_failure[0])):
+        if exit_status == 1 and live_failure and (reason := find_declared_reason(live_failure[0])):
             return CaseResult(None, outcome, report, Counter([f"jobs failed on live input only: {reason}"]))
         if exit_status != 0:
             return CaseResult(Difference("simulation failed", f"{output}\n  simulate {arguments}"), outcome, report)
