@@ -15,3 +15,8 @@ FindCoordinator, first look the brokers up, and go to one that none of the other
 recovery within 10 s [excludes a failing broker](../docs/promises.md). A lower `properties.request.timeout.ms` shortens the wait.
 
 **Tests.** `test_sink_writes_to_the_current_leaders` in `test_kafka_stale_metadata.py`.
+
+**A remainder, found by a run of all reproductions.** The script still showed the bug in 3 of 4 runs. The two logs that were kept have the writes to the
+marker topic timing out. One request's 30 s outlast the 10 s of `RetryKafkaOperation`, so the retry that looks up the leader never ran, and the next takeover
+used the cached leader again. `MarkerLog::ReadFromStart`, with which every takeover begins, now looks it up on each repeated call. The output topic
+and the coordinator already were. `test_deposed_marker_leader.py` chooses the leader, so it does not depend on Kafka's assignment.

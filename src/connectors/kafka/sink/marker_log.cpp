@@ -111,6 +111,10 @@ int64_t MarkerLog::Write(const std::string& key, const nlohmann::json& value) {
 MarkerSnapshot MarkerLog::ReadFromStart() {
   *scanner_ = {};
   next_offset_ = 0;
+  // A repeated read follows a failure. If that was a request's timeout, it has left no time to look up the leader.
+  if (std::exchange(has_started_read_, true)) {
+    RetryKafkaOperation([&](bool /*is_retry*/) { RefreshTopic(client_, topic_); });
+  }
   // A deposed leader can report an old high watermark, but cannot have a write acknowledged by every in-sync replica.
   barrier_offset_ = Write("barrier", nlohmann::json::object());
   has_retried_write_ = false;

@@ -70,6 +70,7 @@ class MarkerLog {
   int64_t next_offset_ = 0;
   int64_t barrier_offset_ = 0;
   bool has_retried_write_ = false;
+  bool has_started_read_ = false;
 };
 
 }  // namespace lockstep
