@@ -42,3 +42,6 @@ view; `AppendHintedSources` now gives it an index after all tables. Both tests a
 That file has two marked cases. A job with a hinted source and `--overrides` cannot gain a table before that hint: the overrides are read and hashed by index before the store
 is opened. After a kill, `--dry-run` takes the job for a running one, and accepts an edit that the run refuses because of spilled input. The store does not tell the two apart,
 and refusing both would refuse the preview for every running job that spills.
+
+The marked test of a hint in a view demanded that a changed source hint keep its sink. A changed hint declares another table, which would repeat
+that sink's windows, so the test now demands that refusal, and the right rows in a new sink.

@@ -12,4 +12,9 @@ The values also differ if the hint exists and the edit declares the table before
 **Cause.** The table index is part of the canonical order. `ReserveHintedTables` and `AppendHintedSources` give the sources another order than the SQL does, and the exported
 overrides do not record it.
 
+**Fix.** An edit is refused, as in 0.2.0, if the reserved indexes would give one query's sources another order than its SQL does. The refusal names the
+order of declarations that is accepted, with all state. Recording the order in the exported overrides was not built: a backfill without overrides would still differ.
+
+**Cost.** Such an edit must move a declaration, also if no row of the query depends on the order.
+
 **Test.** `tests/integration/test_hinted_table_order.py`. Its control starts with the final SQL.

@@ -126,6 +126,21 @@ std::optional<PhysicalPlan> ReserveIndexes(const PhysicalPlan& plan, const Names
   return CreatePhysicalPlan(std::move(logical_plan), std::move(connectors), plan.options);
 }
 
+// The table index is part of the canonical order, and a backfill has the indexes of `plan`.
+void CheckSourceOrder(const LogicalPlan& plan, const LogicalPlan& renumbered_plan) {
+  const auto get_name = [](const auto& entry) -> const std::string& { return entry.second->name; };
+  for (size_t index = 0; index < plan.queries.size(); ++index) {
+    const std::map<int, TablePtr> tables = ListScannedTables(*plan.queries[index].root);
+    const std::map<int, TablePtr> renumbered_tables = ListScannedTables(*renumbered_plan.queries.at(index).root);
+    const auto [table, renumbered_table] = std::ranges::mismatch(tables, renumbered_tables, {}, get_name, get_name);
+    if (table == tables.end() || renumbered_table == renumbered_tables.end()) continue;
+    throw PlanError(
+        "the query of `{0}` would read `{1}` before `{2}` in this job, but after it in a backfill. Declare `{1}` "
+        "before `{2}`; an OPTIONS hint declares its table where it first appears, which can be a view",
+        plan.queries[index].sink->name, get_name(*renumbered_table), get_name(*table));
+  }
+}
+
 }  // namespace
 
 std::map<std::string, int> ListHintedTables(const LogicalPlan& plan) {
@@ -191,6 +206,7 @@ std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const 
     renumbered_plan = ReserveIndexes(plan, names, spec);
   if (SwapSinkIndexes(saved.identity(), renumbered_plan ? *renumbered_plan : plan, names))
     renumbered_plan = ReserveIndexes(plan, names, spec);
+  if (renumbered_plan) CheckSourceOrder(plan.logical_plan, renumbered_plan->logical_plan);
   // Replayed overrides have been read with the source indexes of `plan`.
   const auto keeps_index = [&](int index) {
     return renumbered_plan->logical_plan.tables.at(index)->name == plan.logical_plan.tables[index]->name;

@@ -16,6 +16,7 @@ namespace lockstep {
 std::map<std::string, int> ListHintedTables(const LogicalPlan& plan);
 
 // Records the hinted tables of the manifest's job in `spec`. Returns `plan` with their indexes, if it has others.
+// Throws PlanError if that would change the order of one query's sources.
 std::optional<PhysicalPlan> ReserveHintedTables(const PhysicalPlan& plan, const proto::Manifest& manifest,
                                                 proto::JobSpec& spec);
 
