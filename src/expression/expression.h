@@ -23,6 +23,8 @@ struct UndeclaredNull {
   enum class Cause { kNone, kMissingElement, kNullRow, kPaddedRow, kInvalidPadding, kEmptyAggregate };
 
   Cause cause = Cause::kNone;
+  // Flink reduces this argument of a call, whose lookup misses in every row, to the placeholder.
+  bool is_reduced = false;
   SqlLocation location;
 };
 
@@ -58,6 +60,8 @@ struct Expression {
   bool is_explicit_conversion = false;
   // It is the call that such a conversion resolved to, and not the conversion's unchanged operand.
   bool is_conversion_call = false;
+  // It was written as the cast of a timestamp column to its own type. Only the planner may depend on it.
+  bool is_identity_cast = false;
   // Of COALESCE or a test for NULL: its first argument was declared NOT NULL, so Flink overlooks a DECIMAL overflow.
   bool overlooks_null = false;
   // The second argument of an IFNULL around it that `is_not_null` has removed, or a NULL literal if that is no literal.

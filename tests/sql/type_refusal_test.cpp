@@ -73,6 +73,22 @@ TEST(TypeRefusals, NullOfANotNullTypeIsRefusedWhereFlinkLosesIt) {
   });
 }
 
+TEST(TypeRefusals, LookupThatAlwaysMissesIsRefusedInsideACallThatIsNotConstant) {
+  constexpr const char* kFiltered = "SELECT {} FROM t WHERE n = 5";
+  constexpr const char* kMessage = "the elements are NOT NULL";
+  ExpectRefusals({
+      {kFiltered, "g + ARRAY[1, 2][n]", "g + CAST(ARRAY[1, 2] AS ARRAY<INT>)[n]", kMessage},
+      {kFiltered, "i + (ARRAY[1, 2][n] + 0)", "i + (ARRAY[1, 2][n] + 1)", kMessage},
+      {kFiltered, "COALESCE(ARRAY[1, 2][n], i)", "COALESCE(ARRAY[1, 2][n], 7)", kMessage},
+      {kFiltered, "i = ARRAY[1, 2][n]", "g = ARRAY[1, 2][n]", kMessage},
+      {kSelect, "g + MAP['a', 1]['z']", "g + MAP['a', 1]['a']", kMessage},
+      {"SELECT i FROM (SELECT * FROM t WHERE s = '{}') WHERE g >= MAP['a', 1, 'ab', 2][s]", "z", "a", kMessage},
+      {"SELECT i FROM {} g >= ARRAY[1, 2][n]", "(SELECT * FROM t WHERE n = 5) WHERE", "t WHERE n = 5 AND", kMessage},
+      {"SELECT i + x FROM (SELECT i, ARRAY[1, 2][{}] AS x FROM t)", "3", "2", kMessage},
+      {"SELECT {} FROM (SELECT i, i + ARRAY[1, 2][n] AS x FROM t WHERE n = 5)", "x", "i", kMessage},
+  });
+}
+
 TEST(TypeRefusals, CastThatFlinkOmitsMustBeExplicit) {
   constexpr const char* kUnnest = "SELECT e FROM t CROSS JOIN UNNEST({}) AS u (e)";
   ExpectRefusals({

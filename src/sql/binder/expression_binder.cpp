@@ -127,6 +127,7 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
   return AttachLocation(syntax.location, [&] {
     ExpressionPtr call = MakeCall(name, arguments, time_zone);
     if (IsLiteral(*call)) RefuseUndeclaredNullArguments({.function_name = name, .arguments = arguments});
+    RefuseReducedLookups({.function_name = name, .arguments = arguments});
     RefuseImplicitArrayCasts(name, arguments, call->type);
     TypeConstraints constraints = InferCallConstraints(syntax, arguments);
     if (Expressions converted = ConvertArguments(syntax, arguments, constraints); converted != arguments) {
@@ -143,7 +144,7 @@ ExpressionPtr ResolveCall(const SyntaxExpression& syntax, const Expressions& arg
     result->original_literal = nullptr;
     if (const UndeclaredNull::Cause cause = FindUndeclaredNullCause(name, arguments);
         cause != UndeclaredNull::Cause::kNone && result->literal.IsNull()) {
-      result->undeclared_null = {cause, syntax.location};
+      result->undeclared_null = {.cause = cause, .location = syntax.location};
     }
     return result;
   });
@@ -223,7 +224,8 @@ ExpressionPtr ExpressionBinder::BindCast(const SyntaxExpression& syntax) const {
     return CastWithLengths(argument, syntax.cast_type.type, syntax.cast_type.GetConstraints(), time_zone_,
                            syntax.function_name == "TRY_CAST");
   });
-  if (IsColumn(*cast) && cast->type.IsTimestamp()) {
+  const bool is_identity_cast = IsColumn(*cast) && cast->type.IsTimestamp();
+  if (is_identity_cast) {
     cast = MaterializeEventTime(cast);
   } else if (cast != argument && syntax.function_name == "CAST") {
     cast = MarkExplicitConversion(cast, {argument});
@@ -232,6 +234,7 @@ ExpressionPtr ExpressionBinder::BindCast(const SyntaxExpression& syntax) const {
     cast = MarkPendingCast(cast, argument->constraints, syntax.cast_type.GetConstraints().length);
   auto result = std::make_shared<Expression>(*cast);
   result->constraints = InferCastConstraints(syntax, *argument);
+  result->is_identity_cast |= is_identity_cast;
   // Flink negates a comparison of NOT NULL operands, which changes its result for NaN.
   if (syntax.function_name == "TRY_CAST" && result->type.IsFloatingPoint()) result->is_not_null = false;
   result->original_literal = FindOriginalLiteral(syntax, argument, *result);

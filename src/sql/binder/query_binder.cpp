@@ -8,6 +8,7 @@
 #include "sql/binder/unnest_binder.h"
 #include "sql/binder/versioned_table.h"
 #include "sql/binder/window_binder.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/contradiction.h"
 #include "sql/relation/number_text_casts.h"
 #include "sql/relation/predicate_simplification.h"
@@ -85,16 +86,47 @@ void RefuseMixedTypeKeys(const SyntaxExpressionPtr& condition, const ExpressionB
   }
 }
 
+// Returns the name that `operand` is without each TRY_CAST to its own type, which Flink omits at once, or nullptr.
+SyntaxExpressionPtr FindUnconvertedName(const SyntaxExpressionPtr& operand, const ExpressionBinder& binder) {
+  if (operand->kind == SyntaxExpression::Kind::kName) return operand;
+  if (operand->kind != SyntaxExpression::Kind::kCast || operand->function_name != "TRY_CAST") return nullptr;
+  const SyntaxExpressionPtr name = FindUnconvertedName(operand->arguments[0], binder);
+  if (!name) return nullptr;
+  const ExpressionPtr value = binder.Bind(*name);
+  const DeclaredType& target = operand->cast_type;
+  return value->type == target.type && value->constraints.length == target.GetConstraints().length ? name : nullptr;
+}
+
+// Returns the name of the column that is both the first and another of `operands`, or nullptr.
+SyntaxExpressionPtr FindRepeatedColumn(const SyntaxExpressions& operands, const ExpressionBinder& binder) {
+  const SyntaxExpressionPtr name = FindUnconvertedName(operands[0], binder);
+  if (!name) return nullptr;
+  const ExpressionPtr value = binder.Bind(*name);
+  const auto is_same_column = [&](const SyntaxExpressionPtr& operand) {
+    const SyntaxExpressionPtr other = FindUnconvertedName(operand, binder);
+    return other && binder.Bind(*other)->column_index == value->column_index;
+  };
+  return IsColumn(*value) && std::any_of(operands.begin() + 1, operands.end(), is_same_column) ? name : nullptr;
+}
+
 // In WHERE, Flink overlooks that a column compared with itself can be NULL. Returns nullptr for other syntax.
 ExpressionPtr FoldSelfComparison(const SyntaxExpression& syntax, const ExpressionBinder& binder) {
   const auto is_name = [](const SyntaxExpressionPtr& operand) {
     return operand->kind == SyntaxExpression::Kind::kName;
   };
-  if (syntax.kind != SyntaxExpression::Kind::kCall || syntax.arguments.size() != 2 ||
-      !std::ranges::all_of(syntax.arguments, is_name))
-    return nullptr;
-  const ExpressionPtr call = binder.Bind(syntax);
-  return IsComparison(*call) ? SimplifyCondition(call, [](int /*column*/) { return true; }) : call;
+  if (syntax.kind != SyntaxExpression::Kind::kCall) return nullptr;
+  const bool is_in_list = syntax.function_name == "IN";
+  if (!is_in_list && syntax.arguments.size() != 2) return nullptr;
+  if (syntax.arguments.size() == 2 && std::ranges::all_of(syntax.arguments, is_name)) {
+    const ExpressionPtr call = binder.Bind(syntax);
+    return IsComparison(*call) ? SimplifyCondition(call, [](int /*column*/) { return true; }) : call;
+  }
+  if (!is_in_list && !IsComparison({.function_name = syntax.function_name})) return nullptr;
+  const SyntaxExpressionPtr name = FindRepeatedColumn(syntax.arguments, binder);
+  if (!name) return nullptr;
+  static_cast<void>(binder.Bind(syntax));  // Validates the other operands.
+  return FoldSelfComparison(*MakeSyntaxCall(syntax.location, is_in_list ? "=" : syntax.function_name, {name, name}),
+                            binder);
 }
 
 }  // namespace

@@ -105,7 +105,8 @@ ExpressionPtr DecodeAggregateResult(const AggregateTerm& term, const ExpressionP
   if (term.array_form == ArrayForm::kNone) return result;
   auto array = std::make_shared<Expression>(
       *FunctionCall{"$DECODE_ARRAY", {result}}.BindKernel(std::make_shared<ArrayDecodingKernel>(term.InferType())));
-  if (term.has_undeclared_null) array->undeclared_null = {UndeclaredNull::Cause::kEmptyAggregate, term.location};
+  if (term.has_undeclared_null)
+    array->undeclared_null = {.cause = UndeclaredNull::Cause::kEmptyAggregate, .location = term.location};
   return array;
 }
 

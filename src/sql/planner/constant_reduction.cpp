@@ -140,6 +140,25 @@ ReducedExpression ReduceArguments(const ExpressionPtr& expression, const Constan
   return {call.arguments == expression->arguments ? expression : std::make_shared<Expression>(std::move(call))};
 }
 
+// Sets UndeclaredNull::is_reduced. The refusal follows once unused columns are pruned.
+ExpressionPtr MarkReducedLookups(const ExpressionPtr& expression, const Constants& constants) {
+  Expressions arguments = expression->arguments;
+  for (ExpressionPtr& argument : arguments) {
+    argument = MarkReducedLookups(argument, constants);
+    const ExpressionPtr lookup = FindLookupArgument(*expression, argument);
+    if (!lookup) continue;
+    const std::optional<Constant> element = ReduceArguments(lookup, constants).constant;
+    if (!element || !element->value.IsNull() || ReduceArguments(expression, constants).constant) continue;
+    auto marked = std::make_shared<Expression>(*argument);
+    marked->undeclared_null.is_reduced = true;
+    argument = std::move(marked);
+  }
+  if (arguments == expression->arguments) return expression;
+  auto call = std::make_shared<Expression>(*expression);
+  call->arguments = std::move(arguments);
+  return call;
+}
+
 // Flink truncates a computed constant to its declared length, unless its planner has put a cast around it.
 void RefuseTruncatedConstants(const Expression& expression, SqlLocation location) {
   static const std::set<std::string_view> kCastsArguments = {"=", "<>", "ARRAY", "CASE"};
@@ -312,8 +331,10 @@ ReducedRelation ReduceRelation(const RelationPtr& relation, bool is_merged, bool
 
   for (ExpressionPtr* expression : CollectExpressions(operation)) {
     RefuseTruncatedConstants(**expression, relation->location);
-    if (input_constants.empty() || project == nullptr || project->event_time_column < 0)
+    if (input_constants.empty() || project == nullptr || project->event_time_column < 0) {
       *expression = ReduceJsonCases(*expression, input_constants, relation->location);
+      *expression = MarkReducedLookups(*expression, input_constants);
+    }
   }
 
   Constants constants;  // Flink derives none above a window, an aggregate or a ROW_NUMBER.
@@ -465,6 +486,13 @@ RelationPtr ApplyVersion1Constants(const RelationPtr& relation) {
   std::ranges::transform(copy->inputs, copy->inputs.begin(), ApplyVersion1Constants);
   for (ExpressionPtr* expression : CollectExpressions(copy->operation)) *expression = UseVersion1Message(*expression);
   return copy;
+}
+
+void MarkFilteredLookups(Expressions& conjuncts, const FilterRelation& input_filter) {
+  Constants constants;
+  AddEqualities(input_filter.conjuncts, constants);
+  if (constants.empty()) return;
+  for (ExpressionPtr& conjunct : conjuncts) conjunct = MarkReducedLookups(conjunct, constants);
 }
 
 RelationPtr ReduceFilteredJsonCases(const RelationPtr& relation) {

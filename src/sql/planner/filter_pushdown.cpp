@@ -43,11 +43,31 @@ bool IsForwarded(const Relation& relation, int column) {
   return IsColumn(source) && IsForwarded(*relation.inputs[0], source.column_index);
 }
 
+// Flink omits the cast of a timestamp to its own type in `replacements`, so a comparison with its operand is one of a
+// column with itself. Replaces each such comparison in `condition` by a literal.
+ExpressionPtr FoldTimestampSelfComparisons(const ExpressionPtr& condition, const Expressions& replacements,
+                                           const Relation& input) {
+  const auto find_column = [](const ExpressionPtr& value) {
+    return (value->is_identity_cast ? value->arguments.at(0) : value)->column_index;
+  };
+  if (IsComparison(*condition) && condition->arguments[0]->type.IsTimestamp()) {
+    const int left = find_column(condition->arguments[0]);
+    const int right = find_column(condition->arguments[1]);
+    const int column = left >= 0 && right >= 0 && left != right ? find_column(replacements.at(left)) : -1;
+    if (column >= 0 && column == find_column(replacements.at(right)) && IsForwarded(input, column))
+      return MakeLiteral({condition->function_name.ends_with('=')}, condition->type);
+  }
+  Expression call = *condition;
+  for (ExpressionPtr& argument : call.arguments) argument = FoldTimestampSelfComparisons(argument, replacements, input);
+  return call.arguments == condition->arguments ? condition : std::make_shared<Expression>(std::move(call));
+}
+
 // Returns `conjuncts` over `input`, whose columns `replacements` read.
 Expressions SubstituteConjuncts(const Expressions& conjuncts, const Expressions& replacements, const Relation& input,
                                 SqlLocation location) {
   if (conjuncts.empty()) return {};
-  const ExpressionPtr condition = SubstituteColumns(CombineOperands(conjuncts, "AND"), replacements, location);
+  const ExpressionPtr condition = SubstituteColumns(
+      FoldTimestampSelfComparisons(CombineOperands(conjuncts, "AND"), replacements, input), replacements, location);
   return SplitOperands(SimplifyCondition(condition, [&](int column) { return IsForwarded(input, column); }), "AND");
 }
 
@@ -275,6 +295,7 @@ class FilterPusher {
   }
 
   RelationPtr operator()(const FilterRelation& filter) const {
+    MarkFilteredLookups(conjuncts_, filter);
     conjuncts_.insert(conjuncts_.begin(), filter.conjuncts.begin(), filter.conjuncts.end());
     conjuncts_ = SplitOperands(CombineOperands(conjuncts_, "AND"), "AND");
     return PushConjuncts(relation_->inputs[0], std::exchange(conjuncts_, {}), propagation_);

@@ -19,6 +19,9 @@ RelationPtr PushFilters(const RelationPtr& relation);
 // Turns -0.0 into 0.0 in each expression that Flink reduces to a literal.
 RelationPtr ReduceConstants(const RelationPtr& relation);
 
+// Sets UndeclaredNull::is_reduced in `conjuncts`, which Flink reduces before it merges them with `input_filter`.
+void MarkFilteredLookups(Expressions& conjuncts, const FilterRelation& input_filter);
+
 // Takes the place of ReduceConstants in the plan of release 0.1.0, which lacked it and had another message in
 // ReplaceByZero. Such a plan must not run.
 RelationPtr ApplyVersion1Constants(const RelationPtr& relation);

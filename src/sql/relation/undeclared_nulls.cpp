@@ -37,8 +37,8 @@ bool AlwaysFindsElement(const Expression& lookup) {
 }
 
 void RefuseValue(const Expression& value) {
-  const auto& [cause, location] = value.undeclared_null;
-  switch (cause) {
+  const SqlLocation location = value.undeclared_null.location;
+  switch (value.undeclared_null.cause) {
     case kNone:
       return;
     case kMissingElement:
@@ -102,6 +102,13 @@ void RefuseLookupsInTestedCase(const Expression& value, bool is_in_case) {
   }
 }
 
+// Returns the lookup that `expression` is to Flink, if a missing element has a placeholder, or nullptr.
+ExpressionPtr FindUncastLookup(const ExpressionPtr& expression) {
+  const ExpressionPtr value = SkipIdentityCalls(expression);
+  const bool is_cast = value->constraints.GetCastSourceLength() != value->constraints.length;
+  return value->undeclared_null.cause == kMissingElement && HasPlaceholder(value->type) && !is_cast ? value : nullptr;
+}
+
 // `cast_columns` is nullptr unless the rows of `node` go to the sink.
 void RefuseInNode(const LogicalNode& node, const std::set<int>* cast_columns) {
   for (const LogicalNodePtr& input : node.inputs) {
@@ -149,7 +156,28 @@ UndeclaredNull::Cause FindUndeclaredNullCause(const std::string& function_name, 
   return function_name == "ITEM" ? kMissingElement : kNullRow;
 }
 
+ExpressionPtr FindLookupArgument(const Expression& call, const ExpressionPtr& argument) {
+  static const std::set<std::string_view> kCastsArguments = {"=", "<>", "CASE", "COALESCE"};
+  if (call.function_name == "=" || call.function_name == "<>") {  // Lockstep compares integers without a cast.
+    const DataType& left = call.arguments[0]->type;
+    const DataType& right = call.arguments[1]->type;
+    if (left.IsInteger() && right.IsInteger() && FindCommonType(left, right) != argument->type) return nullptr;
+  }
+  const bool omits_cast = argument->function_name == "CAST" && !argument->is_conversion_call &&
+                          (call.is_if || !kCastsArguments.contains(call.function_name));
+  return FindUncastLookup(omits_cast ? argument->arguments[0] : argument);
+}
+
+void RefuseReducedLookups(const Expression& call) {
+  for (const ExpressionPtr& argument : call.arguments) {
+    const ExpressionPtr lookup = FindLookupArgument(call, argument);
+    if (lookup && (argument->undeclared_null.is_reduced || (IsLiteral(*lookup) && !ReadsOnlyColumns(call, 0, 0))))
+      RefuseValue(*lookup);
+  }
+}
+
 void RefuseUndeclaredNullArguments(const Expression& call) {
+  RefuseReducedLookups(call);
   if (call.function_name == "IS NULL" || call.function_name == "IS NOT NULL")
     RefuseLookupsInTestedCase(*call.arguments[0], /*is_in_case=*/false);
   for (size_t index = 0; index < call.arguments.size(); ++index) {
@@ -161,9 +189,7 @@ void RefuseUndeclaredNullArguments(const Expression& call) {
 }
 
 void RefuseStoredLookup(const ExpressionPtr& output) {
-  const ExpressionPtr value = SkipIdentityCalls(output);
-  const bool is_cast = value->constraints.GetCastSourceLength() != value->constraints.length;
-  if (value->undeclared_null.cause == kMissingElement && HasPlaceholder(value->type) && !is_cast) RefuseValue(*value);
+  if (const ExpressionPtr lookup = FindUncastLookup(output)) RefuseValue(*lookup);
 }
 
 void RefuseUndeclaredNulls(const LogicalNode& root, const std::set<int>& cast_columns) {

@@ -18,6 +18,13 @@ bool TestsNull(const Expression& call);
 UndeclaredNull::Cause FindUndeclaredNullCause(const std::string& function_name,
                                               const std::vector<ExpressionPtr>& arguments);
 
+// Returns the lookup that Flink passes to `call` for `argument` without a cast, if it has a placeholder, or nullptr.
+ExpressionPtr FindLookupArgument(const Expression& call, const ExpressionPtr& argument);
+
+// Throws PlanError if such a lookup misses in every row and `call` is not constant. Flink reduces it to the
+// placeholder.
+void RefuseReducedLookups(const Expression& call);
+
 // Throws PlanError if `call` or a call below it reads such a result in a way for which Flink gives a placeholder.
 void RefuseUndeclaredNullArguments(const Expression& call);
 
