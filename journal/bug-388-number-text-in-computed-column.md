@@ -8,4 +8,7 @@ Found by the tester of the fixes to casts. The fix of bug 366 introduced it; rel
 **Cause.** `is_number_text` passes the table's watermark, across which Flink does not simplify two projections together. Without a watermark, Flink removes the cast too.
 In a filter it depends on the connector: the cast is removed with the oracle's source, which accepts the watermark, and stays with the stock filesystem connector.
 
-**Test.** `tests/open_bug_cases/number_text_in_computed_column`. Its last query has no watermark, and is right.
+**Fix.** `ProtectNumberCasts` clears the mark throughout each column of a table with a watermark. `MergePendingCast` now requires the mark on the inner cast, so another input
+of a union cannot restore it. A filter keeps the cast, as in 0.2.0; that remainder belongs to bug 366.
+
+**Test.** The case `number_text_in_computed_column`. Its last query has no watermark, and is right.

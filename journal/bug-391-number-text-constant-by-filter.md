@@ -7,4 +7,9 @@ Found by the tester of the fixes to casts. The fix of bug 366 introduced it; rel
 
 **Cause,** from reading the code: `ColumnDeriver` clears `is_number_text` only for `=` between the text and a literal, not for IN with one literal or an equality on the number.
 
-**Test.** `tests/open_bug_cases/number_text_constant_by_filter`.
+**Fix.** `UnmarkConstantCasts` keeps the inner cast, as 0.2.0 does, wherever a condition or a projection may make it constant. The estimate errs towards keeping:
+an equality on a function of the number counts too, although Flink then removes the cast. That remainder belongs to bug 366.
+
+**Failed attempt.** Counting a string literal as a constant column broke `CAST(d AS VARCHAR(4)) ... UNION ALL SELECT 'total'`.
+
+**Test.** The case `number_text_constant_by_filter`.

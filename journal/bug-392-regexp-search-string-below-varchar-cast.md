@@ -6,4 +6,6 @@ Found by the tester of the fixes to casts. The fix of bug 367 introduced it; rel
 
 **Cause,** from reading the code: `ReplaceVarcharCasts` turns the outer cast into a copy, so the text is marked while the search string has `?`. A STRING column had this difference before, as part of bug 64.
 
-**Test.** `tests/open_bug_cases/regexp_search_string_below_varchar_cast`.
+**Fix.** A cast stays as in 0.2.0 if its marks would reach a call with a string that cannot be marked. Cost: a surrogate that such a REPLACE leaves in the text is `?` again, as part of bug 64.
+
+**Test.** The case `regexp_search_string_below_varchar_cast`.

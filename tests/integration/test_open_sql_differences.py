@@ -14,9 +14,6 @@ CASE_NAMES_BY_BUG = {
     326: ["float_constants_of_eight_digits"],
     379: ["negated_test_of_decimal_sample_variance"],
     380: ["selected_in_list_exceeds_decimal_precision", "not_null_in_list_exceeds_decimal_precision"],
-    388: ["number_text_in_computed_column"],
-    391: ["number_text_constant_by_filter"],
-    392: ["regexp_search_string_below_varchar_cast"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))

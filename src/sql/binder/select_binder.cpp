@@ -8,6 +8,7 @@
 #include "sql/binder/grouping_binder.h"
 #include "sql/binder/over_binder.h"
 #include "sql/plan_limits.h"
+#include "sql/relation/number_text_casts.h"
 #include "sql/relation/over_projection.h"
 #include "sql/relation/predicate_simplification.h"
 
@@ -149,6 +150,7 @@ class SelectBinder {
         std::make_shared<Relation>(select_.is_distinct ? *ApplyDistinct(std::move(project), location)
                                                        : *MakeRelation(std::move(project), {relation_}, location));
     for (size_t i = 0; i < outputs_.size(); ++i) result->columns[i].constraints = std::move(constraints[i]);
+    UnmarkConstantCasts(*result);
     return result;
   }
 

@@ -8,6 +8,7 @@
 #include "plan/tombstone_column.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/upsert_sink.h"
+#include "sql/relation/number_text_casts.h"
 
 namespace lockstep {
 namespace {
@@ -227,6 +228,11 @@ BoundTable BindTable(CreateTableStatement statement, int table_index, bool is_re
   if (statement.watermark) {
     table->watermark = BindWatermark(*statement.watermark, *scan, time_zone, project);
     table->event_time = project.expressions[project.event_time_column];
+    // Flink's watermark assigner separates the computed columns from the projections of a query.
+    for (ExpressionPtr& column : project.expressions) {
+      MeasureExpression(*column, location);
+      column = ProtectNumberCasts(column);
+    }
   }
   return {std::move(statement), table, MakeRelation(std::move(project), {scan}, location)};
 }

@@ -122,17 +122,24 @@ bool ReadsJsonObjects(const LogicalNode& root) {
   return !OutputsSerializedRows(root) && UsesOnlyJson(*std::get<ScanNode>(leaf->operation).table);
 }
 
-// Whether marking `value`, an expression over `input`, would reach a function of LosesSurrogates.
-bool MayLoseSurrogates(const Expression& value, const LogicalNode& input) {
+using CallPredicate = bool (*)(const Expression& call, const LogicalNode& input);
+
+// Whether marking `value`, an expression over `input`, would reach a call that satisfies `predicate`.
+bool ReachesCall(const Expression& value, const LogicalNode& input, CallPredicate predicate) {
   if (!ContainsString(value.type)) return false;
   if (IsColumn(value) && !input.inputs.empty()) {
     const auto* calc = std::get_if<CalcNode>(&input.operation);
-    return MayLoseSurrogates(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0]);
+    return ReachesCall(calc != nullptr ? *calc->projections.at(value.column_index) : value, *input.inputs[0],
+                       predicate);
   }
   for (size_t index = 0; index < value.arguments.size(); ++index) {
-    if (IsCopiedArgument(value, index) && MayLoseSurrogates(*value.arguments[index], input)) return true;
+    if (IsCopiedArgument(value, index) && ReachesCall(*value.arguments[index], input, predicate)) return true;
   }
-  return LosesSurrogates(value);
+  return predicate(value, input);
+}
+
+bool MayLoseSurrogates(const Expression& value, const LogicalNode& input) {
+  return ReachesCall(value, input, [](const Expression& call, const LogicalNode&) { return LosesSurrogates(call); });
 }
 
 // Whether `value`, an expression over `input`, is an unchanged part of the decoded record.
@@ -215,19 +222,24 @@ ExpressionPtr MarkStringArguments(const ExpressionPtr& expression, const Logical
   return copy;
 }
 
+// Whether `call` returns a string that cannot be marked, searches for one, or inserts one.
+bool UsesUnmarkedString(const Expression& call, const LogicalNode& input) {
+  for (size_t index = 1; TakesStringArguments(call) && index < call.arguments.size(); ++index) {
+    if (ReachesCall(*call.arguments[index], input, UsesUnmarkedString)) return true;
+  }
+  return LosesSurrogates(call) || GetCastLength(call).is_fixed;
+}
+
 // Replaces each LEFT that represents a cast to VARCHAR(n) with the call that can copy a marked string.
 ExpressionPtr ReplaceVarcharCasts(const ExpressionPtr& expression, const LogicalNode& input,
                                   std::vector<int>& marked_columns) {
-  const auto stays_unmarked = [&](const ExpressionPtr& argument) {
-    return MayLoseSurrogates(*argument, input) || GetCastLength(*argument).is_fixed;
-  };
   // A marked text would not match an unmarked search string.
-  if (TakesStringArguments(*expression) && std::ranges::any_of(expression->arguments, stays_unmarked))
-    return expression;
+  if (TakesStringArguments(*expression) && ReachesCall(*expression, input, UsesUnmarkedString)) return expression;
   auto copy = std::make_shared<Expression>(*expression);
   for (ExpressionPtr& argument : copy->arguments) argument = ReplaceVarcharCasts(argument, input, marked_columns);
   const DeclaredLength length = GetCastLength(*copy);
-  if (length == DeclaredLength{} || length.is_fixed || MayLoseSurrogates(*copy->arguments[0], input)) return copy;
+  if (length == DeclaredLength{} || length.is_fixed || ReachesCall(*copy->arguments[0], input, UsesUnmarkedString))
+    return copy;
   copy->function_name = "$CAST_VARCHAR";
   copy->kernel = MakeCall(copy->function_name, {MakeColumnReference(0, copy->type), copy->arguments[1]})->kernel;
   return copy;

@@ -5,6 +5,7 @@
 #include "expression/constant_conditions.h"
 #include "expression/function_call.h"
 #include "sql/relation/condition_normalization.h"
+#include "sql/relation/constant_columns.h"
 #include "sql/relation/expression_rewrite.h"
 
 namespace lockstep {
@@ -32,7 +33,9 @@ ExpressionPtr MergePendingCast(const ExpressionPtr& cast, const DeclaredLength& 
   const bool is_text = cast->type.kind == TypeKind::kString;
   ExpressionPtr text = SkipConstantSelections(is_text ? cast : cast->arguments.at(0));
   int truncated_length = DeclaredLength::kUnbounded;
+  bool is_reachable = false;
   while (text->function_name == "LEFT") {
+    is_reachable = text->constraints.is_number_text;
     const DeclaredLength length = text->arguments[1]->constraints.length;
     if (length == DeclaredLength{} || (length.is_fixed && !target.is_fixed)) return cast;
     truncated_length = std::min(truncated_length, length.max_length);
@@ -41,6 +44,7 @@ ExpressionPtr MergePendingCast(const ExpressionPtr& cast, const DeclaredLength& 
     text = SkipConstantSelections(text);
   }
   if (text->function_name != "CAST" || !text->arguments[0]->type.IsFloatingPoint()) return cast;
+  if (!is_reachable && !text->constraints.is_number_text) return cast;
   const ExpressionPtr& number = text->arguments[0];
   const int max_length = number->type.kind == TypeKind::kFloat ? kMaxFloatTextLength : kMaxDoubleTextLength;
   if (truncated_length >= std::min(target.max_length, max_length) && !DiffersFromParsedText(number->type, cast->type))
@@ -51,6 +55,26 @@ ExpressionPtr MergePendingCast(const ExpressionPtr& cast, const DeclaredLength& 
   merged->constraints = cast->constraints;
   merged->is_explicit_conversion = merged->is_conversion_call = true;
   return KeepOmittedFallback(*cast, merged);
+}
+
+bool HasPendingCast(const ExpressionPtr& expression) {
+  return expression->pending_cast_length || std::ranges::any_of(expression->arguments, HasPendingCast);
+}
+
+ExpressionPtr ClearPendingCasts(const ExpressionPtr& expression, const std::set<int>& constant_columns) {
+  if (!HasPendingCast(expression)) return expression;
+  auto copy = std::make_shared<Expression>(*expression);
+  if (copy->pending_cast_length && IsConstantExpression(*copy, constant_columns)) copy->pending_cast_length.reset();
+  for (ExpressionPtr& argument : copy->arguments) argument = ClearPendingCasts(argument, constant_columns);
+  return copy;
+}
+
+ExpressionPtr ClearNumberTextMarks(const ExpressionPtr& expression) {
+  if (expression->type.kind != TypeKind::kString) return expression;
+  auto copy = std::make_shared<Expression>(*expression);
+  copy->constraints.is_number_text = false;
+  for (ExpressionPtr& argument : copy->arguments) argument = ClearNumberTextMarks(argument);
+  return copy;
 }
 
 }  // namespace
@@ -95,6 +119,25 @@ ExpressionPtr MergePendingCasts(const ExpressionPtr& expression) {
   }
   const std::optional<DeclaredLength>& target = expression->pending_cast_length;
   return target ? MergePendingCast(result, *target) : result;
+}
+
+ExpressionPtr ProtectNumberCasts(const ExpressionPtr& expression) {
+  return ClearNumberTextMarks(MergePendingCasts(expression));
+}
+
+void UnmarkConstantCasts(Relation& relation) {
+  const auto is_number_text = [](const RelationColumn& column) { return column.constraints.is_number_text; };
+  if (std::ranges::any_of(relation.columns, is_number_text)) {
+    for (const int column : FindPossiblyConstantColumns(relation))
+      relation.columns[column].constraints.is_number_text = false;
+  }
+  std::vector<ExpressionPtr*> expressions = CollectExpressions(relation.operation);
+  std::erase_if(expressions, [](const ExpressionPtr* expression) { return !HasPendingCast(*expression); });
+  if (expressions.empty()) return;
+  const bool has_condition = std::holds_alternative<FilterRelation>(relation.operation) ||
+                             std::holds_alternative<JoinRelation>(relation.operation);
+  const std::set<int> constant_columns = FindPossiblyConstantColumns(has_condition ? relation : *relation.inputs[0]);
+  for (ExpressionPtr* expression : expressions) *expression = ClearPendingCasts(*expression, constant_columns);
 }
 
 }  // namespace lockstep

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "expression/expression.h"
+#include "sql/relation/relation.h"
 
 // Flink's planner takes the cast of a FLOAT or DOUBLE to a string of any length for lossless. It removes that cast
 // below another one to a string or a number, which then converts the number itself.
@@ -20,5 +20,12 @@ ExpressionPtr WrapPendingColumn(const ExpressionPtr& value);
 
 // Removes the inner cast of each marked cast in `expression`. One that is behind a column stays pending.
 ExpressionPtr MergePendingCasts(const ExpressionPtr& expression);
+
+// Applies MergePendingCasts to `expression`, and protects its remaining casts from any that is put around it later.
+ExpressionPtr ProtectNumberCasts(const ExpressionPtr& expression);
+
+// Flink evaluates the cast of a constant before a cast in another projection reaches it. Clears the marks of such casts
+// in the columns and the expressions of `relation`.
+void UnmarkConstantCasts(Relation& relation);
 
 }  // namespace lockstep

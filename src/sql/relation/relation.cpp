@@ -24,18 +24,7 @@ class ColumnDeriver {
     return columns;
   }
 
-  RelationColumns operator()(const FilterRelation& filter) const {
-    RelationColumns columns = inputs_[0]->columns;
-    // Flink replaces a column that equals a literal before a later cast reaches it.
-    for (const ExpressionPtr& conjunct : filter.conjuncts) {
-      for (size_t index = 0; index < 2 && conjunct->function_name == "="; ++index) {
-        const Expression& operand = *conjunct->arguments[index];
-        if (IsColumn(operand) && IsLiteral(*conjunct->arguments[1 - index]))
-          columns.at(operand.column_index).constraints.is_number_text = false;
-      }
-    }
-    return columns;
-  }
+  RelationColumns operator()(const FilterRelation& /*filter*/) const { return inputs_[0]->columns; }
 
   RelationColumns operator()(const UnionRelation& /*union_relation*/) const {
     RelationColumns columns = inputs_[0]->columns;
@@ -154,6 +143,7 @@ RelationPtr MakeRelation(RelationOperation operation, std::vector<RelationPtr> i
     *expression = MergePendingCasts(*expression);
   }
   relation.columns = std::visit(ColumnDeriver(relation.inputs), relation.operation);
+  UnmarkConstantCasts(relation);
   add_size(1);
   for (const RelationColumn& column : relation.columns) add_size(MeasureType(column.type, location));
   return std::make_shared<Relation>(std::move(relation));
