@@ -6,9 +6,6 @@ from pathlib import Path
 from lockstep_command import PROJECT_ROOT
 from test_open_sql_differences import CASE_NAMES_BY_BUG
 
-# This is a defect of the tests themselves.
-BUGS_WITHOUT_TEST = {111}
-
 
 def list_marked_bugs():
     texts = [path.read_text() for path in Path(__file__).parent.glob("*.py")]
@@ -19,6 +16,4 @@ def list_marked_bugs():
 
 def test_readme_lists_exactly_the_open_bugs():
     cells = re.findall(r"^\| ([\d, ]+) \|", (PROJECT_ROOT / "README.md").read_text(), re.MULTILINE)
-    assert sorted(int(number) for cell in cells for number in cell.split(",")) == sorted(
-        list_marked_bugs() | BUGS_WITHOUT_TEST
-    )
+    assert sorted(int(number) for cell in cells for number in cell.split(",")) == sorted(list_marked_bugs())
