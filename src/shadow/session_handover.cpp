@@ -120,14 +120,7 @@ HandoverResult SessionHandover::Reconcile(const RowScanner& scan_committed, int6
       if (!is_complete || std::ranges::any_of(key.own_sessions, is_open_and_omitted)) ++result.pending_session_count;
     }
   }
-  const auto is_uncommitted = [&](const KeyState& key, const TracedRow& record) {
-    const std::optional<TimeRange> own = FindOwnSession(key, record);
-    return own && std::ranges::count(key.partial_sessions, *own) != 0 &&
-           std::ranges::none_of(key.foreign_sessions, [&](const TimeRange& other) {
-             return HasRecord({other}, record.local_time) && HasOwnRecords(key, other, *own);
-           });
-  };
-  if (has_partial_session) std::ranges::move(ComputeRows(is_uncommitted), std::back_inserter(result.missing_rows));
+  if (has_partial_session) std::ranges::move(ComputeRemainderRows(), std::back_inserter(result.missing_rows));
   for (const Row& row : result.missing_rows) {
     result.missing_sessions.push_back(*FindRowWindow(*layout_.lineage.window, row));
   }
@@ -235,6 +228,55 @@ std::vector<Row> SessionHandover::RunQuery(const std::function<bool(const Traced
   });
   AdvanceWatermark(tree, kMaxWatermark, output);
   return std::move(output.rows);
+}
+
+// Computes the rows of the uncommitted records of the partial sessions. All records of a key decide which are late,
+// because a committed one can keep a session open. The accepted ones are then aggregated without watermarks.
+std::vector<Row> SessionHandover::ComputeRemainderRows() const {
+  OperatorTree canonical_tree(layout_.root, IsQueryInput);
+  // By index in KeyState::partial_sessions, so that overlapping sessions of one key do not merge.
+  std::map<int64_t, OperatorTree> remainder_trees;
+  RowListCollector output;
+  ReadInput([&](const TracedRow& record) {
+    const auto entry = keys_.find(record.key);
+    if (entry == keys_.end() || entry->second.partial_sessions.empty()) return;
+    const KeyState& key = entry->second;
+    const std::optional<TimeRange> own = ReplayRecord(canonical_tree, key, record);
+    if (!own) return;
+    const auto partial = std::ranges::find(key.partial_sessions, *own);
+    if (partial == key.partial_sessions.end() || IsRecordCommitted(key, record.local_time, *own)) return;
+    remainder_trees.try_emplace(partial - key.partial_sessions.begin(), layout_.root, IsQueryInput)
+        .first->second.ProcessRow(record.input_index, record.values, output);
+  });
+  for (auto& [index, tree] : remainder_trees) AdvanceWatermark(tree, kMaxWatermark, output);
+  const auto get_session = [&](const Row& row) { return *FindRowWindow(*layout_.lineage.window, row); };
+  std::erase_if(output.rows, [&](const Row& row) {
+    return IsRemainderPublished(keys_.at(SelectColumns(row, layout_.lineage.key_columns)), get_session(row));
+  });
+  std::ranges::stable_sort(output.rows, {}, [&](const Row& row) { return get_session(row).end; });
+  return std::move(output.rows);
+}
+
+bool SessionHandover::IsRecordCommitted(const KeyState& key, int64_t local_time, const TimeRange& own) const {
+  const auto has_record = [&](const TimeRange& other) {
+    return HasRecord({other}, local_time) && HasOwnRecords(key, other, own);
+  };
+  // A row of Flink with the bounds of another own session is not foreign, but can have more records than that session.
+  return std::ranges::any_of(key.foreign_sessions, has_record) ||
+         std::ranges::any_of(key.flink_rows, [&](const FlinkRow& row) {
+           return !row.is_own_row && !key.superseded_payloads.contains(row.payload) && has_record(row.session);
+         });
+}
+
+// A published remainder with the bounds of an own session is not foreign, so IsRecordCommitted does not find it.
+bool SessionHandover::IsRemainderPublished(const KeyState& key, const TimeRange& remainder) const {
+  if (std::ranges::count(key.own_sessions, remainder) == 0) return false;
+  const bool needs_own_publication =
+      !IsEmittedByJob(remainder) && std::ranges::none_of(key.flink_rows, [&](const FlinkRow& row) {
+        return !key.superseded_payloads.contains(row.payload) && HasOwnRecords(key, row.session, remainder);
+      });
+  return std::ranges::count(key.published_sessions, remainder, &PublishedSession::session) >
+         (needs_own_publication ? 1 : 0);
 }
 
 void SessionHandover::FindSpanningSessions(HandoverResult& result) {
@@ -530,6 +572,14 @@ std::optional<TimeRange> SessionHandover::FindOwnSession(const KeyState& key, co
   return found;
 }
 
+std::optional<TimeRange> SessionHandover::ReplayRecord(OperatorTree& canonical_tree, const KeyState& key,
+                                                       const TracedRow& record) const {
+  RowListCollector output;
+  AdvanceWatermark(canonical_tree, record.context.watermark, output);
+  canonical_tree.ProcessRow(record.input_index, record.values, output);
+  return output.has_late_row ? std::nullopt : FindOwnSession(key, record);
+}
+
 // A late record can extend a session back over one that has fired, so sessions that overlap may share no record.
 void SessionHandover::FindIndependentSessions() {
   const auto is_ambiguous = [&](const FlinkRow& row, const TimeRange& own) {
@@ -549,12 +599,8 @@ void SessionHandover::FindIndependentSessions() {
   ReadInput([&](const TracedRow& record) {
     const auto entry = ambiguous_sessions.find(record.key);
     if (entry == ambiguous_sessions.end()) return;
-    RowListCollector output;
-    AdvanceWatermark(canonical_tree, record.context.watermark, output);
-    canonical_tree.ProcessRow(record.input_index, record.values, output);
-    if (!HasRecord(entry->second, record.local_time)) return;
-    records_by_key[record.key].push_back(
-        {record, output.has_late_row ? std::nullopt : FindOwnSession(keys_.at(record.key), record)});
+    const std::optional<TimeRange> own = ReplayRecord(canonical_tree, keys_.at(record.key), record);
+    if (HasRecord(entry->second, record.local_time)) records_by_key[record.key].push_back({record, own});
   });
   const std::unique_ptr<SinkEncoder> encoder = connectors_.sinks.at(layout_.table->table_index)->CreateEncoder();
   for (const auto& [values, records] : records_by_key) {

@@ -110,6 +110,10 @@ class SessionHandover {
   void ReadInput(const std::function<void(const TracedRow&)>& consume) const;
   std::vector<Row> ComputeRows(const std::function<bool(const KeyState&, const TracedRow&)>& includes_record) const;
   std::vector<Row> RunQuery(const std::function<bool(const TracedRow&)>& includes_record) const;
+  std::vector<Row> ComputeRemainderRows() const;
+  // Whether a committed row with other bounds than the session `own` has its record at `local_time`.
+  bool IsRecordCommitted(const KeyState& key, int64_t local_time, const TimeRange& own) const;
+  bool IsRemainderPublished(const KeyState& key, const TimeRange& remainder) const;
   std::optional<TimeRange> FindExpiredSession(int64_t bound, int64_t min_end) const;
   Row DecodeCommittedRow(std::string_view payload);
   Row WriteAndReadRow(SinkEncoder& encoder, Row row);
@@ -133,6 +137,9 @@ class SessionHandover {
   TimeRange GetWidestSession(const TimeRange& written) const;
   // Returns the own session to which `record` belongs unless it is dropped as late.
   std::optional<TimeRange> FindOwnSession(const KeyState& key, const TracedRow& record) const;
+  // Returns the own session of `record`, or nothing if it is late. `canonical_tree` has the key's earlier records.
+  std::optional<TimeRange> ReplayRecord(OperatorTree& canonical_tree, const KeyState& key,
+                                        const TracedRow& record) const;
   void FindIndependentSessions();
   Overlap ClassifyOverlap(const FlinkRow& row, const TimeRange& own, const std::vector<SessionRecord>& records,
                           SinkEncoder& encoder);
