@@ -8,7 +8,6 @@ import uuid
 from background_process import BackgroundProcess
 from cluster_client import get_status, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_s3_proxy
-from known_bugs import mark_known_bug
 from live_job import write_live_job
 from minio_server import BUCKET
 from server_process import wait_until
@@ -18,7 +17,6 @@ HANG_PROBABILITY = 0.6
 RECOVERY_TIMEOUT_SECONDS = 60
 
 
-@mark_known_bug(395, is_deterministic=False)
 def test_job_continues_without_a_node_whose_uploads_often_hang(minio, monkeypatch, tmp_path):
     generator = random.Random(4)
     is_faulty = threading.Event()

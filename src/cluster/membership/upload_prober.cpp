@@ -9,22 +9,26 @@ namespace {
 
 constexpr Duration kMinStallDelay = std::chrono::seconds(2);
 constexpr int kRequestPauseTicks = CountTicks(1000);
-// If the store loses any share of uploads at random, this many all succeed on one node and all fail on another with a
-// probability of at most 4^-8.
+// If the store loses any share of uploads at random, this many series of trials all succeed on one node and all fail on
+// another with a probability of at most 4^-8, whatever their length. A series fails with its first failed trial.
 constexpr int kTrialCount = 8;
+// Series of one trial quickly confirm that all uploads of a node fail. Long ones confirm that a share of them does.
+constexpr int kLongSeriesLength = 8;
 // A trial's timeout grows with the age of the stalled upload, so that a peer also succeeds with a slow store.
 constexpr int kUploadAgeDivisor = 4;
 constexpr Duration kMinTrialTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxTrialTimeout = std::chrono::seconds(30);
-// The node starts its own trials within one timeout, and each gets at least twice as long as those of the peer.
-constexpr int kConfirmationStepCount = 3 * kTrialCount;
+// The node starts its series within one timeout, and each trial gets at least twice as long as those of the peer.
+constexpr int kTrialStepCount = 2 * kTrialCount;
 constexpr size_t kTrialBlockBytes = size_t{64} << 10;
+
+int GetSeriesLength(const proto::UploadProbe& probe) { return probe.has_long_series() ? kLongSeriesLength : 1; }
 
 }  // namespace
 
 void UploadProber::HandleTick(const proto::View& view) {
   pause_tick_count_ = std::max(pause_tick_count_ - 1, 0);
-  if (pause_tick_count_ > 0 || view.members_size() < 2 || standby_.is_active() || confirmation_trial_count_ > 0) return;
+  if (pause_tick_count_ > 0 || view.members_size() < 2 || standby_.is_active() || !CanConfirmFault()) return;
   const std::vector<RunningUpload> uploads = monitor_.ListStalledUploads(kMinStallDelay);
   if (uploads.empty()) return;
   pause_tick_count_ = kRequestPauseTicks;
@@ -36,6 +40,7 @@ void UploadProber::HandleTick(const proto::View& view) {
   proto::UploadProbe& probe = *request.mutable_probe_uploads();
   probe.set_key(upload.key);
   probe.set_byte_count(upload.byte_count);
+  probe.set_has_long_series(IsStalled(refuted_key_));
   probe.set_timeout_ns(std::clamp(age / kUploadAgeDivisor, kMinTrialTimeout, kMaxTrialTimeout).count());
   const int peer_count = view.members_size() - 1;
   auto peer_index = static_cast<int>(context_.random() % peer_count);
@@ -46,9 +51,12 @@ void UploadProber::HandleTick(const proto::View& view) {
 void UploadProber::HandleMessage(const Endpoint& sender, const proto::ControlMessage& message) {
   if (message.has_probe_uploads()) return HandleProbeRequest(sender, message);
   // These trials follow the peer's, so that the end of an outage of the store cannot fail only them.
-  if (confirmation_trial_count_ == 0 && !std::exchange(is_confirming_, true))
-    ConfirmFault(message.uploads_succeeded(), 0);
+  if (!CanConfirmFault()) return;
+  is_confirming_ = true;
+  ConfirmFault(message.uploads_succeeded(), 0);
 }
+
+bool UploadProber::CanConfirmFault() const { return !is_confirming_ && confirmation_trial_count_ < kTrialCount; }
 
 void UploadProber::HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request) {
   // Trials must not add load to a store that is slow for all nodes.
@@ -56,7 +64,8 @@ void UploadProber::HandleProbeRequest(const Endpoint& sender, const proto::Contr
   proto::ControlMessage response;
   response.set_view_id(request.view_id());
   *response.mutable_uploads_succeeded() = request.probe_uploads();
-  RunConsecutiveTrials(request.probe_uploads(), kTrialCount, [this, sender, response](bool has_succeeded) {
+  const int trial_count = kTrialCount * GetSeriesLength(request.probe_uploads());
+  RunConsecutiveTrials(request.probe_uploads(), trial_count, [this, sender, response](bool has_succeeded) {
     is_serving_request_ = false;
     if (has_succeeded) links_.SendControl(sender, response);
   });
@@ -64,21 +73,31 @@ void UploadProber::HandleProbeRequest(const Endpoint& sender, const proto::Contr
 
 // It counts steps instead of elapsed time, so that a pause of the process does not fail the trials.
 void UploadProber::ConfirmFault(const proto::UploadProbe& probe, int step_index) {
-  if (step_index == 0) has_successful_trial_ = false;
-  const bool is_refuted = has_successful_trial_ || !IsStalled(probe);
-  if (is_refuted || step_index == kConfirmationStepCount) {
+  if (step_index == 0) remaining_step_count_ = kTrialCount + kTrialStepCount;
+  const bool is_refuted = has_successful_series_ || !IsStalled(probe.key());
+  if (is_refuted || remaining_step_count_-- == 0) {
     is_confirming_ = false;
+    ++confirmation_id_;
+    if (std::exchange(has_successful_series_, false)) refuted_key_ = probe.key();
     if (!is_refuted) BeginStandby(probe);
     return;
   }
-  if (step_index < kTrialCount) {
-    ++confirmation_trial_count_;
-    RunTrial(probe, [this](bool has_succeeded) {
-      --confirmation_trial_count_;
-      has_successful_trial_ |= has_succeeded;
-    });
-  }
+  if (step_index < kTrialCount) RunConfirmationSeries(probe, GetSeriesLength(probe));
   scope_.PostDelayed(Duration(probe.timeout_ns()) / kTrialCount, [=, this] { ConfirmFault(probe, step_index + 1); });
+}
+
+void UploadProber::RunConfirmationSeries(const proto::UploadProbe& probe, int trial_count) {
+  ++confirmation_trial_count_;
+  RunTrial(probe, [=, this, confirmation_id = confirmation_id_](bool has_succeeded) {
+    --confirmation_trial_count_;
+    if (!has_succeeded || confirmation_id != confirmation_id_) return;
+    if (trial_count == 1) {
+      has_successful_series_ = true;
+      return;
+    }
+    remaining_step_count_ = std::max(remaining_step_count_, kTrialStepCount);
+    RunConfirmationSeries(probe, trial_count - 1);
+  });
 }
 
 void UploadProber::BeginStandby(const proto::UploadProbe& probe) {
@@ -86,12 +105,12 @@ void UploadProber::BeginStandby(const proto::UploadProbe& probe) {
   standby_.Begin(Standby::Cause::kStalledUpload, "its uploads to the store stall while those of other nodes succeed",
                  [this, probe, deadline](const Standby::HealthHandler& on_result) {
                    if (context_.environment.GetMonotonicTime() > deadline) return on_result(true);
-                   RunConsecutiveTrials(probe, /*trial_count=*/1, on_result);
+                   RunConsecutiveTrials(probe, GetSeriesLength(probe), on_result);
                  });
 }
 
-bool UploadProber::IsStalled(const proto::UploadProbe& probe) const {
-  return std::ranges::count(monitor_.ListStalledUploads(kMinStallDelay), probe.key(), &RunningUpload::key) != 0;
+bool UploadProber::IsStalled(const std::string& key) const {
+  return std::ranges::count(monitor_.ListStalledUploads(kMinStallDelay), key, &RunningUpload::key) != 0;
 }
 
 void UploadProber::RunConsecutiveTrials(const proto::UploadProbe& probe, int trial_count,

@@ -8,8 +8,9 @@
 
 namespace lockstep {
 
-// Puts the node into standby if one of its uploads stalls, and trial uploads of the same size and key prefix then all
-// succeed on another member and all fail on this node. A fault of the store moves nothing. Use it on the executor.
+// Puts the node into standby if one of its uploads stalls, and series of trial uploads of the same size and key prefix
+// then all succeed on another member and all fail on this node. A fault of the store moves nothing. Use it on the
+// executor.
 class UploadProber {
  public:
   // `trial_store` is the node's store without `monitor` and without retries.
@@ -32,8 +33,10 @@ class UploadProber {
 
   void HandleProbeRequest(const Endpoint& sender, const proto::ControlMessage& request);
   void ConfirmFault(const proto::UploadProbe& probe, int step_index);
+  bool CanConfirmFault() const;
+  void RunConfirmationSeries(const proto::UploadProbe& probe, int trial_count);
   void BeginStandby(const proto::UploadProbe& probe);
-  bool IsStalled(const proto::UploadProbe& probe) const;
+  bool IsStalled(const std::string& key) const;
   // Succeeds if each of `trial_count` trials succeeds within the probe's timeout.
   void RunConsecutiveTrials(const proto::UploadProbe& probe, int trial_count, const ResultHandler& on_result);
   void RunTrial(const proto::UploadProbe& probe, const ResultHandler& on_result);
@@ -45,7 +48,10 @@ class UploadProber {
   Standby& standby_;
   int pause_tick_count_ = 0;
   bool is_confirming_ = false;
-  bool has_successful_trial_ = false;  // In the last confirmation.
+  uint64_t confirmation_id_ = 0;
+  int remaining_step_count_ = 0;
+  bool has_successful_series_ = false;  // In the running confirmation.
+  std::string refuted_key_;             // Of the last confirmation that had a successful series.
   // A request cannot be cancelled, so these two bound the threads that trials block.
   bool is_serving_request_ = false;
   int confirmation_trial_count_ = 0;
