@@ -69,6 +69,7 @@ bool IsJobDrained(const proto::JobRecord& record) { return record.is_drained() |
 
 std::string GetJobError(const proto::JobRecord& record) {
   if (record.state() != proto::JobRecord::STOPPED || IsJobDrained(record)) return record.error();
+  if (record.error().starts_with(kUncommittedOffsetsError)) return record.error();
   return "the job has stopped before it emitted its due windows and published its output; nothing is lost, so resume "
          "it unchanged and stop it again" +
          (record.error().empty() ? "" : ". Its last attempt failed: " + record.error());

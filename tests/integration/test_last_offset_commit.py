@@ -7,9 +7,11 @@ import time
 import pytest
 from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
 from fault_proxies import run_kafka_proxy
-from kafka_jobs import BOUNDED, make_messages, read_file_ids, write_job
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver
+from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, write_job
 from known_bugs import mark_known_bug
-from lockstep_command import run_lockstep
+from lockstep_command import FAILED_STATUS, run_lockstep
 from server_process import wait_until
 from test_consumer_group_successors import create_source
 from test_job_start_offsets import assert_output_ids
@@ -91,3 +93,35 @@ def test_a_stop_during_a_broker_outage_commits_its_offsets(has_outage, kafka, dr
             threading.Timer(COMMIT_DELAY_SECONDS, is_down.clear).start()
         run_lockstep(tmp_path, "stop", "job")
         assert_successor_repeats_no_record(tmp_path, driver, source)
+
+
+def test_a_stop_that_times_out_names_the_pending_commit(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    is_restored = threading.Event()
+
+    def handle_request(api_key, _frame, forward):
+        return forward() if api_key != OFFSET_COMMIT or is_restored.is_set() else None
+
+    with run_kafka_proxy(kafka, handle_request), start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        driver.produce(topic, make_messages(range(10, 20)))
+        wait_until(lambda: 19 in read_file_ids(tmp_path), "the id 19")
+        error = run_lockstep(tmp_path, "stop", "job", expected_status=FAILED_STATUS).stderr
+        assert "before its last offset commit succeeded" in error
+        assert "published" not in error
+        is_restored.set()
+        submit_job(tmp_path, "job.sql")
+        run_lockstep(tmp_path, "stop", "job")
+        assert_successor_repeats_no_record(tmp_path, driver, source)
+
+
+def test_a_bounded_job_ends_if_the_broker_cannot_create_the_offsets_topic(tmp_path):
+    cluster = KafkaCluster(tmp_path / "kafka", settings={"offsets.topic.replication.factor": 3})
+    with cluster, KafkaDriver(cluster.get_bootstrap_servers()) as driver:
+        topic = create_topic(driver)
+        driver.produce(topic, make_messages(range(10)))
+        write_job(tmp_path, get_table_options(cluster, topic) | BOUNDED | {"properties.group.id": "billing"})
+        assert "offsets.topic.replication.factor" in run_lockstep(tmp_path, "run", "job.sql", timeout=60).stderr
+        assert read_file_ids(tmp_path) == list(range(10))

@@ -251,6 +251,10 @@ void AttemptCoordinator::CheckDrained() {
   if (tracker_.IsComplete() && !offset_committer_.IsPending()) scope_.Post(callbacks_.on_drained);
 }
 
+bool AttemptCoordinator::AwaitsOnlyOffsetCommit() const {
+  return is_draining_ && !is_checkpointing_ && tracker_.IsComplete() && offset_committer_.IsPending();
+}
+
 void AttemptCoordinator::ReportFailure(const proto::Failure& failure) {
   scope_.Post([on_failure = callbacks_.on_failure, failure] { on_failure(failure); });
 }

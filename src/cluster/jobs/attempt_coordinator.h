@@ -55,6 +55,9 @@ class AttemptCoordinator {
   // Pauses the input, takes checkpoints until one has all due results, and then calls `on_drained`.
   void Drain();
 
+  // Whether nothing else delays `on_drained`.
+  bool AwaitsOnlyOffsetCommit() const;
+
   void HandleMetrics(const proto::AttemptMetrics& metrics);
   void DescribeAttempt(JobStatus& status) const;
 

@@ -28,6 +28,15 @@ constexpr Duration kProgressCheckInterval = std::chrono::seconds(1);
 // A job that has never reached its sources or sinks more likely has a wrong address than an outage.
 constexpr Duration kFirstStartTimeout = std::chrono::seconds(60);
 
+std::string DescribeUncommittedOffsets(const JobStatus& status) {
+  std::string description = fmt::format(
+      "{}; its output is complete, but a job at 'group-offsets' would repeat records, so resume it unchanged and stop "
+      "it again",
+      kUncommittedOffsetsError);
+  for (const auto& [table_index, error] : status.offset_commit_errors) description += ". A commit failed: " + error;
+  return description;
+}
+
 struct PreparedJob {
   LoadedJob job;
   bool has_new_manifest = false;
@@ -257,6 +266,11 @@ void JobCoordinator::ScheduleProgressCheck(const JobStatus& previous, uint64_t p
         return ScheduleProgressCheck(GetStatus(), GetPublishedCheckpointId(), /*check_count=*/1);
       if (check_count * kProgressCheckInterval < kStopTimeout)
         return ScheduleProgressCheck(previous, previous_published_id, check_count + 1);
+    }
+    if (attempt_ != nullptr && attempt_->AwaitsOnlyOffsetCommit()) {
+      const std::string error = DescribeUncommittedOffsets(GetStatus());
+      spdlog::warn("job '{}': {}", job_.name, error);
+      return EndJob(proto::JobRecord::STOPPED, error);
     }
     spdlog::warn("job '{}': stopping before its output is published; resume the job to publish it", job_.name);
     EndJob(proto::JobRecord::STOPPED, last_failure_);

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "connectors/kafka/client/offsets.h"
 #include "connectors/kafka/source/group_ownership.h"
@@ -14,6 +15,7 @@ namespace lockstep {
 namespace {
 
 constexpr const char* kOverwriteKey = "scan.group-offsets.overwrite";
+constexpr const char* kOffsetsTopic = "__consumer_offsets";
 // A cluster creates its offsets topic on the first request for a group's coordinator.
 constexpr std::chrono::seconds kCommitRetryTimeout{3};
 
@@ -118,7 +120,17 @@ class ConsumerOffsets final : public SourceOffsets {
           "set '{2}' = '{1}'",
           group_id_, owner_id, kPredecessorKey);
     };
-    RetryKafkaOperation(commit_topics, kCommitRetryTimeout);
+    // The first failure may be an outage that has just ended, before any request could create the offsets topic.
+    const bool lacked_offsets_topic = std::exchange(lacks_offsets_topic_, false);
+    try {
+      RetryKafkaOperation(commit_topics, kCommitRetryTimeout);
+    } catch (const TransientError& error) {
+      lacks_offsets_topic_ =
+          client_.FetchMetadata({kOffsetsTopic}).topics[kOffsetsTopic].error == KafkaError::kUnknownTopicOrPartition;
+      if (!lacked_offsets_topic || !lacks_offsets_topic_) throw;
+      throw JobError("{}; the brokers have not created the topic '{}', so check 'offsets.topic.replication.factor'",
+                     error.what(), kOffsetsTopic);
+    }
   }
 
  private:
@@ -254,6 +266,7 @@ class ConsumerOffsets final : public SourceOffsets {
   std::mutex mutex_;  // Guards the members below.
   KafkaClient client_;
   std::set<std::string> owned_topics_;  // HasForeignOwnerEntry has returned false for them.
+  bool lacks_offsets_topic_ = false;    // The brokers reported that after the last commit had failed.
 };
 
 }  // namespace
