@@ -18,3 +18,5 @@ job keeps its state. A refusal would have stopped jobs of 0.2.0. Cost: below ano
 
 **Open.** `(deviation > 1) IS NOT TRUE` and `IS DISTINCT FROM` keep the group that Flink drops: `negated_test_of_decimal_sample_variance`. Declaring the value
 NOT NULL for every guard was rejected, because ordinary filters with OR would then fail.
+
+`NULLIF(deviation, 0) IS NULL` is TRUE for Flink's FALSE, as in 0.2.0: `null_test_of_nullif_of_sample_variance`.
