@@ -26,3 +26,7 @@ Suggesting plain entries only was not built: each failure and each later start w
 
 **Not covered.** As in 0.2.0, a plain entry depends on `ignore-parse-errors` and on whether the table declares one column. Both are fixed once the job has a checkpoint, and
 `CheckSkipsOfUnreadFiles` still refuses their change together with entries before that.
+
+**A regression of the fix.** The tester of the fixes to edits and files measured 915 MiB for a plain range over 32 million records between blank lines: the converted entry had
+one range for each record. A reader now keeps one range that excludes blank lines, and resolves it for each chunk. Including those lines instead would lose their rows.
+The comparisons of entries, at a restart after the option has changed or a finished file was touched, and the replay of such a change still expand the range.

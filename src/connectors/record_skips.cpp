@@ -147,13 +147,17 @@ std::string RecordSkips::FormatOption() const {
   return text;
 }
 
+bool RecordSkips::OverlapsRecords(const std::string& partition_name, std::span<const Record> records) const {
+  const auto ranges = ranges_by_partition_.find(partition_name);
+  if (records.empty() || ranges == ranges_by_partition_.end()) return false;
+  const auto next_range = ranges->second.upper_bound(records.back().offset);
+  return next_range != ranges->second.begin() && std::prev(next_range)->second > records.front().offset;
+}
+
 std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_name, std::span<const Record> records,
                                                    std::vector<Record>& storage,
                                                    std::vector<MalformedRecord>& skipped_records) const {
-  const auto ranges = ranges_by_partition_.find(partition_name);
-  if (records.empty() || ranges == ranges_by_partition_.end()) return records;
-  const auto next_range = ranges->second.upper_bound(records.back().offset);
-  if (next_range == ranges->second.begin() || std::prev(next_range)->second <= records.front().offset) return records;
+  if (!OverlapsRecords(partition_name, records)) return records;
   storage.clear();
   for (const Record& record : records) {
     if (FindNextOffset(partition_name, record.offset) == record.offset) {

@@ -25,6 +25,9 @@ class RecordSkips {
   // Throws PlanError.
   static RecordSkips ReadOption(OptionReader& options);
 
+  // Whether a range has an offset from that of the first of `records` to that of the last.
+  bool OverlapsRecords(const std::string& partition_name, std::span<const Record> records) const;
+
   // Returns the first offset at or after `offset` that is not skipped.
   int64_t FindNextOffset(const std::string& partition_name, int64_t offset) const;
 

@@ -8,7 +8,9 @@ import json
 
 import pytest
 from kafka_jobs import read_file_ids, run_job, write_job
+from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from refusable_jobs import run_for_status
 from test_csv_skip_numbering import read_suggested_entry
 from test_file_input_edge_cases import CSV_SOURCE
 from test_upgrade_limits import extract_archive
@@ -77,3 +79,14 @@ def test_the_name_and_the_offset_in_the_audit_form_an_entry(options, tmp_path):
             json.loads(run_lockstep(directory, "audit", "job.sql", option).stdout) for option in ["--json", "--records"]
         )
         entry = f"{totals['partition_name']}:{record['offset']}"
+
+
+@mark_known_bug(383)
+def test_an_entry_that_is_added_after_a_run_with_comments_skips_no_valid_record(tmp_path):
+    (tmp_path / "input.csv").write_text("# comment\n1,1\n2,1\n9,x\n")
+    entries = [read_suggested_entry(write_division_job(tmp_path, {}))]
+    options = {"csv.allow-comments": "true"}
+    entries.append(read_suggested_entry(write_division_job(tmp_path, options)))
+    if run_for_status(write_division_job(tmp_path, options, entries), "run", "job.sql") == REFUSED_STATUS:
+        run_job(write_division_job(tmp_path, options, entries[1:]))
+    assert read_file_ids(tmp_path) == [1, 2]

@@ -195,9 +195,26 @@ class FileReader final : public PartitionReader {
     chunk_token_ = {.cursor = cursor_, .prefix = prefix_, .check_values = std::move(check_values)};
   }
 
+  // Returns `file_`, or a copy whose `skips` list exactly the skipped ones of `records` under its partition name.
+  std::shared_ptr<const InputFile> ResolveNonblankSkips(std::span<const Record> records) const {
+    const std::string& name = file_->partition_name;
+    const std::string nonblank_name = FormatNonblankSkipName(name);
+    if (!file_->skips->OverlapsRecords(nonblank_name, records)) return file_;
+    const auto skips = std::make_shared<RecordSkips>();
+    for (const Record& record : records) {
+      if (file_->skips->FindNextOffset(name, record.offset) != record.offset ||
+          (file_->skips->FindNextOffset(nonblank_name, record.offset) != record.offset &&
+           !splitter_->IsBlankLine(record.payload)))
+        skips->AddRange(name, record.offset, record.offset + 1);
+    }
+    auto file = std::make_shared<InputFile>(*file_);
+    file->skips = skips;
+    return file;
+  }
+
   void CompleteChunk(FileChunk& chunk) {
     chunk.partition_index = partition_index_;
-    chunk.file = file_;
+    chunk.file = ResolveNonblankSkips(chunk.records);
     chunk.file_header = header_;
     chunk.preceding_line_count = chunk_token_.cursor.line_count;
     chunk.next_offset = chunk.records.back().offset + 1;
@@ -229,6 +246,9 @@ int64_t FileChunk::FindLine(int64_t offset) const {
   const char* payload = records[offset - records.front().offset].payload.data();
   return preceding_line_count + 1 + std::ranges::count(bytes.substr(0, payload - bytes.data()), '\n');
 }
+
+// No file name has a NUL.
+std::string FormatNonblankSkipName(const std::string& partition_name) { return partition_name + '\0'; }
 
 std::unique_ptr<PartitionReader> CreateFileReader(std::string table_name, int partition_index, InputFile file,
                                                   std::unique_ptr<RecordSplitter> splitter,

@@ -32,6 +32,9 @@ struct FileChunk : RecordChunk {
   std::string storage;        // Of the splitter.
 };
 
+// Ranges under the returned name skip all but blank lines. The reader lists those records in each chunk's own `skips`.
+std::string FormatNonblankSkipName(const std::string& partition_name);
+
 // The reader returns FileChunk. A record's offset is its index in the file.
 //
 // It throws JobError if the file has changed before `position`. A change at or after it is accepted, so that a

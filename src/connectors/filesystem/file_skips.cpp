@@ -56,10 +56,12 @@ bool NeedsSkipConversion(const RecordSkips& skips, const std::string& file_name,
 }
 
 void ConvertSkips(const std::string& table_name, int partition_index, const std::string& file_name,
-                  const InputFile& file, const Format& format, const RecordNumbering& numbering, RecordSkips& skips) {
+                  const InputFile& file, const Format& format, const RecordNumbering& numbering, RecordSkips& skips,
+                  bool is_for_reader) {
   const std::unique_ptr<RecordSplitter> classifier = format.CreateSplitter();
   const int64_t default_min_offset = classifier->ReadsBlankLines() ? 0 : kMaxOffset;
   const std::string target_name = FormatSkipName(file_name, numbering);
+  const std::string nonblank_name = FormatNonblankSkipName(target_name);
   const auto open_reader = [&] {
     // The job's own reader reports a truncation.
     const auto all_offsets = std::make_shared<RecordSkips>();
@@ -82,16 +84,24 @@ void ConvertSkips(const std::string& table_name, int partition_index, const std:
         ranges.rbegin()->second > std::min(source.min_blank_line_offset, target.min_blank_line_offset);
     const std::unique_ptr<PartitionReader> reader = open_reader();
     auto range = ranges.begin();
+    int64_t last_listed_offset = 0;  // In `numbering`.
     while (may_differ && range != ranges.end()) {
       const auto chunk = reader->Read(kReadSize).chunk;
       if (!chunk) break;
+      const bool is_truncated = static_cast<const FileChunk&>(*chunk).is_truncated;
       for (const Record& record : chunk->records) {
-        const bool is_blank =
-            !static_cast<const FileChunk&>(*chunk).is_truncated && classifier->IsBlankLine(record.payload);
+        const bool is_blank = !is_truncated && classifier->IsBlankLine(record.payload);
         const std::optional<int64_t> source_offset = source.AddRecord(is_blank);
         const std::optional<int64_t> target_offset = target.AddRecord(is_blank);
-        if (source_offset >= range->first && target_offset)
-          skips.AddRange(target_name, *target_offset, *target_offset + 1);
+        if (source_offset >= range->first && target_offset) {
+          if (is_for_reader && source_offset < source.min_blank_line_offset && !is_truncated) {
+            skips.AddRange(nonblank_name, source_offset == range->first ? *target_offset : last_listed_offset,
+                           *target_offset + 1);
+          } else {
+            skips.AddRange(target_name, *target_offset, *target_offset + 1);
+          }
+          last_listed_offset = *target_offset;
+        }
         if (source.next_offset == range->second) ++range;
         if (range == ranges.end()) break;
       }

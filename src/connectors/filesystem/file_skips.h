@@ -21,8 +21,10 @@ RecordSkips SelectFileSkips(const RecordSkips& skips, const std::string& file_na
 bool NeedsSkipConversion(const RecordSkips& skips, const std::string& file_name, const RecordNumbering& numbering);
 
 // Replaces those entries by ones that list the same records in `numbering`. Blocks: it may read the file up to the last
-// of them, and throws as the file's reader does.
+// of them, and throws as the file's reader does. With `is_for_reader`, the result may have ranges under
+// FormatNonblankSkipName, and takes no memory for each blank line.
 void ConvertSkips(const std::string& table_name, int partition_index, const std::string& file_name,
-                  const InputFile& file, const Format& format, const RecordNumbering& numbering, RecordSkips& skips);
+                  const InputFile& file, const Format& format, const RecordNumbering& numbering, RecordSkips& skips,
+                  bool is_for_reader);
 
 }  // namespace lockstep

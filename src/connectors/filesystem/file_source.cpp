@@ -268,7 +268,7 @@ class FileSource final : public Source {
   }
 
   void ConvertPartitionSkips(int partition_index, const PartitionInfo& partition, RecordSkips& skips) const {
-    Session(*this).ConvertPartitionSkips(partition_index, partition, skips);
+    Session(*this).ConvertPartitionSkips(partition_index, partition, skips, /*is_for_reader=*/false);
   }
 
  private:
@@ -283,14 +283,15 @@ class FileSource final : public Source {
         return CreateReader(partition_index, partition, position, skips_);
       return std::make_unique<DeferredReader>([=, this] {
         const auto skips = std::make_shared<RecordSkips>(SelectFileSkips(*skips_, partition.name));
-        ConvertPartitionSkips(partition_index, partition, *skips);
+        ConvertPartitionSkips(partition_index, partition, *skips, /*is_for_reader=*/true);
         return CreateReader(partition_index, partition, position, skips);
       });
     }
 
-    void ConvertPartitionSkips(int partition_index, const PartitionInfo& partition, RecordSkips& skips) const {
+    void ConvertPartitionSkips(int partition_index, const PartitionInfo& partition, RecordSkips& skips,
+                               bool is_for_reader) const {
       const auto [file, numbering] = ParseFilePartition(root_, partition);
-      ConvertSkips(table_name_, partition_index, partition.name, file, *format_, numbering, skips);
+      ConvertSkips(table_name_, partition_index, partition.name, file, *format_, numbering, skips, is_for_reader);
     }
 
    private:
