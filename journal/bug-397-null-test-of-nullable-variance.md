@@ -8,4 +8,6 @@ Found by the tester of the fixes to CSV numbering and DECIMAL tests, by comparis
 **Cause.** `DeriveColumnFacts` and `DeriveAggregateFacts` clear `is_declared_not_null` but keep `is_not_null_variance`, which alone decides `RemoveNullTest`.
 A union also keeps that flag of its first input, but four queries with a union gave Flink's rows.
 
+**Fix.** Padding, FILTER and a nullable input of a union now clear both flags. It costs nothing.
+
 **Test.** The case `null_test_of_nullable_sample_variance`.

@@ -14,7 +14,6 @@ CASE_NAMES_BY_BUG = {
     326: ["float_constants_of_eight_digits"],
     379: ["negated_test_of_decimal_sample_variance", "null_test_of_nullif_of_sample_variance"],
     380: ["selected_in_list_exceeds_decimal_precision", "not_null_in_list_exceeds_decimal_precision"],
-    397: ["null_test_of_nullable_sample_variance"],
     399: ["redundant_null_test_of_sample_variance"],
 }
 CASES = [

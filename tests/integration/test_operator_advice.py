@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 from kafka_jobs import BOUNDED, make_messages, read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from test_consumer_group_successors import create_source
 from test_reconcile_command import write_session_job
@@ -43,7 +42,6 @@ def test_discarding_a_printed_row_of_flink_loses_no_record(flink_rows, kafka, dr
     assert sum(int(count) for _, _, key, count in csv.reader(rows) if key == "a") == 5, report
 
 
-@mark_known_bug(372)
 def test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job(tmp_path):
     """At `group-offsets`, the new job would start at the earlier release's commit, which is after the boundary."""
     subprocess.run(["tar", "--extract", "--file", get_archive_path("cast-map-key")], cwd=tmp_path, check=True)

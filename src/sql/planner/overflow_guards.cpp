@@ -20,6 +20,8 @@ struct ValueFacts {
   bool may_overflow = false;  // It can be NULL because of an overflow.
   // It is computed from a sample variance and NULL for a group of one row, although Flink declares it NOT NULL.
   bool is_not_null_variance = false;
+
+  void MakeNullable() { is_declared_not_null = is_not_null_variance = false; }
 };
 
 using ColumnFacts = std::vector<ValueFacts>;
@@ -256,7 +258,7 @@ ValueFacts DeriveAggregateFacts(const AggregateCall& call, const Schema& input, 
   constexpr int kMaxSafePrecision = 22;
   const bool is_extremum = call.function == AggregateFunction::kMin || call.function == AggregateFunction::kMax;
   ValueFacts facts = input_facts[call.argument_column];
-  facts.is_declared_not_null &= call.filter_column < 0;
+  if (call.filter_column >= 0) facts.MakeNullable();
   facts.may_overflow |= !is_extremum && input[call.argument_column].type.precision > kMaxSafePrecision;
   return facts;
 }
@@ -267,6 +269,8 @@ ColumnFacts DeriveColumnFacts(const Operation& operation, const LogicalNode& nod
   if constexpr (std::is_same_v<Operation, UnionNode>) {
     for (size_t index = node.schema.size(); index < facts.size(); ++index) {
       facts[index % node.schema.size()].is_declared_not_null &= facts[index].is_declared_not_null;
+      facts[index % node.schema.size()].is_not_null_variance &=
+          facts[index].is_not_null_variance || facts[index].is_declared_not_null;
       facts[index % node.schema.size()].may_overflow |= facts[index].may_overflow;
     }
   } else if constexpr (requires { operation.aggregates; }) {
@@ -280,8 +284,7 @@ ColumnFacts DeriveColumnFacts(const Operation& operation, const LogicalNode& nod
   } else if constexpr (requires { operation.condition; }) {
     for (size_t index = 0; index < facts.size(); ++index) {
       const JoinType type = operation.condition.type;
-      facts[index].is_declared_not_null &=
-          !(index < node.inputs[0]->schema.size() ? PadsLeftSide(type) : PadsRightSide(type));
+      if (index < node.inputs[0]->schema.size() ? PadsLeftSide(type) : PadsRightSide(type)) facts[index].MakeNullable();
     }
   }
   return facts;
