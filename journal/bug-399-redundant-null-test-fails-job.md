@@ -8,3 +8,5 @@ a group of one row, which both candidates drop. So a correct job of 0.2.0 no lon
 **Cause.** `RemoveNullTest` checks the agreement of the test itself, not that of the whole condition.
 
 **Test.** The case `redundant_null_test_of_sample_variance`.
+
+**Open.** No fix was attempted. The fix of bug 379 stays, because that bug gave wrong rows silently, and this failure names its rewrite.
