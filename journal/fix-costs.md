@@ -1,7 +1,48 @@
 # What the bug fixes cost on the data path
 
-There are three measurements, and the latest comes first. It compares two commits of this release. The other two compare the
-previous release, 256570b, with this release's bug fixes. Their seeds differ, so compare figures only within one measurement.
+There are four measurements, and the latest comes first. The second compares two commits of this release. The other three compare
+the previous release, 256570b, with this release's bug fixes. Their seeds differ, so compare figures only within one measurement.
+
+## Up to e9044384
+
+The fixes were measured together, and fixes after e9044384 were not measured. CPU is in CPU-seconds per million events. Each cell
+lists the 3 runs in their order, with the median in bold.
+
+| Measure | 256570b | e9044384 | Ratio of the medians |
+|---|---|---|---|
+| Kafka to Kafka, Lockstep CPU | 1.617, **1.628**, 1.809 | **1.969**, 2.467, 1.696 | 1.21 |
+| Kafka to Kafka, broker CPU, including serving the producer | 7.65, **8.00**, 8.64 | **9.01**, 9.62, 7.42 | 1.13 |
+| Kafka to Kafka, total CPU time of the producer, s | 5.95, **6.24**, 7.06 | **6.69**, 7.60, 5.67 | 1.07 |
+| Kafka to Kafka, peak RSS, MB | **581**, 581, 569 | 585, **587**, 588 | 1.01 |
+| Kafka to Kafka, p99 commit delay from when the input closes a window, s | **9.91**, 9.92, 9.80 | **10.14**, 10.48, 9.98 | 1.02 |
+| Kafka to Kafka, p99 commit delay from when the busy partitions do, s | **29.18**, 29.16, 29.26 | **29.31**, 29.94, 29.12 | 1.00 |
+| Vireo from files, CPU | **0.592**, 0.531, 0.655 | **0.696**, 0.784, 0.559 | 1.18 |
+| Vireo from files, wall time, s | **1.96**, 1.81, 2.20 | **2.29**, 2.67, 1.83 | 1.17 |
+| Vireo from files, peak RSS, MB | 396, 414, **400** | 406, **404**, 396 | 1.01 |
+| Both commands, wall time, s | 62.4, **63.1**, 65.2 | **63.9**, 68.6, 61.8 | 1.01 |
+| Both commands, CPU time of the whole machine, s | 112.5, **116.6**, 128.6 | **130.7**, 143.0, 109.5 | 1.12 |
+| Both commands, wait of the virtual CPUs for the host's, s | 0.05, **0.23**, 11.56 | **0.42**, 68.56, 0.08 | |
+
+- Lockstep's median CPU time is 21% higher from Kafka and 18% higher from files. Both medians lie above the ranges of 256570b, but
+  the ranges overlap, and the runs of e9044384 differ by 45% and 40%. A cost is likely, since c71afa74 had one too (below), and its
+  size is uncertain. The cause was not investigated.
+- The host was contended in the second run of e9044384 and the third of 256570b, in which each commit used the most CPU. Both are
+  included in the medians. The other two runs of e9044384 used 4% and 21% more CPU from Kafka than the median of 256570b, and 6%
+  less and 18% more from files. The CPU times of the broker and the producer vary with Lockstep's, which suggests that the
+  machine's speed varied too.
+- The median commit delay from the input's close is 0.23 s higher, and the ranges do not overlap. The ranges of the delay from the
+  busy partitions' close overlap. The runs gave no sample of the delay of the hourly flush.
+
+**The output from files was checked, and the output to Kafka was only counted.**
+
+- From files (12,000,857 events), all 1,026,343 rows in 40 sinks of each run equal those of the reference engine of 256570b.
+- From Kafka, every run reported 6,001,219 events, 55,818 output rows, 6,066 late rows and no recovery, and a `read_committed`
+  consumer saw that number of rows. Their values were not compared with the reference. The producer was at most 0.07 s late.
+
+The commands are those of "Up to c71afa74" with `--seed 357941`, and the build and the jobs' settings are those of "Up to b051830".
+The machine was an otherwise idle virtual machine on a shared host, with 32 cores of AMD EPYC. The commits ran alternately, 256570b
+first and without a warm-up, and every run exited with status 0. The scripts in `bench/` are the same in both commits. Each commit
+used its own `tools/install_kafka.sh` and `tools/servers/`, which differ.
 
 ## From 6cdd2df7 to 544dca74
 
