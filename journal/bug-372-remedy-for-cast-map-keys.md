@@ -16,4 +16,9 @@ The remedy cannot be started in two cases:
 
 **Cause.** The message of `CheckJobMatchesManifest` does not say that the new job must start before its first window. The earlier job always reads past the boundary.
 
-**Test.** `test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job` in `tests/integration/test_operator_advice.py` checks the message.
+**Fix.** The refusal and docs/migration.md name the start, and take the last committed window as the boundary, so the earlier release needs no edit. A first version
+bounded the query with `HAVING window_end <= ...`; a run with 0.2.0 showed that this replaces it there. Refusing `group-offsets` together with `lockstep.window-end.after` was
+rejected, as it is right for a job that starts before the boundary. It costs nothing.
+
+**Test.** `test_saved_keys_of_a_cast_map_are_not_resumed` checks the text. `test_query_handover.py` follows the steps with one binary. It was also run with 0.2.0 as the earlier version.
+`test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job` in `tests/integration/test_operator_advice.py` checks the message.
