@@ -7,7 +7,7 @@ as another job, and the changelog names only a floating-point SUM of IF. TRUNCAT
 
 **Cause,** from the code and `explain`: `has_exact_cost_` applies Flink's nullability to all terms, also for `WideSumNullability::kSaved`. So the plan loses the SUM0 accumulators of its check.
 
-**Attempt.** Restricting `has_exact_cost_` to `kExact` left five of 105 probes unresumable, all with TRUNCATE. It changes the cost estimate that selects Flink's form of a sum,
-and neither the recorded cases nor a tester could check it in time, so it was not kept. The bug is open; the refusal has a rewrite that keeps the state.
+**Attempt.** Restricting `has_exact_cost_` to `kExact` left five of 105 probes unresumable, all with TRUNCATE. Of 252 further jobs of 0.2.0, 22 more
+resumed, but 11 no longer did, such as a SUM of IF beside STDDEV_POP below a second window. So it was not kept. Using the saved nullability for all terms is untried. The bug is open; the refusal has a rewrite that keeps the state.
 
 **Test.** `test_sum_of_if_beside_double_sum_resumes`.

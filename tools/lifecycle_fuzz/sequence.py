@@ -287,6 +287,8 @@ class LifecycleSequence:
             # transaction of each killed process time out before the restart.
             rows = read_rows_below(self._driver, destination.name, snapshot.high_watermarks)
             check_completeness(snapshot._replace(rows=rows), self._versions[destination], self._events)
+            check_rows(rows, self._versions[destination], self._events)
+            snapshot = snapshot._replace(rows=sorted({*snapshot.rows, *rows}))
             self.counts["reads behind an open transaction"] += 1
         check_progress(self._snapshots.get(destination, snapshot), snapshot, self._versions[destination])
         self._snapshots[destination] = snapshot
