@@ -15,6 +15,8 @@ CASE_NAMES_BY_BUG = {
     379: ["negated_test_of_decimal_sample_variance", "null_test_of_nullif_of_sample_variance"],
     380: ["selected_in_list_exceeds_decimal_precision", "not_null_in_list_exceeds_decimal_precision"],
     399: ["redundant_null_test_of_sample_variance"],
+    402: ["lookup_in_unreachable_branch"],
+    403: ["aggregate_filter_compares_window_bound"],
 }
 CASES = [
     pytest.param(name, marks=mark_known_bug(bug_number))
