@@ -18,7 +18,7 @@ needed after the failure of a node (CK11).
 
 `Node::BecomeLeader` (`src/cluster/node.cpp`) ends the standby. The new leader has no running plan, so
 `JobCoordinator::PrepareAttempt` lists the partitions and claims the sinks from this node, fails, and retries without end.
-`ConnectivityMonitor::HandleTick` (`src/cluster/membership/connectivity_monitor.cpp`) watches only the plans of running
+`ConnectivityMonitor::HandleTick` (`src/cluster/health/connectivity_monitor.cpp`) watches only the plans of running
 attempts, so it never has another node try the broker. By the code, the same holds if such a node leads after a restart
 of the whole cluster, or when a job is submitted.
 

@@ -20,7 +20,7 @@ any single failure of a node (CK11).
 ## The cause
 
 Both checks of the store use only `log/`, which `ShardedStore` keeps on the first server: `StoreProbe::HandleTick`
-(`src/cluster/membership/store_probe.cpp`) lists it, and `LogWriter::IsStalled` watches its appends. A part's upload has
+(`src/cluster/health/store_probe.cpp`) lists it, and `LogWriter::IsStalled` watches its appends. A part's upload has
 no deadline but its retries. If it fails on the leader, `Leader::HandleReport` (`src/cluster/leader.cpp`) only restarts
 the job on the same nodes, because it excludes a node only if `node_index` is above 0.
 

@@ -1,1 +1,1 @@
-lockstep_add_library(audit LAYERS checkpoint reference)
+lockstep_add_library(audit LAYERS job_change reference)

@@ -16,10 +16,10 @@
 #include "audit/unpublished_rows.h"
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/manifest.h"
-#include "checkpoint/query_change.h"
 #include "checkpoint/sink_destinations.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/scan_scope.h"
+#include "job_change/query_change.h"
 #include "reference/driver/reference_engine.h"
 
 namespace lockstep {

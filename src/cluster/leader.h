@@ -8,11 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "cluster/health/slow_node_detector.h"
 #include "cluster/jobs/job_admission.h"
 #include "cluster/jobs/job_coordinator.h"
 #include "cluster/jobs/job_monitor.h"
 #include "cluster/membership/membership.h"
-#include "cluster/membership/slow_node_detector.h"
 
 namespace lockstep {
 

@@ -6,14 +6,14 @@
 #include <optional>
 #include <string>
 
+#include "cluster/health/connectivity_monitor.h"
+#include "cluster/health/network_monitor.h"
+#include "cluster/health/speed_monitor.h"
+#include "cluster/health/store_probe.h"
+#include "cluster/health/upload_prober.h"
 #include "cluster/jobs/attempt_table.h"
 #include "cluster/leader.h"
-#include "cluster/membership/connectivity_monitor.h"
 #include "cluster/membership/election.h"
-#include "cluster/membership/network_monitor.h"
-#include "cluster/membership/speed_monitor.h"
-#include "cluster/membership/store_probe.h"
-#include "cluster/membership/upload_prober.h"
 #include "cluster/transport/peer_links.h"
 #include "cluster/transport/view_channel.h"
 

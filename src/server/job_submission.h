@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
+#include "job_change/change_report.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {

@@ -4,16 +4,16 @@
 
 #include <algorithm>
 
-#include "checkpoint/due_results.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
-#include "checkpoint/separate_scopes.h"
 #include "checkpoint/state_migration.h"
 #include "checkpoint/store_layout.h"
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/attempt_metrics.h"
 #include "cluster/jobs/input_validation.h"
 #include "formats/compression.h"
+#include "job_change/due_results.h"
+#include "job_change/separate_scopes.h"
 
 namespace lockstep {
 

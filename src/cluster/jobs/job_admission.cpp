@@ -7,17 +7,17 @@
 
 #include "checkpoint/audit_trail.h"
 #include "checkpoint/cluster_log.h"
-#include "checkpoint/due_results.h"
 #include "checkpoint/hinted_tables.h"
 #include "checkpoint/history.h"
-#include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
-#include "checkpoint/ordered_results.h"
 #include "checkpoint/savepoint.h"
 #include "checkpoint/store_layout.h"
 #include "checkpoint/stored_message.h"
 #include "cluster/publishing/sink_claims.h"
 #include "connectors/source_offsets.h"
+#include "job_change/due_results.h"
+#include "job_change/job_change.h"
+#include "job_change/ordered_results.h"
 
 namespace lockstep {
 namespace {

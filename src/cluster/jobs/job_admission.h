@@ -5,9 +5,9 @@
 #include <random>
 #include <string>
 
-#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "cluster/jobs/job_id_reservations.h"
+#include "job_change/change_report.h"
 #include "physical/physical_plan.h"
 #include "store/object_store.h"
 

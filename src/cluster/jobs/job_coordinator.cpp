@@ -7,7 +7,6 @@
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/garbage_collection.h"
 #include "checkpoint/identity_migration.h"
-#include "checkpoint/job_change.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/stored_message.h"
@@ -15,6 +14,7 @@
 #include "cluster/jobs/assignment.h"
 #include "cluster/jobs/partition_discovery.h"
 #include "formats/compression.h"
+#include "job_change/job_change.h"
 
 namespace lockstep {
 namespace {

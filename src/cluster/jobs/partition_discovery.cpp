@@ -6,9 +6,9 @@
 #include <future>
 #include <map>
 
-#include "checkpoint/csv_history.h"
 #include "checkpoint/manifest.h"
 #include "cluster/jobs/input_validation.h"
+#include "job_change/csv_history.h"
 
 namespace lockstep {
 namespace {

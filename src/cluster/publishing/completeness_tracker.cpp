@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "checkpoint/history.h"
-#include "checkpoint/query_change.h"
 #include "checkpoint/sink_destinations.h"
 #include "cluster/backoff.h"
 #include "cluster/publishing/marker_baselines.h"
 #include "cluster/publishing/output_publisher.h"
 #include "cluster/publishing/ownership_check.h"
 #include "connectors/gap_acknowledgement.h"
+#include "job_change/query_change.h"
 
 namespace lockstep {
 

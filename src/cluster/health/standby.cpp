@@ -1,4 +1,4 @@
-#include "cluster/membership/standby.h"
+#include "cluster/health/standby.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,11 +1,10 @@
-#include "checkpoint/source_starts.h"
+#include "job_change/source_starts.h"
 
 #include <absl/strings/match.h>
 
 #include <algorithm>
 #include <thread>
 
-#include "checkpoint/csv_history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
@@ -13,6 +12,7 @@
 #include "connectors/filesystem/file_skips.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/record_skips.h"
+#include "job_change/csv_history.h"
 #include "plan/option_class.h"
 #include "plan/original_pattern.h"
 #include "types/order_key.h"

@@ -1,4 +1,4 @@
-#include "cluster/membership/speed_monitor.h"
+#include "cluster/health/speed_monitor.h"
 
 #include <spdlog/spdlog.h>
 

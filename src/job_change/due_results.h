@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
+#include "job_change/change_report.h"
 #include "physical/physical_plan.h"
 #include "store/object_store.h"
 

@@ -1,13 +1,13 @@
-#include "checkpoint/time_zone_change.h"
+#include "job_change/time_zone_change.h"
 
 #include <algorithm>
 #include <array>
 #include <set>
 
 #include "checkpoint/plan_identity.h"
-#include "checkpoint/state_adoption.h"
 #include "checkpoint/stored_message.h"
 #include "expression/zone_conversion.h"
+#include "job_change/state_adoption.h"
 #include "physical/node_properties.h"
 
 namespace lockstep {

@@ -1,4 +1,4 @@
-#include "cluster/membership/slow_node_detector.h"
+#include "cluster/health/slow_node_detector.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/membership/standby.h"
+#include "cluster/health/standby.h"
 
 namespace lockstep {
 namespace {

@@ -1,4 +1,4 @@
-#include "checkpoint/sink_rename.h"
+#include "job_change/sink_rename.h"
 
 #include "plan/fingerprint.h"
 

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster/health/standby.h"
 #include "cluster/jobs/attempt_table.h"
 #include "cluster/leader.h"
-#include "cluster/membership/standby.h"
 #include "cluster/transport/peer_links.h"
 
 namespace lockstep {

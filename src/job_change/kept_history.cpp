@@ -1,4 +1,4 @@
-#include "checkpoint/kept_history.h"
+#include "job_change/kept_history.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "cluster/membership/network_monitor.h"
+#include "cluster/health/network_monitor.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,16 +1,16 @@
-#include "checkpoint/job_change.h"
+#include "job_change/job_change.h"
 
 #include <algorithm>
 #include <set>
 
-#include "checkpoint/csv_history.h"
 #include "checkpoint/identity_migration.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
-#include "checkpoint/query_change.h"
 #include "checkpoint/repeated_field.h"
-#include "checkpoint/sink_change.h"
-#include "checkpoint/source_starts.h"
+#include "job_change/csv_history.h"
+#include "job_change/query_change.h"
+#include "job_change/sink_change.h"
+#include "job_change/source_starts.h"
 #include "plan/result_bounds.h"
 #include "types/order_key.h"
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "cluster/membership/standby.h"
+#include "cluster/health/standby.h"
 #include "cluster/node_context.h"
 
 namespace lockstep {

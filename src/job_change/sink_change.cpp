@@ -1,4 +1,4 @@
-#include "checkpoint/sink_change.h"
+#include "job_change/sink_change.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "cluster/membership/upload_prober.h"
+#include "cluster/health/upload_prober.h"
 
 #include <spdlog/spdlog.h>
 

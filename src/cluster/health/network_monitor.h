@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "cluster/membership/standby.h"
+#include "cluster/health/standby.h"
 #include "cluster/transport/peer_links.h"
 
 namespace lockstep {

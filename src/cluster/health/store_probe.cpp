@@ -1,4 +1,4 @@
-#include "cluster/membership/store_probe.h"
+#include "cluster/health/store_probe.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,10 +1,10 @@
-#include "checkpoint/ordered_results.h"
+#include "job_change/ordered_results.h"
 
 #include <algorithm>
 
-#include "checkpoint/due_results.h"
 #include "checkpoint/manifest.h"
 #include "common/error.h"
+#include "job_change/due_results.h"
 #include "physical/window_order.h"
 
 namespace lockstep {

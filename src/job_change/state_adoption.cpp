@@ -1,4 +1,4 @@
-#include "checkpoint/state_adoption.h"
+#include "job_change/state_adoption.h"
 
 #include <algorithm>
 #include <map>
@@ -7,8 +7,8 @@
 #include "checkpoint/hinted_tables.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/query_outline.h"
-#include "checkpoint/time_zone_change.h"
 #include "expression/zone_conversion.h"
+#include "job_change/time_zone_change.h"
 #include "physical/condition_hoisting.h"
 #include "physical/query_nodes.h"
 #include "sql/compile_job.h"

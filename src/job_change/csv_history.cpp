@@ -1,11 +1,11 @@
-#include "checkpoint/csv_history.h"
+#include "job_change/csv_history.h"
 
 #include <algorithm>
 
 #include "checkpoint/repeated_field.h"
-#include "checkpoint/source_starts.h"
 #include "connectors/filesystem/file_skips.h"
 #include "connectors/filesystem/file_source.h"
+#include "job_change/source_starts.h"
 
 namespace lockstep {
 namespace {

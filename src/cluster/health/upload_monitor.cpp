@@ -1,4 +1,4 @@
-#include "cluster/membership/upload_monitor.h"
+#include "cluster/health/upload_monitor.h"
 
 #include <absl/cleanup/cleanup.h>
 

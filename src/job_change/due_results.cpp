@@ -1,4 +1,4 @@
-#include "checkpoint/due_results.h"
+#include "job_change/due_results.h"
 
 #include <algorithm>
 #include <set>

@@ -1,10 +1,10 @@
-#include "checkpoint/separate_scopes.h"
+#include "job_change/separate_scopes.h"
 
 #include <spdlog/spdlog.h>
 
-#include "checkpoint/due_results.h"
 #include "checkpoint/manifest.h"
 #include "connectors/scan_scope.h"
+#include "job_change/due_results.h"
 #include "physical/query_nodes.h"
 
 namespace lockstep {

@@ -1,4 +1,4 @@
-#include "checkpoint/query_change.h"
+#include "job_change/query_change.h"
 
 #include <fmt/ranges.h>
 
@@ -6,17 +6,17 @@
 #include <numeric>
 #include <set>
 
-#include "checkpoint/event_time_change.h"
-#include "checkpoint/kept_history.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
-#include "checkpoint/sink_change.h"
 #include "checkpoint/sink_destinations.h"
-#include "checkpoint/sink_rename.h"
-#include "checkpoint/state_adoption.h"
-#include "checkpoint/time_zone_change.h"
 #include "connectors/gap_acknowledgement.h"
+#include "job_change/event_time_change.h"
+#include "job_change/kept_history.h"
+#include "job_change/sink_change.h"
+#include "job_change/sink_rename.h"
+#include "job_change/state_adoption.h"
+#include "job_change/time_zone_change.h"
 #include "physical/condition_hoisting.h"
 #include "physical/node_properties.h"
 #include "physical/query_nodes.h"
@@ -331,7 +331,7 @@ class QueryChanges {
     return query.is_stateful() ? std::optional(GetSavedWatermark(GetSavedIndex(query))) : std::nullopt;
   }
 
-  // Returns the start checkpoint of `replaced` if the query with `index` keeps its history (checkpoint/kept_history.h).
+  // Returns the start checkpoint of `replaced` if the query with `index` keeps its history (job_change/kept_history.h).
   std::optional<uint64_t> FindKeptStart(int index, const Identity::Query& replaced) const {
     const int saved_index = GetSavedIndex(replaced);
     if (!has_failed_ || CanJoinRunningJob(*plan_.logical_plan.queries[index].root) ||

@@ -1,4 +1,4 @@
-#include "cluster/membership/connectivity_monitor.h"
+#include "cluster/health/connectivity_monitor.h"
 
 #include <spdlog/spdlog.h>
 

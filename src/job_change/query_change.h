@@ -3,10 +3,10 @@
 #include <set>
 #include <vector>
 
-#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/omitted_windows.h"
+#include "job_change/change_report.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {

@@ -1,4 +1,4 @@
-#include "checkpoint/event_time_change.h"
+#include "job_change/event_time_change.h"
 
 #include <map>
 

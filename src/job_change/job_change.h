@@ -1,8 +1,8 @@
 #pragma once
 
-#include "checkpoint/change_report.h"
 #include "checkpoint/checkpoint.pb.h"
 #include "checkpoint/omitted_windows.h"
+#include "job_change/change_report.h"
 #include "physical/physical_plan.h"
 
 namespace lockstep {

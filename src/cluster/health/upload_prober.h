@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "cluster/membership/standby.h"
-#include "cluster/membership/upload_monitor.h"
+#include "cluster/health/standby.h"
+#include "cluster/health/upload_monitor.h"
 #include "cluster/transport/peer_links.h"
 
 namespace lockstep {
