@@ -51,7 +51,7 @@ bench-kafka: all
 
 # Memory per group, bursts, spilling, skew and growth (docs/memory.md).
 bench-scale: all
-	PYTHONPATH=bench:tests/integration:tools/servers python3 -u bench/scale/run_scale_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
+	PYTHONPATH=bench:tests/integration/support:tools/servers python3 -u bench/scale/run_scale_benchmark.py --binary $(BUILD_DIRECTORY)/lockstep $(BENCH_OPTIONS)
 
 # A longer run of the decoder fuzzers under AddressSanitizer.
 SEED_COUNT ?= 2000

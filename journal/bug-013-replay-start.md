@@ -25,4 +25,4 @@ partition, whose first row after the timestamp can follow the boundary; so the r
 
 **Cost.** One or two more fetches for each partition with a later start. At a rollback, a cutover before the input is reported as not checked.
 
-**Test.** `tests/integration/test_stored_replays.py`.
+**Test.** `tests/integration/verification/test_stored_replays.py`.

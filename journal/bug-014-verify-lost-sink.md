@@ -18,4 +18,4 @@ manifest only for a drained job: a sink is restored from a backup mostly after a
 `test_rows_beyond_the_marker_may_be_missing` had asserted the bug: a stopped job with a deleted file and a lowered marker passed. It now
 expects `different` there, and shows the tolerance on rows that await a roll.
 
-**Test.** `tests/integration/test_lost_output.py`.
+**Test.** `tests/integration/verification/test_lost_output.py`.

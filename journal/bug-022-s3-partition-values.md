@@ -15,4 +15,4 @@ before the checkpoint, also against `PATH_MAX` in a directory. Listings use `enc
 **Cost.** 96 bytes of a key are reserved for the file's name. Which directory Flink gives such a value on S3 was not measured. A checkpoint
 of 0.2.0 with an overlong key stays blocked, and a roll that it logged with a replaced character needs a copy of the pending file under the logged key.
 
-**Test.** `tests/integration/test_s3_partition_values.py`.
+**Test.** `tests/integration/file_sinks/test_s3_partition_values.py`.

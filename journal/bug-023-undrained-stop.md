@@ -20,4 +20,4 @@ at most 10 minutes, while the sinks keep up and either a checkpoint is published
 
 **Cost.** A stop during a lasting outage takes 30 s also between attempts. A second signal still ends `run` at once.
 
-**Test.** `tests/integration/test_undrained_stop.py`.
+**Test.** `tests/integration/cluster/test_undrained_stop.py`.

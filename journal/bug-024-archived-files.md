@@ -17,7 +17,7 @@ caught that. The completeness marker was rejected as the record: its checkpoint 
 
 **Cost.** Up to seven more requests by the leader for each sink and checkpoint.
 
-**Test.** `test_archived_files_of_the_last_checkpoint_are_not_created_again` in `tests/integration/test_file_publication.py`.
+**Test.** `test_archived_files_of_the_last_checkpoint_are_not_created_again` in `tests/integration/file_sinks/test_file_publication.py`.
 
 ## A replaced node
 

@@ -23,7 +23,7 @@ different plans that run at once can pass each other within one publication.
 
 **Cost.** Two more requests for each file marker and each commit, and one fetch for each Kafka marker.
 
-**Test.** `tests/integration/test_marker_ancestry.py`. The fuzzer's seeds
+**Test.** `tests/integration/completeness/test_marker_ancestry.py`. The fuzzer's seeds
 1130413 and 1141103 passed three runs each, as did 60 other sequences.
 
 ## Copies that differ by their overrides

@@ -9,5 +9,5 @@
 **Fix.** An admission reserves the id in the leader's `JobIdReservations` before it reads the log, and the leader releases it once the record is durable.
 Allowing one restore at a time would also do, but many large restores would then exceed the API's timeout.
 
-**Test.** `test_one_of_two_concurrent_restores_is_refused` in `tests/integration/test_savepoint_admission.py`. A first version on a directory passed without the
+**Test.** `test_one_of_two_concurrent_restores_is_refused` in `tests/integration/job_changes/test_savepoint_admission.py`. A first version on a directory passed without the
 fix, because the import was too quick; it now reads the savepoint through a slow S3 proxy.

@@ -15,4 +15,4 @@ sum. One line with all names: readers of the file, the Flink oracle among them, 
 
 **Cost.** A new kind of line, written only for the tables that need it. A file that 0.2.0 exported must be exported again.
 
-**Test.** `tests/integration/test_exported_overrides.py`.
+**Test.** `tests/integration/verification/test_exported_overrides.py`.

@@ -14,4 +14,4 @@ backfills that are under way.
 
 **Cost.** A file that 0.2.0 exported must be exported again.
 
-**Test.** `test_an_empty_partition_holds_the_watermark_until_it_is_idle` in `tests/integration/test_exported_overrides.py`.
+**Test.** `test_an_empty_partition_holds_the_watermark_until_it_is_idle` in `tests/integration/verification/test_exported_overrides.py`.

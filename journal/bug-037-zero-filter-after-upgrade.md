@@ -18,4 +18,4 @@ plans have the same operators, parameters, input types and state layouts. Values
 
 ## Test
 
-`test_unchanged_job_resumes` in `tests/integration/test_first_release_identity.py`. Its two cases with a filter fail without the fix.
+`test_unchanged_job_resumes` in `tests/integration/upgrades/test_first_release_identity.py`. Its two cases with a filter fail without the fix.

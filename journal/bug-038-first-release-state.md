@@ -19,7 +19,7 @@ although its keys differ, counts as changed, and the log says why. Its keys were
 
 ## Test
 
-`test_query_does_not_adopt_the_state_of_another_key` in `tests/integration/test_first_release_identity.py` fails without the fix.
+`test_query_does_not_adopt_the_state_of_another_key` in `tests/integration/upgrades/test_first_release_identity.py` fails without the fix.
 
 ## Still open
 

@@ -11,4 +11,4 @@ files of a concurrent writer, whose entry comes first, are not mistaken for thos
 
 **Cost.** One listing for each claim.
 
-**Test.** `test_files_of_a_release_without_a_commit_log_exclude_an_older_copy` in `tests/integration/test_file_publication.py`.
+**Test.** `test_files_of_a_release_without_a_commit_log_exclude_an_older_copy` in `tests/integration/file_sinks/test_file_publication.py`.

@@ -27,4 +27,4 @@ write of this release. That one command cannot tell an empty replacement from a 
 
 ## The tests
 
-`tests/integration/test_s3_server_list.py`, whose three cases fail at 897b4eb, and `tests/store/sharded_store_test.cpp`.
+`tests/integration/stores/test_s3_server_list.py`, whose three cases fail at 897b4eb, and `tests/store/sharded_store_test.cpp`.

@@ -8,4 +8,4 @@
 
 **Fix.** `run`, `node` and `cluster start` refuse a store that has a savepoint and no log, before they write. One that has both is already a job's store, and still opens.
 
-**Test.** `test_savepoint_is_refused_as_a_store` in `tests/integration/test_savepoint_admission.py`.
+**Test.** `test_savepoint_is_refused_as_a_store` in `tests/integration/job_changes/test_savepoint_admission.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are `bytes`. The encoding is the same, so a damaged store opens again.
 
-**Test.** `test_working_directory_need_not_be_utf8` in `tests/integration/test_savepoint_admission.py`.
+**Test.** `test_working_directory_need_not_be_utf8` in `tests/integration/job_changes/test_savepoint_admission.py`.

@@ -9,4 +9,4 @@
 **Fix.** `VerifySavepoint` reads all that a restore reads. A new savepoint lists its overrides with checksums, and a restore checks them too.
 The overrides of an older savepoint have no checksums, and remain unchecked.
 
-**Test.** `test_inspect_reports_every_damaged_or_missing_object` in `tests/integration/test_savepoint_admission.py`.
+**Test.** `test_inspect_reports_every_damaged_or_missing_object` in `tests/integration/job_changes/test_savepoint_admission.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Admission checks the job against the savepoint's own store first. An import also deletes the overrides of its job id that the savepoint lacks, which covers a killed import.
 
-**Test.** `test_refused_restore_leaves_no_overrides` in `tests/integration/test_savepoint_admission.py`.
+**Test.** `test_refused_restore_leaves_no_overrides` in `tests/integration/job_changes/test_savepoint_admission.py`.

@@ -25,4 +25,4 @@ The cost: a job over CSV files passes a malformed record only with `scan.skip.re
 
 ## Test
 
-The first three tests of `tests/integration/test_source_changes.py` fail without the fix, except for the JSON control.
+The first three tests of `tests/integration/job_changes/test_source_changes.py` fail without the fix, except for the JSON control.

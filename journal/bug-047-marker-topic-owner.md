@@ -15,4 +15,4 @@ The completeness writer does the same, and checks the claim. A claim resets othe
 
 **Cost.** One fetch for each completeness marker. The superseded value stays in the log until compaction, as any does.
 
-**Test.** The two tests with a recreated topic in `tests/integration/test_marker_ancestry.py`.
+**Test.** The two tests with a recreated topic in `tests/integration/completeness/test_marker_ancestry.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `GetDrainedWatermark` uses the same two functions as the marker's writer. It costs nothing.
 
-**Test.** `tests/integration/test_stopped_job_status.py`.
+**Test.** `tests/integration/monitoring/test_stopped_job_status.py`.

@@ -25,4 +25,4 @@ which takes its place in the hashes. Only a refused pattern is accepted there. A
 
 ## The tests
 
-`tests/integration/test_source_patterns.py`, which fails at 897b4eb, and the case `expr_regexp_nested_classes`, recorded from Flink.
+`tests/integration/file_sources/test_source_patterns.py`, which fails at 897b4eb, and the case `expr_regexp_nested_classes`, recorded from Flink.

@@ -33,5 +33,5 @@ copy the value into an operator, which has always truncated it. The fingerprint 
 
 ## The tests
 
-`tests/integration/test_decoded_values.py`, the case `timestamp_sub_millisecond_nested`, which is recorded from Flink, and `avro_invalid_utf8` in `test_message_formats.py`, which runs Flink.
+`tests/integration/formats/test_decoded_values.py`, the case `timestamp_sub_millisecond_nested`, which is recorded from Flink, and `avro_invalid_utf8` in `test_message_formats.py`, which runs Flink.
 All failed before the fix. `test_an_unpaired_surrogate_differs_from_a_question_mark` is expected to fail below a union.

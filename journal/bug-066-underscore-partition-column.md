@@ -9,5 +9,5 @@
 **Fix.** A directory whose name contains `=` is a partition, and is visible. Lockstep's own hidden directories have no `=`. Escaping the underscore
 was rejected because the directories would differ from Flink's, and a refusal because Flink runs the job.
 
-**Test.** `test_the_name_of_a_partition_column_hides_no_rows` in `tests/integration/test_sink_completeness.py`. It used to apply the old rule
+**Test.** `test_the_name_of_a_partition_column_hides_no_rows` in `tests/integration/completeness/test_sink_completeness.py`. It used to apply the old rule
 itself; it now runs `verify` and `diff`, and fails with 897b4eb.

@@ -13,4 +13,4 @@ end of the input would silently write no success file at all.
 `partition-time`, and `process-time` as the consent to Flink's behaviour. Bounded jobs are not refused, since their exit marks the end.
 Nor are sinks that a checkpoint already has: their trigger cannot change, because it decides whether the query has watermarks.
 
-**Test.** `test_an_hourly_partition_has_no_success_file_after_its_first_window` in `tests/integration/test_sink_completeness.py`, which fails with 897b4eb.
+**Test.** `test_an_hourly_partition_has_no_success_file_after_its_first_window` in `tests/integration/completeness/test_sink_completeness.py`, which fails with 897b4eb.

@@ -13,5 +13,5 @@ there. A replaced node confirms its attempt before it prints. That costs three s
 dies just before the first and one that dies just after it leave the same store. Their successor does the same in both cases, so it loses the
 segment in one or repeats it in the other. It repeats it.
 
-**Tests.** In `tests/integration/test_sink_completeness.py`, `test_a_recovery_does_not_print_rows_again` now kills the job once the record exists. The
+**Tests.** In `tests/integration/completeness/test_sink_completeness.py`, `test_a_recovery_does_not_print_rows_again` now kills the job once the record exists. The
 tester's script, which kills a second after the rows, fails with 897b4eb and passes. `test_a_kill_while_rows_are_printed_repeats_none` is expected to fail.

@@ -18,4 +18,4 @@ queue probes behind the flood.
 **Cost.** With a token, more than 256 nodes on one address that connect to a node at the same instant lose links, and retry.
 
 **Test.** `test_headers_are_limited` and `test_idle_connections_take_bounded_memory_and_keep_nobody_out` in
-`tests/integration/test_unauthenticated_clients.py`.
+`tests/integration/security/test_unauthenticated_clients.py`.

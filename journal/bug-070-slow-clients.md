@@ -15,4 +15,4 @@ threads. Boost.Beast has these bounds, but would have replaced the routes and er
 
 **Cost.** The class uses the library's protected `process_request`, whose signature changes in later versions of cpp-httplib.
 
-**Test.** `test_slow_clients_block_no_request` and `test_headers_have_one_deadline` in `tests/integration/test_unauthenticated_clients.py`.
+**Test.** `test_slow_clients_block_no_request` and `test_headers_have_one_deadline` in `tests/integration/security/test_unauthenticated_clients.py`.

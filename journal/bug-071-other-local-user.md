@@ -18,4 +18,4 @@ costs time for every socket of the machine, and can skip entries while sockets c
 **Cost.** Operators of the packaged service need `sudo` or a token. A kernel without `tcp_diag` needs a token for several nodes
 and for the API.
 
-**Test.** The three tests of another user in `tests/integration/test_unauthenticated_clients.py`. They need root.
+**Test.** The three tests of another user in `tests/integration/security/test_unauthenticated_clients.py`. They need root.

@@ -17,4 +17,4 @@ refusal of commented-out options. One function finds URL passwords for both chec
 told from data. `http://user:123/abc@host` reads as a port and a path.
 
 **Test.** `Secrets.EverySpellingThatTheParserReadsIsRefused`, `Secrets.StoredSqlHasNoCommentsAndKeepsLocations`, and
-`test_secret_in_other_syntax_or_in_a_comment_is_not_stored` in `tests/integration/test_cluster_security.py`.
+`test_secret_in_other_syntax_or_in_a_comment_is_not_stored` in `tests/integration/security/test_cluster_security.py`.

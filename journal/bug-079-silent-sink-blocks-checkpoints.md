@@ -10,5 +10,5 @@
 skipped while the limits are unknown. A broker's later rejection names the row as before. Not waiting at all was rejected, because the first
 checkpoint of a healthy job would then be validated only by chance.
 
-**Test.** `test_checkpoints_continue_when_a_node_joins_while_the_sinks_are_silent` in `tests/integration/test_kafka_progress.py`, which fails
+**Test.** `test_checkpoints_continue_when_a_node_joins_while_the_sinks_are_silent` in `tests/integration/kafka_sources/test_kafka_progress.py`, which fails
 with 897b4eb.

@@ -27,4 +27,4 @@ node logs a warning. The fix costs no request while all nodes can join.
 
 ## The test
 
-`test_healthy_nodes_replace_a_leader_that_they_cannot_reach` in `tests/integration/test_cluster_progress.py`. It fails at commit 897b4eb.
+`test_healthy_nodes_replace_a_leader_that_they_cannot_reach` in `tests/integration/cluster/test_cluster_progress.py`. It fails at commit 897b4eb.

@@ -24,4 +24,4 @@ still takes CPU time until it ends.
 
 ## The tests
 
-The two tests named `..._does_not_stop_the_checkpoints_of_another_job` in `tests/integration/test_cluster_progress.py`. Both fail at commit 897b4eb.
+The two tests named `..._does_not_stop_the_checkpoints_of_another_job` in `tests/integration/cluster/test_cluster_progress.py`. Both fail at commit 897b4eb.

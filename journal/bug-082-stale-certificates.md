@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `test_resubmitted_job_reads_its_certificates_again` in `tests/integration/test_resubmission.py`.
+**Test.** `test_resubmitted_job_reads_its_certificates_again` in `tests/integration/job_changes/test_resubmission.py`.

@@ -13,5 +13,5 @@ as part of the flush. Shrinking only after a failure was rejected: a first reque
 
 **Cost.** Four more round trips until a new publisher sends 4 MiB at once. A single message must still fit into the timeout.
 
-**Test.** `test_sink_commits_over_a_slow_link` in `tests/integration/test_kafka_progress.py`, which fails with 897b4eb.
+**Test.** `test_sink_commits_over_a_slow_link` in `tests/integration/kafka_sources/test_kafka_progress.py`, which fails with 897b4eb.
 Its limit of 20 s, for 8 s of transfer, left little margin on a busy machine and is now 60 s. The fix never exceeded 20 s, and 897b4eb does not finish in 120 s.

@@ -17,4 +17,4 @@ A name has `\;` for `;`. A corrupt file still fails, because the damage has no c
 
 ## The tests
 
-`test_skip_entry_gets_past_a_truncated_gzip_file` and `test_suggested_skip_entry_gets_past_a_truncated_avro_file` in `tests/integration/test_unusual_files.py`, which failed before the fix.
+`test_skip_entry_gets_past_a_truncated_gzip_file` and `test_suggested_skip_entry_gets_past_a_truncated_avro_file` in `tests/integration/file_sources/test_unusual_files.py`, which failed before the fix.

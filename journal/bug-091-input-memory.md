@@ -22,7 +22,7 @@ Both use the spill disk: a block for each open file, and a window for each decom
 
 ## The tests
 
-`test_avro_files_stay_within_the_limit` and `test_zstd_files_with_a_long_window_stay_within_the_limit` in `tests/integration/test_resource_bounds.py`, which failed before the fix.
+`test_avro_files_stay_within_the_limit` and `test_zstd_files_with_a_long_window_stay_within_the_limit` in `tests/integration/memory/test_resource_bounds.py`, which failed before the fix.
 
 ## Rolling and fan-in
 
@@ -35,6 +35,6 @@ Rows from other nodes now spill beyond the budget for rows in flight (`ReceiveQu
 Every node kept the plan of each job that it had run, the leader also its manifest and chart samples, and a new leader compiled all finished jobs at once. After 120 Vireo jobs a node had 339 MiB, with a limit of 128.
 
 A node now drops the plan when the job ends. The leader keeps a `CheckpointSummary` of a finished job, and compiles its plan again for each request of the plan's graph. A new leader summarizes four jobs at a time.
-Only the last 8 ended jobs keep their samples. `tests/integration/test_finished_job_memory.py` failed before the fix.
+Only the last 8 ended jobs keep their samples. `tests/integration/memory/test_finished_job_memory.py` failed before the fix.
 
 The leader still keeps the plans of stopped and failed jobs, because it polls their backlog through their connectors.

@@ -6,4 +6,4 @@
 
 **Fix.** The export omits the overrides of tables that the plan no longer has. No query could replay them, so this costs nothing.
 
-**Test.** `test_overrides_are_exported_after_a_query_with_a_hint_was_removed` in `tests/integration/test_stored_replays.py`.
+**Test.** `test_overrides_are_exported_after_a_query_with_a_hint_was_removed` in `tests/integration/verification/test_stored_replays.py`.

@@ -10,4 +10,4 @@ Found by the tester of the control plane.
 first process continues. Retrying the bind after the takeover was rejected: if an unrelated program has the port, it still ends the running job.
 The cost is that a run with a fixed port must be stopped before its successor starts.
 
-**Test.** `test_second_run_with_the_same_api_port_leaves_one_running` in `tests/integration/test_reported_status.py`. It fails at commit 897b4eb.
+**Test.** `test_second_run_with_the_same_api_port_leaves_one_running` in `tests/integration/monitoring/test_reported_status.py`. It fails at commit 897b4eb.

@@ -16,4 +16,4 @@ zlib reads each header, and ISA-L the compressed data and the trailer. A decompr
 
 ## The tests
 
-`test_gzip_members_have_a_name_and_a_comment` in `tests/integration/test_unusual_files.py` failed before the fix. `GzipTest` in `tests/formats/file_source_test.cpp` tries every input size.
+`test_gzip_members_have_a_name_and_a_comment` in `tests/integration/file_sources/test_unusual_files.py` failed before the fix. `GzipTest` in `tests/formats/file_source_test.cpp` tries every input size.

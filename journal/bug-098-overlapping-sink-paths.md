@@ -10,5 +10,5 @@ the same tag to give each sink its own files. The table index was rejected as th
 **One path.** `reference` gave each sink a job id of its own, so the second claim failed. It now has one id, numbers the writers of a destination, and
 writes the markers after the last of them, with their least watermark.
 
-**Tests.** `test_sink_writes_a_partition_directory_of_another_sink` and `test_two_sinks_write_one_path` in `tests/integration/test_unusual_files.py`.
+**Tests.** `test_sink_writes_a_partition_directory_of_another_sink` and `test_two_sinks_write_one_path` in `tests/integration/file_sources/test_unusual_files.py`.
 Both fail with 897b4eb.

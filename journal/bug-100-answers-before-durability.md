@@ -9,4 +9,4 @@
 **Fix.** A stop is answered after an append to the log, which also proves that the node still leads. The status uses the last manifest that the log has. A stop request costs one more append.
 A plain status request is still answered from memory, so a deposed leader can give an old status until its next append fails.
 
-**Test.** `tests/integration/test_durable_answers.py`.
+**Test.** `tests/integration/cluster/test_durable_answers.py`.

@@ -16,7 +16,7 @@ The bound is converted to each table's event time, and compared with that table'
 
 ## Test
 
-`test_a_rollback_an_hour_after_the_watermark_is_accepted_outside_utc` in `tests/integration/test_valid_edits.py` fails without the fix.
+`test_a_rollback_an_hour_after_the_watermark_is_accepted_outside_utc` in `tests/integration/job_changes/test_valid_edits.py` fails without the fix.
 
 ## A new sink beside a hint
 

@@ -1,6 +1,6 @@
 # Bug 104: the tools reject correct output, or write although they only read
 
-Found by the review of the known issues and by the tester of edits. Each test below is in `tests/integration/test_verify_verdicts.py` unless it says otherwise, and fails with 6cdd2df.
+Found by the review of the known issues and by the tester of edits. Each test below is in `tests/integration/verification/test_verify_verdicts.py` unless it says otherwise, and fails with 6cdd2df.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -14,12 +14,12 @@ A probe costs up to 16 connections instead of 2.
 
 **Failed attempt.** Also requiring that the server is still silent, as for S3, kept a leader from ever leaving: `FindMonitor` returns the attempt's monitor, but the silent one belongs to the leader's own plan.
 
-**Test.** `test_broker_with_random_latency_for_all_nodes_puts_none_into_standby` in `tests/integration/test_kafka_connectivity.py` fails without the fix.
+**Test.** `test_broker_with_random_latency_for_all_nodes_puts_none_into_standby` in `tests/integration/kafka_sources/test_kafka_connectivity.py` fails without the fix.
 
 ## Each unreachable table adds 10 s to a start
 
 `UpdatePartitions` listed the tables one after another, so the documented 10 s held for one table only. The listings that a start can do without now run concurrently.
-`test_listing_timeouts_of_silent_tables_overlap` in `tests/integration/test_kafka_progress.py` fails at commit 6cdd2df.
+`test_listing_timeouts_of_silent_tables_overlap` in `tests/integration/kafka_sources/test_kafka_progress.py` fails at commit 6cdd2df.
 
 ## The run on 24 nodes after both fixes
 

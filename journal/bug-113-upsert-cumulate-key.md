@@ -31,5 +31,5 @@ case 3 exchanged and sorted. None of this was timed. Formats and plan identities
 **Not covered.** The branches of a UNION ALL and separate INSERT statements have no order among each other. A session's start repeats only
 if a late record joins an open session and has exactly the start of a fired one, and is treated as unique.
 
-**Test.** `tests/integration/test_upsert_keys.py`: backlogs through each operator, rescales while one shard cannot publish, and a failure while
+**Test.** `tests/integration/kafka_sinks/test_upsert_keys.py`: backlogs through each operator, rescales while one shard cannot publish, and a failure while
 rows wait for their order.

@@ -18,4 +18,4 @@ state, so no right result exists. A job with a checkpoint still accepts it, as i
 
 ## Test
 
-`test_a_first_start_from_a_savepoint_of_flink_is_refused` in `tests/integration/test_migrated_statements.py` fails without the fix.
+`test_a_first_start_from_a_savepoint_of_flink_is_refused` in `tests/integration/queries/test_migrated_statements.py` fails without the fix.

@@ -11,4 +11,4 @@
 savepoint of another job or of a later checkpoint is refused. An earlier savepoint of the same job, or a deleted one, is still ignored, because the
 manual promises that the same command resumes.
 
-**Test.** Four tests of replaced, forgotten, refused and repeated savepoints in `tests/integration/test_savepoint_admission.py`.
+**Test.** Four tests of replaced, forgotten, refused and repeated savepoints in `tests/integration/job_changes/test_savepoint_admission.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each admission has an id, and a node drops its plan when the id changes. Dropping it when the job ends would miss a node that was outside the view at that time.
 
-**Test.** `test_resubmitted_job_asks_the_registry_again` in `tests/integration/test_resubmission.py`.
+**Test.** `test_resubmitted_job_asks_the_registry_again` in `tests/integration/job_changes/test_resubmission.py`.

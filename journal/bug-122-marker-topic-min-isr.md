@@ -14,5 +14,5 @@ The value is capped at the marker topic's replica count, since a greater one cou
 **Cost.** Up to three more `DescribeConfigs` requests for each claim. Without that permission on the output topic, its value is unknown, and the
 brokers' default applies.
 
-**Test.** `test_the_marker_topic_needs_as_many_replicas_as_the_output_topic` in `tests/integration/test_sink_completeness.py`, for a new and an
+**Test.** `test_the_marker_topic_needs_as_many_replicas_as_the_output_topic` in `tests/integration/completeness/test_sink_completeness.py`, for a new and an
 existing topic. Both fail with 897b4eb.

@@ -11,4 +11,4 @@
 one of them again under the new name, so a roll takes only that copy. A trailer in the file was rejected: truncation would make it look like a file of 0.2.0.
 
 **Tests.** `test_a_truncated_pending_file_is_not_rolled`, which fails with 897b4eb, and `test_a_pending_file_without_a_checksum_is_rolled_once`, in
-`tests/integration/test_sink_completeness.py`.
+`tests/integration/completeness/test_sink_completeness.py`.

@@ -20,4 +20,4 @@ With other offsets the query is still replaced: its open windows hold sums over 
 
 ## Test
 
-The first two tests of `tests/integration/test_adopted_state.py` fail without the fix.
+The first two tests of `tests/integration/job_changes/test_adopted_state.py` fail without the fix.

@@ -28,5 +28,5 @@ Every input byte is hashed twice, and a token has 32 more bytes. A resume reads 
 
 ## The tests
 
-`test_an_edit_of_equal_length_in_a_file_fails_the_resume` and `test_a_skipped_appended_record_is_in_the_audit_trail` in `tests/integration/test_source_changes.py` failed before the fix.
+`test_an_edit_of_equal_length_in_a_file_fails_the_resume` and `test_a_skipped_appended_record_is_in_the_audit_trail` in `tests/integration/job_changes/test_source_changes.py` failed before the fix.
 `RefusesAnEditOfEqualLengthOnlyBeforeTheCheckpoint` in `tests/formats/file_source_test.cpp` edits each record in turn.

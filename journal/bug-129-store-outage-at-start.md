@@ -10,4 +10,4 @@ Found by the tester of the connectors.
 repeated create cannot tell its own object from a rival's. Denied access, a missing bucket and a wrong clock still end the process.
 The cost is that a wrong endpoint now makes the process wait instead of exiting.
 
-**Tests.** The two named `..._outlasts_an_outage_of_s3_at_its_start` in `tests/integration/test_reported_status.py`. Both fail at commit 897b4eb.
+**Tests.** The two named `..._outlasts_an_outage_of_s3_at_its_start` in `tests/integration/monitoring/test_reported_status.py`. Both fail at commit 897b4eb.

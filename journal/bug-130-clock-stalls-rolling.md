@@ -9,4 +9,4 @@
 **Fix.** A negative age is due, since an early roll is harmless. The delay of a `process-time` success file had the same fault. It starts again
 instead, since an early success file is not harmless.
 
-**Test.** `test_file_is_rolled_after_the_clock_has_been_corrected` in `tests/integration/test_wrong_node_clock.py`, which fails with 897b4eb.
+**Test.** `test_file_is_rolled_after_the_clock_has_been_corrected` in `tests/integration/cluster/test_wrong_node_clock.py`, which fails with 897b4eb.

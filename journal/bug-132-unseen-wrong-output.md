@@ -13,7 +13,7 @@ out: the broker or a NULL column can replace it with the time of publishing.
 
 **Cost.** The temporary files hold the keys and headers as escaped text.
 
-**Test.** The cases `key` and `header` of `test_a_message_with_a_wrong_key_or_header_is_a_difference` in `tests/integration/test_verify_verdicts.py` fail with 6cdd2df.
+**Test.** The cases `key` and `header` of `test_a_message_with_a_wrong_key_or_header_is_a_difference` in `tests/integration/verification/test_verify_verdicts.py` fail with 6cdd2df.
 
 **What no comparison can decide.** The report also names a wrong idle override, and a wrong value that `diff` explains by another schedule.
 
@@ -24,4 +24,4 @@ out: the broker or a NULL column can replace it with the time of publishing.
 `test_verify_detects_a_row_that_is_lost_to_an_idle_override` shows the first, and is expected to fail.
 
 **Rows of `reconcile`.** `verify` omitted a published row by its value alone. It now takes the key and headers from the staged messages in the earlier entries of the reconciliation log
-(`test_verify_compares_the_key_of_a_published_row` in `tests/integration/test_handover_verdicts.py`, which fails with 6cdd2df).
+(`test_verify_compares_the_key_of_a_published_row` in `tests/integration/cutover/test_handover_verdicts.py`, which fails with 6cdd2df).

@@ -41,4 +41,4 @@ again. Each call to a directory store costs one or two more reads of a small fil
 
 ## The test
 
-`test_job_resumes_after_a_node_has_seen_an_empty_mount_point` in `tests/integration/test_lost_store_mount.py`.
+`test_job_resumes_after_a_node_has_seen_an_empty_mount_point` in `tests/integration/node_health/test_lost_store_mount.py`.

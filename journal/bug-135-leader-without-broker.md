@@ -37,5 +37,5 @@ cannot start for a silent broker. `status` lists a node that left for an immedia
 
 ## The test
 
-`tests/integration/test_leader_without_broker.py`.
+`tests/integration/node_health/test_leader_without_broker.py`.
 It fails at commit 897b4eb.

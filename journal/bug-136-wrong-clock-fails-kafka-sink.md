@@ -34,4 +34,4 @@ A claim changes the setting on an existing marker topic. Without AlterConfigs it
 ## The tests
 
 `test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink` and `test_node_whose_clock_is_behind_writes_current_kafka_timestamps`
-in `tests/integration/test_wrong_node_clock.py`. Both fail with 897b4eb.
+in `tests/integration/cluster/test_wrong_node_clock.py`. Both fail with 897b4eb.

@@ -36,5 +36,5 @@ a segment older than 30 days lists the positions, about 44 requests, in every 25
 
 ## The test
 
-`test_node_with_a_wrong_clock_keeps_the_audit_trail` in `tests/integration/test_wrong_node_clock.py`.
+`test_node_with_a_wrong_clock_keeps_the_audit_trail` in `tests/integration/cluster/test_wrong_node_clock.py`.
 It fails at 897b4eb. `AuditRecordsAreReadOnceUntilTheyExpire` in `tests/cluster/checkpoint_store_test.cpp` covers the positions and the expiry.

@@ -29,4 +29,4 @@ the log's end still fails until the partition reaches that offset.
 
 ## Test
 
-`test_a_skipped_range_may_end_after_the_last_record` in `tests/integration/test_skip_remedies.py`.
+`test_a_skipped_range_may_end_after_the_last_record` in `tests/integration/skips/test_skip_remedies.py`.

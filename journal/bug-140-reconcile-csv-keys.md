@@ -30,5 +30,5 @@ cost of one copy of each line.
 
 ## Test
 
-`test_a_repeated_command_publishes_a_session_once` in `tests/integration/test_reconcile_command.py`. Its last two cases
+`test_a_repeated_command_publishes_a_session_once` in `tests/integration/cutover/test_reconcile_command.py`. Its last two cases
 fail with commit 897b4eb.

@@ -22,7 +22,7 @@ many records it gets, and they are late.
 
 ## Test
 
-`test_a_partition_that_was_idle_at_the_stop_keeps_its_later_records` in `tests/integration/test_reconcile_command.py`.
+`test_a_partition_that_was_idle_at_the_stop_keeps_its_later_records` in `tests/integration/cutover/test_reconcile_command.py`.
 Its unmarked case is the control.
 
 ## Fix
@@ -32,4 +32,4 @@ that the job could have kept.
 
 **Cost.** A later straggler that another idle timeout would have dropped is counted.
 
-**Test.** `test_a_partition_that_was_idle_at_the_stop_keeps_its_later_records` in `tests/integration/test_reconcile_command.py`.
+**Test.** `test_a_partition_that_was_idle_at_the_stop_keeps_its_later_records` in `tests/integration/cutover/test_reconcile_command.py`.

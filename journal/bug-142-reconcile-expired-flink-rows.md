@@ -35,5 +35,5 @@ command that crashed must be repeated before that file is archived.
 
 ## Test
 
-`test_a_reconciled_cutover_does_not_repeat_an_expired_row_of_flink` in `tests/integration/test_reconcile_command.py`.
+`test_a_reconciled_cutover_does_not_repeat_an_expired_row_of_flink` in `tests/integration/cutover/test_reconcile_command.py`.
 Its case `True` fails with commit 897b4eb, as do the next test there and `test_a_savepoint_keeps_what_was_reconciled`.

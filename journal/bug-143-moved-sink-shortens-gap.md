@@ -27,4 +27,4 @@ omits. It costs nothing.
 ## Test
 
 `test_the_gap_of_a_moved_sink_covers_the_windows_that_its_added_query_omits` in
-`tests/integration/test_edit_sequences.py`. Its case without a move is the control.
+`tests/integration/job_changes/test_edit_sequences.py`. Its case without a move is the control.

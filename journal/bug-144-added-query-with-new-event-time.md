@@ -33,6 +33,6 @@ The cost: the edit takes two steps, and a partition that gets no more records ne
 
 ## Test
 
-`test_a_query_that_is_added_with_a_later_event_time_emits_whole_windows` in `tests/integration/test_edit_sequences.py`. It demanded
+`test_a_query_that_is_added_with_a_later_event_time_emits_whole_windows` in `tests/integration/job_changes/test_edit_sequences.py`. It demanded
 that the combined edit succeed; it now demands the refusal, and the same whole windows after the two steps. The test after it has a
 quiet partition. Both fail without the fix.

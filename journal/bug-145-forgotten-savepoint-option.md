@@ -26,5 +26,5 @@ That of [bug 120](bug-120-failed-restore-blocks-savepoint.md): a savepoint repla
 
 ## Test
 
-`test_a_savepoint_is_restored_after_a_refused_start_without_it` in `tests/integration/test_edit_sequences.py`. Its
+`test_a_savepoint_is_restored_after_a_refused_start_without_it` in `tests/integration/job_changes/test_edit_sequences.py`. Its
 unmarked case is the control.

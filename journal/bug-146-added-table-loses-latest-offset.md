@@ -27,5 +27,5 @@ restores.
 
 ## Test
 
-`test_an_added_table_keeps_its_latest_offset_start_after_a_failure` in `tests/integration/test_edit_sequences.py`. Its
+`test_an_added_table_keeps_its_latest_offset_start_after_a_failure` in `tests/integration/job_changes/test_edit_sequences.py`. Its
 case with a skip is the control.

@@ -29,7 +29,7 @@ arguments of rows that the condition drops. A removed condition still replaces t
 
 ## Test
 
-`test_a_having_clause_keeps_the_open_window` in `tests/integration/test_edit_sequences.py`, and
+`test_a_having_clause_keeps_the_open_window` in `tests/integration/job_changes/test_edit_sequences.py`, and
 `test_an_added_key_condition_applies_to_the_groups_of_open_windows` in `test_adopted_state.py`. Both fail without the fix.
 
 ## Window bounds and shared aggregates
@@ -49,5 +49,5 @@ No conversion exists where the condition changes Flink's values, so those edits 
 in order, and the saved partial sums of DOUBLE do not determine that sum. With such a condition, a WHERE above SESSION no longer precedes the forming of sessions, and the
 saved sessions lack the rows that it has dropped.
 
-`tests/integration/test_hoisted_conditions.py` compares 17 edited queries with a job that always had the conditions, and runs sequences of edits and savepoints.
+`tests/integration/job_changes/test_hoisted_conditions.py` compares 17 edited queries with a job that always had the conditions, and runs sequences of edits and savepoints.
 Ten of its eleven cases fail at 6cdd2df; the other pins the two replacements.

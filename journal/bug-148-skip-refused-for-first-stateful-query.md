@@ -25,5 +25,5 @@ A table that is read in order but has no ordered position counts as unread, as i
 
 ## Test
 
-`test_the_first_stateful_query_of_a_table_can_skip_the_record_that_fails_it` in `tests/integration/test_skip_remedies.py`. The case
+`test_the_first_stateful_query_of_a_table_can_skip_the_record_that_fails_it` in `tests/integration/skips/test_skip_remedies.py`. The case
 with the added query fails without the fix.

@@ -24,5 +24,5 @@ let the sink return to its first topic, whose progress the second one has overwr
 
 ## Test
 
-`test_a_kafka_sink_moves_to_an_empty_topic` in `tests/integration/test_edit_sequences.py`, which also tries to move back. The case
+`test_a_kafka_sink_moves_to_an_empty_topic` in `tests/integration/job_changes/test_edit_sequences.py`, which also tries to move back. The case
 with a marker topic fails without the fix.

@@ -26,5 +26,5 @@ An operator inherits state only if one of its queries started before the restore
 
 ## Test
 
-`test_a_query_is_added_over_files_that_a_kafka_query_reads` in `tests/integration/test_edit_sequences.py`, which also resumes on two
+`test_a_query_is_added_over_files_that_a_kafka_query_reads` in `tests/integration/job_changes/test_edit_sequences.py`, which also resumes on two
 nodes. The DOUBLE case fails without the fix.

@@ -30,4 +30,4 @@ An error with a readable id, such as a full disk, still fails the job.
 
 ## The test
 
-`test_job_continues_without_a_follower_whose_store_requests_fail` in `tests/integration/test_lost_store_mount.py`.
+`test_job_continues_without_a_follower_whose_store_requests_fail` in `tests/integration/node_health/test_lost_store_mount.py`.

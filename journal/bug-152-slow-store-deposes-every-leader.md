@@ -40,5 +40,5 @@ before and after the change.
 
 ## The test
 
-`tests/integration/test_slow_store.py`.
+`tests/integration/stores/test_slow_store.py`.
 It fails at commit 897b4eb.

@@ -24,4 +24,4 @@ consumed rows, but not the record's entry in `malformed_records`.
 
 ## The test
 
-`tests/integration/test_partial_record_count.py` fails with 6cdd2df.
+`tests/integration/verification/test_partial_record_count.py` fails with 6cdd2df.

@@ -30,4 +30,4 @@ ended and the job is still active. A process group of their own would have prote
 
 ## The test
 
-`tests/integration/test_process_group_signal.py`.
+`tests/integration/cluster/test_process_group_signal.py`.

@@ -41,5 +41,5 @@ Those windows, and a failing function in a join's condition or below any other o
 
 ## Test
 
-`test_an_expression_that_fails_on_a_row_in_state_is_repaired` in `tests/integration/test_adopted_state.py` has a deduplication, a join and
+`test_an_expression_that_fails_on_a_row_in_state_is_repaired` in `tests/integration/job_changes/test_adopted_state.py` has a deduplication, a join and
 a join's condition, and fails without the fix. It replaces the test that demanded a skip, and expects the same totals.

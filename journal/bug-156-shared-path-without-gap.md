@@ -25,5 +25,5 @@ earlier gaps of a table that leaves. Their marker then waits for an acknowledgem
 
 ## Test
 
-`test_a_shared_path_has_a_gap_once_a_query_leaves_it` in `tests/integration/test_edit_sequences.py`. Its case with a removal
+`test_a_shared_path_has_a_gap_once_a_query_leaves_it` in `tests/integration/job_changes/test_edit_sequences.py`. Its case with a removal
 is the control.

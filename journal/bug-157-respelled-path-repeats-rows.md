@@ -27,5 +27,5 @@ The cost: admission reads one small file for each new file sink.
 
 ## Test
 
-`test_a_query_that_would_repeat_rows_in_a_shared_path_is_refused` in `tests/integration/test_edit_sequences.py`. The cases with a
+`test_a_query_that_would_repeat_rows_in_a_shared_path_is_refused` in `tests/integration/job_changes/test_edit_sequences.py`. The cases with a
 trailing slash and a symbolic link fail without the fix.

@@ -28,4 +28,4 @@ prefix, still need a pattern that excludes the topic. A job that already reads a
 
 ## Test
 
-`test_topic_pattern_reads_only_the_rows_of_a_sink` in `tests/integration/test_connector_differences.py`.
+`test_topic_pattern_reads_only_the_rows_of_a_sink` in `tests/integration/formats/test_connector_differences.py`.

@@ -48,4 +48,4 @@ field once, with a value of its type; no table gets `ignore-parse-errors` or `fa
 
 ## Test
 
-`test_unused_column_of_a_json_file_changes_no_row` in `tests/integration/test_connector_differences.py`.
+`test_unused_column_of_a_json_file_changes_no_row` in `tests/integration/formats/test_connector_differences.py`.

@@ -24,5 +24,5 @@ The id of such a row in `sink.skip.rows` changes.
 
 ## Test
 
-`test_header_with_a_null_value_is_omitted` in `tests/integration/test_connector_differences.py`.
+`test_header_with_a_null_value_is_omitted` in `tests/integration/formats/test_connector_differences.py`.
 Both NULL cases fail with 897b4eb.

@@ -27,4 +27,4 @@ refuses and whose values are right, such as a plain `long`, stay accepted, since
 
 ## Test
 
-`test_avro_schema_must_have_the_logical_type_of_its_column` in `tests/integration/test_connector_differences.py`.
+`test_avro_schema_must_have_the_logical_type_of_its_column` in `tests/integration/formats/test_connector_differences.py`.

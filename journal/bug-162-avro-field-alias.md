@@ -23,5 +23,5 @@ A field alias applies only if the writer's record has the full name of the reade
 
 ## Test
 
-`test_avro_field_alias_applies_only_within_its_record` in `tests/integration/test_connector_differences.py` fails at 897b4eb.
+`test_avro_field_alias_applies_only_within_its_record` in `tests/integration/formats/test_connector_differences.py` fails at 897b4eb.
 The cases `avro_field_alias_of_*` in `test_message_formats.py` compare namespaces and record aliases with unmodified Flink.

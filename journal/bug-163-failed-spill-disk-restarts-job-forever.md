@@ -31,5 +31,5 @@ rejected, because the page cache would answer it. Each return of a node whose di
 
 ## The test
 
-`tests/integration/test_failed_spill_disk.py`.
+`tests/integration/node_health/test_failed_spill_disk.py`.
 It fails at commit 897b4eb.

@@ -35,5 +35,5 @@ server would exclude every follower. The monitor sends nothing while the servers
 
 ## The test
 
-`tests/integration/test_lost_s3_server.py`.
+`tests/integration/node_health/test_lost_s3_server.py`.
 It fails at commit 897b4eb.

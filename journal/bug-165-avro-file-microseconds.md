@@ -28,4 +28,4 @@ The Kafka sink is unchanged, because its bytes equal Flink's.
 
 ## Test
 
-`test_avro_file_has_timestamps_in_the_unit_of_its_schema` in `tests/integration/test_connector_differences.py`.
+`test_avro_file_has_timestamps_in_the_unit_of_its_schema` in `tests/integration/formats/test_connector_differences.py`.

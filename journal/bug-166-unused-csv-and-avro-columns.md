@@ -39,6 +39,6 @@ shift the row indexes in saved positions, and a skip of that record would drop t
 
 ## Test
 
-`test_csv_file_may_lack_an_unused_column` in `tests/integration/test_connector_differences.py`.
+`test_csv_file_may_lack_an_unused_column` in `tests/integration/formats/test_connector_differences.py`.
 `test_a_blank_csv_line_is_a_row_if_it_has_a_computed_event_time` and `test_blank_csv_lines_become_rows_once_an_edited_job_reads_one_column` in
 `test_file_input_edge_cases.py` fail at 6cdd2df. Their rows follow from the rule above and were not recorded from Flink.

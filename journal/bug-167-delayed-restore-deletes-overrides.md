@@ -39,4 +39,4 @@ its admission again. Otherwise the listed objects predate any checkpoint of the 
 ## The tests
 
 `test_delayed_restore_keeps_the_overrides_of_the_running_job` and
-`test_failed_restore_keeps_the_overrides_of_the_earlier_restore` in `tests/integration/test_control_plane_faults.py`.
+`test_failed_restore_keeps_the_overrides_of_the_earlier_restore` in `tests/integration/cluster/test_control_plane_faults.py`.

@@ -26,4 +26,4 @@ error, so that a mistyped path cannot leave an outdated savepoint in effect.
 
 ## The test
 
-`test_same_command_resumes_after_access_to_the_savepoint_has_ended` in `tests/integration/test_control_plane_faults.py`.
+`test_same_command_resumes_after_access_to_the_savepoint_has_ended` in `tests/integration/cluster/test_control_plane_faults.py`.

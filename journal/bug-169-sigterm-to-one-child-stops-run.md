@@ -24,4 +24,4 @@ and `run` exits with status 3.
 
 ## The test
 
-`test_run_continues_after_sigterm_to_one_child` in `tests/integration/test_control_plane_faults.py`.
+`test_run_continues_after_sigterm_to_one_child` in `tests/integration/cluster/test_control_plane_faults.py`.

@@ -30,5 +30,5 @@ read-only on all nodes now stalls the jobs with warnings until it is writable. A
 ## The test
 
 `test_job_continues_without_a_follower_whose_store_has_become_read_only` in
-`tests/integration/test_control_plane_faults.py`.
+`tests/integration/cluster/test_control_plane_faults.py`.
 It fails at commit 897b4eb.

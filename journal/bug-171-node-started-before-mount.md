@@ -25,4 +25,4 @@ A node that finds another id than its own exits with status 3, so its service ma
 
 ## The test
 
-`test_node_joins_or_exits_once_its_volume_is_mounted` in `tests/integration/test_control_plane_faults.py`.
+`test_node_joins_or_exits_once_its_volume_is_mounted` in `tests/integration/cluster/test_control_plane_faults.py`.

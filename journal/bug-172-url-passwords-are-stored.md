@@ -25,4 +25,4 @@ another meaning, in which `user` is the host.
 
 ## The test
 
-`test_password_in_a_url_is_not_stored` in `tests/integration/test_control_plane_faults.py`.
+`test_password_in_a_url_is_not_stored` in `tests/integration/cluster/test_control_plane_faults.py`.

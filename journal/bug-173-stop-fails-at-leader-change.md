@@ -25,4 +25,4 @@ The client repeats a stop, as it does a GET, for 10 s from the first failure.
 
 ## The test
 
-`test_stop_continues_with_the_successor_of_a_paused_leader` in `tests/integration/test_control_plane_faults.py`.
+`test_stop_continues_with_the_successor_of_a_paused_leader` in `tests/integration/cluster/test_control_plane_faults.py`.

@@ -66,7 +66,7 @@ cleaned between the abort and the takeover. Transactions of earlier releases hav
 
 ## Test
 
-`tests/integration/test_kafka_partial_commit.py`. One test restarts a real coordinator whose followers were paused; with
+`tests/integration/kafka_sinks/test_kafka_partial_commit.py`. One test restarts a real coordinator whose followers were paused; with
 256570b it had 407 of 600 rows twice. It tears the transaction only if the broker starts within its 15 s session, and one
 run of 256570b on a loaded machine passed. The others always do: they write the deposed coordinator's COMMIT to chosen
 partitions, also those of a repair.

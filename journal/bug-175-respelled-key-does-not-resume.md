@@ -34,5 +34,5 @@ have changed still need `--allow-changes`: their state is grouped by the wrong k
 
 ## Test
 
-`test_unchanged_window_join_resumes` in `tests/integration/test_second_release_identity.py`, and the 44 jobs of
+`test_unchanged_window_join_resumes` in `tests/integration/upgrades/test_second_release_identity.py`, and the 44 jobs of
 `tests/plans/256570b-spellings.zst`.

@@ -32,5 +32,5 @@ but moves to another cluster keeps its listing, as in release 0.2.0.
 
 ## Test
 
-`test_topics_of_two_clusters_keep_their_starts_before_the_first_checkpoint` in `tests/integration/test_edit_remedies.py`. The control
+`test_topics_of_two_clusters_keep_their_starts_before_the_first_checkpoint` in `tests/integration/job_changes/test_edit_remedies.py`. The control
 uses two topic names. With `is_edit`, one edit adds both tables.

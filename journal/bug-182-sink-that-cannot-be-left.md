@@ -36,7 +36,7 @@ replace the query first.
 ## Test
 
 `test_a_savepoint_that_its_sink_refuses_is_restored_with_a_new_sink` and `test_a_sink_whose_topic_was_deleted_is_removed` in
-`tests/integration/test_edit_remedies.py`. The controls stop the job first.
+`tests/integration/job_changes/test_edit_remedies.py`. The controls stop the job first.
 `test_lost_sink.py` has the other sinks and edits, the refusal with
 pending output, the consent, and a failed query that is removed with its sink.
 
@@ -44,5 +44,5 @@ pending output, the consent, and a failed query that is removed with its sink.
 
 A bounded job was killed after its final checkpoint and before a Kafka sink had committed, and the topic was deleted. Every edit was
 refused, because a final manifest had to match the job. An undrained final manifest now accepts an edit that only moves or removes sinks,
-with the same consent. `test_a_sink_that_is_lost_after_the_final_checkpoint_is_moved_or_removed` in `tests/integration/test_lost_sink.py`
+with the same consent. `test_a_sink_that_is_lost_after_the_final_checkpoint_is_moved_or_removed` in `tests/integration/file_sinks/test_lost_sink.py`
 fails without that.

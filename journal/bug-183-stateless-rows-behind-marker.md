@@ -34,5 +34,5 @@ The cost: such a query needs a new sink if the job was stopped while its statele
 
 ## Test
 
-`test_an_added_stateless_query_writes_nothing_behind_the_marker` in `tests/integration/test_edit_remedies.py`. The case `none` is
+`test_an_added_stateless_query_writes_nothing_behind_the_marker` in `tests/integration/job_changes/test_edit_remedies.py`. The case `none` is
 the control.

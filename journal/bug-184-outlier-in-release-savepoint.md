@@ -28,5 +28,5 @@ The cost: such a table accepts no new query for the rest of the job's life.
 
 ## Test
 
-`test_a_query_that_is_added_after_an_outlier_of_a_release_emits_whole_windows` in `tests/integration/test_edit_remedies.py`. The
+`test_a_query_that_is_added_after_an_outlier_of_a_release_emits_whole_windows` in `tests/integration/job_changes/test_edit_remedies.py`. The
 control uses the store. The savepoint's case expects the refusal, and follows it.

@@ -35,4 +35,4 @@ it read in under a minute. An earlier start helps unless those records have expi
 ## Test
 
 `test_reconcile_publishes_no_short_session_whatever_record_retention_leaves_first` in
-`tests/integration/test_incomplete_replay_input.py`. Its first case is the control.
+`tests/integration/verification/test_incomplete_replay_input.py`. Its first case is the control.

@@ -34,5 +34,5 @@ differences without a deleted topic's records.
 
 ## Test
 
-The two tests with the fixture `two_topic_directory` in `tests/integration/test_incomplete_replay_input.py`. Their
+The two tests with the fixture `two_topic_directory` in `tests/integration/verification/test_incomplete_replay_input.py`. Their
 first cases are the controls.

@@ -31,5 +31,5 @@ One more line for each partition. An earlier export must be repeated.
 
 ## Test
 
-The two tests whose names start with `test_a_backfill` in `tests/integration/test_incomplete_replay_input.py`. Their
+The two tests whose names start with `test_a_backfill` in `tests/integration/verification/test_incomplete_replay_input.py`. Their
 first cases are the controls.

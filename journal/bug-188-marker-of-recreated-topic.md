@@ -33,4 +33,4 @@ job's very first marker while that is uncommitted.
 ## Test
 
 `test_a_running_job_does_not_raise_the_marker_of_a_topic_that_another_job_has_claimed` in
-`tests/integration/test_marker_consistency.py`. `test_a_new_job_resets_the_marker_of_a_recreated_topic` is the control.
+`tests/integration/completeness/test_marker_consistency.py`. `test_a_new_job_resets_the_marker_of_a_recreated_topic` is the control.

@@ -32,4 +32,4 @@ No further request.
 ## Test
 
 `test_a_savepoint_is_restored_after_its_job_has_only_raised_the_marker` in
-`tests/integration/test_marker_consistency.py`. Its first case is the control.
+`tests/integration/completeness/test_marker_consistency.py`. Its first case is the control.

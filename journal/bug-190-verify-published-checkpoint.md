@@ -30,7 +30,7 @@ One listing for each file sink, and one more read of the marker topic for each K
 ## Test
 
 `test_a_row_of_a_published_checkpoint_must_be_visible_although_the_store_has_it` in
-`tests/integration/test_marker_consistency.py`. The test before it is the control, with a window query.
+`tests/integration/completeness/test_marker_consistency.py`. The test before it is the control, with a window query.
 
 ## Kafka sinks
 

@@ -31,7 +31,7 @@ checkpoint requests have one more flag.
 
 ## Test
 
-`test_a_session_query_that_fails_while_it_emits_is_replaced` in `tests/integration/test_edit_remedies.py`. The control does not spill.
+`test_a_session_query_that_fails_while_it_emits_is_replaced` in `tests/integration/job_changes/test_edit_remedies.py`. The control does not spill.
 The test after it has two nodes, and a second query in the same operator.
 
 ## If the replay itself fails
@@ -43,5 +43,5 @@ The transform before an ordered aggregate now checks the event time, so that rec
 works. The check costs one scan of the column's null flags, if it has any. For other failures, and logs that already have such a record, an edit
 that keeps no member of the operator is accepted, and the restore discards its shards. A healthy query of that operator must be replaced too.
 
-`tests/integration/test_failed_log_replay.py` has a test for each, and both fail without the fix. They replace the test that
+`tests/integration/skips/test_failed_log_replay.py` has a test for each, and both fail without the fix. They replace the test that
 accepted a replacement after the NULL event time.

@@ -38,4 +38,4 @@ still has the bug.
 
 ## The test
 
-`test_partition_below_min_in_sync_replicas_does_not_become_idle` in `tests/integration/test_source_outages.py`.
+`test_partition_below_min_in_sync_replicas_does_not_become_idle` in `tests/integration/watermarks/test_source_outages.py`.

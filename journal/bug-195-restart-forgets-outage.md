@@ -44,4 +44,4 @@ checkpoint has recorded it.
 ## The tests
 
 `test_outage_during_the_start_of_a_job_makes_no_record_late` and `test_outage_that_restarts_a_job_makes_no_record_late`
-in `tests/integration/test_source_outages.py`.
+in `tests/integration/watermarks/test_source_outages.py`.

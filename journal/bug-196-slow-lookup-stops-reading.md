@@ -30,4 +30,4 @@ brokers would never become idle. The cost is that a deposed leader is read for u
 
 ## The test
 
-`test_slow_broker_only_delays_a_job` in `tests/integration/test_source_outages.py`.
+`test_slow_broker_only_delays_a_job` in `tests/integration/watermarks/test_source_outages.py`.

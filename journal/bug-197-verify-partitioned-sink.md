@@ -24,5 +24,5 @@ That costs up to three more calls of the encoder for 1,024 rows.
 
 ## Test
 
-`test_a_sink_is_verified_while_rows_beyond_its_marker_await_a_roll` in `tests/integration/test_marker_consistency.py`.
+`test_a_sink_is_verified_while_rows_beyond_its_marker_await_a_roll` in `tests/integration/completeness/test_marker_consistency.py`.
 Its case `partitioned` fails with 6cdd2df, and `plain` is the control.

@@ -33,4 +33,4 @@ A deduplication by both bounds, with a cast of either, keeps its new plan: it is
 
 ## Test
 
-`test_unchanged_query_resumes` in `tests/integration/test_needless_plan_changes.py`. All of its cases pass at commit 256570b.
+`test_unchanged_query_resumes` in `tests/integration/upgrades/test_needless_plan_changes.py`. All of its cases pass at commit 256570b.

@@ -23,4 +23,4 @@ says so. The high watermark alone does not decide, because that of a new leader 
 **Cost.** A takeover that finds an abort sends one more `ListOffsets` to each leader, and one for each range beyond the high watermark.
 
 **Tests.** `test_aborted_transaction_whose_records_are_truncated_is_published_again` and
-`test_log_ends_at_the_last_offset_of_a_transaction` in `tests/integration/test_kafka_sink_stalls.py`.
+`test_log_ends_at_the_last_offset_of_a_transaction` in `tests/integration/kafka_sinks/test_kafka_sink_stalls.py`.

@@ -17,5 +17,5 @@ so 15 ms for each request would exceed the default timeout of 60 s.
 **Fix.** The repair no longer copies batches. It consists of ordinary transactions, with their deadline and their progress
 ([bug 174](bug-174-partial-kafka-commit.md#after-compaction)). Only the reads of the outcomes are sequential, and they precede the transaction.
 
-**Test.** `test_repair_of_many_partitions_ends_within_the_transaction_timeout` in `tests/integration/test_kafka_sink_stalls.py`.
+**Test.** `test_repair_of_many_partitions_ends_within_the_transaction_timeout` in `tests/integration/kafka_sinks/test_kafka_sink_stalls.py`.
 It fails with 897b4eb, as does `test_repair_takes_several_transactions_on_a_slow_link`.

@@ -18,4 +18,4 @@ nodes' output together.
 **Cost.** While an ordered sink is down, the store holds up to 1 GiB for each of its shards, which is the documented limit for each node.
 No test covers the byte limit of an ordered sink.
 
-**Test.** `test_input_continues_while_an_ordered_sink_is_down` in `tests/integration/test_kafka_sink_stalls.py`.
+**Test.** `test_input_continues_while_an_ordered_sink_is_down` in `tests/integration/kafka_sinks/test_kafka_sink_stalls.py`.

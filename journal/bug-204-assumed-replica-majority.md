@@ -32,4 +32,4 @@ become idle until the other returns.
 
 ## The test
 
-`test_job_without_describe_configs_continues_on_one_of_two_brokers` in `tests/integration/test_outage_isolation.py`.
+`test_job_without_describe_configs_continues_on_one_of_two_brokers` in `tests/integration/watermarks/test_outage_isolation.py`.

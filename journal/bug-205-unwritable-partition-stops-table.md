@@ -35,5 +35,5 @@ The cost is that a retried record takes effect in a later step than its timestam
 
 ## The test
 
-`test_partition_below_min_in_sync_replicas_holds_only_the_watermark` in `tests/integration/test_outage_isolation.py`,
+`test_partition_below_min_in_sync_replicas_holds_only_the_watermark` in `tests/integration/watermarks/test_outage_isolation.py`,
 and `IdlenessTimerTest.PartitionThatRejectsWritesIsInAnOutage`.

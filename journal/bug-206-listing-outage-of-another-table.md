@@ -29,5 +29,5 @@ own](bug-208-new-leader-forgets-outage.md), which starts before the first listin
 ## The test
 
 `test_table_that_is_unreachable_at_the_start_does_not_suspend_idleness_in_another` in
-`tests/integration/test_outage_isolation.py`.
+`tests/integration/watermarks/test_outage_isolation.py`.
 It fails with commit 897b4eb.

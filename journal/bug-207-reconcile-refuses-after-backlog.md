@@ -37,5 +37,5 @@ The cost, only in such jobs, is a comparison for each row, which was not measure
 
 ## The test
 
-`test_reconcile_does_not_need_the_oldest_record_of_a_backlog` in `tests/integration/test_reconcile_after_retention.py`.
+`test_reconcile_does_not_need_the_oldest_record_of_a_backlog` in `tests/integration/cutover/test_reconcile_after_retention.py`.
 Its second case fails with commit 897b4eb, as does `test_bounds_of_a_backlog_survive_a_restart`.

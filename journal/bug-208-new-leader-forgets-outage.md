@@ -48,5 +48,5 @@ process on a machine whose clock is behind underestimates the outage by that dif
 
 ## The test
 
-`test_killing_the_leader_during_an_outage_makes_no_record_late` in `tests/integration/test_outage_across_leaders.py`.
+`test_killing_the_leader_during_an_outage_makes_no_record_late` in `tests/integration/watermarks/test_outage_across_leaders.py`.
 It fails with commit 897b4eb.

@@ -32,4 +32,4 @@ in-sync replicas and the next lookup, which it makes every 500 ms.
 
 ## The test
 
-`test_idle_partition_that_rejects_writes_makes_no_record_late` in `tests/integration/test_idle_partition_rejects_writes.py`.
+`test_idle_partition_that_rejects_writes_makes_no_record_late` in `tests/integration/watermarks/test_idle_partition_rejects_writes.py`.

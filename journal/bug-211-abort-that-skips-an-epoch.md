@@ -16,5 +16,5 @@ With transaction version 2, which a new cluster has by default, Kafka 4.0.0 incr
 **Fix.** The repair from the checkpoint (`bug-174-partial-kafka-commit.md`) removed it: a control batch of any later epoch now decides the
 records that precede it.
 
-**Test.** `test_sink_resumes_after_an_abort_that_skips_an_epoch` in `tests/integration/test_kafka_releases.py`, which installs Kafka 4.0.0.
+**Test.** `test_sink_resumes_after_an_abort_that_skips_an_epoch` in `tests/integration/kafka_sinks/test_kafka_releases.py`, which installs Kafka 4.0.0.
 It fails with 897b4eb.

@@ -20,4 +20,4 @@ sink reads the other parts in `OutputPublisher::ReadIndexes`, which keeps those 
 
 **Fix.** `AddUnits`, through which every part index passes, removes those outputs.
 
-**Test.** `tests/integration/test_discarded_ordered_output.py`.
+**Test.** `tests/integration/kafka_sinks/test_discarded_ordered_output.py`.

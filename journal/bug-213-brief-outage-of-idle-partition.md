@@ -33,4 +33,4 @@ Each records two more overrides for each idle partition. An interruption of less
 
 ## The test
 
-`test_brief_outage_of_an_idle_partition_makes_no_record_late` in `tests/integration/test_unnoticed_outages.py`. It fails with commit 897b4eb.
+`test_brief_outage_of_an_idle_partition_makes_no_record_late` in `tests/integration/watermarks/test_unnoticed_outages.py`. It fails with commit 897b4eb.

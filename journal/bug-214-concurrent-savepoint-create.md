@@ -29,5 +29,5 @@ command would block its repetition.
 
 ## The test
 
-`test_delayed_create_keeps_the_savepoint_of_its_repetition` in `tests/integration/test_operator_commands.py`.
+`test_delayed_create_keeps_the_savepoint_of_its_repetition` in `tests/integration/commands/test_operator_commands.py`.
 Its first case is the control.

@@ -24,5 +24,5 @@ follows no redirect, and reads the store again instead.
 
 ## The test
 
-`test_stop_does_not_affect_the_cluster_of_another_store` in `tests/integration/test_operator_commands.py`.
+`test_stop_does_not_affect_the_cluster_of_another_store` in `tests/integration/commands/test_operator_commands.py`.
 Its first case is the control.

@@ -26,5 +26,5 @@ reuse numbers, and it does not check that the savepoint's branch is in the manif
 
 ## The test
 
-`test_savepoint_of_another_branch_is_refused` in `tests/integration/test_operator_commands.py`.
+`test_savepoint_of_another_branch_is_refused` in `tests/integration/commands/test_operator_commands.py`.
 Its first case is the control.

@@ -23,5 +23,5 @@ text exits with status 2: "the location '/current/directory/s3a://bucket/prefix'
 
 ## The test
 
-`test_savepoint_is_restored_from_the_location_that_created_it` in `tests/integration/test_operator_commands.py`.
+`test_savepoint_is_restored_from_the_location_that_created_it` in `tests/integration/commands/test_operator_commands.py`.
 Its first case is the control.

@@ -25,5 +25,5 @@ waits if 16 submissions are slow at once.
 
 ## The test
 
-`test_liveness_probe_is_answered_during_slow_restores` in `tests/integration/test_operator_commands.py`.
+`test_liveness_probe_is_answered_during_slow_restores` in `tests/integration/commands/test_operator_commands.py`.
 Its first case is the control.

@@ -36,5 +36,5 @@ without new records is read.
 
 ## The test
 
-`test_outage_of_a_partition_with_a_full_buffer_makes_no_record_late` in `tests/integration/test_unnoticed_outages.py`. It fails with commit 897b4eb.
+`test_outage_of_a_partition_with_a_full_buffer_makes_no_record_late` in `tests/integration/watermarks/test_unnoticed_outages.py`. It fails with commit 897b4eb.
 `availability_history_test.cpp` covers the backlog of a partition that rejects writes.

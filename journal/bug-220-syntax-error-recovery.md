@@ -37,5 +37,5 @@ with a NUL byte between tokens gave no row in either engine, so that report was 
 
 ## The test
 
-`test_csv_record_with_text_after_a_closing_quote_is_skipped_whole` in `tests/integration/test_syntax_error_recovery.py`. It fails at
+`test_csv_record_with_text_after_a_closing_quote_is_skipped_whole` in `tests/integration/formats/test_syntax_error_recovery.py`. It fails at
 897b4eb. `CsvSplitterTest` checks that the read size has no effect. `test_json_reading_continues_after_the_character_of_an_invalid_escape` covers the escape.

@@ -15,5 +15,5 @@ entries. Its remedy in `s3_client.cpp` covers only bodies of up to 64 KiB. Amazo
 **Fix.** A part file's body now goes to a staged object ([bug 24](bug-024-archived-files.md)), and a pending file's name has a checksum. All writers of
 either key have the same content, so `ObjectStore::CreateOrReplace` uploads it without a condition, for which MinIO takes no lock until the body is there.
 
-**Test.** `tests/integration/test_interrupted_upload.py`, which now pauses the node at the staged upload too. It fails with 897b4eb, and with
+**Test.** `tests/integration/file_sinks/test_interrupted_upload.py`, which now pauses the node at the staged upload too. It fails with 897b4eb, and with
 the staged upload still conditional.

@@ -31,5 +31,5 @@ version only for jobs with new state was rejected, since every new field would n
 
 ## The test
 
-`test_checkpoint_with_an_ordering_operator_has_a_later_format_version` in `tests/integration/test_release_change.py`.
+`test_checkpoint_with_an_ordering_operator_has_a_later_format_version` in `tests/integration/upgrades/test_release_change.py`.
 The tests have no binary of 0.2.0, so it checks the version that would make that release refuse the checkpoint.

@@ -27,5 +27,5 @@ because an admission must refuse that change of order. Such a job still fails at
 
 ## The test
 
-`test_running_kafka_job_of_the_first_release_resumes` in `tests/integration/test_release_change.py`. It passes with the
+`test_running_kafka_job_of_the_first_release_resumes` in `tests/integration/upgrades/test_release_change.py`. It passes with the
 binary of 0.1.0.

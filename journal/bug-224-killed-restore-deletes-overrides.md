@@ -26,5 +26,5 @@ it is about to change. A job with such a manifest imports its savepoint again, a
 
 ## The test
 
-`test_killed_restore_keeps_the_overrides_of_the_earlier_restore` in `tests/integration/test_replaced_restore.py`. Its
+`test_killed_restore_keeps_the_overrides_of_the_earlier_restore` in `tests/integration/job_changes/test_replaced_restore.py`. Its
 first case is the control.

@@ -25,4 +25,4 @@ record a restore, and a savepoint of the store's own checkpoint is not imported,
 
 ## The test
 
-`test_submit_reports_that_it_ignores_an_unreadable_savepoint` in `tests/integration/test_replaced_restore.py`.
+`test_submit_reports_that_it_ignores_an_unreadable_savepoint` in `tests/integration/job_changes/test_replaced_restore.py`.

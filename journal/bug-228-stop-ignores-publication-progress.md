@@ -14,4 +14,4 @@ instead of the one that was published then. A sink that is still behind the save
 **Fix.** Any rise of the published checkpoint is progress. It is the highest of all attempts, so restarts do not count. With fixed
 periods, a rise early in one would delay giving up to 60 s. Progress is therefore checked every second, and the 30 s start at the last one.
 
-**Test.** `tests/integration/test_stop_with_backlog.py`. It fails at commit 897b4eb.
+**Test.** `tests/integration/cluster/test_stop_with_backlog.py`. It fails at commit 897b4eb.

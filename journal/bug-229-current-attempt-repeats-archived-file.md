@@ -19,4 +19,4 @@ before the upload began. Both late writers belong to the current attempt, so a c
 **Fix.** After it has staged a file, a roller reads the roll log again, and a recovering publisher the record (`bug-024-archived-files.md`).
 The tables of one path also take turns in `FinalizeOutput`.
 
-**Test.** `tests/integration/test_archiving_races.py`. Both triggers fail with 897b4eb.
+**Test.** `tests/integration/file_sinks/test_archiving_races.py`. Both triggers fail with 897b4eb.

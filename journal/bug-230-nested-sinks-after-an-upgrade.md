@@ -11,7 +11,7 @@ In a directory the job failed in all four runs. So did a new job whose inner pat
 **Cause.** The fix of bug 98 tags file names only in a directory that is first claimed under a partition's name, so these sinks still choose equal
 names. `S3Store::CreateFenced` assumes that all writers of a key have the same content: they share the staged object, and both copy it without a condition.
 
-**Test.** `test_nested_sinks_do_not_replace_each_others_files` in `tests/integration/test_lost_sink_files.py`.
+**Test.** `test_nested_sinks_do_not_replace_each_others_files` in `tests/integration/file_sinks/test_lost_sink_files.py`.
 
 **Fix.** The claim of such a directory records in `_lockstep/tagged-from` the checkpoint after the commit log's last, of which no file can exist yet. Files
 carry the tag from there on. A directory's path is also resolved through links. The test now requires both files and exit status 0. A checkpoint that the

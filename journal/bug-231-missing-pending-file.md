@@ -10,7 +10,7 @@ Without the deletion both rows were published.
 **Cause.** `FileRoller::CollectPendingFiles` takes a roll's inputs from a listing, and nothing records which files were written. Only a file that
 disappears between the roll's log entry and its read is noticed.
 
-**Test.** `test_a_missing_pending_file_fails_the_job` in `tests/integration/test_lost_sink_files.py`.
+**Test.** `test_a_missing_pending_file_fails_the_job` in `tests/integration/file_sinks/test_lost_sink_files.py`.
 
 **Fix.** After each pending file, its publisher creates a record under `_lockstep/unrolled/`. The leader compares the records with the listing before it plans a
 roll or raises the marker, and fails the job for a missing file. That costs two more requests for each pending file, and a listing for each checkpoint.

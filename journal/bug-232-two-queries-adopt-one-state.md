@@ -25,4 +25,4 @@ a key, which replaced a query whose state was right.
 
 ## Test
 
-`test_two_queries_that_gain_key_conditions_keep_their_own_states` in `tests/integration/test_state_adoption_limits.py`. The control adds another condition.
+`test_two_queries_that_gain_key_conditions_keep_their_own_states` in `tests/integration/job_changes/test_state_adoption_limits.py`. The control adds another condition.

@@ -33,4 +33,4 @@ which query had failed was rejected: its own windows would still mix two version
 
 ## Test
 
-`test_an_edit_after_a_malformed_record_emits_only_whole_windows` in `tests/integration/test_state_adoption_limits.py`. The control has no failure.
+`test_an_edit_after_a_malformed_record_emits_only_whole_windows` in `tests/integration/job_changes/test_state_adoption_limits.py`. The control has no failure.

@@ -22,4 +22,4 @@ Every call has the job's zone, and `RemoveUnusedTimeZones` removes it only from 
 
 ## Test
 
-`test_the_time_zone_changes_for_an_event_time_without_a_zone` in `tests/integration/test_state_adoption_limits.py`. The control has a TIMESTAMP column.
+`test_the_time_zone_changes_for_an_event_time_without_a_zone` in `tests/integration/job_changes/test_state_adoption_limits.py`. The control has a TIMESTAMP column.

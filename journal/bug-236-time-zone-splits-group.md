@@ -22,4 +22,4 @@ The state is not adopted if an expression below a stateful operator may use the 
 
 ## Test
 
-`test_a_time_zone_change_does_not_split_a_group_by_another_timestamp` in `tests/integration/test_state_adoption_limits.py`. The control's timestamp is in December.
+`test_a_time_zone_change_does_not_split_a_group_by_another_timestamp` in `tests/integration/job_changes/test_state_adoption_limits.py`. The control's timestamp is in December.

@@ -23,6 +23,6 @@ It costs one pass over each chunk's watermarks and 8 bytes per partition. Releas
 
 ## Test
 
-`test_a_time_zone_with_the_same_offset_keeps_a_query_without_a_watermark` in `tests/integration/test_state_adoption_limits.py`. The control has one partition.
+`test_a_time_zone_with_the_same_offset_keeps_a_query_without_a_watermark` in `tests/integration/job_changes/test_state_adoption_limits.py`. The control has one partition.
 `test_the_oldest_row_decides_about_a_time_zone_without_a_watermark` checks the rows, and that an older row survives a restart. Both fail at 6cdd2df.
 A marked test in `test_remaining_edit_limits.py` shows what remains: the edit is refused. Its store is that of the first test with two partitions, recorded with 256570b.

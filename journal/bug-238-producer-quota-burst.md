@@ -17,7 +17,7 @@ Found by the tester of the sinks' fixes. It is the rest of [bug 83](bug-083-slow
 response then has a throttle time above the transaction timeout. After the abort the quota admits the next burst, and the limit grows again within
 one transaction. Nothing limits a transaction's size after a timeout. The test of bug 83 uses a link of constant rate, which has no burst.
 
-**Test.** `tests/integration/test_kafka_quota.py`.
+**Test.** `tests/integration/kafka_sinks/test_kafka_quota.py`.
 
 **Fix.** A slow transaction that fails limits the next ones to a quarter of its bytes. The limit grows by a quarter, and only after a fast commit. So
 repeated timeouts shrink a transaction until it fits. That alone failed the test, since flushes doubled into the quota again after each

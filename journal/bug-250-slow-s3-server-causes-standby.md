@@ -24,5 +24,5 @@ ends within the probe's 1 s. The asking node's request has ended at the same tim
 The asking node also checks that the server is still silent, since its uploads can delay its own probe. A server whose latency varies at random
 between under 1 s and over 4 s can still put a node into standby.
 
-**Test.** `test_server_that_is_slow_for_all_nodes_puts_none_into_standby` in `tests/integration/test_store_latency.py`.
+**Test.** `test_server_that_is_slow_for_all_nodes_puts_none_into_standby` in `tests/integration/node_health/test_store_latency.py`.
 It was an expected failure before the fix.

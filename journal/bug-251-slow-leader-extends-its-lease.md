@@ -16,5 +16,5 @@ The leader gives up if two consecutive probes of its own exceed 1 s while it get
 rejected, since it would depose every leader of a store whose writes are slow (bug 252). The cost is one listing a second while appends are slow.
 By the code, a leader whose writes alone slow down gradually still remains; that needs a probe that writes, as bug 263 does.
 
-**Test.** `test_leader_whose_own_requests_become_slow_is_replaced` in `tests/integration/test_store_latency.py`.
+**Test.** `test_leader_whose_own_requests_become_slow_is_replaced` in `tests/integration/node_health/test_store_latency.py`.
 It was an expected failure before the fix.

@@ -13,5 +13,5 @@ the term. The new leader's first append thus has the fixed 2.25 s, and `LogWrite
 
 **Fix.** The new leader also takes the duration of the append that started its term into `append_delay_ms`.
 
-**Test.** `test_job_commits_while_only_writes_are_slow` in `tests/integration/test_store_latency.py`.
+**Test.** `test_job_commits_while_only_writes_are_slow` in `tests/integration/node_health/test_store_latency.py`.
 It was an expected failure before the fix.

@@ -16,7 +16,7 @@ reach it. Otherwise the other jobs keep their nodes, and a job that has never st
 The rule for running attempts is that of 897b4eb: if the only node that reaches the broker happens to lead, the job starts and the others go into standby.
 A standby still does not end with the job.
 
-**Test.** `test_job_whose_broker_only_one_node_reaches_leaves_other_jobs_their_nodes` in `tests/integration/test_leader_without_broker.py`.
+**Test.** `test_job_whose_broker_only_one_node_reaches_leaves_other_jobs_their_nodes` in `tests/integration/node_health/test_leader_without_broker.py`.
 It was an expected failure before the fix.
 
 **Second fix.** The majority rule now holds for every node, also in a running attempt, whenever some active job does not wait for the same server. If all jobs wait for it,

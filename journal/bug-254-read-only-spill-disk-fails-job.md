@@ -14,5 +14,5 @@ A node that is restarted on such a disk has no open file either.
 of the file or its directory. A node that starts on a read-only directory still fails the job at its first spill. That is usually a configuration
 error of all nodes, and treating it as a disk failure would restart the job without end.
 
-**Test.** The case `read_only_follower` in `tests/integration/test_failed_spill_disk.py`.
+**Test.** The case `read_only_follower` in `tests/integration/node_health/test_failed_spill_disk.py`.
 It was an expected failure before the fix.

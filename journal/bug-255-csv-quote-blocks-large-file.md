@@ -26,4 +26,4 @@ that before it fails, so the result does not depend on the read size. Such a lin
 
 ## The test
 
-`test_one_unescaped_quote_does_not_block_a_large_csv_file` in `tests/integration/test_file_input_edge_cases.py`.
+`test_one_unescaped_quote_does_not_block_a_large_csv_file` in `tests/integration/file_sources/test_file_input_edge_cases.py`.

@@ -36,5 +36,5 @@ replaced under the same path look like expired ones; `--discard-flink-output` ac
 
 ## The tests
 
-In `tests/integration/test_reconcile_sink_rows.py`, `test_a_comparison_with_another_directory_loses_no_session` failed before the
+In `tests/integration/cutover/test_reconcile_sink_rows.py`, `test_a_comparison_with_another_directory_loses_no_session` failed before the
 first fix. `test_publishing_with_another_directory_loses_no_session` and the test after it fail with 6cdd2df.

@@ -29,6 +29,6 @@ cannot detect an edit that only permutes keys whose records have the same times,
 
 ## The test
 
-`test_an_edited_key_column_does_not_repeat_a_session_of_flink` in `tests/integration/test_reconcile_sink_rows.py`.
+`test_an_edited_key_column_does_not_repeat_a_session_of_flink` in `tests/integration/cutover/test_reconcile_sink_rows.py`.
 It failed before the fix.
 `test_swapped_keys_are_refused_until_the_edit_is_reverted` covers a rollback and the remedy.

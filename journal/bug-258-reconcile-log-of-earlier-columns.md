@@ -29,6 +29,6 @@ was removed. The command then fails before it publishes, until the edit is rever
 
 ## The test
 
-`test_a_rollback_is_reconciled_after_a_sink_has_gained_a_column` in `tests/integration/test_reconcile_sink_rows.py`.
+`test_a_rollback_is_reconciled_after_a_sink_has_gained_a_column` in `tests/integration/cutover/test_reconcile_sink_rows.py`.
 It failed before the fix.
 `test_a_rollback_is_reconciled_after_the_columns_were_reordered` covers the pruning.

@@ -23,6 +23,6 @@ CSV writes NULL as an empty field. `PayloadDecoder` reads the row as a source wo
 
 ## The test
 
-`test_a_csv_sink_may_have_a_null_number` in `tests/integration/test_reconcile_sink_rows.py`.
+`test_a_csv_sink_may_have_a_null_number` in `tests/integration/cutover/test_reconcile_sink_rows.py`.
 It failed before the fix.
 `test_a_csv_session_with_a_null_key_is_published_once` has the NULL at the boundary.

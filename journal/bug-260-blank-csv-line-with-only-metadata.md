@@ -22,4 +22,4 @@ A blank line is a row if the job reads metadata and no physical column. The firs
 
 ## The test
 
-`test_a_blank_csv_line_is_a_row_if_the_job_reads_only_metadata` in `tests/integration/test_file_input_edge_cases.py`.
+`test_a_blank_csv_line_is_a_row_if_the_job_reads_only_metadata` in `tests/integration/file_sources/test_file_input_edge_cases.py`.

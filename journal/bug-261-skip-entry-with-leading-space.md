@@ -22,4 +22,4 @@ then whitespace needs one more backslash too.
 
 ## The test
 
-`test_the_suggested_skip_entry_matches_a_name_with_a_space` in `tests/integration/test_file_input_edge_cases.py`.
+`test_the_suggested_skip_entry_matches_a_name_with_a_space` in `tests/integration/file_sources/test_file_input_edge_cases.py`.

@@ -14,5 +14,5 @@ By the code, the read of the outcome after the job's end has no further retries 
 Waiting for the store there was rejected, since the parent would not handle signals meanwhile. For that reason the read of the outcome is unchanged:
 an outage that begins just after the job's end makes `run` exit with 3, and the same command then reports the outcome.
 
-**Test.** `test_run_outlasts_the_death_of_a_child_during_an_outage_of_s3` in `tests/integration/test_reported_status.py`.
+**Test.** `test_run_outlasts_the_death_of_a_child_during_an_outage_of_s3` in `tests/integration/monitoring/test_reported_status.py`.
 It was an expected failure before the fix.

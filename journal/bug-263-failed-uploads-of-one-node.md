@@ -27,4 +27,4 @@ Their evidence does not depend on the client's retry, so a node leaves after abo
 
 **Not covered.** A node whose uploads are slow but end within those 5 s keeps its work. Commits continue at that pace.
 
-**Tests.** `tests/integration/test_failed_uploads.py`, and `test_job_continues_after_the_uploads_of_its_only_node_with_data_stall` in `test_missed_standby.py`.
+**Tests.** `tests/integration/node_health/test_failed_uploads.py`, and `test_job_continues_after_the_uploads_of_its_only_node_with_data_stall` in `test_missed_standby.py`.

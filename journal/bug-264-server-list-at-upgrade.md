@@ -36,6 +36,6 @@ remains the right way back. It costs a few reads at each start with several serv
 
 ## The test
 
-`test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume` in `tests/integration/test_s3_server_list.py`. It deletes the objects that
+`test_a_replaced_server_at_the_upgrade_does_not_prevent_a_resume` in `tests/integration/stores/test_s3_server_list.py`. It deletes the objects that
 0.2.0 does not write, instead of running that release.
 It fails at 6cdd2df.

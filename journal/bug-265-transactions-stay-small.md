@@ -17,7 +17,7 @@ Found by the tester of the later fixes. Commit 8554610e, the fix of [bug 238](bu
 includes the round trips of the markers and the commit. If those alone take longer, no size is small enough, and the limit never rises.
 With the default timeouts they would have to take 7.5 s.
 
-**Test.** `tests/integration/test_kafka_transaction_size.py`.
+**Test.** `tests/integration/kafka_sinks/test_kafka_transaction_size.py`.
 It fails with commit 6cdd2df.
 
 **Fix.** The shortest commit since the last timeout estimates the round trips, up to half of the transaction timeout. The limit rises after a

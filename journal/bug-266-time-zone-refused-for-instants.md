@@ -11,6 +11,6 @@ Europe/London in January. With `TO_TIMESTAMP_LTZ(COALESCE(ms, received_ms), 3)` 
 **Cause.** `MayUseTimeZone` is true for every call with a TIMESTAMP_LTZ argument, also for one that only passes the instant on. So the event time
 fingerprint changes although its values do not.
 
-**Test.** `test_the_time_zone_changes_for_an_event_time_that_is_one_of_two_instants` in `tests/integration/test_state_adoption_limits.py`.
+**Test.** `test_the_time_zone_changes_for_an_event_time_that_is_one_of_two_instants` in `tests/integration/job_changes/test_state_adoption_limits.py`.
 
 **Fix.** `MayUseTimeZone` is false for COALESCE, IFNULL, CASE and a cast within one type, which only select or round a value. The test is no longer marked.

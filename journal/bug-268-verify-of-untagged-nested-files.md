@@ -17,4 +17,4 @@ was first claimed without a tag, `verify` compares the two sinks as one, under t
 
 **Open.** A partitioned sink cannot be compared by window or key. So with a range, a sample or `lockstep.window-end.*`, the inner sink alone still counts the outer one's untagged files in its directory.
 
-**Test.** `tests/integration/test_nested_sink_verification.py` fails with 6cdd2df.
+**Test.** `tests/integration/verification/test_nested_sink_verification.py` fails with 6cdd2df.

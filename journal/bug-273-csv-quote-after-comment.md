@@ -12,5 +12,5 @@ without a quote. The job fails with "a record is larger than the limit of 64 MiB
 **Fix.** The splitter consumes the comments before an incomplete record, so the reader measures the record alone. More than 64 MiB of consecutive
 comments, which failed likewise, now pass too. No offset changes.
 
-**Test.** `test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file` in `tests/integration/test_file_input_edge_cases.py`.
+**Test.** `test_an_unescaped_quote_after_a_comment_does_not_block_a_large_csv_file` in `tests/integration/file_sources/test_file_input_edge_cases.py`.
 Its cases with comments fail at 6cdd2df.

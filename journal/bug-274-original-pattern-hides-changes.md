@@ -12,5 +12,5 @@ It exited with 0 and did not read that file. Without the option, the change is r
 **Fix.** The table's identity also has the hash of the rewritten pattern, which is fixed. A checkpoint without one adopts it as a migration does, so a
 wrong rewrite can be corrected until the job saves a checkpoint with it. Fixing it at admission would have locked out a job after one typing error.
 
-**Test.** `test_a_pattern_that_matches_other_files_is_refused` in `tests/integration/test_file_input_edge_cases.py`.
+**Test.** `test_a_pattern_that_matches_other_files_is_refused` in `tests/integration/file_sources/test_file_input_edge_cases.py`.
 It fails at 6cdd2df, as does `test_a_rewrite_can_be_corrected_until_its_first_checkpoint` in `test_rewritten_patterns.py`, which uses a store of 0.2.0.

@@ -18,5 +18,5 @@ code, `event_time_fingerprint` also lacks the zone that the Kafka decoder applie
 because the table's watermarks remain, and after a shift backward any new window could repeat an emitted one. No right result exists for that table and sink. The
 refusal also covers a TIMESTAMP metadata column that a query with kept state reads. A zone with the same offsets around the watermarks is accepted.
 
-**Test.** `test_a_time_zone_that_shifts_the_event_time_loses_no_record` in `tests/integration/test_state_adoption_limits.py`.
+**Test.** `test_a_time_zone_that_shifts_the_event_time_loses_no_record` in `tests/integration/job_changes/test_state_adoption_limits.py`.
 It now demands the refusal, for a cast too, and checks the remedy. It fails at 6cdd2df.

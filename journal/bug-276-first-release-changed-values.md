@@ -15,5 +15,5 @@ of 0.2.0 is refused.
 **Fix.** A query of 0.1.0 does not match if its state fingerprint has one of those terms (`HasRedefinedState`). It is refused as changed, like that of 0.2.0, and
 `--allow-changes` replaces it. The saved keys cannot be converted, since they are results of functions of the earlier values.
 
-**Test.** `test_the_upgrade_splits_no_group` in `tests/integration/test_upgrade_limits.py`.
+**Test.** `test_the_upgrade_splits_no_group` in `tests/integration/upgrades/test_upgrade_limits.py`.
 Its two cases fail at 6cdd2df.

@@ -13,5 +13,5 @@ refused.
 **Fix.** MAP_KEYS or MAP_VALUES of a column gets the term "map cast order" if any node below casts a MAP, in a projection, a filter or a join's condition. As for
 keys, the cast need not be of that column, so a few unaffected queries are replaced too.
 
-**Test.** The case `united-map-keys` of `test_the_upgrade_splits_no_group` in `tests/integration/test_upgrade_limits.py`.
+**Test.** The case `united-map-keys` of `test_the_upgrade_splits_no_group` in `tests/integration/upgrades/test_upgrade_limits.py`.
 It fails at 6cdd2df.

@@ -20,7 +20,7 @@ That first fix failed with several S3 servers. A key's server depends on its pat
 `ShardedStore` now gives any `_lockstep/` directory to the first server. That alone would repeat a file of 0.2.0 if the sinks choose different servers for the name, as the
 other sink cannot see it and may win the record. So each server has its own record, and only sinks that share a server compete.
 
-**Test.** `test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish` in `tests/integration/test_upgrade_limits.py`. The test
+**Test.** `test_nested_sinks_lose_no_file_that_the_second_release_began_to_publish` in `tests/integration/upgrades/test_upgrade_limits.py`. The test
 of bug 230 is its control.
 It now demands both files and exit status 0, also if 0.2.0 has written either. It fails at 6cdd2df.
 `test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release` has two servers. Its store `colliding-sinks` is the same job, recorded again until the key

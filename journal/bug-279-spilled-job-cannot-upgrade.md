@@ -17,7 +17,7 @@ computed BOOLEAN key or argument. Any other operator may now keep its log while 
 If the upgrade changes a member of the spilled operator itself, or the job is of 0.1.0, the layout of the log is unknown. That refusal remains, and now names the further
 run of the earlier release.
 
-**Test.** `test_a_query_that_the_upgrade_replaces_does_not_block_the_others` in `tests/integration/test_upgrade_limits.py`.
+**Test.** `test_a_query_that_the_upgrade_replaces_does_not_block_the_others` in `tests/integration/upgrades/test_upgrade_limits.py`.
 Its spilled case fails at 6cdd2df.
 A marked test in `test_remaining_edit_limits.py` shows the refusal for a member of the spilled operator.
 

@@ -14,4 +14,4 @@ session, and is neither matched nor passed to `CheckKeysAfterEdit`.
 **Fix.** After an edit, a row whose end precedes its start is read with the two swapped. A bound can also be swapped with any other time column, so every row that
 `reconcile` has published now goes through the check of [bug 281](bug-281-permuted-keys.md), wherever it seems to lie.
 
-**Test.** `test_an_end_that_is_swapped_with_another_time_column_repeats_no_session` and `test_swapped_window_columns_do_not_repeat_a_session` in `tests/integration/test_reconcile_sink_rows.py` fail with 6cdd2df.
+**Test.** `test_an_end_that_is_swapped_with_another_time_column_repeats_no_session` and `test_swapped_window_columns_do_not_repeat_a_session` in `tests/integration/cutover/test_reconcile_sink_rows.py` fail with 6cdd2df.

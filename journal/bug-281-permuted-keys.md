@@ -16,4 +16,4 @@ another key reproduces it was rejected: the edit may have changed an aggregate t
 **Cost.** After any edit of the sink, a boundary row that differs for a harmless reason, such as an edited aggregate or a late record that Flink kept, is refused too. The store
 lacks the earlier query, so only the operator can tell; `--trust-session-columns` states it.
 
-**Test.** `test_swapped_keys_with_equal_session_bounds_lose_no_session` in `tests/integration/test_reconcile_sink_rows.py` fails with 6cdd2df.
+**Test.** `test_swapped_keys_with_equal_session_bounds_lose_no_session` in `tests/integration/cutover/test_reconcile_sink_rows.py` fails with 6cdd2df.

@@ -13,5 +13,5 @@ excepts only edits before the first resume with this release.
 
 **Fix.** The first resume reads each file that 0.2.0 has finished once more, up to its last record, and saves the resulting token with its checksum.
 
-**Test.** `test_an_edit_of_a_finished_file_fails_a_later_resume` in `tests/integration/test_upgrade_limits.py`.
+**Test.** `test_an_edit_of_a_finished_file_fails_a_later_resume` in `tests/integration/upgrades/test_upgrade_limits.py`.
 It fails at 6cdd2df.

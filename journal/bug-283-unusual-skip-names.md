@@ -14,5 +14,5 @@ line feed, and option values are expanded.
 **Fix.** In an entry, `//` and two hexadecimal digits stand for a byte, and the error suggests that for these three cases. A backslash escape would have changed the
 meaning of existing entries, while no path below a table has two slashes in a row.
 
-**Test.** `test_the_suggested_skip_entry_matches_an_unusual_name` in `tests/integration/test_file_input_edge_cases.py`.
+**Test.** `test_the_suggested_skip_entry_matches_an_unusual_name` in `tests/integration/file_sources/test_file_input_edge_cases.py`.
 It fails at 6cdd2df.

@@ -9,6 +9,6 @@ exits with 3 ("failed 8 times").
 
 **Cause.** The parent reads the outcome with only the S3 client's retries.
 
-**Test.** `test_run_outlasts_an_outage_of_s3_after_the_end_of_its_job` in `tests/integration/test_reported_status.py`.
+**Test.** `test_run_outlasts_an_outage_of_s3_after_the_end_of_its_job` in `tests/integration/monitoring/test_reported_status.py`.
 
 **Fix.** It waits for the store as it does at its start. SIGTERM and SIGINT end that wait.

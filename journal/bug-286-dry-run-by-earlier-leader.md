@@ -26,4 +26,4 @@ The client first asks `/api/v1/node` for the cluster's release. If it is another
 
 ## The test
 
-`tests/integration/test_dry_run_before_upgrade.py`, with a stand-in for the old leader's API.
+`tests/integration/upgrades/test_dry_run_before_upgrade.py`, with a stand-in for the old leader's API.

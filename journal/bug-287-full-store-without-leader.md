@@ -20,7 +20,7 @@ so the 503 responses of `AskLeader` and `RedirectToLeader` cannot include it.
 
 ## The test
 
-`tests/integration/test_full_cluster_store.py`.
+`tests/integration/stores/test_full_cluster_store.py`.
 
 ## The fix
 

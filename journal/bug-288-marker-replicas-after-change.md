@@ -11,7 +11,7 @@ the start.
 
 **Cause.** Only a claim compares the two values, and a job that runs without a restart makes no further one.
 
-**Test.** `test_the_marker_topic_follows_a_change_of_the_required_replicas` in `tests/integration/test_sink_completeness.py`.
+**Test.** `test_the_marker_topic_follows_a_change_of_the_required_replicas` in `tests/integration/completeness/test_sink_completeness.py`.
 It fails without the fix.
 
 **Fix.** A publisher repeats the comparison before a transaction, at most once a second. It asks the marker topic's leader, since an arbitrary

@@ -17,4 +17,4 @@ now finish, at 115, 120 and 119 MiB. That with 1,009 keys takes 26 CPU-seconds i
 failed in one of six runs at 6cdd2df, fell from 131 to 114 MiB.
 
 **Test.** The case `5003` of `test_temporal_join_with_many_versions_of_many_keys_stays_within_the_limit` in
-`tests/integration/test_resource_bounds.py`.
+`tests/integration/memory/test_resource_bounds.py`.

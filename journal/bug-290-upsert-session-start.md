@@ -16,4 +16,4 @@ which fixes their order in Flink; that was not run.
 **Fix.** The start of a session is a period too, so such a sink is published in order. No ordering operator is added, since the
 sessions of one partition come from one shard. Cost: that of ordered publication. The plan's identity and state stay.
 
-**Test.** `test_an_upsert_key_of_two_sessions_ends_with_the_later_one` in `tests/integration/test_operating_limits.py`.
+**Test.** `test_an_upsert_key_of_two_sessions_ends_with_the_later_one` in `tests/integration/memory/test_operating_limits.py`.

@@ -29,5 +29,5 @@ That refusal was tried: a directory had to have a row that ends before the missi
 failed, among them the plain cutover and the plain rollback. After a rollback the boundary sessions are Flink's first rows, so the command of release 0.2.0 would need
 `--trust-flink-retention` as a rule, which also turns off the checks that have evidence. It was not kept.
 
-**Tests.** The last two of `tests/integration/test_reconcile_after_retention.py`; their refused cases fail with 6cdd2df.
-`test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check` in `tests/integration/test_operating_limits.py` shows the open case.
+**Tests.** The last two of `tests/integration/cutover/test_reconcile_after_retention.py`; their refused cases fail with 6cdd2df.
+`test_reconcile_does_not_repeat_a_row_of_flink_that_expired_after_a_check` in `tests/integration/memory/test_operating_limits.py` shows the open case.

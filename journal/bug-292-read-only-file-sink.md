@@ -18,4 +18,4 @@ a volume that is read-only everywhere would move all jobs to one node.
 
 **Cost.** At first, a new sink that was read-only no longer failed its job at once; see bug 340. The `EIO` path has no test.
 
-**Test.** `tests/integration/test_read_only_sink.py`. All its cases fail at commit 6cdd2df.
+**Test.** `tests/integration/file_sinks/test_read_only_sink.py`. All its cases fail at commit 6cdd2df.

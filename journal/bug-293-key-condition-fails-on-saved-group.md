@@ -17,5 +17,5 @@ checkpoint has it.
 **Fix.** Added key conditions stay above the aggregate if one of them can fail, as those of a shared aggregate do (bug 147). The state then has all groups, so any
 rewrite or removal of the conditions keeps it, like the repair of any other output expression. It costs the aggregation of the dropped rows.
 
-**Test.** `test_a_key_condition_that_fails_on_a_saved_group_can_be_repaired` in `tests/integration/test_operating_limits.py`.
+**Test.** `test_a_key_condition_that_fails_on_a_saved_group_can_be_repaired` in `tests/integration/memory/test_operating_limits.py`.
 It now also checks the rows after the repair, and fails at 6cdd2df.

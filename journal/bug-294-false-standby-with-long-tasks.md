@@ -16,7 +16,7 @@ processor still lower the result; the node's own tasks do not. Waiting for a fre
 
 **Cost.** A node that competes with other processes gets more CPU time if it has more runnable threads, and so measures as less slow.
 
-**Test.** `test_jobs_with_long_tasks_put_no_node_into_standby` in `tests/integration/test_operating_limits.py`.
+**Test.** `test_jobs_with_long_tasks_put_no_node_into_standby` in `tests/integration/memory/test_operating_limits.py`.
 With five jobs it passed at commit 6cdd2df on a busy machine, which slows the other nodes too, so it now has 16. That commit then measures 5 to 19%, and the fix 87 to 116%.
 
 The test failed in two of four copies that ran on the same cores at once. A standby is correct if other processes take most of a node's core, so the test now samples the node's CPU time.

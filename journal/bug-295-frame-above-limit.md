@@ -16,4 +16,4 @@ frame has at most 64 MiB of them or one row, and waits for the receiver in betwe
 2,000 MiB fails the job with its size; no test builds one. Dividing alone would have made the receiver hold a copy for each row.
 Checkpoints keep their format.
 
-**Test, which failed before.** `test_copies_of_a_wide_row_do_not_restart_the_job` in `tests/integration/test_operating_limits.py`.
+**Test, which failed before.** `test_copies_of_a_wide_row_do_not_restart_the_job` in `tests/integration/memory/test_operating_limits.py`.

@@ -10,7 +10,7 @@ many empty arrays or numbers, it is refused in about 0.1 s. A running job contin
 **Cause.** `ParseSubmission` limits the depth with a parser callback. The probable cause is that nlohmann/json then searches the
 parent array for a discarded value at the end of each object; no profile was taken.
 
-**Test.** `test_a_submission_with_many_objects_is_refused` in `tests/integration/test_operating_limits.py`.
+**Test.** `test_a_submission_with_many_objects_is_refused` in `tests/integration/memory/test_operating_limits.py`.
 
 **Fix.** The callback refuses a body with more than 1,000 keys, values and brackets. A valid submission has at most 18. That also bounds the
 memory of the parsed body.

@@ -16,5 +16,5 @@ it (IN1). The limit of 64 MiB for a record is documented (FO8).
 **Fix.** A malformed record (bug 342) whose quotes take it beyond the limit ends with its first line, which is then malformed and can be ignored or skipped. Every later line is read, whereas
 Flink discards about 20 MB of them. No offset changes, since such a record always failed the job.
 
-**Test.** `test_an_unclosed_quote_does_not_block_a_large_csv_file` in `tests/integration/test_operating_limits.py`.
+**Test.** `test_an_unclosed_quote_does_not_block_a_large_csv_file` in `tests/integration/memory/test_operating_limits.py`.
 It now checks the rows and a skip entry too, and fails at 6cdd2df.

@@ -15,4 +15,4 @@ them.
 fewer rows (see the entry of bug 73). Sizing epochs by these bytes would miss the first wide rows. A discarded call costs at most
 the time for `slice_bytes` of strings. The limit does not apply to expressions inside operators, such as a join condition.
 
-**Test, which failed before.** `test_wide_intermediate_values_stay_within_the_memory_limit` in `tests/integration/test_operating_limits.py`.
+**Test, which failed before.** `test_wide_intermediate_values_stay_within_the_memory_limit` in `tests/integration/memory/test_operating_limits.py`.

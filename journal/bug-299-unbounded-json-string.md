@@ -12,4 +12,4 @@ and one with 4 calls finishes. As many calls of HEX or REGEXP_REPLACE fail the j
 **Fix.** `JSON_STRING`, `JSON_OBJECT` and `JSON_ARRAY` check their result. That alone still took over 1 GiB, since the call that fails
 builds 256 MiB in several copies. So the quotes and backslashes of a string above 64 MiB are counted before it is serialized.
 
-**Test, which failed before.** `test_a_json_string_of_gigabytes_fails_the_job` in `tests/integration/test_operating_limits.py`.
+**Test, which failed before.** `test_a_json_string_of_gigabytes_fails_the_job` in `tests/integration/memory/test_operating_limits.py`.

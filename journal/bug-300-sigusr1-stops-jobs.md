@@ -11,7 +11,7 @@ cause.
 **Cause.** `NodeProcess` handles the signal by which `run` stops its children also in a node that is not part of a run.
 `Node::is_stopping_jobs_` is never reset, so the node repeats its request at every tick.
 
-**Test.** `test_sigusr1_to_a_node_does_not_stop_later_submissions` in `tests/integration/test_operating_limits.py`.
+**Test.** `test_sigusr1_to_a_node_does_not_stop_later_submissions` in `tests/integration/memory/test_operating_limits.py`.
 
 **Fix.** Every node ignores SIGUSR1, which also stopped a `run`. The parent of a run now stops its children with SIGRTMIN, which only they
 heed. They exit with their job, so the flag needs no reset. `test_sigusr1_does_not_stop_a_run` covers runs; both tests failed before.

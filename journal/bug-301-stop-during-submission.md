@@ -21,7 +21,7 @@ to the log, and so grows with the store's latency.
 
 ## The test
 
-`tests/integration/test_stop_during_submission.py`.
+`tests/integration/cluster/test_stop_during_submission.py`.
 
 ## The fix
 

@@ -16,6 +16,6 @@ eight within 1 s, and one response within 2 s clears it. If requests are slow in
 
 **Cost.** A real loss is detected seven round trips later. A node that has lost a server stays a member for longer if that server is also erratic for the others.
 
-**Test.** `test_server_with_random_latency_for_all_nodes_puts_none_into_standby` in `tests/integration/test_store_latency.py`. The test of
+**Test.** `test_server_with_random_latency_for_all_nodes_puts_none_into_standby` in `tests/integration/node_health/test_store_latency.py`. The test of
 bug 250 is its control.
 It failed in three of four runs at commit 6cdd2df. Brokers had the same mistake; see bug 106.

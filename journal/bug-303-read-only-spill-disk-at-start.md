@@ -15,5 +15,5 @@ start. If all were, the leader fails the job at the first error, as before. `Map
 
 **Cost.** A spill directory that is wrong on some nodes now costs rollbacks at doubling intervals instead of one failure. The status names the nodes and the cause.
 
-**Test.** The case `read_only_at_start` in `tests/integration/test_failed_spill_disk.py`.
+**Test.** The case `read_only_at_start` in `tests/integration/node_health/test_failed_spill_disk.py`.
 It fails at commit 6cdd2df. `test_job_fails_if_all_nodes_start_with_a_read_only_spill_directory` is its control.

@@ -15,5 +15,5 @@ only a change of that status. With no record before the transaction, the partiti
 **Fix.** The session also signals a reader that has reached an open transaction since its last read. That costs one read.
 
 **Test.** `test_a_deferred_watermark_follows_the_others_after_a_restart_at_an_open_transaction` in
-`tests/integration/test_input_decisions.py`. The test of bug 247 is its control.
+`tests/integration/watermarks/test_input_decisions.py`. The test of bug 247 is its control.
 It fails without the fix.

@@ -35,4 +35,4 @@ still published in sequence, since their transfer outweighs the round trips.
 
 ## The test
 
-`tests/integration/test_ordered_sink_lag.py` holds one shard's commit until another's arrives, and fails without the fix. Its first version measured the lag, which depends on the machine's load.
+`tests/integration/kafka_sinks/test_ordered_sink_lag.py` holds one shard's commit until another's arrives, and fails without the fix. Its first version measured the lag, which depends on the machine's load.

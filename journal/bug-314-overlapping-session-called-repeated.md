@@ -12,5 +12,5 @@ and tells consumers to discard Flink's second session, whose records are in no o
 
 **Fix.** Two different rows that Lockstep itself computes share no record, and nor does a row of Flink that is independent as in [bug 320](bug-320-overlapping-session-loses-record.md).
 
-**Test.** `test_an_overlapping_session_of_both_engines_is_not_repeated` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_an_overlapping_session_of_both_engines_is_not_repeated` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.

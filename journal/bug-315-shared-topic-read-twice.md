@@ -14,7 +14,7 @@ The id of a sink directory was rejected for this, because a copy has it too. `di
 
 **Cost.** Two metadata requests. A dump of a shared sink cannot be told from a Flink output that repeats the published row, and brokers before Kafka 2.8 have no topic ids.
 
-**Test.** `test_a_published_row_in_a_shared_topic_is_not_repeated` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_a_published_row_in_a_shared_topic_is_not_repeated` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.
 
 **Open.** With a dump of a shared topic, the published row is still called repeated. The dump has the same bytes as a separate output in which Flink has repeated that row, so the command needs Flink's SQL instead.

@@ -11,5 +11,5 @@ Found by the tester of the fixes to the operator's tools. It is a regression of 
 
 **Fix.** The replay encodes each matching row and compares its key and headers, so a wrong key is not explained by a late record either. The earlier condition only adds to the text of an unexplained difference.
 
-**Test.** `test_diff_explains_late_records_although_two_keys_have_equal_values` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_diff_explains_late_records_although_two_keys_have_equal_values` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.

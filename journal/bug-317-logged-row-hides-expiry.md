@@ -11,5 +11,5 @@ archived. The next command publishes the boundary session again and exits with 0
 
 **Fix.** Only visible rows count for the start of Flink's output.
 
-**Test.** `test_a_session_that_is_archived_after_a_pending_command_is_not_repeated` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_a_session_that_is_archived_after_a_pending_command_is_not_repeated` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.

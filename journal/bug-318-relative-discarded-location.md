@@ -12,5 +12,5 @@ and exits with 0, although the session is in neither engine's output. With the a
 **Fix.** The arguments of both options are normalized as the log's locations are, and a directory also stands for its sinks' subdirectories. A location in no entry of the
 selected sinks' logs is refused. Earlier entries count, so that the command can be repeated.
 
-**Test.** `test_a_discarded_location_is_not_ignored` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_a_discarded_location_is_not_ignored` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.

@@ -12,5 +12,5 @@ Found by the tester of the fixes to the operator's tools. It is the rest of bug 
 
 **Cost.** After such a skip the input is read once per group, and the report's input counts are those of the largest pass.
 
-**Test.** `test_reference_reproduces_a_stateless_query_after_a_skip` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_reference_reproduces_a_stateless_query_after_a_skip` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.

@@ -19,7 +19,7 @@ gave a lost record or a wrong verdict in 3 of 84 jobs, against 17 with 6cdd2df. 
 **Cost.** If there is such a row, one more pass over the input, with the records within its bounds in memory. Flink records no schedule, so a row that both sets give, or neither, is read as if Flink
 had kept the own session's records together.
 
-**Test.** `test_an_overlapping_session_that_only_flink_has_loses_no_record` in `tests/integration/test_handover_verdicts.py`.
+**Test.** `test_an_overlapping_session_that_only_flink_has_loses_no_record` in `tests/integration/cutover/test_handover_verdicts.py`.
 It failed before the fix.
 
 **Limit.** Two schedules can give Flink the same row from different records, as with a COUNT alone, and the input and the rows are then the same too.

@@ -16,4 +16,4 @@ has passed that window. While joins waited for idle tables, an early end changed
 **Not built.** Deferring the end of an idle table until the other tables of its joins have ended. The engine and the reference each decide a table's end from that table alone,
 and a table can become idle and end in one step. The new rule would also have to be checkpointed.
 
-**Test.** `tests/integration/test_idle_join_backfill.py`, which fails with that commit.
+**Test.** `tests/integration/verification/test_idle_join_backfill.py`, which fails with that commit.

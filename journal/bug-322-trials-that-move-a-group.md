@@ -18,4 +18,4 @@ choose in that case, since the creator may be an earlier run of the recurring jo
 
 **Cost.** A restored job that has only such sinks is a possible trial. If two independent jobs share a group and a topic, the second one's successor must name it once.
 
-**Tests.** The first two of `tests/integration/test_consumer_group_trials.py` and `test_a_successor_reads_the_table_that_only_a_trial_has_read`, which failed before the fix.
+**Tests.** The first two of `tests/integration/consumer_groups/test_consumer_group_trials.py` and `test_a_successor_reads_the_table_that_only_a_trial_has_read`, which failed before the fix.

@@ -14,4 +14,4 @@ group exits with 2: "the jobs of group ... have stopped at different offsets", o
 A recurring job with `'scan.group-offsets.predecessor' = 'any'` got the same error after a trial, because only its commits understood `any`. It now starts at the
 owner's offsets, which `test_a_recurring_job_reads_the_records_of_a_trial` shows. Both tests failed before the fix.
 
-**Test.** `test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table` in `tests/integration/test_consumer_group_trials.py`.
+**Test.** `test_a_job_that_started_at_the_offsets_of_another_can_gain_a_table` in `tests/integration/consumer_groups/test_consumer_group_trials.py`.

@@ -14,7 +14,7 @@ owner and its offset are unchanged. Candidates have the same race in that list, 
 
 **Cost.** Those groups need permissions.
 
-**Test.** `test_a_running_trial_does_not_undo_the_last_commit_of_a_job` in `tests/integration/test_consumer_group_trials.py` delays the trial's commit.
+**Test.** `test_a_running_trial_does_not_undo_the_last_commit_of_a_job` in `tests/integration/consumer_groups/test_consumer_group_trials.py` delays the trial's commit.
 The test after it does so for two candidates. Both failed before the fix.
 
 ## A candidate that the list has lost

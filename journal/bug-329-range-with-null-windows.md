@@ -14,5 +14,5 @@ Ignoring those rows was rejected: a lost one would have passed.
 
 **Cost.** Such a sink needs all its input, as one with an interval join does.
 
-**Test.** `tests/integration/test_verify_padded_windows.py`.
+**Test.** `tests/integration/verification/test_verify_padded_windows.py`.
 It failed before the fix.

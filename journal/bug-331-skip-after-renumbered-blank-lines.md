@@ -14,7 +14,7 @@ takes the entry for one of that earlier numbering.
 **Fix.** The descriptors of files outlast an edit that saved no checkpoint (`KeepRecordNumbering`), so a suggested offset keeps its meaning. They are restored only if the
 table has exactly the checkpoint's skip entries, which are of the earlier numbering. It costs nothing. A job without any checkpoint still lists and numbers its files again.
 
-**Test.** `test_a_suggested_skip_hides_no_valid_record_after_another_edit` in `tests/integration/test_edit_side_effects.py`. The control adds only the entry.
+**Test.** `test_a_suggested_skip_hides_no_valid_record_after_another_edit` in `tests/integration/job_changes/test_edit_side_effects.py`. The control adds only the entry.
 The two cases with another edit failed before the fix.
 
 The fix of bug 351 replaces this one: an entry names its numbering.

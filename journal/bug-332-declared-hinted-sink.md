@@ -15,5 +15,5 @@ keeps it reserved. It does not compare locations.
 **Fix.** A new sink with the location of a removed one takes that sink's index if either is hinted. The table that had the index gets the new sink's, so no other table moves
 (`SwapSinkIndexes`). The spec therefore also reserves declared tables. It costs a third compilation at such an edit.
 
-**Test.** `test_a_sink_keeps_its_query_under_a_new_declaration` in `tests/integration/test_edit_side_effects.py`. The control renames a declared sink.
+**Test.** `test_a_sink_keeps_its_query_under_a_new_declaration` in `tests/integration/job_changes/test_edit_side_effects.py`. The control renames a declared sink.
 Its hinted case failed before the fix. `test_a_sink_can_gain_and_lose_a_hint` runs a sequence of such edits.

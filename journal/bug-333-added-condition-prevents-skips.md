@@ -14,5 +14,5 @@ The error for a group names neither its query nor the repair.
 The first attempt left the check in the Calc of the condition. Over a union or beside an argument that can fail, that gave the aggregate its own input stream, and 6 of 18
 edits of shared aggregates were refused. The check now has its own Calc, and is planned after the aggregates are grouped.
 
-**Test.** `test_a_later_record_that_fails_a_key_condition_can_be_skipped` in `tests/integration/test_edit_side_effects.py`. The control always has the condition.
+**Test.** `test_a_later_record_that_fails_a_key_condition_can_be_skipped` in `tests/integration/job_changes/test_edit_side_effects.py`. The control always has the condition.
 Its other case failed before the fix. `test_a_key_condition_that_can_fail_splits_no_shared_operator` covers the failed attempt.

@@ -13,5 +13,5 @@ checkpoint, but cannot be one operator". The suggested removal discards the open
 **Fix.** The adopter also plans the job with the assigned names. If that is refused, it hoists the added key conditions, as for any shared aggregate (bug 147).
 It costs the aggregation of the dropped rows.
 
-**Test.** `test_one_of_two_session_queries_can_gain_a_key_condition` in `tests/integration/test_edit_side_effects.py`.
+**Test.** `test_one_of_two_session_queries_can_gain_a_key_condition` in `tests/integration/job_changes/test_edit_side_effects.py`.
 Its case with the union failed before the fix. It now also checks the rows.

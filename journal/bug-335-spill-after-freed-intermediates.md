@@ -15,4 +15,4 @@ of 197 MiB, but with `--memory-limit 1GiB` it wrote to the spill file, and so fa
 again once its result has been routed. Freed arrays of elements still count, since partitioning copies them. `ShouldSpillRows` can now become false
 again, so a cursor that has begun to send slices continues in slices. The cost is one weak pointer for each block.
 
-**Test, which failed before.** `test_freed_intermediate_strings_cause_no_spill` in `tests/integration/test_unnecessary_spilling.py`.
+**Test, which failed before.** `test_freed_intermediate_strings_cause_no_spill` in `tests/integration/memory/test_unnecessary_spilling.py`.

@@ -19,4 +19,4 @@ outcome with probability (p(1-p))^8, at most 1 in 65,536. The timeout is a quart
 
 **Cost.** While an upload stalls, a peer writes and deletes up to 8 objects of its size each second. A peer with a stalled upload of its own makes no trial. Trials that hang block up to 10 threads of a node.
 
-**Tests.** `test_uploads_that_hang_by_chance_put_no_node_into_standby` and `test_uploads_that_hang_for_all_nodes_put_none_into_standby` in `tests/integration/test_fault_attribution.py`.
+**Tests.** `test_uploads_that_hang_by_chance_put_no_node_into_standby` and `test_uploads_that_hang_for_all_nodes_put_none_into_standby` in `tests/integration/node_health/test_fault_attribution.py`.

@@ -40,4 +40,4 @@ instead of 25. It keeps 40 bits of the hash; keys that collide in them are store
 **Cost.** While paging is requested and the heap is nearly full, pages are returned more often. A join that has spilled has 10 KB of empty segments. No stored format changes.
 
 **Tests, which failed before.** `test_temporal_join_with_many_keys_is_not_reported_as_unspillable` and `test_temporal_join_with_many_keys_does_not_page_the_heap`
-in `tests/integration/test_unnecessary_spilling.py`. `PagedMapTest` covers the index's new limits.
+in `tests/integration/memory/test_unnecessary_spilling.py`. `PagedMapTest` covers the index's new limits.

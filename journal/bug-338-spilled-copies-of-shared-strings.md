@@ -14,4 +14,4 @@ to free a reference of 16.
 **Fix.** A row can refer to the string of any earlier row of its batch, in spilled rows and in frames. That costs a hash lookup for each row of a column
 whose strings average over 256 bytes. Checkpoints do not have this form. Each slice of a batch still has its own copy of the strings that it uses.
 
-**Test, which failed before.** `test_spilled_rows_do_not_copy_their_shared_strings` in `tests/integration/test_unnecessary_spilling.py`.
+**Test, which failed before.** `test_spilled_rows_do_not_copy_their_shared_strings` in `tests/integration/memory/test_unnecessary_spilling.py`.

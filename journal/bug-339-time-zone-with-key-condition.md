@@ -11,5 +11,5 @@ Found by the tester of the fixes to edits and upgrades. It is the rest of bug 27
 
 **Fix.** The check runs after `AdoptStates`, and covers every query that keeps a state, also through a repair. Such an edit is now refused.
 
-**Test.** `test_a_time_zone_change_splits_no_group_by_a_metadata_column` in `tests/integration/test_edit_side_effects.py`.
+**Test.** `test_a_time_zone_change_splits_no_group_by_a_metadata_column` in `tests/integration/job_changes/test_edit_side_effects.py`.
 Its case with the condition failed before the fix.

@@ -13,4 +13,4 @@ With 6cdd2df it exits with 3 in under a second. If an edit adds that sink, no qu
 
 **Cost.** As at 6cdd2df, a new sink fails the job even if it is read-only only on the leader, or only briefly.
 
-**Test.** It failed before the fix: `test_submission_with_a_new_sink_on_a_read_only_volume_fails` in `tests/integration/test_fault_attribution.py`.
+**Test.** It failed before the fix: `test_submission_with_a_new_sink_on_a_read_only_volume_fails` in `tests/integration/node_health/test_fault_attribution.py`.

@@ -19,7 +19,7 @@ the probe then fail in 1% of the cases. So the other node now needs 32 successes
 
 **Cost.** The bound was 1 in 65,536. A successful indirect probe opens four times as many connections.
 
-**Test.** It failed before the fix: `test_node_whose_requests_to_the_broker_often_hang_goes_into_standby` in `tests/integration/test_fault_attribution.py`.
+**Test.** It failed before the fix: `test_node_whose_requests_to_the_broker_often_hang_goes_into_standby` in `tests/integration/node_health/test_fault_attribution.py`.
 
 **S3.** `StoreMonitor::ProbeServer` still has the old rule, from the fix of bug 302. A proxy delayed 50 or 70% of one node's requests to the second server by 12 s,
 in one run of 60 s each. The node never went into standby. With 6cdd2df it did after 45 and 23 s, so that commit also had gaps of over 20 s.

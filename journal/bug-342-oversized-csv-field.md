@@ -11,4 +11,4 @@ Found by a review of the fix of bug 297, of which it is a regression. No release
 **Fix.** The splitter scans such a record to its end through a second reader, in blocks of 1 MiB (`LookaheadSplitter`). Only a syntax error ends it with its first line.
 A valid one fails the job with the error about its size. It costs one more read of that record, and for a compressed file the decompression of what precedes it.
 
-**Test.** `test_the_inner_lines_of_an_oversized_csv_field_are_no_records` in `tests/integration/test_operating_limits.py`. Both cases failed before the fix.
+**Test.** `test_the_inner_lines_of_an_oversized_csv_field_are_no_records` in `tests/integration/memory/test_operating_limits.py`. Both cases failed before the fix.

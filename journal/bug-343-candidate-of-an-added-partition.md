@@ -14,4 +14,4 @@ The owner has no offset in an added partition, so naming it, or `any`, applies t
 
 **Cost.** Each commit of a job that is not the owner makes one more request for each candidate.
 
-**Test.** `test_a_successor_continues_a_candidate_in_an_added_partition` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.
+**Test.** `test_a_successor_continues_a_candidate_in_an_added_partition` in `tests/integration/consumer_groups/test_consumer_group_successors.py`. It failed before the fix.

@@ -13,4 +13,4 @@ Without A's last commit, C starts at 30.
 **Fix.** The named predecessor's offsets come from `GROUP.lockstep.JOB` even if it is not listed. Its successor takes the group only if the owner is still the one that those
 offsets name. A job that names no predecessor, or `any`, starts at the owner's offsets as before, since a job that ran beside the owner is most likely a trial.
 
-**Test.** `test_a_successor_continues_a_candidate_that_overlapped_the_owner` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.
+**Test.** `test_a_successor_continues_a_candidate_that_overlapped_the_owner` in `tests/integration/consumer_groups/test_consumer_group_successors.py`. It failed before the fix.

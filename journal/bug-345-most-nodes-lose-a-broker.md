@@ -10,4 +10,4 @@ Found by the tester of the cluster's fixes. It is a regression of the second fix
 
 **Cost.** As at 6cdd2df, the other jobs move to the remaining nodes too. A node that restarts during the outage has no history, and needs the majority.
 
-**Test.** `test_running_job_continues_beside_another_after_most_nodes_lose_its_broker` in `tests/integration/test_leader_without_broker.py`. It failed before the fix.
+**Test.** `test_running_job_continues_beside_another_after_most_nodes_lose_its_broker` in `tests/integration/node_health/test_leader_without_broker.py`. It failed before the fix.

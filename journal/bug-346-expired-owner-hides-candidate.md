@@ -14,4 +14,4 @@ predecessor, or `any`, is refused while a candidate is listed.
 
 **Cost.** Deleting `GROUP` alone does not reset a job with candidates. Naming the former owner, as the error prints it, does.
 
-**Test.** `test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.
+**Test.** `test_a_successor_continues_a_candidate_after_the_expiry_of_the_owner` in `tests/integration/consumer_groups/test_consumer_group_successors.py`. It failed before the fix.

@@ -15,4 +15,4 @@ predecessor that the group does not list and whose own group it may not describe
 **Cost.** Without the wider permission, a trial can still undo a concurrent commit of its job (bug 324), and owns the topic of a table that only it reads. Both remain under bug 324; the latter has a test that is expected to fail.
 In that case, a successor that names the owner is refused, and one that sets `any` skips the records of that topic.
 
-**Test.** `test_a_successor_repeats_no_record_without_access_to_the_candidate_groups` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.
+**Test.** `test_a_successor_repeats_no_record_without_access_to_the_candidate_groups` in `tests/integration/consumer_groups/test_consumer_group_successors.py`. It failed before the fix.

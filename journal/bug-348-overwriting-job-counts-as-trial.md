@@ -11,4 +11,4 @@ with "the jobs of group ... have stopped at different offsets", although no tria
 
 **Fix.** An overwriting commit names the owner `overwritten` before the job, so its offsets never count as created by a trial.
 
-**Test.** `test_a_recurring_job_that_overwrites_the_offsets_of_one_table_is_no_trial` in `tests/integration/test_consumer_group_successors.py`. It failed before the fix.
+**Test.** `test_a_recurring_job_that_overwrites_the_offsets_of_one_table_is_no_trial` in `tests/integration/consumer_groups/test_consumer_group_successors.py`. It failed before the fix.

@@ -20,4 +20,4 @@ The final one also tries the records without those that the job drops. In 46 job
 Each late record costs a copy of the session's state, which is quadratic for a state that grows with the records, as that of COUNT(DISTINCT) does.
 If the row's bounds require records of the own session, its values are not compared, and all records within the bounds count as Flink's, as before.
 
-**Test.** `tests/integration/test_reconcile_late_records.py`. Five cases failed before the fix; the sixth covers the gap of the failed attempt.
+**Test.** `tests/integration/cutover/test_reconcile_late_records.py`. Five cases failed before the fix; the sixth covers the gap of the failed attempt.

@@ -20,5 +20,5 @@ in memory would not help computed or received strings.
 **Cost.** A spilled batch with 64 bytes or more for each row is decoded once more and hashed, and a shared run is read where it was written before. The table
 takes up to 2.6 MiB for each job. A cycle of over 57,000 distinct strings exceeds it and is still copied, as are strings under 64 bytes and runs under 256.
 
-**Tests.** The three cases of `test_slices_of_spilled_rows_do_not_copy_their_shared_strings` in `tests/integration/test_unnecessary_spilling.py`, which
+**Tests.** The three cases of `test_slices_of_spilled_rows_do_not_copy_their_shared_strings` in `tests/integration/memory/test_unnecessary_spilling.py`, which
 failed before, and `RowSpillerTest`.

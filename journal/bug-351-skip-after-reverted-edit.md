@@ -9,7 +9,7 @@ The original SQL with that entry then skips a valid record, and suggests another
 
 **Cause.** `KeepRecordNumbering` keeps the numbering of the reverted edit, in which the blank line has an offset. An entry does not identify its numbering.
 
-**Test.** `test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit` in `tests/integration/test_reverted_edits.py`.
+**Test.** `test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit` in `tests/integration/job_changes/test_reverted_edits.py`.
 Its case `b` fails at 652afa5. `test_csv_skip_numbering.py` has each kind of suggestion, random entries in four numberings, and a changed entry of a consumed record.
 
 **Failed attempts.** The fixes of bugs 331 and 365, and the first one of this bug, inferred an entry's numbering from the run in which it appeared, and refused where that was

@@ -10,7 +10,7 @@ Under the name `sink_9`, the edit succeeds. An edit in which one sink loses a hi
 **Cause.** `ListHintedTables` takes a name that ends with `_` and the table index for a redeclared table, so `SwapSinkIndexes` does not move it.
 In the second failure, the index of the sink that lost its hint went to any new hinted sink, whatever its location.
 
-**Test.** `test_a_sink_whose_name_ends_with_its_table_index_can_gain_a_hint` in `tests/integration/test_reverted_edits.py`.
+**Test.** `test_a_sink_whose_name_ends_with_its_table_index_can_gain_a_hint` in `tests/integration/job_changes/test_reverted_edits.py`.
 Its case `sink` and `test_a_hint_can_move_to_another_sink_and_back` fail at 652afa5.
 
 **Fix.** The catalog marks a redeclared table in its definition. A first fix, which looked for another table with the name without the suffix, failed for a job with both

@@ -17,4 +17,4 @@ after a change of the leader, and until the nodes had reported the first publica
 
 **Cost.** A restarted node counts as new, so restarts can move all jobs to the few nodes that reach the broker of a job that has started. The others return when that job is stopped.
 
-**Tests.** `test_running_job_continues_beside_another_after_nodes_without_its_broker_join` and `test_job_continues_beside_another_after_a_restart_with_most_nodes_without_its_broker` in `tests/integration/test_missed_standby.py`.
+**Tests.** `test_running_job_continues_beside_another_after_nodes_without_its_broker_join` and `test_job_continues_beside_another_after_a_restart_with_most_nodes_without_its_broker` in `tests/integration/node_health/test_missed_standby.py`.

@@ -21,4 +21,4 @@ and the other node's probe succeeds in 99.9% of the cases if 5% of its connectio
 **Cost.** A successful indirect probe opens twice as many connections, and each round with a slow one takes 500 ms. A partial loss, as in bug 341, is detected up to 2 s later,
 and by 46% of the probes instead of 64% if half of the connections fail.
 
-**Test.** `test_node_without_the_broker_goes_into_standby_although_a_few_connections_are_slow` in `tests/integration/test_missed_standby.py` failed before the fix.
+**Test.** `test_node_without_the_broker_goes_into_standby_although_a_few_connections_are_slow` in `tests/integration/node_health/test_missed_standby.py` failed before the fix.

@@ -15,4 +15,4 @@ The error names that job and the alternatives.
 **Cost.** A trial that copies a successor's SQL must remove the option. `test_a_job_must_name_its_predecessor_after_a_possible_trial` expected such a copy to run, and now expects
 the refusal first. The former owner's offsets are not kept, so reading the trial's records again needs another startup mode. The metadata lists only the last 16 owners, and none before an overwriting commit.
 
-**Test.** `test_a_successor_skips_no_record_of_a_trial_with_the_same_predecessor` in `tests/integration/test_job_start_offsets.py`.
+**Test.** `test_a_successor_skips_no_record_of_a_trial_with_the_same_predecessor` in `tests/integration/consumer_groups/test_job_start_offsets.py`.

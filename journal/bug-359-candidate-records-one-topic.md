@@ -11,4 +11,4 @@ and exits with 0. Without A's last commit, it repeats nothing.
 
 **Fix.** A conflict in one topic commits the offsets of all the table's topics to `GROUP.lockstep.JOB`, in one request.
 
-**Test.** `test_a_successor_continues_an_overlapping_candidate_in_both_topics` in `tests/integration/test_job_start_offsets.py`.
+**Test.** `test_a_successor_continues_an_overlapping_candidate_in_both_topics` in `tests/integration/consumer_groups/test_job_start_offsets.py`.

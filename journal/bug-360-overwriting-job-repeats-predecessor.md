@@ -13,4 +13,4 @@ repeats the first run's records and exits with 0. Before that fix, or without th
 
 **Cost.** The second run must drop or change the option. If the predecessor commits again after the overwriting job, it counts as that job's candidate, and is continued.
 
-**Test.** `test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once` in `tests/integration/test_job_start_offsets.py`.
+**Test.** `test_a_recurring_job_that_overwrites_offsets_continues_its_predecessor_once` in `tests/integration/consumer_groups/test_job_start_offsets.py`.

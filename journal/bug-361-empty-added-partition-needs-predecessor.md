@@ -11,4 +11,4 @@ Found by the third tester of the fixes. It is a regression of the fix of bug 343
 
 **Fix.** Where the owner has no offset, the comparison uses the offset that the reset policy gives.
 
-**Test.** `test_an_empty_added_partition_requires_no_predecessor` in `tests/integration/test_job_start_offsets.py`.
+**Test.** `test_an_empty_added_partition_requires_no_predecessor` in `tests/integration/consumer_groups/test_job_start_offsets.py`.

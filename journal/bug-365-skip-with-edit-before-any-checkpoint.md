@@ -20,7 +20,7 @@ Keeping the previous numbering was not built: it would lose the rows of the blan
 **What remains.** As in bug 351, an entry that is first added after the run that changed the numbering skips another record. The check also finds no previous
 listing if the same edit renames the table, or if the previous run ended before it listed its files.
 
-**Test.** `test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoint` in `tests/integration/test_job_start_offsets.py`.
+**Test.** `test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoint` in `tests/integration/consumer_groups/test_job_start_offsets.py`.
 It follows the remedy to the complete output, and fails at 6cdd2df.
 
 The fix of bug 351 replaces the refusal for an edit of the used columns, so the test now expects the complete output at once.

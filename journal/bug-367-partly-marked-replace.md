@@ -16,4 +16,4 @@ if it truncates. It is no part of a query's identity. Cost, not timed: in a quer
 
 The remainder belongs to bug 64: a cast to CHAR(n) of exactly n characters, and a search string from a regular expression or `JSON_VALUE`, still have `?`.
 
-**Test.** The case `surrogates_in_casts_and_nested_calls`, and `test_replace_matches_a_surrogate_in_computed_arguments` in `tests/integration/test_replacement_edge_cases.py`.
+**Test.** The case `surrogates_in_casts_and_nested_calls`, and `test_replace_matches_a_surrogate_in_computed_arguments` in `tests/integration/job_changes/test_replacement_edge_cases.py`.

@@ -18,5 +18,5 @@ If a list is full, every unlisted id is refused. [The invariants](consumer-group
 
 **Cost.** Up to 16 more ids in the metadata, and one more request for a topic's first commit. A job that merges the topics of two owners needs `any` if the other one has a full list.
 
-**Test.** `test_a_successor_skips_no_record_of_an_overwriting_trial` in `tests/integration/test_replacement_edge_cases.py`, and the first three of
+**Test.** `test_a_successor_skips_no_record_of_an_overwriting_trial` in `tests/integration/job_changes/test_replacement_edge_cases.py`, and the first three of
 `test_former_group_owners.py`. They fail with 652afa5.

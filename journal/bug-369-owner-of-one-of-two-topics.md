@@ -14,5 +14,5 @@ and includes the partitions that the group lacks. Committing the remaining topic
 
 **Cost.** A job that is not the owner reads the owner's private group at its start and at each commit.
 
-**Test.** `test_a_successor_continues_a_job_that_has_lost_one_of_its_topics` in `tests/integration/test_replacement_edge_cases.py`, and
+**Test.** `test_a_successor_continues_a_job_that_has_lost_one_of_its_topics` in `tests/integration/job_changes/test_replacement_edge_cases.py`, and
 `test_a_job_continues_an_added_partition_that_only_the_private_group_of_the_owner_has` in `test_former_group_owners.py`. Both fail with 652afa5.

@@ -15,4 +15,4 @@ With `LogAppendTime` on that topic and the same permissions, the row arrives.
 - Parsing the accepted range from the broker's error text, which is no part of the protocol.
 - Bisecting for the latest accepted timestamp. That takes dozens of writes, and finds nothing if only the output topic has a limit.
 
-**Test.** The case `CreateTime` of `test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs` in `tests/integration/test_wrong_node_clock.py` is expected to fail.
+**Test.** The case `CreateTime` of `test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs` in `tests/integration/cluster/test_wrong_node_clock.py` is expected to fail.

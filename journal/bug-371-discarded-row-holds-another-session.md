@@ -16,5 +16,5 @@ If Flink's rows keep the first session separate, each record is counted once. Th
 **Cost.** A later command lists the published row as repeated too, with the same row of Flink to discard. A case of
 `test_an_overlap_at_a_cutover_is_repeated_only_with_a_shared_record` expected this loss, and now expects the published session.
 
-**Tests.** `test_discarding_a_printed_row_of_flink_loses_no_record` in `tests/integration/test_operator_advice.py`, and
-`test_the_other_records_of_a_discarded_row_of_flink_are_published` in `tests/integration/test_handover.py`. They fail with 652afa5.
+**Tests.** `test_discarding_a_printed_row_of_flink_loses_no_record` in `tests/integration/commands/test_operator_advice.py`, and
+`test_the_other_records_of_a_discarded_row_of_flink_are_published` in `tests/integration/cutover/test_handover.py`. They fail with 652afa5.

@@ -21,4 +21,4 @@ bounded the query with `HAVING window_end <= ...`; a run with 0.2.0 showed that 
 rejected, as it is right for a job that starts before the boundary. It costs nothing.
 
 **Test.** `test_saved_keys_of_a_cast_map_are_not_resumed` checks the text. `test_query_handover.py` follows the steps with one binary. It was also run with 0.2.0 as the earlier version.
-`test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job` in `tests/integration/test_operator_advice.py` checks the message.
+`test_the_remedy_for_cast_map_keys_names_the_start_of_the_new_job` in `tests/integration/commands/test_operator_advice.py` checks the message.

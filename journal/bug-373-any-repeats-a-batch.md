@@ -18,5 +18,5 @@ predecessor, and the error says to name the last run once.
 **Cost.** The first run with `any` after a real trial must name the owner. `test_a_recurring_job_reads_the_added_partition_that_only_a_trial_has_read` had this bug's history with the opposite
 result, and now sets `any` in its first run too.
 
-**Tests.** `test_a_recurring_job_that_sets_any_after_its_refusal_is_warned_of_repeated_records` in `tests/integration/test_operator_advice.py`, and
-`test_a_recurring_job_does_not_repeat_its_last_run_without_a_predecessor` in `tests/integration/test_former_group_owners.py`. They fail with 652afa5.
+**Tests.** `test_a_recurring_job_that_sets_any_after_its_refusal_is_warned_of_repeated_records` in `tests/integration/commands/test_operator_advice.py`, and
+`test_a_recurring_job_does_not_repeat_its_last_run_without_a_predecessor` in `tests/integration/consumer_groups/test_former_group_owners.py`. They fail with 652afa5.

@@ -10,4 +10,4 @@ An earlier fault run showed it once, and the fixer of the cluster reproduced it.
 
 **Cost.** A child that hangs at the same time is excluded only in the next view, with one more restart.
 
-**Test.** `tests/integration/test_lost_relay.py`.
+**Test.** `tests/integration/cluster/test_lost_relay.py`.

@@ -19,4 +19,4 @@ Never lowering the job's own offset was rejected: the paused node has read the g
 **Still open.** A request that is delayed after that check, by the network or by a pause just then, still rewinds the group if it arrives after the job's last commit. Kafka fences a commit only
 for a member of the group or a transactional producer. Joining would block Flink's commits, and a transactional id needs a permission that a source lacks. The case with a delayed request is expected to fail.
 
-**Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/test_last_offset_commit.py`. In the fixed case, its proxy only selects the time of the signal.
+**Test.** `test_a_deposed_leader_does_not_rewind_the_group` in `tests/integration/consumer_groups/test_last_offset_commit.py`. In the fixed case, its proxy only selects the time of the signal.

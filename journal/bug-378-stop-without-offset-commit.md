@@ -16,4 +16,4 @@ for unpublished output. Retrying after the job's end was rejected: `run` exits t
 
 **Cost.** A bounded job waits for its group's coordinator, and a stop is not clean without it. `'properties.commit.offsets.on.checkpoint' = 'false'` avoids both.
 
-**Test.** `test_a_stop_during_a_broker_outage_commits_its_offsets` in `tests/integration/test_last_offset_commit.py`.
+**Test.** `test_a_stop_during_a_broker_outage_commits_its_offsets` in `tests/integration/consumer_groups/test_last_offset_commit.py`.

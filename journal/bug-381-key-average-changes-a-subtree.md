@@ -10,7 +10,7 @@ with "was taken with other operators", also with `--allow-changes`. The job resu
 **Cause,** from reading the code: `ReplaceNodeAverages` inserts a Calc for its check. That keeps the query's fingerprint, but changes the shape of the reference subtree,
 and so the name of its state.
 
-**Test.** `test_an_unchanged_reference_subtree_resumes` in `tests/integration/test_second_release_key_averages.py`.
+**Test.** `test_an_unchanged_reference_subtree_resumes` in `tests/integration/upgrades/test_second_release_key_averages.py`.
 
 **Failed attempt.** `FormatTreeShape` skipped a Calc that only checks, as the version 1 signature does. The store was still refused, so another part of the
 state's name differs too; `subtree_signature` was not examined. A fix must also skip that Calc in the node indexes that `OperatorTree` saves with each entry.

@@ -10,7 +10,7 @@ Found by the tester of the fixes to edits and files. Commit 652afa5 has it too; 
 **Cause.** The job reads the file with `continues_after_syntax_error`, as a new job does, so the two lines are one record. An entry names only the blank lines of its
 numbering, and `CheckSkipsOfUnreadFiles` does not compare this rule. Whether the store has an earlier listing of the file was not examined.
 
-**Test.** `test_entries_that_the_second_release_suggested_skip_no_valid_record` in `tests/integration/test_skips_before_first_checkpoint.py`. It passes with release 0.2.0.
+**Test.** `test_entries_that_the_second_release_suggested_skip_no_valid_record` in `tests/integration/skips/test_skips_before_first_checkpoint.py`. It passes with release 0.2.0.
 
 **Fix.** The store has the earlier listing, but each admission discarded it. `RecordCsvHistories` now notes in the job's spec that an earlier release listed the table, and
 every later first listing of it keeps that release's record boundaries. A renamed or copied table inherits the note by its location. The test fails at 652afa5.

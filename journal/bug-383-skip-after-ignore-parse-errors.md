@@ -10,7 +10,7 @@ Found by the tester of the fixes to edits and files. Release 0.2.0 has it too.
 **Cause.** A plain entry counts blank lines only under that option. `CheckSkipsOfUnreadFiles` compares the option with the previous run's, not with that of the run
 that suggested the entry. It is the remaining case of bug 351.
 
-**Test.** `test_a_suggested_entry_skips_no_valid_record_after_a_change_of_ignore_parse_errors` in `tests/integration/test_skips_before_first_checkpoint.py`. Its control keeps the option.
+**Test.** `test_a_suggested_entry_skips_no_valid_record_after_a_change_of_ignore_parse_errors` in `tests/integration/skips/test_skips_before_first_checkpoint.py`. Its control keeps the option.
 
 **Fix.** Where the format counts blank lines, errors now suggest `a.csv/blank-lines-from-0:7`, which is converted if the option is removed. In the other direction, the job's
 `CsvHistory` remembers a run without them, and plain entries are refused from then on. They cannot be converted: in 0.2.0 and in a new store, the same SQL counts blank lines.

@@ -7,4 +7,4 @@ docs/memory.md says that such strings are shared. With strings of 4,000 bytes it
 
 **Cause,** from reading the code. `RoutedBatch::SpillRows` searches a batch for long strings only if it has at least 64 encoded bytes for each row.
 
-**Test.** One case of `test_long_strings_among_empty_ones_are_shared` in `tests/integration/test_spilled_string_copies.py` is expected to fail.
+**Test.** One case of `test_long_strings_among_empty_ones_are_shared` in `tests/integration/memory/test_spilled_string_copies.py` is expected to fail.

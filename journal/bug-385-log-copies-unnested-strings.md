@@ -8,4 +8,4 @@ of 128 MiB, and 1,040 MiB with release 0.2.0. docs/memory.md asks for five times
 **Cause,** from reading the code. `WriteEntry` uses `WriteBatch`, which shares no strings. Why `kMaxLogToStateRatio` does not bound the log was not confirmed;
 probably no partition is read back while one epoch's rows are being logged.
 
-**Test.** One case of `test_log_of_unnested_rows_is_bounded_by_the_state` in `tests/integration/test_spilled_string_copies.py` is expected to fail.
+**Test.** One case of `test_log_of_unnested_rows_is_bounded_by_the_state` in `tests/integration/memory/test_spilled_string_copies.py` is expected to fail.

@@ -17,4 +17,4 @@ order of declarations that is accepted, with all state. Recording the order in t
 
 **Cost.** Such an edit must move a declaration, also if no row of the query depends on the order.
 
-**Test.** `tests/integration/test_hinted_table_order.py`. Its control starts with the final SQL.
+**Test.** `tests/integration/job_changes/test_hinted_table_order.py`. Its control starts with the final SQL.

@@ -13,5 +13,5 @@ watermarks, separately per session. A remainder can now have the bounds of anoth
 
 **Cost.** No additional pass over the input.
 
-**Test.** `tests/integration/test_session_remainders.py`. The tester's random check lost records of 29 of 7,200 keys before, and now loses and repeats none.
+**Test.** `tests/integration/cutover/test_session_remainders.py`. The tester's random check lost records of 29 of 7,200 keys before, and now loses and repeats none.
 With other seeds and equal event times, the keys with a loss fell from 358 to 64 of 144,000, and 11 have a repetition both before and after (bug 396).

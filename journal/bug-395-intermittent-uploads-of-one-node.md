@@ -10,7 +10,7 @@ At commit 652afa5 the node left, and commits resumed after 15.5 s in both runs. 
 **Cause.** By the code, `UploadProber::ConfirmFault` takes one successful trial of 8 as proof that the node is healthy, so a round confirms this fault with a probability of at most 0.6^8, or 1.7%.
 The next round waits for the hanging trials to time out.
 
-**Test.** `tests/integration/test_intermittent_uploads.py`.
+**Test.** `tests/integration/node_health/test_intermittent_uploads.py`.
 
 **Fix.** After a round that a success has refuted, and while that upload stalls, each of the 8 trials becomes a series of 8, which fails with its first failed trial. The peer must complete all 64. Chance still
 has a probability of at most 4^-8 per round, and a round confirms this fault with (1 - 0.4^8)^8, or 99.5%. A round no longer waits for the hanging trials of the last. Accepting 4 failures of 8 was rejected

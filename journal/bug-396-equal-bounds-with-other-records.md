@@ -11,4 +11,4 @@ Conversely, Flink fires a record in a row that its filter removes, and a late re
 
 **Not attempted.** Values can also differ because of the arrival order or of records that only one engine drops, so a difference alone identifies no record.
 
-**Test.** The marked test in `tests/integration/test_session_remainders.py` shows the repetition.
+**Test.** The marked test in `tests/integration/cutover/test_session_remainders.py` shows the repetition.

@@ -12,5 +12,5 @@ A timeout was rejected, since it would reopen bug 378. A stop that times out wit
 
 **Cost.** Such a job ends about 6 s later than one without a group. With ACLs that deny Describe on that topic, it still waits.
 
-**Tests.** `test_a_bounded_job_ends_if_the_broker_cannot_create_the_offsets_topic` and `test_a_stop_that_times_out_names_the_pending_commit` in `tests/integration/test_last_offset_commit.py`.
-The open case with ACLs is in `tests/integration/test_refused_offset_commit.py`.
+**Tests.** `test_a_bounded_job_ends_if_the_broker_cannot_create_the_offsets_topic` and `test_a_stop_that_times_out_names_the_pending_commit` in `tests/integration/consumer_groups/test_last_offset_commit.py`.
+The open case with ACLs is in `tests/integration/consumer_groups/test_refused_offset_commit.py`.

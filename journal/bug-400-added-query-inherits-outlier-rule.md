@@ -8,4 +8,4 @@ It committed 87 windows whose records the reference drops as late, and `verify` 
 **Cause.** Inferred from those runs, and not confirmed in the code: the outlier rule applies to the union, but not to a query over one partition. The added query
 starts with the union's watermark for the file, which the outlier has not raised. So its rows depend on another query of the job.
 
-**Test.** `tests/integration/test_added_query_outlier_rule.py`.
+**Test.** `tests/integration/job_changes/test_added_query_outlier_rule.py`.

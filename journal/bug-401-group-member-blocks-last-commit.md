@@ -8,4 +8,4 @@ showed a warning; only the node's log did. A successor that named the job as its
 **Cause.** The job commits nothing to a group with members, and the stop does not report that. The group keeps the job's earlier offsets with its id,
 so the successor takes them for the job's last ones.
 
-**Test.** `tests/integration/test_refused_offset_commit.py`.
+**Test.** `tests/integration/consumer_groups/test_refused_offset_commit.py`.

@@ -67,7 +67,7 @@ operator also holds its output 1 ms back and moves the row's fire time.
 
 ## Checks
 
-`tests/integration/test_derived_order.py` runs one query for each rule against the reference. Ten faults were planted, five
+`tests/integration/queries/test_derived_order.py` runs one query for each rule against the reference. Ten faults were planted, five
 in these rules and five in the operators. Eight were caught, two of them first by the assertion on which queries are native. The
 tests missed an unordered join input, because the join had the key of its upstream aggregate, and an `expiration` that was
 not restored, which only a late row directly after the restore can observe. Each now has a test aimed at it.

@@ -52,5 +52,5 @@ profile at 8 threads.
 ## A fault that no design review would have found
 
 The first run crashed at its first checkpoint. The engine and the cluster each had a class `OutputStager`, and the
-linker kept one inline destructor for both. A scan found six more such pairs. `tests/integration/test_unique_names.py`
+linker kept one inline destructor for both. A scan found six more such pairs. `tests/integration/project/test_unique_names.py`
 now refuses them.

@@ -40,5 +40,5 @@ batches, so the producer adds only `Produce` and three coordinator requests. We 
   marker counts segments, and a transaction ends at 64 MiB or a quarter of the timeout.
 - **Claims need no transaction.** Each job writes its own key, and the lowest offset wins.
 
-`tests/integration/test_kafka_sink.py` replays a held-back `EndTxn` in the middle of the next transaction, and the broker
+`tests/integration/kafka_sinks/test_kafka_sink.py` replays a held-back `EndTxn` in the middle of the next transaction, and the broker
 answers `PRODUCER_FENCED`.

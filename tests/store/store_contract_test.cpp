@@ -1,5 +1,5 @@
 // The contract of ObjectStore. It always runs on a directory, and also on the location in LOCKSTEP_TEST_STORE, which
-// tests/integration/test_s3.py points at MinIO.
+// tests/integration/stores/test_s3.py points at MinIO.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 

@@ -1,0 +1,127 @@
+"""A node with a wrong wall clock has no effect on a job whose store is a directory."""
+
+import json
+import subprocess
+import time
+
+import pytest
+from background_process import BackgroundProcess
+from bounded_run import STALL_TIMEOUT_SECONDS
+from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from event_jobs import format_event, write_event_job
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver, Message
+from kafka_jobs import FILE_SINK, consume_ids, create_topic, get_table_options, make_messages, read_file_ids, write_job
+from known_bugs import mark_known_bug
+from lockstep_command import run_lockstep
+from server_process import wait_until
+from shifted_clocks import CLOCK_SOURCE, HOUR_SECONDS, YEAR_SECONDS
+from successor_jobs import AUTHORIZER_SETTINGS, run_kafka_tool
+from tool_requirements import require_program
+
+pytestmark = pytest.mark.xdist_group("wrong_node_clock")
+
+
+def start_node_with_clock_offset(directory, offset_seconds):
+    """Starts a node whose wall clock is `offset_seconds` ahead, through a preloaded clock_gettime."""
+    require_program("cc")
+    library_path = directory / "clock.so"
+    command = ["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-o", library_path, "-x", "c", "-"]
+    subprocess.run(command, input=CLOCK_SOURCE, text=True, check=True)
+    return BackgroundProcess(directory, "node", "--parallelism", 1, environment={"LD_PRELOAD": str(library_path)})
+
+
+def count_listed_late_records(directory):
+    lines = run_lockstep(directory, "audit", "job.sql", "--name", "job", "--records").stdout.splitlines()
+    return sum(json.loads(line)["kind"] == "late" for line in lines)
+
+
+def test_node_with_a_wrong_clock_keeps_the_audit_trail(kafka, driver, tmp_path):
+    late_count = 100
+    topic = create_topic(driver)
+    write_event_job(tmp_path, get_table_options(kafka, topic))
+    with start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        driver.produce(topic, [Message(format_event(seconds), 0) for seconds in (0, 100)])
+        wait_until(lambda: get_status(tmp_path, "job").get("output_rows") == 1, "the first window")
+        driver.produce(topic, [Message(format_event(0), 0)] * late_count)
+        wait_until(lambda: count_listed_late_records(tmp_path) == late_count, f"{late_count} late records")
+        wait_for_checkpoints(tmp_path, "job", 5)
+
+    with start_node_with_clock_offset(tmp_path, YEAR_SECONDS):
+        wait_for_nodes(tmp_path, 1)
+        wait_for_checkpoints(tmp_path, "job", 20)
+    assert count_listed_late_records(tmp_path) == late_count
+
+
+def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink(kafka, driver, tmp_path):
+    row_count, partition_count = 1000, 4
+    topics = [create_topic(driver, partition_count) for _ in range(2)]
+    write_job(tmp_path, *(get_table_options(kafka, topic) for topic in topics))
+
+    def has_all_rows():
+        status = get_status(tmp_path, "job")
+        assert status["state"] == "running", status["error"]
+        return consume_ids(driver, topics[1]) == list(range(row_count))
+
+    with start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        with start_node_with_clock_offset(tmp_path, 2 * HOUR_SECONDS):
+            wait_for_nodes(tmp_path, 2)
+            submit_job(tmp_path, "job.sql")
+            driver.produce(topics[0], make_messages(range(row_count), partition_count))
+            wait_until(has_all_rows, f"{row_count} rows")
+
+
+@pytest.mark.usefixtures("require_micromamba")
+@pytest.mark.parametrize("timestamp_type", ["LogAppendTime", pytest.param("CreateTime", marks=mark_known_bug(370))])
+def test_node_with_a_wrong_clock_does_not_fail_a_kafka_sink_without_alter_configs(timestamp_type, tmp_path):
+    with (
+        KafkaCluster(tmp_path / "kafka", settings=AUTHORIZER_SETTINGS) as kafka,
+        KafkaDriver(kafka.get_bootstrap_servers()) as driver,
+    ):
+        topics = [create_topic(driver) for _ in range(2)]
+        marker_topic = f"_lockstep.{topics[1]}"
+        settings = {"cleanup.policy": "compact", "message.timestamp.type": timestamp_type}
+        driver.create_topic(marker_topic, settings=settings)
+        for option, operation in (("--allow-principal", "All"), ("--deny-principal", "AlterConfigs")):
+            arguments = [option, "User:ANONYMOUS", "--operation", operation, "--topic", marker_topic]
+            run_kafka_tool(kafka, "AclCommand", "--add", *arguments)
+        driver.produce(topics[0], make_messages([0]))
+        write_job(tmp_path, *(get_table_options(kafka, topic) for topic in topics))
+
+        def has_row():
+            status = get_status(tmp_path, "job")
+            assert status["state"] != "failed", status["error"]
+            return consume_ids(driver, topics[1]) == [0]
+
+        with start_node_with_clock_offset(tmp_path, 2 * HOUR_SECONDS):
+            wait_for_nodes(tmp_path, 1)
+            submit_job(tmp_path, "job.sql")
+            wait_until(has_row, "the row")
+
+
+def test_node_whose_clock_is_behind_writes_current_kafka_timestamps(kafka, driver, tmp_path):
+    """Retention would delete rows with the node's timestamps at once."""
+    topic, output_topic = create_topic(driver), create_topic(driver, settings={"retention.ms": -1})
+    write_job(tmp_path, get_table_options(kafka, topic), get_table_options(kafka, output_topic))
+    driver.produce(topic, make_messages([0]))
+    with start_node_with_clock_offset(tmp_path, -YEAR_SECONDS):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        wait_until(lambda: driver.consume(output_topic), "the row")
+    (message,) = driver.consume(output_topic)
+    assert abs(message.timestamp / 1000 - time.time()) < HOUR_SECONDS
+
+
+def test_file_is_rolled_after_the_clock_has_been_corrected(kafka, driver, tmp_path):
+    topic = create_topic(driver)
+    driver.produce(topic, make_messages([0]))
+    write_job(tmp_path, get_table_options(kafka, topic), FILE_SINK | {"sink.rolling-policy.rollover-interval": "5 s"})
+    with start_node_with_clock_offset(tmp_path, HOUR_SECONDS):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        wait_until(lambda: any(tmp_path.glob("output/results/_lockstep/roll-*")), "a pending file")
+    with start_node(tmp_path):
+        wait_until(lambda: read_file_ids(tmp_path) == [0], "the rolled file", STALL_TIMEOUT_SECONDS)

@@ -1,0 +1,127 @@
+"""A successor starts where its predecessor has stopped, whatever has happened to that job's offset commits."""
+
+import signal
+import threading
+import time
+
+import pytest
+from cluster_client import get_status, start_node, submit_job, wait_for_checkpoints, wait_for_nodes
+from consumer_group_jobs import PREDECESSOR
+from fault_proxies import run_kafka_proxy
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver
+from kafka_jobs import BOUNDED, create_topic, get_table_options, make_messages, read_file_ids, write_job
+from known_bugs import mark_known_bug
+from lockstep_command import FAILED_STATUS, run_lockstep
+from server_process import wait_until
+from start_offset_jobs import assert_output_ids
+from successor_jobs import create_source
+
+pytestmark = pytest.mark.xdist_group("shared_consumer_group")
+
+OFFSET_COMMIT, OFFSET_FETCH = 8, 9  # Kafka's API keys.
+COMMIT_DELAY_SECONDS = 8  # The time that a delayed or repeated commit gets to finish.
+
+
+def write_proxied_job(directory, kafka, source):
+    write_job(directory, source | {"properties.bootstrap.servers": kafka.get_bootstrap_servers("PROXY")})
+
+
+def assert_successor_repeats_no_record(directory, driver, source):
+    assert read_file_ids(directory) == list(range(20))
+    time.sleep(COMMIT_DELAY_SECONDS)
+    driver.produce(source["topic"], make_messages([20]))
+    job = get_status(directory, "job")
+    print(job)
+    assert_output_ids(directory / "successor", source | BOUNDED | {PREDECESSOR: job["id"]}, [20])
+
+
+@pytest.mark.parametrize(
+    ("paused_api_key", "last_signal"),
+    [
+        (OFFSET_FETCH, signal.SIGKILL),
+        (OFFSET_FETCH, signal.SIGCONT),
+        pytest.param(OFFSET_COMMIT, signal.SIGCONT, marks=mark_known_bug(377, is_deterministic=False)),
+    ],
+)
+def test_a_deposed_leader_does_not_rewind_the_group(paused_api_key, last_signal, kafka, driver, tmp_path):
+    """With OFFSET_COMMIT, the proxy also delays that request until the job has stopped."""
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    should_pause, is_paused, has_stopped = (threading.Event() for _ in range(3))
+
+    def handle_request(api_key, _frame, forward):
+        if api_key == paused_api_key and should_pause.is_set() and not is_paused.is_set():
+            leader.process.send_signal(signal.SIGSTOP)
+            is_paused.set()
+            if api_key == OFFSET_COMMIT:
+                has_stopped.wait(60)
+        return forward()
+
+    with run_kafka_proxy(kafka, handle_request), start_node(tmp_path) as leader:
+        wait_for_nodes(tmp_path, 1)
+        with start_node(tmp_path):
+            wait_for_nodes(tmp_path, 2)
+            submit_job(tmp_path, "job.sql")
+            wait_until(lambda: 9 in read_file_ids(tmp_path), "the id 9")
+            wait_for_checkpoints(tmp_path, "job", 2)
+            should_pause.set()
+            wait_until(is_paused.is_set, "an offset commit")
+            driver.produce(topic, make_messages(range(10, 20)))
+            wait_until(lambda: 19 in read_file_ids(tmp_path), "the id 19")
+            run_lockstep(tmp_path, "stop", "job")
+            has_stopped.set()
+            leader.process.send_signal(last_signal)
+            assert_successor_repeats_no_record(tmp_path, driver, source)
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_a_stop_during_a_broker_outage_commits_its_offsets(has_outage, kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    is_down = threading.Event()
+    with (
+        run_kafka_proxy(kafka, lambda _key, _frame, forward: None if is_down.is_set() else forward()),
+        start_node(tmp_path),
+    ):
+        wait_for_nodes(tmp_path, 1)
+        run_lockstep(tmp_path, "submit", "job.sql", "--checkpoint-interval", "1h")
+        driver.produce(topic, make_messages(range(10, 20)))
+        wait_until(lambda: (get_status(tmp_path, "job")["attempt"] or {}).get("input_events") == 20, "20 records")
+        if has_outage:
+            is_down.set()
+            threading.Timer(COMMIT_DELAY_SECONDS, is_down.clear).start()
+        run_lockstep(tmp_path, "stop", "job")
+        assert_successor_repeats_no_record(tmp_path, driver, source)
+
+
+def test_a_stop_that_times_out_names_the_pending_commit(kafka, driver, tmp_path):
+    topic, source = create_source(kafka, driver)
+    write_proxied_job(tmp_path, kafka, source)
+    is_restored = threading.Event()
+
+    def handle_request(api_key, _frame, forward):
+        return forward() if api_key != OFFSET_COMMIT or is_restored.is_set() else None
+
+    with run_kafka_proxy(kafka, handle_request), start_node(tmp_path):
+        wait_for_nodes(tmp_path, 1)
+        submit_job(tmp_path, "job.sql")
+        driver.produce(topic, make_messages(range(10, 20)))
+        wait_until(lambda: 19 in read_file_ids(tmp_path), "the id 19")
+        error = run_lockstep(tmp_path, "stop", "job", expected_status=FAILED_STATUS).stderr
+        assert "before its last offset commit succeeded" in error
+        assert "published" not in error
+        is_restored.set()
+        submit_job(tmp_path, "job.sql")
+        run_lockstep(tmp_path, "stop", "job")
+        assert_successor_repeats_no_record(tmp_path, driver, source)
+
+
+def test_a_bounded_job_ends_if_the_broker_cannot_create_the_offsets_topic(tmp_path):
+    cluster = KafkaCluster(tmp_path / "kafka", settings={"offsets.topic.replication.factor": 3})
+    with cluster, KafkaDriver(cluster.get_bootstrap_servers()) as driver:
+        topic = create_topic(driver)
+        driver.produce(topic, make_messages(range(10)))
+        write_job(tmp_path, get_table_options(cluster, topic) | BOUNDED | {"properties.group.id": "billing"})
+        assert "offsets.topic.replication.factor" in run_lockstep(tmp_path, "run", "job.sql", timeout=60).stderr
+        assert read_file_ids(tmp_path) == list(range(10))

@@ -1,0 +1,130 @@
+"""Valid edits and upgrades that are refused, fail or replace a query."""
+
+import contextlib
+import json
+import re
+
+import pytest
+from adoption_jobs import preview_edit, set_time_zone
+from known_bugs import mark_known_bug
+from lockstep_command import REFUSED_STATUS, run_lockstep
+from minio_server import MinioServer
+from recorded_savepoints import SESSION
+from recorded_upgrades import (
+    SINK_PREFIX,
+    download_object,
+    extract_archive,
+    write_nested_sink_job,
+    write_time_cast_job,
+)
+from refusable_jobs import run_for_status
+from s3_jobs import list_keys
+from sink_file_jobs import upload_object
+from spilled_edit_jobs import EDITS, SPILL_REFUSAL, SharedJob
+from tumble_jobs import EventTopic, declare_sink, format_insert, read_totals, run_until_window
+
+pytestmark = pytest.mark.xdist_group("remaining_edit_limits")
+
+
+@pytest.fixture
+def topic(kafka, driver):
+    return EventTopic(kafka, driver)
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["events", pytest.param("hinted", marks=mark_known_bug(103))],
+)
+def test_a_hinted_job_with_overrides_can_gain_a_sink(source, kafka, driver, tmp_path):
+    topic = EventTopic(kafka, driver, 2)
+    override = {"kind": "idle", "step": {"tick": 0, "index": 0}, "table": "events", "partition": 1, "offset": 0}
+    (tmp_path / "overrides.jsonl").write_text(json.dumps(override) + "\n")
+    tables = topic.declare_table() + declare_sink("totals")
+    query = format_insert("totals /*+ OPTIONS('sink.parallelism' = '1') */")
+    if source == "hinted":
+        query += "CREATE VIEW hinted AS SELECT * FROM events /*+ OPTIONS('scan.watermark.idle-timeout' = '1 h') */;"
+        tables += declare_sink("others")
+        query += format_insert("others", source)
+    for partition in range(2):
+        topic.produce_seconds(range(15), partition)
+    run_until_window(tmp_path, tables + query, "totals", 0, "--overrides", "overrides.jsonl")
+    (tmp_path / "job.sql").write_text(tables + declare_sink("added") + query + format_insert("added"))
+    run_lockstep(tmp_path, "run", "job.sql", "--dry-run", "--overrides", "overrides.jsonl")
+    sql = (tmp_path / "job.sql").read_text()
+    for seconds, flags in [(range(15, 35), ["--allow-changes"]), (range(35, 45), [])]:
+        topic.produce_seconds(seconds)
+        run_until_window(tmp_path, sql, "added", seconds.stop - 15, "--overrides", "overrides.jsonl", *flags)
+    totals = read_totals(tmp_path, "totals")
+    assert totals[10] >= totals[20] == totals[30] == 10  # The records of the idle partition may be late.
+    assert read_totals(tmp_path, "added") == {20: 10, 30: 10}
+
+
+def test_a_hint_can_change_in_a_view_that_precedes_the_sinks(topic, tmp_path):
+    sql = topic.declare_table()
+    sql += "CREATE VIEW hinted AS SELECT * FROM events /*+ OPTIONS('scan.watermark.idle-timeout' = '1 h') */;"
+    sql += declare_sink("totals") + declare_sink("others") + format_insert("others") + format_insert("totals", "hinted")
+    topic.produce_seconds(range(15))
+    run_until_window(tmp_path, sql, "totals", 0)
+    sql = sql.replace("'1 h'", "'2 h'")
+    # Another hint gives another table, which is read from its start.
+    assert "Give it a new sink" in preview_edit(tmp_path, sql, expected_status=REFUSED_STATUS)
+    sql = sql.replace(format_insert("totals", "hinted"), declare_sink("added") + format_insert("added", "hinted"))
+    topic.produce_seconds(range(15, 25))
+    run_until_window(tmp_path, sql, "added", 10, "--allow-changes")
+    topic.produce_seconds(range(25, 35))
+    for name in ["added", "others"]:
+        run_until_window(tmp_path, sql, name, 20)
+        assert read_totals(tmp_path, name) == {0: 10, 10: 10, 20: 10}
+
+
+@mark_known_bug(103, is_deterministic=False)
+def test_a_dry_run_after_a_kill_reports_the_refusal_for_spilled_input(kafka, driver, tmp_path):
+    job = SharedJob(kafka, driver, tmp_path)
+    job.read_first_rounds(is_killed=True)
+    job.write_queries(EDITS["reorder"])
+    assert SPILL_REFUSAL in job.read_refusal()
+    assert SPILL_REFUSAL in job.read_refusal("--dry-run")
+
+
+@mark_known_bug(237)
+def test_a_time_zone_with_the_same_offset_keeps_an_upgraded_query_without_a_watermark(kafka, tmp_path):
+    """The job has read seconds 0 to 16 from one of two partitions. A dry run does not need that topic."""
+    extract_archive(tmp_path, "0.2.0", "no-watermark")
+    sql = re.sub(r"127\.0\.0\.1:[^']+", kafka.get_bootstrap_servers("PLAINTEXT"), (tmp_path / "job.sql").read_text())
+    assert "'totals' is edited" in preview_edit(tmp_path, set_time_zone("Europe/London", sql))
+
+
+@pytest.mark.parametrize("published_id", [None, 1, -1])
+@pytest.mark.parametrize(("job_name", "outer_server_index"), [("colliding-sinks", 1), ("nested-sinks", 0)])
+def test_nested_sinks_on_several_servers_finish_the_publication_of_the_second_release(
+    job_name, outer_server_index, published_id, require_micromamba, tmp_path
+):
+    """The first server gets the recorded objects. The inner sink's file, with the id -1, belongs on the second one, and
+    the recorded job id decides about the outer sink's. Release 0.2.0 has written the file with `published_id`."""
+    extract_archive(tmp_path, "0.2.0", job_name)
+    write_nested_sink_job(tmp_path)
+    objects = json.loads((tmp_path / "objects.json").read_text())
+    inner_path = f"{SINK_PREFIX}/dt=monday"
+    with contextlib.ExitStack() as stack:
+        servers = [stack.enter_context(MinioServer(tmp_path / f"minio-{index}")) for index in range(2)]
+        for key, content in objects.items():
+            upload_object(servers[0], key, content)
+        for number, server in enumerate(servers, 1):
+            for path in [SINK_PREFIX, inner_path]:
+                upload_object(server, f"{path}/_lockstep/server", f"server {number} of {len(servers)}")
+        job_id = objects[f"{SINK_PREFIX}/_lockstep/job"]
+        if published_id:
+            key = f"{inner_path}/part-{job_id}-{1:012}-0-0.json"
+            upload_object(servers[outer_server_index if published_id == 1 else 1], key, f'{{"id":{published_id}}}\n')
+        endpoints = ",".join(server.get_environment()["AWS_ENDPOINT_URL_S3"] for server in servers)
+        environment = servers[0].get_environment() | {"AWS_ENDPOINT_URL_S3": endpoints}
+        assert run_for_status(tmp_path, "run", "job.sql", environment=environment) == 0
+        rows = [download_object(server, key) for server in servers for key in list_keys(server, f"{inner_path}/part-")]
+    assert sorted(json.loads(row)["id"] for row in rows) == [-1, 1]
+
+
+@mark_known_bug(279)
+def test_the_upgrade_can_replace_a_query_of_a_spilled_operator(tmp_path):
+    extract_archive(tmp_path, "0.2.0", "spilled-session-cast")
+    write_time_cast_job(tmp_path, SESSION)
+    assert "'last_time' is replaced" in preview_edit(tmp_path, (tmp_path / "job.sql").read_text())

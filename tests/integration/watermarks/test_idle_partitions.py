@@ -1,0 +1,110 @@
+"""What counts towards a Kafka partition's idle timeout, and how long a quiet partition holds the output."""
+
+import os
+import signal
+import threading
+import time
+
+import pytest
+from event_jobs import ObservedJob, format_event, read_audit, verify_job, write_event_job
+from fault_proxies import run_kafka_proxy
+from idle_partition_jobs import ORDERS, produce_events
+from kafka_cluster import KafkaCluster
+from kafka_driver import KafkaDriver, Message
+from kafka_jobs import create_topic, get_table_options
+
+pytestmark = pytest.mark.xdist_group("idle_partitions")
+SHORT_TIMEOUT = {"scan.watermark.idle-timeout": "500 ms"}
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_pause_of_the_job_does_not_count_as_silence(order, kafka, driver, tmp_path):
+    """The job could confirm nothing during a pause that exceeds the idle timeout."""
+    idle_timeout_seconds = 12
+    topic = create_topic(driver, 2)
+    options = {"scan.watermark.idle-timeout": f"{idle_timeout_seconds} s", "scan.order": order}
+    with ObservedJob(write_event_job(tmp_path, get_table_options(kafka, topic) | options)) as job:
+        produce_events(driver, topic, [0, 1], [0, 11, 12])
+        job.wait_for_committed_events(2)
+        produce_events(driver, topic, [1], [13, 40])
+        produce_events(driver, topic, [0], [13])
+        time.sleep(1)  # The job sees the end of both partitions.
+        job.process.send_signal(signal.SIGSTOP)
+        time.sleep(idle_timeout_seconds)
+        job.process.send_signal(signal.SIGCONT)
+        time.sleep(2)  # An idle partition would now release the watermark.
+        produce_events(driver, topic, [0], [14, 40])
+        job.wait_for_committed_events(9)
+        job.stop()
+    verify_job(tmp_path)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_producer_may_retry_for_longer_than_the_idle_timeout(order, kafka, driver, tmp_path):
+    """The producer of partition 0 backs off for 3 s after an outage of 6 s. Later the partition is really silent."""
+    topic = create_topic(driver, 2)
+    produce_events(driver, topic, [0, 1], [0, 11, 12])
+    is_down = threading.Event()
+    write_event_job(tmp_path, get_table_options(kafka, topic, "PROXIED") | SHORT_TIMEOUT | {"scan.order": order})
+    proxy = run_kafka_proxy(kafka, lambda _api_key, _frame, forward: None if is_down.is_set() else forward())
+    with proxy, ObservedJob(tmp_path) as job:
+        job.wait_for_committed_events(2)
+        is_down.set()
+        time.sleep(6)
+        produce_events(driver, topic, [1], [40])
+        is_down.clear()
+        time.sleep(3)
+        produce_events(driver, topic, [0], [13])
+        job.wait_for_committed_events(7)
+        job.stop()
+        verify_job(tmp_path)
+
+
+def test_producer_may_wait_for_a_failed_leader(require_micromamba, tmp_path):
+    """Its record arrives long after the new leader has confirmed that nothing is unread, and after a restart."""
+    settings = {"broker.session.timeout.ms": 4000, "broker.heartbeat.interval.ms": 500, "min.insync.replicas": 1}
+    cluster = KafkaCluster(tmp_path / "kafka", broker_count=2, settings=settings)
+    with cluster, KafkaDriver(cluster.get_bootstrap_servers().split(",")[0]) as driver:
+        topic = create_topic(driver, 2)
+        leaders = [partition["leader"] for partition in driver.describe_partitions(topic)]
+        failed_partition, other_partition = leaders.index(1), leaders.index(0)
+        produce_events(driver, topic, [0, 1], [0, 11, 12])
+        source = get_table_options(cluster, topic) | SHORT_TIMEOUT | {"properties.request.timeout.ms": 2000}
+        producer_settings = {"request.timeout.ms": 2000}
+        with ObservedJob(write_event_job(tmp_path, source)) as job:
+            job.wait_for_committed_events(2)
+            os.kill(cluster.brokers[1].pid, signal.SIGSTOP)
+            produce_events(driver, topic, [other_partition], [40], producer_settings)
+            job.wait_for_input(7)
+            os.kill(cluster.brokers[1].pid, signal.SIGKILL)
+            time.sleep(5)  # The job reads from the new leader for many idle timeouts.
+            job.stop()
+        with ObservedJob(tmp_path) as job:
+            time.sleep(3)
+            produce_events(driver, topic, [failed_partition], [13], producer_settings)
+            assert job.wait_for_input(8)["late_rows"] == 0
+            job.stop()
+
+        write_event_job(tmp_path, source | {"scan.watermark.producer-retry-timeout": "1 s"})
+        with ObservedJob(tmp_path) as job:
+            job.wait_for_committed_events(7)
+            job.stop()
+        assert failed_partition in [entry["partition"] for entry in read_audit(tmp_path, "--overrides")]
+        verify_job(tmp_path)
+
+
+def test_overlapping_transactions_do_not_hold_readable_records(kafka, driver, tmp_path):
+    """One transaction is always open, and the timestamps of the records are over 1 s apart."""
+    topic = create_topic(driver)
+    transactions = [{"transactional.id": f"{topic}-{index}", "transaction.timeout.ms": 600_000} for index in range(2)]
+    start_ms = round(time.time() - 60) * 1000
+    for index in range(6):
+        message = Message(format_event(11 * index), 0, timestamp=start_ms + 2000 * index)
+        driver.produce(topic, [message], transactions[index % 2])
+        if index > 0:
+            driver.produce(topic, [], transactions[(index - 1) % 2], "commit")
+    with ObservedJob(write_event_job(tmp_path, get_table_options(kafka, topic))) as job:
+        job.wait_for_committed_events(4)
+        job.stop()
+    driver.produce(topic, [], transactions[1], "commit")
+    verify_job(tmp_path)
