@@ -1,4 +1,4 @@
-"""The README's known issues are exactly the bugs whose tests are expected to fail."""
+"""The entries of docs/known-issues.md are exactly the bugs whose tests are expected to fail."""
 
 import re
 from pathlib import Path
@@ -14,6 +14,6 @@ def list_marked_bugs():
     )
 
 
-def test_readme_lists_exactly_the_open_bugs():
-    cells = re.findall(r"^\| ([\d, ]+) \|", (PROJECT_ROOT / "README.md").read_text(), re.MULTILINE)
+def test_page_lists_exactly_the_open_bugs():
+    cells = re.findall(r"^\| ([\d, ]+) \|", (PROJECT_ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
     assert sorted(int(number) for cell in cells for number in cell.split(",")) == sorted(list_marked_bugs())
