@@ -15,10 +15,12 @@ SHELL_FILES = $(call list_files,'*.sh' .ci/run tools/flink-oracle/run 'deploy/de
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target lockstep
 
+# ccache hashes paths relative to the checkout, so that all checkouts share its entries.
 configure:
 	@tools/install_packages.sh build
 	@test -e $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
-	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache $(CMAKE_OPTIONS)
+	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
+	  '-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache' $(CMAKE_OPTIONS)
 
 # pytest ends with the suites that it skipped and the reason for each.
 test: configure
