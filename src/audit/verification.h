@@ -48,10 +48,15 @@ struct SinkVerification {
   std::vector<DifferingRow> missing_examples;
   std::vector<DifferingRow> unexpected_examples;
   std::vector<OutputGap> gaps;  // Their rows are not required.
+  // If not empty: the fact that the input, the store or the sink lacks for a verdict, and the way forward. It may be
+  // set before or after the comparison. Differing rows are then no finding.
+  std::string undecided_reason;
 
-  bool IsCompared() const { return coverage == SinkCoverage::kCompared; }
+  bool IsUndecided() const { return !undecided_reason.empty(); }
+  bool IsCompared() const { return coverage == SinkCoverage::kCompared && !IsUndecided(); }
   bool HasUnverifiedRows() const { return !IsCompared() && coverage != SinkCoverage::kKeepsNoRows; }
-  bool IsCorrect() const { return missing_row_count == 0 && unexpected_row_count == 0; }
+  bool HasDifferingRows() const { return missing_row_count != 0 || unexpected_row_count != 0; }
+  bool HasFinding() const { return IsCompared() && HasDifferingRows(); }
 };
 
 struct Verification {

@@ -51,6 +51,7 @@ void PrintDifferingRows(const SinkVerification& sink) {
 }
 
 const char* DescribeResult(const SinkVerification& sink) {
+  if (sink.IsUndecided()) return "cannot decide";
   switch (sink.coverage) {
     case SinkCoverage::kKeepsNoRows:
       return "keeps no rows";
@@ -61,7 +62,7 @@ const char* DescribeResult(const SinkVerification& sink) {
     case SinkCoverage::kCompared:
       break;
   }
-  return sink.IsCorrect() ? "equal" : "DIFFERENT";
+  return sink.HasFinding() ? "DIFFERENT" : "equal";
 }
 
 void RunVerifyCommand(const VerifyArguments& arguments) {
@@ -81,7 +82,8 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     });
   }
   const Verification verification = VerifyJob(*store, plan, options);
-  if (std::ranges::none_of(verification.sinks, &SinkVerification::IsCompared)) {
+  const bool has_undecided_sink = std::ranges::any_of(verification.sinks, &SinkVerification::IsUndecided);
+  if (std::ranges::none_of(verification.sinks, &SinkVerification::IsCompared) && !has_undecided_sink) {
     throw PlanError("nothing can be verified, because every selected sink keeps no rows or has changed queries{}",
                     selection.from || selection.until ? ", or has no window column" : "");
   }
@@ -91,15 +93,16 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     rows.push_back({sink.sink_name, DescribeResult(sink), std::to_string(sink.committed_row_count),
                     std::to_string(sink.required_row_count), FormatWatermark(sink.complete_watermark)});
     row_count += sink.committed_row_count;
-    if (!sink.IsCorrect()) PrintDifferingRows(sink);
+    if (sink.HasDifferingRows()) PrintDifferingRows(sink);
+    if (sink.IsUndecided()) fmt::print("{}: cannot decide: {}\n", sink.sink_name, sink.undecided_reason);
     PrintGaps(sink);
   }
-  const bool is_correct = std::ranges::all_of(verification.sinks, &SinkVerification::IsCorrect);
-  const bool is_partial = selection.from || selection.until || selection.sample_divisor > 1;
-  if (is_partial && is_correct && row_count == 0)
-    throw PlanError("nothing was verified, because no row is in the range and the sample");
+  const bool is_correct = std::ranges::none_of(verification.sinks, &SinkVerification::HasFinding);
   const auto unverified_sink_count = std::ranges::count_if(verification.sinks, &SinkVerification::HasUnverifiedRows);
   const bool is_complete = unverified_sink_count == 0;
+  const bool is_partial = selection.from || selection.until || selection.sample_divisor > 1;
+  if (is_partial && is_correct && !has_undecided_sink && row_count == 0)
+    throw PlanError("nothing was verified, because no row is in the range and the sample");
   fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides{}\n", FormatTable(rows),
              !is_correct   ? "different"
              : is_complete ? "verified"
