@@ -15,6 +15,9 @@ struct CompileOptions {
   std::optional<TimeZone> time_zone;     // Replaces 'table.local-time-zone'.
   // By table name. The other tables take the free indexes in their order.
   std::map<std::string, int> reserved_table_indexes;
+  // Asserts the plan's invariants after each pass. Tests set it; it changes no plan and repeats a walk of the query for
+  // each pass (journal/planner-passes.md).
+  bool verifies_passes = false;
 };
 
 // Parses and binds a job's SQL text. Throws PlanError, with a location, for anything unsupported.

@@ -8,7 +8,7 @@
 namespace lockstep {
 
 PhysicalPlan PlanJobSpec(const proto::JobSpec& spec) {
-  LogicalPlan plan = CompileJob(spec.sql());
+  LogicalPlan plan = CompileJob(spec.sql(), {.verifies_passes = true});
   JobConnectors connectors = CreateConnectors(plan, "/job");
   return CreatePhysicalPlan(std::move(plan), std::move(connectors), GetPlannerOptions(spec));
 }

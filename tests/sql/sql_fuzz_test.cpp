@@ -115,36 +115,11 @@ class Mutator {
   std::mt19937_64 random_;
 };
 
-void ValidateColumnTypes(const Expression& expression, const Schema& input) {
-  if (expression.kind == Expression::Kind::kColumn)
-    ASSERT_TRUE(expression.type == input.at(expression.column_index).type);
-  for (const ExpressionPtr& argument : expression.arguments) ValidateColumnTypes(*argument, input);
-}
-
-void ValidateNode(const LogicalNode& node) {
-  DescribeNode(node);  // Throws if a column number is out of range.
-  if (const auto* calc = std::get_if<CalcNode>(&node.operation)) {
-    ASSERT_FALSE(std::holds_alternative<CalcNode>(node.inputs[0]->operation));
-    ASSERT_EQ(calc->projections.size(), node.schema.size());
-    if (calc->filter) ValidateColumnTypes(*calc->filter, node.inputs[0]->schema);
-    for (size_t i = 0; i < node.schema.size(); ++i) {
-      ASSERT_TRUE(calc->projections[i]->type == node.schema[i].type);
-      ValidateColumnTypes(*calc->projections[i], node.inputs[0]->schema);
-    }
-  }
-  for (const LogicalNodePtr& input : node.inputs) {
-    ASSERT_TRUE(!std::holds_alternative<UnionNode>(node.operation) ||
-                std::ranges::equal(input->schema, node.schema, {}, &Field::type, &Field::type));
-    ValidateNode(*input);
-  }
-}
-
 // Returns whether the job is accepted.
 bool CheckJob(const std::string& sql) {
   try {
-    for (const Query& query : CompileJob(sql).queries) {
+    for (const Query& query : CompileJob(sql, {.verifies_passes = true}).queries) {
       EXPECT_TRUE(query.root->schema == query.sink->physical_columns || !query.sink->metadata_columns.empty());
-      ValidateNode(*query.root);
     }
     return true;
   } catch (const PlanError& error) {

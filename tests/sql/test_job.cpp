@@ -34,7 +34,7 @@ std::string GetTestDeclarations() {
 }
 
 LogicalPlan CompileQuery(const std::string& query) {
-  return CompileJob(GetTestDeclarations() + "CREATE TABLE results AS\n" + query);
+  return CompileJob(GetTestDeclarations() + "CREATE TABLE results AS\n" + query, {.verifies_passes = true});
 }
 
 std::vector<std::string> DescribeQuery(const std::string& query) {
@@ -56,7 +56,7 @@ void ExpectRefusal(std::string marked_sql, const std::string& expected_text) {
   marked_sql.erase(offset, 1);
   const std::string prefix = marked_sql.substr(0, offset);
   try {
-    CompileJob(marked_sql);
+    CompileJob(marked_sql, {.verifies_passes = true});
     ADD_FAILURE() << "the job was accepted";
   } catch (const PlanError& error) {
     EXPECT_THAT(error.what(), testing::HasSubstr(expected_text));

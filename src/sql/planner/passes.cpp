@@ -1,0 +1,212 @@
+#include "sql/planner/passes.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+#include "plan/fire_time_order.h"
+#include "plan/plan_verification.h"
+#include "plan/result_bounds.h"
+#include "plan/tombstone_column.h"
+#include "sql/binder/upsert_sink.h"
+#include "sql/planner/calc.h"
+#include "sql/planner/rewrites.h"
+#include "sql/relation/relation_verification.h"
+#include "sql/relation/undeclared_nulls.h"
+#include "sql/settings.h"
+
+namespace lockstep {
+namespace {
+
+// A query between two passes. It is `relation` until CreateOperators sets the roots of `query`.
+struct QueryState : BoundQuery {
+  RelationPtr relation;
+  std::vector<WindowIdentity> window_identities;
+  Query query;
+};
+
+struct Pass {
+  std::string_view name;
+  void (*run)(QueryState& state);
+};
+
+// Makes the query drop a row that has NULL in a NOT NULL column of `sink`, or fail on it.
+LogicalNodePtr EnforceNotNull(const LogicalNodePtr& root, const BoundTable& sink, bool drops_rows,
+                              bool checks_literals) {
+  const Expressions values = ViewAsCalc(root).projections;
+  Expressions outputs = MakeReferences(*root);
+  Expressions conditions;
+  std::vector<std::string> names;
+  for (const Field& field : root->schema) names.push_back(field.name);
+  for (const ColumnSyntax* column : CollectWritableColumns(sink)) {
+    if (!column->type.is_not_null) continue;
+    ExpressionPtr& output = outputs.at(std::ranges::find(names, column->name.text) - names.begin());
+    if (!checks_literals && !values.at(output->column_index)->literal.IsNull()) continue;
+    if (drops_rows) {
+      conditions.push_back(MakeCall("IS NOT NULL", {output}));
+    } else {
+      const std::string name = fmt::format("{}.{}", sink.definition->name, column->name.text);
+      output = MakeCall("$ENFORCE_NOT_NULL", {output, MakeLiteral({name}, {TypeKind::kString})});
+    }
+  }
+  return MakeCalc(root, CombineOperands(conditions, "AND"), outputs, names, root->location);
+}
+
+// Returns the window whose slices or sessions `node` merges, or nullptr.
+const WindowSpec* FindMergedWindow(const LogicalNode& node) {
+  if (const auto* assign = std::get_if<WindowAssignNode>(&node.operation)) {
+    return assign->window.kind == WindowKind::kSession ? &assign->window : nullptr;
+  }
+  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
+  return aggregate != nullptr && MergesAccumulators(*aggregate) ? &aggregate->window.spec : nullptr;
+}
+
+void ValidateClockChanges(const LogicalNode& node) {
+  for (const LogicalNodePtr& input : node.inputs) ValidateClockChanges(*input);
+  if (const WindowSpec* window = FindMergedWindow(node);
+      window != nullptr && FiresOutOfOrderEveryYear(*window, WindowMerging::kSlicesOrSessions)) {
+    throw PlanError(node.location,
+                    "at the yearly clock changes of time zone '{}', Flink's result for this HOP, CUMULATE or SESSION "
+                    "window depends on timing; use TUMBLE, or a 'table.local-time-zone' with a fixed offset",
+                    window->time_zone.name());
+  }
+}
+
+void RefuseUpdatingScans(const LogicalNode& node, SqlLocation location) {
+  if (const auto* scan = std::get_if<ScanNode>(&node.operation); scan != nullptr && IsUpsertTable(*scan->table)) {
+    throw PlanError(location,
+                    "the rows of the 'upsert-kafka' table '{}' update, so a query can read it only with FOR "
+                    "SYSTEM_TIME AS OF",
+                    scan->table->name);
+  }
+  const auto* join = std::get_if<TemporalJoinNode>(&node.operation);
+  if (join != nullptr && join->tombstone_column >= 0) return RefuseUpdatingScans(*node.inputs[0], location);
+  for (const LogicalNodePtr& input : node.inputs) RefuseUpdatingScans(*input, location);
+}
+
+template <auto kRewrite>
+void RewriteRelation(QueryState& state) {
+  state.relation = kRewrite(state.relation);
+}
+
+// For a rewrite that is no part of the query's identity.
+template <auto kRewrite>
+void RewriteRoot(QueryState& state) {
+  state.query.root = kRewrite(state.query.root);
+}
+
+template <auto kRewrite>
+void RewriteBothRoots(QueryState& state) {
+  Query& query = state.query;
+  const bool has_one_root = query.root == query.unfiltered_root;
+  query.root = kRewrite(query.root);
+  query.unfiltered_root = has_one_root ? query.root : kRewrite(query.unfiltered_root);
+}
+
+template <auto kValidate>
+void ValidateRoot(QueryState& state) {
+  kValidate(*state.query.unfiltered_root);
+}
+
+template <PruningPhase kPhase>
+void PruneUnusedColumns(QueryState& state) {
+  std::vector<int> columns(state.relation->columns.size());
+  std::iota(columns.begin(), columns.end(), 0);
+  state.relation = PruneColumns(state.relation, columns, kPhase);
+}
+
+void ReduceQueryConstants(QueryState& state) {
+  state.relation = (state.options.uses_version1_constants ? ApplyVersion1Constants : ReduceConstants)(state.relation);
+}
+
+void ReduceQueryAggregates(QueryState& state) {
+  state.relation = ReduceAggregates(state.relation, /*has_sink_cast=*/!state.input.cast_columns.empty());
+}
+
+void CreateRoots(QueryState& state) {
+  state.query.root = state.query.unfiltered_root = CreateOperators(*state.relation, state.window_identities);
+}
+
+void SelectOrderedKeyColumns(QueryState& state) {
+  state.query.ordered_key_columns = ValidateUpsertKey(state.sink, *state.query.root, state.window_identities);
+}
+
+void EnforceSinkNotNull(QueryState& state) {
+  state.query.root = EnforceNotNull(state.query.root, state.sink, DropsNullViolations(state.settings),
+                                    /*checks_literals=*/state.is_check_in_identity);
+  if (state.is_check_in_identity) state.query.unfiltered_root = state.query.root;
+}
+
+void ValidateQuerySettings(QueryState& state) {
+  ValidateLegacyHops(state.settings, *state.query.unfiltered_root);
+  ValidateStateRetention(state.settings, *state.query.unfiltered_root);
+}
+
+void RecordVersion1Signature(QueryState& state) {
+  state.query.version1_signature = FormatVersion1Signature(*state.query.unfiltered_root, 0);
+}
+
+void KeepSinkSurrogates(QueryState& state) {
+  for (LogicalNodePtr* root : {&state.query.root, &state.query.unfiltered_root})
+    *root = KeepCopiedSurrogates(*root, *state.query.sink);
+}
+
+void ApplyWindowEndBounds(QueryState& state) {
+  state.query.root = RestrictWindowEnds(state.query.root, state.window_end_bounds);
+}
+
+constexpr auto kPasses = std::to_array<Pass>({
+    {"ReduceFilteredJsonCases", RewriteRelation<ReduceFilteredJsonCases>},
+    {"PushFilters", RewriteRelation<PushFilters>},
+    {"ReduceConstants", ReduceQueryConstants},
+    {"ChargeJobSize", [](QueryState& state) { state.charge_size(state.relation->size); }},
+    {"PruneColumnsBeforeReduction", PruneUnusedColumns<PruningPhase::kBeforeReduction>},
+    {"ReduceAggregates", ReduceQueryAggregates},
+    {"PruneColumnsAfterReduction", PruneUnusedColumns<PruningPhase::kAfterReduction>},
+    {"CreateOperators", CreateRoots},
+    {"ValidateUpsertKey", SelectOrderedKeyColumns},
+    {"RefuseMixedTimestampRanges", ValidateRoot<RefuseMixedTimestampRanges>},
+    {"RefuseUndeclaredNulls",
+     [](QueryState& state) { RefuseUndeclaredNulls(*state.query.root, state.input.cast_columns); }},
+    {"EnforceNotNull", EnforceSinkNotNull},
+    {"SelectStringOrder", RewriteBothRoots<SelectStringOrder>},
+    {"PushFieldAccess", RewriteBothRoots<PushFieldAccess>},
+    {"RefuseRemovableRelations", [](QueryState& state) { RefuseRemovableRelations(state.relation); }},
+    {"RefuseLostAppendOrder", [](QueryState& state) { RefuseLostAppendOrder(*state.input.relation, state.relation); }},
+    {"RefuseUnrecognizedRanks", ValidateRoot<RefuseUnrecognizedRanks>},
+    {"RefuseUpdatingScans", [](QueryState& state) { RefuseUpdatingScans(*state.query.root, state.location); }},
+    {"ValidateClockChanges", ValidateRoot<ValidateClockChanges>},
+    {"ValidateSettings", ValidateQuerySettings},
+    {"RecordVersion1Signature", RecordVersion1Signature},
+    {"KeepCastSurrogates", RewriteRoot<KeepCastSurrogates>},
+    {"KeepCopiedSurrogates", KeepSinkSurrogates},
+    {"KeepComparedSurrogates", RewriteRoot<KeepComparedSurrogates>},
+    {"GuardResultOverflows", RewriteRoot<GuardResultOverflows>},
+    {"ReplaceKeyAverages", RewriteRoot<ReplaceKeyAverages>},
+    {"RestrictWindowEnds", ApplyWindowEndBounds},
+});
+
+void VerifyQueryState(const QueryState& state, std::string_view producer) {
+  VerifyRelation(*state.relation, producer);
+  if (!state.query.root) return;
+  for (const LogicalNodePtr& root : {state.query.root, state.query.unfiltered_root}) {
+    VerifyPlan(*root, producer);
+    LOCKSTEP_CHECK(
+        std::ranges::equal(root->schema, state.input.relation->columns, {}, &Field::type, &RelationColumn::type),
+        "after {}, the query does not output the column types of sink '{}'", producer, state.query.sink->name);
+  }
+}
+
+}  // namespace
+
+Query PlanQuery(const BoundQuery& bound) {
+  QueryState state{bound, bound.input.relation, {}, {.sink = bound.sink.definition, .location = bound.location}};
+  if (bound.options.verifies_passes) VerifyQueryState(state, "binding");
+  for (const Pass& pass : kPasses) {
+    AttachLocation(bound.location, [&] { pass.run(state); });
+    if (bound.options.verifies_passes) VerifyQueryState(state, pass.name);
+  }
+  return std::move(state.query);
+}
+
+}  // namespace lockstep
