@@ -13,6 +13,7 @@
 #include "connectors/gap_acknowledgement.h"
 #include "connectors/generator/generator_source.h"
 #include "connectors/kafka/kafka_connector.h"
+#include "plan/lookback.h"
 #include "plan/partition_keys.h"
 
 namespace lockstep {
@@ -121,7 +122,11 @@ JobConnectors CreateConnectors(const LogicalPlan& plan, const std::filesystem::p
         key != table->options.end() && (is_source || options.FindString("connector") != "filesystem")) {
       throw PlanError(key->second.location, "PARTITIONED BY is supported only for writing to the filesystem connector");
     }
-    if (is_source) connectors.sources[table_index] = CreateConnector(ListSourceFactories(), "source", context);
+    if (is_source) {
+      connectors.sources[table_index] = CreateConnector(ListSourceFactories(), "source", context);
+      options.GetDurationMs(kHistoryHorizonKey, 0);
+      options.GetBool(kTrustStartKey, false);
+    }
     if (is_sink) {
       connectors.sinks[table_index] = CreateConnector(ListSinkFactories(), "sink", context);
       AcknowledgeGaps(options, {});  // Validates the option.

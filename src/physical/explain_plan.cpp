@@ -4,6 +4,7 @@
 #include <set>
 
 #include "physical/physical_plan.h"
+#include "plan/lookback.h"
 
 namespace lockstep {
 namespace {
@@ -53,6 +54,9 @@ std::string ExplainQueries(const PhysicalPlan& plan) {
     text += fmt::format("  {} (line {}): {}\n", query.sink->name, query.location.line,
                         report.is_native ? "native" : "reference, because " + report.fallback_reason);
     if (!report.order_sensitivity.empty()) text += fmt::format("    depends on order: {}\n", report.order_sensitivity);
+    if (const std::string lookbacks = DescribeLookbacks(*query.root); !lookbacks.empty()) {
+      text += fmt::format("    lookback: {}\n", lookbacks);
+    }
   }
   return text;
 }

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "plan/logical_plan.h"
+#include "plan/option_reader.h"
 #include "plan/surrogate_marker.h"
 
 // The text with `is_signature` is frozen: it locates the state in checkpoints of fingerprint version 1.
@@ -16,13 +17,6 @@ std::string FormatList(const Range& elements, const Format& format) {
   std::string text;
   for (const auto& element : elements) text += (text.empty() ? "" : ", ") + format(element);
   return text;
-}
-
-std::string FormatDuration(int64_t millis) {
-  if (millis % kMillisPerSecond != 0) return fmt::format("{} ms", millis);
-  if (millis % kMillisPerMinute != 0) return fmt::format("{} s", millis / kMillisPerSecond);
-  if (millis % kMillisPerHour != 0) return fmt::format("{} min", millis / kMillisPerMinute);
-  return fmt::format("{} h", millis / kMillisPerHour);
 }
 
 std::string FormatWindow(const WindowSpec& window) {

@@ -116,4 +116,11 @@ void OptionReader::RefuseUnknownOptions() const {
   }
 }
 
+std::string FormatDuration(int64_t millis) {
+  if (millis % kMillisPerSecond != 0) return fmt::format("{} ms", millis);
+  if (millis % kMillisPerMinute != 0) return fmt::format("{} s", millis / kMillisPerSecond);
+  if (millis % kMillisPerHour != 0) return fmt::format("{} min", millis / kMillisPerMinute);
+  return fmt::format("{} h", millis / kMillisPerHour);
+}
+
 }  // namespace lockstep

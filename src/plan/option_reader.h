@@ -45,4 +45,7 @@ class OptionReader {
 // Returns std::nullopt unless `text` is a duration in Flink's syntax.
 std::optional<int64_t> ParseDurationMs(std::string_view text);
 
+// Returns a text that ParseDurationMs accepts, such as "90 s". It is part of the signatures of fingerprint version 1.
+std::string FormatDuration(int64_t millis);
+
 }  // namespace lockstep

@@ -7,6 +7,7 @@
 
 #include "checkpoint/stored_message.h"
 #include "expression/function_call.h"
+#include "plan/lookback.h"
 #include "plan/result_bounds.h"
 #include "shadow/sink_comparison.h"
 #include "types/calendar.h"
@@ -81,35 +82,17 @@ std::vector<int> SampleQueries(const SinkLayout& layout, uint64_t sample_divisor
   return columns;
 }
 
-bool AssignsSessions(const LogicalNode& node) {
-  const auto* assign = std::get_if<WindowAssignNode>(&node.operation);
-  const auto* aggregate = std::get_if<WindowAggregateNode>(&node.operation);
-  return (assign != nullptr && assign->window.kind == WindowKind::kSession) ||
-         (aggregate != nullptr && aggregate->window.spec.kind == WindowKind::kSession);
-}
-
-// Whether a window of the output can depend on records of any age. A session in a cascade can have any length.
-bool HasUnboundedLookback(const LogicalNode& node, bool is_cascade) {
-  return std::holds_alternative<DeduplicateNode>(node.operation) ||
-         std::holds_alternative<OverAggregateNode>(node.operation) ||
-         std::holds_alternative<TemporalJoinNode>(node.operation) || (is_cascade && AssignsSessions(node)) ||
-         std::ranges::any_of(node.inputs,
-                             [&](const LogicalNodePtr& input) { return HasUnboundedLookback(*input, is_cascade); });
-}
-
-// Returns the least event time on which a window that starts at or after the local time `from` can depend.
-int64_t FindMinEventTime(const SinkLayout& layout, int64_t from) {
-  int64_t lookback_ms = 0;
-  for (const QueryInput& input : layout.lineage.inputs) {
-    if (!input.event_time) return kMinWatermark;
-    lookback_ms = std::max(lookback_ms, input.lookback_ms);
+// Returns the least event time on which a window that starts at or after the local time `from` can depend. The
+// reference must repeat the job's treatment of late records too.
+int64_t FindMinEventTime(const LogicalNode& root, int64_t from) {
+  const std::map<int, Lookback> lookbacks = ComputeLookbacks(root);
+  int64_t min_event_time = kMaxWatermark;
+  for (const auto& [table_index, event_time] : FindMinEventTimesByWindowStart(root, from)) {
+    const Lookback& lookback = lookbacks.at(table_index);
+    if (lookback.has_timer_history && !lookback.horizon_ms) return kMinWatermark;
+    min_event_time = std::min(min_event_time, event_time);
   }
-  if (HasUnboundedLookback(*layout.root, lookback_ms > 0)) return kMinWatermark;
-  const WindowSpec& window = layout.lineage.window->spec;
-  // A local time in a gap of the zone resolves to an instant after the gap, so this takes the greater nearby offset.
-  const int64_t local_time = from - lookback_ms - (layout.HasSessions() ? window.size : 0);
-  return std::min(window.time_zone.ToInstant(local_time),
-                  window.time_zone.ToInstant(local_time + kMillisPerDay) - kMillisPerDay);
+  return min_event_time;
 }
 
 // A row without a window belongs to every range, so it can depend on any part of the input.
@@ -128,7 +111,7 @@ SinkScope RestrictSink(LogicalPlan& plan, const TablePtr& sink, const RowSelecti
   const auto layout = std::make_shared<SinkLayout>(DescribeSink(plan, sink));
   if (has_range && !layout->lineage.window) return {.is_verifiable = false};
   if (has_range && !CanLackWindow(*layout)) {
-    if (selection.from) scope.min_event_time = FindMinEventTime(*layout, *selection.from);
+    if (selection.from) scope.min_event_time = FindMinEventTime(*layout->root, *selection.from);
     if (selection.until) scope.max_event_time = layout->lineage.window->spec.GetFireTime(*selection.until);
   }
   if (!EmitsRowsAtOnce(*layout->root)) scope.max_watermark = scope.max_event_time;
