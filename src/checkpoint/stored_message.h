@@ -14,7 +14,7 @@ namespace lockstep {
 
 // A release reads the versions from 1 up to its own. Raise it with any state or field that an earlier release would
 // ignore at the cost of wrong rows.
-inline constexpr uint32_t kStoreFormatVersion = 2;
+inline constexpr uint32_t kStoreFormatVersion = 3;
 
 uint64_t ComputeChecksum(std::string_view bytes);
 

@@ -19,7 +19,7 @@
 // frame does not delay a heartbeat. The first message is a proto::Hello. Use these classes on the network thread.
 namespace lockstep {
 
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
 
 // Accepting fails while the process has no free file descriptor.
 inline constexpr std::chrono::milliseconds kAcceptRetryDelay{100};
