@@ -13,6 +13,7 @@
 
 #include "cli/job_file.h"
 #include "connectors/kafka/protocol/record_batch.h"
+#include "connectors/sink_committer.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -88,8 +89,8 @@ void MeasurePublisher(const Sink& sink, int row_count) {
     writer.WriteString(body + '\0');
   }
   const std::string job_id = GenerateUniqueName();
-  sink.Claim({.job_id = job_id});
-  const std::unique_ptr<SinkPublisher> publisher = sink.CreatePublisher({job_id, 0, [] {}});
+  sink.GetCommitter().Claim({.job_id = job_id});
+  const std::unique_ptr<SinkPublisher> publisher = sink.GetCommitter().CreatePublisher({job_id, 0, [] {}});
   MeasureTransactions([&](uint64_t id) { publisher->Publish({id, {[&] { return staged_bytes; }}}); });
 }
 

@@ -4,16 +4,15 @@
 
 #include "checkpoint/manifest.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
 
 void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConnectors& connectors,
                          const std::map<int, AttributedRowConsumer>& consumers) {
-  std::map<int, uint64_t> published_checkpoint_ids;
-  std::map<int, std::map<int, PublishedSegments>> shard_progress;
+  std::map<int, SinkProgress> progress;
   for (const auto& [table_index, consumer] : consumers) {
-    published_checkpoint_ids[table_index] = connectors.sinks.at(table_index)->ReadLastPublishedCheckpointId();
-    shard_progress[table_index] = connectors.sinks.at(table_index)->ReadShardProgress(job.record.job_id());
+    progress[table_index] = connectors.sinks.at(table_index)->GetReader().ReadProgress(job.record.job_id());
   }
   for (const proto::PendingCheckpoint& checkpoint : job.manifest.pending()) {
     // A shard's unit has the segments of its parts in the order of their indexes.
@@ -27,14 +26,14 @@ void ReadUnpublishedRows(ObjectStore& store, const StoredJob& job, const JobConn
           if (consumer == consumers.end() ||
               std::ranges::count(checkpoint.skipped_sink_indexes(), consumer->first) != 0)
             continue;
-          if (checkpoint.checkpoint_id() <= published_checkpoint_ids.at(consumer->first)) continue;
+          if (checkpoint.checkpoint_id() <= progress.at(consumer->first).checkpoint_id) continue;
           const Sink& sink = *connectors.sinks.at(consumer->first);
-          const int shard_index = static_cast<int>(part.shard_index()) % sink.GetMaxShardCount();
+          const int shard_index = static_cast<int>(part.shard_index()) % sink.GetProperties().max_shard_count;
           for (const proto::Extent& segment : output.segments()) {
             const PublishedSegments segment_end{checkpoint.checkpoint_id(),
                                                 ++segment_counts[{consumer->first, shard_index}]};
-            if (segment_end <= shard_progress.at(consumer->first)[shard_index]) continue;
-            sink.ReadStagedWithAttributes(ReadExtent(store, segment), consumer->second);
+            if (segment_end <= progress.at(consumer->first).shards[shard_index]) continue;
+            sink.GetReader().ReadStagedWithAttributes(ReadExtent(store, segment), consumer->second);
           }
         }
       }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "audit/stored_job.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
 

@@ -19,6 +19,7 @@
 #include "checkpoint/sink_destinations.h"
 #include "connectors/lost_input_error.h"
 #include "connectors/scan_scope.h"
+#include "connectors/sink_reader.h"
 #include "job_change/query_change.h"
 #include "reference/driver/reference_engine.h"
 
@@ -37,7 +38,7 @@ struct SinkRows {
   RecordSpool committed_rows;
   RecordSpool unpublished_rows;  // Some may be among the committed ones too.
   std::vector<int> query_indexes;
-  std::map<int, std::string> nested_directories;  // By table index. See Sink::FindSharedDirectory.
+  std::map<int, std::string> nested_directories;  // By table index. See SinkReader::FindSharedDirectory.
 
   std::string GetPayloadPrefix(int table_index) const {
     return nested_directories.contains(table_index) ? nested_directories.at(table_index) : "";
@@ -77,11 +78,12 @@ AttributedRowConsumer CreateSpoolWriter(RecordSpool& rows, SinkScope scope, std:
 AttributedRowConsumer OmitReconciledRows(const ReconciliationLog& log, const Sink& sink, AttributedRowConsumer consume,
                                          AttributedRowConsumer consume_altered) {
   std::map<std::string, std::set<std::string, std::less<>>> staged_attributes;  // By payload.
-  if (sink.StoresAttributes()) {
+  if (sink.GetProperties().stores_attributes) {
     log.ScanEntries([&](const proto::Reconciliation& entry) {
-      sink.ReadStagedWithAttributes(entry.staged_rows(), [&](std::string_view payload, std::string_view attributes) {
-        staged_attributes[std::string(payload)].emplace(attributes);
-      });
+      sink.GetReader().ReadStagedWithAttributes(entry.staged_rows(),
+                                                [&](std::string_view payload, std::string_view attributes) {
+                                                  staged_attributes[std::string(payload)].emplace(attributes);
+                                                });
     });
   }
   const auto& published = log.last_entry().published_rows();
@@ -116,7 +118,8 @@ std::vector<int> ListComparedQueries(const PhysicalPlan& plan, const Verificatio
     for (int index = 0; index < std::ssize(queries); ++index) {
       if (std::ranges::count(query_indexes, index) != 0) continue;
       const Sink& connector = *plan.connectors.sinks.at(queries[index].sink->table_index);
-      if (connector.FindSharedDirectory(*plan.connectors.sinks.at(table_index))) query_indexes.push_back(index);
+      if (connector.GetReader().FindSharedDirectory(plan.connectors.sinks.at(table_index)->GetReader()))
+        query_indexes.push_back(index);
     }
   }
   return query_indexes;
@@ -135,7 +138,8 @@ std::map<int, SinkRows> GroupQueriesBySink(const PhysicalPlan& plan, const Store
     SinkRows& sink = sinks[*table_indexes.begin()];
     if (!sink.query_indexes.empty()) continue;
     for (const auto& [index, other_connector] : plan.connectors.sinks) {
-      const std::optional<std::string> directory = connector.FindSharedDirectory(*other_connector);
+      const std::optional<std::string> directory =
+          connector.GetReader().FindSharedDirectory(other_connector->GetReader());
       if (!directory) continue;
       sink.nested_directories[index] = *directory;
       table_indexes.insert(index);
@@ -155,12 +159,13 @@ void ReadCommittedRows(const JobConnectors& connectors, int table_index,
     return std::ranges::any_of(nested_indexes, [&](const auto& entry) { return path.starts_with(entry.first); });
   };
   connectors.sinks.at(table_index)
-      ->ReadCommittedWithAttributes([&](std::string_view payload, std::string_view attributes) {
+      ->GetReader()
+      .ReadCommittedWithAttributes([&](std::string_view payload, std::string_view attributes) {
         if (!is_nested(payload)) consume(payload, attributes);
       });
   for (const auto& [directory, index] : nested_indexes) {
     if (is_nested(directory.substr(0, directory.size() - 1))) continue;
-    connectors.sinks.at(index)->ReadSharedDirectory(
+    connectors.sinks.at(index)->GetReader().ReadSharedDirectory(
         [&](std::string_view payload) { consume(directory + std::string(payload), ""); });
   }
 }
@@ -175,10 +180,11 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
   for (auto& [table_index, sink] : sinks) {
     const Sink& connector = *plan.connectors.sinks.at(table_index);
     const SinkScope scope = options.GetScope(table_index);
-    std::optional<int64_t> watermark = connector.ReadCompleteness(job.record.job_id());
+    std::optional<int64_t> watermark = connector.GetReader().ReadCompleteness(job.record.job_id());
     std::set<int> table_indexes = ListTablesOfDestination(job.record, table_index);
     for (const auto& [index, directory] : sink.nested_directories) {
-      watermark = std::min(watermark, plan.connectors.sinks.at(index)->ReadCompleteness(job.record.job_id()));
+      watermark =
+          std::min(watermark, plan.connectors.sinks.at(index)->GetReader().ReadCompleteness(job.record.job_id()));
       table_indexes.insert(index);
     }
     const bool is_changed = std::ranges::any_of(table_indexes, [&](int index) {
@@ -208,8 +214,8 @@ std::map<int, SinkRows> ReadSinks(ObjectStore& store, const PhysicalPlan& plan, 
       for (const auto& [directory, index] : table_indexes) {
         if (is_drained) break;
         const AttributedRowConsumer append_row = CreateSpoolWriter(sink.unpublished_rows, scope, directory);
-        plan.connectors.sinks.at(index)->ReadUnfinalized(job.record.job_id(),
-                                                         [&](std::string_view payload) { append_row(payload, ""); });
+        plan.connectors.sinks.at(index)->GetReader().ReadUnfinalized(
+            job.record.job_id(), [&](std::string_view payload) { append_row(payload, ""); });
       }
       table_indexes.erase("");
       const ReconciliationLog log(store, job.record.job_id(), table_index);
@@ -355,8 +361,9 @@ void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connecto
   if (options.query_indexes.empty()) return;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
     plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
-        ->ReadStagedWithAttributes(staged_bytes, CreateSpoolWriter(expected.at(query_index).rows, {},
-                                                                   expected.at(query_index).payload_prefix));
+        ->GetReader()
+        .ReadStagedWithAttributes(staged_bytes, CreateSpoolWriter(expected.at(query_index).rows, {},
+                                                                  expected.at(query_index).payload_prefix));
   };
   const ReferenceResult result = ReplayConsumedInput(
       "Rows that depend on those records cannot be verified. To verify the later windows, pass --from with a time "

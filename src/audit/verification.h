@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "audit/stored_job.h"
+#include "connectors/completeness_marker.h"
 #include "reference/driver/row_comparison.h"
 
 namespace lockstep {

@@ -8,7 +8,7 @@
 
 #include "checkpoint/checkpoint.pb.h"
 #include "common/environment.h"
-#include "connectors/sink.h"
+#include "connectors/sink_committer.h"
 #include "store/object_store.h"
 #include "types/order_key.h"
 

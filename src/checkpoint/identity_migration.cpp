@@ -10,6 +10,7 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/source_layout.h"
 #include "checkpoint/stored_message.h"
+#include "connectors/sink_reader.h"
 #include "physical/query_nodes.h"
 #include "plan/fingerprint.h"
 #include "plan/option_class.h"
@@ -136,7 +137,7 @@ void InferSavedOptions(const proto::Manifest& manifest, PhysicalPlan& plan) {
       change_option(index, source->second->FindChangedOption(GetPartitions(manifest, saved->table_index())));
     }
     if (const auto sink = plan.connectors.sinks.find(index); sink != plan.connectors.sinks.end()) {
-      change_option(index, sink->second->FindChangedOption());
+      change_option(index, sink->second->GetReader().FindChangedOption());
     }
   }
 }

@@ -13,6 +13,7 @@
 #include "cli/query_selection.h"
 #include "cli/stored_job_options.h"
 #include "cli/text_table.h"
+#include "connectors/sink_reader.h"
 #include "shadow/verification_scope.h"
 
 namespace lockstep {
@@ -143,7 +144,7 @@ void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint
 void PrintSkippedOutputRows(const PhysicalPlan& plan, const StoredJob& job) {
   std::set<SkippedOutputRow> rows;
   for (const auto& [table_index, sink] : plan.connectors.sinks) {
-    std::ranges::move(sink->ListSkippedRows(job.record.job_id()), std::inserter(rows, rows.end()));
+    std::ranges::move(sink->GetReader().ListSkippedRows(job.record.job_id()), std::inserter(rows, rows.end()));
   }
   for (const SkippedOutputRow& row : rows) {
     PrintJsonLine({{"kind", "skipped_result"},

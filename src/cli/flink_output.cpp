@@ -12,6 +12,7 @@
 #include "connectors/kafka/client/kafka_client.h"
 #include "connectors/kafka/message_layout.h"
 #include "connectors/line_joiner.h"
+#include "connectors/sink_reader.h"
 #include "plan/option_reader.h"
 
 namespace lockstep {
@@ -124,8 +125,9 @@ const TableDefinition& FlinkOutput::GetSink(const std::string& name) const {
 }
 
 RowScanner CreateSinkScanner(const JobConnectors& connectors, const TableDefinition& sink) {
-  return
-      [connector = connectors.sinks.at(sink.table_index)](const auto& consume) { connector->ReadCommitted(consume); };
+  return [connector = connectors.sinks.at(sink.table_index)](const auto& consume) {
+    connector->GetReader().ReadCommitted(consume);
+  };
 }
 
 std::vector<TablePtr> ListReadableSinks(const LogicalPlan& plan, const std::vector<int>& query_indexes) {

@@ -14,6 +14,8 @@
 #include "cli/query_selection.h"
 #include "cli/stored_job_options.h"
 #include "cli/text_table.h"
+#include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 #include "shadow/session_handover.h"
 
 namespace lockstep {
@@ -36,7 +38,8 @@ struct ReconcileArguments : StoredJobArguments {
 // shard's index depends on the rows, so two commands that find the same ones publish them once.
 void PublishRows(const Sink& sink, const StoredJob& job, const std::string& staged_bytes) {
   const int shard_index = kFirstShardIndex + static_cast<int>(ComputeChecksum(staged_bytes) % kFirstShardIndex);
-  sink.CreatePublisher({.job_id = job.record.job_id(),
+  sink.GetCommitter()
+      .CreatePublisher({.job_id = job.record.job_id(),
                         .shard_index = shard_index,
                         .confirm_ownership = [] {},
                         .history = GetAttemptHistory(job.record, job.manifest)})
@@ -48,7 +51,7 @@ void PublishStagedRows(const Sink& sink, const StoredJob& job, ReconciliationLog
   proto::Reconciliation entry = log.last_entry();
   if (entry.staged_rows().empty()) return;
   PublishRows(sink, job, entry.staged_rows());
-  sink.ReadStaged(entry.staged_rows(), [&](std::string_view row) {
+  sink.GetReader().ReadStaged(entry.staged_rows(), [&](std::string_view row) {
     entry.add_committed_rows(std::string(row));
     entry.add_published_rows(std::string(row));
   });
@@ -161,12 +164,12 @@ class Reconciliation {
     const Sink& sink = *plan_.connectors.sinks.at(table->table_index);
     const std::string& job_id = job_.record.job_id();
     // The marker is read first, so that the overrides cover it.
-    const int64_t job_watermark = sink.ReadCompleteness(job_id).value_or(kMinWatermark);
+    const int64_t job_watermark = sink.GetReader().ReadCompleteness(job_id).value_or(kMinWatermark);
     SessionHandover handover(plan_.logical_plan, plan_.connectors, table, *store_,
                              ReadStoredJob(*store_, arguments_.job_name), arguments_.queries.thread_count);
     std::vector<std::string> flink_rows;  // Those at a boundary.
     const RowScanner scan_visible = [&, scan_flink = flink.CreateScannerWithoutSink(*table)](const auto& consume) {
-      sink.ReadCommitted(consume);
+      sink.GetReader().ReadCommitted(consume);
       scan_flink([&](std::string_view row) {
         const int64_t earlier_row_count = handover.boundary_row_count();
         consume(row);
@@ -202,7 +205,7 @@ class Reconciliation {
       if (result.cutover_skip_reason.empty()) PruneCutoverRows(handover, log);
     }
     const auto print_rows = [&](const char* label, const std::string& staged_bytes) {
-      sink.ReadStaged(staged_bytes, [&](std::string_view row) {
+      sink.GetReader().ReadStaged(staged_bytes, [&](std::string_view row) {
         fmt::print("{} {} {}\n", label, table->name, MakePrintable(std::string(row)));
       });
     };

@@ -14,6 +14,7 @@
 #include "cli/stored_job_options.h"
 #include "cli/text_table.h"
 #include "connectors/lost_input_error.h"
+#include "connectors/sink_reader.h"
 #include "reference/driver/override_text.h"
 #include "shadow/attribution.h"
 #include "types/timestamp_text.h"
@@ -153,9 +154,10 @@ class ShadowDiff {
   std::array<AttributedRowScanner, 2> CreateScanners(const TableDefinition& table, const FlinkOutput& flink) const {
     const Sink* sink = job_.connectors.sinks.at(table.table_index).get();
     const Sink* flink_sink = flink.FindConnector(table);
-    if (flink_sink != nullptr && flink_sink->StoresAttributes() && sink->StoresAttributes()) {
-      return {std::bind_front(&Sink::ReadCommittedWithAttributes, sink),
-              std::bind_front(&Sink::ReadCommittedWithAttributes, flink_sink)};
+    if (flink_sink != nullptr && flink_sink->GetProperties().stores_attributes &&
+        sink->GetProperties().stores_attributes) {
+      return {std::bind_front(&SinkReader::ReadCommittedWithAttributes, &sink->GetReader()),
+              std::bind_front(&SinkReader::ReadCommittedWithAttributes, &flink_sink->GetReader())};
     }
     const auto scan_payloads = [](const RowScanner& scan, const AttributedRowConsumer& consume) {
       scan([&](std::string_view payload) { consume(payload, ""); });
@@ -168,7 +170,8 @@ class ShadowDiff {
     ComparisonScope scope{.from = ParseLocalTime("--from", options_.from),
                           .until = ParseLocalTime("--until", options_.until),
                           .includes_all_windows = options_.includes_all_windows};
-    if (store_) scope.lockstep_watermark = job_.connectors.sinks.at(table->table_index)->ReadCompleteness(job_id_);
+    if (store_)
+      scope.lockstep_watermark = job_.connectors.sinks.at(table->table_index)->GetReader().ReadCompleteness(job_id_);
     SinkReport& report = reports_.emplace_back(SinkReport{.layout = DescribeSink(job_.plan, table)});
     const auto add_difference = [&](RowGroup group) {
       pending_row_count_ += group.rows[kLockstepSide].size() + group.rows[kFlinkSide].size();

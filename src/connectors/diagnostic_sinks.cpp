@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "connectors/line_staging.h"
+#include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
 namespace {
@@ -32,20 +34,11 @@ class PrintPublisher final : public SinkPublisher {
   std::string line_prefix_;
 };
 
-// Prints rows in `format`, or discards them if it is nullptr.
-class DiagnosticSink final : public Sink {
+class DiagnosticCommitter final : public SinkCommitter {
  public:
-  DiagnosticSink(std::string table_name, std::shared_ptr<const Format> format, PrintPublisher publisher)
-      : table_name_(std::move(table_name)), format_(std::move(format)), publisher_(std::move(publisher)) {}
-
-  std::unique_ptr<SinkEncoder> CreateEncoder() const override {
-    if (!format_) return std::make_unique<DiscardingEncoder>();
-    return std::make_unique<LineSinkEncoder>(format_->CreateEncoder());
-  }
+  explicit DiagnosticCommitter(PrintPublisher publisher) : publisher_(std::move(publisher)) {}
 
   ClaimedDestination Claim(const SinkClaim& /*claim*/) const override { return {}; }
-
-  bool NeedsStoredProgress() const override { return format_ != nullptr; }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions /*options*/) const override {
     return std::make_unique<PrintPublisher>(publisher_);
@@ -53,19 +46,26 @@ class DiagnosticSink final : public Sink {
 
   void PublishCompleteness(const CompletenessMarker& /*marker*/) const override {}
 
-  void ReadCommitted(const std::function<void(std::string_view payload)>& /*consume*/) const override {
-    throw JobError("sink `{}` does not keep its rows, so they cannot be read", table_name_);
-  }
+ private:
+  PrintPublisher publisher_;
+};
 
-  void ReadStaged(std::string_view staged_bytes,
-                  const std::function<void(std::string_view payload)>& consume) const override {
+class DiagnosticReader final : public SinkReader {
+ public:
+  explicit DiagnosticReader(std::string table_name) : table_name_(std::move(table_name)) {}
+
+  void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
     ForEachStagedLine(staged_bytes, consume);
   }
 
+  void ReadCommitted(const PayloadConsumer& /*consume*/) const override {
+    throw JobError("sink `{}` does not keep its rows, so they cannot be read", table_name_);
+  }
+
+  std::optional<int64_t> ReadCompleteness(const std::string& /*job_id*/) const override { return std::nullopt; }
+
  private:
   std::string table_name_;
-  std::shared_ptr<const Format> format_;
-  PrintPublisher publisher_;
 };
 
 }  // namespace
@@ -75,14 +75,19 @@ std::shared_ptr<const Sink> CreatePrintSink(const ConnectorContext& context) {
   const std::optional<std::string> identifier = options.FindString("print-identifier");
   std::FILE* stream = options.GetBool("standard-error", false) ? stderr : stdout;
   options.GetInteger("sink.parallelism", 1);
-  return std::make_shared<DiagnosticSink>(options.table().name,
-                                          CreateFormat("json", "json.", options.table().physical_columns, options),
-                                          PrintPublisher(stream, identifier ? *identifier + "> " : ""));
+  const std::shared_ptr<const Format> format = CreateFormat("json", "json.", options.table().physical_columns, options);
+  return std::make_shared<Sink>(
+      SinkProperties{.keeps_rows = false, .needs_stored_progress = true},
+      [format] { return std::make_unique<LineSinkEncoder>(format->CreateEncoder()); },
+      std::make_shared<DiagnosticCommitter>(PrintPublisher(stream, identifier ? *identifier + "> " : "")),
+      std::make_shared<DiagnosticReader>(options.table().name));
 }
 
 std::shared_ptr<const Sink> CreateBlackholeSink(const ConnectorContext& context) {
-  OptionReader& options = context.options;
-  return std::make_shared<DiagnosticSink>(options.table().name, nullptr, PrintPublisher(stdout, ""));
+  return std::make_shared<Sink>(
+      SinkProperties{.keeps_rows = false}, [] { return std::make_unique<DiscardingEncoder>(); },
+      std::make_shared<DiagnosticCommitter>(PrintPublisher(stdout, "")),
+      std::make_shared<DiagnosticReader>(context.table->name));
 }
 
 }  // namespace lockstep

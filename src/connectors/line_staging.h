@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "connectors/sink.h"
+#include "connectors/sink_encoder.h"
 #include "formats/format.h"
 
 namespace lockstep {

@@ -6,6 +6,7 @@
 #include "checkpoint/checkpoint.pb.h"
 #include "checkpoint/manifest.h"
 #include "checkpoint/omitted_windows.h"
+#include "connectors/completeness_marker.h"
 #include "job_change/change_report.h"
 #include "physical/physical_plan.h"
 

@@ -6,6 +6,7 @@
 #include "checkpoint/sink_destinations.h"
 #include "checkpoint/stored_message.h"
 #include "connectors/gap_acknowledgement.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
 namespace {
@@ -72,7 +73,7 @@ void RecordFileHeaders(const PhysicalPlan& plan, proto::JobSpec& spec) {
   for (const auto& [table_index, sink] : plan.connectors.sinks) {
     proto::TableHash& entry = *spec.add_file_header_hashes();
     entry.set_table_index(table_index);
-    entry.set_hash(ComputeChecksum(sink->GetFileHeader()));
+    entry.set_hash(ComputeChecksum(sink->GetProperties().file_header));
   }
 }
 
@@ -84,7 +85,8 @@ void ResolveNewSinkLocations(const PhysicalPlan& plan, const proto::PlanIdentity
   const bool resolves_all = manifest.spec().sink_locations().empty() && FindDifference(manifest.identity(), current);
   for (const Table& table : current.tables()) {
     if (!(resolves_all ? IsWritten(current, table) : is_new_sink(table))) continue;
-    if (const std::optional<uint64_t> id = plan.connectors.sinks.at(table.table_index())->ReadDestinationId())
+    if (const std::optional<uint64_t> id =
+            plan.connectors.sinks.at(table.table_index())->GetReader().ReadDestinationId())
       AddSinkLocation(table.location_hash(), *id, *manifest.mutable_spec());
   }
 }
@@ -111,7 +113,8 @@ std::vector<int> CheckOutputStaysPublishable(const PhysicalPlan& plan, const pro
       skipped_sink_indexes.push_back(saved.table_index());
       continue;
     }
-    if (MayHaveOtherHeader(manifest, saved, *kept, plan.connectors.sinks.at(kept->table_index())->GetFileHeader())) {
+    if (MayHaveOtherHeader(manifest, saved, *kept,
+                           plan.connectors.sinks.at(kept->table_index())->GetProperties().file_header)) {
       throw PlanError(plan.logical_plan.tables[kept->table_index()]->location,
                       "table '{}' may have unpublished output, so the columns and format options in the header of its "
                       "files cannot change; resume the job with the earlier ones and stop it first. If the destination "

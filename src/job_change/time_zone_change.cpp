@@ -85,7 +85,8 @@ void CheckSourceTimesAreKept(const PhysicalPlan& plan, const proto::PlanIdentity
   if (GetZoneNameHash(saved) == GetZoneNameHash(current)) return;
   for (int index = 0; index < current.queries_size(); ++index) {
     const proto::PlanIdentity::Query& query = current.queries(index);
-    if (!query.is_stateful() && !plan.connectors.sinks.at(query.sink_index())->NeedsWatermarks()) continue;
+    if (!query.is_stateful() && !plan.connectors.sinks.at(query.sink_index())->GetProperties().needs_watermarks)
+      continue;
     const bool keeps_state =
         query.is_stateful() && (saved_indexes.at(index) != kNewQuery ||
                                 std::ranges::count(saved.queries(), query.state_fingerprint(),

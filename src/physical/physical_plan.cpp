@@ -79,7 +79,7 @@ class PhysicalPlanner {
     for (int index = 0; index < std::ssize(roots); ++index) {
       const Sink& connector = *plan_.connectors.sinks.at(plan_.logical_plan.queries[index].sink->table_index);
       unordered_nodes_ = FindUnorderedNodes(plan_.logical_plan.queries[index]);
-      SinkStep sink{MaterializeViews(PlanViews(roots[index], connector.NeedsWatermarks())), index};
+      SinkStep sink{MaterializeViews(PlanViews(roots[index], connector.GetProperties().needs_watermarks)), index};
       plan_.nodes.push_back({"Write " + plan_.logical_plan.queries[index].sink->name, std::move(sink)});
     }
     builder_.Finish();

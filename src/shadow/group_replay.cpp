@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "connectors/sink_reader.h"
 #include "reference/stateful_operator.h"
 #include "shadow/input_tracer.h"
 #include "shadow/session_handover.h"
@@ -66,8 +67,9 @@ ReplayPlan::ReplayPlan(const SinkLayout& sink_layout, const Sink& connector)
 
 std::string ReplayPlan::FormatAttributes(const Row& row) const {
   std::string text;
-  sink.ReadStagedWithAttributes(EncodeRows(*encoder, layout.root->schema, {row}),
-                                [&](std::string_view /*payload*/, std::string_view attributes) { text = attributes; });
+  sink.GetReader().ReadStagedWithAttributes(
+      EncodeRows(*encoder, layout.root->schema, {row}),
+      [&](std::string_view /*payload*/, std::string_view attributes) { text = attributes; });
   return text;
 }
 

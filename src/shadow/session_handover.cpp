@@ -5,6 +5,7 @@
 
 #include "checkpoint/audit_trail.h"
 #include "connectors/lost_input_error.h"
+#include "connectors/sink_reader.h"
 #include "reference/window.h"
 #include "types/timestamp_text.h"
 
@@ -145,7 +146,7 @@ std::string SessionHandover::FindExpiryEvidence(const HandoverResult& result, co
   if (min_ends.empty()) return "";
   if (flink_sink != nullptr) {
     const int64_t min_end = min_ends.begin()->second;
-    for (const std::optional<std::string>& payload : flink_sink->ReadFirstRowsAfterDeletion()) {
+    for (const std::optional<std::string>& payload : flink_sink->GetReader().ReadFirstRowsAfterDeletion()) {
       const std::optional<TimeRange> first_session =
           payload ? FindRowWindow(*sink_layout_.lineage.window, DecodeCommittedRow(*payload)) : std::nullopt;
       if (first_session && first_session->end < min_end) continue;
@@ -387,7 +388,7 @@ Row SessionHandover::DecodeCommittedRow(std::string_view payload) {
 Row SessionHandover::WriteAndReadRow(SinkEncoder& encoder, Row row) {
   row.resize(sink_layout_.root->schema.size());
   const std::string staged_bytes = EncodeRows(encoder, sink_layout_.root->schema, {row});
-  connectors_.sinks.at(layout_.table->table_index)->ReadStaged(staged_bytes, [&](std::string_view payload) {
+  connectors_.sinks.at(layout_.table->table_index)->GetReader().ReadStaged(staged_bytes, [&](std::string_view payload) {
     row = decoder_.Decode(payload);
     if (row.empty()) throw JobError("sink `{}` cannot read its own row: {}", layout_.table->name, payload);
   });

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "connectors/kafka/message_layout.h"
-#include "connectors/sink.h"
+#include "connectors/sink_reader.h"
 #include "reference/driver/row_comparison.h"
 #include "shadow/query_lineage.h"
 #include "types/order_key.h"

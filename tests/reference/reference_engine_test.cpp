@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "connectors/sink_reader.h"
 #include "sql/compile_job.h"
 
 namespace lockstep {
@@ -33,7 +34,8 @@ class StopPositionTest : public testing::Test {
                                         kNoStopPosition};
     std::vector<std::string> rows;
     result_ = RunReference(plan, connectors, options, [&](int /*query_index*/, const std::string& staged_bytes) {
-      connectors.sinks.at(1)->ReadStaged(staged_bytes, [&](std::string_view row) { rows.emplace_back(row); });
+      connectors.sinks.at(1)->GetReader().ReadStaged(staged_bytes,
+                                                     [&](std::string_view row) { rows.emplace_back(row); });
     });
     return rows;
   }

@@ -178,7 +178,7 @@ class Schedule {
 
   void RunLostBroker() {
     const int machine_index = StartStandbyTest(4min);
-    const auto has_broker = [](const auto& item) { return item.second->GetServerMonitor() != nullptr; };
+    const auto has_broker = [](const auto& item) { return item.second->GetProperties().server_monitor != nullptr; };
     if (std::ranges::none_of(jobs_.front()->plan()->connectors.sinks, has_broker)) return;
     RemoteService& broker = cluster_.sink_service();
     broker.ChangeOutageCount(nullptr, 1);

@@ -9,6 +9,7 @@
 #include "checkpoint/cluster_log.h"
 #include "checkpoint/manifest.h"
 #include "connectors/filesystem/file_sink.h"
+#include "connectors/sink_reader.h"
 #include "reference/driver/override_text.h"
 #include "simulation/simulated_sinks.h"
 
@@ -150,7 +151,7 @@ void SimulatedJob::CheckOutcome() {
   if (!expected_rows) return RecordViolation("the job has finished, but the reference fails");
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
     std::vector<std::string> rows;
-    sink->ReadCommitted([&](std::string_view payload) { rows.emplace_back(payload); });
+    sink->GetReader().ReadCommitted([&](std::string_view payload) { rows.emplace_back(payload); });
     std::ranges::sort(rows);
     if (rows == (*expected_rows)[table_index]) continue;
     RecordViolation(fmt::format("P1: sink '{}' has {}", workload_.plan.tables[table_index]->name,

@@ -3,27 +3,11 @@
 #include <map>
 
 #include "common/error.h"
+#include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
 namespace {
-
-using PayloadConsumer = std::function<void(std::string_view payload)>;
-
-class ForwardingSink : public Sink {
- public:
-  explicit ForwardingSink(std::shared_ptr<const Sink> sink) : sink_(std::move(sink)) {}
-
-  std::unique_ptr<SinkEncoder> CreateEncoder() const override { return sink_->CreateEncoder(); }
-  void ReadStaged(std::string_view bytes, const PayloadConsumer& consume) const override {
-    sink_->ReadStaged(bytes, consume);
-  }
-
- protected:
-  const Sink& sink() const { return *sink_; }
-
- private:
-  std::shared_ptr<const Sink> sink_;
-};
 
 class FunctionPublisher final : public SinkPublisher {
  public:
@@ -69,17 +53,33 @@ struct Topic {
   std::map<int, Shard> shards;
   std::string staged_bytes;
   uint64_t complete_checkpoint_id = 0;
+  int64_t complete_watermark = kMinWatermark;
 };
 
-class TransactionalSink final : public ForwardingSink {
+class TopicReader final : public SinkReader {
  public:
-  TransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service, int max_shard_count)
-      : ForwardingSink(std::move(format)), service_(service), max_shard_count_(max_shard_count) {}
+  TopicReader(std::shared_ptr<const Sink> format, std::shared_ptr<const Topic> topic)
+      : format_(std::move(format)), topic_(std::move(topic)) {}
 
-  int GetMaxShardCount() const override { return max_shard_count_; }
-  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override {
-    return std::make_shared<BrokerMonitor>(service_);
+  void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
+    format_->GetReader().ReadStaged(staged_bytes, consume);
   }
+
+  void ReadCommitted(const PayloadConsumer& consume) const override { ReadStaged(topic_->staged_bytes, consume); }
+
+  std::optional<int64_t> ReadCompleteness(const std::string& /*job_id*/) const override {
+    return topic_->complete_watermark;
+  }
+
+ private:
+  std::shared_ptr<const Sink> format_;
+  std::shared_ptr<const Topic> topic_;
+};
+
+class TransactionalCommitter final : public SinkCommitter {
+ public:
+  TransactionalCommitter(std::shared_ptr<Topic> topic, RemoteService& service, int max_shard_count)
+      : service_(service), max_shard_count_(max_shard_count), topic_(std::move(topic)) {}
 
   ClaimedDestination Claim(const SinkClaim& claim) const override {
     const uint64_t checkpoint_id = claim.history.last_checkpoint_id;
@@ -111,11 +111,11 @@ class TransactionalSink final : public ForwardingSink {
   }
 
   void PublishCompleteness(const CompletenessMarker& marker) const override {
-    service_.Request(
-        [&] { topic_->complete_checkpoint_id = std::max(topic_->complete_checkpoint_id, marker.checkpoint_id); });
+    service_.Request([&] {
+      topic_->complete_checkpoint_id = std::max(topic_->complete_checkpoint_id, marker.checkpoint_id);
+      topic_->complete_watermark = std::max(topic_->complete_watermark, marker.output_watermark);
+    });
   }
-
-  void ReadCommitted(const PayloadConsumer& consume) const override { ReadStaged(topic_->staged_bytes, consume); }
 
  private:
   Topic::Shard TakeOverShard(const PublisherOptions& options) const {
@@ -154,27 +154,26 @@ class TransactionalSink final : public ForwardingSink {
 
   RemoteService& service_;
   int max_shard_count_;
-  std::shared_ptr<Topic> topic_ = std::make_shared<Topic>();
+  std::shared_ptr<Topic> topic_;
 };
 
-class CheckedSink final : public ForwardingSink {
+class CheckedCommitter final : public SinkCommitter {
  public:
-  CheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release)
-      : ForwardingSink(std::move(sink)), check_release_(std::move(check_release)) {}
+  CheckedCommitter(std::shared_ptr<const Sink> sink, ReleaseCheck check_release)
+      : sink_(std::move(sink)), check_release_(std::move(check_release)) {}
 
-  ClaimedDestination Claim(const SinkClaim& claim) const override { return sink().Claim(claim); }
-  bool FinalizeOutput(const PublishedOutput& output) const override { return sink().FinalizeOutput(output); }
-  int GetMaxShardCount() const override { return sink().GetMaxShardCount(); }
-  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return sink().GetServerMonitor(); }
-  bool RecordsCheckpoints() const override { return sink().RecordsCheckpoints(); }
+  ClaimedDestination Claim(const SinkClaim& claim) const override { return sink_->GetCommitter().Claim(claim); }
+  bool FinalizeOutput(const PublishedOutput& output) const override {
+    return sink_->GetCommitter().FinalizeOutput(output);
+  }
 
   CommitReceipt RecordCheckpoint(const PublisherOptions& options, uint64_t checkpoint_id) const override {
     check_release_(checkpoint_id);
-    return sink().RecordCheckpoint(options, checkpoint_id);
+    return sink_->GetCommitter().RecordCheckpoint(options, checkpoint_id);
   }
 
   std::unique_ptr<SinkPublisher> CreatePublisher(PublisherOptions options) const override {
-    const std::shared_ptr<SinkPublisher> publisher = sink().CreatePublisher(std::move(options));
+    const std::shared_ptr<SinkPublisher> publisher = sink_->GetCommitter().CreatePublisher(std::move(options));
     const auto publish = [this, publisher](const OutputUnit& unit) {
       check_release_(unit.checkpoint_id);
       publisher->Publish(unit);
@@ -184,24 +183,31 @@ class CheckedSink final : public ForwardingSink {
 
   void PublishCompleteness(const CompletenessMarker& marker) const override {
     check_release_(marker.checkpoint_id);
-    sink().PublishCompleteness(marker);
+    sink_->GetCommitter().PublishCompleteness(marker);
   }
 
-  void ReadCommitted(const PayloadConsumer& consume) const override { sink().ReadCommitted(consume); }
-
  private:
+  std::shared_ptr<const Sink> sink_;
   ReleaseCheck check_release_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Sink> CreateTransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service,
+std::shared_ptr<const Sink> CreateTransactionalSink(const std::shared_ptr<const Sink>& format, RemoteService& service,
                                                     int max_shard_count) {
-  return std::make_shared<TransactionalSink>(std::move(format), service, max_shard_count);
+  const auto topic = std::make_shared<Topic>();
+  return std::make_shared<Sink>(
+      SinkProperties{.max_shard_count = max_shard_count, .server_monitor = std::make_shared<BrokerMonitor>(service)},
+      [format] { return format->CreateEncoder(); },
+      std::make_shared<TransactionalCommitter>(topic, service, max_shard_count),
+      std::make_shared<TopicReader>(format, topic));
 }
 
-std::shared_ptr<const Sink> CreateCheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release) {
-  return std::make_shared<CheckedSink>(std::move(sink), std::move(check_release));
+std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release) {
+  return std::make_shared<Sink>(
+      sink->GetProperties(), [sink] { return sink->CreateEncoder(); },
+      std::make_shared<CheckedCommitter>(sink, std::move(check_release)),
+      std::shared_ptr<const SinkReader>(sink, &sink->GetReader()));
 }
 
 }  // namespace lockstep

@@ -11,12 +11,12 @@ namespace lockstep {
 // A sink with the protocol of the Kafka sink: a unit and its shard's progress marker commit in one transaction, which a
 // later producer epoch fences. It records a violation if rows appear behind a completeness marker.
 // `format` supplies the encoding.
-std::shared_ptr<const Sink> CreateTransactionalSink(std::shared_ptr<const Sink> format, RemoteService& service,
+std::shared_ptr<const Sink> CreateTransactionalSink(const std::shared_ptr<const Sink>& format, RemoteService& service,
                                                     int max_shard_count);
 
 // Runs before the output or the marker of a checkpoint is released.
 using ReleaseCheck = std::function<void(uint64_t checkpoint_id)>;
 
-std::shared_ptr<const Sink> CreateCheckedSink(std::shared_ptr<const Sink> sink, ReleaseCheck check_release);
+std::shared_ptr<const Sink> CreateCheckedSink(const std::shared_ptr<const Sink>& sink, ReleaseCheck check_release);
 
 }  // namespace lockstep

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "connectors/sink_reader.h"
 #include "physical/physical_plan.h"
 #include "sql/compile_job.h"
 
@@ -40,7 +41,7 @@ std::optional<SinkRows> ComputeReferenceRows(const LogicalPlan& plan, const JobC
   SinkRows rows;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
     const int table_index = plan.queries[query_index].sink->table_index;
-    connectors.sinks.at(table_index)->ReadStaged(staged_bytes, [&](std::string_view payload) {
+    connectors.sinks.at(table_index)->GetReader().ReadStaged(staged_bytes, [&](std::string_view payload) {
       rows[table_index].emplace_back(payload);
     });
   };

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 #include "store/directory_store.h"
 #include "store/volatile_file_system.h"
 
@@ -19,12 +21,12 @@ class FileSinkTest : public testing::Test {
                const CheckpointHistory& history = {}) {
     OutputUnit unit{checkpoint_id};
     for (const std::string& segment : segments) unit.segment_loaders.emplace_back([&] { return segment; });
-    sink_->CreatePublisher({"job", shard_index, [] {}, history})->Publish(unit);
+    sink_->GetCommitter().CreatePublisher({"job", shard_index, [] {}, history})->Publish(unit);
   }
 
   ClaimedDestination Claim(const std::string& job_id, uint64_t checkpoint_id, CheckpointHistory history = {}) {
     history.last_checkpoint_id = checkpoint_id;
-    return sink_->Claim({.job_id = job_id, .history = std::move(history)});
+    return sink_->GetCommitter().Claim({.job_id = job_id, .history = std::move(history)});
   }
 
   std::vector<std::string> ListKeys() {
@@ -35,7 +37,7 @@ class FileSinkTest : public testing::Test {
 
   std::vector<std::string> ReadRows() {
     std::vector<std::string> rows;
-    sink_->ReadCommitted([&](std::string_view row) { rows.emplace_back(row); });
+    sink_->GetReader().ReadCommitted([&](std::string_view row) { rows.emplace_back(row); });
     return rows;
   }
 
@@ -55,8 +57,8 @@ TEST_F(FileSinkTest, PublishingIsIdempotentDurableAndWritesNoEmptyFiles) {
   Publish(0, 9, {"1\n", "", "2\n"});
   Publish(0, 10, {""});
   Publish(1, 10, {});
-  sink_->PublishCompleteness({"job", 10, 2000});
-  sink_->PublishCompleteness({"job", 9, 1000});
+  sink_->GetCommitter().PublishCompleteness({"job", 10, 2000});
+  sink_->GetCommitter().PublishCompleteness({"job", 9, 1000});
   EXPECT_THAT(ListKeys(),
               ElementsAre("_lockstep/commit-000000000001.json", "_lockstep/complete-000000000010.json", "_lockstep/id",
                           "_lockstep/job", "part-job-000000000009-0-0.csv", "part-job-000000000009-1-0.csv"));
@@ -102,11 +104,11 @@ TEST_F(FileSinkTest, AnExistingFileWithOtherContentIsReported) {
 }
 
 TEST_F(FileSinkTest, TheMarkerFollowsTheWatermarkAndNotTheCheckpointId) {
-  sink_->PublishCompleteness({"job", 40, 2000});
-  sink_->PublishCompleteness({"job", 41, 1000});
-  EXPECT_EQ(sink_->ReadCompleteness("job"), 2000);
-  sink_->PublishCompleteness({"job", 6, 3000});
-  EXPECT_EQ(sink_->ReadCompleteness("job"), 3000);
+  sink_->GetCommitter().PublishCompleteness({"job", 40, 2000});
+  sink_->GetCommitter().PublishCompleteness({"job", 41, 1000});
+  EXPECT_EQ(sink_->GetReader().ReadCompleteness("job"), 2000);
+  sink_->GetCommitter().PublishCompleteness({"job", 6, 3000});
+  EXPECT_EQ(sink_->GetReader().ReadCompleteness("job"), 3000);
 }
 
 TEST_F(FileSinkTest, APathWithoutACommitLogGetsOneFromItsFiles) {
@@ -122,20 +124,22 @@ TEST_F(FileSinkTest, RollingIgnoresRepublishedFilesAndOtherBranches) {
   table.options["sink.rolling-policy.rollover-interval"] = {"1 s"};
   OptionReader options(table);
   const std::shared_ptr<const Sink> sink = CreateFileSinkOnStore(options, store_);
-  const auto publisher = sink->CreatePublisher({"job", 0, [] {}, {}, sink->Claim({.job_id = "job"}).id});
+  const auto publisher =
+      sink->GetCommitter().CreatePublisher({"job", 0, [] {}, {}, sink->GetCommitter().Claim({.job_id = "job"}).id});
   const auto publish = [&](uint64_t id) { publisher->Publish({id, {[id] { return fmt::format("{}\n", id); }}}); };
   publish(1);
-  EXPECT_FALSE(sink->FinalizeOutput({.job_id = "job", .checkpoint_id = 1, .wall_time_ms = 5000}));
+  EXPECT_FALSE(sink->GetCommitter().FinalizeOutput({.job_id = "job", .checkpoint_id = 1, .wall_time_ms = 5000}));
   publish(2);
   publish(3);
   EXPECT_THAT(ReadRows(), testing::IsEmpty());
-  EXPECT_TRUE(sink->FinalizeOutput({.job_id = "job", .checkpoint_id = 2, .wall_time_ms = 6000}));
+  EXPECT_TRUE(sink->GetCommitter().FinalizeOutput({.job_id = "job", .checkpoint_id = 2, .wall_time_ms = 6000}));
   files_->LosePower();
   publish(2);
-  EXPECT_FALSE(sink->FinalizeOutput({.job_id = "job", .history = {{{3, 0xb}}}, .checkpoint_id = 9, .is_last = true}));
+  EXPECT_FALSE(sink->GetCommitter().FinalizeOutput(
+      {.job_id = "job", .history = {{{3, 0xb}}}, .checkpoint_id = 9, .is_last = true}));
   EXPECT_THAT(ReadRows(), ElementsAre("1", "2"));
   // The directory keeps rolling after the option is removed.
-  EXPECT_TRUE(sink_->FinalizeOutput({.job_id = "job", .checkpoint_id = 3}));
+  EXPECT_TRUE(sink_->GetCommitter().FinalizeOutput({.job_id = "job", .checkpoint_id = 3}));
   EXPECT_THAT(ReadRows(), ElementsAre("1", "2", "3"));
   EXPECT_EQ(store_->List("part-", "").size(), 2);
 }

@@ -20,7 +20,8 @@ constexpr milliseconds kDirectProbeTimeout{1000};
 
 std::map<int, std::shared_ptr<const ServerMonitor>> GetMonitors(const PhysicalPlan& plan) {
   std::map<int, std::shared_ptr<const ServerMonitor>> monitors;
-  for (const auto& [table_index, sink] : plan.connectors.sinks) monitors[table_index] = sink->GetServerMonitor();
+  for (const auto& [table_index, sink] : plan.connectors.sinks)
+    monitors[table_index] = sink->GetProperties().server_monitor;
   for (const auto& [table_index, source] : plan.connectors.sources) {
     if (auto monitor = source->GetServerMonitor()) monitors[table_index] = std::move(monitor);
   }

@@ -187,7 +187,7 @@ void AttemptCoordinator::FinishCheckpoint(uint64_t released_checkpoint_id) {
   command.mutable_commit_checkpoint()->set_released_checkpoint_id(released_checkpoint_id);
   const auto merges_parts = [&](const Query& query) {
     return query.NeedsOrderedPublication() ||
-           job_.plan->connectors.sinks.at(query.sink->table_index)->GetMaxShardCount() < node_count_;
+           job_.plan->connectors.sinks.at(query.sink->table_index)->GetProperties().max_shard_count < node_count_;
   };
   if (std::ranges::any_of(job_.plan->logical_plan.queries, merges_parts)) {
     *command.mutable_commit_checkpoint()->mutable_parts() = job_.manifest->pending().rbegin()->parts();

@@ -9,6 +9,7 @@
 #include "cluster/backoff.h"
 #include "cluster/publishing/marker_baselines.h"
 #include "cluster/publishing/ownership_check.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 namespace {
@@ -52,7 +53,7 @@ void CommitRecorder::RecordCheckpoint(int table_index, int failure_count) {
   SinkState& sink = sinks_.at(table_index);
   const uint64_t checkpoint_id = sink.requested_checkpoint_id;
   scope_.RunBlocking([connector = plan_->connectors.sinks.at(table_index), options = sink.options,
-                      checkpoint_id] { return connector->RecordCheckpoint(options, checkpoint_id); },
+                      checkpoint_id] { return connector->GetCommitter().RecordCheckpoint(options, checkpoint_id); },
                      [this, &sink, table_index, checkpoint_id](const CommitReceipt& receipt) {
                        proto::SinkCommits::Entry& entry = *unsent_receipts_.add_entries();
                        entry.set_table_index(table_index);

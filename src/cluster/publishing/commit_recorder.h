@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/node_context.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 

@@ -11,6 +11,7 @@
 #include "cluster/publishing/output_publisher.h"
 #include "cluster/publishing/ownership_check.h"
 #include "connectors/gap_acknowledgement.h"
+#include "connectors/sink_committer.h"
 #include "job_change/query_change.h"
 
 namespace lockstep {
@@ -132,7 +133,7 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
     LOCKSTEP_CHECK(other != destinations_.end() && other->destination_id == table_index, "table {} is not a sink",
                    table_index);
     // The tables of one path would roll the same files at once, and delete each other's staged content.
-    if (other->is_writing && plan_->connectors.sinks.at(table_index)->RecordsCheckpoints()) return;
+    if (other->is_writing && plan_->connectors.sinks.at(table_index)->GetProperties().records_checkpoints) return;
     published_id = std::min(published_id, other->checkpoint_id);
   }
   const auto& pending = manifest_->pending();
@@ -168,8 +169,9 @@ void CompletenessTracker::UpdateMarker(Destination& sink) {
   };
   scope_.RunBlocking(
       [connector = plan_->connectors.sinks.at(sink.destination_id), output, marker, marker_watermark = sink.watermark] {
-        if (!connector->FinalizeOutput(output) || output.watermark <= marker_watermark) return marker_watermark;
-        connector->PublishCompleteness(marker);
+        if (!connector->GetCommitter().FinalizeOutput(output) || output.watermark <= marker_watermark)
+          return marker_watermark;
+        connector->GetCommitter().PublishCompleteness(marker);
         return output.watermark;
       },
       [&sink, position, finish_write](int64_t marker_watermark) {

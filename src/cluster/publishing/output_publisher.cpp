@@ -16,6 +16,7 @@
 #include "cluster/publishing/ownership_check.h"
 #include "cluster/publishing/publisher_assignment.h"
 #include "cluster/publishing/stored_progress.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 namespace {
@@ -54,10 +55,10 @@ OutputPublisher::OutputPublisher(NodeContext& context, std::shared_ptr<const Phy
   for (const int destination_id : GetDestinations(*plan_)) destinations_[destination_id];
   std::map<int, std::set<int>> groups = GroupTablesByDestination(job_);
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
-    destinations_.at(table_index).shard_count = sink->GetMaxShardCount();
+    destinations_.at(table_index).shard_count = sink->GetProperties().max_shard_count;
     groups[table_index].insert(table_index);
     destinations_.at(table_index).shared_table_indexes = groups[table_index];
-    if (sink->RecordsCheckpoints()) destinations_.at(table_index).recorded_checkpoint_id = 0;
+    if (sink->GetProperties().records_checkpoints) destinations_.at(table_index).recorded_checkpoint_id = 0;
   }
   for (const Query& query : plan_->logical_plan.queries) {
     destinations_.at(query.sink->table_index).is_ordered |= query.NeedsOrderedPublication();
@@ -201,7 +202,7 @@ void OutputPublisher::AddMetrics(proto::AttemptMetrics& metrics) const {
     const Duration delay = destination.units.empty() ? Duration{} : now - destination.units.front().enqueue_time;
     std::string error = destination.failure_count > 0 ? destination.last_error : "";
     // A request to a server that hangs fails only after the client's timeout.
-    if (const auto monitor = sink->GetServerMonitor(); monitor != nullptr && error.empty()) {
+    if (const auto monitor = sink->GetProperties().server_monitor; monitor != nullptr && error.empty()) {
       if (const auto address = monitor->FindSilentServer(kMinReportedDelay); address && address->port != 0) {
         error = fmt::format("server {}:{} does not respond", address->host, address->port);
       }
@@ -250,9 +251,10 @@ std::shared_ptr<SinkPublisher> OutputPublisher::GetPublisher(int destination_id,
                                  .is_s3_endpoint_confirmed = context_.options.has_s3_store,
                                  .stop_token = stop_source_.get_token(),
                                  .baseline = baselines_.at(destination_id)};
-  publisher = sink.NeedsStoredProgress() ? CreateStoredProgressPublisher(sink.CreatePublisher(options), context_.store,
-                                                                         destination_id, options)
-                                         : sink.CreatePublisher(options);
+  publisher = sink.GetProperties().needs_stored_progress
+                  ? CreateStoredProgressPublisher(sink.GetCommitter().CreatePublisher(options), context_.store,
+                                                  destination_id, options)
+                  : sink.GetCommitter().CreatePublisher(options);
   return publisher;
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/node_context.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 

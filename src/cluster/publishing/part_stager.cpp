@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "connectors/sink_committer.h"
+
 namespace lockstep {
 namespace {
 
@@ -21,7 +23,8 @@ std::unique_ptr<UploadQueue> CreateUploadQueue(std::shared_ptr<ObjectStore> stor
 void ValidateOutput(const PhysicalPlan& plan, const OutputBuffers& buffers) {
   for (const auto& [destination, segments] : buffers) {
     if (destination < 0) continue;
-    for (const std::string& segment : segments) plan.connectors.sinks.at(destination)->ValidateStaged(segment);
+    for (const std::string& segment : segments)
+      plan.connectors.sinks.at(destination)->GetCommitter().ValidateStaged(segment);
   }
 }
 
@@ -38,8 +41,8 @@ PartStager::PartStager(NodeContext& context, std::shared_ptr<const PhysicalPlan>
       callbacks_(std::move(callbacks)),
       scope_(context.executor) {
   for (const auto& [table_index, sink] : plan_->connectors.sinks) {
-    if (sink->GetServerMonitor() == nullptr) continue;
-    scope_.RunBlocking([sink] { sink->PrepareValidation(); }, [] {}, callbacks_.on_failure);
+    if (sink->GetProperties().server_monitor == nullptr) continue;
+    scope_.RunBlocking([sink] { sink->GetCommitter().PrepareValidation(); }, [] {}, callbacks_.on_failure);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "checkpoint/history.h"
 #include "cluster/publishing/marker_baselines.h"
+#include "connectors/sink_committer.h"
 #include "connectors/sink_errors.h"
 
 namespace lockstep {
@@ -19,7 +20,8 @@ void CheckNewSinkInputs(const PhysicalPlan& plan, const proto::Manifest& manifes
   for (const proto::PlanIdentity::Query& query : manifest.identity().queries()) {
     const auto is_bounded = [&](int table_index) { return plan.connectors.sources.at(table_index)->IsBounded(); };
     if (!IsNewSink(manifest, query.sink_index()) || std::ranges::all_of(query.source_indexes(), is_bounded)) continue;
-    plan.connectors.sinks.at(query.sink_index())->CheckUnboundedInput();
+    const std::string& error = plan.connectors.sinks.at(query.sink_index())->GetProperties().unbounded_input_error;
+    if (!error.empty()) throw PlanError("{}", error);
   }
 }
 
@@ -43,7 +45,7 @@ void SinkClaims::ClaimSinks(const std::shared_ptr<const PhysicalPlan>& plan, con
       is_direct_by_table_[table_index] = result->merged_format.empty();
     });
     tasks.emplace_back([sink, claim, result, executor = context_.executor, record_result] {
-      *result = sink->Claim(claim);
+      *result = sink->GetCommitter().Claim(claim);
       executor->Post(record_result);
     });
   }

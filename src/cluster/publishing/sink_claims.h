@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/node_context.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 

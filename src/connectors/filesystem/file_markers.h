@@ -13,7 +13,7 @@ PublishedMarker ReadFileMarker(ObjectStore& store, const std::string& job_id);
 // Throws JobError, after confirming the publisher's ownership, if the completeness marker conflicts with its history.
 void CheckFileMarker(const FileSinkOptions& sink, const PublisherOptions& publisher);
 
-// As Sink::PublishCompleteness.
+// As SinkCommitter::PublishCompleteness.
 void WriteFileMarker(const FileSinkOptions& sink, const CompletenessMarker& marker);
 
 // Returns a checkpoint up to which every file has been visible, or 0. Consumers may have removed those files.

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "connectors/sink.h"
+#include "connectors/sink_encoder.h"
 #include "formats/format.h"
 
 // A sink with PARTITIONED BY writes each row, without its partition columns, under a directory such as "day=1/hour=2/".

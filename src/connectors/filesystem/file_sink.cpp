@@ -11,8 +11,8 @@
 #include "connectors/filesystem/file_markers.h"
 #include "connectors/filesystem/file_publisher.h"
 #include "connectors/filesystem/file_rolling.h"
+#include "connectors/filesystem/file_sink_reader.h"
 #include "connectors/filesystem/sink_directory.h"
-#include "connectors/line_joiner.h"
 #include "connectors/line_staging.h"
 #include "connectors/sink_errors.h"
 #include "formats/avro/avro_container.h"
@@ -24,17 +24,8 @@
 namespace lockstep {
 namespace {
 
-using PayloadCallback = std::function<void(std::string_view payload)>;
-
-constexpr const char* kClaimKey = "_lockstep/job";
 constexpr int64_t kMaxS3KeySize = 1024;
 constexpr int64_t kMaxFileNameSize = 96;  // What a part file's key, pending or not, has besides its partition.
-
-bool IsHidden(const std::string& key) {
-  const std::vector<std::string> names = absl::StrSplit(key, '/');
-  return std::ranges::any_of(names,
-                             [&](const std::string& name) { return IsHiddenName(name, &name != &names.back()); });
-}
 
 // Finds another job's files in a path whose claim is missing, as when it was on another S3 server. Flink's files have
 // no checkpoint id.
@@ -56,36 +47,13 @@ std::optional<FileCommit> CompleteCommitLog(ObjectStore& store, const std::strin
   return AppendFileCommit(store, commit, {.checkpoint_id = ParsePartFileCheckpointId(job_id, files.back().key)});
 }
 
-class FileSink final : public Sink {
+class FileCommitter final : public SinkCommitter {
  public:
-  explicit FileSink(FileSinkOptions options, std::shared_ptr<const ServerMonitor> volume_monitor = nullptr)
-      : options_(std::make_shared<FileSinkOptions>(std::move(options))),
+  FileCommitter(std::shared_ptr<const FileSinkOptions> options, std::shared_ptr<const ServerMonitor> volume_monitor)
+      : options_(std::move(options)),
         description_(options_->description),
         store_(options_->store),
         volume_monitor_(std::move(volume_monitor)) {}
-
-  std::shared_ptr<const ServerMonitor> GetServerMonitor() const override { return volume_monitor_; }
-
-  std::unique_ptr<SinkEncoder> CreateEncoder() const override {
-    auto encoder = std::make_unique<LineSinkEncoder>(options_->format->CreateFileEncoder());
-    if (!options_->is_partitioned()) return encoder;
-    return CreatePartitioningEncoder(options_->partitioning, std::move(encoder));
-  }
-
-  std::string GetFileHeader() const override { return options_->format->GetFileHeader(); }
-
-  bool NeedsWatermarks() const override {
-    return options_->commit_policy && options_->commit_policy->extract_partition_time;
-  }
-
-  void CheckUnboundedInput() const override {
-    if (!options_->commit_policy || options_->commit_policy->has_explicit_timing) return;
-    throw PlanError(
-        "{} would get each success file after the partition's first rows, because its input does not end. Set "
-        "'sink.partition-commit.trigger' = 'partition-time', with the partition's length as "
-        "'sink.partition-commit.delay'; or set the trigger 'process-time' to accept early success files, as in Flink",
-        description_);
-  }
 
   ClaimedDestination Claim(const SinkClaim& claim) const override try {
     CheckStoreIsWhole(*store_);
@@ -117,21 +85,6 @@ class FileSink final : public Sink {
     throw;
   }
 
-  std::optional<uint64_t> ReadDestinationId() const override {
-    const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
-    return directory ? std::optional(directory->id) : std::nullopt;
-  }
-
-  std::optional<std::string> FindChangedOption() const override {
-    const std::optional<std::string> job_id = store_->Read(kClaimKey);
-    if (!job_id) return std::nullopt;
-    const std::vector<ObjectInfo> files = store_->List(GetPartFilePrefix(*job_id), "");
-    if (files.empty() || files.back().key.ends_with('.' + options_->extension)) return std::nullopt;
-    return "format";
-  }
-
-  bool RecordsCheckpoints() const override { return true; }
-
   CommitReceipt RecordCheckpoint(const PublisherOptions& options, uint64_t checkpoint_id) const override {
     return RecordFileCommit(*options_, options, checkpoint_id);
   }
@@ -155,111 +108,7 @@ class FileSink final : public Sink {
 
   void PublishCompleteness(const CompletenessMarker& marker) const override { WriteFileMarker(*options_, marker); }
 
-  std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
-    const int64_t watermark = ReadFileMarker(*store_, job_id).watermarks.output_watermark;
-    if (watermark == kMinWatermark && store_->Read(kClaimKey) != job_id) {
-      throw MakeUnclaimedOutputError(description_, job_id);
-    }
-    return watermark;
-  }
-
-  uint64_t ReadLastPublishedCheckpointId() const override { return ReadPublishedCheckpointId(*store_); }
-
-  void ReadCommitted(const PayloadCallback& consume) const override {
-    const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
-    ReadVisibleFiles(directory ? std::optional(ReadFileTag(*store_, *directory)) : std::nullopt, consume);
-  }
-
-  std::optional<std::string> FindSharedDirectory(const Sink& nested_sink) const override {
-    const auto* nested = dynamic_cast<const FileSink*>(&nested_sink);
-    if (!options_->is_partitioned() || nested == nullptr || !nested->options_->has_partition_path ||
-        nested->options_->extension != options_->extension) {
-      return std::nullopt;
-    }
-    const std::optional<DirectoryIdentity> identity = ReadDirectoryIdentity(*nested->store_);
-    if (!identity || identity->tags_files) return std::nullopt;
-    const std::optional<std::string> identity_text = nested->store_->Read(kDirectoryIdentityKey);
-    const std::string suffix = fmt::format("/{}", kDirectoryIdentityKey);
-    for (const ObjectInfo& file : store_->List("", "")) {
-      if (!file.key.ends_with(suffix) || store_->Read(file.key) != identity_text) continue;
-      return file.key.substr(0, file.key.size() - suffix.size() + 1);
-    }
-    return std::nullopt;
-  }
-
-  void ReadSharedDirectory(const PayloadCallback& consume) const override { ReadVisibleFiles(std::nullopt, consume); }
-
-  void ReadUnfinalized(const std::string& job_id, const PayloadCallback& consume) const override {
-    for (const ObjectInfo& file : ListUnrolledFiles(*store_, job_id)) {
-      const std::optional<std::string> content = store_->Read(file.key);
-      if (content)
-        ReadPartition(GetKeyDirectory(file.key).substr(kPendingFilePrefix.size()), GetFileHeader(), *content, consume);
-    }
-  }
-
-  void ReadStaged(std::string_view staged_bytes, const PayloadCallback& consume) const override {
-    ForEachStagedPartition(
-        staged_bytes, options_->is_partitioned(), [&](std::string_view directory, std::string_view bytes) {
-          ReadPartition(options_->partitioning.EscapeDirectory(directory), GetFileHeader(), bytes, consume);
-        });
-  }
-
  private:
-  // Without `tag`, it reads the files of all tags.
-  void ReadVisibleFiles(const std::optional<FileTag>& tag, const PayloadCallback& consume) const {
-    const std::optional<std::string> job_id = store_->Read(kClaimKey);
-    for (const ObjectInfo& file : store_->List("", "")) {
-      if (IsHidden(file.key)) continue;
-      if (job_id &&
-          (HasFormatOfNestedSink(*job_id, file.key) || (tag && IsFileOfNestedSink(*tag, *job_id, file.key)))) {
-        continue;
-      }
-      const std::optional<std::string> content = store_->Read(file.key);
-      if (!content) throw JobError("the file {} in {} has disappeared", file.key, description_);
-      const std::string_view header = ReadFileHeader(file.key, *content);
-      ReadPartition(options_->is_partitioned() ? GetKeyDirectory(file.key) : "", header,
-                    std::string_view(*content).substr(header.size()), consume);
-    }
-  }
-
-  bool HasFormatOfNestedSink(const std::string& job_id, const std::string& key) const {
-    const std::string name = key.substr(GetKeyDirectory(key).size());
-    return (options_->is_partitioned() || options_->has_partition_path) &&
-           name.starts_with(GetPartFilePrefix(job_id)) && std::ranges::count(name, '.') == 1 &&
-           !name.ends_with('.' + options_->extension);
-  }
-
-  // An Avro file has the codec with which it was written, which may not be the table's.
-  std::string_view ReadFileHeader(const std::string& key, std::string_view content) const {
-    if (options_->format->GetFileHeader().empty()) return {};
-    const std::optional<size_t> size = options_->format->CreateSplitter()->ReadHeader(content, true);
-    if (!size) throw JobError("the file {} in {} ends within its header", key, description_);
-    return content.substr(0, *size);
-  }
-
-  // A payload starts with its directory, so that equal lines in different partitions are different rows.
-  void ReadPartition(std::string_view directory, std::string_view header, std::string_view bytes,
-                     const PayloadCallback& consume) const {
-    if (directory.empty()) return SplitRecords(header, bytes, consume);
-    SplitRecords(header, bytes, [&](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); });
-  }
-
-  void SplitRecords(std::string_view header, std::string_view staged_bytes, const PayloadCallback& consume) const {
-    if (header.empty())
-      return JoinRecordLines(*options_->format, std::bind_front(ForEachStagedLine, staged_bytes), consume);
-    const std::unique_ptr<RecordSplitter> splitter = options_->format->CreateSplitter();
-    splitter->ReadHeader(header, false);
-    const std::string padded_bytes = std::string(staged_bytes) + std::string(Record::kPadding, '\0');
-    for (std::string_view rest(padded_bytes.data(), staged_bytes.size()); !rest.empty();) {
-      std::vector<Record> records;
-      std::string storage;
-      const size_t byte_count = splitter->Split(rest, true, records, storage).byte_count;
-      if (byte_count == 0) throw JobError("the file ends within an Avro block");
-      rest.remove_prefix(byte_count);
-      for (const Record& record : records) consume(record.payload);
-    }
-  }
-
   void ClaimOwnership(const SinkClaim& claim) const {
     std::optional<std::string> owner = store_->Read(kClaimKey);
     if (!owner) owner = FindOtherWriter(*store_, claim.job_id);
@@ -290,6 +139,32 @@ class FileSink final : public Sink {
   const std::shared_ptr<ObjectStore>& store_;
   const std::shared_ptr<const ServerMonitor> volume_monitor_;  // nullptr on S3.
 };
+
+std::unique_ptr<SinkEncoder> CreateFileSinkEncoder(const FileSinkOptions& options) {
+  auto encoder = std::make_unique<LineSinkEncoder>(options.format->CreateFileEncoder());
+  if (!options.is_partitioned()) return encoder;
+  return CreatePartitioningEncoder(options.partitioning, std::move(encoder));
+}
+
+std::shared_ptr<const Sink> AssembleFileSink(FileSinkOptions sink_options,
+                                             const std::shared_ptr<const ServerMonitor>& volume_monitor) {
+  const auto options = std::make_shared<const FileSinkOptions>(std::move(sink_options));
+  const std::optional<PartitionCommitPolicy>& policy = options->commit_policy;
+  SinkProperties properties{.records_checkpoints = true,
+                            .needs_watermarks = policy && policy->extract_partition_time,
+                            .file_header = options->format->GetFileHeader(),
+                            .server_monitor = volume_monitor};
+  if (policy && !policy->has_explicit_timing) {
+    properties.unbounded_input_error = fmt::format(
+        "{} would get each success file after the partition's first rows, because its input does not end. Set "
+        "'sink.partition-commit.trigger' = 'partition-time', with the partition's length as "
+        "'sink.partition-commit.delay'; or set the trigger 'process-time' to accept early success files, as in Flink",
+        options->description);
+  }
+  return std::make_shared<Sink>(
+      std::move(properties), [options] { return CreateFileSinkEncoder(*options); },
+      std::make_shared<FileCommitter>(options, volume_monitor), CreateFileSinkReader(options));
+}
 
 }  // namespace
 
@@ -322,11 +197,11 @@ std::shared_ptr<const Sink> CreateFileSink(const ConnectorContext& context) {
       (sink_options.is_on_s3 ? kMaxS3KeySize - std::ssize(path)
                              : PATH_MAX - std::ssize(absolute(context.working_directory / path).native())) -
       kMaxFileNameSize;
-  return std::make_shared<FileSink>(std::move(sink_options), std::move(volume_monitor));
+  return AssembleFileSink(std::move(sink_options), std::move(volume_monitor));
 }
 
 std::shared_ptr<const Sink> CreateFileSinkOnStore(OptionReader& options, std::shared_ptr<ObjectStore> store) {
-  return std::make_shared<FileSink>(ReadFileSinkOptions(options, std::move(store)));
+  return AssembleFileSink(ReadFileSinkOptions(options, std::move(store)), nullptr);
 }
 
 }  // namespace lockstep

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "connectors/sink.h"
+#include "connectors/sink_committer.h"
 #include "plan/option_reader.h"
 #include "store/object_store.h"
 

@@ -10,6 +10,7 @@
 // The layout of a filesystem sink's directory. See docs/stores.md. Functions that take a store block.
 namespace lockstep {
 
+inline constexpr const char* kClaimKey = "_lockstep/job";
 inline constexpr const char* kDirectoryIdentityKey = "_lockstep/id";
 
 // Written by the directory's first claim, and never changed.

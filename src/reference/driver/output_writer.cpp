@@ -5,6 +5,8 @@
 #include <random>
 #include <utility>
 
+#include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 #include "store/unique_name.h"
 
 namespace lockstep {
@@ -27,7 +29,7 @@ class PublishingWriter final : public OutputWriter {
         writer_index_(static_cast<int>(destination_->sinks.size())),
         job_id_(std::move(job_id)) {
     destination_->sinks.push_back(&sink);
-    publisher_ = sink.CreatePublisher({.job_id = job_id_, .confirm_ownership = [] {}});
+    publisher_ = sink.GetCommitter().CreatePublisher({.job_id = job_id_, .confirm_ownership = [] {}});
   }
 
   void Write(std::string staged_bytes) override {
@@ -44,9 +46,9 @@ class PublishingWriter final : public OutputWriter {
     min_watermark = std::min(min_watermark, watermark);
     if (++finished_writer_count < sinks.size()) return;
     for (const Sink* sink : sinks) {
-      sink->FinalizeOutput(
+      sink->GetCommitter().FinalizeOutput(
           {.job_id = job_id_, .checkpoint_id = max_unit_count, .watermark = min_watermark, .is_last = true});
-      sink->PublishCompleteness({job_id_, max_unit_count, min_watermark});
+      sink->GetCommitter().PublishCompleteness({job_id_, max_unit_count, min_watermark});
     }
   }
 
@@ -80,7 +82,7 @@ class DirectoryWriter final : public OutputWriter {
 
   void Write(std::string staged_bytes) override {
     const std::lock_guard lock(mutex_);
-    sink_.ReadStaged(staged_bytes, [&](std::string_view payload) { file_ << payload << '\n'; });
+    sink_.GetReader().ReadStaged(staged_bytes, [&](std::string_view payload) { file_ << payload << '\n'; });
     ThrowIfFailed();
   }
 
@@ -108,7 +110,7 @@ PublishingJob::PublishingJob() : job_id_("reference-" + GenerateUniqueName()) {}
 std::unique_ptr<OutputWriter> PublishingJob::CreatePublishingWriter(const Sink& sink) {
   std::random_device random;
   const SinkClaim claim{.job_id = job_id_, .proposed_id = std::uniform_int_distribution<uint64_t>()(random)};
-  std::shared_ptr<Destination>& destination = destinations_[sink.Claim(claim).id];
+  std::shared_ptr<Destination>& destination = destinations_[sink.GetCommitter().Claim(claim).id];
   if (!destination) destination = std::make_shared<Destination>();
   return std::make_unique<PublishingWriter>(sink, job_id_, destination);
 }

@@ -58,7 +58,8 @@ struct ReferenceResult {
   std::map<int, ReferenceQueryResult> queries;  // By query index.
 };
 
-// Receives a query's rows as its sink stages them (Sink::ReadStaged). Calls for different queries may be concurrent.
+// Receives a query's rows as its sink stages them (SinkReader::ReadStaged). Calls for different queries may be
+// concurrent.
 using StagedOutputConsumer = std::function<void(int query_index, std::string staged_bytes)>;
 
 // Runs queries on the reference operators, one record at a time in canonical order, until the input ends or stops.

@@ -44,7 +44,9 @@ bool DataflowGraph::NeedsCuts(int pipeline_index) const {
   const std::vector<Query>& queries = plan_->logical_plan.queries;
   for (int query_index = 0; query_index < std::ssize(queries); ++query_index) {
     const Sink& sink = *plan_->connectors.sinks.at(queries[query_index].sink->table_index);
-    if (sink.NeedsWatermarks() && std::ranges::any_of(GetQueryProducers(query_index), is_pipeline_source)) return true;
+    if (sink.GetProperties().needs_watermarks &&
+        std::ranges::any_of(GetQueryProducers(query_index), is_pipeline_source))
+      return true;
   }
   return std::ranges::any_of(operator_indexes_, [&](int operator_index) {
     return std::ranges::any_of(layouts_[operator_index].producer_indexes, is_pipeline_source);

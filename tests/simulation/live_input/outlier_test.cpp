@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "connectors/sink_reader.h"
 #include "runtime/engine.h"
 #include "simulation/workload.h"
 
@@ -49,8 +50,8 @@ class RecordingHost final : public EngineHost {
     std::vector<std::string> rows;
     for (const OutputSegment& segment : segments_) {
       if (segment.query_index == OutputSegment::kAuditIndex) continue;
-      plan->connectors.sinks.at(1)->ReadStaged(segment.staged_bytes,
-                                               [&](std::string_view row) { rows.emplace_back(row); });
+      plan->connectors.sinks.at(1)->GetReader().ReadStaged(segment.staged_bytes,
+                                                           [&](std::string_view row) { rows.emplace_back(row); });
     }
     return rows;
   }

@@ -13,7 +13,7 @@ class CompletenessWriter {
 
   const std::string& job_id() const { return commit_log_.job_id(); }
 
-  // As Sink::PublishCompleteness.
+  // As SinkCommitter::PublishCompleteness.
   void RaiseWatermark(const CompletenessMarker& marker);
 
  private:

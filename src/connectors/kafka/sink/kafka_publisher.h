@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "connectors/kafka/sink/sink_commit_log.h"
-#include "connectors/sink.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 

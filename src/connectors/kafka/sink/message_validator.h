@@ -11,6 +11,7 @@
 #include "connectors/kafka/protocol/record_batch.h"
 #include "connectors/kafka/sink/broker_clock.h"
 #include "connectors/kafka/sink/staged_messages.h"
+#include "connectors/sink_committer.h"
 
 namespace lockstep {
 
@@ -40,10 +41,10 @@ class MessageValidator {
   // Throws JobError if the topic is compacted.
   void CheckKeyIsOptional();
 
-  // As Sink::PrepareValidation.
+  // As SinkCommitter::PrepareValidation.
   void PrefetchLimits();
 
-  // As Sink::ValidateStaged.
+  // As SinkCommitter::ValidateStaged.
   void ValidateStaged(std::string_view staged_bytes);
 
   // Throws a JobError that names the rows of `unit` for which a broker has reported `broker_error`.

@@ -9,7 +9,8 @@
 #include "connectors/kafka/sink/message_validator.h"
 #include "connectors/kafka/sink/transaction_coordinator.h"
 #include "connectors/kafka/sink/transaction_record.h"
-#include "connectors/sink.h"
+#include "connectors/sink_committer.h"
+#include "connectors/sink_reader.h"
 
 namespace lockstep {
 

@@ -6,7 +6,7 @@
 
 #include "common/bytes.h"
 #include "connectors/kafka/message_layout.h"
-#include "connectors/sink.h"
+#include "connectors/sink_encoder.h"
 
 // A Kafka sink stages each row as a timestamp and a record's body in wire form, so that publishing only copies it.
 namespace lockstep {

@@ -1,0 +1,161 @@
+#include "connectors/filesystem/file_sink_reader.h"
+
+#include <absl/strings/str_split.h>
+
+#include <utility>
+
+#include "connectors/filesystem/file_markers.h"
+#include "connectors/filesystem/file_rolling.h"
+#include "connectors/filesystem/sink_directory.h"
+#include "connectors/line_joiner.h"
+#include "connectors/line_staging.h"
+#include "connectors/sink_errors.h"
+
+namespace lockstep {
+namespace {
+
+bool IsHidden(const std::string& key) {
+  const std::vector<std::string> names = absl::StrSplit(key, '/');
+  return std::ranges::any_of(names,
+                             [&](const std::string& name) { return IsHiddenName(name, &name != &names.back()); });
+}
+
+class FileSinkReader final : public SinkReader {
+ public:
+  explicit FileSinkReader(std::shared_ptr<const FileSinkOptions> options)
+      : options_(std::move(options)), description_(options_->description), store_(options_->store) {}
+
+  std::optional<uint64_t> ReadDestinationId() const override {
+    const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
+    return directory ? std::optional(directory->id) : std::nullopt;
+  }
+
+  std::optional<std::string> FindChangedOption() const override {
+    const std::optional<std::string> job_id = store_->Read(kClaimKey);
+    if (!job_id) return std::nullopt;
+    const std::vector<ObjectInfo> files = store_->List(GetPartFilePrefix(*job_id), "");
+    if (files.empty() || files.back().key.ends_with('.' + options_->extension)) return std::nullopt;
+    return "format";
+  }
+
+  std::optional<int64_t> ReadCompleteness(const std::string& job_id) const override {
+    const int64_t watermark = ReadFileMarker(*store_, job_id).watermarks.output_watermark;
+    if (watermark == kMinWatermark && store_->Read(kClaimKey) != job_id) {
+      throw MakeUnclaimedOutputError(description_, job_id);
+    }
+    return watermark;
+  }
+
+  SinkProgress ReadProgress(const std::string& /*job_id*/) const override {
+    return {.checkpoint_id = ReadPublishedCheckpointId(*store_)};
+  }
+
+  void ReadCommitted(const PayloadConsumer& consume) const override {
+    const std::optional<DirectoryIdentity> directory = ReadDirectoryIdentity(*store_);
+    ReadVisibleFiles(directory ? std::optional(ReadFileTag(*store_, *directory)) : std::nullopt, consume);
+  }
+
+  std::optional<std::string> FindSharedDirectory(const SinkReader& nested_reader) const override {
+    const auto* nested = dynamic_cast<const FileSinkReader*>(&nested_reader);
+    if (!options_->is_partitioned() || nested == nullptr || !nested->options_->has_partition_path ||
+        nested->options_->extension != options_->extension) {
+      return std::nullopt;
+    }
+    const std::optional<DirectoryIdentity> identity = ReadDirectoryIdentity(*nested->store_);
+    if (!identity || identity->tags_files) return std::nullopt;
+    const std::optional<std::string> identity_text = nested->store_->Read(kDirectoryIdentityKey);
+    const std::string suffix = fmt::format("/{}", kDirectoryIdentityKey);
+    for (const ObjectInfo& file : store_->List("", "")) {
+      if (!file.key.ends_with(suffix) || store_->Read(file.key) != identity_text) continue;
+      return file.key.substr(0, file.key.size() - suffix.size() + 1);
+    }
+    return std::nullopt;
+  }
+
+  void ReadSharedDirectory(const PayloadConsumer& consume) const override { ReadVisibleFiles(std::nullopt, consume); }
+
+  void ReadUnfinalized(const std::string& job_id, const PayloadConsumer& consume) const override {
+    for (const ObjectInfo& file : ListUnrolledFiles(*store_, job_id)) {
+      const std::optional<std::string> content = store_->Read(file.key);
+      if (content)
+        ReadPartition(GetKeyDirectory(file.key).substr(kPendingFilePrefix.size()), options_->format->GetFileHeader(),
+                      *content, consume);
+    }
+  }
+
+  void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const override {
+    ForEachStagedPartition(staged_bytes, options_->is_partitioned(),
+                           [&](std::string_view directory, std::string_view bytes) {
+                             ReadPartition(options_->partitioning.EscapeDirectory(directory),
+                                           options_->format->GetFileHeader(), bytes, consume);
+                           });
+  }
+
+ private:
+  // Without `tag`, it reads the files of all tags.
+  void ReadVisibleFiles(const std::optional<FileTag>& tag, const PayloadConsumer& consume) const {
+    const std::optional<std::string> job_id = store_->Read(kClaimKey);
+    for (const ObjectInfo& file : store_->List("", "")) {
+      if (IsHidden(file.key)) continue;
+      if (job_id &&
+          (HasFormatOfNestedSink(*job_id, file.key) || (tag && IsFileOfNestedSink(*tag, *job_id, file.key)))) {
+        continue;
+      }
+      const std::optional<std::string> content = store_->Read(file.key);
+      if (!content) throw JobError("the file {} in {} has disappeared", file.key, description_);
+      const std::string_view header = ReadFileHeader(file.key, *content);
+      ReadPartition(options_->is_partitioned() ? GetKeyDirectory(file.key) : "", header,
+                    std::string_view(*content).substr(header.size()), consume);
+    }
+  }
+
+  bool HasFormatOfNestedSink(const std::string& job_id, const std::string& key) const {
+    const std::string name = key.substr(GetKeyDirectory(key).size());
+    return (options_->is_partitioned() || options_->has_partition_path) &&
+           name.starts_with(GetPartFilePrefix(job_id)) && std::ranges::count(name, '.') == 1 &&
+           !name.ends_with('.' + options_->extension);
+  }
+
+  // An Avro file has the codec with which it was written, which may not be the table's.
+  std::string_view ReadFileHeader(const std::string& key, std::string_view content) const {
+    if (options_->format->GetFileHeader().empty()) return {};
+    const std::optional<size_t> size = options_->format->CreateSplitter()->ReadHeader(content, true);
+    if (!size) throw JobError("the file {} in {} ends within its header", key, description_);
+    return content.substr(0, *size);
+  }
+
+  // A payload starts with its directory, so that equal lines in different partitions are different rows.
+  void ReadPartition(std::string_view directory, std::string_view header, std::string_view bytes,
+                     const PayloadConsumer& consume) const {
+    if (directory.empty()) return SplitRecords(header, bytes, consume);
+    SplitRecords(header, bytes, [&](std::string_view payload) { consume(fmt::format("{}{}", directory, payload)); });
+  }
+
+  void SplitRecords(std::string_view header, std::string_view staged_bytes, const PayloadConsumer& consume) const {
+    if (header.empty())
+      return JoinRecordLines(*options_->format, std::bind_front(ForEachStagedLine, staged_bytes), consume);
+    const std::unique_ptr<RecordSplitter> splitter = options_->format->CreateSplitter();
+    splitter->ReadHeader(header, false);
+    const std::string padded_bytes = std::string(staged_bytes) + std::string(Record::kPadding, '\0');
+    for (std::string_view rest(padded_bytes.data(), staged_bytes.size()); !rest.empty();) {
+      std::vector<Record> records;
+      std::string storage;
+      const size_t byte_count = splitter->Split(rest, true, records, storage).byte_count;
+      if (byte_count == 0) throw JobError("the file ends within an Avro block");
+      rest.remove_prefix(byte_count);
+      for (const Record& record : records) consume(record.payload);
+    }
+  }
+
+  const std::shared_ptr<const FileSinkOptions> options_;
+  const std::string& description_;
+  const std::shared_ptr<ObjectStore>& store_;
+};
+
+}  // namespace
+
+std::unique_ptr<SinkReader> CreateFileSinkReader(std::shared_ptr<const FileSinkOptions> options) {
+  return std::make_unique<FileSinkReader>(std::move(options));
+}
+
+}  // namespace lockstep

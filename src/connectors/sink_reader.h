@@ -1,0 +1,93 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lockstep {
+
+// A shard has published its units before `checkpoint_id`, and the first `segment_count` segments of that one.
+struct PublishedSegments {
+  uint64_t checkpoint_id = 0;
+  uint64_t segment_count = 0;
+
+  auto operator<=>(const PublishedSegments& other) const = default;
+};
+
+// The output that no recovery publishes again. The default says that none is known.
+struct SinkProgress {
+  uint64_t checkpoint_id = 0;               // All shards have published the output up to it.
+  std::map<int, PublishedSegments> shards;  // By shard index, if the destination records each shard of the table.
+};
+
+// A result row that an operator has told a sink to withhold.
+struct SkippedOutputRow {
+  uint64_t checkpoint_id = 0;
+  std::string sink_name;
+  std::string description;
+
+  auto operator<=>(const SkippedOutputRow& other) const = default;
+};
+
+using PayloadConsumer = std::function<void(std::string_view payload)>;
+
+// `attributes` is one line of printable text with what a consumer gets besides the payload, such as a message's key.
+using AttributedRowConsumer = std::function<void(std::string_view payload, std::string_view attributes)>;
+
+// Reads a sink's rows and records back, and changes nothing in the destination. Every method that reaches the
+// destination blocks. The defaults suit one that keeps each published row unchanged. Thread-safe.
+class SinkReader {
+ public:
+  virtual ~SinkReader() = default;
+
+  // Calls `consume` with the payload of each row in `staged_bytes`. Performs no I/O.
+  virtual void ReadStaged(std::string_view staged_bytes, const PayloadConsumer& consume) const = 0;
+
+  // Calls `consume` with the payload of each visible row, as a consumer would read it.
+  virtual void ReadCommitted(const PayloadConsumer& consume) const = 0;
+
+  // Returns the watermark of the last SinkCommitter::PublishCompleteness of `job_id`, which is kMinWatermark before the
+  // first, or nothing if the sink keeps no rows. Throws JobError unless the destination is the job's.
+  virtual std::optional<int64_t> ReadCompleteness(const std::string& job_id) const = 0;
+
+  // As ReadStaged and ReadCommitted. A sink with SinkProperties::stores_attributes overrides both.
+  virtual void ReadStagedWithAttributes(std::string_view staged_bytes, const AttributedRowConsumer& consume) const {
+    ReadStaged(staged_bytes, [&](std::string_view payload) { consume(payload, ""); });
+  }
+  virtual void ReadCommittedWithAttributes(const AttributedRowConsumer& consume) const {
+    ReadCommitted([&](std::string_view payload) { consume(payload, ""); });
+  }
+
+  // Reads the published rows that await SinkCommitter::FinalizeOutput. A later ReadCommitted has those that this call
+  // misses.
+  virtual void ReadUnfinalized(const std::string& /*job_id*/, const PayloadConsumer& /*consume*/) const {}
+
+  virtual SinkProgress ReadProgress(const std::string& /*job_id*/) const { return {}; }
+
+  // Returns those of all the job's tables with this destination.
+  virtual std::vector<SkippedOutputRow> ListSkippedRows(const std::string& /*job_id*/) const { return {}; }
+
+  // Returns the first visible payload, if there is one, of each partition whose oldest rows were deleted.
+  virtual std::vector<std::optional<std::string>> ReadFirstRowsAfterDeletion() const { return {}; }
+
+  // Returns the ClaimedDestination::id of a claimed destination whose location has several spellings.
+  virtual std::optional<uint64_t> ReadDestinationId() const { return std::nullopt; }
+
+  // Returns the key of an option that had another value for the last published rows, if they show one.
+  virtual std::optional<std::string> FindChangedOption() const { return std::nullopt; }
+
+  // Returns the prefix of this sink's payloads in the directory of the sink of `nested_reader`, if that is one of its
+  // partitions and the names of some files there do not show which of the two wrote them.
+  virtual std::optional<std::string> FindSharedDirectory(const SinkReader& /*nested_reader*/) const {
+    return std::nullopt;
+  }
+
+  // For such a nested sink: as ReadCommitted, with the other sink's rows in its directory.
+  virtual void ReadSharedDirectory(const PayloadConsumer& consume) const { ReadCommitted(consume); }
+};
+
+}  // namespace lockstep
