@@ -19,7 +19,7 @@ namespace lockstep {
 namespace {
 
 constexpr int kPartCount = 8;
-constexpr size_t kManifestCount = 2306;
+constexpr size_t kManifestCount = 4602;
 constexpr size_t kMaxRecordingSize = 256 << 20;
 
 std::string ReadProjectFile(const std::filesystem::path& path) {
@@ -28,7 +28,8 @@ std::string ReadProjectFile(const std::filesystem::path& path) {
 
 std::vector<proto::Manifest> ReadRecordedManifests() {
   std::string bytes;
-  for (const char* path : {"tests/plans/256570b.zst", "tests/plans/256570b-spellings.zst"}) {
+  for (const char* path :
+       {"tests/plans/256570b.zst", "tests/plans/256570b-spellings.zst", "tests/plans/6c3857f0.zst"}) {
     AppendDecompressed(Codec::kZstd, ReadProjectFile(path), kMaxRecordingSize, bytes);
   }
   std::istringstream stream(bytes);

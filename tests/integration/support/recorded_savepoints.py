@@ -242,8 +242,8 @@ def record_pending_join_rows(directory, join_clause):
         "AND b.t BETWEEN a.t - INTERVAL '2' MINUTE AND a.t + INTERVAL '2' MINUTE"
     )
     (directory / "job.sql").write_text(format_job(["interval_join"]).replace(QUERIES["interval_join"], query))
-    with RunningJob(directory, "--batch-size", 1000, "--checkpoint-interval", "10ms") as job:
-        job.wait_for_checkpoints(1)
+    with RunningJob(directory, "--batch-size", 1000, "--checkpoint-interval", "10ms", "--parallelism", 1) as job:
+        job.wait_for_checkpoints(3)  # The first one precedes the input.
 
 
 def record_submitted_job(directory):
