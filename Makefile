@@ -102,8 +102,8 @@ lint: all
 	@.venv/bin/mypy $(TYPED_PYTHON_FILES)
 	@shellcheck $(SHELL_FILES)
 	@cmake $(BUILD_DIRECTORY) >/dev/null
-	@printf '%s\n' $(filter-out experiments/% %.h %.inc,$(CXX_FILES)) | xargs --max-args 1 --max-procs $(JOBS) \
-	  clang-tidy-19 -p $(BUILD_DIRECTORY) --quiet --extra-arg=-fno-caret-diagnostics
+	@.venv/bin/python tools/run_clang_tidy.py --build-directory $(BUILD_DIRECTORY) --jobs $(JOBS) \
+	  $(filter-out experiments/% %.h %.inc,$(CXX_FILES))
 
 format:
 	@tools/install_packages.sh lint

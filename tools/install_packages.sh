@@ -20,7 +20,7 @@ for group in "$@"; do
   case $group in
     build) ;;
     test) packages+=(curl libclang-rt-19-dev llvm-19 maven openssl patch python3-venv time) needs_python_tools=true ;;
-    lint) packages+=(clang-format-19 clang-tidy-19 git python3-venv shellcheck) needs_python_tools=true ;;
+    lint) packages+=(clang-format-19 clang-tidy-19 clang-tools-19 git python3-venv shellcheck) needs_python_tools=true ;;
     package) packages+=(dpkg-dev file) ;;
     deploy) packages+=(chromium prometheus systemd) ;;
     *) echo "error: unknown group '$group'; expected build, test, lint, package or deploy" >&2 && exit 2 ;;
