@@ -23,3 +23,26 @@ is now refused together with entries. And `audit` printed the plain name beside 
 
 **Not covered.** An entry that is added only after a further run with changed options for comments, quotes or escapes. Likewise a plain entry that 0.2.0 suggested with
 `ignore-parse-errors`, if the option is removed at or after the upgrade, before any checkpoint.
+
+## Second fix: an entry has a hash of its records
+
+The history guessed which run had suggested an entry, and each guess had a gap (bugs 331, 351, 365, 382 and this one). Now the entry says what it means.
+
+**Invariant.** A reader skips no record of an entry with a hash before the hash of all its records has matched. A CSV entry without a hash takes effect only
+if a checkpoint fixes its meaning: it is consumed, or it was stored and no option for record boundaries has changed since.
+
+| Option | Outcome |
+|---|---|
+| Verify in the decoder, as the records pass | Not built. It costs no scan, but a checkpoint could consume half of a range before its end mismatches, and consumed entries cannot be undone. |
+| Search the file for the hash, and move the entry | Not built. Equal lines are common, and a comment is no record at all once comments are allowed. |
+| A byte position instead of an offset | Not built. It survives every option, but not the correction of an earlier line, and stored entries need the offsets anyway. |
+| Scan from the reader's position to its last entry when it opens | Chosen. It splits the bytes without decoding them, once for each attempt and pipeline. |
+
+`csv_history`, its field in the job's spec, and `CheckSkipsOfUnreadFiles` are gone. The names with `blank-lines-from` stay: stored entries use them, and they let an entry survive an edit of the used columns.
+
+**Cost.** A store without a checkpoint no longer keeps the record boundaries of 0.2.0, so its entries fail with their replacements instead of being honoured. The error for a
+failing expression reads the file up to that record, because a row does not carry its payload.
+
+**Wrong guess.** That the options for comments and quotes are fixed after a checkpoint. They need only `--allow-changes`, so a stored entry that was still unread could shift too.
+
+**Tests.** `test_skip_content_hashes.py`. Its first test follows every suggestion through seeded changes of options and columns; 11 of its 12 seeds fail with 0.3.0, mostly at a refusal that names no entry. The expected failure of this bug now passes.

@@ -42,7 +42,8 @@ DecodedRows FormatChunkDecoder::Decode(const RecordChunk& chunk) {
   DecodedRows decoded = decoder_->Decode(GetSkips(chunk).FilterRecords(name, chunk.records, storage, skipped_records));
   for (const MalformedRecord& record : decoded.malformed_records) CheckMalformedRecord(chunk, record);
   if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !ignores_parse_errors_) {
-    ThrowMalformedRecord(*table_, chunk.partition_index, name, DescribeRecord(chunk, record->offset), *record);
+    ThrowMalformedRecord(*table_, chunk.partition_index, MakeSkipEntry(chunk, record->offset),
+                         DescribeRecord(chunk, record->offset), *record);
   }
   std::erase_if(decoded.malformed_records, IsBlankLine);
   MergeMalformedRecords(std::move(skipped_records), decoded.malformed_records);
@@ -77,13 +78,16 @@ const MalformedRecord* FindParseFailure(const DecodedRows& decoded) {
   return !records.empty() && records.back().kind == MalformedRecord::Kind::kMalformed ? &records.back() : nullptr;
 }
 
-void ThrowMalformedRecord(const TableDefinition& table, int partition_index, std::string_view partition_name,
+std::string QuotePayload(std::string_view payload) {
+  return absl::CHexEscape(std::string(payload.substr(0, kMaxQuotedPayloadSize))) +
+         (payload.size() > kMaxQuotedPayloadSize ? "..." : "");
+}
+
+void ThrowMalformedRecord(const TableDefinition& table, int partition_index, const SkipEntry& skip_entry,
                           std::string_view location, const MalformedRecord& record) {
-  throw JobError("malformed record in table '{}', partition {}, offset {} ({}): {}. The record is: {}{}. {}",
-                 table.name, partition_index, record.offset, location, record.reason,
-                 absl::CHexEscape(record.payload.substr(0, kMaxQuotedPayloadSize)),
-                 record.payload.size() > kMaxQuotedPayloadSize ? "..." : "",
-                 DescribeSkipRemedy(table.name, partition_name, record.offset, record.offset));
+  throw JobError("malformed record in table '{}', partition {}, offset {} ({}): {}. The record is: {}. {}", table.name,
+                 partition_index, record.offset, location, record.reason, QuotePayload(record.payload),
+                 DescribeSkipRemedy(table.name, skip_entry));
 }
 
 void MergeMalformedRecords(std::vector<MalformedRecord> added, std::vector<MalformedRecord>& records) {

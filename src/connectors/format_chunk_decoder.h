@@ -25,6 +25,10 @@ class FormatChunkDecoder : public ChunkDecoder {
 
   virtual std::string GetPartitionName(const RecordChunk& chunk) const = 0;
   virtual const RecordSkips& GetSkips(const RecordChunk& /*chunk*/) const { return skips_; }
+  // Returns the entry that skips the record at `offset`.
+  virtual SkipEntry MakeSkipEntry(const RecordChunk& chunk, int64_t offset) const {
+    return {GetPartitionName(chunk), offset};
+  }
 
   // Returns text for the error about the record at `offset`, such as "topic-3" or "file a.json, line 7".
   virtual std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const = 0;
@@ -52,10 +56,12 @@ std::vector<uint32_t> FindRecordIndexes(std::span<const Record> records, const B
 // Returns the record at which a decoder without ignore-parse-errors has stopped, or nullptr.
 const MalformedRecord* FindParseFailure(const DecodedRows& decoded);
 
+// Returns the escaped start of `payload`, for an error message.
+std::string QuotePayload(std::string_view payload);
+
 // Throws the JobError for a malformed record. `location` is as in FormatChunkDecoder::DescribeRecord.
-[[noreturn]] void ThrowMalformedRecord(const TableDefinition& table, int partition_index,
-                                       std::string_view partition_name, std::string_view location,
-                                       const MalformedRecord& record);
+[[noreturn]] void ThrowMalformedRecord(const TableDefinition& table, int partition_index, const SkipEntry& skip_entry,
+                                       std::string_view location, const MalformedRecord& record);
 
 // Merges `added` into `records`. An offset keeps one entry: malformed before skipped before partial.
 void MergeMalformedRecords(std::vector<MalformedRecord> added, std::vector<MalformedRecord>& records);

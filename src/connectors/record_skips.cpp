@@ -1,13 +1,12 @@
 #include "connectors/record_skips.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
 
 #include <algorithm>
-#include <set>
-#include <tuple>
 
 #include "formats/utf8_validation.h"
 #include "types/order_key.h"
@@ -56,38 +55,58 @@ void AppendRange(int64_t begin, int64_t end, RecordSkips::OffsetRanges& ranges) 
 
 }  // namespace
 
-std::optional<RecordSkips> RecordSkips::Parse(std::string_view text) {
-  const RE2 range_pattern(R"(\s*(.+):(\d+)-(\d+)\s*)");
-  const RE2 record_pattern(R"(\s*(.+):(\d+)\s*)");
-  std::set<std::tuple<std::string, int64_t, int64_t>> entries;
+std::string SkipEntry::FormatForSql() const {
+  return fmt::format("{}:{}{}{}", absl::StrReplaceAll(EscapePartitionName(partition_name), {{"'", "''"}}), first_offset,
+                     last_offset > first_offset ? fmt::format("-{}", last_offset) : "",
+                     content_hash ? fmt::format("@{:08x}", *content_hash) : "");
+}
+
+std::optional<std::vector<SkipEntry>> ParseSkipEntries(std::string_view text) {
+  static const RE2 kEntryPattern(R"(\s*(.+):(\d+)(?:-(\d+))?(?:@([0-9a-f]{8}))?\s*)");
+  std::vector<SkipEntry> entries;
   // No file name has a NUL, so that stands for an escaped ';' during the split.
   const std::string masked_text = absl::StrReplaceAll(std::string(text), {{"\\;", std::string(1, '\0')}});
-  for (std::string& entry : std::vector<std::string>(absl::StrSplit(masked_text, ';', absl::SkipWhitespace()))) {
-    std::ranges::replace(entry, '\0', ';');
+  for (std::string& entry_text : std::vector<std::string>(absl::StrSplit(masked_text, ';', absl::SkipWhitespace()))) {
+    std::ranges::replace(entry_text, '\0', ';');
     std::string name;
-    int64_t first_offset = 0;
-    int64_t last_offset = 0;
-    if (RE2::FullMatch(entry, record_pattern, &name, &first_offset)) {
-      last_offset = first_offset;
-    } else if (!RE2::FullMatch(entry, range_pattern, &name, &first_offset, &last_offset)) {
+    std::string last_offset_text;
+    std::string hash_text;
+    SkipEntry& entry = entries.emplace_back();
+    if (!RE2::FullMatch(entry_text, kEntryPattern, &name, &entry.first_offset, &last_offset_text, &hash_text))
       return std::nullopt;
-    }
-    if (last_offset < first_offset || last_offset >= kMaxOffset) return std::nullopt;
+    entry.last_offset = entry.first_offset;
+    if (!last_offset_text.empty() && !absl::SimpleAtoi(last_offset_text, &entry.last_offset)) return std::nullopt;
+    if (entry.last_offset < entry.first_offset || entry.last_offset >= kMaxOffset) return std::nullopt;
+    if (!hash_text.empty()) entry.content_hash = std::stoul(hash_text, nullptr, 16);
     if (name.starts_with('\\') && NeedsLeadingEscape(name)) name.erase(0, 1);
-    entries.emplace(UnescapeBytes(name), first_offset, last_offset + 1);
+    entry.partition_name = UnescapeBytes(name);
   }
-  RecordSkips skips;
-  for (const auto& [name, begin, end] : entries) AppendRange(begin, end, skips.ranges_by_partition_[name]);
-  return skips;
+  return entries;
+}
+
+std::vector<SkipEntry> ReadSkipEntries(OptionReader& options) {
+  auto entries = ParseSkipEntries(options.FindString(RecordSkips::kOptionKey).value_or(""));
+  if (!entries) {
+    options.RefuseOption(RecordSkips::kOptionKey,
+                         "it must list partition names with an offset or a range, as in 'bids-0:52;bids-1:100-199'");
+  }
+  return *std::move(entries);
+}
+
+RecordSkips::RecordSkips(std::span<const SkipEntry> entries) {
+  for (const SkipEntry& entry : entries) AddRange(entry.partition_name, entry.first_offset, entry.last_offset + 1);
+}
+
+std::optional<RecordSkips> RecordSkips::Parse(std::string_view text) {
+  const std::optional<std::vector<SkipEntry>> entries = ParseSkipEntries(text);
+  return entries ? std::optional(RecordSkips(*entries)) : std::nullopt;
 }
 
 RecordSkips RecordSkips::ReadOption(OptionReader& options) {
-  std::optional<RecordSkips> skips = Parse(options.FindString(kOptionKey).value_or(""));
-  if (!skips) {
-    options.RefuseOption(kOptionKey,
-                         "it must list partition names with an offset or a range, as in 'bids-0:52;bids-1:100-199'");
-  }
-  return *std::move(skips);
+  const std::vector<SkipEntry> entries = ReadSkipEntries(options);
+  if (std::ranges::any_of(entries, [](const SkipEntry& entry) { return entry.content_hash.has_value(); }))
+    options.RefuseOption(kOptionKey, "only an entry for a file has a content hash after '@'");
+  return RecordSkips(entries);
 }
 
 int64_t RecordSkips::FindNextOffset(const std::string& partition_name, int64_t offset) const {
@@ -170,13 +189,10 @@ std::span<const Record> RecordSkips::FilterRecords(const std::string& partition_
   return storage;
 }
 
-std::string DescribeSkipRemedy(std::string_view table_name, std::string_view partition_name, int64_t first_offset,
-                               int64_t last_offset) {
-  const bool is_range = last_offset > first_offset;
-  return fmt::format("To skip {} and keep the job's state, add '{}:{}{}' to the option '{}' of table '{}'",
-                     is_range ? "them" : "it", absl::StrReplaceAll(EscapePartitionName(partition_name), {{"'", "''"}}),
-                     first_offset, is_range ? fmt::format("-{}", last_offset) : "", RecordSkips::kOptionKey,
-                     table_name);
+std::string DescribeSkipRemedy(std::string_view table_name, const SkipEntry& entry) {
+  return fmt::format("To skip {} and keep the job's state, add '{}' to the option '{}' of table '{}'",
+                     entry.last_offset > entry.first_offset ? "them" : "it", entry.FormatForSql(),
+                     RecordSkips::kOptionKey, table_name);
 }
 
 }  // namespace lockstep

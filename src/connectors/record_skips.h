@@ -12,6 +12,25 @@
 
 namespace lockstep {
 
+// One entry of 'scan.skip.records'.
+struct SkipEntry {
+  // Returns the entry as a SQL string literal holds it.
+  std::string FormatForSql() const;
+  bool operator==(const SkipEntry&) const = default;
+
+  std::string partition_name;
+  int64_t first_offset = 0;
+  int64_t last_offset = first_offset;
+  // Of the listed records, if they are in a file: its offsets depend on the format's options (file_skips.h).
+  std::optional<uint32_t> content_hash;
+};
+
+// Returns std::nullopt unless `text` has the form "bids-0:52;bids-1:100-199;a.csv:7@1f0c93ab". A name has "\;" for ';'.
+std::optional<std::vector<SkipEntry>> ParseSkipEntries(std::string_view text);
+
+// Returns the entries of the table's option. Throws PlanError.
+std::vector<SkipEntry> ReadSkipEntries(OptionReader& options);
+
 // The records that an operator has told a table to pass over (docs/incidents.md).
 class RecordSkips {
  public:
@@ -20,9 +39,13 @@ class RecordSkips {
   // The first offset of each range, and the offset after its last. Ranges neither overlap nor touch.
   using OffsetRanges = std::map<int64_t, int64_t>;
 
-  // Returns std::nullopt unless `text` has the form "bids-0:52;bids-1:100-199". A name has "\;" for ';'.
+  RecordSkips() = default;
+  // The caller verifies the content hashes.
+  explicit RecordSkips(std::span<const SkipEntry> entries);
+
+  // See ParseSkipEntries.
   static std::optional<RecordSkips> Parse(std::string_view text);
-  // Throws PlanError.
+  // For a connector whose offsets identify its records. Throws PlanError, also for a content hash.
   static RecordSkips ReadOption(OptionReader& options);
 
   // Whether a range has an offset from that of the first of `records` to that of the last.
@@ -58,8 +81,7 @@ class RecordSkips {
   std::map<std::string, OffsetRanges> ranges_by_partition_;
 };
 
-// Returns the sentence with which an error tells how to skip the offsets from `first_offset` to `last_offset`.
-std::string DescribeSkipRemedy(std::string_view table_name, std::string_view partition_name, int64_t first_offset,
-                               int64_t last_offset);
+// Returns the sentence with which an error suggests `entry`.
+std::string DescribeSkipRemedy(std::string_view table_name, const SkipEntry& entry);
 
 }  // namespace lockstep

@@ -7,7 +7,6 @@
 #include "checkpoint/manifest.h"
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
-#include "job_change/csv_history.h"
 #include "job_change/query_change.h"
 #include "job_change/sink_change.h"
 #include "job_change/source_starts.h"
@@ -246,12 +245,10 @@ class JobChange {
 ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, bool is_drained, bool has_failed,
                                 const AuditReader& read_audit, proto::Manifest& manifest) {
   RecordFileHeaders(plan, spec);
-  RecordCsvHistories(plan, manifest, spec);
   if (manifest.checkpoint_id() == 0) {
     RefuseFlinkSavepoint(plan.logical_plan);
     // Without a checkpoint, the manifest only fixes where the sources start.
     if (manifest.has_identity()) MigrateIdentity(plan, manifest);
-    CheckSkipsOfUnreadFiles(plan, manifest);
     SaveFirstListings(plan, manifest);
     proto::Manifest previous = std::exchange(manifest, {});
     manifest.mutable_first_listings()->Swap(previous.mutable_first_listings());
@@ -266,7 +263,6 @@ ChangeReport ApplyJobToManifest(proto::JobSpec spec, const PhysicalPlan& plan, b
                     manifest.checkpoint_id(), manifest.spec().replayed_overrides_hash() == 0 ? "no" : "other");
   }
   const proto::PlanIdentity identity = ComputePlanIdentity(plan);
-  CheckSkipsOfUnreadFiles(plan, manifest);
   SaveFirstListings(plan, manifest);
   if (manifest.has_before_change() && FindDifference(manifest.identity(), identity)) {
     CopyJobFields(manifest.before_change(), manifest);

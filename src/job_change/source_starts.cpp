@@ -9,10 +9,7 @@
 #include "checkpoint/plan_identity.h"
 #include "checkpoint/repeated_field.h"
 #include "checkpoint/stored_message.h"
-#include "connectors/filesystem/file_skips.h"
 #include "connectors/lost_input_error.h"
-#include "connectors/record_skips.h"
-#include "job_change/csv_history.h"
 #include "plan/option_class.h"
 #include "plan/original_pattern.h"
 #include "types/order_key.h"
@@ -196,63 +193,11 @@ void InheritGroupStart(const TableDefinition& table, const Source& source, proto
   SetPartitions(manifest, table.table_index, partitions);
 }
 
-// Returns an option that decides which lines of a CSV file are records, and differs from the saved one.
-std::optional<std::string> FindChangedSplitOption(const proto::PlanIdentity::Table& saved,
-                                                  const TableDefinition& table) {
-  for (const char* key :
-       {"csv.allow-comments", "csv.disable-quote-character", "csv.escape-character", "csv.quote-character"}) {
-    const auto option = std::ranges::find(saved.options(), key, &proto::PlanIdentity::Option::key);
-    const bool was_set = option != saved.options().end();
-    if (was_set != table.options.contains(key) ||
-        (was_set && option->value_hash() != ComputeChecksum(GetOptionIdentity(table, key))))
-      return key;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 bool IsUnread(const proto::Manifest& manifest, int table_index) {
   return manifest.checkpoint_id() == 0 || std::ranges::count(GetCheckpointedJob(manifest).tables(), table_index,
                                                              &proto::TablePartitions::table_index) == 0;
-}
-
-void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& manifest) {
-  using SavedTable = proto::PlanIdentity::Table;
-  const auto& saved_tables = manifest.identity().tables();
-  for (const auto& [table_index, source] : plan.connectors.sources) {
-    const TableDefinition& table = *plan.logical_plan.tables[table_index];
-    if (!IsCsvFileTable(table) || GetOption(table, RecordSkips::kOptionKey).empty()) continue;
-    // Scans with different hints may share a name.
-    auto saved = std::ranges::find(saved_tables, table_index, &SavedTable::table_index);
-    if (saved == saved_tables.end() || saved->name() != table.name)
-      saved = std::ranges::find(saved_tables, table.name, &SavedTable::name);
-    if (saved == saved_tables.end() || !IsUnread(manifest, saved->table_index())) continue;
-    OptionReader options(table);
-    const RecordSkips skips = RecordSkips::ReadOption(options);
-    const proto::PlanIdentity identity = ComputePlanIdentity(plan);
-    const bool reads_blank_lines = std::ranges::any_of(identity.tables(), [&](const SavedTable& current) {
-      return current.name() == table.name && current.source_layout().reads_blank_lines();
-    });
-    const std::optional<std::string> changed_key = FindChangedSplitOption(*saved, table);
-    for (const PartitionInfo& partition : GetPartitions(manifest, saved->table_index())) {
-      if (changed_key && !SelectFileSkips(skips, partition.name).FormatOption().empty()) {
-        throw PlanError(table.location,
-                        "the entries for '{}' in the option '{}' of table '{}' are ambiguous, because the change of "
-                        "'{}' can shift offsets. No checkpoint has read the file: remove its entries, and add only "
-                        "those that the job suggests afterwards. If the entries are meant for the new value, rename "
-                        "the table",
-                        partition.name, RecordSkips::kOptionKey, table.name, *changed_key);
-      }
-      if (reads_blank_lines == saved->source_layout().reads_blank_lines()) continue;
-      if (skips.GetRangesBefore(partition.name, kMaxOffset).empty()) continue;
-      throw PlanError(table.location,
-                      "the entries for '{}' in the option '{}' of table '{}' are ambiguous, because blank lines have "
-                      "offsets in only one of this run and the previous run. No checkpoint has read the file: remove "
-                      "its entries, and add only those that the job suggests afterwards",
-                      partition.name, RecordSkips::kOptionKey, table.name);
-    }
-  }
 }
 
 void SaveFirstListings(const PhysicalPlan& plan, proto::Manifest& manifest) {

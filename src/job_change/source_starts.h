@@ -13,11 +13,6 @@ namespace lockstep {
 // Whether the manifest's checkpoint, if any, was taken without the source.
 bool IsUnread(const proto::Manifest& manifest, int table_index);
 
-// Precedes a change. Throws PlanError if the format of a table that the checkpoint has not read starts or ceases to
-// count blank lines, and an entry of 'scan.skip.records' names no numbering (connectors/filesystem/file_skips.h).
-// Likewise for any entry if the table's options for comments, quotes or escapes change.
-void CheckSkipsOfUnreadFiles(const PhysicalPlan& plan, const proto::Manifest& manifest);
-
 // Precedes a change. Adds to the manifest's `first_listings` those of the sources that its checkpoint has not read.
 void SaveFirstListings(const PhysicalPlan& plan, proto::Manifest& manifest);
 

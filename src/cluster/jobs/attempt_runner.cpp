@@ -276,8 +276,17 @@ void AttemptRunner::SaveSnapshot(NodeSnapshot snapshot) {
 }
 
 void AttemptRunner::ReportFailure(std::exception_ptr error) {
-  error = LocateRecordError(error, compiled_plan_.plan->logical_plan, tables_);
-  scope_.Post([this, failure = DescribeFailure(error)] { Fail(failure); });
+  try {
+    std::rethrow_exception(error);
+  } catch (const RecordError& cause) {
+    scope_.Post([this, cause] {
+      scope_.RunBlocking(
+          [cause, plan = compiled_plan_.plan, tables = tables_] { ThrowLocatedError(cause, *plan, tables); }, [] {},
+          [this](const proto::Failure& failure) { Fail(failure); });
+    });
+  } catch (...) {
+    scope_.Post([this, failure = DescribeFailure(error)] { Fail(failure); });
+  }
 }
 
 void AttemptRunner::ReportEndOfInput() {

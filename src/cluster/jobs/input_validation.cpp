@@ -1,13 +1,13 @@
 #include "cluster/jobs/input_validation.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
 #include "checkpoint/manifest.h"
 #include "connectors/filesystem/file_source.h"
 #include "connectors/record_skips.h"
-#include "types/record_error.h"
 
 namespace lockstep {
 namespace {
@@ -28,6 +28,54 @@ bool AwaitsFirstOrderedRead(const proto::Manifest& manifest, int table_index) {
   };
   return std::ranges::any_of(manifest.identity().tables(), is_read_in_order) &&
          std::ranges::none_of(manifest.progress(), is_ordered_position);
+}
+
+// Whether the manifest's checkpoint has read the table with the same options for the boundaries of CSV records.
+bool KeepsRecordBoundaries(const TableDefinition& table, const proto::Manifest& manifest) {
+  if (!manifest.has_before_change()) return manifest.checkpoint_id() > 0;
+  static constexpr std::array kKeys = {"csv.allow-comments", "csv.disable-quote-character", "csv.escape-character",
+                                       "csv.field-delimiter", "csv.quote-character"};
+  using SavedTable = proto::PlanIdentity::Table;
+  const auto find_value_hash = [](const SavedTable& saved, const char* key) {
+    const auto option = std::ranges::find(saved.options(), key, &proto::PlanIdentity::Option::key);
+    return option != saved.options().end() ? std::optional(option->value_hash()) : std::nullopt;
+  };
+  const auto& tables = manifest.identity().tables();
+  const auto current = std::ranges::find(tables, table.table_index, &SavedTable::table_index);
+  LOCKSTEP_CHECK(current != tables.end(), "the identity lacks table '{}'", table.name);
+  const auto has_same_boundaries = [&](const SavedTable& saved) {
+    return saved.location_hash() == current->location_hash() && std::ranges::all_of(kKeys, [&](const char* key) {
+             return find_value_hash(saved, key) == find_value_hash(*current, key);
+           });
+  };
+  return std::ranges::any_of(manifest.before_change().identity().tables(), has_same_boundaries);
+}
+
+// An entry for a CSV file needs a content hash, unless the job's checkpoint fixes which records it lists.
+void CheckAmbiguousSkips(const TableDefinition& definition, const Source& source,
+                         const std::map<int, int64_t>& unread_offsets, const proto::Manifest& manifest,
+                         const proto::TablePartitions& table) {
+  const std::vector<SkipEntry> saved_entries = ParseSkipEntries(table.skipped_records()).value();
+  const std::vector<PartitionInfo> partitions = GetPartitions(manifest, table.table_index());
+  std::string replacements;
+  for (int index = 0; index < std::ssize(partitions); ++index) {
+    std::vector<SkipEntry> entries = ListAmbiguousSkipEntries(source, partitions[index]);
+    std::erase_if(entries, [&](const SkipEntry& entry) {
+      if (std::ranges::count(saved_entries, entry) > 0 && KeepsRecordBoundaries(definition, manifest)) return true;
+      if (!unread_offsets.contains(index)) return false;
+      RecordSkips skips({&entry, 1});
+      ConvertFileSkips(source, index, partitions[index], skips);
+      const RecordSkips::OffsetRanges ranges = skips.ExtractRanges(GetSkipName(definition, partitions[index]));
+      return !ranges.empty() && ranges.rbegin()->second <= unread_offsets.at(index);
+    });
+    if (!entries.empty())
+      replacements += DescribeSkipReplacements(source, index, partitions[index], std::move(entries));
+  }
+  if (replacements.empty()) return;
+  throw JobError(
+      "an entry for a CSV file in the option '{}' of table '{}' needs a content hash, because offsets depend on the "
+      "format's options. Check that each entry lists the intended records{}",
+      RecordSkips::kOptionKey, definition.name, replacements);
 }
 
 void UpdateRecordSkips(const TableDefinition& definition, const Source& source,
@@ -105,31 +153,25 @@ void ValidateConsumedInput(const PhysicalPlan& plan, proto::Manifest& manifest) 
       skip.set_first_offset(range.first);
       skip.set_record_count(range.second - range.first);
     }
+    const TableDefinition& definition = *plan.logical_plan.tables.at(table.table_index());
+    CheckAmbiguousSkips(definition, *source->second, unread_offsets, manifest, table);
     if (AwaitsFirstOrderedRead(manifest, table.table_index())) unread_offsets.clear();
-    UpdateRecordSkips(*plan.logical_plan.tables.at(table.table_index()), *source->second, unread_offsets, manifest,
-                      table);
+    UpdateRecordSkips(definition, *source->second, unread_offsets, manifest, table);
   }
 }
 
-std::exception_ptr LocateRecordError(const std::exception_ptr& error, const LogicalPlan& plan,
-                                     const google::protobuf::RepeatedPtrField<proto::TablePartitions>& tables) {
-  try {
-    std::rethrow_exception(error);
-  } catch (const RecordError& cause) {
-    const int table_index = GetTableIndex(cause.partition_id());
-    const int partition_index = GetPartitionIndex(cause.partition_id());
-    const auto table = std::ranges::find(tables, table_index, &proto::TablePartitions::table_index);
-    if (table == tables.end() || partition_index >= table->partitions_size()) return error;
-    const std::string& table_name = plan.tables.at(table_index)->name;
-    const std::string& partition_name = table->partitions(partition_index).name();
-    const std::string skip_name = GetSkipName(
-        *plan.tables.at(table_index), {partition_name, table->partitions(partition_index).connector_descriptor()});
-    return std::make_exception_ptr(JobError("table '{}', partition {}, offset {} ({}): {}. {}", table_name,
-                                            partition_index, cause.offset(), partition_name, cause.what(),
-                                            DescribeSkipRemedy(table_name, skip_name, cause.offset(), cause.offset())));
-  } catch (...) {
-    return error;
-  }
+void ThrowLocatedError(const RecordError& error, const PhysicalPlan& plan,
+                       const google::protobuf::RepeatedPtrField<proto::TablePartitions>& tables) {
+  const int table_index = GetTableIndex(error.partition_id());
+  const int partition_index = GetPartitionIndex(error.partition_id());
+  const auto table = std::ranges::find(tables, table_index, &proto::TablePartitions::table_index);
+  if (table == tables.end() || partition_index >= table->partitions_size()) throw RecordError(error);
+  const std::string& table_name = plan.logical_plan.tables.at(table_index)->name;
+  const proto::Partition& partition = table->partitions(partition_index);
+  const SkipEntry entry = MakeSkipEntry(*plan.connectors.sources.at(table_index), partition_index,
+                                        {partition.name(), partition.connector_descriptor()}, error.offset());
+  throw JobError("table '{}', partition {}, offset {} ({}): {}. {}", table_name, partition_index, error.offset(),
+                 partition.name(), error.what(), DescribeSkipRemedy(table_name, entry));
 }
 
 }  // namespace lockstep

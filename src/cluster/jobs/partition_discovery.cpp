@@ -8,7 +8,6 @@
 
 #include "checkpoint/manifest.h"
 #include "cluster/jobs/input_validation.h"
-#include "job_change/csv_history.h"
 
 namespace lockstep {
 namespace {
@@ -192,7 +191,6 @@ void UpdatePartitions(const std::shared_ptr<const PhysicalPlan>& shared_plan, pr
                    partitions.back().name);
       partitions.resize(known.size());
     }
-    if (known.empty()) ApplyCsvHistory(manifest, *plan.logical_plan.tables[table_index], partitions);
     if (source->IsBounded()) UpdateUnreadRecords(*source, manifest, table_index, partitions);
     SetPartitions(manifest, table_index, partitions);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "connectors/filesystem/content_hasher.h"
 #include "connectors/filesystem/file_content.h"
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/spilled_records.h"
@@ -165,11 +166,13 @@ class FileReader final : public PartitionReader {
     if (cursor_.offset + 1 < start_offset_) ThrowChanged();
     if (file_->skips->FindNextOffset(file_->partition_name, cursor_.offset) == cursor_.offset) {
       if (cursor_.offset < start_offset_) ThrowChanged();
+      const SkipEntry entry{file_->partition_name, cursor_.offset, cursor_.offset,
+                            ContentHasher().AddRecord(chunk.bytes, /*is_truncated=*/true).GetHash()};
       throw JobError("{}. Restore the file, or give up its rest, which counts as one record. {}",
                      content_->IsTruncated() ? "the compressed file is truncated"
                      : header_->empty()      ? "the file ends within its Avro header"
                                              : "the file ends within an Avro block",
-                     DescribeSkipRemedy(table_name_, file_->partition_name, cursor_.offset, cursor_.offset));
+                     DescribeSkipRemedy(table_name_, entry));
     }
     chunk.records.push_back({.payload = chunk.bytes});
     chunk.is_truncated = true;

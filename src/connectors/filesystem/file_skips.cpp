@@ -12,17 +12,6 @@ namespace {
 constexpr const char* kNumberingInfix = "/blank-lines-from-";
 constexpr size_t kReadSize = 256 << 10;
 
-// Returns the names under which `skips` lists the file, each with the first offset that a blank line can have.
-std::map<std::string, std::optional<int64_t>> ListNumberings(const RecordSkips& skips, const std::string& file_name) {
-  std::map<std::string, std::optional<int64_t>> numberings;
-  if (!skips.GetRangesBefore(file_name, kMaxOffset).empty()) numberings[file_name] = std::nullopt;
-  const std::string prefix = file_name + kNumberingInfix;
-  for (const std::string& name : skips.ListPartitionNames(prefix)) {
-    if (int64_t offset = 0; absl::SimpleAtoi(name.substr(prefix.size()), &offset)) numberings[name] = offset;
-  }
-  return numberings;
-}
-
 // Gives offsets to a file's records in turn.
 struct OffsetCounter {
   std::optional<int64_t> AddRecord(bool is_blank) {
@@ -41,7 +30,26 @@ std::string FormatSkipName(const std::string& file_name, const RecordNumbering& 
   return fmt::format("{}{}{}", file_name, kNumberingInfix, numbering.min_blank_line_offset);
 }
 
-bool NamesNumbering(const std::string& skip_name) { return skip_name.find(kNumberingInfix) != std::string::npos; }
+std::map<std::string, std::optional<int64_t>> ListNumberings(const RecordSkips& skips, const std::string& file_name) {
+  std::map<std::string, std::optional<int64_t>> numberings;
+  if (!skips.GetRangesBefore(file_name, kMaxOffset).empty()) numberings[file_name] = std::nullopt;
+  const std::string prefix = file_name + kNumberingInfix;
+  for (const std::string& name : skips.ListPartitionNames(prefix)) {
+    if (int64_t offset = 0; absl::SimpleAtoi(name.substr(prefix.size()), &offset)) numberings[name] = offset;
+  }
+  return numberings;
+}
+
+std::unique_ptr<PartitionReader> OpenFileScan(const std::string& table_name, int partition_index, InputFile file,
+                                              const Format& format, const RecordNumbering& numbering,
+                                              const ReadPosition& position) {
+  const auto all_offsets = std::make_shared<RecordSkips>();
+  all_offsets->AddRange(file.partition_name, 0, kMaxOffset);
+  file.skips = all_offsets;
+  std::unique_ptr<RecordSplitter> splitter = format.CreateSplitter();
+  splitter->SetRecordNumbering(numbering);
+  return CreateFileReader(table_name, partition_index, std::move(file), std::move(splitter), position);
+}
 
 RecordSkips SelectFileSkips(const RecordSkips& skips, const std::string& file_name) {
   RecordSkips file_skips;
@@ -62,17 +70,6 @@ void ConvertSkips(const std::string& table_name, int partition_index, const std:
   const int64_t default_min_offset = classifier->ReadsBlankLines() ? 0 : kMaxOffset;
   const std::string target_name = FormatSkipName(file_name, numbering);
   const std::string nonblank_name = FormatNonblankSkipName(target_name);
-  const auto open_reader = [&] {
-    // The job's own reader reports a truncation.
-    const auto all_offsets = std::make_shared<RecordSkips>();
-    all_offsets->AddRange(file.partition_name, 0, kMaxOffset);
-    InputFile scanned_file = file;
-    scanned_file.skips = all_offsets;
-    std::unique_ptr<RecordSplitter> splitter = format.CreateSplitter();
-    splitter->SetRecordNumbering(
-        {.continues_after_syntax_error = numbering.continues_after_syntax_error, .includes_blank_lines = true});
-    return CreateFileReader(table_name, partition_index, std::move(scanned_file), std::move(splitter), {});
-  };
   for (const auto& [name, min_offset] : ListNumberings(skips, file_name)) {
     if (name == target_name) continue;
     const RecordSkips::OffsetRanges ranges = skips.ExtractRanges(name);
@@ -82,7 +79,9 @@ void ConvertSkips(const std::string& table_name, int partition_index, const std:
     const bool may_differ =
         source.min_blank_line_offset != target.min_blank_line_offset &&
         ranges.rbegin()->second > std::min(source.min_blank_line_offset, target.min_blank_line_offset);
-    const std::unique_ptr<PartitionReader> reader = open_reader();
+    const std::unique_ptr<PartitionReader> reader =
+        OpenFileScan(table_name, partition_index, file, format,
+                     {numbering.continues_after_syntax_error, /*includes_blank_lines=*/true});
     auto range = ranges.begin();
     int64_t last_listed_offset = 0;  // In `numbering`.
     while (may_differ && range != ranges.end()) {

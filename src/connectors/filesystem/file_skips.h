@@ -12,7 +12,13 @@ namespace lockstep {
 // Returns the partition name of the entries that have `numbering`.
 std::string FormatSkipName(const std::string& file_name, const RecordNumbering& numbering);
 
-bool NamesNumbering(const std::string& skip_name);
+// Returns the names under which `skips` lists the file, each with the first offset that a blank line can have.
+std::map<std::string, std::optional<int64_t>> ListNumberings(const RecordSkips& skips, const std::string& file_name);
+
+// Opens a reader that returns the rest of a truncated file as a record. The job's own reader reports the truncation.
+std::unique_ptr<PartitionReader> OpenFileScan(const std::string& table_name, int partition_index, InputFile file,
+                                              const Format& format, const RecordNumbering& numbering,
+                                              const ReadPosition& position = {});
 
 // Returns the entries for the file, in all numberings.
 RecordSkips SelectFileSkips(const RecordSkips& skips, const std::string& file_name);

@@ -4,13 +4,16 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 #include <sstream>
 
 #include "connectors/filesystem/archive_session.h"
+#include "connectors/filesystem/content_hasher.h"
 #include "connectors/filesystem/file_reader.h"
 #include "connectors/filesystem/file_resume_token.h"
 #include "connectors/filesystem/file_skips.h"
+#include "connectors/filesystem/listed_records.h"
 #include "connectors/format_chunk_decoder.h"
 #include "connectors/pattern_option.h"
 #include "expression/row_evaluator.h"
@@ -136,6 +139,11 @@ class FileChunkDecoder final : public FormatChunkDecoder {
     return *static_cast<const FileChunk&>(chunk).file->skips;
   }
 
+  SkipEntry MakeSkipEntry(const RecordChunk& chunk, int64_t offset) const override {
+    const Record& record = chunk.records.at(offset - chunk.records.front().offset);
+    return {GetPartitionName(chunk), offset, offset, ContentHasher().AddRecord(record.payload).GetHash()};
+  }
+
   std::string DescribeRecord(const RecordChunk& chunk, int64_t offset) const override {
     const auto& file_chunk = static_cast<const FileChunk&>(chunk);
     const int64_t line = file_chunk.FindLine(offset);
@@ -177,7 +185,8 @@ class FileSource final : public Source {
     }
     options.GetChoice("source.report-statistics", {"ALL", "NONE"});
     path_pattern_ = FindPatternOption(options, "source.path.regex-pattern");
-    skips_ = std::make_shared<RecordSkips>(RecordSkips::ReadOption(options));
+    skip_entries_ = std::make_shared<std::vector<SkipEntry>>(ReadSkipEntries(options));
+    skips_ = std::make_shared<RecordSkips>(*skip_entries_);
     ValidateMetadata(*table_);
     if (watermark_options_.order == ScanOrder::kAppend) archive_fields_ = ReadArchiveFields(options);
   }
@@ -238,7 +247,8 @@ class FileSource final : public Source {
         "table '{}', partition {}, offset {} (file {}): {} records were appended after the job had read the file to "
         "its end, and can no longer take effect. {}",
         table_->name, partition_index, end.offset, GetPath(partition.name).string(), end_offset - end.offset,
-        DescribeSkipRemedy(table_->name, skip_name, end.offset, end_offset - 1));
+        DescribeSkipRemedy(table_->name,
+                           CreateListedRecordReader(partition_index, partition).MakeEntry(end.offset, end_offset - 1)));
   }
 
   std::optional<std::string> MigrateEndToken(int partition_index, const PartitionInfo& partition,
@@ -271,17 +281,38 @@ class FileSource final : public Source {
     Session(*this).ConvertPartitionSkips(partition_index, partition, skips, /*is_for_reader=*/false);
   }
 
+  ListedRecordReader CreateListedRecordReader(int partition_index, const PartitionInfo& partition) const {
+    return Session(*this).CreateListedRecordReader(partition_index, partition);
+  }
+
+  std::vector<SkipEntry> ListAmbiguousSkipEntries(const PartitionInfo& partition) const {
+    const auto numberings = ListNumberings(*skips_, partition.name);
+    if (!is_csv_ || numberings.empty()) return {};
+    std::vector<SkipEntry> entries;
+    std::ranges::copy_if(*skip_entries_, std::back_inserter(entries), [&](const SkipEntry& entry) {
+      return !entry.content_hash && numberings.contains(entry.partition_name);
+    });
+    return entries;
+  }
+
  private:
   class Session final : public SourceSession {
    public:
     explicit Session(const FileSource& source)
-        : table_name_(source.table_->name), root_(source.root_), format_(source.format_), skips_(source.skips_) {}
+        : table_name_(source.table_->name),
+          root_(source.root_),
+          format_(source.format_),
+          skip_entries_(source.skip_entries_),
+          skips_(source.skips_) {}
 
     std::unique_ptr<PartitionReader> OpenPartition(int partition_index, const PartitionInfo& partition,
                                                    const ReadPosition& position, Task /*on_readable*/) override {
-      if (!NeedsSkipConversion(*skips_, partition.name, ParseFilePartition({}, partition).second))
+      if (ListNumberings(*skips_, partition.name).empty())
         return CreateReader(partition_index, partition, position, skips_);
       return std::make_unique<DeferredReader>([=, this] {
+        VerifySkipHashes(partition_index, partition, position);
+        if (!NeedsSkipConversion(*skips_, partition.name, ParseFilePartition({}, partition).second))
+          return CreateReader(partition_index, partition, position, skips_);
         const auto skips = std::make_shared<RecordSkips>(SelectFileSkips(*skips_, partition.name));
         ConvertPartitionSkips(partition_index, partition, *skips, /*is_for_reader=*/true);
         return CreateReader(partition_index, partition, position, skips);
@@ -294,7 +325,22 @@ class FileSource final : public Source {
       ConvertSkips(table_name_, partition_index, partition.name, file, *format_, numbering, skips, is_for_reader);
     }
 
+    ListedRecordReader CreateListedRecordReader(int partition_index, const PartitionInfo& partition) const {
+      auto [file, numbering] = ParseFilePartition(root_, partition);
+      return {table_name_, partition_index, partition.name, std::move(file), format_, numbering};
+    }
+
    private:
+    // Each lookahead opens another reader, which must not repeat the scan.
+    void VerifySkipHashes(int partition_index, const PartitionInfo& partition, const ReadPosition& position) {
+      std::unique_lock lock(mutex_);
+      if (verified_offsets_.contains(partition_index) && verified_offsets_[partition_index] <= position.offset) return;
+      lock.unlock();
+      CreateListedRecordReader(partition_index, partition).VerifyHashes(*skip_entries_, position);
+      lock.lock();
+      verified_offsets_[partition_index] = position.offset;
+    }
+
     std::unique_ptr<PartitionReader> CreateReader(int partition_index, const PartitionInfo& partition,
                                                   const ReadPosition& position,
                                                   std::shared_ptr<const RecordSkips> skips) const {
@@ -308,7 +354,11 @@ class FileSource final : public Source {
     std::string table_name_;
     std::filesystem::path root_;
     std::shared_ptr<const Format> format_;
+    std::shared_ptr<const std::vector<SkipEntry>> skip_entries_;
     std::shared_ptr<const RecordSkips> skips_;
+    std::mutex mutex_;
+    std::map<int, int64_t>
+        verified_offsets_;  // By partition index: the hashes match from there on. Guarded by `mutex_`.
   };
 
   std::filesystem::path GetPath(const std::string& name) const { return ResolveFileName(root_, name); }
@@ -383,6 +433,7 @@ class FileSource final : public Source {
   bool is_csv_ = false;
   bool has_optional_blank_lines_ = false;  // The used columns decide whether blank lines are records.
   std::optional<JavaRegex> path_pattern_;
+  std::shared_ptr<const std::vector<SkipEntry>> skip_entries_;
   std::shared_ptr<const RecordSkips> skips_;
   std::vector<FieldPath> archive_fields_;  // Empty unless the table is in append order.
 };
@@ -398,10 +449,28 @@ std::string GetSkipName(const TableDefinition& table, const PartitionInfo& parti
   return ParseFilePartition({}, partition).first.partition_name;
 }
 
-void SetLegacyRecordBoundaries(PartitionInfo& partition) {
-  auto [file, numbering] = ParseFilePartition({}, partition);
-  numbering.continues_after_syntax_error = false;
-  partition.descriptor = FormatDescriptor(file, numbering);
+SkipEntry MakeSkipEntry(const Source& source, int partition_index, const PartitionInfo& partition, int64_t offset) {
+  const auto* file_source = dynamic_cast<const FileSource*>(&source);
+  if (file_source == nullptr) return {partition.name, offset};
+  return file_source->CreateListedRecordReader(partition_index, partition).MakeEntry(offset, offset);
+}
+
+std::vector<SkipEntry> ListAmbiguousSkipEntries(const Source& source, const PartitionInfo& partition) {
+  const auto* file_source = dynamic_cast<const FileSource*>(&source);
+  return file_source != nullptr ? file_source->ListAmbiguousSkipEntries(partition) : std::vector<SkipEntry>{};
+}
+
+std::string DescribeSkipReplacements(const Source& source, int partition_index, const PartitionInfo& partition,
+                                     std::vector<SkipEntry> entries) {
+  const auto reader = dynamic_cast<const FileSource&>(source).CreateListedRecordReader(partition_index, partition);
+  std::string text;
+  for (const ListedRecords& records : reader.ReadRecords(std::move(entries))) {
+    const std::string entry_text = records.given_entry.FormatForSql();
+    text += records.actual_entry ? fmt::format(". Replace '{}' by '{}': {}", entry_text,
+                                               records.actual_entry->FormatForSql(), records.DescribeContent())
+                                 : fmt::format(". Remove '{}': {}", entry_text, records.DescribeContent());
+  }
+  return text;
 }
 
 void ConvertFileSkips(const Source& source, int partition_index, const PartitionInfo& partition, RecordSkips& skips) {

@@ -2,9 +2,9 @@
 
 import pytest
 from consumer_group_jobs import PREDECESSOR, run_for_job_ids
+from csv_skip_jobs import read_suggested_entry
 from file_input_jobs import CSV_SOURCE
 from kafka_jobs import BOUNDED, create_topic, make_messages, read_file_ids, run_job, write_job
-from lockstep_command import FAILED_STATUS
 from refusable_jobs import run_for_status
 from start_offset_jobs import assert_output_ids, find_replacing_job_id
 from successor_jobs import create_source, find_candidate_id
@@ -73,8 +73,9 @@ def test_an_empty_added_partition_requires_no_predecessor(kafka, driver, tmp_pat
 def test_a_suggested_skip_with_an_edit_hides_no_valid_record_before_any_checkpoint(tmp_path):
     (tmp_path / "input.csv").write_text("1,1\n\n1,2\n1,x\n1,3\n")
     write_job(tmp_path, CSV_SOURCE, source_columns="a INT, b INT", query="SELECT a * b FROM events")
-    assert "add 'input.csv:2'" in run_job(tmp_path, FAILED_STATUS).stderr
-    source = CSV_SOURCE | {"scan.skip.records": "input.csv:2"}
+    entry = read_suggested_entry(tmp_path)
+    assert entry.startswith("input.csv:2@")
+    source = CSV_SOURCE | {"scan.skip.records": entry}
     write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
     assert run_for_status(tmp_path, "run", "job.sql", "--allow-changes") == 0
     assert sorted(read_file_ids(tmp_path)) == [0, 1, 2, 3]

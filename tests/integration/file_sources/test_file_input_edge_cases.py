@@ -4,6 +4,7 @@ import os
 import re
 
 import pytest
+from csv_skip_jobs import add_content_hashes
 from file_input_jobs import CSV_SOURCE
 from kafka_jobs import read_file_ids, run_job, write_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
@@ -16,7 +17,10 @@ from server_process import wait_until
 def test_one_unescaped_quote_does_not_block_a_large_csv_file(field, option, tmp_path):
     row_count = 700
     (tmp_path / "input.csv").write_text(f"1,{field}\n" + f"2,{'x' * 100_000}\n" * row_count)
-    run_job(write_job(tmp_path, CSV_SOURCE | option, source_columns="id INT, s STRING", query="SELECT id FROM events"))
+    write_job(tmp_path, CSV_SOURCE | option, source_columns="id INT, s STRING", query="SELECT id FROM events")
+    if "scan.skip.records" in option:
+        add_content_hashes(tmp_path)
+    run_job(tmp_path)
     assert read_file_ids(tmp_path) == [2] * row_count
 
 
@@ -72,6 +76,8 @@ def test_blank_csv_lines_become_rows_once_an_edited_job_reads_one_column(skipped
     (tmp_path / "input.csv").write_text(text + "x,y\n")
     source = CSV_SOURCE | ({"scan.skip.records": f"input.csv:{skipped_id - 1}"} if skipped_id else {})
     write_job(tmp_path, source, source_columns="a INT, b INT", query="SELECT COALESCE(b, 0) FROM events")
+    if skipped_id:
+        add_content_hashes(tmp_path)
     sql = (tmp_path / "job.sql").read_text() + "CREATE TABLE others (a INT) WITH ('connector' = 'blackhole');"
     (tmp_path / "job.sql").write_text(sql + "INSERT INTO others SELECT a FROM events")
     options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]

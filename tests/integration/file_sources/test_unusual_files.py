@@ -69,7 +69,7 @@ def test_suggested_skip_entry_gets_past_a_truncated_avro_file(end_index, tmp_pat
     (tmp_path / "input/a;b.avro").write_bytes(content[:end_index])
     source = FILE_SOURCE | {"format": "avro"}
     error = run_job(write_job(tmp_path, source), FAILED_STATUS).stderr
-    entry, offset = re.search(r"add '(.*?:(\d+))'", error).groups()
+    entry, offset = re.search(r"add '(.*?:(\d+)@\w+)'", error).groups()
     assert (int(offset) > 0) == (end_index < 0)
     run_job(write_job(tmp_path, source | {"scan.skip.records": entry}))
     assert read_file_ids(tmp_path) == list(range(int(offset)))

@@ -45,7 +45,7 @@ def test_a_suggested_skip_hides_no_valid_record_after_another_edit(last_expressi
     def run_version(expression):
         write_version(expression)
         result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
-        skip_entries.extend(re.findall(r"add '(input\.csv\S*:\d+)'", result.stderr))
+        skip_entries.extend(re.findall(r"add '(input\.csv\S*:\d+@\w+)'", result.stderr))
         return result
 
     run_version("b")

@@ -34,7 +34,7 @@ def test_a_suggested_skip_hides_no_valid_record_after_a_reverted_edit(last_colum
         write_version(column)
         command = [BINARY, "run", "job.sql", "--allow-changes", "--parallelism", "1", "--checkpoint-interval", "1h"]
         result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
-        return re.findall(r"add '(input\.csv\S*:\d+)'", result.stderr)
+        return re.findall(r"add '(input\.csv\S*:\d+@\w+)'", result.stderr)
 
     write_version("a")
     options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]

@@ -2,6 +2,7 @@
 
 import pytest
 from background_process import RunningJob
+from csv_skip_jobs import add_content_hashes
 from event_jobs import FILE_SOURCE
 from file_incident_jobs import append_lines, format_grouping, read_audit_kinds
 from kafka_driver import Message
@@ -92,5 +93,6 @@ def test_an_edit_of_equal_length_in_a_file_fails_the_resume(tmp_path):
 def test_a_skipped_appended_record_is_in_the_audit_trail(tmp_path):
     stop_within_long_file(tmp_path)
     append_lines(tmp_path, "short", [f"{EVENT_COUNT},x"])
-    run_job(write_count_job(tmp_path, {"scan.skip.records": f"short:{SHORT_COUNT}"}))
+    add_content_hashes(write_count_job(tmp_path, {"scan.skip.records": f"short:{SHORT_COUNT}"}))
+    run_job(tmp_path)
     assert read_audit_kinds(tmp_path) == {SHORT_COUNT: "skipped"}

@@ -18,6 +18,7 @@ from adoption_jobs import preview_edit
 from background_process import RunningJob
 from bounded_run import run_bounded
 from cluster_client import start_node, submit_job, wait_for_checkpoints_while_running, wait_for_nodes
+from csv_skip_jobs import add_content_hashes
 from event_jobs import FILE_SOURCE, format_event, write_partitions
 from kafka_driver import Message
 from kafka_jobs import BOUNDED, FILE_SINK, create_topic, read_file_ids, run_job, write_job
@@ -91,7 +92,10 @@ def test_an_unclosed_quote_does_not_block_a_large_csv_file(ignores_errors, tmp_p
     write_partitions(tmp_path / "input", [["0,valid", '1,"unclosed', *["2," + "x" * 1000] * 70_000]])
     skip_option = {"scan.skip.records": f"{next((tmp_path / 'input').iterdir()).name}:1"}
     source = FILE_SOURCE | {"format": "csv"} | ({"csv.ignore-parse-errors": "true"} if ignores_errors else skip_option)
-    run_job(write_job(tmp_path, source, FILE_SINK, "id INT, s STRING", query="SELECT id FROM events WHERE s <> ''"))
+    write_job(tmp_path, source, FILE_SINK, "id INT, s STRING", query="SELECT id FROM events WHERE s <> ''")
+    if not ignores_errors:
+        add_content_hashes(tmp_path)
+    run_job(tmp_path)
     assert read_file_ids(tmp_path) == [0] + [2] * 70_000
 
 

@@ -4,7 +4,7 @@ import gzip
 import random
 
 import pytest
-from csv_skip_jobs import read_suggested_entry
+from csv_skip_jobs import add_content_hashes, read_suggested_entry
 from file_input_jobs import CSV_SOURCE
 from kafka_jobs import read_file_ids, run_job, write_job
 from lockstep_command import FAILED_STATUS, run_lockstep
@@ -51,9 +51,10 @@ def test_entries_of_several_numberings_list_their_own_lines(line_count, expressi
                 line_indexes.append(index)
         for first_offset in [*generator.sample(range(len(line_indexes)), 2), len(line_indexes) - 1, line_count + 5]:
             last_offset = first_offset + generator.randrange(line_count // 16)
-            entries.append(f"{name}:{first_offset}-{last_offset}")
+            entries.append(f"{name}:{first_offset}-{last_offset}".removesuffix(f"-{first_offset}"))
             skipped_indexes.update(line_indexes[first_offset : last_offset + 1])
-    run_job(write_csv_job(tmp_path, expression, entries))
+    add_content_hashes(write_csv_job(tmp_path, expression, entries))
+    run_job(tmp_path)
     kept_ids = [id_ for index, id_ in enumerate(ids) if index not in skipped_indexes]
     assert sorted(read_file_ids(tmp_path)) == sorted(id_ for id_ in kept_ids if id_ or expression == ONE_COLUMN)
 
@@ -63,13 +64,15 @@ def test_an_entry_in_another_numbering_is_compared_with_the_consumed_records(tmp
     record_count = 100_000
     records = "".join(f"1,{index + 1}\n" for index in range(record_count))
     (tmp_path / "input.csv").write_text("\n" * (record_count + 1) + records + "1,x\n")
-    write_csv_job(tmp_path, ONE_COLUMN, ["input.csv:0"])
+    add_content_hashes(write_csv_job(tmp_path, ONE_COLUMN, ["input.csv:0"]))
     options = ["--parallelism", 1, "--batch-size", 2, "--checkpoint-interval", "10ms"]
     wait_until(
         lambda: run_for_status(tmp_path, "run", "job.sql", *options) and any(read_file_ids(tmp_path)), "a checkpoint"
     )
     last_entry = f"input.csv:{record_count}"
-    assert "already consumed" in run_job(write_csv_job(tmp_path, ONE_COLUMN, [last_entry]), FAILED_STATUS).stderr
-    run_job(write_csv_job(tmp_path, ONE_COLUMN, ["input.csv:0", last_entry]))
+    add_content_hashes(write_csv_job(tmp_path, ONE_COLUMN, [last_entry]))
+    assert "already consumed" in run_job(tmp_path, FAILED_STATUS).stderr
+    add_content_hashes(write_csv_job(tmp_path, ONE_COLUMN, ["input.csv:0", last_entry]))
+    run_job(tmp_path)
     assert sorted(read_file_ids(tmp_path)) == [0] * (record_count + 1) + list(range(2, record_count + 1))
     run_lockstep(tmp_path, "verify", "job.sql")

@@ -1,7 +1,10 @@
 """Records of a file source that do not take effect in full are counted, listed, or named by an error."""
 
+import re
+
 import pytest
 from background_process import RunningJob
+from csv_skip_jobs import add_content_hashes, read_suggested_entry
 from file_incident_jobs import append_lines, format_grouping, read_audit_kinds
 from kafka_jobs import FILE_SINK, read_file_ids, run_job, write_job
 from lockstep_command import FAILED_STATUS, run_lockstep
@@ -46,11 +49,11 @@ def test_records_appended_to_a_finished_file_fail_the_job(tmp_path):
         job.wait_until(lambda: read_file_ids(tmp_path), "the first window")
         job.stop()
     append_lines(tmp_path, "short", [event_count] * 3)
-    assert (
-        "add 'short/blank-lines-from-0:10-12' to the option 'scan.skip.records'"
-        in run_job(tmp_path, FAILED_STATUS).stderr
-    )
-    run_job(write_job(tmp_path, source | {"scan.skip.records": "short:10-12"}, FILE_SINK, columns, query=query))
+    entry, content_hash = read_suggested_entry(tmp_path).split("@")
+    assert entry == "short/blank-lines-from-0:10-12"
+    write_job(tmp_path, source | {"scan.skip.records": "short:10-12"}, FILE_SINK, columns, query=query)
+    assert f"'short:10-12@{content_hash}'" in add_content_hashes(tmp_path)
+    run_job(tmp_path)
     assert sum(read_file_ids(tmp_path)) == event_count
     run_lockstep(tmp_path, "verify", "job.sql")
 
@@ -75,11 +78,11 @@ def test_failing_row_is_located_and_skipped(tmp_path, options, line, query, expe
     arguments = ["run", "job.sql", "--parallelism=2", *options]
     error = run_lockstep(tmp_path, *arguments, expected_status=FAILED_STATUS).stderr
     assert "table 'events', partition 1, offset 1 (b)" in error
-    assert "add 'b:1' to the option 'scan.skip.records'" in error
+    entry = re.search(r"add '(b:1@\w+)' to the option 'scan.skip.records'", error)[1]
     reference_options = ["job.sql", "--output-directory=expected"]
     assert (
         "offset 1 (b)" in run_lockstep(tmp_path, "reference", *reference_options, expected_status=FAILED_STATUS).stderr
     )
-    write_job(tmp_path, SOURCE | {"scan.skip.records": "b:1"}, FILE_SINK, columns, query=query)
+    write_job(tmp_path, SOURCE | {"scan.skip.records": entry}, FILE_SINK, columns, query=query)
     run_lockstep(tmp_path, *arguments)
     assert read_file_ids(tmp_path) == [expected_id]

@@ -7,13 +7,11 @@ with "input.csv:1".
 import json
 
 import pytest
-from csv_skip_jobs import read_suggested_entry
+from csv_skip_jobs import add_content_hashes, read_suggested_entry
 from file_input_jobs import CSV_SOURCE
 from kafka_jobs import read_file_ids, run_job, write_job
-from known_bugs import mark_known_bug
-from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
+from lockstep_command import FAILED_STATUS, run_lockstep
 from recorded_upgrades import extract_archive
-from refusable_jobs import run_for_status
 
 IGNORE_ERRORS = {"csv.ignore-parse-errors": "true"}
 
@@ -36,7 +34,8 @@ def test_entries_that_the_second_release_suggested_skip_no_valid_record(failure_
     extract_archive(tmp_path, "0.2.0", "failed-csv")
     for _ in range(failure_count):
         run_job(write_quote_job(tmp_path, ""), FAILED_STATUS)
-    run_job(write_quote_job(tmp_path, "input.csv:1;input.csv:2"))
+    assert "lists the record '2,a,b'" in add_content_hashes(write_quote_job(tmp_path, "input.csv:1;input.csv:2"))
+    run_job(write_quote_job(tmp_path, read_suggested_entry(write_quote_job(tmp_path, ""))))
     assert read_file_ids(tmp_path) == [1, 2, 3]
     run_lockstep(tmp_path, "verify", "job.sql")
 
@@ -51,7 +50,7 @@ def test_a_suggested_entry_skips_no_valid_record_after_a_change_of_ignore_parse_
     for _ in range(2):
         run_job(write_division_job(tmp_path, last_options), FAILED_STATUS)
     if last_options and not first_options:
-        assert "ambiguous" in run_job(write_division_job(tmp_path, last_options, [entry]), REFUSED_STATUS).stderr
+        assert "does not match" in run_job(write_division_job(tmp_path, last_options, [entry]), FAILED_STATUS).stderr
         entry = read_suggested_entry(write_division_job(tmp_path, last_options))
     run_job(write_division_job(tmp_path, last_options, [entry]))
     assert read_file_ids(tmp_path) == [1, 2, 3]
@@ -62,7 +61,7 @@ def test_the_entry_of_a_comment_skips_no_valid_record_once_comments_are_allowed(
     (tmp_path / "input.csv").write_text("# comment\n1,1\n# comment\n2,1\n")
     entry = read_suggested_entry(write_division_job(tmp_path, {}))
     options = {"csv.allow-comments": "true"}
-    assert "ambiguous" in run_job(write_division_job(tmp_path, options, [entry]), REFUSED_STATUS).stderr
+    assert "does not match" in run_job(write_division_job(tmp_path, options, [entry]), FAILED_STATUS).stderr
     run_job(write_division_job(tmp_path, options))
     assert read_file_ids(tmp_path) == [1, 2]
 
@@ -73,7 +72,8 @@ def test_the_name_and_the_offset_in_the_audit_form_an_entry(options, tmp_path):
     for directory in [tmp_path / "first", tmp_path / "second"]:
         directory.mkdir()
         (directory / "input.csv").write_text("1,1\n\n1,9\n1,2\n")
-        run_job(write_division_job(directory, options, [entry], "SELECT COALESCE(b, 0) FROM events"))
+        add_content_hashes(write_division_job(directory, options, [entry], "SELECT COALESCE(b, 0) FROM events"))
+        run_job(directory)
         assert sorted(read_file_ids(directory)) == [0, 1, 2]
         totals, record = (
             json.loads(run_lockstep(directory, "audit", "job.sql", option).stdout) for option in ["--json", "--records"]
@@ -81,12 +81,12 @@ def test_the_name_and_the_offset_in_the_audit_form_an_entry(options, tmp_path):
         entry = f"{totals['partition_name']}:{record['offset']}"
 
 
-@mark_known_bug(383)
 def test_an_entry_that_is_added_after_a_run_with_comments_skips_no_valid_record(tmp_path):
     (tmp_path / "input.csv").write_text("# comment\n1,1\n2,1\n9,x\n")
     entries = [read_suggested_entry(write_division_job(tmp_path, {}))]
     options = {"csv.allow-comments": "true"}
     entries.append(read_suggested_entry(write_division_job(tmp_path, options)))
-    if run_for_status(write_division_job(tmp_path, options, entries), "run", "job.sql") == REFUSED_STATUS:
-        run_job(write_division_job(tmp_path, options, entries[1:]))
+    error = run_job(write_division_job(tmp_path, options, entries), FAILED_STATUS).stderr
+    assert f"the entry '{entries[0]}'" in error
+    run_job(write_division_job(tmp_path, options, entries[1:]))
     assert read_file_ids(tmp_path) == [1, 2]

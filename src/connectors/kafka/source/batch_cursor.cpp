@@ -99,7 +99,7 @@ void BatchCursor::SkipCorruptBatch(const RecordBatch& batch, const JobError& err
   const std::string name = partition_->GetName();
   if (options_.skips.records().FindNextOffset(name, begin) < std::max(end, begin + 1)) {
     throw JobError("cannot read the batch at offset {}: {}. {}", batch.base_offset(), error.what(),
-                   DescribeSkipRemedy(options_.skips.table_name(), name, begin, end - 1));
+                   DescribeSkipRemedy(options_.skips.table_name(), {name, begin, end - 1}));
   }
   std::erase_if(chunk.records, [&](const Record& record) { return record.offset >= begin; });
   chunk.append_timestamps.resize(chunk.records.size());

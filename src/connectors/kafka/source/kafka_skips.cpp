@@ -99,7 +99,7 @@ int64_t KafkaSkips::ResolveOffsetOutOfRange(KafkaClient& client, const KafkaPart
   throw LostInputError(fmt::format("table '{}', Kafka partition {}: offset {} is out of range: retention or an "
                                    "administrator deleted the records before offset {}",
                                    table_name_, partition.GetName(), offset, start_offset),
-                       DescribeSkipRemedy(table_name_, partition.GetName(), offset, start_offset - 1));
+                       DescribeSkipRemedy(table_name_, {partition.GetName(), offset, start_offset - 1}));
 }
 
 int64_t KafkaSkips::ResolveCorruptBatch(KafkaClient& client, const KafkaPartition& partition, OffsetRange offsets,
@@ -112,7 +112,7 @@ int64_t KafkaSkips::ResolveCorruptBatch(KafkaClient& client, const KafkaPartitio
   const int64_t readable_offset = FindReadableOffset(client, topic, partition.partition, {first_offset, end_offset});
   if (readable_offset == next_offset) return next_offset;
   throw JobError("cannot read the batch at offset {}: {}. {}", offsets.begin, cause,
-                 DescribeSkipRemedy(table_name_, partition.GetName(), offsets.begin, readable_offset - 1));
+                 DescribeSkipRemedy(table_name_, {partition.GetName(), offsets.begin, readable_offset - 1}));
 }
 
 std::optional<int64_t> KafkaSkips::FindTruncationOffset(const KafkaPartition& partition) const {

@@ -122,7 +122,7 @@ class MessageDecoder final : public ChunkDecoder {
       for (MalformedRecord& record : decoded.malformed_records) record.reason.insert(0, "in the key: ");
     }
     if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !part.ignores_parse_errors) {
-      ThrowMalformedRecord(*table_, chunk.partition_index, name, name, *record);
+      ThrowMalformedRecord(*table_, chunk.partition_index, {name, record->offset}, name, *record);
     }
     MergeMalformedRecords(std::move(skipped_records), decoded.malformed_records);
     return decoded;
