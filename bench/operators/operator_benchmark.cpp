@@ -28,7 +28,8 @@ enum BenchmarkColumn { kId, kItem, kCountry, kPrice, kTime, kWindowStart, kWindo
 class CountingOutput final : public OperatorOutput {
  public:
   void Emit(int /*output_index*/, Batch rows) override { row_count += rows.row_count; }
-  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> /*rows*/) override {}
+  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> /*rows*/,
+                      Lateness /*lateness*/) override {}
 
   size_t row_count = 0;
 };

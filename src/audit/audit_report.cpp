@@ -100,10 +100,12 @@ void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& rec
   std::string key;
   Json record;
   std::set<std::string> sink_names;
+  std::set<std::string> partial_sink_names;
   uint64_t drop_count = 0;
   const auto finish_record = [&] {
     if (key.empty()) return;
     record["sinks"] = std::exchange(sink_names, {});
+    if (!partial_sink_names.empty()) record["partial_sinks"] = std::exchange(partial_sink_names, {});
     if (drop_count != 0) record["drops"] = std::exchange(drop_count, 0);
     consume(record);
   };
@@ -117,6 +119,7 @@ void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& rec
     }
     record = std::move(next_record);
     sink_names.merge(record.value("sinks", std::set<std::string>()));
+    partial_sink_names.merge(record.value("partial_sinks", std::set<std::string>()));
     drop_count += record.value("drops", uint64_t{0});
   });
   finish_record();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <fstream>
 #include <memory>
+#include <mutex>
 
 #include "audit/consumed_skips.h"
 #include "audit/replay_input.h"
@@ -28,6 +29,7 @@ constexpr const char* kLostInputRemedy =
 struct ReferenceArguments {
   std::filesystem::path job_path;
   std::filesystem::path report_path;
+  std::filesystem::path late_record_path;
   std::filesystem::path override_path;
   std::filesystem::path output_directory;
   std::string store;
@@ -67,6 +69,16 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
   report["output_rows"] = output_row_count;
   report["late_rows"] = late_row_count;
   return report;
+}
+
+nlohmann::ordered_json EncodeLateRecord(const LogicalPlan& plan, const LateRecord& record) {
+  const int64_t offset = GetOffset(record.position);
+  return {{"table", plan.tables[GetTableIndex(record.partition_id)]->name},
+          {"partition", GetPartitionIndex(record.partition_id)},
+          {"offset", offset},
+          {"row", record.position - MakePosition(offset)},
+          {"sink", plan.queries[record.query_index].sink->name},
+          {"is_partial", record.lateness == Lateness::kPartial}};
 }
 
 // Queries that have read their input under the same values of 'scan.skip.records'.
@@ -139,6 +151,21 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
   std::vector<ReferencePass> passes = {{options.query_indexes, job.connectors}};
   if (!arguments.store.empty()) passes = ReplayStoredJob(arguments, job, options);
 
+  std::mutex late_record_mutex;
+  std::ofstream late_record_file;
+  if (!arguments.late_record_path.empty()) {
+    late_record_file.open(arguments.late_record_path);
+    options.consume_late_record = [&](const LateRecord& record) {
+      const std::lock_guard lock(late_record_mutex);
+      late_record_file << EncodeLateRecord(job.plan, record) << '\n';
+    };
+  }
+  const auto flush_late_records = [&] {
+    if (!late_record_file.flush())
+      throw JobError("--late-records: cannot write '{}'", arguments.late_record_path.string());
+  };
+  flush_late_records();
+
   const auto get_sink = [&](int query_index) { return job.plan.queries[query_index].sink; };
   PublishingJob publishing_job;
   std::map<TablePtr, std::unique_ptr<OutputWriter>> writers;
@@ -158,6 +185,7 @@ void RunReferenceCommand(const ReferenceArguments& arguments) {
     writer->Finish(watermark);
   }
 
+  flush_late_records();
   const nlohmann::json report = MakeReport(job.plan, result);
   spdlog::info("finished: {} input events, {} output rows, {} late rows, {} timestamp outliers", result.input_row_count,
                report["output_rows"].get<int64_t>(), report["late_rows"].get<int64_t>(), result.outliers.size());
@@ -184,6 +212,8 @@ void AddReferenceCommand(CLI::App& app) {
   command->add_flag("--end-input", arguments->ends_at_stop,
                     "Fire every window once an unbounded table has been read up to its current end");
   command->add_option("--report", arguments->report_path, "Write row counts and timestamp outliers to this JSON file");
+  command->add_option("--late-records", arguments->late_record_path,
+                      "Write a JSON line to this file each time that a record is late for an operator");
   command->footer(
       "Example:\n  lockstep reference job.sql --output-directory expected\n  lockstep diff expected output");
   command->callback([arguments] { RunReferenceCommand(*arguments); });

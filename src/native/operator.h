@@ -7,6 +7,7 @@
 
 #include "state/state_block.h"
 #include "types/batch.h"
+#include "types/lateness.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -30,8 +31,9 @@ class OperatorOutput {
 
   virtual void Emit(int output_index, Batch rows) = 0;
 
-  // Reports the `rows` of `input` that were dropped as late for the output `output_index`.
-  virtual void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) = 0;
+  // Reports the `rows` of `input` that are late for the output `output_index`.
+  virtual void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                              Lateness lateness) = 0;
 };
 
 struct OperatorMetrics {

@@ -93,7 +93,8 @@ class PendingRows {
 // Completes the order keys of the computation's rows.
 class StampingOutput final : public OperatorOutput {
  public:
-  StampingOutput(OperatorOutput& output, int64_t& next_position) : output_(output), next_position_(next_position) {}
+  StampingOutput(OperatorOutput& output, int64_t& next_position, std::span<PendingRows* const> timer_inputs)
+      : output_(output), next_position_(next_position), timer_inputs_(timer_inputs) {}
 
   void Emit(int output_index, Batch rows) override {
     std::vector<int64_t> values(rows.row_count, -1);
@@ -104,13 +105,19 @@ class StampingOutput final : public OperatorOutput {
     output_.Emit(output_index, std::move(rows));
   }
 
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
-    output_.ReportLateRows(output_index, input, rows);
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                      Lateness lateness) override {
+    // The order key of a timer's row has its fire time, and identifies no record.
+    const bool is_from_timers = std::ranges::any_of(
+        timer_inputs_, [&](const PendingRows* pending) { return !pending->IsEmpty() && &pending->batch() == &input; });
+    output_.ReportLateRows(output_index, is_from_timers ? Batch{input.row_count, input.columns} : input, rows,
+                           lateness);
   }
 
  private:
   OperatorOutput& output_;
   int64_t& next_position_;
+  std::span<PendingRows* const> timer_inputs_;
 };
 
 class SerialOperator final : public Operator {
@@ -138,7 +145,7 @@ class SerialOperator final : public Operator {
 
   void Advance(int64_t watermark, size_t row_budget, OperatorOutput& output) override {
     if (AwaitsNewPartition()) return;
-    StampingOutput stamping_output(output, next_position_);
+    StampingOutput stamping_output(output, next_position_, timer_inputs_);
     size_t work_count = 0;
     for (Table& table : tables_) work_count += PublishWatermark(table, watermark, row_budget, stamping_output);
     for (bool is_first = true; is_first || work_count < row_budget; is_first = false) {

@@ -109,8 +109,9 @@ class RowListExpander final : public OperatorOutput {
     if (!rows_.empty()) FlushRows(sessions);
   }
 
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
-    output_.ReportLateRows(output_index, input, rows);
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                      Lateness lateness) override {
+    output_.ReportLateRows(output_index, input, rows, lateness);
   }
 
  private:

@@ -30,7 +30,7 @@ class WindowBufferOperator final : public Operator {
       const Batch& input = inputs[index];
       if (input.row_count == 0) continue;
       const RowsByWindow groups = GroupRowsByWindow(input, inputs_[index].window());
-      if (!groups.late_rows.empty()) output.ReportLateRows(0, input, groups.late_rows);
+      if (!groups.late_rows.empty()) output.ReportLateRows(0, input, groups.late_rows, Lateness::kDropped);
       const Batch rows{input.row_count, inputs_[index].GetStoredColumns(input)};
       for (const WindowRows& group : groups.windows) {
         UpdateBuffer(group.bounds, [&](WindowBuffer& buffer) { buffer.AddRows(index, rows, group.rows); });

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "native/late_row_list.h"
 #include "native/sort_key.h"
 #include "physical/node_properties.h"
 #include "physical/state_estimate.h"
@@ -57,7 +58,9 @@ class ReferenceTransform final : public Transform {
       for (size_t index = 0; index < columns.size(); ++index) columns[index]->AppendValue(row[index]);
       ++row_count;
     }
-    void ReportLateRow() override { throw InternalError("a stateless operator reported a late row"); }
+    void ReportLateRow(Lateness /*lateness*/) override {
+      throw InternalError("a stateless operator reported a late row");
+    }
 
     std::vector<std::shared_ptr<Column>> columns;  // Unlike rows, these count toward an AllocationLimit.
     size_t row_count = 0;
@@ -93,15 +96,15 @@ class ReferenceOperator final : public Operator, private RowCollector {
 
   void Process(std::span<const Batch> inputs, OperatorOutput& output) override {
     std::vector<uint32_t> next_rows(inputs.size());
-    std::vector<std::vector<uint32_t>> late_rows(inputs.size());
+    std::vector<LateRowList> late_rows(inputs.size());
     for (size_t index = 0; (index = FindNextInput(inputs, next_rows)) < inputs.size(); ++next_rows[index]) {
       RaiseWatermark(GetRowWatermark(inputs[index], next_rows[index]));
       ProcessBatchRow(*row_operator_, static_cast<int>(index), inputs[index], next_rows[index], *this);
-      late_rows[index].insert(late_rows[index].end(), std::exchange(late_report_count_, 0), next_rows[index]);
+      if (const auto lateness = std::exchange(lateness_, {})) late_rows[index].AddRow(next_rows[index], *lateness);
     }
     size_t row_count = 0;
     for (size_t index = 0; index < inputs.size(); ++index) {
-      if (!late_rows[index].empty()) output.ReportLateRows(0, inputs[index], late_rows[index]);
+      late_rows[index].ReportRows(0, inputs[index], output);
       row_count += inputs[index].row_count;
     }
     RecordActivity(row_count, 0);
@@ -176,7 +179,7 @@ class ReferenceOperator final : public Operator, private RowCollector {
     results_.push_back({std::move(row), *firing});
   }
 
-  void ReportLateRow() override { ++late_report_count_; }
+  void ReportLateRow(Lateness lateness) override { lateness_ = lateness; }
 
   // Returns inputs.size() if no rows remain.
   static size_t FindNextInput(std::span<const Batch> inputs, std::span<const uint32_t> next_rows) {
@@ -246,8 +249,8 @@ class ReferenceOperator final : public Operator, private RowCollector {
   bool emits_watermarks_;  // See CreateKeepFirstOperator.
 
   int64_t watermark_ = kMinWatermark;
-  std::deque<Result> results_;  // Fired and not emitted, by ascending fire time.
-  size_t late_report_count_ = 0;
+  std::deque<Result> results_;        // Fired and not emitted, by ascending fire time.
+  std::optional<Lateness> lateness_;  // Of the row that is being processed.
   StateEstimate state_estimate_;
 };
 

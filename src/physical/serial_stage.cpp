@@ -109,7 +109,7 @@ class JoinStage final : public SerialStage, private OperatorOutput {
   JoinStage(const LogicalNode& node, const std::shared_ptr<PageAllocator>& pages)
       : join_(CreateSerialJoin(node, /*keeps_timer_order=*/true, pages)) {}
 
-  StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& /*report_late_row*/) override {
+  StepTrace Run(std::span<StepTrace> inputs, const LateRowReporter& report_late_row) override {
     for (StepTrace& input : inputs) {
       input.rows.columns = CopyRows(input.rows.columns, MakeRowRange(0, input.rows.row_count)).columns;
       TruncateAllTimestamps(input.rows);
@@ -118,6 +118,7 @@ class JoinStage final : public SerialStage, private OperatorOutput {
     const auto process_row = [&](int64_t step, size_t side, uint32_t row) {
       call_steps_.push_back(step);
       join_->ProcessRow(side, inputs[side].rows, row, *this);
+      if (const auto lateness = std::exchange(lateness_, {})) report_late_row(inputs[side].rows, row, *lateness);
     };
     MergeTraces(inputs, process_row, [&](int64_t step, int64_t watermark) {
       call_steps_.push_back(step);
@@ -148,13 +149,16 @@ class JoinStage final : public SerialStage, private OperatorOutput {
     batches_.push_back(std::move(rows));
   }
 
-  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows) override {
-    throw InternalError("a serial join dropped {} rows as late", rows.size());
+  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows,
+                      Lateness lateness) override {
+    LOCKSTEP_CHECK(rows.size() == 1, "a serial join reported {} late rows in one step", rows.size());
+    lateness_ = lateness;
   }
 
   std::unique_ptr<SerialComputation> join_;
   std::vector<int64_t> call_steps_;
   std::vector<Batch> batches_;
+  std::optional<Lateness> lateness_;  // Of the row that is being processed.
 };
 
 class ReferenceStage final : public SerialStage, private RowCollector {
@@ -181,7 +185,7 @@ class ReferenceStage final : public SerialStage, private RowCollector {
       tree_.ProcessRow(static_cast<int>(input_index), input.GetRow(row), *this);
       ++input_row_count;
       label_rows(step, input.order.partition_ids->data<int64_t>()[row]);
-      for (; late_row_count_ > 0; --late_row_count_) report_late_row(input, row);
+      if (const auto lateness = std::exchange(lateness_, {})) report_late_row(input, row, *lateness);
     };
     MergeTraces(inputs, process_row, [&](int64_t step, int64_t watermark) {
       for (int index = 0; index < std::ssize(inputs); ++index) tree_.ProcessWatermark(index, watermark, *this);
@@ -241,7 +245,7 @@ class ReferenceStage final : public SerialStage, private RowCollector {
   }
 
   void Emit(Row row, const Firing* /*firing*/) override { rows_.push_back(std::move(row)); }
-  void ReportLateRow() override { ++late_row_count_; }
+  void ReportLateRow(Lateness lateness) override { lateness_ = lateness; }
 
   std::shared_ptr<PageAllocator> pages_;
   SpillingRowOperator* spilling_operator_ = nullptr;  // The operator of `tree_`, unless it cannot spill.
@@ -249,9 +253,9 @@ class ReferenceStage final : public SerialStage, private RowCollector {
   std::vector<DataType> output_types_;
   bool is_stateful_;
   std::vector<Row> rows_;
-  size_t late_row_count_ = 0;
-  StateEstimate state_estimate_;  // Of the resident state.
-  size_t unspilled_bytes_ = 0;    // What the last spill left.
+  std::optional<Lateness> lateness_;  // Of the row that is being processed.
+  StateEstimate state_estimate_;      // Of the resident state.
+  size_t unspilled_bytes_ = 0;        // What the last spill left.
 };
 
 }  // namespace

@@ -40,7 +40,7 @@ struct StepTrace {
 // Computes one node. Not thread-safe.
 class SerialStage {
  public:
-  using LateRowReporter = std::function<void(const Batch& trace_rows, uint32_t row)>;
+  using LateRowReporter = std::function<void(const Batch& trace_rows, uint32_t row, Lateness lateness)>;
 
   virtual ~SerialStage() = default;
 

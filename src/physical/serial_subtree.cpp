@@ -116,8 +116,9 @@ class SerialSubtree final : public SerialComputation {
 
   // Returns the number of rows that it emits.
   size_t RunSteps(OperatorOutput& output) {
-    StepTrace trace =
-        RunNode(nodes_.back(), [&](const Batch& rows, uint32_t row) { ReportLateRow(rows, row, output); });
+    StepTrace trace = RunNode(nodes_.back(), [&](const Batch& rows, uint32_t row, Lateness lateness) {
+      ReportLateRow(rows, row, lateness, output);
+    });
     for (Scan& scan : scans_) scan = {scan.table_index, {.initial_watermark = scan.trace.GetFinalWatermark()}};
     step_count_ = 0;
     const size_t row_count = trace.rows.row_count;
@@ -157,16 +158,17 @@ class SerialSubtree final : public SerialComputation {
   }
 
   // A result is reported with its values, and any other row as the record of its step.
-  void ReportLateRow(const Batch& trace_rows, uint32_t row, OperatorOutput& output) const {
+  void ReportLateRow(const Batch& trace_rows, uint32_t row, Lateness lateness, OperatorOutput& output) const {
     if (trace_rows.order.partition_ids->data<int64_t>()[row] == StepTrace::kResultId) {
-      return output.ReportLateRows(0, {trace_rows.row_count, trace_rows.columns}, std::array{row});
+      return output.ReportLateRows(0, {trace_rows.row_count, trace_rows.columns}, std::array{row}, lateness);
     }
     const int64_t step = trace_rows.order.positions->data<int64_t>()[row];
     for (const Scan& scan : scans_) {
       const auto found = std::ranges::lower_bound(scan.row_steps, step);
       if (found == scan.row_steps.end() || *found != step) continue;
-      return output.ReportLateRows(
-          0, scan.input, std::array{static_cast<uint32_t>(scan.first_row + (found - scan.row_steps.begin()))});
+      return output.ReportLateRows(0, scan.input,
+                                   std::array{static_cast<uint32_t>(scan.first_row + (found - scan.row_steps.begin()))},
+                                   lateness);
     }
   }
 

@@ -21,7 +21,7 @@ class NoOutputCollector final : public RowCollector {
   void Emit(Row row, const Firing* /*firing*/) override {
     throw InternalError("an operator without state emitted a row of {} columns", row.size());
   }
-  void ReportLateRow() override {}
+  void ReportLateRow(Lateness /*lateness*/) override {}
 };
 
 void ReadRecord(std::string_view record, const SpillingRowOperator::StateConsumer& consume) {

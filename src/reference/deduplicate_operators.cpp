@@ -76,7 +76,7 @@ class KeepFirstDeduplicate final : public StatefulOperator {
   }
 
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
-    if (GetTime(row) < watermark()) return collector.ReportLateRow();
+    if (GetTime(row) < watermark()) return collector.ReportLateRow(Lateness::kDropped);
     const Row key = SelectColumns(row, deduplicate_.key_columns);
     if (emitted_keys_.contains(key)) return;
     if (const auto candidate = candidates_.find(key); candidate != candidates_.end()) {

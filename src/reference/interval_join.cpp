@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "plan/watermark_delay.h"
 #include "reference/join_matcher.h"
 #include "reference/operator_factories.h"
 #include "reference/stateful_operator.h"
@@ -18,8 +19,12 @@ class IntervalJoin final : public StatefulOperator {
       : StatefulOperator(node),
         join_(std::get<IntervalJoinNode>(node->operation)),
         matcher_(*node, join_.condition),
-        sides_{Side{.time_column = join_.left_time_column, .reach = -join_.lower_bound},
-               Side{.time_column = join_.right_time_column, .reach = join_.upper_bound}} {}
+        sides_{Side{.time_column = join_.left_time_column,
+                    .reach = -join_.lower_bound,
+                    .has_watermark_delay = HasWatermarkDelay(*node->inputs[0])},
+               Side{.time_column = join_.right_time_column,
+                    .reach = join_.upper_bound,
+                    .has_watermark_delay = HasWatermarkDelay(*node->inputs[1])}} {}
 
   int64_t GetNextFireTime() const override { return timers_.empty() ? kMaxWatermark : timers_.begin()->first.first; }
 
@@ -70,6 +75,7 @@ class IntervalJoin final : public StatefulOperator {
   struct Side {
     int time_column = -1;
     int64_t reach = 0;
+    bool has_watermark_delay = false;
     int64_t expiration = 0;
     std::map<Row, Cache, KeyLess> caches;  // A key has a cache, possibly empty, exactly while it has a timer.
   };
@@ -77,9 +83,16 @@ class IntervalJoin final : public StatefulOperator {
   int64_t GetTime(int side, const Row& row) const { return GetMillisOrZero(row[sides_[side].time_column]); }
   int64_t GetOperatorTime() const { return std::max<int64_t>(watermark(), 0); }
 
+  // Whether the row's earliest possible partner may have been evicted, or was never cached.
+  bool IsLate(int side, int64_t time) const {
+    return time < watermark() ||
+           (time == watermark() && sides_[side].has_watermark_delay && sides_[1 - side].reach <= 0);
+  }
+
   void AddRow(int side, const Row& row, RowCollector& collector) override {
     const Row key = matcher_.GetKey(side, row);
     const int64_t time = GetTime(side, row);
+    if (IsLate(side, time)) collector.ReportLateRow(Lateness::kPartial);
     const int64_t last_match_time = time + sides_[side].reach;
     bool is_matched = false;
     if (sides_[1 - side].expiration < last_match_time) {

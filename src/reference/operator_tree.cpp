@@ -14,7 +14,7 @@ class NoOutputCollector final : public RowCollector {
   void Emit(Row /*row*/, const Firing* /*firing*/) override {
     throw InternalError("an operator emitted a row while a watermark was imported");
   }
-  void ReportLateRow() override {}
+  void ReportLateRow(Lateness /*lateness*/) override {}
 };
 
 }  // namespace
@@ -22,31 +22,24 @@ class NoOutputCollector final : public RowCollector {
 // Passes the rows of one node to its parent.
 class OperatorTree::NodeCollector final : public RowCollector {
  public:
-  // `input_result` is the row that the node is processing if a stateful operator produced it, and otherwise nullptr.
-  NodeCollector(OperatorTree& tree, int node_index, RowCollector& output, const Row* input_result = nullptr,
-                const Schema* input_schema = nullptr)
-      : tree_(tree),
-        node_index_(node_index),
-        output_(output),
-        input_result_(input_result),
-        input_schema_(input_schema) {}
+  // `processes_result` says whether a stateful operator produced the row that the node is processing.
+  NodeCollector(OperatorTree& tree, int node_index, RowCollector& output, bool processes_result = false)
+      : tree_(tree), node_index_(node_index), output_(output), processes_result_(processes_result) {}
 
   void Emit(Row row, const Firing* firing) override {
-    const bool is_result = input_result_ != nullptr || tree_.nodes_[node_index_].is_stateful;
+    const bool is_result = processes_result_ || tree_.nodes_[node_index_].is_stateful;
     tree_.EmitRow(node_index_, std::move(row), firing, is_result, output_);
   }
 
-  void ReportLateRow() override {
-    if (input_result_ == nullptr) return output_.ReportLateRow();
-    output_.ReportLateResult(*input_result_, *input_schema_);
+  void ReportLateRow(Lateness lateness) override {
+    processes_result_ ? output_.ReportLateResult(lateness) : output_.ReportLateRow(lateness);
   }
 
  private:
   OperatorTree& tree_;
   int node_index_;
   RowCollector& output_;
-  const Row* input_result_;
-  const Schema* input_schema_;
+  bool processes_result_;
 };
 
 OperatorTree::OperatorTree(const LogicalNodePtr& root, const LeafPredicate& is_leaf, RowOperatorFactory create_operator)
@@ -96,7 +89,7 @@ void OperatorTree::ProcessWatermark(int leaf_index, int64_t watermark, RowCollec
 void OperatorTree::EmitRow(int node_index, Row row, const Firing* firing, bool is_result, RowCollector& output) {
   const Node& node = nodes_[node_index];
   if (node.parent_index < 0) return output.Emit(std::move(row), firing);
-  NodeCollector collector(*this, node.parent_index, output, is_result ? &row : nullptr, &node.logical_node->schema);
+  NodeCollector collector(*this, node.parent_index, output, is_result);
   nodes_[node.parent_index].row_operator->ProcessRow(node.input_index, row, collector);
 }
 

@@ -80,7 +80,9 @@ class OverAggregate final : public StatefulOperator {
   void AddRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
     const Row key = SelectColumns(row, over_.key_columns);
     const int64_t time = GetTime(row);
-    if (IsLate(key, time)) return collector.ReportLateRow();
+    if (IsLate(key, time)) return collector.ReportLateRow(Lateness::kDropped);
+    // The cleanup timer may have erased rows of this row's frame, and rows whose frame would include it.
+    if (over_.frame.IsBoundedRange() && time < watermark()) collector.ReportLateRow(Lateness::kPartial);
     KeyState& state = FindOrCreateState(key);
     state.waiting_rows[time].push_back(row);
     if (over_.retracts_in_hash_order) state.times.Insert(time);

@@ -37,7 +37,7 @@ class PerWindowOperator : public StatefulOperator {
   // Reports a late row and returns nullptr if `window` has fired.
   State* FindOrCreateState(const Window& window, Row key, RowCollector& collector) {
     if (!window.HasFired(watermark())) return &windows_[window][std::move(key)];
-    collector.ReportLateRow();
+    collector.ReportLateRow(Lateness::kDropped);
     return nullptr;
   }
 

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "plan/logical_plan.h"
+#include "types/lateness.h"
 
 namespace lockstep {
 
@@ -26,11 +27,11 @@ class RowCollector {
   // `firing` is nullptr for stateless operators, the interval join and the temporal join.
   virtual void Emit(Row row, const Firing* firing) = 0;
 
-  // The row that is being processed was dropped as late.
-  virtual void ReportLateRow() = 0;
+  // The row that is being processed is late.
+  virtual void ReportLateRow(Lateness lateness) = 0;
 
-  // An OperatorTree calls this instead if the dropped `row` is the result of an earlier stateful operator.
-  virtual void ReportLateResult(const Row& /*row*/, const Schema& /*schema*/) { ReportLateRow(); }
+  // An OperatorTree calls this instead if the row is the result of an earlier stateful operator.
+  virtual void ReportLateResult(Lateness lateness) { ReportLateRow(lateness); }
 };
 
 // The reference implementation of one logical node. Not thread-safe.

@@ -67,11 +67,13 @@ class SessionOperator : public StatefulOperator {
       const Window window = MakeWindow(spec_, time, time + spec_.size);
       if (window.HasFired(watermark())) {
         if (sessions.empty()) sessions_by_key_.erase(key);
-        collector.ReportLateRow();
+        collector.ReportLateRow(Lateness::kDropped);
         return nullptr;
       }
       touched.emplace_back(window, State());
     }
+    // A row behind the watermark may belong to a session that has fired. A window fires at its end minus 1.
+    if (MakeWindow(spec_, time, time + 2).HasFired(watermark())) collector.ReportLateRow(Lateness::kPartial);
     const Window merged = MakeWindow(spec_, std::min(time, touched.front().first.start),
                                      std::max(time + spec_.size, touched.back().first.end));
     if (touched.size() == 2) {

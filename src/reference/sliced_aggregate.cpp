@@ -59,7 +59,8 @@ class SlicedAggregate : public StatefulOperator {
     const std::vector<Window> windows = AssignWindows(spec(), local_time);
     if (windows.empty()) return;  // Between two windows of a HOP whose slide exceeds its size.
     const auto has_fired = [&](const Window& window) { return window.HasFired(watermark()); };
-    if (has_fired(windows.front()) && has_fired(windows.back())) return collector.ReportLateRow();
+    if (has_fired(windows.front()) && has_fired(windows.back())) return collector.ReportLateRow(Lateness::kDropped);
+    if (has_fired(windows.front())) collector.ReportLateRow(Lateness::kPartial);
     const Row key = SelectColumns(row, aggregate_.key_columns);
     aggregator_.Fold(row, slices_by_key_[key][GetSliceStart(local_time)]);
     SetTimer(*std::ranges::find_if_not(windows, has_fired), key);

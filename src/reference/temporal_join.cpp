@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "plan/watermark_delay.h"
 #include "reference/join_matcher.h"
 #include "reference/operator_factories.h"
 #include "reference/stateful_operator.h"
@@ -14,7 +15,10 @@ namespace {
 class TemporalJoin final : public StatefulOperator {
  public:
   explicit TemporalJoin(const LogicalNodePtr& node)
-      : StatefulOperator(node), join_(std::get<TemporalJoinNode>(node->operation)), matcher_(*node, join_.condition) {}
+      : StatefulOperator(node),
+        join_(std::get<TemporalJoinNode>(node->operation)),
+        matcher_(*node, join_.condition),
+        has_right_watermark_delay_(HasWatermarkDelay(*node->inputs[JoinMatcher::kRight])) {}
 
   int64_t GetNextFireTime() const override { return timers_.empty() ? kMaxWatermark : timers_.begin()->first; }
 
@@ -62,26 +66,34 @@ class TemporalJoin final : public StatefulOperator {
   int64_t GetLeftTime(const Row& row) const { return GetMillisOrZero(row[join_.left_time_column]); }
   int64_t GetRightTime(const Row& row) const { return GetMillisOrZero(row[join_.right_time_column]); }
 
-  void AddRow(int side, const Row& row, RowCollector& /*collector*/) override {
+  void AddRow(int side, const Row& row, RowCollector& collector) override {
     const Row key = matcher_.GetKey(side, row);
-    if (side == JoinMatcher::kRight) return AddRightRow(key, row);
+    if (side == JoinMatcher::kRight) return AddRightRow(key, row, collector);
+    // The row's version may have expired if the watermark has reached a later one.
+    const std::map<int64_t, Row>& versions = states_[key].versions;
+    const auto next_version = versions.upper_bound(GetLeftTime(row));
+    if (next_version != versions.end() && next_version->first <= watermark())
+      collector.ReportLateRow(Lateness::kPartial);
     states_[key].left_rows.emplace(GetLeftTime(row), WaitingRow{next_arrival_++, row});
     LowerTimer(GetLeftTime(row), key);
   }
 
-  void AddRightRow(const Row& key, const Row& row) {
+  void AddRightRow(const Row& key, const Row& row, RowCollector& collector) {
     KeyState& state = states_[key];
     const bool is_tombstone = join_.tombstone_column >= 0 && row[join_.tombstone_column].Get<bool>();
     int64_t time = GetRightTime(row);
     if (join_.version_rule == VersionRule::kKeepLast && !state.versions.empty() &&
         time < state.versions.rbegin()->first)
-      return;
+      return collector.ReportLateRow(Lateness::kDropped);
     const Row version = is_tombstone ? Row() : row;
     if (join_.version_rule == VersionRule::kNormalized) {
       if (CompareKeys(version, state.previous_row) == 0) return;
       if (is_tombstone) time = GetRightTime(state.previous_row);
       state.previous_row = version;
     }
+    // Left rows from `time` on may have been emitted. The time of a tombstone says nothing about its arrival.
+    if (!is_tombstone && (time < watermark() || (time == watermark() && has_right_watermark_delay_)))
+      collector.ReportLateRow(Lateness::kPartial);
     state.versions[time] = version;
     LowerTimer(time, key);
   }
@@ -145,6 +157,7 @@ class TemporalJoin final : public StatefulOperator {
 
   const TemporalJoinNode& join_;
   JoinMatcher matcher_;
+  bool has_right_watermark_delay_;
   std::map<Row, KeyState, KeyLess> states_;
   std::map<int64_t, std::set<Row, KeyLess>> timers_;
   int64_t next_arrival_ = 0;

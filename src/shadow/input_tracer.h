@@ -38,7 +38,7 @@ class InputTracer final : private RowCollector {
   };
 
   void Emit(Row row, const Firing* firing) override;
-  void ReportLateRow() override {}
+  void ReportLateRow(Lateness /*lateness*/) override {}
 
   const WindowSpec& window_;
   std::function<void(const TracedRow&)> consume_;
@@ -49,7 +49,7 @@ class InputTracer final : private RowCollector {
 // Collects what an OperatorTree emits.
 struct RowListCollector final : RowCollector {
   void Emit(Row row, const Firing* /*firing*/) override { rows.push_back(std::move(row)); }
-  void ReportLateRow() override { has_late_row = true; }
+  void ReportLateRow(Lateness lateness) override { has_late_row |= lateness == Lateness::kDropped; }
 
   std::vector<Row> rows;
   bool has_late_row = false;

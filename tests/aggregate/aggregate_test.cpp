@@ -24,7 +24,7 @@ std::string EncodeRow(Row row) {
 
 struct ExpectedResult final : RowCollector {
   void Emit(Row row, const Firing* /*firing*/) override { rows.push_back(EncodeRow(std::move(row))); }
-  void ReportLateRow() override { late_positions.push_back(position); }
+  void ReportLateRow(Lateness /*lateness*/) override { late_positions.push_back(position); }
 
   std::vector<std::string> rows;
   std::vector<int64_t> late_positions;
@@ -362,6 +362,7 @@ TEST(AggregateTest, KeepsStateWhenOtherQueriesChange) {
       old_run.RunEpoch(stream.MakeRowBatch(0, 200), stream.watermarks[200], kUnlimitedBudget, Checkpoint::kSnapshot);
       NativeRun new_run({make_request(1), make_request(2)}, 2);
       new_run.simulator().RestoreFrom(old_run.simulator());
+      new_run.simulator().late_positions() = old_run.simulator().late_positions();
       new_run.RunEpoch(stream.MakeRowBatch(200, 400), stream.watermarks[400], kUnlimitedBudget);
       new_run.Finish();
       new_run.ExpectReferenceResult(0, stream);

@@ -16,7 +16,8 @@ class RecordingOutput final : public OperatorOutput {
 
   void Emit(int output_index, Batch rows) override { outputs_[{node_index_, output_index}].push_back(std::move(rows)); }
 
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                      Lateness /*lateness*/) override {
     for (const int query_index : step_.query_indexes[output_index]) {
       for (const uint32_t row : rows)
         late_positions_[query_index].push_back(input.order.positions->data<int64_t>()[row]);

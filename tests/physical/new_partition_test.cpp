@@ -50,7 +50,7 @@ class NewPartitionTest : public testing::Test, protected OperatorOutput, private
   }
 
   void Emit(int, Batch) override {}
-  void ReportLateRows(int, const Batch&, std::span<const uint32_t>) override {}
+  void ReportLateRows(int, const Batch&, std::span<const uint32_t>, Lateness /*lateness*/) override {}
   bool Reuse(uint64_t) override { return false; }
   void Add(uint64_t, StateBlock block) override { instance_->Restore(block); }
 };

@@ -63,7 +63,7 @@ std::vector<std::string> RunOperatorTree(const LogicalNodePtr& node, const std::
     void Emit(Row row, const Firing* /*firing*/) override {
       rows.push_back(FormatStampedRow(row, tree.GetOutputWatermark()));
     }
-    void ReportLateRow() override {}
+    void ReportLateRow(Lateness /*lateness*/) override {}
     OperatorTree tree;
     std::vector<std::string> rows;
   } collector(node);

@@ -97,7 +97,8 @@ void ShardGroup::Emit(int output_index, Batch rows) {
   (output_index == 0 ? output_batches_ : second_output_batches_).push_back(std::move(rows));
 }
 
-void ShardGroup::ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows) {
+void ShardGroup::ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows,
+                                Lateness /*lateness*/) {
   late_row_count_ += rows.size();
 }
 

@@ -36,7 +36,8 @@ class ShardGroup : private OperatorOutput {
   };
 
   void Emit(int output_index, Batch rows) override;
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override;
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                      Lateness /*lateness*/) override;
 
   void AdvanceShard(Shard& shard, int64_t watermark);
   std::vector<StateBlock> TakeSnapshot(Shard& shard);

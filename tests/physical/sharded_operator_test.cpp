@@ -42,7 +42,7 @@ LogicalNodePtr CreateNode(decltype(LogicalNode::operation) operation, size_t inp
 RunResult RunRowOperator(const LogicalNodePtr& node, const std::vector<TestRow>& rows) {
   struct Collector final : RowCollector {
     void Emit(Row row, const Firing* /*firing*/) override { result.rows.push_back(FormatRow(row)); }
-    void ReportLateRow() override { ++result.late_row_count; }
+    void ReportLateRow(Lateness /*lateness*/) override { ++result.late_row_count; }
     RunResult result;
   } collector;
   const std::unique_ptr<RowOperator> row_operator = CreateRowOperator(node);

@@ -68,7 +68,7 @@ struct SumCollector final : RowCollector {
   void Emit(Row row, const Firing* /*firing*/) override {
     sums.emplace(row[0].Get<Timestamp>().millis, row[1].Get<int64_t>());
   }
-  void ReportLateRow() override {}
+  void ReportLateRow(Lateness /*lateness*/) override {}
 
   std::multiset<std::pair<int64_t, int64_t>> sums;
 };

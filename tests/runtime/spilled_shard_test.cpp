@@ -53,7 +53,8 @@ class SpilledShardTest : public testing::Test, private OperatorOutput {
 
  private:
   void Emit(int /*output_index*/, Batch rows) override { result_count_ += rows.row_count; }
-  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows) override {
+  void ReportLateRows(int /*output_index*/, const Batch& /*input*/, std::span<const uint32_t> rows,
+                      Lateness /*lateness*/) override {
     ADD_FAILURE() << rows.size() << " late rows";
   }
 };

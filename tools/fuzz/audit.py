@@ -1,12 +1,35 @@
-"""Compares a finished run's counts and audit trail with the rows that the reference engine dropped."""
+"""Compares a finished run's counts and audit trail with the rows that the reference engine reports as late."""
 
 import json
-from collections import Counter
+import operator
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
 from .engines import BINARY, TIMEOUT_SECONDS, run_process
 from .outcome import Difference
+
+
+def find_late_record_difference(case: Path, entries: list[dict[str, Any]]) -> Difference | None:
+    """Compares the position, the drops and the sinks of each late record with the reference's late.jsonl."""
+    get_position = operator.itemgetter("table", "partition", "offset", "row")
+    reports = defaultdict(list)
+    for report in map(json.loads, (case / "late.jsonl").read_bytes().splitlines()):
+        reports[get_position(report)].append(report)
+    expected = {
+        position: (len(group), {item["sink"] for item in group}, {item["sink"] for item in group if item["is_partial"]})
+        for position, group in reports.items()
+    }
+    actual = {
+        get_position(entry): (entry["drops"], set(entry["sinks"]), set(entry.get("partial_sinks", [])))
+        for entry in entries
+        if entry["kind"] == "late"
+    }
+    for position in sorted(expected.keys() | actual.keys()):
+        if actual.get(position) != expected.get(position):
+            values = f"{actual.get(position)}, expected {expected.get(position)}"
+            return Difference("audit", f"(drops, sinks, partial_sinks) of the record {position}: {values}")
+    return None
 
 
 def find_audit_difference(
@@ -17,6 +40,9 @@ def find_audit_difference(
         return Difference("audit", f"exit status {exit_status}: {output[-1500:]}")
     entries = [json.loads(line) for line in output.split("\n") if line]
     counts.update(f"audit entries: {entry['kind']}" for entry in entries)
+    counts["audit entries with partial_sinks"] += sum("partial_sinks" in entry for entry in entries)
+    if difference := find_late_record_difference(case, entries):
+        return difference
     entry_counts = Counter((entry["kind"], sink) for entry in entries for sink in entry["sinks"])
     late_row_counts = {query["sink"]: query["late_rows"] for query in report["queries"]}
 

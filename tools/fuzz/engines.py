@@ -54,8 +54,8 @@ def run_lockstep(case: Path, arguments: Sequence[str], output_name: str) -> tupl
 
 
 def run_reference(case: Path) -> tuple[Outcome, dict[str, Any]]:
-    """Also writes the case's outliers.jsonl."""
-    arguments = ["reference", "--parallelism=1", "--output-directory=reference-output"]
+    """Also writes the case's outliers.jsonl and late.jsonl."""
+    arguments = ["reference", "--parallelism=1", "--output-directory=reference-output", "--late-records=late.jsonl"]
     if (case / "overrides.jsonl").exists():
         arguments.append("--overrides=overrides.jsonl")
     outcome, report = run_lockstep(case, arguments, "reference-output")

@@ -8,6 +8,7 @@
 #include "native/aggregate/group_buffer.h"
 #include "native/aggregate/slice_tables.h"
 #include "native/expression/column_program.h"
+#include "native/late_row_list.h"
 #include "native/row_store.h"
 
 namespace lockstep {
@@ -37,19 +38,19 @@ std::vector<uint32_t> ListPositiveRows(const Column& counts) {
   return rows;
 }
 
-// Reports and removes the `rows` that no window counts. The final operator could not name their partition and offset,
-// because it receives them together with partials that have none.
+// Reports the late `rows`, and removes those that no window counts. The final operator could not name their partition
+// and offset, because it receives them together with partials that have none.
 void RemoveLateRows(const CombinerOutput& target, const Batch& partials, std::vector<uint32_t>& rows,
                     OperatorOutput& output) {
   const auto* times = partials.columns.back()->data<int64_t>();
   const auto* watermarks = partials.order.watermarks->data<int64_t>();
-  std::vector<uint32_t> dropped_rows;
+  LateRowList late_rows;
   std::erase_if(rows, [&](uint32_t row) {
     const LateRowClassification classification = ClassifyLateRow(target.windows, times[row], watermarks[row]);
-    if (classification.is_dropped && target.reports_late_rows) dropped_rows.push_back(row);
+    if (classification.lateness && target.reports_late_rows) late_rows.AddRow(row, *classification.lateness);
     return !classification.first_window_end;
   });
-  if (!dropped_rows.empty()) output.ReportLateRows(target.output_index, partials, dropped_rows);
+  late_rows.ReportRows(target.output_index, partials, output);
 }
 
 void EmitPartials(const CombinerOutput& target, const Batch& partials, size_t key_count, OperatorOutput& output) {

@@ -109,8 +109,9 @@ class DistinctSpillOperator final : public Operator {
       output_.Emit(output_index, std::move(rows));
     }
 
-    void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
-      output_.ReportLateRows(output_index, input, rows);
+    void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                        Lateness lateness) override {
+      output_.ReportLateRows(output_index, input, rows, lateness);
     }
 
    private:

@@ -28,12 +28,12 @@ SeparateSessions::SeparateSessions(std::span<const SessionOutput> outputs)
 }
 
 void SeparateSessions::Process(const Batch& input, OperatorOutput& output) {
-  std::vector<std::vector<uint32_t>> late_rows(members_.size());
+  std::vector<LateRowList> late_rows(members_.size());
   keys_.ForEachChunk(input, [&](const SessionChunk& chunk) {
     for (size_t index = 0; index < members_.size(); ++index) members_[index]->Fold(chunk, late_rows[index]);
   });
   for (size_t index = 0; index < members_.size(); ++index) {
-    if (!late_rows[index].empty()) output.ReportLateRows(outputs_[index].output_index, input, late_rows[index]);
+    late_rows[index].ReportRows(outputs_[index].output_index, input, output);
   }
 }
 

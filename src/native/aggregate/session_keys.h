@@ -26,6 +26,9 @@ struct SessionChunk {
   const int64_t* min_open_ends = nullptr;  // The least end of a session that has not fired at the row's watermark.
   const uint32_t* slots = nullptr;
   char* const* key_records = nullptr;
+
+  // Such a row may belong to a session that has fired. The least open end is the watermark plus 2.
+  bool IsBehindWatermark(size_t index) const { return times[index] + 2 < min_open_ends[index]; }
 };
 
 // Calls `function(index)` for the rows of `chunk` for which `filter_column`, unless it is -1, is TRUE. Sets

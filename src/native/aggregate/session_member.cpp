@@ -37,21 +37,24 @@ SessionMember::~SessionMember() {
   for (auto& [key, storage] : older_sessions_) layout_.Reset(AsSession(storage.get()).GetAccumulators(), heap_bytes_);
 }
 
-void SessionMember::Fold(const SessionChunk& chunk, std::vector<uint32_t>& late_rows) {
+void SessionMember::Fold(const SessionChunk& chunk, LateRowList& late_rows) {
   std::array<char*, kChunkRowCount> accumulators;
   PendingUpdates pending{chunk, accumulators.data()};
   const auto assign_row = [&, times = chunk.times, min_open_ends = chunk.min_open_ends, records = chunk.key_records,
                            offset = offset_, gap = gap_](size_t index) {
     Session* session = &AsSession(records[index] + offset);
     const int64_t time = times[index];
+    const int64_t start = session->start;
     const int64_t end = session->end;
     // Older open sessions end before the newest starts, so such a row touches no other.
-    if ((time >= session->start) & (std::max(time, min_open_ends[index]) <= end)) [[likely]] {
+    if ((time >= std::max(start, min_open_ends[index])) & (time <= end)) [[likely]] {
       session->end = std::max(end, time + gap);
     } else if (session = AssignSession(index, pending); session == nullptr) {
-      late_rows.push_back(chunk.first_row + index);
+      late_rows.AddRow(chunk.first_row + index, Lateness::kDropped);
       accumulators[index] = nullptr;
       return;
+    } else if (chunk.IsBehindWatermark(index)) {
+      late_rows.AddRow(chunk.first_row + index, Lateness::kPartial);
     }
     accumulators[index] = session->GetAccumulators();
   };

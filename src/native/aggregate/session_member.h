@@ -12,6 +12,7 @@
 
 #include "native/aggregate/aggregate_member.h"
 #include "native/aggregate/session_keys.h"
+#include "native/late_row_list.h"
 #include "native/operator.h"
 #include "state/timer_wheel.h"
 
@@ -32,8 +33,8 @@ class SessionMember {
 
   const AggregateMember& member() const { return *member_; }
 
-  // Folds the chunk's rows in order, and appends those that are dropped to `late_rows`.
-  void Fold(const SessionChunk& chunk, std::vector<uint32_t>& late_rows);
+  // Folds the chunk's rows in order, and adds the late ones to `late_rows`.
+  void Fold(const SessionChunk& chunk, LateRowList& late_rows);
 
   // No session ends earlier.
   std::optional<int64_t> GetNextEnd() const;

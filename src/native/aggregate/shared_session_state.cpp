@@ -38,6 +38,11 @@ ColumnPtr MakeColumn(TypeKind kind, size_t row_count, GetElement get_element) {
   return column;
 }
 
+void AddRowIfLate(const SessionChunk& chunk, size_t index, bool has_session, LateRowList& late_rows) {
+  if (has_session && !chunk.IsBehindWatermark(index)) return;
+  late_rows.AddRow(chunk.first_row + index, has_session ? Lateness::kPartial : Lateness::kDropped);
+}
+
 }  // namespace
 
 SharedSessionPlan::SharedSessionPlan(std::vector<SessionOutput> unsorted_outputs, const AggregateSettings& settings)
@@ -80,9 +85,10 @@ void SharedSessionState::Fold(const SessionChunk& chunk) {
                            offset = offset_, gap = plan_.gaps.front()](size_t index) {
     Session& session = *reinterpret_cast<Session*>(records[index] + offset);
     const int64_t time = times[index];
+    const int64_t start = session.start;
     const int64_t last_time = session.last_time;
-    if (session.status == Status::kAllMembers && time >= session.start &&
-        std::max(time, min_open_ends[index]) <= last_time + gap) [[likely]] {
+    if (session.status == Status::kAllMembers && time >= std::max(start, min_open_ends[index]) &&
+        time <= last_time + gap) [[likely]] {
       session.last_time = std::max(last_time, time);
       accumulators[index] = session.GetAccumulators();
     } else if (session.status == Status::kNoMembers) {
@@ -124,9 +130,9 @@ char* SharedSessionState::OpenSession(const SessionChunk& chunk, size_t index) {
   Session& session = GetSession(chunk.key_records[index]);
   session.start = session.last_time = time;
   const std::optional<int64_t> end = SetMembers(chunk.slots[index], [&](size_t member_index) {
-    const bool is_late = time + plan_.gaps[member_index] < chunk.min_open_ends[index];
-    if (is_late) late_rows_[member_index].push_back(chunk.first_row + index);
-    return !is_late;
+    const bool has_session = time + plan_.gaps[member_index] >= chunk.min_open_ends[index];
+    AddRowIfLate(chunk, index, has_session, late_rows_[member_index]);
+    return has_session;
   });
   if (!end) return nullptr;
   timers_.Push({*end, chunk.slots[index]});
@@ -153,7 +159,7 @@ char* SharedSessionState::AssignRow(const SessionChunk& chunk, size_t index) {
     return nullptr;
   }
   for (size_t member_index = 0; member_index < has_session.size(); ++member_index) {
-    if (has_session[member_index] == 0) late_rows_[member_index].push_back(chunk.first_row + index);
+    AddRowIfLate(chunk, index, has_session[member_index] != 0, late_rows_[member_index]);
   }
   if (time < session.start) session.start = time;
   if (time > session.last_time) session.last_time = time;
@@ -187,9 +193,7 @@ void SharedSessionState::FinishBatch(const Batch& input, OperatorOutput& output)
     ForEachFlag({is_selected, input.row_count}, [&](size_t row) { separate_rows_.push_back(row); });
   }
   for (size_t member_index = 0; member_index < late_rows_.size(); ++member_index) {
-    std::vector<uint32_t> rows = std::exchange(late_rows_[member_index], {});
-    std::ranges::sort(rows);
-    if (!rows.empty()) output.ReportLateRows(plan_.outputs[member_index].output_index, input, rows);
+    late_rows_[member_index].ReportRows(plan_.outputs[member_index].output_index, input, output);
   }
   if (!separating_slots_.empty()) SeparateKeys();
   std::vector<uint32_t> rows = std::exchange(separate_rows_, {});

@@ -120,7 +120,7 @@ class SharedSessionState {
   bool is_folding_ = false;
   std::vector<uint32_t> separate_rows_;
   std::vector<uint32_t> separating_slots_;
-  std::vector<std::vector<uint32_t>> late_rows_;  // By member.
+  std::vector<LateRowList> late_rows_;  // By member.
 
   size_t opened_count_ = 0;
   size_t separated_count_ = 0;

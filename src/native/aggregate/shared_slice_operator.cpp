@@ -13,8 +13,9 @@ class MemberOutput final : public OperatorOutput {
 
   void Emit(int /*output_index*/, Batch rows) override { output_.Emit(member_index_, std::move(rows)); }
 
-  void ReportLateRows(int /*output_index*/, const Batch& input, std::span<const uint32_t> rows) override {
-    output_.ReportLateRows(member_index_, input, rows);
+  void ReportLateRows(int /*output_index*/, const Batch& input, std::span<const uint32_t> rows,
+                      Lateness lateness) override {
+    output_.ReportLateRows(member_index_, input, rows, lateness);
   }
 
  private:

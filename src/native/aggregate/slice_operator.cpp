@@ -7,6 +7,7 @@
 #include "native/aggregate/distinct_counter.h"
 #include "native/aggregate/group_buffer.h"
 #include "native/aggregate/hop_merger.h"
+#include "native/late_row_list.h"
 #include "native/row_store.h"
 
 namespace lockstep {
@@ -130,14 +131,15 @@ class SliceOperator final : public Operator {
   void HoldLateRows(const Batch& input, std::span<const uint32_t> rows, OperatorOutput& output) {
     const auto* times = input.columns.back()->data<int64_t>();
     const auto* watermarks = input.order.watermarks->data<int64_t>();
-    std::vector<uint32_t> dropped_rows;
+    LateRowList late_rows;
     std::map<int64_t, std::vector<uint32_t>> rows_by_window_end;
     for (const uint32_t row : rows) {
       const LateRowClassification classification = ClassifyLateRow(assigner_, times[row], watermarks[row]);
-      if (classification.is_dropped) dropped_rows.push_back(row);
+      if (classification.lateness) late_rows.AddRow(row, *classification.lateness);
       if (classification.first_window_end) rows_by_window_end[*classification.first_window_end].push_back(row);
     }
-    if (!dropped_rows.empty()) output.ReportLateRows(0, input, dropped_rows);
+    // The combiner that produced partials has reported the late ones.
+    if (form_ == InputForm::kRows) late_rows.ReportRows(0, input, output);
     for (const auto& [window_end, window_rows] : rows_by_window_end) {
       AddLateRows(window_end, ConvertToPartials(CopyRows(input.columns, window_rows), form_, context_));
     }

@@ -214,8 +214,10 @@ LateRowClassification ClassifyLateRow(const WindowAssigner& assigner, int64_t lo
   const int64_t first_end = assigner.GetFirstWindowEnd(slice_end);
   const int64_t last_end = assigner.GetLastWindowEnd(slice_end);
   if (first_end > last_end) return {};
-  if (assigner.spec().GetFireTime(last_end) <= watermark) return {.is_dropped = true};
-  return {.first_window_end = std::clamp(assigner.GetFirstUnfiredEnd(watermark), first_end, last_end)};
+  if (assigner.spec().GetFireTime(last_end) <= watermark) return {.lateness = Lateness::kDropped};
+  const bool has_fired_window = assigner.spec().GetFireTime(first_end) <= watermark;
+  return {.first_window_end = std::clamp(assigner.GetFirstUnfiredEnd(watermark), first_end, last_end),
+          .lateness = has_fired_window ? std::optional(Lateness::kPartial) : std::nullopt};
 }
 
 GroupTable& SliceTables::FindOrCreateTable(int64_t slice_end) {

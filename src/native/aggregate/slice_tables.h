@@ -9,6 +9,7 @@
 
 #include "native/aggregate/group_table.h"
 #include "native/window_assigner.h"
+#include "types/lateness.h"
 
 namespace lockstep {
 
@@ -31,7 +32,7 @@ std::vector<uint32_t> FindRowsBehind(const Batch& input, const WindowAssigner& a
 // What becomes of a row that is behind its slice.
 struct LateRowClassification {
   std::optional<int64_t> first_window_end;  // Of the first window that counts the row, if any does.
-  bool is_dropped = false;                  // The row has windows, and all have fired.
+  std::optional<Lateness> lateness;         // Set if a window of the row has fired.
 };
 
 LateRowClassification ClassifyLateRow(const WindowAssigner& assigner, int64_t local_time, int64_t watermark);

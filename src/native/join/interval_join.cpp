@@ -18,6 +18,7 @@ class IntervalJoin final : public SerialComputation {
   size_t ProcessRow(size_t side, const Batch& input, uint32_t row, OperatorOutput& output) override {
     const size_t old_pair_count = StartStep(output);
     const IntervalJoinCore::ArrivingRow arriving = core_.AddRow(side, input, row);
+    if (arriving.is_late) output.ReportLateRows(0, input, {&row, 1}, Lateness::kPartial);
     if (expirations_[1 - side] < arriving.last_match_time) {
       core_.MatchRow(arriving);
       UpdateExpiration(1 - side);

@@ -67,7 +67,8 @@ IntervalJoinCore::ArrivingRow IntervalJoinCore::AddRow(size_t side, const Batch&
                              .first_match_time = time - program_.sides[1 - side].reach,
                              .last_match_time = time + definition.reach,
                              .can_match = !program_.predicate.HasUnmatchableKey(prepared.columns, row),
-                             .is_cached = std::max<int64_t>(watermark_, 0) < time + definition.reach};
+                             .is_cached = std::max<int64_t>(watermark_, 0) < time + definition.reach,
+                             .is_late = definition.IsLate(time, watermark_)};
   GetCurrentRows(1 - side, arriving.slot);
   if (arriving.is_cached) {
     RowTimeList& list = GetCurrentRows(side, arriving.slot);

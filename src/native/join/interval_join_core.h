@@ -55,6 +55,7 @@ class IntervalJoinCore {
     int64_t last_match_time = 0;
     bool can_match = false;  // Its key has no NULL that prevents it.
     bool is_cached = false;
+    bool is_late = false;  // The caller reports it.
   };
 
   using ResultConsumer = std::function<void(const JoinResults& results)>;

@@ -1,6 +1,7 @@
 #include "native/join/interval_join_program.h"
 
 #include "native/row_store.h"
+#include "plan/watermark_delay.h"
 
 namespace lockstep {
 
@@ -17,6 +18,8 @@ IntervalJoinSide::IntervalJoinSide(const LogicalNode& node, size_t side) {
   time_index = stored_indexes[side == kLeftSide ? join.left_time_column : join.right_time_column];
   reach = side == kLeftSide ? -join.lower_bound : join.upper_bound;
   is_outer = IsOuterSide(join.condition.type, side);
+  const int64_t other_reach = side == kLeftSide ? join.upper_bound : -join.lower_bound;
+  is_late_at_watermark = other_reach <= 0 && HasWatermarkDelay(*node.inputs[side]);
 }
 
 Batch IntervalJoinSide::PrependKeyColumns(Batch rows) const {

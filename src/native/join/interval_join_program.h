@@ -22,6 +22,9 @@ struct IntervalJoinSide {
   // The least watermark at which an eviction removes a row with event time `time`.
   int64_t GetExpiryTime(int64_t time) const { return time + reach + 1; }
 
+  // Whether a row with event time `time` may miss a partner that has been evicted, or was never cached.
+  bool IsLate(int64_t time, int64_t watermark) const { return time - (is_late_at_watermark ? 1 : 0) < watermark; }
+
   // `rows` starts with the input columns.
   Batch PrependKeyColumns(Batch rows) const;
 
@@ -33,6 +36,7 @@ struct IntervalJoinSide {
   int time_index = 0;  // Among the stored columns.
   int64_t reach = 0;
   bool is_outer = false;
+  bool is_late_at_watermark = false;
 };
 
 // What the operators of one IntervalJoinNode share. Immutable.

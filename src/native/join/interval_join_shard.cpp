@@ -155,6 +155,11 @@ class IntervalJoinShard final : public Operator {
   }
 
   void ProcessRow(const ArrivingRow& row, const OrderKey& order_key) {
+    if (row.is_late) [[unlikely]] {
+      LOCKSTEP_CHECK(options_.timer_side != row.side, "a row of a timer is late at watermark {}", core_.watermark());
+      late_partition_ids_.push_back(order_key.partition_id);
+      late_positions_.push_back(order_key.position);
+    }
     ExpirationBounds& bounds = bounds_[1 - row.side];
     const int64_t expired_time = core_.expired_time(1 - row.side);
     const ExpirationBounds::Outcome outcome = bounds.ClassifyRow(row.last_match_time, expired_time);
@@ -275,7 +280,15 @@ class IntervalJoinShard final : public Operator {
     output_->Emit(kJoinResultOutput, std::move(batch));
   }
 
+  void ReportLateRows() {
+    const Batch rows{.row_count = late_positions_.size(),
+                     .order = {.partition_ids = MakeBigIntColumn(std::exchange(late_partition_ids_, {})),
+                               .positions = MakeBigIntColumn(std::exchange(late_positions_, {}))}};
+    output_->ReportLateRows(kJoinResultOutput, rows, MakeRowRange(0, rows.row_count), Lateness::kPartial);
+  }
+
   void FinishCall() {
+    if (!late_positions_.empty()) ReportLateRows();
     core_.FlushPairs();
     if (!evictions_.evicting_rows.empty() || !std::ranges::all_of(evictions_.fired_timers, std::ranges::empty)) {
       AddMessage({kNoRow, kNoRow}, core_.watermark(), EncodeExpirationMessage(evictions_));
@@ -303,6 +316,8 @@ class IntervalJoinShard final : public Operator {
   RowPairs message_rows_;
   std::vector<int64_t> message_watermarks_;
   std::vector<std::string> messages_;
+  std::vector<int64_t> late_partition_ids_;
+  std::vector<int64_t> late_positions_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "native/key_timers.h"
 #include "native/keyed_blocks.h"
+#include "native/late_row_list.h"
 #include "native/over/over_frames.h"
 #include "native/sort_key.h"
 
@@ -40,7 +41,7 @@ class OverOperator final : public Operator {
         FindOrCreateSlots(SelectElements(input.columns, over_.key_columns), input.row_count);
     const bool is_bounded = over_.frame.preceding.has_value();
     std::vector<uint32_t> accepted_rows;
-    std::vector<uint32_t> late_rows;
+    LateRowList late_rows;
     accepted_rows.reserve(input.row_count);
     const auto emit_fired_rows = [&] {
       waiting_rows_.Append(input.columns, accepted_rows);
@@ -57,14 +58,15 @@ class OverOperator final : public Operator {
         }
       }
       if (times[row].millis <= (is_bounded ? key_times_[slots[row]].last : watermark)) {
-        late_rows.push_back(row);
+        late_rows.AddRow(row, Lateness::kDropped);
       } else {
+        if (times[row].millis < watermark && over_.frame.IsBoundedRange()) late_rows.AddRow(row, Lateness::kPartial);
         AcceptRow(slots[row], times[row].millis, watermark);
         accepted_rows.push_back(row);
       }
     }
     emit_fired_rows();
-    if (!late_rows.empty()) output.ReportLateRows(0, input, late_rows);
+    late_rows.ReportRows(0, input, output);
     RemoveObsoleteState();
   }
 

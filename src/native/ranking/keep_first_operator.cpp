@@ -39,7 +39,7 @@ class KeepFirstOperator final : public Operator {
     for (uint32_t row = 0; row < input.row_count; ++row) {
       (times[row].millis < get_watermark(row) ? late_rows : rows).push_back(row);
     }
-    if (!late_rows.empty()) output.ReportLateRows(0, input, late_rows);
+    if (!late_rows.empty()) output.ReportLateRows(0, input, late_rows, Lateness::kDropped);
 
     std::vector<uint32_t> slots(rows.size());
     keys_.FindOrInsert({SelectElements(input.columns, deduplicate_.key_columns), input.row_count}, rows, slots.data());

@@ -6,6 +6,7 @@
 #include "native/key_timers.h"
 #include "native/keyed_blocks.h"
 #include "native/temporal_join/spilled_join_state.h"
+#include "plan/watermark_delay.h"
 
 namespace lockstep {
 namespace {
@@ -41,6 +42,7 @@ class TemporalJoinComputation final : public SerialComputation {
         left_types_(ListTypes(node, kLeftSide, 0, 1)),
         right_types_(GetColumnTypes(node.inputs[kRightSide]->schema)),
         keeps_timer_order_(keeps_timer_order),
+        has_right_watermark_delay_(HasWatermarkDelay(*node.inputs[kRightSide])),
         buffer_manager_(pages->manager()),
         left_rows_(left_types_),
         versions_(join_, right_types_),
@@ -63,8 +65,13 @@ class TemporalJoinComputation final : public SerialComputation {
     if (side == kLeftSide) {
       const int64_t time = input.columns[join_.left_time_column]->data<Timestamp>()[row].millis;
       left_timers_.AddTimer(stored_row, std::max(time, watermark_), {time, slot});
+      if (time < watermark_ && versions_.IsSuperseded(slot, time, watermark_))
+        output.ReportLateRows(0, input, {&row, 1}, Lateness::kPartial);
     } else {
-      versions_.ApplyRow(slot, stored_row);
+      const int64_t max_late_time =
+          has_right_watermark_delay_ || watermark_ == kMinWatermark ? watermark_ : watermark_ - 1;
+      if (const std::optional<Lateness> lateness = versions_.ApplyRow(slot, stored_row, max_late_time))
+        output.ReportLateRows(0, input, {&row, 1}, *lateness);
     }
     return 1;
   }
@@ -349,6 +356,7 @@ class TemporalJoinComputation final : public SerialComputation {
   std::vector<DataType> left_types_;  // With the arrival number.
   std::vector<DataType> right_types_;
   bool keeps_timer_order_;
+  bool has_right_watermark_delay_;
   std::shared_ptr<BufferManager> buffer_manager_;
 
   int64_t watermark_ = kMinWatermark;

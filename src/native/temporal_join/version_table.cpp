@@ -16,14 +16,16 @@ VersionTable::VersionTable(const TemporalJoinNode& join, std::span<const DataTyp
       rule_(join.version_rule),
       store_(types) {}
 
-void VersionTable::ApplyRow(uint32_t slot, uint32_t row) {
+std::optional<Lateness> VersionTable::ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time) {
   KeyVersions& key = keys_[slot];
   const bool is_tombstone = tombstone_column_ >= 0 && rows().columns[tombstone_column_]->data<uint8_t>()[row] != 0;
   Version version{GetTime(row), is_tombstone ? kNoRow : row};
-  if (rule_ == VersionRule::kKeepLast && !key.versions.empty() && version.time < key.versions.back().time) return;
+  if (rule_ == VersionRule::kKeepLast && !key.versions.empty() && version.time < key.versions.back().time)
+    return Lateness::kDropped;
   if (rule_ == VersionRule::kNormalized) {
     const bool has_previous = key.previous_row != kNoRow;
-    if (has_previous ? CompareKeys(rows().GetRow(row), rows().GetRow(key.previous_row)) == 0 : is_tombstone) return;
+    if (has_previous ? CompareKeys(rows().GetRow(row), rows().GetRow(key.previous_row)) == 0 : is_tombstone)
+      return std::nullopt;
     if (is_tombstone) version.time = GetTime(key.previous_row);
     key.previous_row = version.row;
   }
@@ -36,6 +38,7 @@ void VersionTable::ApplyRow(uint32_t slot, uint32_t row) {
     ++version_count_;
   }
   if (version.time < key.timer) SetTimer(slot, version.time);
+  return !is_tombstone && version.time <= max_late_time ? std::optional(Lateness::kPartial) : std::nullopt;
 }
 
 void VersionTable::SetTimer(uint32_t slot, int64_t time) {

@@ -9,6 +9,7 @@
 
 #include "native/row_store.h"
 #include "plan/logical_plan.h"
+#include "types/lateness.h"
 
 namespace lockstep {
 
@@ -30,7 +31,15 @@ class VersionTable {
   void StoreRows(const Batch& input, std::span<const uint32_t> rows) { store_.Append(input.columns, rows); }
   const Batch& rows() const { return store_.rows(); }
 
-  void ApplyRow(uint32_t slot, uint32_t row);
+  // Returns a value if the row is ignored for its time, or adds a version with a time of at most `max_late_time`.
+  std::optional<Lateness> ApplyRow(uint32_t slot, uint32_t row, int64_t max_late_time);
+
+  // Whether the version that is valid at `time` has a successor at or before `watermark`, and so may have expired.
+  bool IsSuperseded(uint32_t slot, int64_t time, int64_t watermark) const {
+    const std::span<const Version> versions = keys_[slot].GetVersions();
+    const auto next = std::ranges::upper_bound(versions, time, {}, &Version::time);
+    return next != versions.end() && next->time <= watermark;
+  }
 
   // Returns the stored row that is valid at `time`, or kNoRow.
   uint32_t FindRow(uint32_t slot, int64_t time) const {

@@ -40,12 +40,14 @@ class QueryRunner final : public RowCollector {
     if (output_rows_.size() == kOutputBatchRowCount) FlushOutput();
   }
 
-  void ReportLateRow() override {
+  void ReportLateRow(Lateness lateness) override {
+    if (options_.consume_late_record)
+      options_.consume_late_record({query_index_, current_record_.partition_id, current_record_.position, lateness});
     ++result_.late_row_count;
     result_.late_record_count += std::exchange(last_late_record_, current_record_) != current_record_ ? 1 : 0;
   }
 
-  void ReportLateResult(const Row& /*row*/, const Schema& /*schema*/) override {
+  void ReportLateResult(Lateness /*lateness*/) override {
     ++result_.late_row_count;
     ++result_.late_result_count;
   }

@@ -8,6 +8,7 @@
 
 #include "connectors/connector.h"
 #include "reference/driver/partition_cursor.h"
+#include "types/lateness.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -15,6 +16,14 @@ namespace lockstep {
 struct RowContext {
   OrderKey origin;  // With the watermark of the row's partition before it, which no schedule without idleness exceeds.
   int64_t watermark = kMinWatermark;  // Of the scan, when the row takes effect.
+};
+
+// One operator's report of a source row.
+struct LateRecord {
+  int query_index = 0;
+  int64_t partition_id = 0;
+  int64_t position = 0;
+  Lateness lateness = Lateness::kDropped;
 };
 
 struct ReferenceOptions {
@@ -37,6 +46,7 @@ struct ReferenceOptions {
   // If set, it receives the rows of each query's scans, which are indexed from left to right, instead of the operators.
   // Calls for different queries may be concurrent.
   std::function<void(int query_index, int leaf_index, const Row& row, const RowContext& context)> intercept_row;
+  std::function<void(const LateRecord& record)> consume_late_record;  // Optional, and likewise concurrent.
 };
 
 struct ReferenceQueryResult {
@@ -45,9 +55,9 @@ struct ReferenceQueryResult {
   // of a watermark that passes that entry.
   int64_t complete_row_count = 0;
   int64_t saved_row_count = 0;        // Likewise for `saved_watermarks`.
-  int64_t late_row_count = 0;         // Drops.
-  int64_t late_record_count = 0;      // Source rows that were dropped at least once.
-  int64_t late_result_count = 0;      // Drops of rows that an earlier operator produced.
+  int64_t late_row_count = 0;         // One for each report of an operator.
+  int64_t late_record_count = 0;      // Source rows that were reported at least once.
+  int64_t late_result_count = 0;      // Reports of rows that an earlier operator produced.
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };
 

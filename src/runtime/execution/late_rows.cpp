@@ -41,8 +41,9 @@ nlohmann::json ConvertToJson(const Value& value, const DataType& type) {
 
 }  // namespace
 
-LateRows DescribeLateRows(const Batch& input, std::span<const uint32_t> rows, const std::vector<int>& query_indexes) {
-  LateRows late{&query_indexes};
+LateRows DescribeLateRows(const Batch& input, std::span<const uint32_t> rows, Lateness lateness,
+                          const std::vector<int>& query_indexes) {
+  LateRows late{&query_indexes, lateness};
   for (const uint32_t row : rows) {
     const int64_t partition_id = input.order.partition_ids ? input.order.partition_ids->data<int64_t>()[row] : -1;
     if (partition_id >= 0) {

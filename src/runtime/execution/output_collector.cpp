@@ -65,11 +65,12 @@ void OutputCollector::AddLateRows(const LateRows& rows) {
   if (rows.query_indexes->empty()) return;
   for (const int query_index : *rows.query_indexes) late_row_counts_[query_index] += rows.row_count();
   for (const std::string& values : rows.results) {
-    Append(OutputSegment::kAuditIndex, fmt::format(R"({{"kind":"late_result","values":{},{}}})"
-                                                   "\n",
-                                                   values, FormatDrops(*rows.query_indexes)));
+    Append(OutputSegment::kAuditIndex,
+           fmt::format(R"({{"kind":"late_result","values":{},{}}})"
+                       "\n",
+                       values, FormatDrops(std::array{LateReport{{}, rows.query_indexes, rows.lateness}})));
   }
-  for (const auto& record : rows.records) late_records_.emplace_back(record, rows.query_indexes);
+  for (const auto& record : rows.records) late_records_.push_back({record, rows.query_indexes, rows.lateness});
   if (late_records_.size() >= kMaxPendingLateRecordCount) FlushLateRecords();
 }
 
@@ -80,21 +81,32 @@ OutputCollector::LateRecords OutputCollector::TakeLateRecords() {
 // A row that several operators drop gets one line if they report it at about the same time, on one node.
 std::string OutputCollector::FormatLateRecords(LateRecords records) const {
   std::string lines;
-  std::ranges::sort(records, {}, [](const auto& entry) { return entry.first; });
-  for (auto entry = records.begin(); entry != records.end();) {
-    const auto record = entry->first;
-    std::vector<int> query_indexes;
-    for (; entry != records.end() && entry->first == record; ++entry) {
-      query_indexes.insert(query_indexes.end(), entry->second->begin(), entry->second->end());
-    }
-    lines += FormatAuditLine("late", record.first, record.second, FormatDrops(std::move(query_indexes)));
+  std::ranges::sort(records, {}, &LateReport::record);
+  for (auto begin = records.begin(), end = begin; begin != records.end(); begin = end) {
+    while (end != records.end() && end->record == begin->record) ++end;
+    lines += FormatAuditLine("late", begin->record.first, begin->record.second, FormatDrops({begin, end}));
   }
   return lines;
 }
 
-// `query_indexes` has an element for each drop, and is not empty.
-std::string OutputCollector::FormatDrops(std::vector<int> query_indexes) const {
-  std::string text = fmt::format(R"("drops":{},"sinks":[)", query_indexes.size());
+// `reports` are those of one row.
+std::string OutputCollector::FormatDrops(std::span<const LateReport> reports) const {
+  std::vector<int> query_indexes;
+  std::vector<int> partial_indexes;
+  for (const LateReport& report : reports) {
+    std::ranges::copy(*report.query_indexes, std::back_inserter(query_indexes));
+    if (report.lateness == Lateness::kPartial)
+      std::ranges::copy(*report.query_indexes, std::back_inserter(partial_indexes));
+  }
+  std::string text = fmt::format(R"("drops":{},"sinks":)", query_indexes.size());
+  text += FormatSinkNames(std::move(query_indexes));
+  if (!partial_indexes.empty()) (text += R"(,"partial_sinks":)") += FormatSinkNames(std::move(partial_indexes));
+  return text;
+}
+
+// `query_indexes` is not empty.
+std::string OutputCollector::FormatSinkNames(std::vector<int> query_indexes) const {
+  std::string text = "[";
   std::ranges::sort(query_indexes);
   query_indexes.erase(std::ranges::unique(query_indexes).begin(), query_indexes.end());
   for (const int query_index : query_indexes) (text += quoted_sink_names_[query_index]) += ',';

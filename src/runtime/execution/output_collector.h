@@ -14,7 +14,13 @@ namespace lockstep {
 class OutputCollector {
  public:
   // The partition id and position of each dropped record, with the queries that lose it.
-  using LateRecords = std::vector<std::pair<std::pair<int64_t, int64_t>, const std::vector<int>*>>;
+  // One operator's report of a late row.
+  struct LateReport {
+    std::pair<int64_t, int64_t> record;  // The partition id and the position, unless the row is a result.
+    const std::vector<int>* query_indexes = nullptr;
+    Lateness lateness = Lateness::kDropped;
+  };
+  using LateRecords = std::vector<LateReport>;
 
   OutputCollector(const PhysicalPlan& plan, uint64_t checkpoint_id, size_t max_buffered_bytes, EngineHost& host);
 
@@ -39,7 +45,8 @@ class OutputCollector {
   std::string FormatAuditLine(std::string_view kind, int64_t partition_id, int64_t position,
                               std::string_view details) const;
   void FlushLateRecords() { AddAuditLines(FormatLateRecords(std::exchange(late_records_, {}))); }
-  std::string FormatDrops(std::vector<int> query_indexes) const;
+  std::string FormatDrops(std::span<const LateReport> reports) const;
+  std::string FormatSinkNames(std::vector<int> query_indexes) const;
   void FlushBuffers();
 
   const PhysicalPlan& plan_;

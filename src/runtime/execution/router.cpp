@@ -110,10 +110,10 @@ void Router::EncodeForSink(int query_index, const Batch& rows) {
   encoded_bytes_ += output_.encoded_rows.back().staged_bytes.size();
 }
 
-void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows) {
+void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows, Lateness lateness) {
   if (rows.empty()) return;
   const OperatorStep& step = graph_.GetStep<OperatorStep>(stream.node_index);
-  output_.late_rows.push_back(DescribeLateRows(input, rows, step.query_indexes.at(stream.output_index)));
+  output_.late_rows.push_back(DescribeLateRows(input, rows, lateness, step.query_indexes.at(stream.output_index)));
 }
 
 void Router::Relay(std::vector<RoutedBatch> batches) {

@@ -70,7 +70,7 @@ class Router {
 
   void Route(StreamId stream, const Batch& rows);
   void RouteDeferredRows();
-  void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows);
+  void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows, Lateness lateness);
 
   // Sends on the rows that reached this node in the first of two hops.
   void Relay(std::vector<RoutedBatch> batches);

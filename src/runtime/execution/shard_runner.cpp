@@ -20,8 +20,9 @@ class RoutingOutput : public OperatorOutput {
 
   void Emit(int output_index, Batch rows) override { router_.Route({operator_index_, output_index}, rows); }
 
-  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows) override {
-    router_.ReportLateRows({operator_index_, output_index}, input, rows);
+  void ReportLateRows(int output_index, const Batch& input, std::span<const uint32_t> rows,
+                      Lateness lateness) override {
+    router_.ReportLateRows({operator_index_, output_index}, input, rows, lateness);
   }
 
  private:
