@@ -74,6 +74,7 @@ std::map<int64_t, PartitionTotals> CountPartitionRecords(const proto::Manifest& 
                                                               progress.skipped_record_count());
     partition.skipped_count = std::max(partition.skipped_count, progress.skipped_record_count());
     partition.partial_count = std::max(partition.partial_count, progress.partial_record_count());
+    partition.nulled_value_count = std::max(partition.nulled_value_count, progress.nulled_value_count());
     partition.malformed_count = std::max(partition.malformed_count, progress.malformed_record_count());
   }
   for (const Json& record : ListAppendedSkips(manifest, plan)) {

@@ -17,11 +17,12 @@ struct PartitionTotals {
   int partition_index = 0;
   std::string partition_name;
   uint64_t read_count = 0;
-  uint64_t late_count = 0;  // Dropped by at least one query.
+  uint64_t late_count = 0;  // Late for at least one query.
   uint64_t malformed_count = 0;
   uint64_t skipped_count = 0;
   uint64_t partial_count = 0;  // These and the outliers are also accepted or late.
   uint64_t outlier_count = 0;
+  uint64_t nulled_value_count = 0;
 
   uint64_t GetAcceptedCount() const { return read_count - late_count - malformed_count - skipped_count; }
 };

@@ -66,6 +66,7 @@ PartitionState DecodePartitionState(const proto::PartitionProgress& progress) {
                        .malformed_record_count = progress.malformed_record_count(),
                        .skipped_record_count = progress.skipped_record_count(),
                        .partial_record_count = progress.partial_record_count(),
+                       .nulled_value_count = progress.nulled_value_count(),
                        .outlier_count = progress.outlier_count()};
   state.silence_ms = progress.silence_ms();
   if (progress.has_leader_epoch()) state.leader_epoch = progress.leader_epoch();
@@ -150,6 +151,7 @@ proto::PartitionProgress EncodePartitionState(const PartitionState& state) {
   progress.set_malformed_record_count(state.malformed_record_count);
   progress.set_skipped_record_count(state.skipped_record_count);
   progress.set_partial_record_count(state.partial_record_count);
+  progress.set_nulled_value_count(state.nulled_value_count);
   progress.set_outlier_count(state.outlier_count);
   for (const OutlierRange& range : state.outlier_ranges) {
     proto::OutlierRange& stored = *progress.add_outlier_ranges();
@@ -236,6 +238,7 @@ InputCounts CountInput(const proto::Manifest& manifest) {
     counts.malformed_record_count = std::max(counts.malformed_record_count, progress.malformed_record_count());
     counts.skipped_record_count = std::max(counts.skipped_record_count, progress.skipped_record_count());
     counts.partial_record_count = std::max(counts.partial_record_count, progress.partial_record_count());
+    counts.nulled_value_count = std::max(counts.nulled_value_count, progress.nulled_value_count());
     counts.outlier_count = std::max(counts.outlier_count, progress.outlier_count());
   }
   InputCounts total;
@@ -244,6 +247,7 @@ InputCounts CountInput(const proto::Manifest& manifest) {
     total.malformed_record_count += counts.malformed_record_count;
     total.skipped_record_count += counts.skipped_record_count;
     total.partial_record_count += counts.partial_record_count;
+    total.nulled_value_count += counts.nulled_value_count;
     total.outlier_count += counts.outlier_count;
   }
   return total;

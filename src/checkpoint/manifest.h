@@ -58,6 +58,7 @@ struct InputCounts {
   uint64_t malformed_record_count = 0;
   uint64_t skipped_record_count = 0;
   uint64_t partial_record_count = 0;
+  uint64_t nulled_value_count = 0;
   uint64_t outlier_count = 0;
 };
 

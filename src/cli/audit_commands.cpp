@@ -120,8 +120,8 @@ void PrintJsonLine(const nlohmann::ordered_json& object) {
 }
 
 void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint_id, bool prints_json) {
-  std::vector<TextRow> rows = {
-      {"TABLE", "PARTITION", "NAME", "READ", "ACCEPTED", "LATE", "MALFORMED", "SKIPPED", "PARTIAL", "OUTLIERS"}};
+  std::vector<TextRow> rows = {{"TABLE", "PARTITION", "NAME", "READ", "ACCEPTED", "LATE", "MALFORMED", "SKIPPED",
+                                "PARTIAL", "OUTLIERS", "NULLED VALUES"}};
   for (const PartitionTotals& partition : totals) {
     const nlohmann::ordered_json object = {{"table", partition.table_name},
                                            {"partition", partition.partition_index},
@@ -132,7 +132,8 @@ void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint
                                            {"malformed", partition.malformed_count},
                                            {"skipped", partition.skipped_count},
                                            {"partial", partition.partial_count},
-                                           {"outliers", partition.outlier_count}};
+                                           {"outliers", partition.outlier_count},
+                                           {"nulled_values", partition.nulled_value_count}};
     if (prints_json) PrintJsonLine(object);
     TextRow& row = rows.emplace_back();
     for (const auto& value : object) row.push_back(value.is_string() ? MakePrintable(value) : value.dump());

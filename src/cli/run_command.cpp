@@ -117,6 +117,9 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
           get_count("malformed_records") + get_count("skipped_records") + get_count("partial_records")) {
     spdlog::warn("{} records were ignored in whole or in part; `lockstep audit --records` lists them", count);
   }
+  if (const uint64_t count = get_count("nulled_values")) {
+    spdlog::warn("{} invalid values were replaced by NULL; `lockstep audit --records` lists their records", count);
+  }
   PrintOutcome(spdlog::level::info,
                fmt::format("{} at checkpoint {}: {} input events, {} output rows, {} late rows; {} malformed, {} "
                            "skipped, {} partial and {} outlier records; {:.2f} s, {:.2f} CPU-s",

@@ -82,6 +82,10 @@ std::string FormatJobText(const Json& job) {
     const uint64_t record_count = job.value(kind + "_records", uint64_t{0});
     if (record_count > 0) text += fmt::format("  {} {} records; 'lockstep audit' lists them\n", record_count, kind);
   }
+  if (const uint64_t value_count = job.value("nulled_values", uint64_t{0})) {
+    text +=
+        fmt::format("  {} invalid values were replaced by NULL; 'lockstep audit' lists their records\n", value_count);
+  }
   if (!job["attempt"].is_null()) {
     text += FormatAttemptText(job["attempt"]);
   } else if (job["state"] != "finished" && !job.value("unread_records", Json()).is_null()) {

@@ -40,7 +40,9 @@ DecodedRows FormatChunkDecoder::Decode(const RecordChunk& chunk) {
   std::vector<Record> storage;
   std::vector<MalformedRecord> skipped_records;
   DecodedRows decoded = decoder_->Decode(GetSkips(chunk).FilterRecords(name, chunk.records, storage, skipped_records));
-  for (const MalformedRecord& record : decoded.malformed_records) CheckMalformedRecord(chunk, record);
+  for (const MalformedRecord& record : decoded.malformed_records) {
+    if (record.kind != MalformedRecord::Kind::kNulled) CheckMalformedRecord(chunk, record);
+  }
   if (const MalformedRecord* record = FindParseFailure(decoded); record != nullptr && !ignores_parse_errors_) {
     ThrowMalformedRecord(*table_, chunk.partition_index, MakeSkipEntry(chunk, record->offset),
                          DescribeRecord(chunk, record->offset), *record);
@@ -94,6 +96,12 @@ void MergeMalformedRecords(std::vector<MalformedRecord> added, std::vector<Malfo
   if (added.empty()) return;
   std::ranges::move(added, std::back_inserter(records));
   std::ranges::stable_sort(records, {}, [](const auto& record) { return std::pair(record.offset, record.kind); });
+  // The key and the value of a message share the first entry of their offset.
+  for (size_t index = records.size() - 1; index > 0; --index) {
+    MalformedRecord& previous = records[index - 1];
+    if (previous.offset == records[index].offset && previous.HasRows())
+      previous.nulled_value_count += records[index].nulled_value_count;
+  }
   records.erase(std::ranges::unique(records, {}, &MalformedRecord::offset).begin(), records.end());
 }
 

@@ -33,13 +33,17 @@ struct MalformedRecord {
     kMalformed,  // It yielded no row because it cannot be parsed.
     kSkipped,    // It yielded no row for another reason: it is a tombstone, lacks a key, or an operator skipped it.
     kPartial,    // It yielded rows, and the rest of its payload was ignored.
+    kNulled,     // It yielded all its rows, and `nulled_value_count` is positive.
   };
 
   int64_t offset = 0;
   std::string reason;
   std::string payload;
   Kind kind = Kind::kMalformed;
-  int64_t record_count = 1;  // A skipped range that could not be read has one entry for all its offsets.
+  int64_t record_count = 1;        // A skipped range that could not be read has one entry for all its offsets.
+  int64_t nulled_value_count = 0;  // Invalid values in its rows that ignore-parse-errors has replaced by NULL.
+
+  bool HasRows() const { return kind == Kind::kPartial || kind == Kind::kNulled; }
 };
 
 struct DecodedRows {

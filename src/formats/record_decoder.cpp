@@ -32,10 +32,14 @@ std::vector<uint32_t> SortRows(const Column& positions) {
 
 }  // namespace
 
-void ThrowInvalidValue(std::string_view text, const DataType& type) {
+std::string DescribeInvalidValue(std::string_view text, const DataType& type) {
   constexpr size_t kMaxQuotedSize = 64;
-  throw MalformedError("'{}{}' is not a valid {}", absl::CHexEscape(std::string(text.substr(0, kMaxQuotedSize))),
-                       text.size() > kMaxQuotedSize ? "..." : "", type.ToString());
+  return fmt::format("'{}{}' is not a valid {}", absl::CHexEscape(std::string(text.substr(0, kMaxQuotedSize))),
+                     text.size() > kMaxQuotedSize ? "..." : "", type.ToString());
+}
+
+void ThrowInvalidValue(std::string_view text, const DataType& type) {
+  throw MalformedError("{}", DescribeInvalidValue(text, type));
 }
 
 std::vector<bool> FindUsedColumns(const Schema& schema, const std::vector<FieldPath>& fields) {
@@ -130,7 +134,13 @@ bool RecordDecoder::ParseRecord(const Record& record, std::vector<MalformedRecor
   parsed_rows_.clear();
   using enum MalformedRecord::Kind;
   const auto report_record = [&](MalformedRecord::Kind kind, const char* reason) {
-    malformed_records.push_back({record.offset, reason, std::string(record.payload), kind});
+    const NulledValues nulled = parser_->TakeNulledValues();
+    if (kind == kNulled && nulled.count == 0) return;
+    malformed_records.push_back({.offset = record.offset,
+                                 .reason = kind == kNulled ? nulled.first_reason : reason,
+                                 .payload = std::string(record.payload),
+                                 .kind = kind,
+                                 .nulled_value_count = parsed_rows_.empty() ? 0 : nulled.count});
   };
   if (record.payload.data() == nullptr && !parser_->ReadsNullPayloads()) {
     report_record(kSkipped, "it is null");
@@ -138,7 +148,7 @@ bool RecordDecoder::ParseRecord(const Record& record, std::vector<MalformedRecor
   }
   try {
     parser_->Parse(record.payload, parsed_rows_);
-    if (parsed_rows_.empty()) report_record(kSkipped, "it holds no row");
+    parsed_rows_.empty() ? report_record(kSkipped, "it holds no row") : report_record(kNulled, "");
   } catch (const TrailingTextError& error) {
     report_record(parsed_rows_.empty() ? kSkipped : kPartial, error.what());
   } catch (const MalformedError& error) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <stdexcept>
+#include <utility>
 #include <vector>
 
 #include "formats/format.h"
@@ -24,7 +25,30 @@ class TrailingTextError : public MalformedError {
   using MalformedError::MalformedError;
 };
 
-// Throws MalformedError that quotes the start of `text`.
+// The invalid values of one record that ignore-parse-errors has replaced by NULL.
+struct NulledValues {
+  int64_t count = 0;
+  std::string first_reason;
+
+  void AddValues(int64_t added_count, std::string_view reason) {
+    if (count == 0) first_reason = reason;
+    count += added_count;
+  }
+
+  // Returns `convert()`, and names the field in `first_reason` if that call has added the first value.
+  template <typename Convert>
+  Value ConvertField(std::string_view name, const Convert& convert) {
+    const bool was_empty = count == 0;
+    Value value = convert();
+    if (was_empty && count != 0) first_reason = fmt::format("field '{}': {}", name, first_reason);
+    return value;
+  }
+};
+
+// Quotes the start of `text`.
+std::string DescribeInvalidValue(std::string_view text, const DataType& type);
+
+// Throws MalformedError with that description.
 [[noreturn]] void ThrowInvalidValue(std::string_view text, const DataType& type);
 
 // The definition of a format: it parses one record into whole rows of the schema. Not thread-safe.
@@ -37,6 +61,15 @@ class RecordParser {
 
   // Whether Parse takes a payload whose data pointer is null. Otherwise such a record is skipped.
   virtual bool ReadsNullPayloads() const { return false; }
+
+  // Returns those in the rows that Parse has appended since the previous call.
+  NulledValues TakeNulledValues() { return std::exchange(nulled_values_, {}); }
+
+ protected:
+  NulledValues& nulled_values() { return nulled_values_; }
+
+ private:
+  NulledValues nulled_values_;
 };
 
 // Decodes common records straight into columns, with the results of the format's RecordParser. Not thread-safe.

@@ -68,6 +68,7 @@ struct PartitionState {
   uint64_t malformed_record_count = 0;
   uint64_t skipped_record_count = 0;
   uint64_t partial_record_count = 0;
+  uint64_t nulled_value_count = 0;
   uint64_t outlier_count = 0;
   ScanMode mode = ScanMode::kWatermark;  // Pipeline::mode: a table of files can be read once in each.
   std::vector<OutlierRange> outlier_ranges;
@@ -89,6 +90,7 @@ struct PartitionState {
     if (record.kind == kMalformed) malformed_record_count += record.record_count;
     if (record.kind == kSkipped) skipped_record_count += record.record_count;
     if (record.kind == kPartial) partial_record_count += record.record_count;
+    nulled_value_count += record.nulled_value_count;
   }
 };
 

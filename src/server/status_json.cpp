@@ -144,6 +144,7 @@ void AddCheckpointedFigures(const JobStatus& status, const CheckpointSummary& ch
               {"malformed_records", input.malformed_record_count},
               {"skipped_records", input.skipped_record_count},
               {"partial_records", input.partial_record_count},
+              {"nulled_values", input.nulled_value_count},
               {"outlier_records", input.outlier_count},
               {"output_rows", SumCounts(statistics.output_row_counts())},
               {"late_rows", SumCounts(statistics.late_row_counts()) + statistics.removed_late_row_count()},

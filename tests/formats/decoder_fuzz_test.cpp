@@ -92,7 +92,8 @@ std::map<int64_t, std::string> DescribeRows(const DecodedRows& decoded, bool inc
   }
   for (const MalformedRecord& record : decoded.malformed_records) {
     if (record.kind != MalformedRecord::Kind::kPartial || includes_partial_records) {
-      descriptions[MakePosition(record.offset)] += record.reason;
+      descriptions[MakePosition(record.offset)] +=
+          fmt::format("{}; {} nulled values", record.reason, record.nulled_value_count);
     }
   }
   return descriptions;

@@ -179,7 +179,9 @@ class CsvFastPath final : public FastPath {
       return nullptr;
     }
     try {
-      const Value value = ConvertCsvField(text_, schema_[index].type, options_);
+      NulledValues nulled;
+      const Value value = ConvertCsvField(text_, schema_[index].type, options_, nulled);
+      if (nulled.count != 0) return nullptr;  // The parser reports the record.
       if (Column* column = readers_[index].column()) column->SetValue(row, value);
     } catch (const MalformedError&) {
       return nullptr;

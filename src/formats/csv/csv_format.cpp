@@ -64,7 +64,8 @@ class CsvFormat final : public Format {
     }
     return [accepts_row, type = used_columns[0].type, options = options_](std::string_view line) {
       try {
-        return accepts_row({ConvertCsvField(line, type, options)});
+        NulledValues nulled;
+        return accepts_row({ConvertCsvField(line, type, options, nulled)});
       } catch (const MalformedError&) {
         return false;
       }

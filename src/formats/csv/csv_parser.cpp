@@ -29,7 +29,7 @@ std::optional<Value> ConvertScalar(std::string_view text, const DataType& type) 
   return std::nullopt;
 }
 
-Value ConvertList(std::string_view text, const DataType& type, const CsvOptions& options) {
+Value ConvertList(std::string_view text, const DataType& type, const CsvOptions& options, NulledValues& nulled) {
   const bool is_row = type.kind == TypeKind::kRow;
   if (text.find(options.element_delimiter) == std::string_view::npos && TrimJavaWhitespace(text).empty()) {
     return is_row ? Value{} : Value{Row{}};
@@ -38,10 +38,11 @@ Value ConvertList(std::string_view text, const DataType& type, const CsvOptions&
   for (const std::string& element :
        std::vector<std::string>(absl::StrSplit(std::string(text), options.element_delimiter))) {
     if (is_row && elements.size() == type.fields.size()) break;
-    elements.push_back(ConvertCsvField(element, type.fields[is_row ? elements.size() : 0].type, options));
+    elements.push_back(ConvertCsvField(element, type.fields[is_row ? elements.size() : 0].type, options, nulled));
   }
   if (is_row && elements.size() < type.fields.size()) {
     if (!options.ignores_parse_errors) ThrowInvalidValue(text, type);
+    nulled.AddValues(std::ssize(type.fields) - std::ssize(elements), DescribeInvalidValue(text, type));
     elements.resize(type.fields.size());
   }
   return {std::move(elements)};
@@ -78,8 +79,10 @@ class CsvParser final : public RecordParser {
         throw MalformedError("the record has more than the {} declared fields", schema_.size());
       }
     }
-    if (row.size() < min_field_count_ && !options_.ignores_parse_errors) {
-      throw MalformedError("the record has {} of the {} declared fields", row.size(), schema_.size());
+    if (row.size() < min_field_count_) {
+      const std::string reason = fmt::format("the record has {} of the {} declared fields", row.size(), schema_.size());
+      if (!options_.ignores_parse_errors) throw MalformedError("{}", reason);
+      nulled_values().AddValues(std::ssize(schema_) - std::ssize(row), reason);
     }
     row.resize(schema_.size());
     rows.push_back(std::move(row));
@@ -89,9 +92,10 @@ class CsvParser final : public RecordParser {
   }
 
  private:
-  Value ConvertColumn(const Field& column) const {
+  Value ConvertColumn(const Field& column) {
     try {
-      return ConvertCsvField(text_, column.type, options_);
+      return nulled_values().ConvertField(
+          column.name, [&] { return ConvertCsvField(text_, column.type, options_, nulled_values()); });
     } catch (const MalformedError& error) {
       throw MalformedError("field '{}': {}{}", column.name, error.what(),
                            text_ == column.name ? " (as in Flink, a header line is data)"
@@ -114,11 +118,12 @@ std::unique_ptr<RecordParser> CreateCsvParser(const Schema& schema, const CsvOpt
   return std::make_unique<CsvParser>(schema, options, min_field_count, std::move(is_blank_line_row));
 }
 
-Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOptions& options) {
-  if (type.IsNested()) return ConvertList(text, type, options);
+Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOptions& options, NulledValues& nulled) {
+  if (type.IsNested()) return ConvertList(text, type, options, nulled);
   if (text == options.null_literal) return {};
   std::optional<Value> value = ConvertScalar(text, type);
   if (!value && !options.ignores_parse_errors) ThrowInvalidValue(text, type);
+  if (!value && !text.empty()) nulled.AddValues(1, DescribeInvalidValue(text, type));
   return std::move(value).value_or(Value{});
 }
 

@@ -15,7 +15,8 @@ using BlankLineFilter = std::function<bool(std::string_view line)>;
 std::unique_ptr<RecordParser> CreateCsvParser(const Schema& schema, const CsvOptions& options, size_t min_field_count,
                                               BlankLineFilter is_blank_line_row);
 
-// Converts the content of one field. Throws MalformedError if it is invalid, unless parse errors are ignored.
-Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOptions& options);
+// Converts the content of one field. An invalid value throws MalformedError or, if parse errors are ignored, becomes
+// NULL. It is then added to `nulled`, unless its text is empty.
+Value ConvertCsvField(std::string_view text, const DataType& type, const CsvOptions& options, NulledValues& nulled);
 
 }  // namespace lockstep

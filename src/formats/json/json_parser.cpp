@@ -59,7 +59,13 @@ void JsonParser::Parse(std::string_view payload, std::vector<Row>& rows) {
       rows.clear();
       throw MalformedError("a top-level JSON array has more than {} elements", kMaxRowsPerRecord);
     }
-    rows.push_back(ConvertRow(row_type_));
+    const int64_t nulled_count = nulled_values().count;
+    try {
+      rows.push_back(ConvertRow(row_type_));
+    } catch (const MalformedError&) {
+      nulled_values().count = nulled_count;  // The element yields no row.
+      throw;
+    }
   }
   CheckRecordEnd(payload);
 }
@@ -84,10 +90,13 @@ const char* JsonParser::ParseValue(std::string_view input, const DataType& type,
 
 Value JsonParser::ConvertNullable(const DataType& type) {
   if (tokenizer_.token() == JsonToken::kNull || tokenizer_.token() == JsonToken::kMissing) return {};
+  const int64_t nulled_count = nulled_values().count;
   try {
     return Convert(type);
-  } catch (const MalformedError&) {
+  } catch (const MalformedError& error) {
     if (!options_.ignores_parse_errors) throw;
+    nulled_values().count = nulled_count;  // The NULL replaces the value's elements too.
+    nulled_values().AddValues(1, error.what());
     return {};
   }
 }
@@ -98,6 +107,7 @@ Value JsonParser::Convert(const DataType& type) {
   if (type.kind == TypeKind::kMap) return {ConvertMap(type)};
   std::optional<Value> value = ConvertScalar(type);
   if (!value && !options_.ignores_parse_errors) ThrowInvalidValue(tokenizer_.text(), type);
+  if (!value) nulled_values().AddValues(1, DescribeInvalidValue(tokenizer_.text(), type));
   if (!value && type.kind == TypeKind::kBytes && tokenizer_.token() == JsonToken::kString &&
       ConsumesClosingQuote(tokenizer_.text(), type)) {
     tokenizer_.ContinueString();
@@ -121,7 +131,8 @@ Row JsonParser::ConvertRow(const DataType& type) {
       continue;
     }
     try {
-      row[index] = ConvertNullable(type.fields[index].type);
+      const Field& field = type.fields[index];
+      row[index] = nulled_values().ConvertField(field.name, [&] { return ConvertNullable(field.type); });
     } catch (const JsonSyntaxError&) {
       throw;
     } catch (const MalformedError& error) {

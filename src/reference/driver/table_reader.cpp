@@ -51,7 +51,9 @@ std::optional<int64_t> TableReader::ComputeEventTime(const Row& row) const { ret
 
 SampledRows TableReader::DecodeChunk(const RecordChunk& chunk) {
   DecodedRows decoded = DecodeAllRows(chunk);
-  SampledRows result{.malformed_record_count = std::ssize(decoded.malformed_records)};
+  SampledRows result{.malformed_record_count = std::ranges::count_if(
+                         decoded.malformed_records,
+                         [](const MalformedRecord& record) { return record.kind != MalformedRecord::Kind::kNulled; })};
   std::vector<Row> sampled_rows;
   for (size_t index = 0; index < decoded.rows.row_count; ++index) {
     RowEntry& entry = result.entries.emplace_back(decoded.rows.order.positions->data<int64_t>()[index]);

@@ -116,8 +116,9 @@ std::string OutputCollector::FormatSinkNames(std::vector<int> query_indexes) con
 
 void OutputCollector::AddInputEvents(const TableEpoch& table, bool keeps_every_override) {
   for (const auto& [partition_id, record] : table.malformed_records) {
-    static constexpr std::string_view kKindNames[] = {"malformed", "skipped", "partial"};
-    const std::string count = record.record_count == 1 ? "" : fmt::format(R"("count":{},)", record.record_count);
+    static constexpr std::string_view kKindNames[] = {"malformed", "skipped", "partial", "nulled"};
+    std::string count = record.record_count == 1 ? "" : fmt::format(R"("count":{},)", record.record_count);
+    if (record.nulled_value_count != 0) count += fmt::format(R"("nulled_values":{},)", record.nulled_value_count);
     AddAuditLines(
         FormatAuditLine(kKindNames[static_cast<int>(record.kind)], partition_id, MakePosition(record.offset),
                         fmt::format(R"({}"reason":{},"payload":{})", count, QuoteJson(record.reason),

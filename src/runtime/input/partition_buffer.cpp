@@ -45,9 +45,8 @@ void PartitionBuffer::ConsumePositions(DecodedChunk& chunk, int64_t end_position
   const std::vector<MalformedRecord>& records = chunk.malformed_records;
   for (size_t& index = chunk.reported_malformed_count;
        index < records.size() && MakePosition(records[index].offset) < end_position; ++index) {
-    // A restored position can lie inside a partial record, which was counted with its first row.
-    if (records[index].kind == MalformedRecord::Kind::kPartial &&
-        MakePosition(records[index].offset) < state_.position) {
+    // A restored position can lie inside a record with several rows, which was counted with its first row.
+    if (records[index].HasRows() && MakePosition(records[index].offset) < state_.position) {
       continue;
     }
     epoch.malformed_records.emplace_back(partition_id_, records[index]);

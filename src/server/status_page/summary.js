@@ -32,6 +32,7 @@ function formatBacklog({ attempt, unread_records: recordCount }) {
 function describeIrregularRecords(job) {
   const otherCounts = ["skipped", "partial", "outlier"].filter((kind) => job[`${kind}_records`] > 0)
     .map((kind) => `${formatInteger(job[`${kind}_records`])} ${kind}`);
+  if (job.nulled_values > 0) otherCounts.push(`${formatQuantity(job.nulled_values, "value")} replaced by NULL`);
   return [formatQuantity(job.malformed_records, "malformed record"), ...otherCounts].join(", ");
 }
 
@@ -48,7 +49,7 @@ function createFigures(job, history) {
       attempt ? `checkpointed, ${formatBytes(attempt.unpublished_bytes)} unpublished` : "at the last checkpoint",
       job.warnings.some(({ kind }) => kind === "sink") ? "warning" : ""),
     createFigure("Late rows", formatCount(job.late_rows), describeIrregularRecords(job),
-      job.malformed_records > 0 ? "warning" : ""),
+      job.malformed_records > 0 || job.nulled_values > 0 ? "warning" : ""),
     createFigure("Open groups", formatCount(attempt?.open_groups),
       attempt ? `${formatBytes(attempt.state_bytes)}, ${formatBytes(job.spilled_bytes)} spilled` : NO_ATTEMPT),
     createFigure("Checkpoint", formatInteger(job.checkpoint_count), checkpointAge ? `${checkpointAge}, ${recoveries}` : recoveries),
