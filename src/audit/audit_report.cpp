@@ -161,7 +161,7 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
   std::map<std::string, std::set<std::string>> sinks_by_table = FindSinksByTable(plan);
   ForEachMergedRecord(std::move(sorter), [&](Json& record) {
     const bool is_late = record["kind"] == "late";
-    if (!record.contains("drops")) record["sinks"] = sinks_by_table[record["table"]];
+    if (record["sinks"].empty()) record["sinks"] = sinks_by_table[record["table"]];
     if (const auto partition = totals.find(GetPartitionId(plan.logical_plan, record)); partition != totals.end()) {
       partition->second.late_count += is_late ? 1 : 0;
       partition->second.outlier_count += record["kind"] == "outlier" ? 1 : 0;

@@ -359,6 +359,8 @@ void CheckScannedTopics(const PhysicalPlan& plan, const proto::Manifest& manifes
 void RunReferenceQueries(const PhysicalPlan& plan, const JobConnectors& connectors, const proto::Manifest& manifest,
                          ReferenceOptions options, std::map<int, ExpectedRows>& expected) {
   if (options.query_indexes.empty()) return;
+  // The job can have passed a failing result only by skipping it, whatever its setting is now.
+  options.skips_failing_results = true;
   const auto append_rows = [&](int query_index, const std::string& staged_bytes) {
     plan.connectors.sinks.at(plan.logical_plan.queries[query_index].sink->table_index)
         ->GetReader()

@@ -64,7 +64,8 @@ nlohmann::json MakeReport(const LogicalPlan& plan, const ReferenceResult& result
                                  {"output_rows", query.output_row_count},
                                  {"late_rows", query.late_row_count},
                                  {"late_records", query.late_record_count},
-                                 {"late_results", query.late_result_count}});
+                                 {"late_results", query.late_result_count},
+                                 {"skipped_results", query.skipped_result_count}});
   }
   report["output_rows"] = output_row_count;
   report["late_rows"] = late_row_count;

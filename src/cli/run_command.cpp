@@ -120,6 +120,9 @@ void ReportOutcome(const RunArguments& arguments, const JobStatus& status, const
   if (const uint64_t count = get_count("nulled_values")) {
     spdlog::warn("{} invalid values were replaced by NULL; `lockstep audit --records` lists their records", count);
   }
+  if (const uint64_t count = get_count("skipped_results")) {
+    spdlog::warn("{} results failed an expression and were skipped; `lockstep audit --records` lists them", count);
+  }
   PrintOutcome(spdlog::level::info,
                fmt::format("{} at checkpoint {}: {} input events, {} output rows, {} late rows; {} malformed, {} "
                            "skipped, {} partial and {} outlier records; {:.2f} s, {:.2f} CPU-s",

@@ -15,6 +15,7 @@
 #include "physical/row_operator_adapter.h"
 #include "physical/stream_union.h"
 #include "physical/window_order.h"
+#include "plan/failing_result_policy.h"
 #include "plan/result_bounds.h"
 
 namespace lockstep {
@@ -201,13 +202,17 @@ class PhysicalPlanner {
 
     std::vector<StreamView> views;
     const auto* calc = node.mode == ExecutionMode::kNative ? std::get_if<CalcNode>(&logical.operation) : nullptr;
+    const bool can_fail_on_results = calc != nullptr && CanCalcFail(*calc) && ContainsStatefulNode(logical);
     for (const ReplacedNode& input : node.inputs) {
       const int last_column = static_cast<int>(input.logical->schema.size()) - 1;
-      for (const StreamView& view : PlanViews(input, feeds_state, calc == nullptr || ReadsColumn(*calc, last_column))) {
+      const bool needs_last_column = calc == nullptr || can_fail_on_results || ReadsColumn(*calc, last_column);
+      for (const StreamView& view : PlanViews(input, feeds_state, needs_last_column)) {
         if (HasOperation<UnionNode>(logical)) {
           const StreamId stream =
               builder_.AddTruncation(builder_.Materialize(view), FindTruncatedColumns(logical.schema));
           views.push_back(CreateStreamView(stream, node.signature, logical.schema));
+        } else if (can_fail_on_results) {
+          views.push_back(builder_.ApplyResultCalc(view, *calc, node.signature));
         } else if (calc != nullptr) {
           views.push_back(builder_.ApplyCalc(view, *calc, input.signature, node.signature));
         } else {
@@ -316,6 +321,7 @@ PhysicalPlan CreatePhysicalPlan(LogicalPlan logical_plan, JobConnectors connecto
   ApplyQueryStarts(options.query_starts, logical_plan);
   PhysicalPlan plan{std::move(logical_plan), std::move(connectors)};
   plan.options = options;
+  plan.skips_failing_results = SkipsFailingResults(plan.logical_plan);
   PhysicalPlanner(plan, options).PlanQueries();
   for (PhysicalNode& node : plan.nodes) {
     auto* source = std::get_if<SourceStep>(&node.step);

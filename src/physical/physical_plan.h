@@ -162,6 +162,7 @@ struct PhysicalPlan {
   // If set, these take the place of every decision that depends on timing.
   std::optional<OverridesByPartition> replayed_overrides;
   PlannerOptions options;
+  bool skips_failing_results = false;  // See types/failing_results.h.
 };
 
 // Replaces logical nodes with native operators and shares work between queries. Throws PlanError.

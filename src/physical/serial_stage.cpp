@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "native/expression/column_evaluator.h"
+#include "native/expression/result_calc_transform.h"
 #include "native/join/interval_join.h"
 #include "native/temporal_join/temporal_join.h"
 #include "native/timestamp_truncation.h"
@@ -275,13 +276,13 @@ std::unique_ptr<SerialStage> CreateSerialStage(const LogicalNodePtr& node, bool 
   if (HasOperation<UnionNode>(*node)) return std::make_unique<UnionStage>();
   if (HasOperation<UnnestNode>(*node)) return std::make_unique<TransformStage>(CreateUnnestTransform(*node));
   const auto* calc = std::get_if<CalcNode>(&node->operation);
-  if (calc != nullptr && !calc->checks.empty()) {
-    return std::make_unique<TransformStage>(
-        CreateCheckTransform(calc->checks, CreateCalcTransform(calc->filter, calc->projections)));
-  }
-  return std::make_unique<TransformStage>(calc != nullptr
-                                              ? CreateCalcTransform(calc->filter, calc->projections)
-                                              : CreateWindowAssignTransform(*node, /*has_window_time=*/true));
+  if (calc == nullptr)
+    return std::make_unique<TransformStage>(CreateWindowAssignTransform(*node, /*has_window_time=*/true));
+  const std::shared_ptr<const Transform> transform = ContainsStatefulNode(*node)
+                                                         ? CreateResultCalcTransform(calc->filter, calc->projections)
+                                                         : CreateCalcTransform(calc->filter, calc->projections);
+  return std::make_unique<TransformStage>(calc->checks.empty() ? transform
+                                                               : CreateCheckTransform(calc->checks, transform));
 }
 
 }  // namespace lockstep

@@ -6,6 +6,7 @@
 
 #include "expression/connective.h"
 #include "native/expression/column_evaluator.h"
+#include "native/expression/result_calc_transform.h"
 #include "native/timestamp_truncation.h"
 #include "plan/fingerprint.h"
 
@@ -53,6 +54,11 @@ StreamView CreateMaterializedView(StreamId stream, std::string signature,
 }
 
 }  // namespace
+
+bool CanCalcFail(const CalcNode& calc) {
+  const auto can_fail = [](const ExpressionPtr& expression) { return expression && CanFail(*expression); };
+  return can_fail(calc.filter) || std::ranges::any_of(calc.projections, can_fail);
+}
 
 StreamView CreateStreamView(StreamId stream, std::string signature, const Schema& schema) {
   StreamView view{stream, std::move(signature)};
@@ -109,9 +115,16 @@ StreamView StreamBuilder::ApplyCalc(StreamView view, const CalcNode& calc, const
         view.filter ? CombineConditions("AND", {view.filter, substitute(calc.filter)}) : substitute(calc.filter);
   }
   for (const ExpressionPtr& projection : calc.projections) result.projections.push_back(substitute(projection));
-  const auto can_fail = [](const ExpressionPtr& expression) { return CanFail(*expression); };
-  if (!can_filter_fail && std::ranges::none_of(calc.projections, can_fail)) return result;
+  if (!CanCalcFail(calc)) return result;
   return CreateMaterializedView(Materialize(result), signature, result.projections);
+}
+
+StreamView StreamBuilder::ApplyResultCalc(const StreamView& view, const CalcNode& calc, const std::string& signature) {
+  const std::string prefix = calc.filter ? fmt::format("Filter {}, project ", ToString(*calc.filter)) : "Project ";
+  const StreamId stream =
+      AddTransform(AddChecks(Materialize(view), calc.checks), signature, prefix + JoinExpressions(calc.projections),
+                   [&] { return CreateResultCalcTransform(calc.filter, calc.projections); });
+  return CreateMaterializedView(stream, signature, calc.projections);
 }
 
 StreamId StreamBuilder::Materialize(const StreamView& view) {

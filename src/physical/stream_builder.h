@@ -20,6 +20,9 @@ struct StreamView {
   std::vector<ExpressionPtr> checks;  // For every row of `stream`. They can fail; see CalcNode::checks.
 };
 
+// Whether its filter or a projection can fail.
+bool CanCalcFail(const CalcNode& calc);
+
 // Returns the view of all the columns of a stream.
 StreamView CreateStreamView(StreamId stream, std::string signature, const Schema& schema);
 
@@ -36,6 +39,10 @@ class StreamBuilder {
   // The signatures are those of the logical input and result. The calc is evaluated at once if it can fail.
   StreamView ApplyCalc(StreamView view, const CalcNode& calc, const std::string& input_signature,
                        const std::string& signature);
+
+  // As ApplyCalc, for a calc that can fail on results of a stateful operator. It is one transform over its logical
+  // input, so that a failing row can be skipped as in the reference engine.
+  StreamView ApplyResultCalc(const StreamView& view, const CalcNode& calc, const std::string& signature);
 
   // Returns a stream that has exactly the view's rows and columns.
   StreamId Materialize(const StreamView& view);

@@ -1,6 +1,7 @@
 #include "reference/join_matcher.h"
 
 #include "reference/stateful_operator.h"
+#include "types/failing_results.h"
 
 namespace lockstep {
 namespace {
@@ -29,11 +30,15 @@ std::optional<Row> JoinMatcher::JoinRows(int side, const Row& row, const Row& ot
     if (row[key_columns_[side][index]].IsNull() && !condition_.keys[index].matches_null) return std::nullopt;
   }
   Row joined = ConcatenateSides(side, row, other_row);
-  if (residual_) {
-    const Value result = residual_(joined);
-    if (result.IsNull() || !result.Get<bool>()) return std::nullopt;
+  if (!residual_) return joined;
+  try {
+    if (const Value result = residual_(joined); !result.IsNull() && result.Get<bool>()) return joined;
+  } catch (const JobError& error) {
+    Schema schema = node_.inputs[kLeft]->schema;
+    std::ranges::copy(node_.inputs[kRight]->schema, std::back_inserter(schema));
+    FailingResultScope::SkipOrThrow(std::move(joined), std::move(schema), error);
   }
-  return joined;
+  return std::nullopt;
 }
 
 bool JoinMatcher::IsOuterSide(int side) const {

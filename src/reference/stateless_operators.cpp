@@ -4,6 +4,7 @@
 #include "reference/operator_factories.h"
 #include "reference/shuffle.h"
 #include "reference/window.h"
+#include "types/failing_results.h"
 #include "types/order_key.h"
 
 namespace lockstep {
@@ -19,9 +20,20 @@ class StatelessOperator : public RowOperator {
   }
 };
 
+bool HasStatefulOperator(const LogicalNodePtr& node) {
+  const auto& operation = node->operation;
+  const auto* assign = std::get_if<WindowAssignNode>(&operation);
+  const bool is_stateless =
+      std::holds_alternative<ScanNode>(operation) || std::holds_alternative<CalcNode>(operation) ||
+      std::holds_alternative<UnionNode>(operation) || std::holds_alternative<UnnestNode>(operation) ||
+      (assign != nullptr && assign->window.kind != WindowKind::kSession);
+  return !is_stateless || std::ranges::any_of(node->inputs, HasStatefulOperator);
+}
+
 class CalcOperator final : public StatelessOperator {
  public:
-  explicit CalcOperator(const CalcNode& calc) {
+  CalcOperator(const LogicalNodePtr& input, const CalcNode& calc)
+      : input_(input), reads_results_(HasStatefulOperator(input)) {
     for (const ExpressionPtr& check : calc.checks) checks_.push_back(CompileRowEvaluator(check));
     if (calc.filter) filter_ = CompileRowEvaluator(calc.filter);
     for (const ExpressionPtr& projection : calc.projections) projections_.push_back(CompileRowEvaluator(projection));
@@ -29,17 +41,33 @@ class CalcOperator final : public StatelessOperator {
 
   void ProcessRow(int /*input_index*/, const Row& row, RowCollector& collector) override {
     for (const RowEvaluator& check : checks_) check(row);
+    if (std::optional<Row> result = EvaluateOrSkipRow(row)) collector.Emit(*std::move(result), nullptr);
+  }
+
+ private:
+  std::optional<Row> EvaluateOrSkipRow(const Row& row) const {
+    try {
+      return EvaluateRow(row);
+    } catch (const JobError& error) {
+      if (!reads_results_) throw;
+      FailingResultScope::SkipOrThrow(row, input_->schema, error);
+      return std::nullopt;
+    }
+  }
+
+  std::optional<Row> EvaluateRow(const Row& row) const {
     if (filter_) {
       const Value condition = filter_(row);
-      if (condition.IsNull() || !condition.Get<bool>()) return;
+      if (condition.IsNull() || !condition.Get<bool>()) return std::nullopt;
     }
     Row result;
     result.reserve(projections_.size());
     for (const RowEvaluator& projection : projections_) result.push_back(projection(row));
-    collector.Emit(std::move(result), nullptr);
+    return result;
   }
 
- private:
+  LogicalNodePtr input_;
+  bool reads_results_;
   std::vector<RowEvaluator> checks_;
   RowEvaluator filter_;
   std::vector<RowEvaluator> projections_;
@@ -99,7 +127,7 @@ class WindowAssignOperator final : public StatelessOperator {
 }  // namespace
 
 std::unique_ptr<RowOperator> CreateCalcRowOperator(const LogicalNodePtr& node) {
-  return std::make_unique<CalcOperator>(std::get<CalcNode>(node->operation));
+  return std::make_unique<CalcOperator>(node->inputs.front(), std::get<CalcNode>(node->operation));
 }
 
 std::unique_ptr<RowOperator> CreateUnionRowOperator(const LogicalNodePtr& node) {

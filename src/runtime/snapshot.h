@@ -134,6 +134,7 @@ struct NodeSnapshot {
   // By query index, since this node's previous snapshot.
   std::vector<uint64_t> output_row_counts;
   std::vector<uint64_t> late_row_counts;
+  uint64_t skipped_result_count = 0;
   Duration barrier_delay{};  // From the arrival of the checkpoint's cut until the last shard's snapshot.
 };
 

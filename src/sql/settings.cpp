@@ -11,6 +11,7 @@
 #include "plan/option_reader.h"
 #include "sql/relation/expression_rewrite.h"
 #include "types/calendar.h"
+#include "types/failing_results.h"
 
 namespace lockstep {
 namespace {
@@ -32,6 +33,7 @@ const std::map<std::string, std::vector<std::string>>& GetRestrictedSettings() {
       {"table.exec.emit.early-fire.enabled", {"false"}},
       {"table.exec.emit.late-fire.enabled", {"false"}},
       {"table.exec.legacy-cast-behaviour", {"disabled"}},
+      {kSkipFailingResultsKey, {"false", "true"}},
       {kSkippedHourKey, {"false", "true"}},
       {kNotNullKey, {"error", "drop"}},
       {"table.exec.sink.type-length-enforcer", {"ignore"}},

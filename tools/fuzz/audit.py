@@ -57,6 +57,7 @@ def find_audit_difference(
             (f"late rows of {sink}", late_row_counts[sink], query["late_rows"]),
             (f"late records of {sink}", entry_counts["late", sink], query["late_records"]),
             (f"{sink} has late results", entry_counts["late_result", sink] > 0, query["late_results"] > 0),
+            (f"{sink} has skipped results", entry_counts["skipped_result", sink] > 0, query["skipped_results"] > 0),
         ]
     for name, actual, expected in comparisons:
         if actual != expected:

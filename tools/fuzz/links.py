@@ -121,7 +121,10 @@ def find_unexpected_fallback(job: Job, report: dict[str, Any]) -> Difference | N
 
 class NativeLink:
     def generate_job(self, seed: int, uses_append_order: bool, counts: Counter[str]) -> Job:
-        return generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order)
+        job = generate_job(seed, allows_overrides=True, uses_append_order=uses_append_order)
+        if Random(f"failing results {seed}").random() < 0.5:
+            return job
+        return replace(job, settings=(*job.settings, ("lockstep.skip.failing-results", "true")))
 
     def check_case(self, case: Path, job: Job) -> CaseResult:
         expected, reference_report = run_reference(case)

@@ -45,8 +45,11 @@ class JoinPredicate {
   std::vector<uint8_t> MatchPairs(const RowPairs& pairs, const ColumnLoader& load_column) const;
 
  private:
+  ColumnPtr EvaluateOrSkipPairs(const RowPairs& pairs, const ColumnLoader& load_column) const;
+
   std::vector<int> null_rejecting_keys_;
   int left_column_count_;
+  int right_column_count_;
   std::vector<int> residual_columns_;
   ColumnEvaluator residual_;  // Over `residual_columns_`.
 };

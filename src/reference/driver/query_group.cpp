@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "connectors/scan_scope.h"
+#include "plan/failing_result_policy.h"
 #include "plan/fingerprint.h"
 #include "reference/driver/append_order.h"
 #include "reference/driver/watermark_order.h"
@@ -21,6 +22,7 @@ class QueryRunner final : public RowCollector {
  public:
   QueryRunner(const ReferenceJob& job, int query_index)
       : query_index_(query_index),
+        skips_failing_results_(job.options.skips_failing_results || SkipsFailingResults(job.plan)),
         options_(job.options),
         consume_(job.consume),
         tree_(job.plan.queries[query_index].root),
@@ -58,7 +60,7 @@ class QueryRunner final : public RowCollector {
     if (options_.intercept_row)
       return options_.intercept_row(query_index_, leaf_index, row, {origin, leaves_[leaf_index].watermark});
     current_record_ = origin;
-    tree_.ProcessRow(leaf_index, std::move(row), *this);
+    RunOperators([&] { tree_.ProcessRow(leaf_index, std::move(row), *this); });
   }
 
   // A scan of an idle table follows the active tables that reach the same stateful operator.
@@ -97,6 +99,13 @@ class QueryRunner final : public RowCollector {
     int64_t watermark = kMinWatermark;  // The last one that the operators have received.
   };
 
+  template <typename Function>
+  void RunOperators(const Function& function) {
+    FailingResultScope scope(skips_failing_results_);
+    function();
+    result_.skipped_result_count += std::ssize(scope.TakeSkippedResults());
+  }
+
   int64_t FindActiveWatermark(int leaf_index) const {
     int64_t watermark = kMaxWatermark;
     for (const int index : tree_.ListLeavesOfStatefulAncestor(leaf_index)) {
@@ -108,7 +117,7 @@ class QueryRunner final : public RowCollector {
   void ProcessWatermark(int leaf_index, int64_t watermark) {
     const int64_t earlier_watermark = tree_.GetOutputWatermark();
     row_count_before_watermark_ = result_.output_row_count;
-    tree_.ProcessWatermark(leaf_index, watermark, *this);
+    RunOperators([&] { tree_.ProcessWatermark(leaf_index, watermark, *this); });
     const auto count_due_rows = [&](int64_t limit, int64_t& row_count) {
       if (earlier_watermark >= limit) return;
       row_count = tree_.GetOutputWatermark() <= limit ? result_.output_row_count : row_count_before_watermark_;
@@ -136,6 +145,7 @@ class QueryRunner final : public RowCollector {
   }
 
   int query_index_;
+  bool skips_failing_results_;
   const ReferenceOptions& options_;
   const StagedOutputConsumer& consume_;
   OperatorTree tree_;

@@ -35,6 +35,7 @@ struct ReferenceOptions {
   std::map<int, std::map<int64_t, int64_t>> start_positions;
   // Whether a partition ends at its stop position, so that every window fires. Otherwise it keeps its watermark.
   bool ends_at_stop = false;
+  bool skips_failing_results = false;          // Even if the plan lacks the setting (types/failing_results.h).
   std::map<int, int64_t> complete_watermarks;  // By query index, for `complete_row_count`.
   std::map<int, int64_t> saved_watermarks;     // Likewise for `saved_row_count`.
   // By query index, for all queries or none: for each scan, from left to right, a condition that every row meets on
@@ -54,10 +55,11 @@ struct ReferenceQueryResult {
   // The first so many output rows are due at or before the query's entry in `complete_watermarks`. It excludes the rows
   // of a watermark that passes that entry.
   int64_t complete_row_count = 0;
-  int64_t saved_row_count = 0;        // Likewise for `saved_watermarks`.
-  int64_t late_row_count = 0;         // One for each report of an operator.
-  int64_t late_record_count = 0;      // Source rows that were reported at least once.
-  int64_t late_result_count = 0;      // Reports of rows that an earlier operator produced.
+  int64_t saved_row_count = 0;    // Likewise for `saved_watermarks`.
+  int64_t late_row_count = 0;     // One for each report of an operator.
+  int64_t late_record_count = 0;  // Source rows that were reported at least once.
+  int64_t late_result_count = 0;  // Reports of rows that an earlier operator produced.
+  int64_t skipped_result_count = 0;
   int64_t watermark = kMinWatermark;  // Every row that is due at or before it has been emitted.
 };
 

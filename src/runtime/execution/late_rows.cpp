@@ -41,6 +41,13 @@ nlohmann::json ConvertToJson(const Value& value, const DataType& type) {
 
 }  // namespace
 
+std::string FormatResultValues(const Row& values, const Schema& schema) {
+  nlohmann::json array = nlohmann::json::array();
+  for (size_t index = 0; index < values.size(); ++index)
+    array.push_back(ConvertToJson(values[index], schema[index].type));
+  return array.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 LateRows DescribeLateRows(const Batch& input, std::span<const uint32_t> rows, Lateness lateness,
                           const std::vector<int>& query_indexes) {
   LateRows late{&query_indexes, lateness};
@@ -50,10 +57,9 @@ LateRows DescribeLateRows(const Batch& input, std::span<const uint32_t> rows, La
       late.records.emplace_back(partition_id, input.order.positions->data<int64_t>()[row]);
       continue;
     }
-    nlohmann::json values = nlohmann::json::array();
-    for (const ColumnPtr& column : input.columns)
-      values.push_back(ConvertToJson(column->GetValue(row), column->type()));
-    late.results.push_back(values.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    Schema schema;
+    for (const ColumnPtr& column : input.columns) schema.push_back({.type = column->type()});
+    late.results.push_back(FormatResultValues(input.GetRow(row), schema));
   }
   return late;
 }

@@ -26,4 +26,7 @@ LateRows DescribeLateRows(const Batch& input, std::span<const uint32_t> rows, La
 // If some of `runs` have offsets, gives the others partition id -1, so that their concatenation keeps the offsets.
 void FillMissingOffsets(std::span<Batch> runs);
 
+// Returns the JSON array with which the audit trail lists a result.
+std::string FormatResultValues(const Row& values, const Schema& schema);
+
 }  // namespace lockstep

@@ -74,6 +74,14 @@ void OutputCollector::AddLateRows(const LateRows& rows) {
   if (late_records_.size() >= kMaxPendingLateRecordCount) FlushLateRecords();
 }
 
+void OutputCollector::AddSkippedResult(const SkippedResult& result, const std::vector<int>& query_indexes) {
+  ++skipped_result_count_;
+  AddAuditLines(fmt::format(R"({{"kind":"skipped_result","checkpoint_id":{},"sinks":{},"reason":{},"values":{}}})"
+                            "\n",
+                            checkpoint_id_, FormatSinkNames(query_indexes), QuoteJson(result.reason),
+                            FormatResultValues(result.values, result.schema)));
+}
+
 OutputCollector::LateRecords OutputCollector::TakeLateRecords() {
   return late_records_.size() < kMinTakenLateRecordCount ? LateRecords() : std::exchange(late_records_, {});
 }
@@ -166,6 +174,7 @@ void OutputCollector::Finish(NodeSnapshot& snapshot) {
   snapshot.overrides = std::move(overrides_);
   snapshot.output_row_counts = std::move(output_row_counts_);
   snapshot.late_row_counts = std::move(late_row_counts_);
+  snapshot.skipped_result_count = skipped_result_count_;
 }
 
 }  // namespace lockstep

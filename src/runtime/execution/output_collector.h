@@ -26,6 +26,7 @@ class OutputCollector {
 
   void AddRows(EncodedRows rows);
   void AddLateRows(const LateRows& rows);
+  void AddSkippedResult(const SkippedResult& result, const std::vector<int>& query_indexes);
 
   // With these a task can write the audit lines of late records. The first returns none unless there are many, and the
   // second is thread-safe. The third must precede Finish.
@@ -61,6 +62,7 @@ class OutputCollector {
   std::map<std::pair<int64_t, uint32_t>, size_t> last_override_indexes_;  // By partition id and scope.
   std::vector<uint64_t> output_row_counts_;
   std::vector<uint64_t> late_row_counts_;
+  uint64_t skipped_result_count_ = 0;
 };
 
 }  // namespace lockstep

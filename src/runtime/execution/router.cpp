@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "physical/query_nodes.h"
 #include "runtime/exchange/key_group_splitter.h"
 #include "runtime/execution/input_merger.h"
 #include "runtime/execution/row_width.h"
@@ -74,7 +75,9 @@ void Router::TransformSlice(const Transform& transform, RoutingCursor& cursor) {
   StringBlockList string_blocks;
   try {
     AllocationLimit limit(row_count, row_count == 1 ? SIZE_MAX : max_bytes);
+    FailingResultScope scope = OpenFailingResultScope();
     rows = transform.Apply(rows);
+    ReportSkippedResults(cursor.consumer.step_index, scope);
     string_blocks = limit.TakeStringBlocks();
     state_.computed_bytes += limit.allocated_bytes() - string_blocks.RemoveFreedBlocks();
     if (limit.allocated_bytes() < max_bytes / 4) cursor.slice_row_count = 2 * row_count;
@@ -114,6 +117,18 @@ void Router::ReportLateRows(StreamId stream, const Batch& input, std::span<const
   if (rows.empty()) return;
   const OperatorStep& step = graph_.GetStep<OperatorStep>(stream.node_index);
   output_.late_rows.push_back(DescribeLateRows(input, rows, lateness, step.query_indexes.at(stream.output_index)));
+}
+
+void Router::ReportSkippedResults(int step_index, FailingResultScope& scope) {
+  SkippedResults skipped{.results = scope.TakeSkippedResults()};
+  if (skipped.results.empty()) return;
+  const PhysicalPlan& plan = graph_.plan();
+  for (const PhysicalNode* sink_node : ListSinkNodes(plan)) {
+    if (std::ranges::count(FindQueryNodes(plan, *sink_node), &plan.nodes[step_index]) != 0)
+      skipped.query_indexes.push_back(std::get<SinkStep>(sink_node->step).query_index);
+  }
+  LOCKSTEP_CHECK(!skipped.query_indexes.empty(), "step {} skipped a result, but belongs to no query", step_index);
+  output_.skipped_results.push_back(std::move(skipped));
 }
 
 void Router::Relay(std::vector<RoutedBatch> batches) {

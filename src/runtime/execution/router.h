@@ -12,6 +12,7 @@
 #include "runtime/execution/late_rows.h"
 #include "runtime/execution/routed_batch.h"
 #include "runtime/execution/shard_map.h"
+#include "types/failing_results.h"
 
 namespace lockstep {
 
@@ -23,12 +24,19 @@ struct EncodedRows {
   std::string staged_bytes;
 };
 
+// The results that one call of a step has skipped.
+struct SkippedResults {
+  std::vector<int> query_indexes;
+  std::vector<SkippedResult> results;
+};
+
 // Everything that one task produced, already in the form that its destination needs.
 struct RoutedOutput {
   std::vector<std::pair<RoutedBatch, size_t>> local_batches;  // With the number of hops that each has passed.
   std::map<int, std::vector<std::string>> frame_payloads;     // By target node.
   std::vector<EncodedRows> encoded_rows;
   std::vector<LateRows> late_rows;
+  std::vector<SkippedResults> skipped_results;
 };
 
 // Rows on their way to one consumer.
@@ -71,6 +79,10 @@ class Router {
   void Route(StreamId stream, const Batch& rows);
   void RouteDeferredRows();
   void ReportLateRows(StreamId stream, const Batch& input, std::span<const uint32_t> rows, Lateness lateness);
+
+  // For one call of the step `step_index`, after which ReportSkippedResults takes what `scope` has collected.
+  FailingResultScope OpenFailingResultScope() const { return FailingResultScope(graph_.plan().skips_failing_results); }
+  void ReportSkippedResults(int step_index, FailingResultScope& scope);
 
   // Sends on the rows that reached this node in the first of two hops.
   void Relay(std::vector<RoutedBatch> batches);

@@ -99,6 +99,9 @@ void RowExchange::AddOutput(Epoch& epoch, RoutedOutput& output) {
     for (const int query_index : *rows.query_indexes) metrics_.queries[query_index].late_row_count += rows.row_count();
     epoch.collector->AddLateRows(rows);
   }
+  for (const auto& [query_indexes, results] : output.skipped_results) {
+    for (const SkippedResult& result : results) epoch.collector->AddSkippedResult(result, query_indexes);
+  }
 }
 
 void RowExchange::AddBatch(Epoch& epoch, RoutedBatch batch, size_t passed_hop_count) {

@@ -37,6 +37,7 @@ std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& pla
                                                             Router& router) {
   router.SetSequenceCounter(next_sequence_number_);
   RoutingOutput output(router, operator_index_);
+  FailingResultScope scope = router.OpenFailingResultScope();
   if (!batches.empty()) {
     if (step_.distribution == Distribution::kHash) RemoveForeignRows(batches, router.row_spiller());
     // Input that did not fit into memory may not fit as state either.
@@ -52,6 +53,7 @@ std::vector<ShardState<SnapshotBlock>> ShardRunner::RunStep(const EpochPlan& pla
   const size_t row_budget =
       std::clamp(result_byte_budget / std::max(result_width_.bytes(), kMinResultBytes), kMinRowBudget, kMaxRowBudget);
   shard_->Run(plan, row_budget, now, output);
+  router.ReportSkippedResults(operator_index_, scope);
   result_width_.Record(router.max_row_bytes());
   if (!plan.is_checkpoint) return {};
   return shard_->Snapshot(plan.rewrites_all_blocks);

@@ -2,12 +2,13 @@
 
 import pytest
 from adoption_jobs import OPERATORS, TOTALS, VIEWS, count_rows, preview_edit, produce_keys, set_time_zone
-from event_jobs import ObservedJob
-from known_bugs import mark_known_bug
+from event_jobs import ObservedJob, read_audit, verify_job
 from lockstep_command import FAILED_STATUS, REFUSED_STATUS, run_lockstep
 from tumble_jobs import START_MS, EventTopic, declare_sink, format_insert, read_totals, run_until_window
 
 pytestmark = pytest.mark.xdist_group("adopted_state")
+
+SKIP_SETTING = "SET 'lockstep.skip.failing-results' = 'true'"
 
 
 @pytest.fixture
@@ -75,17 +76,19 @@ def test_a_query_does_not_take_the_state_that_another_keeps(topic, tmp_path):
     assert (read_totals(tmp_path, "totals"), read_totals(tmp_path, "copies")) == ({0: 10, 10: 10}, {0: 10})
 
 
-def fail_on_stored_record(topic, directory, sql, expected_error="division by zero"):
-    """A checkpoint has the record of second 24, whose price is 0, in the state of the view."""
+def fail_on_stored_record(topic, directory, sql, expected_error="division by zero", options=()):
+    """A checkpoint has the record of second 24, whose price is 0, in the state of the view. Returns the error."""
     topic.produce_seconds(range(24))
     topic.produce_seconds([24], price=0)
     (directory / "job.sql").write_text(sql)
-    with ObservedJob(directory) as job:
+    with ObservedJob(directory, *options) as job:
         job.wait_for_input(25)
         job.wait_until(lambda: 10 in read_totals(directory, "totals"), "window 10")
         job.stop()
     topic.produce_seconds(range(25, 45))
-    assert expected_error in run_lockstep(directory, "run", "job.sql", expected_status=FAILED_STATUS).stderr
+    error = run_lockstep(directory, "run", "job.sql", *options, expected_status=FAILED_STATUS).stderr
+    assert expected_error in error
+    return error
 
 
 @pytest.mark.parametrize("view", [*VIEWS, "join_condition"])
@@ -109,14 +112,29 @@ def test_a_cast_that_fails_on_a_row_in_state_is_repaired(topic, tmp_path):
     assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 9, 30: 10}
 
 
-@mark_known_bug(155)
-def test_a_function_that_fails_on_a_row_in_state_is_repaired(topic, tmp_path):
-    length = "CHAR_LENGTH(REPEAT(k, IF(price = 0, 100000000, 1)))"
-    sql = topic.declare_table() + declare_sink("totals") + VIEWS["deduplication"]
-    sql += format_insert("totals", "derived", f"SUM({length})")
-    fail_on_stored_record(topic, tmp_path, sql, "exceeds the limit")
-    sql = sql.replace(length, f"CASE WHEN price <> 0 THEN {length} END")
-    assert "'totals' is edited" in preview_edit(tmp_path, sql)
+@pytest.mark.parametrize(
+    ("view", "operators"), [*((view, "native") for view in [*VIEWS, "join_condition"]), ("join_condition", "reference")]
+)
+def test_a_row_in_state_that_fails_a_function_is_skipped(view, operators, topic, tmp_path):
+    """The setting is needed only until the job has passed the row."""
+    length = "CHAR_LENGTH(REPEAT('x', IF({}price = 0, 100000000, 1)))"
+    sql = topic.declare_table() + declare_sink("totals") + declare_sink("counts") + format_insert("counts")
+    if view == "join_condition":
+        sql += VIEWS["join"].replace(";", f" AND {length.format('a.')} + b.price > 0;")
+        sql += format_insert("totals", "derived")
+    else:
+        sql += VIEWS[view] + format_insert("totals", "derived", f"SUM({length.format('')})")
+    options = ["--operators", operators]
+    assert SKIP_SETTING in fail_on_stored_record(topic, tmp_path, sql, "exceeds the limit", options)
+    run_until_window(tmp_path, f"{SKIP_SETTING};{sql}", "totals", 30, "--nodes", 2, *options)
+    topic.produce_seconds(range(45, 55))
+    assert "1 results failed an expression" in run_until_window(tmp_path, sql, "totals", 40, *options)
+    assert read_totals(tmp_path, "totals") == {0: 10, 10: 10, 20: 9, 30: 10, 40: 10}
+    assert read_totals(tmp_path, "counts")[20] == 10
+    (entry,) = read_audit(tmp_path, "--records")
+    assert (entry["kind"], entry["sinks"]) == ("skipped_result", ["totals"])
+    assert "exceeds the limit" in entry["reason"] and 0 in entry["values"]
+    assert "verified: 10 committed rows" in verify_job(tmp_path)
 
 
 @pytest.mark.parametrize("view", VIEWS)
