@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "audit/record_spool.h"
@@ -128,9 +129,8 @@ void ForEachMergedRecord(RecordSorter sorter, const std::function<void(Json& rec
 
 }  // namespace
 
-std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
-                                              const std::function<void(const Json& record)>& consume,
-                                              size_t memory_limit) {
+AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
+                             const std::function<void(const Json& record)>& consume, size_t memory_limit) {
   RecordSorter sorter(memory_limit);
   uint64_t result_count = 0;
   const auto add_lines = [&](std::string_view lines) {
@@ -159,8 +159,12 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
 
   std::map<int64_t, PartitionTotals> totals = CountPartitionRecords(job.manifest, plan.logical_plan);
   std::map<std::string, std::set<std::string>> sinks_by_table = FindSinksByTable(plan);
+  uint64_t drop_count = 0;
+  bool has_expired_drops = false;  // Their number is unknown.
   ForEachMergedRecord(std::move(sorter), [&](Json& record) {
     const bool is_late = record["kind"] == "late";
+    drop_count += record.value("drops", uint64_t{0});
+    has_expired_drops |= is_late && record.contains("is_expired");
     if (record["sinks"].empty()) record["sinks"] = sinks_by_table[record["table"]];
     if (const auto partition = totals.find(GetPartitionId(plan.logical_plan, record)); partition != totals.end()) {
       partition->second.late_count += is_late ? 1 : 0;
@@ -169,9 +173,12 @@ std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJo
     if (!record.contains("is_expired")) consume(record);
   });
 
-  std::vector<PartitionTotals> result;
-  result.reserve(totals.size());
-  for (auto& [partition_id, partition] : totals) result.push_back(std::move(partition));
+  AuditTotals result;
+  for (auto& [partition_id, partition] : totals) result.partitions.push_back(std::move(partition));
+  const proto::JobStatistics& statistics = job.manifest.statistics();
+  const uint64_t late_row_count = std::accumulate(
+      statistics.late_row_counts().begin(), statistics.late_row_counts().end(), statistics.removed_late_row_count());
+  if (!has_expired_drops && late_row_count > drop_count) result.unlisted_late_row_count = late_row_count - drop_count;
   return result;
 }
 

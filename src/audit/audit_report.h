@@ -27,11 +27,17 @@ struct PartitionTotals {
   uint64_t GetAcceptedCount() const { return read_count - late_count - malformed_count - skipped_count; }
 };
 
+struct AuditTotals {
+  std::vector<PartitionTotals> partitions;  // By table and partition.
+  // Late rows that the job has counted and the store has no entry for. If there are any, `late_count` is a lower bound.
+  uint64_t unlisted_late_row_count = 0;
+};
+
 // Calls `consume` with each retained record of the audit trail of `job` once, by table, partition and offset,
-// and then with each late result, in the form of docs/audit.md. Returns the totals in the same order. Sorts in about
+// and then with each late or skipped result, in the form of docs/audit.md. Sorts in about
 // `memory_limit` bytes. Blocks.
-std::vector<PartitionTotals> ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
-                                              const std::function<void(const nlohmann::ordered_json& record)>& consume,
-                                              size_t memory_limit = size_t{128} << 20);
+AuditTotals ReadAuditRecords(ObjectStore& store, const StoredJob& job, const PhysicalPlan& plan,
+                             const std::function<void(const nlohmann::ordered_json& record)>& consume,
+                             size_t memory_limit = size_t{128} << 20);
 
 }  // namespace lockstep

@@ -59,6 +59,23 @@ std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const pr
   return texts;
 }
 
+TablePtr FindTableWithUnrecordedSkips(const PhysicalPlan& plan, const proto::Manifest& manifest, int query_index) {
+  for (const auto& [index, table] : ListScannedTables(*plan.logical_plan.queries[query_index].root)) {
+    const auto stored = std::ranges::find(manifest.tables(), index, &proto::TablePartitions::table_index);
+    if (stored == manifest.tables().end() || stored->skipped_records().empty()) continue;
+    std::set<std::pair<bool, uint32_t>> pipelines;
+    bool has_earlier_release = false;
+    for (const proto::PartitionProgress& progress : manifest.progress()) {
+      if (progress.table_index() != index) continue;
+      pipelines.emplace(progress.is_ordered(), GetScanScope(progress));
+      // Release 0.3.0 added this field together with `earlier_skips`. It stays absent once rows were read without it.
+      has_earlier_release |= progress.is_ordered() && progress.row_count() != 0 && !progress.has_min_row_watermark();
+    }
+    if (has_earlier_release && pipelines.size() > 1) return table;
+  }
+  return nullptr;
+}
+
 JobConnectors CreateConnectorsWithSkips(const PhysicalPlan& plan, const std::map<int, std::string>& skips) {
   if (skips.empty()) return plan.connectors;
   LogicalPlan logical_plan = plan.logical_plan;

@@ -20,4 +20,8 @@ std::map<int, std::string> FindEffectiveSkips(const PhysicalPlan& plan, const pr
 // Returns the connectors of `plan`, with the values `skips` of that option.
 JobConnectors CreateConnectorsWithSkips(const PhysicalPlan& plan, const std::map<int, std::string>& skips);
 
+// Returns a table of the query for which FindEffectiveSkips may be wrong, or nullptr: several pipelines read it, it has
+// skips, and it was read by a release that recorded no change of them.
+TablePtr FindTableWithUnrecordedSkips(const PhysicalPlan& plan, const proto::Manifest& manifest, int query_index);
+
 }  // namespace lockstep

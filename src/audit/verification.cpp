@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <mutex>
 
 #include "audit/consumed_skips.h"
 #include "audit/reconciliation_log.h"
@@ -106,6 +107,15 @@ std::set<int> ListSinkTables(const PhysicalPlan& plan, const StoredJob& job, int
   return table_indexes;
 }
 
+// Returns the table indexes of the sinks whose files cannot be told from those of the nested sink `table_index`.
+std::set<int> ListOuterSinks(const PhysicalPlan& plan, int table_index) {
+  std::set<int> outer_indexes;
+  for (const auto& [index, connector] : plan.connectors.sinks) {
+    if (connector->GetReader().FindSharedDirectory(plan.connectors.sinks.at(table_index)->GetReader())) outer_indexes.insert(index);
+  }
+  return outer_indexes;
+}
+
 // Returns the selected queries, and those of the sinks whose files cannot be told from a selected nested sink's own.
 // Such a sink is partitioned, so it cannot be compared by window or key.
 std::vector<int> ListComparedQueries(const PhysicalPlan& plan, const VerificationOptions& options) {
@@ -115,11 +125,10 @@ std::vector<int> ListComparedQueries(const PhysicalPlan& plan, const Verificatio
     const int table_index = queries[selected_index].sink->table_index;
     const SinkScope scope = options.GetScope(table_index);
     if (scope.is_ignored_row || !scope.is_verifiable) continue;
+    const std::set<int> outer_indexes = ListOuterSinks(plan, table_index);
     for (int index = 0; index < std::ssize(queries); ++index) {
       if (std::ranges::count(query_indexes, index) != 0) continue;
-      const Sink& connector = *plan.connectors.sinks.at(queries[index].sink->table_index);
-      if (connector.GetReader().FindSharedDirectory(plan.connectors.sinks.at(table_index)->GetReader()))
-        query_indexes.push_back(index);
+      if (outer_indexes.contains(queries[index].sink->table_index)) query_indexes.push_back(index);
     }
   }
   return query_indexes;
@@ -417,6 +426,35 @@ void CompareSink(SinkRows& sink, const SinkScope& scope, std::map<int, ExpectedR
   sink.result.unexpected_examples = RemoveSeparators(std::move(unexpected.examples));
 }
 
+// Returns why the comparison of `sink` allows no verdict, or an empty string.
+std::string FindUndecidedReason(const PhysicalPlan& plan, const proto::Manifest& manifest, const SinkRows& sink,
+                                int table_index, const VerificationOptions& options) {
+  if (!sink.result.HasDifferingRows()) {
+    if (options.trusts_overrides || sink.result.override_dependent_records.empty()) return "";
+    return fmt::format(
+        "{} late records depend on overrides, whose timing cannot be recomputed. Review 'lockstep audit --overrides' "
+        "and '--records', and then omit --strict",
+        sink.result.override_dependent_records.size());
+  }
+  if (const std::set<int> outer_indexes = ListOuterSinks(plan, table_index);
+      !outer_indexes.empty() && sink.result.missing_row_count == 0) {
+    return fmt::format(
+        "release 0.2.0 wrote this directory for the sink '{}' too, and the file names do not show which sink has the "
+        "unexpected rows. Verify both sinks without a range or a sample",
+        plan.logical_plan.tables[*outer_indexes.begin()]->name);
+  }
+  for (const int query_index : sink.query_indexes) {
+    if (const TablePtr table = FindTableWithUnrecordedSkips(plan, manifest, query_index)) {
+      return fmt::format(
+          "table '{}' has 'scan.skip.records' and may have been read by release 0.2.0 or earlier, which did not record whether "
+          "this query had read a record before it was skipped. Compare the differing rows with the skipped records in "
+          "'lockstep audit --records'",
+          table->name);
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const VerificationOptions& options) {
@@ -429,6 +467,7 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
   const bool is_published = IsFullyPublished(earlier_job) && is_same_checkpoint;
 
   std::map<int, ExpectedRows> expected;
+  std::mutex late_record_mutex;
   for (const auto& [pass, queries] : GroupQueriesByPass(plan, job.manifest, sinks, options)) {
     std::vector<QueryRange> ranges;
     ReferenceOptions reference{
@@ -436,6 +475,12 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
         .start_positions = FindStartPositions(plan, job.manifest.spec()),
         .thread_count = pass.is_sampled ? CountSampleReaders(options, queries.size()) : options.thread_count};
     reference.decoding_thread_count = options.thread_count / reference.thread_count;
+    reference.consume_late_record = [&](const LateRecord& record) {
+      if (!record.depends_on_override) return;
+      const std::lock_guard lock(late_record_mutex);
+      sinks.at(queries.at(record.query_index))
+          .result.override_dependent_records.emplace(record.partition_id, record.position);
+    };
     for (const auto& [query_index, table_index] : queries) {
       const SinkScope scope = options.GetScope(table_index);
       expected[query_index].payload_prefix =
@@ -458,7 +503,10 @@ Verification VerifyJob(ObjectStore& store, const PhysicalPlan& plan, const Verif
                             .override_count = ReadOverrides(store, job.record.job_id(), job.manifest).size()};
   for (auto& [table_index, sink] : sinks) {
     sink.result.gaps = ListOutputGaps(job.manifest.spec(), {table_index});
-    if (sink.result.IsCompared()) CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
+    if (sink.result.IsCompared()) {
+      CompareSink(sink, options.GetScope(table_index), expected, options.max_example_count);
+      sink.result.undecided_reason = FindUndecidedReason(plan, job.manifest, sink, table_index, options);
+    }
     verification.sinks.push_back(std::move(sink.result));
   }
   return verification;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ struct VerificationOptions {
   int thread_count = 1;
   size_t max_example_count = 10;
   uint64_t sample_divisor = 1;
+  bool trusts_overrides = true;     // Otherwise a sink with late records that depend on overrides is undecided.
   std::map<int, SinkScope> scopes;  // By a sink's table index. The default covers all rows.
 
   SinkScope GetScope(int table_index) const {
@@ -49,6 +51,8 @@ struct SinkVerification {
   std::vector<DifferingRow> missing_examples;
   std::vector<DifferingRow> unexpected_examples;
   std::vector<OutputGap> gaps;  // Their rows are not required.
+  // The partition id and position of each late record with LateRecord::depends_on_override.
+  std::set<std::pair<int64_t, int64_t>> override_dependent_records;
   // If not empty: the fact that the input, the store or the sink lacks for a verdict, and the way forward. It may be
   // set before or after the comparison. Differing rows are then no finding.
   std::string undecided_reason;

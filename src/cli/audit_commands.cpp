@@ -26,6 +26,7 @@ struct VerifyArguments : StoredJobArguments {
   std::string until;
   uint64_t sample_divisor = 1;
   bool selects_keyed_sinks = false;
+  bool is_strict = false;
 };
 
 struct AuditArguments : StoredJobArguments {
@@ -66,14 +67,26 @@ const char* DescribeResult(const SinkVerification& sink) {
   return sink.HasFinding() ? "DIFFERENT" : "equal";
 }
 
+std::string DescribeOverrides(const Verification& verification) {
+  std::set<std::pair<int64_t, int64_t>> records;
+  for (const SinkVerification& sink : verification.sinks)
+    records.insert(sink.override_dependent_records.begin(), sink.override_dependent_records.end());
+  return fmt::format("{} overrides{}", verification.override_count,
+                     records.empty() ? "" : fmt::format(", on which {} late records depend", records.size()));
+}
+
 void RunVerifyCommand(const VerifyArguments& arguments) {
   RaiseOpenFileLimit();
   const std::shared_ptr<ObjectStore> store = OpenObjectStore(arguments.store);
   const RowSelection selection{ParseLocalTime("--from", arguments.from), ParseLocalTime("--until", arguments.until),
                                arguments.sample_divisor};
   PhysicalPlan plan = PlanStoredJob(arguments.job_path, ReadStoredJob(*store, arguments.job_name));
-  VerificationOptions options{arguments.job_name, arguments.queries.SelectFrom(plan.logical_plan),
-                              arguments.queries.thread_count, arguments.max_row_count, arguments.sample_divisor};
+  VerificationOptions options{arguments.job_name,
+                              arguments.queries.SelectFrom(plan.logical_plan),
+                              arguments.queries.thread_count,
+                              arguments.max_row_count,
+                              arguments.sample_divisor,
+                              !arguments.is_strict};
   for (const TablePtr& sink : ListReadableSinks(plan.logical_plan, options.query_indexes)) {
     options.scopes[sink->table_index] = RestrictSink(plan.logical_plan, sink, selection);
   }
@@ -96,6 +109,10 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
     row_count += sink.committed_row_count;
     if (sink.HasDifferingRows()) PrintDifferingRows(sink);
     if (sink.IsUndecided()) fmt::print("{}: cannot decide: {}\n", sink.sink_name, sink.undecided_reason);
+    if (sink.IsCompared() && !sink.override_dependent_records.empty()) {
+      fmt::print("{}: {} late records depend on overrides, whose timing cannot be recomputed\n", sink.sink_name,
+                 sink.override_dependent_records.size());
+    }
     PrintGaps(sink);
   }
   const bool is_correct = std::ranges::none_of(verification.sinks, &SinkVerification::HasFinding);
@@ -104,11 +121,11 @@ void RunVerifyCommand(const VerifyArguments& arguments) {
   const bool is_partial = selection.from || selection.until || selection.sample_divisor > 1;
   if (is_partial && is_correct && !has_undecided_sink && row_count == 0)
     throw PlanError("nothing was verified, because no row is in the range and the sample");
-  fmt::print("{}{}: {} committed rows at checkpoint {}, with {} overrides{}\n", FormatTable(rows),
+  fmt::print("{}{}: {} committed rows at checkpoint {}, with {}{}\n", FormatTable(rows),
              !is_correct   ? "different"
              : is_complete ? "verified"
                            : "incomplete",
-             row_count, verification.checkpoint_id, verification.override_count,
+             row_count, verification.checkpoint_id, DescribeOverrides(verification),
              is_complete ? ""
                          : fmt::format("; {} of {} sinks were not checked, and --sink selects the others",
                                        unverified_sink_count, verification.sinks.size()));
@@ -119,27 +136,33 @@ void PrintJsonLine(const nlohmann::ordered_json& object) {
   fmt::print("{}\n", object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
-void PrintTotals(const std::vector<PartitionTotals>& totals, uint64_t checkpoint_id, bool prints_json) {
+void PrintTotals(const AuditTotals& totals, uint64_t checkpoint_id, bool prints_json) {
   std::vector<TextRow> rows = {{"TABLE", "PARTITION", "NAME", "READ", "ACCEPTED", "LATE", "MALFORMED", "SKIPPED",
                                 "PARTIAL", "OUTLIERS", "NULLED VALUES"}};
-  for (const PartitionTotals& partition : totals) {
-    const nlohmann::ordered_json object = {{"table", partition.table_name},
-                                           {"partition", partition.partition_index},
-                                           {"partition_name", partition.partition_name},
-                                           {"read", partition.read_count},
-                                           {"accepted", partition.GetAcceptedCount()},
-                                           {"late", partition.late_count},
-                                           {"malformed", partition.malformed_count},
-                                           {"skipped", partition.skipped_count},
-                                           {"partial", partition.partial_count},
-                                           {"outliers", partition.outlier_count},
-                                           {"nulled_values", partition.nulled_value_count}};
-    if (prints_json) PrintJsonLine(object);
+  for (const PartitionTotals& partition : totals.partitions) {
+    nlohmann::ordered_json object = {{"table", partition.table_name},
+                                     {"partition", partition.partition_index},
+                                     {"partition_name", partition.partition_name},
+                                     {"read", partition.read_count},
+                                     {"accepted", partition.GetAcceptedCount()},
+                                     {"late", partition.late_count},
+                                     {"malformed", partition.malformed_count},
+                                     {"skipped", partition.skipped_count},
+                                     {"partial", partition.partial_count},
+                                     {"outliers", partition.outlier_count},
+                                     {"nulled_values", partition.nulled_value_count}};
     TextRow& row = rows.emplace_back();
     for (const auto& value : object) row.push_back(value.is_string() ? MakePrintable(value) : value.dump());
+    if (totals.unlisted_late_row_count != 0) object["undecided"] = {"accepted", "late"};
+    if (prints_json) PrintJsonLine(object);
   }
   if (prints_json) return;
   fmt::print("{}At checkpoint {}.\n", FormatTable(rows), checkpoint_id);
+  if (totals.unlisted_late_row_count == 0) return;
+  fmt::print(
+      "cannot decide: the job has counted {} late rows whose entries precede its savepoint or have expired, so LATE "
+      "may be too low and ACCEPTED too high\n",
+      totals.unlisted_late_row_count);
 }
 
 void PrintSkippedOutputRows(const PhysicalPlan& plan, const StoredJob& job) {
@@ -164,10 +187,9 @@ void RunAuditCommand(const AuditArguments& arguments) {
     for (const nlohmann::json& line : ExportOverrides(*store, job, plan)) PrintJsonLine(line);
     return;
   }
-  const std::vector<PartitionTotals> totals =
-      ReadAuditRecords(*store, job, plan, [&](const nlohmann::ordered_json& record) {
-        if (arguments.lists_records) PrintJsonLine(record);
-      });
+  const AuditTotals totals = ReadAuditRecords(*store, job, plan, [&](const nlohmann::ordered_json& record) {
+    if (arguments.lists_records) PrintJsonLine(record);
+  });
   if (arguments.lists_records) return PrintSkippedOutputRows(plan, job);
   PrintTotals(totals, job.manifest.checkpoint_id(), arguments.prints_json);
 }
@@ -194,6 +216,8 @@ void AddVerifyCommand(CLI::App& app) {
       .add_flag("--keyed-only", arguments->selects_keyed_sinks,
                 "Omit the sinks that have no key to sample, which take far longer")
       ->needs("--sample");
+  command.add_flag("--strict", arguments->is_strict,
+                   "Leave a sink undecided if one of its late records depends on an override");
   command.footer(
       "The job may be running. Run this in its working directory.\n\nExamples:\n  lockstep verify job.sql\n"
       "  lockstep verify job.sql --from '2027-01-06 12:00' --until '2027-01-06 12:10' --sample 100");

@@ -1,1 +1,1 @@
-lockstep_add_test(audit lockstep_audit)
+lockstep_add_test(audit lockstep_audit lockstep_sql)

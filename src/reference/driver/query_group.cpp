@@ -44,7 +44,8 @@ class QueryRunner final : public RowCollector {
 
   void ReportLateRow(Lateness lateness) override {
     if (options_.consume_late_record)
-      options_.consume_late_record({query_index_, current_record_.partition_id, current_record_.position, lateness});
+      options_.consume_late_record(
+          {query_index_, current_record_.partition_id, current_record_.position, lateness, depends_on_override_});
     ++result_.late_row_count;
     result_.late_record_count += std::exchange(last_late_record_, current_record_) != current_record_ ? 1 : 0;
   }
@@ -54,12 +55,13 @@ class QueryRunner final : public RowCollector {
     ++result_.late_result_count;
   }
 
-  void ProcessRow(int leaf_index, Row row, const OrderKey& origin) {
+  void ProcessRow(int leaf_index, Row row, const OrderKey& origin, bool has_advanced_watermark) {
     const auto start = start_positions_.find(origin.partition_id);
     if (start != start_positions_.end() && origin.position < start->second) return;
     if (options_.intercept_row)
       return options_.intercept_row(query_index_, leaf_index, row, {origin, leaves_[leaf_index].watermark});
     current_record_ = origin;
+    depends_on_override_ = has_advanced_watermark || leaves_[leaf_index].watermark > origin.rank;
     RunOperators([&] { tree_.ProcessRow(leaf_index, std::move(row), *this); });
   }
 
@@ -159,6 +161,7 @@ class QueryRunner final : public RowCollector {
   ReferenceQueryResult result_;
   int64_t row_count_before_watermark_ = 0;
   OrderKey current_record_;
+  bool depends_on_override_ = false;  // Of that record; see LateRecord.
   std::optional<OrderKey> last_late_record_;
 };
 
@@ -178,9 +181,9 @@ class TableFeed final : public TableScan::Consumer {
     if (filter_fingerprints_.insert(ComputeFingerprint(*table_filter)).second) filters_.push_back(table_filter);
   }
 
-  void ConsumeRow(const Row& row, const OrderKey& origin) override {
+  void ConsumeRow(const Row& row, const OrderKey& origin, bool has_advanced_watermark) override {
     for (const Scan& scan : scans_) {
-      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), origin);
+      scan.query->ProcessRow(scan.leaf_index, SelectColumns(row, scan.columns), origin, has_advanced_watermark);
     }
   }
 

@@ -24,6 +24,8 @@ struct LateRecord {
   int64_t partition_id = 0;
   int64_t position = 0;
   Lateness lateness = Lateness::kDropped;
+  // It met a watermark that the earlier records of its partition do not allow, which only an override can cause.
+  bool depends_on_override = false;
 };
 
 struct ReferenceOptions {

@@ -34,7 +34,7 @@ std::optional<int64_t> TableScan::EmitNextRow(Partition& partition) {
   if (partition.cursor->IsRowExcluded()) return partition.cursor->SkipExcludedRow();
   std::optional<int64_t> watermark;
   partition.cursor->ConsumeRow([&](const Row& row) {
-    consumer_.ConsumeRow(row, {partition.watermark, partition.id, position});
+    consumer_.ConsumeRow(row, {partition.watermark, partition.id, position}, partition.has_advanced_watermark);
     watermark = reader_.ComputeWatermark(row);
   });
   return watermark;

@@ -17,7 +17,7 @@ class TableScan {
    public:
     virtual ~Consumer() = default;
     // `origin.watermark` is that of the row's partition, before the row.
-    virtual void ConsumeRow(const Row& row, const OrderKey& origin) = 0;
+    virtual void ConsumeRow(const Row& row, const OrderKey& origin, bool has_advanced_watermark) = 0;
     // `watermark` never decreases.
     virtual void ConsumeWatermark(int64_t watermark, bool is_idle) = 0;
   };
@@ -27,6 +27,7 @@ class TableScan {
     std::unique_ptr<PartitionCursor> cursor;
     std::vector<WatermarkOverride> overrides;  // Up to its stop position, by position.
     int64_t watermark = kMinWatermark;
+    bool has_advanced_watermark = false;  // An override of kind kAdvance has set `watermark`, and no row.
     ReplayStart start;
   };
 

@@ -48,7 +48,7 @@ class WatermarkOrderMerger {
     MergedPartition& partition = *queue_.extract(queue_.begin()).mapped();
     const std::optional<int64_t> position = partition.PeekPosition();
     if (!partition.advances.empty() && (!position || partition.advances.front().position <= *position)) {
-      RaiseWatermark(partition, partition.advances.front().watermark);
+      RaiseWatermark(partition, partition.advances.front().watermark, /*is_advance=*/true);
       partition.advances.pop_front();
     } else {
       const std::optional<int64_t> watermark = partition.table.EmitNextRow(partition.scan);
@@ -67,8 +67,9 @@ class WatermarkOrderMerger {
     }
   }
 
-  void RaiseWatermark(MergedPartition& partition, int64_t watermark) {
+  void RaiseWatermark(MergedPartition& partition, int64_t watermark, bool is_advance = false) {
     if (watermark <= partition.scan.watermark) return;
+    partition.scan.has_advanced_watermark = is_advance;
     std::multiset<int64_t>& watermarks = watermarks_.at(&partition.table);
     watermarks.erase(watermarks.find(std::exchange(partition.scan.watermark, watermark)));
     watermarks.insert(watermark);

@@ -4,7 +4,6 @@ import re
 
 import pytest
 from kafka_jobs import run_job
-from known_bugs import mark_known_bug
 from lockstep_command import run_lockstep
 from unusual_file_jobs import write_two_sink_job
 
@@ -39,7 +38,13 @@ def test_verify_accepts_the_untagged_files_of_a_nested_sink(tmp_path, day, inner
     run_lockstep(tmp_path, "verify", "job.sql", expected_status=DIFFERENT_STATUS)
 
 
-@pytest.mark.parametrize("day", ["tuesday", pytest.param("monday", marks=mark_known_bug(268))])
-def test_verify_accepts_a_sample_of_a_nested_sink_with_untagged_files(tmp_path, day):
-    run_untagged_job(tmp_path, day, "json")
-    run_lockstep(tmp_path, "verify", "job.sql", "--sink", "second_sink", "--sample", 2)
+@pytest.mark.parametrize(("day", "verdict"), [("tuesday", "verified"), ("monday", "incomplete")])
+def test_verify_does_not_reject_a_sample_of_a_nested_sink_with_untagged_files(tmp_path, day, verdict):
+    part_path = run_untagged_job(tmp_path, day, "json")
+    command = ["verify", "job.sql", "--sink", "second_sink", "--sample", 2]
+    output = run_lockstep(tmp_path, *command, expected_status=int(verdict != "verified")).stdout
+    assert output.splitlines()[-1].startswith(verdict)
+    assert ("second_sink: cannot decide: release 0.2.0" in output) == (verdict == "incomplete")
+    for path in part_path.parent.glob("part-*"):
+        path.unlink()
+    assert "DIFFERENT" in run_lockstep(tmp_path, *command, expected_status=DIFFERENT_STATUS).stdout

@@ -10,7 +10,6 @@ from cutover_jobs import DIFFERENT_STATUS, format_time, make_row, reconcile, run
 from event_jobs import FILE_SOURCE, format_event, read_audit, verify_job, write_event_job, write_partitions
 from kafka_driver import Message
 from kafka_jobs import FILE_SINK, create_topic, get_table_options, make_messages, run_job, write_job
-from known_bugs import mark_known_bug
 from lockstep_command import read_committed_rows, run_lockstep
 from refusable_jobs import run_until_unless_refused
 from replay_jobs import get_timestamp, has_marker, produce_events, record_positions, run_until_watermark
@@ -115,20 +114,27 @@ def test_a_range_is_replayed_from_before_its_outlier(kafka, driver, tmp_path, ou
     assert "verified: 1 committed rows" in verify_job(tmp_path, "--from", format_time(start_seconds))
 
 
-@mark_known_bug(132)
-def test_verify_detects_a_row_that_is_lost_to_an_idle_override(kafka, driver, tmp_path):
+@pytest.mark.parametrize("order", ["watermark", "append"])
+def test_verify_counts_the_late_records_that_depend_on_an_idle_override(kafka, driver, tmp_path, order):
     """The topic, store and sink are those of a job that marks partition 1 idle although it has the record at 2."""
     topic = create_topic(driver, 2, settings={"retention.ms": -1})
-    source = get_table_options(kafka, topic) | {"scan.order": "watermark", "scan.watermark.idle-timeout": "1 s"}
+    source = get_table_options(kafka, topic) | {"scan.order": order, "scan.watermark.idle-timeout": "1 s"}
     write_event_job(tmp_path, source)
     produce_events(driver, topic, [(1, 0), (11, 0)])
     run_until_watermark(tmp_path, 11)
-    produce_events(driver, topic, [(2, 1), (21, 1)], partition=1)
+    produce_events(driver, topic, [(3, 0), (21, 0)])  # The record at 3 is late by its own partition's watermark.
     run_until_watermark(tmp_path, 21)
-    verify_job(tmp_path, expected_status=DIFFERENT_STATUS)
+    assert "depend" not in verify_job(tmp_path, "--strict")
+    produce_events(driver, topic, [(2, 1), (31, 1)], partition=1)
+    run_until_watermark(tmp_path, 31)
+    assert [totals["late"] for totals in read_audit(tmp_path, "--json")] == [1, 1]
+    assert verify_job(tmp_path).endswith("overrides, on which 1 late records depend\n")
+    output = verify_job(tmp_path, "--strict", expected_status=DIFFERENT_STATUS)
+    assert "results: cannot decide: 1 late records depend on overrides" in output
+    assert output.splitlines()[-1].startswith("incomplete")
 
 
-@pytest.mark.parametrize("is_earlier_release", [False, pytest.param(True, marks=mark_known_bug(104))])
+@pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_a_late_record_stays_in_the_totals_after_its_entry_has_expired(
     kafka, driver, tmp_path, monkeypatch, is_earlier_release
 ):
@@ -156,4 +162,8 @@ def test_a_late_record_stays_in_the_totals_after_its_entry_has_expired(
     if is_earlier_release:
         shutil.rmtree(tmp_path / ".lockstep/expired")  # Release 0.2.0 kept nothing of an expired entry.
     assert [record["offset"] for record in read_audit(tmp_path, "--records")] == [5]
-    assert [(totals["late"], totals["accepted"]) for totals in read_audit(tmp_path, "--json")] == [(3, 4)]
+    (totals,) = read_audit(tmp_path, "--json")
+    expected = (1, 6, ["accepted", "late"]) if is_earlier_release else (3, 4, None)
+    assert (totals["late"], totals["accepted"], totals.get("undecided")) == expected
+    output = run_lockstep(tmp_path, "audit", "job.sql").stdout
+    assert ("cannot decide: the job has counted 2 late rows" in output) == is_earlier_release
