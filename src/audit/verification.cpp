@@ -111,7 +111,8 @@ std::set<int> ListSinkTables(const PhysicalPlan& plan, const StoredJob& job, int
 std::set<int> ListOuterSinks(const PhysicalPlan& plan, int table_index) {
   std::set<int> outer_indexes;
   for (const auto& [index, connector] : plan.connectors.sinks) {
-    if (connector->GetReader().FindSharedDirectory(plan.connectors.sinks.at(table_index)->GetReader())) outer_indexes.insert(index);
+    if (connector->GetReader().FindSharedDirectory(plan.connectors.sinks.at(table_index)->GetReader()))
+      outer_indexes.insert(index);
   }
   return outer_indexes;
 }
@@ -446,7 +447,8 @@ std::string FindUndecidedReason(const PhysicalPlan& plan, const proto::Manifest&
   for (const int query_index : sink.query_indexes) {
     if (const TablePtr table = FindTableWithUnrecordedSkips(plan, manifest, query_index)) {
       return fmt::format(
-          "table '{}' has 'scan.skip.records' and may have been read by release 0.2.0 or earlier, which did not record whether "
+          "table '{}' has 'scan.skip.records' and may have been read by release 0.2.0 or earlier, which did not record "
+          "whether "
           "this query had read a record before it was skipped. Compare the differing rows with the skipped records in "
           "'lockstep audit --records'",
           table->name);

@@ -28,6 +28,8 @@ public class Recorder {
     final CRC32 checksum = new CRC32();
     // By offset, the last time at which the leader reported it as the high watermark.
     final Map<Long, Long> invisibleTimes = new ConcurrentHashMap<>();
+    // The times of the requests for the high watermark that no leader answered.
+    final Queue<Long> failedSampleTimes = new ConcurrentLinkedQueue<>();
     long recordCount = 0;
     long lastAppendTime = 0;
     long lastStep = 0;
@@ -84,6 +86,7 @@ public class Recorder {
     for (var entry : inputPartitions.entrySet()) {
       InputPartition partition = entry.getValue();
       writeLine("ends", entry.getKey(), partition.recordCount, partition.lastAppendTime, partition.checksum.getValue());
+      for (long time : partition.failedSampleTimes) writeLine("outages", entry.getKey(), time);
     }
     for (Writer file : files.values()) file.close();
   }
@@ -100,8 +103,14 @@ public class Recorder {
       long requestTime = System.currentTimeMillis();
       ListOffsetsResult result = admin.listOffsets(request, new ListOffsetsOptions().timeoutMs(SAMPLE_TIMEOUT_MS));
       for (TopicPartition partition : partitions) {
-        Map<Long, Long> times = inputPartitions.get(partition.partition()).invisibleTimes;
-        result.partitionResult(partition).thenApply(end -> times.merge(end.offset(), requestTime, Math::max));
+        InputPartition input = inputPartitions.get(partition.partition());
+        result.partitionResult(partition).whenComplete((end, error) -> {
+          if (error == null) {
+            input.invisibleTimes.merge(end.offset(), requestTime, Math::max);
+          } else {
+            input.failedSampleTimes.add(requestTime);
+          }
+        });
       }
     }, 0, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }

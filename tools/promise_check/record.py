@@ -3,6 +3,7 @@
 Times are milliseconds since 1970. A bid's append time is from the broker's clock, and all others from the recorder's.
 """
 
+import bisect
 import dataclasses
 import functools
 import json
@@ -47,9 +48,11 @@ class InputPartition:
     steps: list[tuple[int, int]] = dataclasses.field(default_factory=list)
     step_offsets: list[int] = dataclasses.field(default_factory=list)  # Of the records in `steps`.
     # By offset, (the previous record's append time, the last time at which this one was known to be invisible), if they
-    # are at least 200 ms apart.
+    # are at least 200 ms apart. Offset 0 has no previous record, and the first value is 0.
     gaps: dict[int, tuple[int, int]] = dataclasses.field(default_factory=dict)
-    append_times: dict[int, int] = dataclasses.field(default_factory=dict)  # By offset, of the records in `gaps`.
+    # By offset, of the records in `gaps` and of those that an override names.
+    append_times: dict[int, int] = dataclasses.field(default_factory=dict)
+    outage_times: list[int] = dataclasses.field(default_factory=list)  # Of the samples that no leader answered.
     record_count: int = 0
     last_append_time: int = 0
     checksum: int = 0
@@ -187,7 +190,7 @@ def load_sink(directory: Path, name: str) -> SinkRecord:
     )
 
 
-def load_partitions(directory: Path) -> list[InputPartition]:
+def load_partitions(directory: Path, overrides: list[Override]) -> list[InputPartition]:
     def read_numbers(name: str) -> list[list[int]]:
         return [[int(field) for field in line.split()] for line in read_lines(directory / "sent" / name)]
 
@@ -202,6 +205,15 @@ def load_partitions(directory: Path) -> list[InputPartition]:
     for index, *totals in read_numbers("ends"):
         partition = partitions[index]
         partition.record_count, partition.last_append_time, partition.checksum = totals
+    for index, time in read_numbers("outages"):
+        partitions[index].outage_times.append(time)
+    for index, partition in enumerate(partitions):
+        offsets = [
+            item.offset for item in overrides if item.partition == index and item.offset < partition.record_count
+        ]
+        timestamps = read_numbers(f"timestamps-{index}") if offsets else []  # (offset, time) at each change of time.
+        for offset in offsets:
+            partition.append_times[offset] = timestamps[bisect.bisect_left(timestamps, [offset + 1]) - 1][1]
     return partitions
 
 
@@ -210,14 +222,15 @@ def load_settings(directory: Path) -> Settings:
 
 
 def load_run(directory: Path) -> RunRecord:
+    overrides = [Override(**fields) for fields in read_json_lines(directory / "overrides.jsonl")]
     return RunRecord(
         load_settings(directory),
-        load_partitions(directory),
+        load_partitions(directory, overrides),
         log=[
             LogEntry(**fields | {"checkpoint": fields["checkpoint"] and Checkpoint(**fields["checkpoint"])})
             for fields in read_json_lines(directory / "log.jsonl")
         ],
         listings=[Listing(**fields) for fields in read_json_lines(directory / "listings.jsonl")],
-        overrides=[Override(**fields) for fields in read_json_lines(directory / "overrides.jsonl")],
+        overrides=overrides,
         faults=[Fault(**fields) for fields in read_json_lines(directory / "faults.jsonl")],
     )

@@ -15,9 +15,10 @@ from .input_timeline import (
     find_idle_period,
     get_max_idle_time,
 )
-from .record import Override, Row, RunRecord, SinkRecord, parse_due_time
+from .record import InputPartition, Override, Row, RunRecord, SinkRecord, parse_due_time
 
 MAX_PRODUCER_LAG_MS = 5000
+MAX_RECONNECTION_DELAY_MS = 4000  # After the last failed sample: its timeout of 2 s, and the backoffs of two clients.
 MAX_LOG_ENTRY_COUNT = 48
 MAX_MANIFEST_COUNT = 4
 MAX_OBSOLETE_CHECKPOINT_COUNT = 3  # Of later attempts, while a part of an earlier one stays in the store.
@@ -73,6 +74,8 @@ def check_overrides(run: RunRecord) -> Iterator[str]:
         partition = run.partitions[override.partition]
         if override.kind == "idle":
             yield from check_idle_override(run, override)
+        elif override.kind == "raise_clock" and precedes_outage(partition, override):
+            continue
         elif override.kind in ("raise_clock", "active"):
             if not (period := find_idle_period(partition, override.offset)):
                 yield f"the partition did not pause before {override}"
@@ -90,17 +93,33 @@ def get_step_time(override: Override) -> int:
     return override.step["tick"] * TICK_INTERVAL_MS
 
 
+def precedes_outage(partition: InputPartition, override: Override) -> bool:
+    """Whether the partition lost its leader before a node had to fetch the record, and the step lies in that outage."""
+    append_time = partition.append_times.get(override.offset, -math.inf)
+    for offset, (start_time, end_time) in partition.gaps.items():
+        if offset <= override.offset or start_time > append_time + MAX_CONFIRMATION_AGE_MS:
+            continue
+        times = [time for time in partition.outage_times if start_time <= time <= end_time]
+        if times and min(times) <= append_time + MAX_CONFIRMATION_AGE_MS:
+            return get_step_time(override) <= min(end_time, max(times) + MAX_RECONNECTION_DELAY_MS) + TICK_INTERVAL_MS
+    return False
+
+
 def check_idle_override(run: RunRecord, override: Override) -> Iterator[str]:
     """A record that awaits replication is unread, so only the append times count."""
     partition = run.partitions[override.partition]
     period = find_idle_period(partition, override.offset)
     append_time = partition.append_times.get(override.offset, math.inf)
-    if not period or append_time - period[0] <= (run.settings.idle_timeout_ms / 2 or math.inf):
+    # Before its first record, a partition is silent from the job's submission on, and its clock has no lower bound.
+    has_previous_record = override.offset > 0
+    start_time = period[0] if period and has_previous_record else run.log[0].absent_time
+    has_current_clock = has_previous_record and not follows_ignored_timestamp(run, override)
+    if not period or append_time - start_time <= (run.settings.idle_timeout_ms / 2 or math.inf):
         yield f"the partition was not idle at {override}"
     elif get_step_time(override) > append_time + MAX_CONFIRMATION_AGE_MS + TICK_INTERVAL_MS:
         yield f"the record was appended at {append_time}, before the step of {override}"
-    elif get_step_time(override) + TICK_INTERVAL_MS <= period[0] and not follows_ignored_timestamp(run, override):
-        yield f"the previous record was appended at {period[0]}, after the step of {override}"
+    elif has_current_clock and get_step_time(override) + TICK_INTERVAL_MS <= start_time:
+        yield f"the previous record was appended at {start_time}, after the step of {override}"
 
 
 def follows_ignored_timestamp(run: RunRecord, override: Override) -> bool:

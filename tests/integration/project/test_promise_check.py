@@ -18,6 +18,7 @@ from tools.promise_check.record import (
     SinkRecord,
 )
 from tools.promise_check.report import check_record
+from tools.promise_check.safety import check_overrides
 
 SECOND_ROW = '{"window_end":"1970-01-01 00:00:20"}'
 
@@ -186,6 +187,38 @@ def test_idleness_releases_only_a_window_that_closes_before_its_end(append_time,
     run.partitions[1].gaps[13] = (12_000, readable_time)
     run.partitions[1].append_times[13] = append_time
     assert ("after_watermark" not in check_record(run, [sink]).get_failed_checks()) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("append_time", "tick", "violation"),
+    [(5000, 10, None), (5000, -(2**40), None), (5000, 29, "before the step"), (1500, 5, "was not idle")],
+)
+def test_idleness_before_the_first_record_counts_from_the_submission(append_time, tick, violation):
+    run, _ = make_record()
+    run.log.insert(0, LogEntry(1000, 1020, "first:7470", "running", 0))
+    run.partitions[0].gaps[0] = (0, append_time)
+    run.partitions[0].append_times[0] = append_time
+    run.overrides.append(Override(0, 0, "idle", {"tick": tick, "index": 0}))
+    assert [violation in text for text in check_overrides(run)] == [True] * bool(violation)
+
+
+@pytest.mark.parametrize(
+    ("append_time", "outage_times", "tick", "is_allowed"),
+    [
+        pytest.param(11_900, [12_100, 26_000], 141, True, id="record_just_before_the_outage"),
+        pytest.param(11_900, [], 135, False, id="pause_without_an_outage"),
+        pytest.param(11_499, [12_100, 26_000], 135, False, id="earlier_record"),
+        pytest.param(11_900, [12_401, 26_000], 135, False, id="later_outage"),
+        pytest.param(11_900, [12_100, 20_000], 122, False, id="step_after_the_outage"),
+        pytest.param(11_900, [12_100, 26_000], 142, False, id="step_after_the_pause"),
+    ],
+)
+def test_clock_may_be_raised_for_a_record_that_an_outage_left_unread(append_time, outage_times, tick, is_allowed):
+    run, _ = make_record()
+    run.partitions[1].append_times[11] = append_time
+    run.partitions[1].outage_times = outage_times
+    run.overrides.append(Override(1, 11, "raise_clock", {"tick": tick, "index": 0}))
+    assert (list(check_overrides(run)) == []) == is_allowed
 
 
 def test_saved_row_beyond_the_last_marker_must_arrive():
